@@ -1,0 +1,3 @@
+module github.com/segrelay/segrelay
+
+go 1.26

@@ -1,0 +1,240 @@
+package playlist
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Media is a parsed media playlist.
+type Media struct {
+	// TargetDuration is EXT-X-TARGETDURATION. ffmpeg writes 0 for segments
+	// shorter than 0.5 s.
+	TargetDuration time.Duration
+	MediaSequence  uint64
+	// SkippedCount is SKIPPED-SEGMENTS of a delta update.
+	SkippedCount uint64
+	// ServerControl is the attribute list of EXT-X-SERVER-CONTROL.
+	ServerControl Attributes
+	EndList       bool
+	// PlaylistTags holds the other tags that apply to the whole playlist, such
+	// as EXT-X-VERSION and EXT-X-INDEPENDENT-SEGMENTS, as complete lines.
+	PlaylistTags []string
+	Entries      []Entry
+	// TrailingTags holds the uninterpreted tags after the last entry.
+	TrailingTags []string
+}
+
+// Entry is one segment of a media playlist, with every tag that applies to it.
+type Entry struct {
+	MSN      uint64
+	URI      string
+	Duration time.Duration
+	// Title is the text after the comma of EXTINF.
+	Title string
+	// ProgramDateTime is zero unless the entry has its own EXT-X-PROGRAM-DATE-TIME.
+	ProgramDateTime time.Time
+	// Discontinuity reports whether EXT-X-DISCONTINUITY precedes the entry.
+	Discontinuity bool
+	// DiscontinuitySequence is the entry's absolute discontinuity sequence number.
+	DiscontinuitySequence uint64
+	Gap                   bool
+	// Map is the attribute list of the EXT-X-MAP in effect, or nil.
+	Map Attributes
+	// MapKeys holds the keys that were in effect at that EXT-X-MAP.
+	MapKeys []Attributes
+	// Keys holds the EXT-X-KEY attribute lists in effect, one per KEYFORMAT.
+	Keys []Attributes
+	// Tags holds the uninterpreted tags that precede the URI, as complete lines.
+	Tags []string
+}
+
+const (
+	// maxDuration bounds EXTINF and EXT-X-TARGETDURATION, so sums cannot overflow.
+	maxDuration = 24 * time.Hour
+	// sequenceBitCount bounds sequence numbers, so adding an index cannot overflow.
+	sequenceBitCount = 62
+	maxKeyCount      = 16
+)
+
+// mediaParser accumulates the tags of the next entry.
+type mediaParser struct {
+	media             Media
+	next              Entry
+	hasDuration       bool
+	hasTargetDuration bool
+}
+
+func parseMediaLines(lines []line) (*Media, error) {
+	var parser mediaParser
+	for _, current := range lines {
+		parseLine := parser.parseURI
+		if current.isTag() {
+			parseLine = parser.parseTag
+		}
+		if err := parseLine(current.text); err != nil {
+			return nil, current.wrapError(err)
+		}
+	}
+	if parser.hasDuration {
+		return nil, errors.New("the last EXTINF has no URI: the playlist is truncated")
+	}
+	if !parser.hasTargetDuration {
+		return nil, errors.New("the media playlist has no EXT-X-TARGETDURATION")
+	}
+	parser.media.TrailingTags = parser.next.Tags
+	return &parser.media, nil
+}
+
+func (p *mediaParser) parseURI(uri string) error {
+	if !p.hasDuration {
+		return fmt.Errorf("URI %.60q has no preceding EXTINF", uri)
+	}
+	entry := p.next
+	entry.URI = uri
+	entry.MSN = p.media.MediaSequence + p.media.SkippedCount + uint64(len(p.media.Entries))
+	p.media.Entries = append(p.media.Entries, entry)
+	p.next = Entry{DiscontinuitySequence: entry.DiscontinuitySequence, Map: entry.Map, MapKeys: entry.MapKeys, Keys: entry.Keys}
+	p.hasDuration = false
+	return nil
+}
+
+func (p *mediaParser) parseTag(text string) error {
+	name, value := SplitTag(text)
+	var err error
+	switch name {
+	case "EXTINF":
+		err = p.parseSegmentInfo(value)
+	case "EXT-X-TARGETDURATION":
+		p.media.TargetDuration, err = parseSeconds(value)
+		p.hasTargetDuration = true
+	case "EXT-X-MEDIA-SEQUENCE":
+		p.media.MediaSequence, err = p.parseSequenceNumber(value)
+	case "EXT-X-DISCONTINUITY-SEQUENCE":
+		var sequence uint64
+		sequence, err = p.parseSequenceNumber(value)
+		if p.next.Discontinuity {
+			sequence++
+		}
+		p.next.DiscontinuitySequence = sequence
+	case "EXT-X-SKIP":
+		var attributes Attributes
+		if attributes, err = ParseAttributes(value); err == nil {
+			p.media.SkippedCount, err = p.parseSequenceNumber(attributes.Get("SKIPPED-SEGMENTS"))
+		}
+	case "EXT-X-SERVER-CONTROL":
+		p.media.ServerControl, err = ParseAttributes(value)
+	case "EXT-X-ENDLIST":
+		p.media.EndList = true
+	case "EXT-X-DISCONTINUITY":
+		// ffmpeg repeats the tag when discont_start and append_list coincide.
+		if !p.next.Discontinuity {
+			p.next.DiscontinuitySequence++
+		}
+		p.next.Discontinuity = true
+	case "EXT-X-GAP":
+		p.next.Gap = true
+	case "EXT-X-PROGRAM-DATE-TIME":
+		p.next.ProgramDateTime, err = ParseDateTime(value)
+	case "EXT-X-MAP":
+		p.next.MapKeys = p.next.Keys
+		if p.next.Map, err = ParseAttributes(value); err == nil && p.next.Map.Get("URI") == "" {
+			err = errors.New("attribute URI is missing")
+		}
+	case "EXT-X-KEY":
+		err = p.parseKey(value)
+	case "EXT-X-VERSION", "EXT-X-INDEPENDENT-SEGMENTS", "EXT-X-START", "EXT-X-DEFINE", "EXT-X-PLAYLIST-TYPE",
+		"EXT-X-I-FRAMES-ONLY", "EXT-X-PART-INF", "EXT-X-ALLOW-CACHE":
+		p.media.PlaylistTags = append(p.media.PlaylistTags, text)
+	case "EXTM3U":
+		err = errors.New("the tag appears twice")
+	default:
+		p.next.Tags = append(p.next.Tags, text)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (p *mediaParser) parseSegmentInfo(value string) (err error) {
+	if p.hasDuration {
+		return errors.New("the previous EXTINF has no URI")
+	}
+	p.hasDuration = true
+	seconds, title, _ := strings.Cut(value, ",")
+	p.next.Title = strings.TrimSpace(title)
+	p.next.Duration, err = parseSeconds(strings.TrimSpace(seconds))
+	return err
+}
+
+func (p *mediaParser) parseSequenceNumber(value string) (uint64, error) {
+	if len(p.media.Entries) > 0 {
+		return 0, errors.New("the tag must precede the first segment")
+	}
+	number, err := strconv.ParseUint(value, 10, sequenceBitCount)
+	if err != nil {
+		return 0, fmt.Errorf("expected an integer from 0 to 2^%d-1, got %.60q", sequenceBitCount, value)
+	}
+	return number, nil
+}
+
+// parseKey replaces the key of the same KEYFORMAT (section 4.4.4.4).
+// METHOD=NONE removes every key.
+func (p *mediaParser) parseKey(value string) error {
+	key, err := ParseAttributes(value)
+	switch method := key.Get("METHOD"); {
+	case err != nil:
+		return err
+	case method == "":
+		return errors.New("attribute METHOD is missing")
+	case method == "NONE":
+		p.next.Keys = nil
+		return nil
+	case key.Get("URI") == "":
+		return errors.New("attribute URI is missing")
+	}
+	keys := slices.Clone(p.next.Keys)
+	if index := slices.IndexFunc(keys, func(other Attributes) bool { return GetKeyFormat(other) == GetKeyFormat(key) }); index >= 0 {
+		keys[index] = key
+	} else if keys = append(keys, key); len(keys) > maxKeyCount {
+		return fmt.Errorf("more than %d key formats are in effect", maxKeyCount)
+	}
+	p.next.Keys = keys
+	return nil
+}
+
+// IdentityKeyFormat is the KEYFORMAT of a key file that holds the 16 key bytes.
+const IdentityKeyFormat = "identity"
+
+// GetKeyFormat returns the KEYFORMAT of an EXT-X-KEY attribute list, or its default.
+func GetKeyFormat(key Attributes) string {
+	if format := key.Get("KEYFORMAT"); format != "" {
+		return format
+	}
+	return IdentityKeyFormat
+}
+
+func parseSeconds(value string) (time.Duration, error) {
+	seconds, err := strconv.ParseFloat(value, 64)
+	if err != nil || !(seconds >= 0 && seconds <= maxDuration.Seconds()) {
+		return 0, fmt.Errorf("expected seconds from 0 to %.0f, got %.60q", maxDuration.Seconds(), value)
+	}
+	return time.Duration(math.Round(seconds*1e6)) * time.Microsecond, nil
+}
+
+// ParseDateTime parses an ISO 8601 date and time and returns it in UTC. A value
+// without a time zone is UTC (section 4.4.4.6).
+func ParseDateTime(value string) (time.Time, error) {
+	for _, zoneLayout := range []string{"Z07:00", "Z0700", "Z07", ""} {
+		parsed, err := time.Parse("2006-01-02T15:04:05"+zoneLayout, value)
+		if year := parsed.UTC().Year(); err == nil && year >= 1900 && year < 2200 {
+			return parsed.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("expected an ISO 8601 time from 1900 to 2199 such as 2030-05-18T15:00:00.000Z, got %.60q", value)
+}

@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+)
+
+// Engine names an implementation of the transport.
+type Engine string
+
+const (
+	// EngineAuto selects the fastest engine that is available.
+	EngineAuto Engine = "auto"
+	// EnginePortable is net/http.
+	EnginePortable Engine = "portable"
+)
+
+// Options configures Listen. Only Address and Handler are required.
+type Options struct {
+	// Address is the host and port to listen on. Port 0 selects a free port.
+	Address string
+	// TLS enables HTTPS with HTTP/2. Use GetCertificate to replace certificates while serving.
+	TLS     *tls.Config
+	Handler Handler
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+	// Engine defaults to EngineAuto.
+	Engine Engine
+
+	// MaxConnections bounds the open connections. At the limit, a new connection replaces the one
+	// that has been idle longest, or is closed if none is idle. The default is the limit on open
+	// files, less a reserve for the node's other work.
+	MaxConnections int
+	// HeaderTimeout bounds the TLS handshake and the receipt of a request header. Default 10 s.
+	HeaderTimeout time.Duration
+	// IdleTimeout closes a connection that has no request in progress. Default 60 s.
+	IdleTimeout time.Duration
+	// WriteTimeout, plus one second for each 16 KiB of the body, bounds the sending of a response.
+	// Default 10 s.
+	WriteTimeout time.Duration
+
+	// CongestionControl names a Linux TCP congestion control algorithm, such as "cubic" or "bbr".
+	// The default is the system's.
+	CongestionControl string
+	// MaxPacingRate limits each connection to this many bytes a second on Linux. 0 is no limit.
+	MaxPacingRate int
+	// MaxUnsentBytes bounds what one socket holds that TCP has not yet transmitted, on Linux.
+	// Default 128 KiB.
+	MaxUnsentBytes int
+}
+
+const (
+	// maxHeaderBytes bounds the request line and header fields. It leaves room for a JWT.
+	maxHeaderBytes = 16 << 10
+	// maxConcurrentStreams bounds the open streams of one HTTP/2 connection.
+	maxConcurrentStreams = 32
+	// minimumSendRate, in bytes a second, is the slowest reader that receives any body completely.
+	minimumSendRate = 16 << 10
+	// reservedFileCount is the most file descriptors that viewers leave to the rest of the node.
+	reservedFileCount = 512
+)
+
+// applyDefaults validates the options and replaces zero values by their defaults.
+func (o *Options) applyDefaults() error {
+	if o.Handler == nil {
+		return errors.New("option Handler is nil")
+	}
+	o.Engine = cmp.Or(o.Engine, EngineAuto)
+	if o.Engine != EngineAuto && o.Engine != EnginePortable {
+		return fmt.Errorf("unknown engine %q: expected %q or %q", o.Engine, EngineAuto, EnginePortable)
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.MaxConnections == 0 {
+		var limit syscall.Rlimit
+		if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+			return fmt.Errorf("read the limit on open files: %w", err)
+		}
+		fileCount := int(min(limit.Cur, 1<<20))
+		o.MaxConnections = fileCount - min(reservedFileCount, fileCount/2)
+	}
+	o.HeaderTimeout = cmp.Or(o.HeaderTimeout, 10*time.Second)
+	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
+	o.WriteTimeout = cmp.Or(o.WriteTimeout, 10*time.Second)
+	o.MaxUnsentBytes = cmp.Or(o.MaxUnsentBytes, 128<<10)
+	return nil
+}
+
+// computeSendTimeout returns the time allowed for sending byteCount bytes.
+func (o *Options) computeSendTimeout(byteCount int) time.Duration {
+	return o.WriteTimeout + time.Duration(byteCount)*time.Second/minimumSendRate
+}

@@ -1,0 +1,157 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// portableEngine serves a Handler on net/http.
+type portableEngine struct {
+	options  *Options
+	server   *http.Server
+	counters counters
+	// stopped is closed when the listener is closed.
+	stopped chan struct{}
+}
+
+func startPortableEngine(listener net.Listener, options *Options) *portableEngine {
+	e := &portableEngine{options: options, stopped: make(chan struct{})}
+	e.server = &http.Server{
+		Handler:           e,
+		TLSConfig:         options.TLS.Clone(),
+		ReadHeaderTimeout: options.HeaderTimeout,
+		IdleTimeout:       options.IdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         newConnectionLimiter(options.MaxConnections, &e.counters).trackState,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConcurrentStreams,
+			MaxReadFrameSize:     16 << 10,
+			WriteByteTimeout:     options.WriteTimeout,
+		},
+		DisableGeneralOptionsHandler: true,
+	}
+	go func() {
+		defer close(e.stopped)
+		defer listener.Close()
+		var err error
+		if options.TLS != nil {
+			err = e.server.ServeTLS(listener, "", "")
+		} else {
+			err = e.server.Serve(listener)
+		}
+		if !errors.Is(err, http.ErrServerClosed) {
+			options.Logger.Error("viewer listener failed", "address", options.Address, "error", err)
+		}
+	}()
+	return e
+}
+
+func (e *portableEngine) shutdown(ctx context.Context) error {
+	err := e.server.Shutdown(ctx)
+	if err != nil {
+		e.server.Close()
+	}
+	<-e.stopped
+	return err
+}
+
+func (e *portableEngine) readStats() Stats {
+	stats := Stats{WorkerCount: runtime.GOMAXPROCS(0)}
+	e.counters.addTo(&stats)
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		stats.BusyTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return stats
+}
+
+// ServeHTTP calls the handler until it returns a response, and sends that.
+func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
+	now := time.Now()
+	request := Request{
+		Method:          source.Method,
+		Host:            source.Host,
+		Range:           source.Header.Get("Range"),
+		IfRange:         source.Header.Get("If-Range"),
+		IfNoneMatch:     source.Header.Get("If-None-Match"),
+		IfModifiedSince: source.Header.Get("If-Modified-Since"),
+		AcceptEncoding:  source.Header.Get("Accept-Encoding"),
+		Authorization:   source.Header.Get("Authorization"),
+		TLS:             source.TLS != nil,
+		ReceivedAt:      now,
+	}
+	target := source.RequestURI
+	if source.URL.IsAbs() {
+		target = source.URL.RequestURI()
+	}
+	request.Path, request.Query, _ = strings.Cut(target, "?")
+
+	result := e.options.Handler.Handle(&request, now)
+	for result.Response == nil {
+		if !e.waitForResult(source.Context(), result) {
+			panic(http.ErrAbortHandler)
+		}
+		request.WaitCount++
+		now = time.Now()
+		result = e.options.Handler.Handle(&request, now)
+	}
+	// An HTTP/1.1 request body is not read, so its connection cannot be reused.
+	if result.Close || source.ProtoMajor == 1 && source.ContentLength != 0 {
+		writer.Header().Set("Connection", "close")
+		_ = http.NewResponseController(writer).SetReadDeadline(now.Add(e.options.HeaderTimeout))
+	}
+	e.sendResponse(writer, result.Response, source.Method == http.MethodHead, now)
+}
+
+// waitForResult blocks until the handler is due again. It returns false if the client has gone.
+func (e *portableEngine) waitForResult(ctx context.Context, result Result) bool {
+	e.counters.waitingRequests.Add(1)
+	defer e.counters.waitingRequests.Add(-1)
+	timer := time.NewTimer(time.Until(result.Deadline))
+	defer timer.Stop()
+	select {
+	case <-result.Wait:
+	case <-timer.C:
+	case <-ctx.Done():
+		return false
+	}
+	return true
+}
+
+func (e *portableEngine) sendResponse(writer http.ResponseWriter, response *Response, omitBody bool, now time.Time) {
+	header := writer.Header()
+	header["Content-Type"] = nil // Disables content sniffing.
+	for _, field := range response.header {
+		header[field.Name] = append(header[field.Name], field.Value)
+	}
+	body := response.body
+	if omitBody {
+		body = nil
+	}
+	e.counters.responses.Add(1)
+	e.counters.responsesInFlight.Add(1)
+	e.counters.unsentBytes.Add(int64(len(body)))
+
+	// SetWriteDeadline fails only on a closed connection, which Write reports too.
+	_ = http.NewResponseController(writer).SetWriteDeadline(now.Add(e.options.computeSendTimeout(len(body))))
+	writer.WriteHeader(response.status)
+	writtenCount, err := writer.Write(body)
+
+	e.counters.responsesInFlight.Add(-1)
+	e.counters.unsentBytes.Add(-int64(len(body)))
+	e.counters.bytesSent.Add(int64(writtenCount))
+	if err == nil {
+		e.counters.recordSendDuration(len(body), time.Since(now))
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		e.counters.slowConsumers.Add(1)
+	}
+}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"syscall"
+)
+
+// Server is a listening transport.
+type Server struct {
+	address net.Addr
+	engine  engine
+}
+
+// engine serves the connections of one listener.
+type engine interface {
+	shutdown(ctx context.Context) error
+	readStats() Stats
+}
+
+// Listen binds options.Address and serves it in the background until Shutdown or Close.
+func Listen(options Options) (*Server, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", options.Address, err)
+	}
+	config := net.ListenConfig{
+		KeepAlive: -1, // IdleTimeout and the write deadlines detect dead peers.
+		Control: func(_, _ string, socket syscall.RawConn) error {
+			var optionError error
+			err := socket.Control(func(fd uintptr) { optionError = configureListener(int(fd), &options) })
+			if err != nil {
+				return err
+			}
+			return optionError
+		},
+	}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", options.Address)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{address: listener.Addr(), engine: startPortableEngine(listener, &options)}, nil
+}
+
+// Addr returns the bound address.
+func (s *Server) Addr() net.Addr { return s.address }
+
+// Stats returns the current measurements. It is cheap enough to call many times a second.
+func (s *Server) Stats() Stats { return s.engine.readStats() }
+
+// Shutdown stops accepting, closes idle connections and lets requests in progress finish, waiting
+// ones included. When ctx ends first, it closes the remaining connections and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error { return s.engine.shutdown(ctx) }
+
+// Close closes the listener and every connection at once.
+func (s *Server) Close() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = s.Shutdown(ctx) // The only error is the cancellation.
+}

@@ -1,0 +1,25 @@
+package transport
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// configureListener sets the TCP options that accepted sockets inherit from the listener fd.
+func configureListener(fd int, options *Options) error {
+	if name := options.CongestionControl; name != "" {
+		if err := unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name); err != nil {
+			return fmt.Errorf("select congestion control %q (see sysctl net.ipv4.tcp_allowed_congestion_control): %w", name, err)
+		}
+	}
+	if rate := options.MaxPacingRate; rate > 0 {
+		if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, rate); err != nil {
+			return fmt.Errorf("set SO_MAX_PACING_RATE to %d: %w", rate, err)
+		}
+	}
+	if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, options.MaxUnsentBytes); err != nil {
+		return fmt.Errorf("set TCP_NOTSENT_LOWAT to %d: %w", options.MaxUnsentBytes, err)
+	}
+	return nil
+}

@@ -1,0 +1,262 @@
+package cache
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Rendition holds the segments of one media playlist.
+type Rendition struct {
+	Name string
+
+	store    *Store
+	snapshot atomic.Pointer[snapshot]
+	changed  Notifier
+
+	// store.mu guards the remaining fields.
+	listingFloor uint64 // no lower MSN may be listed, which keeps the playlist append-only
+	evictedBelow uint64 // no lower MSN is accepted
+	isListing    bool
+	isRemoved    bool
+	byteCount    int64
+}
+
+// snapshot is a rendition's immutable state.
+type snapshot struct {
+	entries    []*Entry // one per MSN, ascending; may have holes and entries above the head
+	superseded []*Entry // other records for MSNs in entries
+	head       *Entry
+	runStart   uint64 // the first MSN of the contiguous run that ends at head
+	window     *Window
+}
+
+func newRendition(store *Store, first *segment.Segment) *Rendition {
+	rendition := &Rendition{Name: first.Rendition, store: store}
+	rendition.snapshot.Store(&snapshot{})
+	return rendition
+}
+
+// Changed returns a channel that closes on the rendition's next change.
+func (r *Rendition) Changed() <-chan struct{} { return r.changed.Changed() }
+
+// Window returns the listed segments, or nil before StartListing.
+func (r *Rendition) Window() *Window { return r.snapshot.Load().window }
+
+// Head returns the newest record that the node may announce. It is never nil.
+func (r *Rendition) Head() *segment.Segment { return r.snapshot.Load().head.Segment }
+
+// Range returns the first MSN of the contiguous run that ends at the head, and the head.
+func (r *Rendition) Range() (first uint64, head *segment.Segment) {
+	current := r.snapshot.Load()
+	return current.runStart, current.head.Segment
+}
+
+// Entries returns one entry per held MSN in ascending order, including those above the head.
+// The slice must not be modified.
+func (r *Rendition) Entries() []*Entry { return r.snapshot.Load().entries }
+
+// Get returns the entry with the given MSN, or nil.
+func (r *Rendition) Get(msn uint64) *Entry {
+	current := r.snapshot.Load()
+	if index, found := current.search(msn); found {
+		return current.entries[index]
+	}
+	return nil
+}
+
+// Find returns the entry with the given MSN and public file name, superseded or not, or nil.
+func (r *Rendition) Find(msn uint64, fileName string) *Entry {
+	if entry := r.Get(msn); entry != nil && entry.FileName() == fileName {
+		return entry
+	}
+	for _, entry := range r.snapshot.Load().superseded {
+		if entry.FileName() == fileName {
+			return entry
+		}
+	}
+	return nil
+}
+
+// FindResource returns the initialization section or key with the given public file name, or nil.
+func (r *Rendition) FindResource(fileName string) *segment.Resource {
+	current := r.snapshot.Load()
+	for _, entries := range [][]*Entry{current.entries, current.superseded} {
+		for _, entry := range slices.Backward(entries) {
+			if resource := entry.resources[fileName]; resource != nil {
+				return resource
+			}
+		}
+	}
+	return nil
+}
+
+// StartListing makes Window return the contiguous run that ends at the head. From then on, the
+// playlist only slides forward: older segments that arrive later are fetchable but not listed.
+func (r *Rendition) StartListing() {
+	r.update(func(*snapshot) bool {
+		wasListing := r.isListing
+		r.isListing = true
+		return !wasListing
+	})
+}
+
+// SkipTo moves the head forward over a hole to the held record msn, and reports whether it did.
+// It refuses a record whose epoch or discontinuity sequence is lower than the head's.
+func (r *Rendition) SkipTo(msn uint64) bool {
+	return r.update(func(next *snapshot) bool {
+		index, found := next.search(msn)
+		if !found || !supersedes(next.entries[index], next.head, 0) {
+			return false
+		}
+		next.head = next.entries[index]
+		return true
+	})
+}
+
+// update applies modify to a copy of the snapshot, and publishes the copy if modify returns true.
+func (r *Rendition) update(modify func(next *snapshot) bool) bool {
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	next := r.snapshot.Load().clone()
+	if r.isRemoved || !modify(next) {
+		return false
+	}
+	r.publish(next)
+	return true
+}
+
+// insert implements Store.Insert. The caller holds store.mu.
+func (r *Rendition) insert(inserted *segment.Segment) bool {
+	if inserted.MSN < r.evictedBelow || r.Find(inserted.MSN, inserted.FileName()) != nil {
+		return false
+	}
+	next, entry := r.snapshot.Load().clone(), newEntry(inserted)
+	index, isOccupied := next.search(inserted.MSN)
+	if !isOccupied {
+		next.entries = slices.Insert(next.entries, index, entry)
+	} else {
+		if inserted.MSN > next.head.MSN && inserted.Epoch.Compare(next.entries[index].Epoch) > 0 {
+			entry, next.entries[index] = next.entries[index], entry
+		}
+		next.superseded = append(next.superseded, entry)
+	}
+	if next.head == nil {
+		next.head = entry
+	}
+	r.publish(next)
+	return true
+}
+
+// countRetained returns the number of entries up to the head.
+func (r *Rendition) countRetained() int {
+	current := r.snapshot.Load()
+	index, _ := current.search(current.head.MSN)
+	return index + 1
+}
+
+// evictOldest drops the oldest entry, which is not the head. The caller holds store.mu.
+func (r *Rendition) evictOldest() {
+	next := r.snapshot.Load().clone()
+	r.evictedBelow = next.entries[0].MSN + 1
+	r.publish(next)
+}
+
+// publish derives the head, the evictions and the window from next's entries, and wakes the waiters.
+// The caller holds store.mu.
+func (r *Rendition) publish(next *snapshot) {
+	next.advanceHead()
+	r.evict(next)
+	headIndex, _ := next.search(next.head.MSN)
+	startIndex := headIndex
+	for startIndex > 0 && next.entries[startIndex].Continues(&next.entries[startIndex-1].Record) {
+		startIndex--
+	}
+	next.runStart = next.entries[startIndex].MSN
+	wasListed := next.window != nil
+	if r.isListing {
+		r.slideWindow(next, next.entries[startIndex:headIndex+1])
+	}
+	r.snapshot.Store(next)
+	r.changed.Notify()
+	r.store.advanced.Notify()
+	if !wasListed && next.window != nil {
+		r.store.changed.Notify()
+	}
+}
+
+// evict keeps at most RetainedSegments entries up to the head, as many above it, and as many superseded ones.
+func (r *Rendition) evict(next *snapshot) {
+	retained := r.store.limits.RetainedSegments
+	headIndex, _ := next.search(next.head.MSN)
+	if excess := headIndex + 1 - retained; excess >= 0 {
+		r.evictedBelow = max(r.evictedBelow, next.entries[excess].MSN)
+	}
+	if excess := len(next.entries) - (headIndex + 1) - retained; excess > 0 {
+		next.entries = slices.Delete(next.entries, headIndex+1, headIndex+1+excess)
+	}
+	isEvicted := func(entry *Entry) bool { return entry.MSN < r.evictedBelow }
+	next.entries = slices.DeleteFunc(next.entries, isEvicted)
+	next.superseded = slices.DeleteFunc(next.superseded, isEvicted)
+	next.superseded = slices.Delete(next.superseded, 0, max(0, len(next.superseded)-retained))
+
+	var byteCount int64
+	for _, entry := range slices.Concat(next.entries, next.superseded) {
+		byteCount += entry.FrameSize()
+	}
+	r.store.byteCount.Add(byteCount - r.byteCount)
+	r.byteCount = byteCount
+}
+
+// slideWindow lists the newest part of run, the contiguous entries that end at the head.
+func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
+	window := &Window{}
+	for len(run) > 0 && run[len(run)-1].Kind == segment.KindEnd {
+		run, window.Ended = run[:len(run)-1], true
+	}
+	for _, entry := range slices.Backward(run) {
+		if entry.Kind == segment.KindEnd || entry.MSN < r.listingFloor || len(window.Segments) == r.store.limits.ListedSegments {
+			break
+		}
+		window.Segments = append(window.Segments, entry.Segment)
+	}
+	slices.Reverse(window.Segments)
+	if len(window.Segments) == 0 {
+		next.window = nil // Only an end marker is held. Backfill brings the segments before it.
+		return
+	}
+	r.listingFloor = window.First().MSN
+	if previous := next.window; previous == nil || previous.Ended != window.Ended || !slices.Equal(previous.Segments, window.Segments) {
+		next.window = window
+	}
+}
+
+func (s *snapshot) clone() *snapshot {
+	cloned := *s
+	cloned.entries, cloned.superseded = slices.Clone(s.entries), slices.Clone(s.superseded)
+	return &cloned
+}
+
+func (s *snapshot) search(msn uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(s.entries, msn, func(entry *Entry, target uint64) int { return cmp.Compare(entry.MSN, target) })
+}
+
+// advanceHead moves the head through contiguous entries. After a fork it resumes at the first record
+// that has a discontinuity relative to the head.
+func (s *snapshot) advanceHead() {
+	index, _ := s.search(s.head.MSN)
+	for index++; index < len(s.entries) && s.entries[index].MSN == s.entries[index-1].MSN+1; index++ {
+		if entry := s.entries[index]; entry.Continues(&s.head.Record) || supersedes(entry, s.head, 1) {
+			s.head = entry
+		}
+	}
+}
+
+// supersedes reports whether the head may move from head to candidate, whose discontinuity sequence
+// must be greater by at least minDiscontinuities.
+func supersedes(candidate, head *Entry, minDiscontinuities uint64) bool {
+	return candidate.MSN > head.MSN && candidate.Epoch.Compare(head.Epoch) >= 0 &&
+		candidate.DiscontinuitySequence >= head.DiscontinuitySequence+minDiscontinuities
+}

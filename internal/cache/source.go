@@ -1,0 +1,28 @@
+package cache
+
+// State tells whether a node's playlists may be served.
+type State int32
+
+const (
+	// StateCatchingUp means that the node has just started or was paused. Playlist requests wait.
+	StateCatchingUp State = iota
+	// StateServing means that the node reaches a parent or is a recovered origin, even if no input arrives.
+	StateServing
+	// StateIsolated means that the node reaches no parent. Playlist requests get 503; segments are still served.
+	StateIsolated
+)
+
+func (s State) String() string { return [...]string{"catching up", "serving", "isolated"}[s] }
+
+// Source fills a Store. Its methods never block, and any number of calls cause at most one upstream
+// fetch per segment. A caller waits for the result on the Changed channel of the rendition, or of the
+// store while the rendition is absent. The store's channel also signals a change of State.
+type Source interface {
+	// Follow records demand for stream and reports whether the stream exists. Demand expires, so every
+	// playlist request calls it. It is cheap and does not keep the string.
+	Follow(stream string) bool
+	// Fetch asks for a segment that the store lacks, and reports whether it may still arrive. It is
+	// true for an MSN above the head, and for a followed stream that has not been loaded yet.
+	Fetch(stream, rendition string, msn uint64) bool
+	State() State
+}

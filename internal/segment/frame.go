@@ -1,0 +1,161 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+)
+
+// A frame is a segment's form on the wire and on disk:
+//
+//	"SGR1" | record size (uint32, big-endian) | body size (likewise) | digest (32 bytes) | record (JSON) | body
+//
+// The digest is the SHA-256 of the frame without the digest field. Nodes forward the record's bytes as
+// they received them, so fields added by a later release survive an older node.
+const (
+	frameMagic   = "SGR1"
+	digestOffset = 12
+	preambleSize = digestOffset + sha256.Size
+
+	// MaxRecordSize bounds the encoded record, embedded resources included.
+	MaxRecordSize = 1 << 20
+	// MaxBodySize bounds a segment's bytes.
+	MaxBodySize = 64 << 20
+	// MaxFrameSize bounds a whole frame.
+	MaxFrameSize = preambleSize + MaxRecordSize + MaxBodySize
+)
+
+// ErrCorrupt marks a frame that arrived whole enough to be judged and is wrong.
+var ErrCorrupt = errors.New("corrupt segment")
+
+// Digest is the SHA-256 of a segment's record and body.
+type Digest [sha256.Size]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// MarshalText encodes the digest as hexadecimal digits.
+func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText decodes the result of MarshalText.
+func (d *Digest) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(d) {
+		return fmt.Errorf("digest has %d characters, expected %d", len(text), 2*len(d))
+	}
+	_, err := hex.Decode(d[:], text)
+	return err
+}
+
+// Segment is a verified record with its bytes. Only Seal and Read create one, and nobody modifies it.
+type Segment struct {
+	Record
+	Body   []byte
+	Digest Digest
+
+	head     []byte // the frame up to the body
+	fileName string
+}
+
+// Seal computes the digest of record and body. The segment keeps body, which the caller must not modify.
+func Seal(record Record, body []byte) (*Segment, error) {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return nil, fmt.Errorf("encode record: %w", err)
+	}
+	if err := checkSizes(uint64(len(encoded)), uint64(len(body))); err != nil {
+		return nil, err
+	}
+	head := make([]byte, preambleSize, preambleSize+len(encoded))
+	copy(head, frameMagic)
+	binary.BigEndian.PutUint32(head[4:], uint32(len(encoded)))
+	binary.BigEndian.PutUint32(head[8:], uint32(len(body)))
+	head = append(head, encoded...)
+	digest := computeDigest(head, body)
+	copy(head[digestOffset:], digest[:])
+	return decodeFrame(head, body)
+}
+
+// Read reads and verifies one frame. The error wraps ErrCorrupt if the frame is wrong, and is the
+// reader's error (io.ErrUnexpectedEOF for a truncated frame) otherwise.
+func Read(reader io.Reader) (*Segment, error) {
+	var preamble [preambleSize]byte
+	if _, err := io.ReadFull(reader, preamble[:]); err != nil {
+		return nil, fmt.Errorf("read frame preamble: %w", err)
+	}
+	if string(preamble[:4]) != frameMagic {
+		return nil, fmt.Errorf("%w: format %q, expected %q", ErrCorrupt, preamble[:4], frameMagic)
+	}
+	recordSize, bodySize := binary.BigEndian.Uint32(preamble[4:]), binary.BigEndian.Uint32(preamble[8:])
+	if err := checkSizes(uint64(recordSize), uint64(bodySize)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	headSize := preambleSize + int(recordSize)
+	frame := make([]byte, headSize+int(bodySize))
+	copy(frame, preamble[:])
+	if _, err := io.ReadFull(reader, frame[preambleSize:]); err != nil {
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return nil, fmt.Errorf("read frame of %d bytes: %w", len(frame), err)
+	}
+	head, body := frame[:headSize:headSize], frame[headSize:]
+	if expected, actual := Digest(preamble[digestOffset:]), computeDigest(head, body); actual != expected {
+		return nil, fmt.Errorf("%w: digest mismatch: expected %.16s, got %.16s", ErrCorrupt, expected, actual)
+	}
+	decoded, err := decodeFrame(head, body)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return decoded, nil
+}
+
+// FrameSize returns the number of bytes that WriteTo writes.
+func (s *Segment) FrameSize() int64 { return int64(len(s.head) + len(s.Body)) }
+
+// FrameParts returns the frame as two slices, which the caller must not modify.
+func (s *Segment) FrameParts() (head, body []byte) { return s.head, s.Body }
+
+// WriteTo writes the segment's frame.
+func (s *Segment) WriteTo(writer io.Writer) (int64, error) {
+	headCount, err := writer.Write(s.head)
+	if err != nil {
+		return int64(headCount), err
+	}
+	bodyCount, err := writer.Write(s.Body)
+	return int64(headCount + bodyCount), err
+}
+
+func checkSizes(recordSize, bodySize uint64) error {
+	if recordSize > MaxRecordSize {
+		return fmt.Errorf("record of %d bytes exceeds the limit of %d", recordSize, MaxRecordSize)
+	}
+	if bodySize > MaxBodySize {
+		return fmt.Errorf("body of %d bytes exceeds the limit of %d", bodySize, MaxBodySize)
+	}
+	return nil
+}
+
+func computeDigest(head, body []byte) Digest {
+	hash := sha256.New()
+	hash.Write(head[:digestOffset])
+	hash.Write(head[preambleSize:])
+	hash.Write(body)
+	return Digest(hash.Sum(nil))
+}
+
+// decodeFrame builds the segment from the encoded record, so that the sealer and every reader see equal fields.
+func decodeFrame(head, body []byte) (*Segment, error) {
+	decoded := &Segment{Body: body, Digest: Digest(head[digestOffset:preambleSize]), head: head}
+	if err := json.Unmarshal(head[preambleSize:], &decoded.Record); err != nil {
+		return nil, fmt.Errorf("decode record: %w", err)
+	}
+	if err := decoded.validate(len(body)); err != nil {
+		return nil, fmt.Errorf("invalid record: %w", err)
+	}
+	decoded.fileName = formatFileName(strconv.FormatUint(decoded.MSN, 10)+"-", decoded.Digest, decoded.Extension)
+	return decoded, nil
+}

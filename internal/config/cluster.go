@@ -1,0 +1,176 @@
+// Package config reads, validates and generates the cluster file, the one YAML
+// document that every node, publisher and command of a cluster shares.
+package config
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// FormatVersion is the only value of the version key that this program reads.
+const FormatVersion = 1
+
+// Tier is a node's level in the relay tree.
+type Tier string
+
+// The tiers, from the encoder to the viewers.
+const (
+	TierOrigin   Tier = "origin"
+	TierShield   Tier = "shield"
+	TierRegional Tier = "regional"
+	TierEdge     Tier = "edge"
+)
+
+// ListTiers returns every tier, origins first.
+func ListTiers() []Tier {
+	return []Tier{TierOrigin, TierShield, TierRegional, TierEdge}
+}
+
+// Cluster is a validated cluster file with its defaults applied. Callers treat it as immutable.
+type Cluster struct {
+	Version int `yaml:"version"`
+	// CredentialsDirectory holds one bundle per identity; see package credentials.
+	CredentialsDirectory Path `yaml:"credentials_directory"`
+	// DrainTimeout bounds the time from SIGTERM to a node's exit.
+	DrainTimeout time.Duration `yaml:"drain_timeout"`
+	Window       Window        `yaml:"window"`
+	Ingest       Ingest        `yaml:"ingest"`
+	Viewer       Viewer        `yaml:"viewer"`
+	// Streams holds per-stream settings. A stream does not need an entry.
+	Streams []Stream `yaml:"streams"`
+	Nodes   []Node   `yaml:"nodes"`
+
+	// Digest identifies the file's content, so that status can show which nodes hold an old file.
+	Digest string `yaml:"-"`
+}
+
+// Window limits what each node lists and keeps.
+type Window struct {
+	// ListedSegments is the length of a media playlist.
+	ListedSegments int `yaml:"listed_segments"`
+	// RetainedSegments is the number of fetchable segments per rendition, listed ones included.
+	RetainedSegments int `yaml:"retained_segments"`
+	// MaxBytes bounds the segment bytes that one node holds over all streams.
+	MaxBytes ByteSize `yaml:"max_bytes"`
+}
+
+// Ingest configures the publishers.
+type Ingest struct {
+	// AllowedStreams lists the accepted stream names. Empty accepts every valid name.
+	AllowedStreams []string `yaml:"allowed_streams"`
+	// MaxSegmentSize bounds the body of one upload.
+	MaxSegmentSize ByteSize `yaml:"max_segment_size"`
+	// EndGracePeriod is how long EXT-X-ENDLIST is withheld in case the encoder restarts.
+	EndGracePeriod time.Duration `yaml:"end_grace_period"`
+	// TLSCert and TLSKey are the PEM files of the ingest listener. Both or neither are set.
+	TLSCert Path `yaml:"tls_cert"`
+	TLSKey  Path `yaml:"tls_key"`
+}
+
+// Stream holds the settings of one stream.
+type Stream struct {
+	Name string `yaml:"name"`
+	// Prewarm makes every node follow the stream before it has viewers.
+	Prewarm bool `yaml:"prewarm"`
+	// IngestTokenSHA256 lists the hexadecimal SHA-256 digests of the accepted ingest tokens.
+	// The file is copied to every node, so it never holds a token itself.
+	IngestTokenSHA256 []string `yaml:"ingest_token_sha256"`
+	// JWT, when not nil, is required at join.
+	JWT *JWT `yaml:"jwt"`
+}
+
+// Node describes one relay process.
+type Node struct {
+	Name string `yaml:"name"`
+	Tier Tier   `yaml:"tier"`
+	// Zone is a slash-separated location such as "eu/paris". A longer common prefix is nearer.
+	Zone string `yaml:"zone"`
+	// Disabled removes the node from every ranking without moving other nodes' children.
+	Disabled bool `yaml:"disabled"`
+	// Listen is the viewer listener's address, and URL its base URL without a trailing slash.
+	Listen string `yaml:"listen"`
+	URL    string `yaml:"url"`
+	// PeerListen is the mutual TLS listener's address, and PeerAddress the host:port that peers dial.
+	PeerListen  string `yaml:"peer_listen"`
+	PeerAddress string `yaml:"peer_address"`
+	// AdminListen is the unauthenticated admin listener's address, and AdminURL its base URL.
+	AdminListen string `yaml:"admin_listen"`
+	AdminURL    string `yaml:"admin_url"`
+
+	ViewerOverrides `yaml:",inline"`
+}
+
+// Path is a file path. Load makes it absolute, relative to the cluster file's directory.
+type Path string
+
+func (p Path) resolve(baseDirectory string) Path {
+	if p == "" || filepath.IsAbs(string(p)) {
+		return p
+	}
+	return Path(filepath.Join(baseDirectory, string(p)))
+}
+
+// NewDefaultCluster returns the value of every key that a file omits. It has no nodes.
+func NewDefaultCluster() *Cluster {
+	return &Cluster{
+		Version:              FormatVersion,
+		CredentialsDirectory: "credentials",
+		DrainTimeout:         30 * time.Second,
+		Window:               Window{ListedSegments: 30, RetainedSegments: 61, MaxBytes: 2 * GiB},
+		Ingest:               Ingest{MaxSegmentSize: 64 * MiB, EndGracePeriod: time.Minute},
+		Viewer:               newDefaultViewer(),
+	}
+}
+
+// FindNode returns the node called name, enabled or not.
+func (c *Cluster) FindNode(name string) (Node, bool) {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return Node{}, false
+	}
+	return c.Nodes[index], true
+}
+
+// ListEnabledNodes returns the enabled nodes of tier in file order.
+func (c *Cluster) ListEnabledNodes(tier Tier) []Node {
+	var nodes []Node
+	for _, node := range c.Nodes {
+		if node.Tier == tier && !node.Disabled {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// GetStream returns the settings of the stream called name, or the defaults if it has no entry.
+func (c *Cluster) GetStream(name string) Stream {
+	for _, stream := range c.Streams {
+		if stream.Name == name {
+			return stream
+		}
+	}
+	return Stream{Name: name}
+}
+
+// AllowsStream reports whether AllowedStreams admits name. It does not check the name's syntax.
+func (i Ingest) AllowsStream(name string) bool {
+	return len(i.AllowedStreams) == 0 || slices.Contains(i.AllowedStreams, name)
+}
+
+// AcceptsIngestToken reports whether the digest of token is in IngestTokenSHA256.
+func (s Stream) AcceptsIngestToken(token string) bool {
+	actual := []byte(HashIngestToken(token))
+	return token != "" && slices.ContainsFunc(s.IngestTokenSHA256, func(expected string) bool {
+		return subtle.ConstantTimeCompare([]byte(expected), actual) == 1
+	})
+}
+
+// HashIngestToken returns the form of token that IngestTokenSHA256 lists.
+func HashIngestToken(token string) string {
+	digest := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(digest[:])
+}

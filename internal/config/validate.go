@@ -1,0 +1,87 @@
+package config
+
+import (
+	"regexp"
+	"strings"
+	"time"
+)
+
+// MaxOrigins is the largest number of enabled origins: each origin has at most one peer.
+const MaxOrigins = 2
+
+const streamNameRule = "1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
+
+var (
+	streamNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	sha256Pattern     = regexp.MustCompile(`^[0-9a-f]{64}$`)
+)
+
+// validate reports every inconsistent value, and fills in the node addresses that are derived.
+func (c *Cluster) validate(report *errorReport) {
+	if c.Version != FormatVersion {
+		report.add(keyPath{"version"}, "expected %d, got %d", FormatVersion, c.Version)
+	}
+	if c.CredentialsDirectory == "" {
+		report.add(keyPath{"credentials_directory"}, "expected a directory path")
+	}
+	if c.DrainTimeout > time.Hour {
+		report.add(keyPath{"drain_timeout"}, "expected at most 1h, got %s", c.DrainTimeout)
+	}
+	c.Window.validate(report, keyPath{"window"})
+	c.Ingest.validate(report, keyPath{"ingest"})
+	if c.Ingest.MaxSegmentSize > c.Window.MaxBytes {
+		report.add(keyPath{"window", "max_bytes"}, "expected at least ingest.max_segment_size (%s), got %s", c.Ingest.MaxSegmentSize, c.Window.MaxBytes)
+	}
+	c.Viewer.validate(report, keyPath{"viewer"})
+	c.validateStreams(report)
+	c.validateNodes(report)
+}
+
+func (w Window) validate(report *errorReport, key keyPath) {
+	// RFC 8216 section 6.2.2: a live playlist spans at least three target durations.
+	if w.ListedSegments < 3 || w.ListedSegments > 1000 {
+		report.add(key.join("listed_segments"), "expected 3 to 1000, got %d", w.ListedSegments)
+	}
+	if w.RetainedSegments <= w.ListedSegments || w.RetainedSegments > 4000 {
+		report.add(key.join("retained_segments"), "expected more than listed_segments (%d) and at most 4000, got %d", w.ListedSegments, w.RetainedSegments)
+	}
+}
+
+func (i Ingest) validate(report *errorReport, key keyPath) {
+	for index, name := range i.AllowedStreams {
+		validateStreamName(report, key.join("allowed_streams", index), name)
+	}
+	if i.MaxSegmentSize < KiB || i.MaxSegmentSize > 256*MiB {
+		report.add(key.join("max_segment_size"), "expected 1KiB to 256MiB, got %s", i.MaxSegmentSize)
+	}
+	report.requireBoth(key, "tls_cert", i.TLSCert, "tls_key", i.TLSKey)
+}
+
+func (c *Cluster) validateStreams(report *errorReport) {
+	firstIndexes := map[string]int{}
+	for index, stream := range c.Streams {
+		key := keyPath{"streams", index}
+		validateStreamName(report, key.join("name"), stream.Name)
+		if firstIndex, found := firstIndexes[stream.Name]; found {
+			report.add(key.join("name"), "duplicate stream %q; first listed on line %d", stream.Name, report.findLine(keyPath{"streams", firstIndex}))
+		} else {
+			firstIndexes[stream.Name] = index
+		}
+		for digestIndex, digest := range stream.IngestTokenSHA256 {
+			stream.IngestTokenSHA256[digestIndex] = strings.ToLower(digest)
+			if !sha256Pattern.MatchString(stream.IngestTokenSHA256[digestIndex]) {
+				// The value is omitted because it may be the token itself.
+				report.add(key.join("ingest_token_sha256", digestIndex), "expected the 64 hexadecimal digits that segrelay token prints")
+			}
+		}
+		if stream.JWT != nil {
+			stream.JWT.validate(report, key.join("jwt"))
+		}
+	}
+}
+
+func validateStreamName(report *errorReport, key keyPath, name string) {
+	if !streamNamePattern.MatchString(name) {
+		report.add(key, "expected %s, got %q", streamNameRule, name)
+	}
+}

@@ -1,0 +1,153 @@
+package config
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The identities that have a credential bundle but are not nodes.
+const (
+	PublisherName = "publisher"
+	OperatorName  = "operator"
+)
+
+var (
+	nodeNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*$`)
+	zonePattern     = regexp.MustCompile(`^([\w.-]+(/[\w.-]+)*)?$`)
+	hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)
+)
+
+func (c *Cluster) validateNodes(report *errorReport) {
+	firstIndexes := make(map[string]int, len(c.Nodes))
+	// requireUnique reports a value that an earlier key of any node already uses in namespace.
+	requireUnique := func(index int, field, namespace, value string) {
+		if firstIndex, found := firstIndexes[namespace+" "+value]; found {
+			report.add(keyPath{"nodes", index, field}, "%q is already used by %s on line %d",
+				value, c.Nodes[firstIndex].Name, report.findLine(keyPath{"nodes", firstIndex}))
+			return
+		}
+		firstIndexes[namespace+" "+value] = index
+	}
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		previousErrorCount := report.errorCount
+		node.validate(report, keyPath{"nodes", index}, c.GetViewer(*node).TLSCert != "")
+		if report.errorCount > previousErrorCount {
+			continue
+		}
+		requireUnique(index, "name", "name", node.Name)
+		requireUnique(index, "peer_address", "peer_address", node.PeerAddress)
+		if report.errorCount > previousErrorCount {
+			continue
+		}
+		// Nodes whose peer addresses have the same host share that host's ports.
+		host, _, _ := net.SplitHostPort(node.PeerAddress)
+		requireUnique(index, "listen", "port "+host, node.Listen)
+		requireUnique(index, "peer_listen", "port "+host, node.PeerListen)
+		requireUnique(index, "admin_listen", "port "+host, node.AdminListen)
+	}
+	if count := len(c.ListEnabledNodes(TierOrigin)); report.errorCount == 0 && (count < 1 || count > MaxOrigins) {
+		report.add(keyPath{"nodes"}, "expected 1 or %d enabled nodes with tier origin, got %d", MaxOrigins, count)
+	}
+}
+
+// validate checks one node and derives URL, PeerAddress and AdminURL where they are omitted.
+func (n *Node) validate(report *errorReport, key keyPath, servesTLS bool) {
+	if len(n.Name) > 63 || !nodeNamePattern.MatchString(n.Name) {
+		report.add(key.join("name"), "expected 1 to 63 lowercase letters, digits, '.' or '-', starting with a letter or digit, got %q", n.Name)
+	}
+	if n.Name == PublisherName || n.Name == OperatorName {
+		report.add(key.join("name"), "%q is reserved for a credential bundle; expected another name", n.Name)
+	}
+	if !slices.Contains(ListTiers(), n.Tier) {
+		report.add(key.join("tier"), "expected origin, shield, regional or edge, got %q", n.Tier)
+	}
+	if !zonePattern.MatchString(n.Zone) {
+		report.add(key.join("zone"), "expected letters, digits, '.', '_' or '-' in parts separated by '/', such as eu/paris, got %q", n.Zone)
+	}
+	previousErrorCount := report.errorCount
+	check := func(field string, err error) {
+		if err != nil {
+			report.add(key.join(field), "%v", err)
+		}
+	}
+	check("listen", validateListenAddress(n.Listen))
+	check("peer_listen", validateListenAddress(n.PeerListen))
+	check("admin_listen", validateListenAddress(n.AdminListen))
+	if report.errorCount > previousErrorCount {
+		return
+	}
+	if n.URL == "" && servesTLS {
+		n.URL = "https://" + n.Listen
+	} else if n.URL == "" {
+		n.URL = "http://" + n.Listen
+	}
+	if n.PeerAddress == "" {
+		n.PeerAddress = n.PeerListen
+	}
+	if n.AdminURL == "" {
+		host, port, _ := net.SplitHostPort(n.AdminListen)
+		if isWildcardHost(host) {
+			host, _, _ = net.SplitHostPort(n.PeerAddress)
+		}
+		n.AdminURL = "http://" + net.JoinHostPort(host, port)
+	}
+	n.URL, n.AdminURL = strings.TrimSuffix(n.URL, "/"), strings.TrimSuffix(n.AdminURL, "/")
+	check("url", validateBaseURL(n.URL))
+	if servesTLS && strings.HasPrefix(n.URL, "http://") {
+		report.add(key.join("url"), "expected an https URL because viewer.tls_cert is set, got %q", n.URL)
+	}
+	if err := validateDialAddress(n.PeerAddress); err != nil {
+		check("peer_address", err)
+	} else {
+		check("admin_url", validateBaseURL(n.AdminURL))
+	}
+}
+
+func validateListenAddress(address string) error {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil || !isValidHost(host) || !isValidPort(portText) {
+		return fmt.Errorf("expected host:port with a port from 1 to 65535, such as 10.0.0.5:8080, got %q", address)
+	}
+	return nil
+}
+
+func validateDialAddress(address string) error {
+	if host, _, err := net.SplitHostPort(address); err == nil && isWildcardHost(host) {
+		return fmt.Errorf("expected the host:port that other nodes dial, got the wildcard address %q", address)
+	}
+	return validateListenAddress(address)
+}
+
+func validateBaseURL(text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || text != parsed.Scheme+"://"+parsed.Host ||
+		!isValidHost(parsed.Hostname()) || (parsed.Port() != "" && !isValidPort(parsed.Port())) {
+		return fmt.Errorf("expected http://host[:port] or https://host[:port] without a path, got %q", text)
+	}
+	if isWildcardHost(parsed.Hostname()) {
+		return fmt.Errorf("expected the URL that clients use, got the wildcard address %q", text)
+	}
+	return nil
+}
+
+func isValidPort(text string) bool {
+	port, err := strconv.ParseUint(text, 10, 16)
+	return err == nil && port != 0
+}
+
+func isValidHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || hostNamePattern.MatchString(host)
+}
+
+func isWildcardHost(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "" || (err == nil && address.IsUnspecified())
+}

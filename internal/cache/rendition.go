@@ -18,7 +18,6 @@ type Rendition struct {
 
 	// store.mu guards the remaining fields.
 	listingFloor uint64 // no lower MSN may be listed, which keeps the playlist append-only
-	evictedBelow uint64 // no lower MSN is accepted
 	isListing    bool
 	isRemoved    bool
 	byteCount    int64
@@ -30,6 +29,7 @@ type snapshot struct {
 	superseded []*Entry // other records for MSNs in entries
 	head       *Entry
 	runStart   uint64 // the first MSN of the contiguous run that ends at head
+	floor      uint64 // every lower MSN has been evicted and is no longer accepted
 	window     *Window
 }
 
@@ -53,6 +53,9 @@ func (r *Rendition) Range() (first uint64, head *segment.Segment) {
 	current := r.snapshot.Load()
 	return current.runStart, current.head.Segment
 }
+
+// Floor returns the lowest MSN that the rendition still accepts.
+func (r *Rendition) Floor() uint64 { return r.snapshot.Load().floor }
 
 // Entries returns one entry per held MSN in ascending order, including those above the head.
 // The slice must not be modified.
@@ -130,7 +133,7 @@ func (r *Rendition) update(modify func(next *snapshot) bool) bool {
 
 // insert implements Store.Insert. The caller holds store.mu.
 func (r *Rendition) insert(inserted *segment.Segment) bool {
-	if inserted.MSN < r.evictedBelow || r.Find(inserted.MSN, inserted.FileName()) != nil {
+	if inserted.MSN < r.Floor() || r.Find(inserted.MSN, inserted.FileName()) != nil {
 		return false
 	}
 	next, entry := r.snapshot.Load().clone(), newEntry(inserted)
@@ -160,7 +163,7 @@ func (r *Rendition) countRetained() int {
 // evictOldest drops the oldest entry, which is not the head. The caller holds store.mu.
 func (r *Rendition) evictOldest() {
 	next := r.snapshot.Load().clone()
-	r.evictedBelow = next.entries[0].MSN + 1
+	next.floor = next.entries[0].MSN + 1
 	r.publish(next)
 }
 
@@ -192,12 +195,12 @@ func (r *Rendition) evict(next *snapshot) {
 	retained := r.store.limits.RetainedSegments
 	headIndex, _ := next.search(next.head.MSN)
 	if excess := headIndex + 1 - retained; excess >= 0 {
-		r.evictedBelow = max(r.evictedBelow, next.entries[excess].MSN)
+		next.floor = max(next.floor, next.entries[excess].MSN)
 	}
 	if excess := len(next.entries) - (headIndex + 1) - retained; excess > 0 {
 		next.entries = slices.Delete(next.entries, headIndex+1, headIndex+1+excess)
 	}
-	isEvicted := func(entry *Entry) bool { return entry.MSN < r.evictedBelow }
+	isEvicted := func(entry *Entry) bool { return entry.MSN < next.floor }
 	next.entries = slices.DeleteFunc(next.entries, isEvicted)
 	next.superseded = slices.DeleteFunc(next.superseded, isEvicted)
 	next.superseded = slices.Delete(next.superseded, 0, max(0, len(next.superseded)-retained))

@@ -1,0 +1,184 @@
+package peer
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const minReconnectDelay = 25 * time.Millisecond
+
+// LinkOptions configure a Link.
+type LinkOptions struct {
+	Address string
+	TLS     *tls.Config
+	// MaxReconnectDelay bounds the backoff between connection attempts. The default is 500 ms.
+	MaxReconnectDelay time.Duration
+	// BuildReport returns the next report, with Summaries only if withSummaries is true. It may be nil.
+	BuildReport func(withSummaries bool) Report
+	// OnChange is called after the link's state has changed. It must not block. It may be nil.
+	OnChange func()
+}
+
+// LinkState is a snapshot of a Link. Conn and Err are both nil during the first connection attempt.
+type LinkState struct {
+	// Conn is set from the first announcement on a connection until that connection breaks.
+	Conn *Conn
+	// Err is why the last connection or attempt failed. It is nil while Conn is set.
+	Err          error
+	Announcement Announcement
+	// Siblings are the loads of the edges that watch the same node, this one included.
+	Siblings []Load
+	// ActivityCount changes whenever bytes arrive.
+	ActivityCount uint64
+}
+
+// Link keeps a connection and a watch open to one node, and reconnects until Close.
+type Link struct {
+	options   LinkOptions
+	state     atomic.Pointer[LinkState]
+	reportDue chan struct{}
+	cancel    context.CancelFunc
+}
+
+// OpenLink starts connecting.
+func OpenLink(options LinkOptions) *Link {
+	ctx, cancel := context.WithCancel(context.Background())
+	link := &Link{options: options, reportDue: make(chan struct{}, 1), cancel: cancel}
+	link.state.Store(&LinkState{})
+	go link.run(ctx)
+	return link
+}
+
+// State returns the link's present state.
+func (l *Link) State() LinkState {
+	state := *l.state.Load()
+	if state.Conn != nil {
+		state.ActivityCount = state.Conn.byteCount.Load()
+	}
+	return state
+}
+
+// SendReport sends the next report now instead of at the end of its interval.
+func (l *Link) SendReport() { signal(l.reportDue) }
+
+// Close ends the watch and aborts the requests on its connection. It does not block.
+func (l *Link) Close() { l.cancel() }
+
+func (l *Link) run(ctx context.Context) {
+	delay := minReconnectDelay
+	for {
+		startedAt := time.Now()
+		err := l.watch(ctx)
+		if l.state.Load().Conn != nil && time.Since(startedAt) > time.Second {
+			delay = minReconnectDelay
+		}
+		l.publish(LinkState{Err: err})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+		delay = min(2*delay, cmp.Or(l.options.MaxReconnectDelay, 500*time.Millisecond))
+	}
+}
+
+// watch runs one connection and returns the reason for its end.
+func (l *Link) watch(ctx context.Context) error {
+	conn, err := Dial(ctx, l.options.Address, l.options.TLS)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reports, reportWriter := io.Pipe()
+	context.AfterFunc(ctx, func() {
+		reports.Close()
+		conn.Close()
+	})
+	go l.writeReports(ctx, reportWriter)
+
+	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch", reports)
+	if err != nil {
+		return fmt.Errorf("open watch: %w", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("open watch: %w", NewStatusError(response))
+	}
+	state := LinkState{Conn: conn}
+	err = readLines(response.Body, func(message watchMessage) {
+		if message.Announcement != nil {
+			state.Announcement = *message.Announcement
+		}
+		if message.Siblings != nil {
+			state.Siblings = *message.Siblings
+		}
+		l.publish(state)
+	})
+	return fmt.Errorf("watch: %w", err)
+}
+
+func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
+	if l.options.BuildReport == nil {
+		return
+	}
+	encoder := json.NewEncoder(writer)
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	var summariesSentAt time.Time
+	for {
+		report := l.options.BuildReport(time.Since(summariesSentAt) > summaryInterval-reportInterval/2)
+		if len(report.Summaries) > 0 {
+			summariesSentAt = time.Now()
+		}
+		if encoder.Encode(report) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-l.reportDue:
+		}
+	}
+}
+
+func (l *Link) publish(state LinkState) {
+	l.state.Store(&state)
+	if l.options.OnChange != nil {
+		l.options.OnChange()
+	}
+}
+
+// readLines decodes each non-empty line of reader as JSON. It always returns an error, io.EOF at a clean end.
+func readLines[Message any](reader io.Reader, handle func(Message)) error {
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, maxWatchLineBytes)
+	for scanner.Scan() {
+		if len(scanner.Bytes()) == 0 {
+			continue
+		}
+		var message Message
+		if err := json.Unmarshal(scanner.Bytes(), &message); err != nil {
+			return cmp.Or(scanner.Err(), err)
+		}
+		handle(message)
+	}
+	return cmp.Or(scanner.Err(), io.EOF)
+}
+
+// signal wakes the receiver of a channel with capacity 1 without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

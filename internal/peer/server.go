@@ -1,0 +1,216 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// NodeRoles are the roles that may read segments.
+var NodeRoles = []credentials.Role{credentials.RoleOrigin, credentials.RoleShield, credentials.RoleRegional, credentials.RoleEdge}
+
+// Source is a cache.Source that can describe itself to watchers.
+type Source interface {
+	cache.Source
+	// BuildCatalog returns the present catalog. The server asks after every change to the store, after
+	// Refresh, and at every heartbeat.
+	BuildCatalog() Catalog
+}
+
+// ServerOptions configure a Server.
+type ServerOptions struct {
+	Address    string
+	TLS        *tls.Config
+	Store      *cache.Store
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Server answers other nodes, and on origins publishers and operators.
+type Server struct {
+	store    *cache.Store
+	source   Source
+	mux      *http.ServeMux
+	server   *http.Server
+	listener net.Listener
+
+	segmentsSent prometheus.Counter
+	bytesSent    prometheus.Counter
+	controlBytes prometheus.Counter
+
+	isDraining atomic.Bool
+	fetchCount atomic.Int64
+	stop       context.CancelFunc
+
+	feed        atomic.Pointer[feed]
+	feedChanged cache.Notifier
+	refreshDue  chan struct{}
+
+	mu       sync.Mutex
+	watchers map[*watcher]struct{}
+}
+
+// Listen binds the address. Connections wait until Start.
+func Listen(options ServerOptions) (*Server, error) {
+	listener, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", options.Address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	metrics := promauto.With(options.Registerer)
+	s := &Server{
+		store: options.Store, mux: http.NewServeMux(), listener: listener,
+		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{},
+		stop: func() {},
+		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
+		bytesSent: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "segrelay_peer_segment_bytes_sent_total", Help: "Bytes of segments sent to other nodes."}),
+		controlBytes: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "segrelay_peer_watch_bytes_total", Help: "Bytes of the watches that other nodes hold on this node, in both directions."}),
+	}
+	s.server = &http.Server{
+		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
+	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
+	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegment)
+	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
+	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
+	return s, nil
+}
+
+// Handle adds a route that only certificates with one of roles may use.
+func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.HandlerFunc) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if identity, err := credentials.IdentifyPeer(r.TLS); err != nil || !slices.Contains(roles, identity.Role) {
+			http.Error(w, fmt.Sprintf("%s requires a certificate with one of the roles %v", pattern, roles), http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	})
+}
+
+// Start begins to answer from source.
+func (s *Server) Start(source Source) {
+	ctx, stop := context.WithCancel(context.Background())
+	s.source, s.stop = source, stop
+	go s.runFeed(ctx)
+	go func() { _ = s.server.ServeTLS(s.listener, "", "") }()
+}
+
+// Addr returns the bound address.
+func (s *Server) Addr() net.Addr { return s.listener.Addr() }
+
+// Drain asks the children to move, and returns when none uses this node as its parent or waits for a
+// segment, or when ctx ends. The node serves on until Close.
+func (s *Server) Drain(ctx context.Context) {
+	s.isDraining.Store(true)
+	s.Refresh()
+	ticker := time.NewTicker(HeartbeatInterval)
+	defer ticker.Stop()
+	for s.CountChildren() > 0 || s.fetchCount.Load() > 0 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// Close closes the listener and every connection.
+func (s *Server) Close() {
+	s.stop()
+	_ = s.server.Close()
+	_ = s.listener.Close()
+}
+
+// serveSegment waits for a segment at or below the head. A record above the head may still be superseded.
+func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
+	stream, renditionName := r.PathValue("stream"), r.PathValue("rendition")
+	msn, err := strconv.ParseUint(r.PathValue("msn"), 10, 64)
+	if err != nil {
+		http.Error(w, "invalid MSN", http.StatusBadRequest)
+		return
+	}
+	s.fetchCount.Add(1)
+	defer s.fetchCount.Add(-1)
+	timeout := time.NewTimer(blockingTimeout)
+	defer timeout.Stop()
+	for {
+		storeChanged := s.store.Changed()
+		var renditionChanged <-chan struct{}
+		if rendition := s.store.Rendition(stream, renditionName); rendition != nil {
+			renditionChanged = rendition.Changed()
+			if head, entry := rendition.Head(), rendition.Get(msn); entry != nil && msn <= head.MSN {
+				s.sendSegment(w, entry.Segment)
+				return
+			}
+		}
+		mayArrive := s.source.Follow(stream) && s.source.Fetch(stream, renditionName, msn)
+		if !mayArrive && s.source.State() != cache.StateCatchingUp && !isClosed(storeChanged) && !isClosed(renditionChanged) {
+			http.NotFound(w, r)
+			return
+		}
+		select {
+		case <-storeChanged:
+		case <-renditionChanged:
+		case <-r.Context().Done():
+			return
+		case <-timeout.C:
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+	}
+}
+
+func (s *Server) serveHeld(w http.ResponseWriter, r *http.Request) {
+	fileName := r.PathValue("file")
+	msn, _ := segment.ParseFileName(fileName)
+	if rendition := s.store.Rendition(r.PathValue("stream"), r.PathValue("rendition")); rendition != nil {
+		if entry := rendition.Find(msn, fileName); entry != nil {
+			s.sendSegment(w, entry.Segment)
+			return
+		}
+	}
+	http.NotFound(w, r)
+}
+
+func (s *Server) serveInventory(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(BuildInventory(s.store, r.URL.Query().Get("stream")))
+}
+
+func (s *Server) sendSegment(w http.ResponseWriter, sent *segment.Segment) {
+	s.segmentsSent.Inc()
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(FetchTimeout))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(sent.FrameSize(), 10))
+	count, _ := sent.WriteTo(w)
+	s.bytesSent.Add(float64(count))
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

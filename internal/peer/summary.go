@@ -1,0 +1,45 @@
+package peer
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Summary is one node's state. It travels up the tree to the origins about once a second.
+type Summary struct {
+	Name string `json:"name"`
+	// ReportedAt is the node's own clock. It orders two summaries of the same node.
+	ReportedAt time.Time `json:"reported_at"`
+	// Positions lets an origin continue above everything that any node remembers.
+	Positions map[string]Position `json:"positions,omitempty"`
+	// Status is the node's monitoring data. The tiers in between pass it on without decoding it.
+	Status json.RawMessage `json:"status,omitempty"`
+}
+
+// Position holds the highest values among the heads of one stream's renditions.
+type Position struct {
+	MSN                   uint64        `json:"msn"`
+	DiscontinuitySequence uint64        `json:"discontinuity_sequence,omitempty"`
+	Epoch                 segment.Epoch `json:"epoch"`
+}
+
+// BuildPositions returns the position of each stream in store.
+func BuildPositions(store *cache.Store) map[string]Position {
+	positions := map[string]Position{}
+	for name, stream := range store.Streams() {
+		var position Position
+		for _, rendition := range stream.Renditions {
+			head := rendition.Head()
+			position.MSN = max(position.MSN, head.MSN)
+			position.DiscontinuitySequence = max(position.DiscontinuitySequence, head.DiscontinuitySequence)
+			if head.Epoch.Compare(position.Epoch) > 0 {
+				position.Epoch = head.Epoch
+			}
+		}
+		positions[name] = position
+	}
+	return positions
+}

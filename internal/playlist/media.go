@@ -112,8 +112,10 @@ func (p *mediaParser) parseTag(text string) error {
 	case "EXT-X-TARGETDURATION":
 		p.media.TargetDuration, err = parseSeconds(value)
 		p.hasTargetDuration = true
+		p.moveTagsToHeader()
 	case "EXT-X-MEDIA-SEQUENCE":
 		p.media.MediaSequence, err = p.parseSequenceNumber(value)
+		p.moveTagsToHeader()
 	case "EXT-X-DISCONTINUITY-SEQUENCE":
 		var sequence uint64
 		sequence, err = p.parseSequenceNumber(value)
@@ -160,6 +162,26 @@ func (p *mediaParser) parseTag(text string) error {
 	}
 	return nil
 }
+
+// moveTagsToHeader classifies the uninterpreted tags that precede a header tag
+// as playlist tags. Date ranges stay with the first entry.
+func (p *mediaParser) moveTagsToHeader() {
+	if len(p.media.Entries) > 0 {
+		return
+	}
+	var dateRanges []string
+	for _, tag := range p.next.Tags {
+		if IsDateRange(tag) {
+			dateRanges = append(dateRanges, tag)
+		} else {
+			p.media.PlaylistTags = append(p.media.PlaylistTags, tag)
+		}
+	}
+	p.next.Tags = dateRanges
+}
+
+// IsDateRange reports whether the line tag is an EXT-X-DATERANGE tag.
+func IsDateRange(tag string) bool { return strings.HasPrefix(tag, "#EXT-X-DATERANGE:") }
 
 func (p *mediaParser) parseSegmentInfo(value string) (err error) {
 	if p.hasDuration {

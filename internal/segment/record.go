@@ -5,6 +5,7 @@ package segment
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -42,6 +43,8 @@ type Record struct {
 	Kind      Kind   `json:"kind"`
 
 	Duration time.Duration `json:"duration"`
+	// Title is the text after the comma of EXTINF.
+	Title string `json:"title,omitempty"`
 	// TargetDuration is the stream's EXT-X-TARGETDURATION in seconds.
 	TargetDuration  int       `json:"target_duration"`
 	ProgramDateTime time.Time `json:"program_date_time,omitzero"`
@@ -56,10 +59,14 @@ type Record struct {
 	Extension string `json:"extension,omitempty"`
 	// Init is the initialization section (EXT-X-MAP) that applies to this segment.
 	Init *Resource `json:"init,omitempty"`
+	// InitKeys are the EXT-X-KEY tags with which Init is encrypted.
+	InitKeys []Key `json:"init_keys,omitempty"`
 	// Keys are the EXT-X-KEY tags that apply to this segment.
 	Keys []Key `json:"keys,omitempty"`
 	// Tags are the pass-through tag lines that precede this segment.
 	Tags []string `json:"tags,omitempty"`
+	// OpenDateRanges are the EXT-X-DATERANGE lines of earlier segments that still apply to this one.
+	OpenDateRanges []string `json:"open_date_ranges,omitempty"`
 	// PlaylistTags are the pass-through tag lines of the media playlist's header.
 	PlaylistTags []string `json:"playlist_tags,omitempty"`
 	// Multivariant is the stream's multivariant playlist when this record was sealed.
@@ -104,7 +111,7 @@ func (r *Record) Resources() []*Resource {
 	if r.Init != nil {
 		resources = append(resources, r.Init)
 	}
-	for _, key := range r.Keys {
+	for _, key := range slices.Concat(r.InitKeys, r.Keys) {
 		if key.Resource != nil {
 			resources = append(resources, key.Resource)
 		}

@@ -1,0 +1,211 @@
+package playlist
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// skipBoundaryMultiple is CAN-SKIP-UNTIL in target durations, the minimum of section 4.4.3.8.
+	skipBoundaryMultiple = 6
+	// maxDiscontinuityTagCount bounds the tags between two segments whose
+	// discontinuity sequence numbers differ by more than 1 (a healed split).
+	maxDiscontinuityTagCount = 1000
+)
+
+// MediaOptions selects the form of a rendered media playlist.
+type MediaOptions struct {
+	// Ended appends EXT-X-ENDLIST.
+	Ended bool
+	// Delta requests a delta update (_HLS_skip). It has no effect if Ended is
+	// set or no segment is older than the skip boundary.
+	Delta bool
+}
+
+// GetTargetDuration returns the EXT-X-TARGETDURATION, in seconds, of a playlist that lists segments.
+func GetTargetDuration(segments []*segment.Segment) int {
+	seconds := 1
+	for _, listed := range segments {
+		seconds = max(seconds, listed.TargetDuration, RoundToSeconds(listed.Duration))
+	}
+	return seconds
+}
+
+// RoundToSeconds returns the least target duration that permits a segment of the given duration.
+func RoundToSeconds(duration time.Duration) int {
+	return int(duration.Round(time.Second) / time.Second)
+}
+
+// RenderMedia renders a live media playlist. segments is not empty, has
+// contiguous MSNs and holds only media and gap records. The result depends on
+// nothing else, so nodes with equal windows serve equal bytes.
+func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
+	targetDuration := GetTargetDuration(segments)
+	skippedCount := 0
+	if options.Delta && !options.Ended {
+		skippedCount = countSkippable(segments, time.Duration(skipBoundaryMultiple*targetDuration)*time.Second)
+	}
+	// The first segment keeps its EXT-X-DISCONTINUITY until it is removed (section 6.2.2).
+	first := segments[0]
+	var writer mediaWriter
+	writer.discontinuitySequence = first.DiscontinuitySequence
+	if first.Discontinuity && writer.discontinuitySequence > 0 {
+		writer.discontinuitySequence--
+	}
+
+	writer.Grow(256 + 128*(len(segments)-skippedCount))
+	fmt.Fprintf(&writer, "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n", computeVersion(segments, targetDuration, skippedCount), targetDuration)
+	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d\n", skipBoundaryMultiple*targetDuration)
+	writer.writeLines(segments[len(segments)-1].PlaylistTags...)
+	fmt.Fprintf(&writer, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.MSN, writer.discontinuitySequence)
+	writer.writeLines(first.OpenDateRanges...)
+	if skippedCount > 0 {
+		writer.writeSkip(segments[:skippedCount])
+	}
+	for _, listed := range segments[skippedCount:] {
+		writer.writeSegment(listed)
+	}
+	if options.Ended {
+		writer.writeLines("#EXT-X-ENDLIST")
+	}
+	return writer.Bytes()
+}
+
+// countSkippable returns the number of segments that end at least boundary before the playlist's end.
+func countSkippable(segments []*segment.Segment, boundary time.Duration) int {
+	count := len(segments)
+	for ; count > 0 && boundary > 0; count-- {
+		boundary -= segments[count-1].Duration
+	}
+	return count
+}
+
+// computeVersion returns the least protocol version that the playlist needs (section 8).
+func computeVersion(segments []*segment.Segment, targetDuration, skippedCount int) int {
+	if skippedCount > 0 {
+		return 9
+	}
+	version := 3 // fractional EXTINF
+	if slices.Contains(segments[len(segments)-1].PlaylistTags, "#EXT-X-I-FRAMES-ONLY") {
+		version = 4
+	}
+	for _, listed := range segments {
+		// Before version 6, the target duration bounds EXTINF without rounding.
+		if listed.Init != nil || listed.Duration > time.Duration(targetDuration)*time.Second {
+			return 6
+		}
+		for _, key := range listed.Keys {
+			if !isAES128(key) || strings.Contains(key.Attributes, "KEYFORMAT") {
+				version = 5
+			}
+		}
+	}
+	return version
+}
+
+// mediaWriter tracks the state that a client accumulates while it reads the playlist.
+type mediaWriter struct {
+	bytes.Buffer
+	discontinuitySequence uint64
+	init                  *segment.Resource
+	keys                  []segment.Key
+}
+
+func (w *mediaWriter) writeLines(lines ...string) {
+	for _, text := range lines {
+		w.WriteString(text)
+		w.WriteByte('\n')
+	}
+}
+
+// writeSkip replaces the skipped segments. Their date ranges stay, because the
+// playlist does not advertise CAN-SKIP-DATERANGES (section 6.2.5.1).
+func (w *mediaWriter) writeSkip(skipped []*segment.Segment) {
+	for _, listed := range skipped {
+		for _, tag := range listed.Tags {
+			if IsDateRange(tag) {
+				w.writeLines(tag)
+			}
+		}
+	}
+	fmt.Fprintf(w, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", len(skipped))
+	w.discontinuitySequence = skipped[len(skipped)-1].DiscontinuitySequence
+}
+
+func (w *mediaWriter) writeSegment(listed *segment.Segment) {
+	if listed.DiscontinuitySequence > w.discontinuitySequence {
+		for range min(listed.DiscontinuitySequence-w.discontinuitySequence, maxDiscontinuityTagCount) {
+			w.writeLines("#EXT-X-DISCONTINUITY")
+		}
+		w.discontinuitySequence = listed.DiscontinuitySequence
+	}
+	if listed.Init != nil && !isSameResource(listed.Init, w.init) {
+		// An AES-128 key in effect at EXT-X-MAP encrypts the initialization section (section 4.4.4.5).
+		// Other keys do not, and DRM clients need them before it.
+		if len(listed.InitKeys) > 0 || slices.ContainsFunc(listed.Keys, isAES128) {
+			w.writeKeys(listed.InitKeys)
+		} else {
+			w.writeKeys(listed.Keys)
+		}
+		fmt.Fprintf(w, "#EXT-X-MAP:URI=\"%s\"\n", listed.Init.FileName())
+		w.init = listed.Init
+	}
+	w.writeKeys(listed.Keys)
+	if !listed.ProgramDateTime.IsZero() {
+		w.writeLines("#EXT-X-PROGRAM-DATE-TIME:" + listed.ProgramDateTime.UTC().Format("2006-01-02T15:04:05.000Z"))
+	}
+	w.writeLines(listed.Tags...)
+	if listed.Kind == segment.KindGap {
+		w.writeLines("#EXT-X-GAP")
+	}
+	decimalCount := 6
+	if listed.Duration%time.Millisecond == 0 {
+		decimalCount = 3
+	}
+	fmt.Fprintf(w, "#EXTINF:%.*f,%s\n%s\n", decimalCount, listed.Duration.Seconds(), listed.Title, listed.FileName())
+}
+
+// writeKeys makes keys the set in effect. A key replaces only the key of its
+// own format, so removing a format takes METHOD=NONE.
+func (w *mediaWriter) writeKeys(keys []segment.Key) {
+	if slices.EqualFunc(w.keys, keys, isSameKey) {
+		return
+	}
+	for _, previous := range w.keys {
+		if !slices.ContainsFunc(keys, func(key segment.Key) bool { return getFormat(key) == getFormat(previous) }) {
+			w.writeLines("#EXT-X-KEY:METHOD=NONE")
+			break
+		}
+	}
+	for _, key := range keys {
+		w.WriteString("#EXT-X-KEY:" + key.Attributes)
+		if key.Resource != nil {
+			w.WriteString(`,URI="` + key.Resource.FileName() + `"`)
+		}
+		w.WriteByte('\n')
+	}
+	w.keys = keys
+}
+
+// parseKeyAttributes ignores errors: the publisher wrote the list from a parsed one.
+func parseKeyAttributes(key segment.Key) Attributes {
+	attributes, _ := ParseAttributes(key.Attributes)
+	return attributes
+}
+
+func getFormat(key segment.Key) string { return GetKeyFormat(parseKeyAttributes(key)) }
+
+func isAES128(key segment.Key) bool { return parseKeyAttributes(key).Get("METHOD") == "AES-128" }
+
+func isSameKey(a, b segment.Key) bool {
+	return a.Attributes == b.Attributes && isSameResource(a.Resource, b.Resource)
+}
+
+func isSameResource(a, b *segment.Resource) bool {
+	return a == b || a != nil && b != nil && a.Extension == b.Extension && bytes.Equal(a.Data, b.Data)
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/segrelay/segrelay/internal/config"
+)
+
+// commandLine lists the commands. The Run method of each may take a context.Context,
+// which SIGINT and SIGTERM cancel, and a *slog.Logger.
+type commandLine struct {
+	logFlags
+	PrintVersion kong.VersionFlag `name:"version" help:"Print the version."`
+
+	Init initCommand `cmd:"" help:"Write a cluster file and credentials."`
+
+	Topology topologyCommand `cmd:"" help:"Print each node's ranked parents without contacting a node."`
+
+	Validate validateCommand `cmd:"" help:"Check a cluster file."`
+
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// configFlag is embedded by the commands that read the cluster file.
+type configFlag struct {
+	Config string `required:"" env:"SEGRELAY_CONFIG" placeholder:"FILE" help:"Cluster file."`
+}
+
+func (f configFlag) loadCluster() (*config.Cluster, error) { return config.Load(f.Config) }
+
+func printIndentedJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

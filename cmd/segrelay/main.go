@@ -1,0 +1,67 @@
+// Command segrelay runs and operates a live HLS relay network.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Exit statuses other than 0.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+func main() {
+	var commands commandLine
+	parser := kong.Must(&commands,
+		kong.Name("segrelay"),
+		kong.Description("A relay network for live HLS. Start with: segrelay up"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": formatVersion()},
+	)
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "segrelay: %v\nRun with --help for usage.\n", err)
+		os.Exit(exitUsage)
+	}
+	// The first signal cancels ctx. Restoring the default action lets a second one end the process.
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, restoreSignals)
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err := command.Run(commands.newLogger()); err != nil {
+		fmt.Fprintf(os.Stderr, "segrelay: %v\n", err)
+		os.Exit(exitFailure)
+	}
+}
+
+// logFlags are accepted by every command.
+type logFlags struct {
+	LogLevel  slog.Level `default:"info" env:"SEGRELAY_LOG_LEVEL" placeholder:"LEVEL" help:"Lowest level to log: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" env:"SEGRELAY_LOG_FORMAT" help:"Log format: text or json."`
+}
+
+func (f logFlags) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// notifyReload returns a channel that receives every later SIGHUP.
+func notifyReload() <-chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	return signals
+}

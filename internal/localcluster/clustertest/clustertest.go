@@ -1,0 +1,120 @@
+// Package clustertest adapts package localcluster to tests: it builds the binary,
+// stops every process at the end of a test, and prints their logs if the test failed.
+package clustertest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/localcluster"
+)
+
+const (
+	startTimeout     = time.Minute
+	pollInterval     = 25 * time.Millisecond
+	failureLineCount = 25
+)
+
+// Create writes a cluster's files and starts no process. Options.Binary defaults to
+// BuildBinary and Options.Directory to a temporary directory.
+func Create(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	if options.Binary == "" {
+		options.Binary = BuildBinary(t)
+	}
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	cluster, err := localcluster.Create(options)
+	Must(t, err)
+	t.Cleanup(func() {
+		cluster.Close()
+		for _, process := range cluster.ListProcesses() {
+			if log := process.ReadLog(); strings.Contains(log, "\ngoroutine ") || strings.Contains(log, "WARNING: DATA RACE") {
+				t.Errorf("%s has a panic or a data race:\n%s", process.LogPath, log)
+			}
+		}
+		for _, process := range cluster.ListProcesses() {
+			if t.Failed() {
+				t.Logf("end of %s:\n%s", process.LogPath, process.ReadLogTail(failureLineCount))
+			}
+		}
+	})
+	return cluster
+}
+
+// Start creates a cluster, starts its nodes, and waits until they are ready.
+func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	cluster := Create(t, options)
+	Must(t, cluster.StartNodes(newStartContext(t)))
+	return cluster
+}
+
+// StartPublisher adds a publisher to cluster and waits until it answers.
+func StartPublisher(t testing.TB, cluster *localcluster.Cluster) *localcluster.Publisher {
+	t.Helper()
+	publisher, err := cluster.StartPublisher(newStartContext(t))
+	Must(t, err)
+	return publisher
+}
+
+// Restart kills process if it is alive, starts it, and waits until it is ready.
+func Restart(t testing.TB, process *localcluster.Process) {
+	t.Helper()
+	Must(t, process.Restart(newStartContext(t)))
+}
+
+// ReadMetric returns Metrics.Sum(name, labelPairs...) of a new scrape of node.
+func ReadMetric(t testing.TB, node *localcluster.Node, name string, labelPairs ...string) float64 {
+	t.Helper()
+	metrics, err := node.ReadMetrics(t.Context())
+	Must(t, err)
+	return metrics.Sum(name, labelPairs...)
+}
+
+// WaitUntil polls check until it returns nil, and fails the test with its last error after timeout.
+func WaitUntil(t testing.TB, timeout time.Duration, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(timeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s: %v", timeout, err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// Must fails the test if err is not nil.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// RequireProgram returns the path of the executable called name. If there is none,
+// it skips the test, or fails it when the environment variable CI is true.
+func RequireProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatalf("%s is required in CI: %v", name, err)
+	} else if err != nil {
+		t.Skipf("%s is not installed", name)
+	}
+	return path
+}
+
+// IsLongMode reports whether the environment variable SEGRELAY_LONG selects full-size tests.
+func IsLongMode() bool { return os.Getenv("SEGRELAY_LONG") == "1" }
+
+func newStartContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}

@@ -1,0 +1,225 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// State is the state of a process as its parent knows it.
+type State string
+
+// The states of a process.
+const (
+	StateStopped State = "stopped"
+	StateRunning State = "running"
+	StatePaused  State = "paused"
+)
+
+const readyPollInterval = 20 * time.Millisecond
+
+// Process is a child process that can be started repeatedly with the same data directory.
+// The exported fields apply from the next Start and must not change concurrently with it.
+// On Linux the child is killed when the parent process dies.
+type Process struct {
+	Binary, ConfigPath, DataDirectory string
+	// LogPath receives the output of every run.
+	LogPath string
+	// CommandPrefix wraps the command, as in {"taskset", "-c", "0-1"} or {"ip", "netns", "exec", "a"}.
+	// The wrapper must exec the command instead of forking it.
+	CommandPrefix []string
+	// Arguments precede --config and --data-dir.
+	Arguments   []string
+	Environment []string
+
+	name, readyURL string
+
+	mutex sync.Mutex
+	run   *processRun
+}
+
+// processRun is one execution. exitError is valid once exited is closed.
+type processRun struct {
+	process   *os.Process
+	paused    bool
+	exited    chan struct{}
+	exitError error
+}
+
+func (r *processRun) isAlive() bool {
+	if r == nil {
+		return false
+	}
+	select {
+	case <-r.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Start starts the process without waiting for it to be ready.
+func (p *Process) Start() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.run.isAlive() {
+		return fmt.Errorf("start %s: already running as process %d", p.name, p.run.process.Pid)
+	}
+	if err := os.MkdirAll(filepath.Dir(p.LogPath), 0o755); err != nil {
+		return fmt.Errorf("start %s: %w", p.name, err)
+	}
+	logFile, err := os.OpenFile(p.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", p.name, err)
+	}
+	defer logFile.Close()
+	arguments := slices.Concat(p.CommandPrefix, []string{p.Binary}, p.Arguments, []string{"--config", p.ConfigPath, "--data-dir", p.DataDirectory})
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr, command.Env, command.SysProcAttr = logFile, logFile, p.Environment, NewChildAttributes()
+	run := &processRun{exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// Linux sends the parent-death signal when the forking thread exits, so that thread is held.
+		runtime.LockOSThread()
+		err := command.Start()
+		started <- err
+		if err == nil {
+			run.exitError = command.Wait()
+			close(run.exited)
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s: %w", p.name, err)
+	}
+	run.process, p.run = command.Process, run
+	return nil
+}
+
+// WaitUntilReady waits until a node's /readyz, or a publisher's /v1/status, answers 200.
+// It fails with the end of the log if the process exits or ctx ends first.
+func (p *Process) WaitUntilReady(ctx context.Context) error {
+	run := p.getRun()
+	if run == nil {
+		return fmt.Errorf("wait for %s: not started", p.name)
+	}
+	for {
+		_, err := fetch(ctx, p.readyURL)
+		if err == nil && run.isAlive() {
+			return nil
+		}
+		select {
+		case <-run.exited:
+			return fmt.Errorf("%s exited before it was ready (%v):\n%s", p.name, run.exitError, p.ReadLogTail(10))
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready: %w:\n%s", p.name, err, p.ReadLogTail(10))
+		case <-time.After(readyPollInterval):
+		}
+	}
+}
+
+// Kill sends SIGKILL and waits for the exit. It does nothing to a stopped process.
+func (p *Process) Kill() {
+	if run := p.getRun(); run != nil {
+		run.process.Kill()
+		<-run.exited
+	}
+}
+
+// Terminate sends SIGTERM, which drains a node, and returns nil if the process exits with status 0.
+// When ctx ends first, it kills the process.
+func (p *Process) Terminate(ctx context.Context) error {
+	run := p.getRun()
+	if err := p.Signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { run.process.Kill() })()
+	if <-run.exited; run.exitError != nil {
+		return fmt.Errorf("terminate %s: %w:\n%s", p.name, run.exitError, p.ReadLogTail(10))
+	}
+	return nil
+}
+
+// Restart kills the process if it is alive, starts it with its data, and waits until it is ready.
+func (p *Process) Restart(ctx context.Context) error {
+	p.Kill()
+	if err := p.Start(); err != nil {
+		return err
+	}
+	return p.WaitUntilReady(ctx)
+}
+
+// EraseData kills the process if it is alive and removes its data directory.
+func (p *Process) EraseData() error {
+	p.Kill()
+	return os.RemoveAll(p.DataDirectory)
+}
+
+// Pause sends SIGSTOP. The process's sockets stay open.
+func (p *Process) Pause() error { return p.Signal(syscall.SIGSTOP) }
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() error { return p.Signal(syscall.SIGCONT) }
+
+// Reload sends SIGHUP. It does not wait for the reload.
+func (p *Process) Reload() error { return p.Signal(syscall.SIGHUP) }
+
+// Signal sends signal to the process.
+func (p *Process) Signal(signal syscall.Signal) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.run.isAlive() {
+		return fmt.Errorf("send signal %q to %s: not running", signal, p.name)
+	}
+	if err := p.run.process.Signal(signal); err != nil {
+		return fmt.Errorf("send signal %q to %s: %w", signal, p.name, err)
+	}
+	p.run.paused = signal == syscall.SIGSTOP || (p.run.paused && signal != syscall.SIGCONT)
+	return nil
+}
+
+// GetState returns whether the process is running, paused or stopped.
+func (p *Process) GetState() State {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case !p.run.isAlive():
+		return StateStopped
+	case p.run.paused:
+		return StatePaused
+	}
+	return StateRunning
+}
+
+// GetPID returns the process ID, or 0 if the process is stopped.
+func (p *Process) GetPID() int {
+	if run := p.getRun(); run.isAlive() {
+		return run.process.Pid
+	}
+	return 0
+}
+
+// ReadLog returns the output of every run so far.
+func (p *Process) ReadLog() string {
+	content, _ := os.ReadFile(p.LogPath) // The file does not exist before the first Start.
+	return string(content)
+}
+
+// ReadLogTail returns the last lineCount lines of ReadLog.
+func (p *Process) ReadLogTail(lineCount int) string {
+	lines := strings.Split(strings.TrimSpace(p.ReadLog()), "\n")
+	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
+}
+
+func (p *Process) getRun() *processRun {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.run
+}

@@ -1,0 +1,42 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+)
+
+// Publisher is a segrelay publish process on loopback.
+type Publisher struct {
+	Name string
+	// URL is the base URL of the ingest listener.
+	URL string
+	*Process
+}
+
+// AddPublisher adds a stopped publisher, named publisher-1, publisher-2 and so on.
+func (c *Cluster) AddPublisher() *Publisher {
+	address := c.AllocateAddress()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	publisher := &Publisher{Name: fmt.Sprintf("publisher-%d", len(c.publishers)+1), URL: "http://" + address}
+	if c.config.Ingest.TLSCert != "" {
+		publisher.URL = "https://" + address
+	}
+	publisher.Process = c.newProcess(publisher.Name, publisher.URL+"/v1/status", "publish", "--listen", address)
+	c.publishers = append(c.publishers, publisher)
+	return publisher
+}
+
+// StartPublisher adds a publisher, starts it, and waits until it answers.
+func (c *Cluster) StartPublisher(ctx context.Context) (*Publisher, error) {
+	publisher := c.AddPublisher()
+	return publisher, publisher.Restart(ctx)
+}
+
+// GetIngestURL returns the URL, without a trailing slash, under which an encoder pushes stream.
+func (p *Publisher) GetIngestURL(stream string) string { return p.URL + "/ingest/" + stream }
+
+// ReadStatus decodes the publisher's /v1/status into status.
+func (p *Publisher) ReadStatus(ctx context.Context, status any) error {
+	return fetchJSON(ctx, p.URL+"/v1/status", status)
+}

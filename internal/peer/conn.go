@@ -139,7 +139,12 @@ func (c *Conn) readSegment(ctx context.Context, path string, onBody func()) (*se
 	switch response.StatusCode {
 	case http.StatusOK:
 		onBody()
-		return segment.Read(response.Body)
+		fetched, err := segment.Read(response.Body)
+		if err != nil && !errors.Is(err, segment.ErrCorrupt) && ctx.Err() == nil && c.Err() == nil {
+			// A body that ends early on a live connection is as wrong as one with a bad digest.
+			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
+		}
+		return fetched, err
 	case http.StatusNoContent:
 		return nil, ErrNotYet
 	case http.StatusNotFound:

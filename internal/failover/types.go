@@ -1,0 +1,135 @@
+// Package failover decides which parent a node uses and which it watches. It does no I/O and reads no
+// clock: the caller passes its observations and the time to Update after every event, and at least
+// every UpdateInterval.
+package failover
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// UpdateInterval is the longest time between two calls of Update on a node that is running.
+	UpdateInterval = 100 * time.Millisecond
+	// SilenceTimeout is how long a parent may send nothing.
+	SilenceTimeout = 500 * time.Millisecond
+
+	// maxClockStep bounds what one Update adds to the policy's clock, so that time in which this node
+	// did not run is not held against a parent.
+	maxClockStep = UpdateInterval * 3 / 2
+	// connectTimeout is how long a new watch, or any watch after a pause, may take to connect.
+	connectTimeout = time.Second
+	// transferGrace is how long a parent must have held a segment before its absence here is a failure.
+	transferGrace = 300 * time.Millisecond
+	// isolationTimeout is how long a node serves playlists with no healthy parent.
+	isolationTimeout = 1500 * time.Millisecond
+	// behindTimeout is how long a node serves playlists that lack a segment which a parent holds.
+	behindTimeout = 2500 * time.Millisecond
+	// readinessTimeout is how long a parent may be not ready while a fallback is ready.
+	readinessTimeout = time.Second
+	// stableDuration is how long a parent must be healthy and ready before failback.
+	stableDuration = 3 * time.Second
+	// timelyDuration is how long every segment must be on time before the lag timeout returns to its base.
+	timelyDuration = 1500 * time.Millisecond
+	maxLagBackoff  = 3
+
+	// A parent that lagged or corrupted a segment looks healthy on its watch, so failback waits for a penalty.
+	minPenalty = 10 * time.Second
+	maxPenalty = 5 * time.Minute
+
+	minProbeDuration = 2 * time.Second
+	maxProbeDuration = 16 * time.Second
+)
+
+// GetLagTimeout returns how long a node at depth (1 below the origins) waits for a segment that it has
+// heard of. The timeout grows with depth, so that the tier just below a failure repairs it first.
+func GetLagTimeout(depth int) time.Duration {
+	return 400*time.Millisecond + time.Duration(depth)*300*time.Millisecond
+}
+
+// Reason is why a node left a parent.
+type Reason string
+
+// The reasons for which a parent has failed.
+const (
+	ReasonConnection Reason = "connection"
+	ReasonSilent     Reason = "silent"
+	ReasonCorrupt    Reason = "corrupt"
+	ReasonLag        Reason = "lag"
+)
+
+// The reasons for a planned switch, which lets outstanding fetches finish.
+const (
+	ReasonStart    Reason = "start"
+	ReasonFailback Reason = "failback"
+	ReasonDraining Reason = "draining"
+	ReasonNotReady Reason = "not_ready"
+	ReasonRemoved  Reason = "removed"
+)
+
+// IsFailure reports whether a switch for this reason is a failover.
+func (r Reason) IsFailure() bool {
+	return r == ReasonConnection || r == ReasonSilent || r == ReasonCorrupt || r == ReasonLag
+}
+
+// Key names one rendition.
+type Key struct{ Stream, Rendition string }
+
+// Head is the node's own position in a rendition.
+type Head struct {
+	// NextMSN is the first MSN above the head that the node lacks. It is 0 if the node holds nothing.
+	NextMSN        uint64
+	Epoch          segment.Epoch
+	TargetDuration time.Duration
+	Ended          bool
+}
+
+// Observation is the state of one watch. Its zero value means that the first connection attempt is running.
+type Observation struct {
+	Connected bool
+	// Broken is true from a failed connection or attempt until the next successful one.
+	Broken bool
+	// ActivityCount changes whenever bytes arrive.
+	ActivityCount uint64
+	Announcement  peer.Announcement
+}
+
+// Input is what the node knows at one instant.
+type Input struct {
+	// Watches has an entry for each name in the previous decision's Watches.
+	Watches map[string]Observation
+	// Heads has an entry for each rendition that the node follows.
+	Heads map[Key]Head
+}
+
+// Switch describes a change of parent.
+type Switch struct {
+	From, To string
+	Reason   Reason
+}
+
+// Decision is the result of Update.
+type Decision struct {
+	// Parent is empty until the first watch has connected.
+	Parent string
+	// Switch is set if Parent has just changed. After a failover the caller aborts every fetch from another node.
+	Switch *Switch
+	// Watches are the nodes to watch, best first. They include Parent.
+	Watches []string
+	// Healthy are the watched nodes that are connected and not silent, Parent first.
+	Healthy []string
+	// Isolated is true if the node reaches no parent, or cannot get what its parents hold.
+	Isolated bool
+}
+
+// Options configure a Policy.
+type Options struct {
+	// Ranking lists the whole tier above, best first.
+	Ranking []string
+	// LagTimeout is the result of GetLagTimeout.
+	LagTimeout time.Duration
+	// FailbackJitter is this node's random addition to the time before failback.
+	FailbackJitter time.Duration
+}

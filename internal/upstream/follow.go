@@ -1,0 +1,185 @@
+package upstream
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/failover"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// demandTimeout is how long a node follows a stream after the last request for it.
+	demandTimeout = time.Minute
+	// withdrawalTimeout is how long a node keeps a stream or rendition that its ready parents no longer announce.
+	withdrawalTimeout = 5 * time.Minute
+)
+
+// stream is one entry of the catalog.
+type stream struct {
+	demand      *demand
+	demandedAt  time.Time
+	announcedAt time.Time
+	isFollowed  bool
+	renditions  map[string]*rendition // empty unless isFollowed
+}
+
+// rendition is one followed rendition.
+type rendition struct {
+	key         failover.Key
+	announcedAt time.Time
+	// held is nil until the first segment has arrived, at heldAt.
+	held   *cache.Rendition
+	heldAt time.Time
+	// offer is the union of the healthy watches' ranges, if isOffered.
+	offer     peer.Range
+	isOffered bool
+}
+
+func (s *stream) isListed() bool {
+	for _, followed := range s.renditions {
+		if followed.held == nil || followed.held.Window() == nil {
+			return false
+		}
+	}
+	return len(s.renditions) > 0
+}
+
+// getHead returns the rendition's position. Records above the head count as received, because after a
+// fork the head waits for a later record.
+func (r *rendition) getHead() failover.Head {
+	if r.held == nil {
+		return failover.Head{}
+	}
+	head := r.held.Head()
+	next := head.MSN + 1
+	for r.held.Get(next) != nil {
+		next++
+	}
+	return failover.Head{
+		NextMSN: next, Epoch: head.Epoch, Ended: head.Kind == segment.KindEnd,
+		TargetDuration: time.Duration(head.TargetDuration) * time.Second,
+	}
+}
+
+// updateStreams merges the healthy watches' catalogs, and starts and stops following.
+func (u *Upstream) updateStreams(now time.Time) {
+	isAnyParentReady := false
+	for _, name := range u.decision.Healthy {
+		announcement := u.links[name].state.Announcement
+		isAnyParentReady = isAnyParentReady || announcement.Ready
+		u.mergeCatalog(announcement.Streams, now)
+	}
+	if parent := u.links[u.decision.Parent]; parent == nil {
+		// The first parent is chosen later in this pass, and its catalog must be complete by then.
+		for _, open := range u.links {
+			u.mergeCatalog(open.state.Announcement.Streams, now)
+		}
+	}
+	for name, known := range u.streams {
+		// While demand is fresh its flag stays set, so requests only read it.
+		if now.Sub(known.demandedAt) > time.Second && known.demand.isSet.Swap(false) {
+			known.demandedAt = now
+		}
+		known.isFollowed = now.Sub(known.demandedAt) < demandTimeout || slices.Contains(u.settings.Prewarm, name)
+		if !isAnyParentReady {
+			known.announcedAt = now
+		}
+		for renditionName, followed := range known.renditions {
+			if !isAnyParentReady {
+				followed.announcedAt = now
+			}
+			if now.Sub(followed.announcedAt) > withdrawalTimeout {
+				delete(known.renditions, renditionName)
+				u.options.Store.RemoveRendition(name, renditionName)
+			} else if followed.held == nil {
+				followed.held, followed.heldAt = u.options.Store.Rendition(name, renditionName), now
+			}
+		}
+		if !known.isFollowed {
+			clear(known.renditions)
+			u.options.Store.RemoveStream(name)
+		}
+		if len(known.renditions) == 0 && now.Sub(known.announcedAt) > demandTimeout {
+			delete(u.streams, name)
+			u.options.Store.RemoveStream(name)
+		}
+	}
+}
+
+func (u *Upstream) mergeCatalog(catalog peer.Catalog, now time.Time) {
+	for name, ranges := range catalog {
+		known := u.streams[name]
+		if known == nil {
+			known = &stream{demand: &demand{}, renditions: map[string]*rendition{}}
+			u.streams[name] = known
+			u.schedulePass()
+		}
+		known.announcedAt = now
+		if !known.isFollowed && !known.demand.isSet.Load() {
+			continue
+		}
+		for renditionName := range ranges {
+			if known.renditions[renditionName] == nil {
+				known.renditions[renditionName] = &rendition{key: failover.Key{Stream: name, Rendition: renditionName}}
+			}
+			known.renditions[renditionName].announcedAt = now
+		}
+	}
+}
+
+func (u *Upstream) iterateRenditions() iter.Seq[*rendition] {
+	return func(yield func(*rendition) bool) {
+		for _, known := range u.streams {
+			for _, followed := range known.renditions {
+				if !yield(followed) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
+	heads := map[failover.Key]failover.Head{}
+	for followed := range u.iterateRenditions() {
+		heads[followed.key] = followed.getHead()
+	}
+	return heads
+}
+
+// getRange returns what the named watch announces for followed, unless a higher epoch has superseded it here.
+func (u *Upstream) getRange(name string, followed *rendition) (peer.Range, bool) {
+	announced, ok := u.links[name].state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
+	return announced, ok && (followed.held == nil || announced.Epoch.Compare(followed.held.Head().Epoch) >= 0)
+}
+
+// updateOffer sets followed.offer from the healthy watches.
+func (u *Upstream) updateOffer(followed *rendition) {
+	followed.isOffered = false
+	for _, name := range u.decision.Healthy {
+		announced, ok := u.getRange(name, followed)
+		if !ok {
+			continue
+		}
+		if !followed.isOffered {
+			followed.offer, followed.isOffered = announced, true
+		}
+		followed.offer.First = min(followed.offer.First, announced.First)
+		followed.offer.Last = max(followed.offer.Last, announced.Last)
+		followed.offer.Newest = max(followed.offer.Newest, announced.Newest)
+	}
+}
+
+// isCaughtUp reports whether the node holds everything that its healthy watches hold.
+func (u *Upstream) isCaughtUp() bool {
+	for followed := range u.iterateRenditions() {
+		if followed.isOffered && followed.getHead().NextMSN <= followed.offer.Last {
+			return false
+		}
+	}
+	return len(u.decision.Healthy) > 0
+}

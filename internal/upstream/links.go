@@ -1,0 +1,104 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/failover"
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+// distantReconnectDelay applies below the two best-ranked parents, and bounds the connection attempts
+// when a whole tier is down.
+const distantReconnectDelay = 3 * time.Second
+
+// link is a watch on one parent, with its state at the start of this pass.
+type link struct {
+	*peer.Link
+	address string
+	state   peer.LinkState
+}
+
+func (u *Upstream) applySettings(settings Settings) {
+	u.settings = settings
+	names := make([]string, len(settings.Parents))
+	for rank, parent := range settings.Parents {
+		names[rank] = parent.Name
+		if open := u.links[parent.Name]; open != nil && open.address != parent.Address {
+			open.Close()
+			u.openLink(parent.Name)
+		}
+	}
+	u.policy.SetRanking(names, failover.GetLagTimeout(settings.Depth))
+}
+
+func (u *Upstream) observeLinks() map[string]failover.Observation {
+	observations := make(map[string]failover.Observation, len(u.links))
+	for name, open := range u.links {
+		previous := open.state
+		open.state = open.State()
+		if open.state.Err != nil && previous.Err == nil {
+			u.options.Logger.Warn("watch failed", "parent", name, "error", open.state.Err)
+		}
+		observations[name] = failover.Observation{
+			Connected: open.state.Conn != nil, Broken: open.state.Err != nil,
+			ActivityCount: open.state.ActivityCount, Announcement: open.state.Announcement,
+		}
+	}
+	return observations
+}
+
+// applyDecision opens and closes watches and aborts the fetches that the decision gives up on. After a
+// planned switch, the old parent's link stays open until its fetches have finished.
+func (u *Upstream) applyDecision() {
+	change := u.decision.Switch
+	if change != nil {
+		u.metrics.countSwitch(change.Reason)
+		if change.Reason.IsFailure() {
+			u.options.Logger.Warn("failover", "from", change.From, "to", change.To, "reason", change.Reason)
+		} else {
+			u.options.Logger.Info("parent changed", "from", change.From, "to", change.To, "reason", change.Reason)
+		}
+	}
+	isFetchingFrom := map[string]bool{}
+	for _, running := range u.fetches {
+		isFetchingFrom[running.parent] = true
+		switch {
+		case running.parent == u.decision.Parent:
+		case change != nil && change.Reason.IsFailure():
+			running.abort(change.Reason)
+		case slices.Contains(u.decision.Watches, running.parent) && !slices.Contains(u.decision.Healthy, running.parent):
+			running.abort(failover.ReasonSilent)
+		}
+	}
+	for name, open := range u.links {
+		if !slices.Contains(u.decision.Watches, name) && !isFetchingFrom[name] {
+			open.Close()
+			delete(u.links, name)
+		}
+	}
+	for _, name := range u.decision.Watches {
+		if u.links[name] == nil {
+			u.openLink(name)
+		}
+	}
+}
+
+func (u *Upstream) openLink(name string) {
+	rank := slices.IndexFunc(u.settings.Parents, func(parent Parent) bool { return parent.Name == name })
+	options := peer.LinkOptions{
+		Address: u.settings.Parents[rank].Address, TLS: u.options.ClientTLS(name), OnChange: u.schedulePass,
+		BuildReport: func(withSummaries bool) peer.Report {
+			current := u.view.Load()
+			report := peer.Report{IsParent: current.parent == name, Follow: current.followed, Load: u.options.GetLoad()}
+			if report.IsParent && withSummaries {
+				report.Summaries = u.options.GetSummaries()
+			}
+			return report
+		},
+	}
+	if rank >= 2 {
+		options.MaxReconnectDelay = distantReconnectDelay
+	}
+	u.links[name] = &link{Link: peer.OpenLink(options), address: options.Address}
+}

@@ -1,0 +1,128 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+)
+
+const (
+	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
+	backfillTimeout = 500 * time.Millisecond
+	// maxBackfillFetches bounds the node's fetches that nobody is waiting for.
+	maxBackfillFetches = 4
+	// maxForwardFetches is the number of consecutive segments that a rendition which is behind fetches at once.
+	maxForwardFetches = 3
+)
+
+// planFetches starts the missing fetches: the live edge, then what requests wait for, then backfill.
+func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
+	maps.DeleteFunc(u.failures, func(_ fetchKey, failed failure) bool { return now.Sub(failed.retryAt) > failureRetention })
+	var backfill []backfillCandidate
+	isLiveEdgeHeld := true
+	for followed := range u.iterateRenditions() {
+		u.updateOffer(followed)
+		u.planLiveEdge(ctx, followed, now)
+		if followed.held == nil {
+			continue
+		}
+		isLiveEdgeHeld = isLiveEdgeHeld && (!followed.isOffered || followed.getHead().NextMSN > followed.offer.Last)
+		missing := u.findMissing(followed)
+		if len(missing) == 0 || now.Sub(followed.heldAt) >= backfillTimeout {
+			followed.held.StartListing()
+		}
+		backfill = append(backfill, missing...)
+	}
+	u.planRequested(ctx, now)
+	if !isLiveEdgeHeld {
+		return
+	}
+	slices.SortFunc(backfill, func(a, b backfillCandidate) int { return cmp.Compare(a.distance, b.distance) })
+	runningCount := 0
+	for _, running := range u.fetches {
+		if running.purpose == purposeBackfill {
+			runningCount++
+		}
+	}
+	for _, candidate := range backfill {
+		if runningCount < maxBackfillFetches && u.startFetch(ctx, candidate.rendition, candidate.msn, purposeBackfill, now) {
+			runningCount++
+		}
+	}
+}
+
+// planLiveEdge keeps a blocking fetch open for the segment after the head. A rendition that is cold, or
+// that cannot get that segment from any watch, starts again near the parent's head.
+func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now time.Time) {
+	if !slices.Contains(u.decision.Healthy, u.decision.Parent) {
+		return
+	}
+	atParent, isAtParent := u.getRange(u.decision.Parent, followed)
+	next := followed.getHead().NextMSN
+	isTooFarBehind := isAtParent && atParent.Last >= next+uint64(u.options.Store.Limits().ListedSegments)
+	switch {
+	case followed.held == nil:
+		if isAtParent && !u.isFetching(followed, purposeStart) {
+			u.startFetch(ctx, followed, atParent.Last, purposeStart, now)
+		}
+	case isTooFarBehind || isAtParent && next < followed.offer.First:
+		if !u.isFetching(followed, purposeStart) {
+			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
+			if followed.held.Get(target) == nil {
+				u.startFetch(ctx, followed, target, purposeStart, now)
+			} else if !followed.held.SkipTo(target) {
+				u.startFetch(ctx, followed, atParent.Last, purposeStart, now)
+			}
+		}
+	default:
+		u.startFetch(ctx, followed, next, purposeLive, now)
+		for msn := next + 1; isAtParent && msn <= atParent.Last && msn < next+maxForwardFetches; msn++ {
+			u.startFetch(ctx, followed, msn, purposeLive, now)
+		}
+	}
+}
+
+// planRequested starts the fetches that requests wait for. A request stays until its segment is held,
+// denied or out of range, so one retry serves all its waiters.
+func (u *Upstream) planRequested(ctx context.Context, now time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for key := range u.requested {
+		var followed *rendition
+		if known := u.streams[key.Stream]; known != nil {
+			followed = known.renditions[key.Rendition]
+		}
+		if followed == nil || followed.held == nil || followed.held.Get(key.msn) != nil || u.failures[key].isDenied(now) ||
+			key.msn < u.getFirstFetchable(followed.held, followed.offer) {
+			delete(u.requested, key)
+			continue
+		}
+		u.startFetch(ctx, followed, key.msn, purposeRequested, now)
+	}
+}
+
+type backfillCandidate struct {
+	rendition *rendition
+	msn       uint64
+	distance  uint64 // from the head
+}
+
+// findMissing returns the segments of a full window that followed lacks and a watch offers.
+func (u *Upstream) findMissing(followed *rendition) []backfillCandidate {
+	runStart, head := followed.held.Range()
+	listed := uint64(u.options.Store.Limits().ListedSegments)
+	if !followed.isOffered {
+		return nil
+	}
+	var missing []backfillCandidate
+	for msn := max(u.getFirstFetchable(followed.held, followed.offer), subtractSaturating(head.MSN+1, listed)); msn < runStart; msn++ {
+		if followed.held.Get(msn) == nil && !u.failures[fetchKey{followed.key, msn}].isAbsent {
+			missing = append(missing, backfillCandidate{followed, msn, head.MSN - msn})
+		}
+	}
+	return missing
+}

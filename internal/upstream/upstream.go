@@ -1,0 +1,211 @@
+// Package upstream fills a relay's cache from its parents.
+//
+// One goroutine owns all decisions. After every event it compares what the node should hold with what
+// it holds, and starts the fetches that are missing. Requests only leave a note for that goroutine, so
+// no number of waiters, and no waiter's timeout, can start a second fetch.
+package upstream
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/failover"
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+const (
+	// pauseThreshold is the time without a pass after which the node's playlists may be stale.
+	pauseThreshold = time.Second
+	// After a pause, the node reads the announcements that have queued for settleDuration, and then
+	// fills forward for at most maxCatchUpDuration before it answers playlists.
+	settleDuration     = 150 * time.Millisecond
+	maxCatchUpDuration = 1500 * time.Millisecond
+	maxFailbackJitter  = 2 * time.Second
+)
+
+// Parent is one node of the tier above.
+type Parent struct{ Name, Address string }
+
+// Settings are the options that a reload can change.
+type Settings struct {
+	// Parents is the whole tier above, best first.
+	Parents []Parent
+	// Depth is the number of tiers above this node.
+	Depth int
+	// Prewarm lists the streams to follow without demand.
+	Prewarm []string
+}
+
+// Options configure an Upstream.
+type Options struct {
+	Settings
+	Store     *cache.Store
+	ClientTLS func(parentName string) *tls.Config
+	// Fetches counts the segment bodies that the node began to receive.
+	Fetches prometheus.Counter
+	// Failovers counts the switches away from a failed parent.
+	Failovers  prometheus.Counter
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+	// GetLoad returns the load to report to every watched node, or nil.
+	GetLoad func() *peer.Load
+	// GetSummaries returns the summaries to report to the parent.
+	GetSummaries func() []peer.Summary
+	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
+	// an insertion into Store. It must not block.
+	OnCatalogChange func()
+}
+
+// Upstream implements peer.Source for shields, regionals and edges.
+type Upstream struct {
+	options   Options
+	metrics   *metrics
+	startedAt time.Time
+
+	view     atomic.Pointer[view]
+	passedAt atomic.Int64 // the time from startedAt to the last pass
+	wake     chan struct{}
+	stop     context.CancelFunc
+	stopped  chan struct{}
+
+	mu          sync.Mutex // guards the messages to the goroutine
+	requested   map[fetchKey]struct{}
+	results     []fetchResult
+	newSettings *Settings
+
+	// Only the goroutine uses the remaining fields.
+	settings  Settings
+	policy    *failover.Policy
+	decision  failover.Decision
+	links     map[string]*link
+	streams   map[string]*stream
+	fetches   map[fetchKey]*fetch
+	failures  map[fetchKey]failure
+	state     cache.State
+	resumedAt time.Time // zero unless the node is filling forward after a pause
+	hasServed bool
+}
+
+// New returns an Upstream that holds every request until Start.
+func New(options Options) *Upstream {
+	u := &Upstream{
+		options: options, metrics: newMetrics(options.Registerer, options.Failovers), startedAt: time.Now(),
+		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		requested: map[fetchKey]struct{}{}, newSettings: &options.Settings,
+		policy: failover.New(failover.Options{FailbackJitter: rand.N(maxFailbackJitter)}),
+		links:  map[string]*link{}, streams: map[string]*stream{},
+		fetches: map[fetchKey]*fetch{}, failures: map[fetchKey]failure{},
+	}
+	u.view.Store(&view{})
+	return u
+}
+
+// Start connects to the parents.
+func (u *Upstream) Start() {
+	ctx, stop := context.WithCancel(context.Background())
+	u.stop = stop
+	go u.run(ctx)
+}
+
+// Reconfigure applies a reloaded cluster file.
+func (u *Upstream) Reconfigure(settings Settings) {
+	u.post(func() { u.newSettings = &settings })
+}
+
+// Close ends all watches and fetches of a started Upstream.
+func (u *Upstream) Close() {
+	u.stop()
+	<-u.stopped
+}
+
+// post runs write under u.mu and schedules a pass.
+func (u *Upstream) post(write func()) {
+	u.mu.Lock()
+	write()
+	u.mu.Unlock()
+	u.schedulePass()
+}
+
+func (u *Upstream) schedulePass() {
+	select {
+	case u.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (u *Upstream) run(ctx context.Context) {
+	defer close(u.stopped)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			for _, open := range u.links {
+				open.Close()
+			}
+			return
+		case <-u.wake:
+		case <-timer.C:
+		}
+		u.runPass(ctx, time.Now())
+		timer.Reset(failover.UpdateInterval)
+	}
+}
+
+func (u *Upstream) runPass(ctx context.Context, now time.Time) {
+	u.mu.Lock()
+	results, settings := u.results, u.newSettings
+	u.results, u.newSettings = nil, nil
+	u.mu.Unlock()
+
+	if settings != nil {
+		u.applySettings(*settings)
+	}
+	if u.hasMissedPasses(now) {
+		u.resumedAt = now
+	}
+	for _, result := range results {
+		u.finishFetch(result, now)
+	}
+	input := failover.Input{Watches: u.observeLinks()}
+	u.updateStreams(now)
+	input.Heads = u.collectHeads()
+	u.decision = u.policy.Update(now, input)
+	u.applyDecision()
+	u.planFetches(ctx, now)
+	u.updateState(now)
+	u.publishView(now)
+}
+
+func (u *Upstream) hasMissedPasses(now time.Time) bool {
+	return now.Sub(u.startedAt)-time.Duration(u.passedAt.Load()) > pauseThreshold
+}
+
+func (u *Upstream) updateState(now time.Time) {
+	if sinceResume := now.Sub(u.resumedAt); sinceResume > maxCatchUpDuration || sinceResume > settleDuration && u.isCaughtUp() {
+		u.resumedAt = time.Time{}
+	}
+	if parent := u.links[u.decision.Parent]; parent != nil && !u.hasServed {
+		// A parent that is not ready may still hold a frozen window, as when both origins are down.
+		u.hasServed = parent.state.Announcement.Ready || len(parent.state.Announcement.Streams) > 0
+	}
+	state := cache.StateServing
+	switch {
+	case u.decision.Isolated:
+		state = cache.StateIsolated
+	case !u.hasServed || !u.resumedAt.IsZero():
+		state = cache.StateCatchingUp
+	}
+	if state != u.state {
+		u.options.Logger.Info("state changed", "from", u.state.String(), "to", state.String())
+		u.state = state
+	}
+}

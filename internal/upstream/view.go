@@ -1,0 +1,160 @@
+package upstream
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/failover"
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+// view is the goroutine's state as requests see it. It is immutable.
+type view struct {
+	state    cache.State
+	parent   string
+	watches  []string
+	followed []string
+	isWarm   bool
+	demands  map[string]*demand // one per stream in the catalog
+	// offers holds, for each followed rendition, the union of the healthy watches' ranges.
+	offers map[failover.Key]peer.Range
+	// absent holds the segments that a parent has just denied.
+	absent   map[fetchKey]struct{}
+	siblings [][]peer.Load
+}
+
+// demand is set by requests for a stream and cleared by the goroutine.
+type demand struct{ isSet atomic.Bool }
+
+// Follow implements cache.Source.
+func (u *Upstream) Follow(stream string) bool {
+	found := u.view.Load().demands[stream]
+	if found != nil && !found.isSet.Load() {
+		found.isSet.Store(true)
+		u.schedulePass()
+	}
+	return found != nil
+}
+
+// Fetch implements cache.Source. It answers from the parents' ranges, so a request outside them costs nothing upstream.
+func (u *Upstream) Fetch(stream, renditionName string, msn uint64) bool {
+	current := u.view.Load()
+	rendition := u.options.Store.Rendition(stream, renditionName)
+	if rendition == nil {
+		return current.demands[stream] != nil
+	}
+	head := rendition.Head()
+	if msn >= head.MSN {
+		return true
+	}
+	key := fetchKey{failover.Key{Stream: head.Stream, Rendition: head.Rendition}, msn}
+	offer, isOffered := current.offers[key.Key]
+	if _, isAbsent := current.absent[key]; isAbsent || !isOffered || msn < u.getFirstFetchable(rendition, offer) {
+		return false
+	}
+	u.post(func() { u.requested[key] = struct{}{} })
+	return true
+}
+
+// State implements cache.Source. After a pause it is right even before the goroutine has run again.
+func (u *Upstream) State() cache.State {
+	if u.hasMissedPasses(time.Now()) {
+		return cache.StateCatchingUp
+	}
+	return u.view.Load().state
+}
+
+// BuildCatalog implements peer.Source. It extends the held ranges by what the parents offer.
+func (u *Upstream) BuildCatalog() peer.Catalog {
+	current, catalog := u.view.Load(), peer.BuildCatalog(u.options.Store)
+	for name := range current.demands {
+		if catalog[name] == nil {
+			catalog[name] = map[string]peer.Range{}
+		}
+	}
+	for key, offer := range current.offers {
+		held, isHeld := catalog[key.Stream][key.Rendition]
+		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
+			held.First = min(held.First, u.getFirstFetchable(rendition, offer))
+			held.Newest = max(held.Newest, offer.Newest)
+			catalog[key.Stream][key.Rendition] = held
+		}
+	}
+	return catalog
+}
+
+// Parent returns the name of the parent in use, or "".
+func (u *Upstream) Parent() string { return u.view.Load().parent }
+
+// Watches returns the names of the healthy watched nodes, the parent first.
+func (u *Upstream) Watches() []string { return u.view.Load().watches }
+
+// IsWarm reports whether the node lists every rendition of the prewarmed streams that exist.
+func (u *Upstream) IsWarm() bool { return u.view.Load().isWarm }
+
+// Siblings returns the loads of the edges that share a healthy watched node with this one, sorted by
+// name. This edge is among them.
+func (u *Upstream) Siblings() []peer.Load {
+	loads := slices.Concat(u.view.Load().siblings...)
+	slices.SortStableFunc(loads, func(a, b peer.Load) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(loads, func(a, b peer.Load) bool { return a.Name == b.Name })
+}
+
+// getFirstFetchable returns the lowest MSN that offer contains and rendition would retain.
+func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, offer peer.Range) uint64 {
+	retained := uint64(u.options.Store.Limits().RetainedSegments)
+	return max(offer.First, rendition.Floor(), subtractSaturating(rendition.Head().MSN+1, retained))
+}
+
+// publishView replaces the view, and wakes whoever depends on a part that changed.
+func (u *Upstream) publishView(now time.Time) {
+	next := &view{
+		state: u.state, parent: u.decision.Parent, watches: u.decision.Healthy, isWarm: true,
+		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
+	}
+	for name, known := range u.streams {
+		next.demands[name] = known.demand
+		if known.isFollowed {
+			next.followed = append(next.followed, name)
+		}
+		if slices.Contains(u.settings.Prewarm, name) && !known.isListed() {
+			next.isWarm = false
+		}
+	}
+	slices.Sort(next.followed)
+	for followed := range u.iterateRenditions() {
+		if followed.isOffered {
+			next.offers[followed.key] = followed.offer
+		}
+	}
+	for key, failed := range u.failures {
+		if failed.isDenied(now) {
+			next.absent[key] = struct{}{}
+		}
+	}
+	for _, name := range u.decision.Healthy {
+		next.siblings = append(next.siblings, u.links[name].state.Siblings)
+	}
+
+	previous := u.view.Swap(next)
+	hadMissedPasses := u.hasMissedPasses(time.Now())
+	u.passedAt.Store(int64(now.Sub(u.startedAt)))
+	isCatalogChanged := previous.state != next.state || hadMissedPasses || !maps.Equal(previous.demands, next.demands)
+	if isCatalogChanged || !maps.Equal(previous.absent, next.absent) {
+		u.options.Store.Notify()
+	}
+	if isCatalogChanged || !maps.Equal(previous.offers, next.offers) {
+		u.options.OnCatalogChange()
+	}
+	if previous.parent != next.parent || previous.state != next.state || !slices.Equal(previous.followed, next.followed) {
+		for _, open := range u.links {
+			open.SendReport()
+		}
+	}
+}
+
+func subtractSaturating(value, amount uint64) uint64 { return value - min(value, amount) }

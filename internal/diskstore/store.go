@@ -1,0 +1,283 @@
+// Package diskstore keeps a set of segments and one small state value on disk. It is an origin's window
+// and a publisher's spool. Callers declare what the set holds; a background writer makes the directory
+// match and retries after errors, so a slow or full device never blocks them.
+//
+// Format 1 is the subdirectory "v1" with one frame per file and "state.json". Frames carry their digest,
+// so a torn or damaged file is detected and deleted when it is loaded.
+package diskstore
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	formatDirectory = "v1"
+	stateFileName   = "state.json"
+	segmentSuffix   = ".segment"
+)
+
+// Options configure a Store.
+type Options struct {
+	// Directory is created if necessary. One process uses it at a time.
+	Directory string
+	Logger    *slog.Logger
+	// OnChange, if set, is called after IsDurable has changed for a segment. No lock of the store is held.
+	OnChange func(*segment.Segment)
+	// SyncFile replaces (*os.File).Sync, so that tests can simulate a slow or failing device.
+	SyncFile func(*os.File) error
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	options   Options
+	directory string
+	lock      *os.File
+	wake      chan struct{}
+	stop      context.CancelFunc
+	stopped   chan struct{}
+	changed   cache.Notifier
+	// isPathDurable belongs to the writer goroutine.
+	isPathDurable bool
+
+	mu       sync.Mutex
+	files    map[segment.Digest]*file
+	removals map[string]struct{} // file names
+	// pendingState is the encoded state until it is durable. state is the latest, durable or not.
+	state, pendingState *[]byte
+	isLoaded            bool
+	busySince           time.Time // zero while nothing is waiting to be written
+	writeError          error
+	damagedCount        int
+}
+
+// file is a member of the set. Store.mu guards its flags.
+type file struct {
+	segment   *segment.Segment
+	name      string
+	isWritten bool // the content is in the file, but perhaps only in the page cache
+	isDurable bool
+}
+
+// Open locks the directory and starts the background writer. It succeeds on a full device.
+func Open(options Options) (*Store, error) {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := os.Open(options.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open data directory: %w", err)
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("lock data directory %s, which only one process may use: %w", options.Directory, err)
+	}
+	if options.SyncFile == nil {
+		options.SyncFile = (*os.File).Sync
+	}
+	if options.OnChange == nil {
+		options.OnChange = func(*segment.Segment) {}
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	store := &Store{
+		options:   options,
+		directory: filepath.Join(options.Directory, formatDirectory),
+		lock:      lock,
+		wake:      make(chan struct{}, 1),
+		stop:      stop,
+		stopped:   make(chan struct{}),
+		files:     map[segment.Digest]*file{},
+		removals:  map[string]struct{}{},
+	}
+	go store.runWriter(ctx)
+	return store, nil
+}
+
+// Close makes one last attempt to write what is pending, and releases the directory.
+func (s *Store) Close() {
+	s.stop()
+	<-s.stopped
+	s.lock.Close()
+}
+
+// LoadState decodes the saved state into value and reports whether there was an intact one.
+func (s *Store) LoadState(value any) bool {
+	encoded, err := os.ReadFile(filepath.Join(s.directory, stateFileName))
+	if err == nil {
+		err = json.Unmarshal(encoded, value)
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.options.Logger.Warn("ignoring a damaged state file", "directory", s.directory, "error", err)
+		}
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state = &encoded
+	return true
+}
+
+// LoadSegments passes every intact segment to restore and deletes every damaged file. A loaded segment
+// counts as durable only after a new fsync, because the previous process may have died before its own.
+func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)) {
+	entries, err := os.ReadDir(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.options.Logger.Error("cannot list the stored segments", "directory", s.directory, "error", err)
+	}
+	for _, entry := range entries {
+		if ctx.Err() != nil {
+			return
+		}
+		if !strings.HasSuffix(entry.Name(), segmentSuffix) {
+			continue
+		}
+		loaded, err := s.readSegment(entry.Name())
+		s.mu.Lock()
+		if err != nil {
+			s.damagedCount++
+			s.removals[entry.Name()] = struct{}{}
+		} else if s.files[loaded.Digest] == nil {
+			s.files[loaded.Digest] = &file{segment: loaded, name: entry.Name(), isWritten: true}
+		}
+		s.mu.Unlock()
+		if err != nil {
+			s.options.Logger.Warn("deleting a damaged segment file", "file", filepath.Join(s.directory, entry.Name()), "error", err)
+			continue
+		}
+		restore(loaded)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isLoaded = true
+	s.wakeWriter()
+}
+
+func (s *Store) readSegment(name string) (*segment.Segment, error) {
+	opened, err := os.Open(filepath.Join(s.directory, name))
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	loaded, err := segment.Read(opened)
+	if err == nil && formatFileName(loaded) != name {
+		err = fmt.Errorf("the file holds the segment of %s", formatFileName(loaded))
+	}
+	return loaded, err
+}
+
+// Put adds a segment to the set. Segments are written once LoadSegments has returned.
+func (s *Store) Put(added *segment.Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.files[added.Digest] == nil {
+		name := formatFileName(added)
+		s.files[added.Digest] = &file{segment: added, name: name}
+		delete(s.removals, name)
+		s.wakeWriter()
+	}
+}
+
+// Remove takes a segment out of the set. Its file is deleted with the next write, or within auditInterval.
+func (s *Store) Remove(removed *segment.Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if member := s.files[removed.Digest]; member != nil {
+		delete(s.files, removed.Digest)
+		s.removals[member.name] = struct{}{}
+	}
+}
+
+// IsDurable reports whether the segment's file and directory entry have been fsynced.
+func (s *Store) IsDurable(target *segment.Segment) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	member := s.files[target.Digest]
+	return member != nil && member.isDurable
+}
+
+// SaveState replaces the state with the JSON encoding of value, which must be encodable.
+func (s *Store) SaveState(value any) {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("diskstore: encode state of type %T: %v", value, err))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state, s.pendingState = &encoded, &encoded
+	s.wakeWriter()
+}
+
+// WaitForSegment waits until target is durable, for at most timeout. It does not wait for a device that
+// is failing, or that has been busy for longer than timeout already.
+func (s *Store) WaitForSegment(target *segment.Segment, timeout time.Duration) {
+	s.waitUntil(timeout, func() bool { return s.files[target.Digest] == nil || s.files[target.Digest].isDurable })
+}
+
+// WaitForState waits until the state is durable, within the same bounds as WaitForSegment.
+func (s *Store) WaitForState(timeout time.Duration) {
+	s.waitUntil(timeout, func() bool { return s.pendingState == nil })
+}
+
+// waitUntil calls isDone with s.mu held.
+func (s *Store) waitUntil(timeout time.Duration, isDone func() bool) {
+	for {
+		changed := s.changed.Changed()
+		s.mu.Lock()
+		isFinished, remaining := isDone() || s.writeError != nil, timeout-time.Since(s.busySince)
+		s.mu.Unlock()
+		if isFinished || remaining <= 0 {
+			return
+		}
+		select {
+		case <-changed:
+		case <-time.After(remaining):
+			return
+		}
+	}
+}
+
+// Err returns the error of the latest write, or nil if it succeeded.
+func (s *Store) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.writeError
+}
+
+// CountDamaged returns the number of files that LoadSegments could not verify.
+func (s *Store) CountDamaged() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damagedCount
+}
+
+// wakeWriter signals new work. The caller holds s.mu.
+func (s *Store) wakeWriter() {
+	if s.busySince.IsZero() {
+		s.busySince = time.Now()
+	}
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// formatFileName shortens the names so that the result fits the 255 bytes of common file systems. The
+// digest makes it unique.
+func formatFileName(held *segment.Segment) string {
+	return fmt.Sprintf("%.64s.%.64s.%d.%.32s%s", held.Stream, held.Rendition, held.MSN, held.Digest, segmentSuffix)
+}

@@ -1,0 +1,230 @@
+package diskstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxBatchSize bounds the files that are written in parallel and share one fsync of the directory.
+	maxBatchSize = 16
+	retryDelay   = 250 * time.Millisecond
+	// auditInterval is the period at which files that were deleted or truncated by someone else are noticed.
+	auditInterval = time.Second
+)
+
+// batch is one pass of the writer.
+type batch struct {
+	removals []string
+	files    []file // copies, so that the writer needs no lock
+	state    *[]byte
+}
+
+func (s *Store) runWriter(ctx context.Context) {
+	defer close(s.stopped)
+	audit := time.NewTicker(auditInterval)
+	defer audit.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-s.wake:
+		case <-audit.C:
+			s.auditFiles()
+		}
+		if s.writeBatch(s.takeBatch()) != nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryDelay):
+			}
+		}
+	}
+}
+
+// takeBatch returns the pending removals and state, and the oldest files that are not durable.
+func (s *Store) takeBatch() batch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := batch{state: s.pendingState}
+	if !s.isLoaded {
+		return next
+	}
+	for name := range s.removals {
+		next.removals = append(next.removals, name)
+	}
+	clear(s.removals)
+	for _, member := range s.files {
+		if !member.isDurable {
+			next.files = append(next.files, *member)
+		}
+	}
+	slices.SortFunc(next.files, func(a, b file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
+	next.files = next.files[:min(len(next.files), maxBatchSize)]
+	return next
+}
+
+// writeBatch deletes first, because that frees space on a full device.
+func (s *Store) writeBatch(next batch) error {
+	for _, name := range next.removals {
+		if err := os.Remove(filepath.Join(s.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.options.Logger.Warn("cannot delete a segment file", "error", err)
+		}
+	}
+	fileErrors := make([]error, len(next.files))
+	var stateError, directoryError error
+	if len(next.files) > 0 || next.state != nil {
+		directoryError = s.createDirectory()
+		var group sync.WaitGroup
+		for index, member := range next.files {
+			group.Go(func() { fileErrors[index] = s.writeSegment(member) })
+		}
+		if next.state != nil {
+			stateError = s.writeState(*next.state)
+		}
+		group.Wait()
+		directoryError = cmp.Or(directoryError, s.syncPath(s.directory))
+	}
+	for index := range fileErrors {
+		fileErrors[index] = cmp.Or(fileErrors[index], directoryError)
+	}
+	return s.finishBatch(next, fileErrors, cmp.Or(stateError, directoryError))
+}
+
+// finishBatch records the results of a batch, reports them, and returns the first error.
+func (s *Store) finishBatch(written batch, fileErrors []error, stateError error) error {
+	err := cmp.Or(cmp.Or(fileErrors...), stateError)
+	s.mu.Lock()
+	for index, result := range written.files {
+		if member := s.files[result.segment.Digest]; member != nil {
+			member.isWritten, member.isDurable = fileErrors[index] == nil, fileErrors[index] == nil
+		}
+	}
+	if stateError == nil && s.pendingState == written.state {
+		s.pendingState = nil
+	}
+	previousError := s.writeError
+	s.writeError = err
+	isPending := s.pendingState != nil
+	for _, member := range s.files {
+		isPending = isPending || s.isLoaded && !member.isDurable
+	}
+	if isPending {
+		s.wakeWriter()
+	} else {
+		s.busySince = time.Time{}
+	}
+	s.mu.Unlock()
+
+	s.changed.Notify()
+	for index, result := range written.files {
+		if fileErrors[index] == nil {
+			s.options.OnChange(result.segment)
+		}
+	}
+	if err != nil && previousError == nil {
+		s.options.Logger.Error("disk writes are failing; segments stay in memory and are not saved", "error", err)
+	} else if err == nil && previousError != nil {
+		s.options.Logger.Info("disk writes succeed again", "directory", s.directory)
+	}
+	return err
+}
+
+// createDirectory creates the format's directory if it is absent, and makes its path durable.
+func (s *Store) createDirectory() error {
+	if _, err := os.Stat(s.directory); err == nil && s.isPathDurable {
+		return nil
+	}
+	s.isPathDurable = false
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	// Open may have created both the store's directory and its parent, the node's data directory.
+	parent := filepath.Dir(s.options.Directory)
+	for _, path := range []string{s.options.Directory, parent, filepath.Dir(parent)} {
+		if err := s.syncPath(path); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	s.isPathDurable = true
+	return nil
+}
+
+func (s *Store) writeSegment(member file) error {
+	path := filepath.Join(s.directory, member.name)
+	if member.isWritten {
+		return s.syncPath(path)
+	}
+	return s.writeFile(path, member.segment)
+}
+
+func (s *Store) writeState(encoded []byte) error {
+	path := filepath.Join(s.directory, stateFileName)
+	if err := s.writeFile(path+".new", bytes.NewReader(encoded)); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// writeFile deletes the file after an error. A failed fsync may have discarded the dirty pages, so a
+// retry must write them again.
+func (s *Store) writeFile(path string, content io.WriterTo) error {
+	created, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = content.WriteTo(created); err == nil {
+		err = s.options.SyncFile(created)
+	}
+	if err = cmp.Or(err, created.Close()); err != nil {
+		os.Remove(path)
+	}
+	return err
+}
+
+func (s *Store) syncPath(path string) error {
+	opened, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return s.options.SyncFile(opened)
+}
+
+// auditFiles schedules a new write of each durable file that is missing or has the wrong size, so that
+// IsDurable stays true to the disk when a volume is emptied or replaced under a running process.
+func (s *Store) auditFiles() {
+	s.mu.Lock()
+	var durable []*file
+	for _, member := range s.files {
+		if member.isDurable {
+			durable = append(durable, member)
+		}
+	}
+	s.mu.Unlock()
+	lost := slices.DeleteFunc(durable, func(member *file) bool {
+		info, err := os.Stat(filepath.Join(s.directory, member.name))
+		return err == nil && info.Size() == member.segment.FrameSize()
+	})
+	if len(lost) == 0 {
+		return
+	}
+	s.options.Logger.Error("stored segments are missing or truncated; writing them again", "directory", s.directory, "file_count", len(lost))
+	s.mu.Lock()
+	for _, member := range lost {
+		member.isWritten, member.isDurable = false, false
+	}
+	s.pendingState = s.state
+	s.wakeWriter()
+	s.mu.Unlock()
+	for _, member := range lost {
+		s.options.OnChange(member.segment)
+	}
+}

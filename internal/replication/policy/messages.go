@@ -1,0 +1,120 @@
+// Package policy makes the decisions of the publisher-to-origin protocol: who writes a stream, what an
+// origin stores and repairs, and what counts as saved. Replica is an origin's state and Writer is a
+// publisher's state for one stream.
+//
+// The package does no I/O, starts no goroutine and reads no clock, and its results do not depend on map
+// order, so a seeded simulation can drive it. Its types are not safe for concurrent use.
+package policy
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Disk is a background writer of segments. No method blocks on the device.
+type Disk interface {
+	// Put schedules a write and an fsync, and retries them until Remove.
+	Put(*segment.Segment)
+	Remove(*segment.Segment)
+	// IsDurable reports whether the segment has been fsynced.
+	IsDurable(*segment.Segment) bool
+}
+
+// Entry describes one record that a node holds.
+type Entry struct {
+	MSN   uint64        `json:"msn"`
+	Epoch segment.Epoch `json:"epoch"`
+	// FileName contains a prefix of the digest, so it identifies the record.
+	FileName  string `json:"file_name"`
+	IsDurable bool   `json:"durable,omitempty"`
+}
+
+// RenditionInventory lists a rendition's records that no higher epoch has superseded, in MSN order.
+type RenditionInventory struct {
+	// Floor is the lowest MSN that the node still accepts.
+	Floor   uint64  `json:"floor,omitempty"`
+	Entries []Entry `json:"entries,omitempty"`
+}
+
+// Inventory is what one node knows and holds of one stream.
+type Inventory struct {
+	Progress
+	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
+}
+
+// Claim asks for a stream's next epoch. The publisher proposes the epoch, so one claim can go to every
+// origin at once and can be repeated.
+type Claim struct {
+	Epoch segment.Epoch `json:"epoch"`
+	// IsFirstOfProcess is true until this process has held the stream. It permits taking over at once from
+	// an earlier process with the same publisher ID. Two live copies of one ID therefore cannot alternate.
+	IsFirstOfProcess bool `json:"first_of_process,omitempty"`
+	// IsForced is an operator's order to take over from a live writer.
+	IsForced bool `json:"forced,omitempty"`
+}
+
+// ClaimResponse answers a publisher's claim, or an origin's request for consent to one.
+type ClaimResponse struct {
+	// Refusal is empty if the origin has adopted the claimed epoch.
+	Refusal string `json:"refusal,omitempty"`
+	// RetryAfter is the time until the refusal can end.
+	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// Inventory has no renditions in a refusal.
+	Inventory Inventory `json:"inventory"`
+	// Heads holds each rendition's newest record. Only a grant has it.
+	Heads map[string]segment.Record `json:"heads,omitempty"`
+	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// Outcome is an origin's answer to an upload.
+type Outcome string
+
+const (
+	// OutcomeStored means that the origin holds the record. Its inventory tells when the record is durable.
+	OutcomeStored Outcome = "stored"
+	// OutcomeObsolete means that the record is below the retained range or a higher epoch superseded it.
+	OutcomeObsolete Outcome = "obsolete"
+	// OutcomeConflict means that the origin holds other bytes under the same MSN and epoch.
+	OutcomeConflict Outcome = "conflict"
+	// OutcomeFenced means that the origin knows a higher epoch than the request's.
+	OutcomeFenced Outcome = "fenced"
+	// OutcomeUnavailable means that the origin is recovering or at its limit of streams or renditions.
+	OutcomeUnavailable Outcome = "unavailable"
+)
+
+// UploadResponse answers an upload.
+type UploadResponse struct {
+	Outcome Outcome `json:"outcome"`
+	// Incarnation identifies the origin's process.
+	Incarnation string `json:"incarnation"`
+	// Epoch is the highest that the origin knows.
+	Epoch segment.Epoch `json:"epoch"`
+}
+
+// FormatPublisher returns the Epoch.Publisher of one process. publisherID survives restarts and processID
+// does not, so no two processes ever write in the same epoch, even after a disk is restored or copied.
+func FormatPublisher(publisherID, processID string) string { return publisherID + "." + processID }
+
+func getPublisherID(epoch segment.Epoch) string {
+	publisherID, _, _ := strings.Cut(epoch.Publisher, ".")
+	return publisherID
+}
+
+// compareSegments orders by ascending MSN, then by descending epoch.
+func compareSegments(a, b *segment.Segment) int {
+	return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch))
+}
+
+// supersedes reports whether e replaces other in the stream's history: a writer's first record replaces
+// every record of a lower epoch from that MSN on.
+func (e Entry) supersedes(other Entry) bool {
+	return e.MSN <= other.MSN && e.Epoch.Compare(other.Epoch) > 0
+}
+
+func describeSegment(held *segment.Segment) Entry {
+	return Entry{MSN: held.MSN, Epoch: held.Epoch, FileName: held.FileName()}
+}

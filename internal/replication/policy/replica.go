@@ -1,0 +1,328 @@
+package policy
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// MaxStreams bounds the streams that an origin remembers.
+	MaxStreams = 1024
+	// MaxRenditions bounds the renditions of one stream.
+	MaxRenditions = 128
+)
+
+// ReplicaOptions configure a Replica.
+type ReplicaOptions struct {
+	// Cache receives the segments once recovery has finished. Its limits decide what the disk retains.
+	Cache *cache.Store
+	Disk  Disk
+	// SaveState schedules a durable write of the value that RestoreState receives at the next start.
+	SaveState func(ReplicaState)
+	// Incarnation differs at every start.
+	Incarnation string
+	// IdleTimeout is the time after a rendition's last new segment at which its segments are deleted.
+	IdleTimeout time.Duration
+}
+
+// ReplicaState is what an origin persists besides segments, by stream name.
+type ReplicaState map[string]StreamState
+
+// StreamState keeps a stream's fence and numbering across restarts and after its segments have expired.
+type StreamState struct {
+	Progress Progress `json:"progress"`
+	// Floors keeps expired renditions from being copied back from other nodes.
+	Floors map[string]uint64 `json:"floors,omitempty"`
+}
+
+// Replica is one origin's state. It starts in recovery: it collects segments from its disk and its
+// neighbors, and lists, accepts and grants nothing until FinishRecovery.
+type Replica struct {
+	options ReplicaOptions
+	streams map[string]*replicaStream
+	repairs map[repairKey]*pendingRepair
+	// fetchCounts holds the number of repairs in flight from each neighbor.
+	fetchCounts map[string]int
+
+	version            uint64
+	isRecovered        bool
+	hasReachedNeighbor bool
+	tickedAt           time.Time
+}
+
+type replicaStream struct {
+	progress   Progress
+	renditions map[string]*replicaRendition
+	// peerInventories holds the latest inventory of each other origin.
+	peerInventories map[string]Inventory
+	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
+	activeAt       time.Time
+	targetDuration time.Duration
+	version        uint64
+	hasUpload      bool
+}
+
+type replicaRendition struct {
+	segments history
+	floor    uint64
+	storedAt time.Time
+	// createdAt is when the first of the present segments arrived.
+	createdAt time.Time
+	isListed  bool
+	hole      hole
+}
+
+// NewReplica returns a replica that has begun its recovery.
+func NewReplica(options ReplicaOptions) *Replica {
+	return &Replica{
+		options:     options,
+		streams:     map[string]*replicaStream{},
+		repairs:     map[repairKey]*pendingRepair{},
+		fetchCounts: map[string]int{},
+	}
+}
+
+// RestoreState merges the state that the previous process saved.
+func (r *Replica) RestoreState(state ReplicaState, now time.Time) {
+	for name, saved := range iterateSorted(state) {
+		if stream := r.ensureStream(name, now); stream != nil {
+			stream.progress.merge(saved.Progress)
+			for renditionName, floor := range saved.Floors {
+				stream.renditions[renditionName] = &replicaRendition{floor: floor}
+			}
+			r.MarkChanged(name)
+		}
+	}
+}
+
+// RestoreSegment adds a segment that was read from this origin's disk.
+func (r *Replica) RestoreSegment(restored *segment.Segment, now time.Time) {
+	if r.storeSegment(restored, now) != OutcomeStored {
+		r.options.Disk.Remove(restored)
+	}
+}
+
+// FinishRecovery fills the cache and lists every rendition up to its newest record that is not superseded.
+func (r *Replica) FinishRecovery(now time.Time) {
+	r.isRecovered, r.tickedAt = true, now
+	for name, stream := range iterateSorted(r.streams) {
+		// The writer's silence during the downtime is unknown, so it gets a full timeout to reconnect.
+		stream.activeAt = now
+		for renditionName, rendition := range iterateSorted(stream.renditions) {
+			current := slices.Collect(rendition.segments.iterateCurrent())
+			slices.Reverse(current) // The first insertion becomes the head.
+			for _, held := range slices.Concat(current, rendition.segments) {
+				r.options.Cache.Insert(held)
+			}
+			r.dropEvicted(name, renditionName, rendition)
+			r.startListing(name, renditionName, rendition)
+		}
+	}
+}
+
+// IsRecovered reports whether FinishRecovery has been called.
+func (r *Replica) IsRecovered() bool { return r.isRecovered }
+
+// AcceptUpload stores a publisher's segment unless requestEpoch is fenced. The record itself may be of a
+// lower epoch, because a restarted publisher flushes its spool.
+func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Segment, now time.Time) UploadResponse {
+	response := UploadResponse{Outcome: OutcomeUnavailable, Incarnation: r.options.Incarnation}
+	stream := r.ensureStream(uploaded.Stream, now)
+	if stream == nil || !r.isRecovered {
+		return response
+	}
+	r.mergeProgress(uploaded.Stream, stream, Progress{Epoch: requestEpoch}, now)
+	response.Epoch = stream.progress.Epoch
+	rendition := stream.renditions[uploaded.Rendition]
+	switch {
+	case requestEpoch != stream.progress.Epoch || uploaded.Epoch.Compare(requestEpoch) > 0:
+		response.Outcome = OutcomeFenced
+	case rendition != nil && rendition.segments.supersedes(describeSegment(uploaded)):
+		response.Outcome = OutcomeObsolete
+	default:
+		stream.hasUpload = true
+		response.Outcome = r.storeSegment(uploaded, now)
+	}
+	return response
+}
+
+// FindSegment returns the held segment with the given public file name, superseded or not, or nil.
+func (r *Replica) FindSegment(streamName, renditionName, fileName string) *segment.Segment {
+	if rendition := r.getRendition(streamName, renditionName); rendition != nil {
+		for _, held := range rendition.segments {
+			if held.FileName() == fileName {
+				return held
+			}
+		}
+	}
+	return nil
+}
+
+// Version returns a number that rises with every change to an inventory.
+func (r *Replica) Version() uint64 { return r.version }
+
+// MarkChanged records a change to a stream's inventory. The owner calls it when Disk.IsDurable changes.
+func (r *Replica) MarkChanged(streamName string) {
+	if stream := r.streams[streamName]; stream != nil {
+		r.version++
+		stream.version = r.version
+	}
+}
+
+// ListChangedStreams returns the names of the streams whose inventories changed after version.
+func (r *Replica) ListChangedStreams(version uint64) []string {
+	var names []string
+	for name, stream := range r.streams {
+		if stream.version > version {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// BuildInventory returns a stream's inventory, which is empty for an unknown stream.
+func (r *Replica) BuildInventory(streamName string) Inventory {
+	stream := r.streams[streamName]
+	if stream == nil {
+		return Inventory{}
+	}
+	inventory := Inventory{Progress: stream.progress, Renditions: map[string]RenditionInventory{}}
+	for name, rendition := range stream.renditions {
+		entries := make([]Entry, 0, len(rendition.segments))
+		for held := range rendition.segments.iterateCurrent() {
+			entry := describeSegment(held)
+			entry.IsDurable = r.options.Disk.IsDurable(held)
+			entries = append(entries, entry)
+		}
+		inventory.Renditions[name] = RenditionInventory{Floor: rendition.floor, Entries: entries}
+	}
+	return inventory
+}
+
+// storeSegment adds a verified segment from any source. It enters the cache at once and reaches the disk
+// in the background, so the disk's state never delays delivery.
+func (r *Replica) storeSegment(added *segment.Segment, now time.Time) Outcome {
+	stream := r.ensureStream(added.Stream, now)
+	if stream == nil {
+		return OutcomeUnavailable
+	}
+	rendition := stream.ensureRendition(added.Rendition)
+	if rendition == nil {
+		return OutcomeUnavailable
+	}
+	delete(r.repairs, repairKey{added.Stream, added.Rendition, added.FileName()})
+	if held := rendition.segments.find(describeSegment(added)); held != nil {
+		if held.Digest != added.Digest {
+			return OutcomeConflict
+		}
+		return OutcomeStored
+	}
+	if added.MSN < rendition.floor {
+		return OutcomeObsolete
+	}
+	if len(rendition.segments) == 0 {
+		rendition.createdAt = now
+	}
+	rendition.segments, rendition.storedAt = rendition.segments.insert(added), now
+	position := getPosition(&added.Record)
+	r.mergeProgress(added.Stream, stream, Progress{Epoch: added.Epoch, Current: &position}, now)
+	if rendition.segments.getNewest() == added && (added.Epoch == stream.progress.Epoch || !r.isRecovered || stream.targetDuration == 0) {
+		stream.targetDuration = time.Duration(added.TargetDuration) * time.Second
+	}
+	r.options.Disk.Put(added)
+	r.MarkChanged(added.Stream)
+	if r.isRecovered {
+		r.options.Cache.Insert(added)
+		r.dropEvicted(added.Stream, added.Rendition, rendition)
+		if !rendition.isListed && !r.isRepairing(added.Stream, added.Rendition, segment.MaxMSN) {
+			r.startListing(added.Stream, added.Rendition, rendition)
+		}
+	}
+	return OutcomeStored
+}
+
+// mergeProgress raises the stream's progress. A new epoch or record of the highest epoch is a sign of a
+// live writer, whichever node reported it.
+func (r *Replica) mergeProgress(name string, stream *replicaStream, observed Progress, now time.Time) {
+	previous := stream.progress
+	stream.progress.merge(observed)
+	if stream.progress == previous {
+		return
+	}
+	r.MarkChanged(name)
+	if stream.progress.Epoch != previous.Epoch || stream.progress.Current != previous.Current {
+		stream.activeAt = now
+	}
+	if stream.progress.Epoch != previous.Epoch {
+		r.saveState()
+	}
+}
+
+func (r *Replica) saveState() {
+	state := ReplicaState{}
+	for name, stream := range r.streams {
+		floors := map[string]uint64{}
+		for renditionName, rendition := range stream.renditions {
+			if len(rendition.segments) == 0 {
+				floors[renditionName] = rendition.floor
+			}
+		}
+		state[name] = StreamState{Progress: stream.progress, Floors: floors}
+	}
+	r.options.SaveState(state)
+}
+
+func (r *Replica) getRendition(streamName, renditionName string) *replicaRendition {
+	if stream := r.streams[streamName]; stream != nil {
+		return stream.renditions[renditionName]
+	}
+	return nil
+}
+
+// ensureStream returns the named stream and creates it if necessary. A full table gives up the stream
+// without segments that has been idle longest. The result is nil if every stream has segments.
+func (r *Replica) ensureStream(name string, now time.Time) *replicaStream {
+	if stream := r.streams[name]; stream != nil {
+		return stream
+	}
+	if len(r.streams) >= MaxStreams {
+		oldestName := ""
+		for candidateName, candidate := range iterateSorted(r.streams) {
+			if !candidate.hasSegments() && (oldestName == "" || candidate.activeAt.Before(r.streams[oldestName].activeAt)) {
+				oldestName = candidateName
+			}
+		}
+		if oldestName == "" {
+			return nil
+		}
+		delete(r.streams, oldestName)
+	}
+	stream := &replicaStream{renditions: map[string]*replicaRendition{}, peerInventories: map[string]Inventory{}, activeAt: now}
+	r.streams[name] = stream
+	return stream
+}
+
+// ensureRendition returns the named rendition and creates it if necessary, or nil at MaxRenditions.
+func (s *replicaStream) ensureRendition(name string) *replicaRendition {
+	if s.renditions[name] == nil && len(s.renditions) >= MaxRenditions {
+		maps.DeleteFunc(s.renditions, func(_ string, rendition *replicaRendition) bool { return len(rendition.segments) == 0 })
+	}
+	if s.renditions[name] == nil && len(s.renditions) < MaxRenditions {
+		s.renditions[name] = &replicaRendition{}
+	}
+	return s.renditions[name]
+}
+
+func (s *replicaStream) hasSegments() bool {
+	for _, rendition := range s.renditions {
+		if len(rendition.segments) > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,89 @@
+package policy
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// An origin handles a publisher's claim in these steps, and stops at the first refusal:
+//
+//  1. CheckClaim.
+//  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
+//     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition.
+//  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
+//  4. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
+//  5. BuildGrant.
+const (
+	// ClaimSurveyTimeout is the time after which a neighbor counts as unreachable during a claim.
+	ClaimSurveyTimeout = 600 * time.Millisecond
+	// ClaimRepairTimeout bounds the wait for newer records that neighbors hold.
+	ClaimRepairTimeout = 600 * time.Millisecond
+
+	// silentTargetDurations is how many target durations a writer may be silent before it can be replaced.
+	silentTargetDurations = 2
+	minTargetDuration     = time.Second
+)
+
+// CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
+func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+	r.detectPause(now)
+	stream := r.ensureStream(streamName, now)
+	if stream == nil {
+		return ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams), RetryAfter: time.Second}
+	}
+	response := ClaimResponse{Inventory: Inventory{Progress: stream.progress}}
+	present := stream.progress.Epoch
+	remainingSilence := silentTargetDurations*max(stream.targetDuration, minTargetDuration) - now.Sub(stream.activeAt)
+	switch {
+	case claim.Epoch.Compare(present) < 0:
+		response.Refusal = fmt.Sprintf("epoch %s is lower than the present epoch %s", claim.Epoch, present)
+	case claim.Epoch == present, present == segment.Epoch{}, claim.IsForced:
+	case claim.IsFirstOfProcess && getPublisherID(claim.Epoch) == getPublisherID(present):
+	case !r.isRecovered:
+		// A recovering origin accepts no upload, so it has no evidence of a live writer. It still adopts
+		// the epoch, or it could accept the previous writer's uploads a moment later.
+	case remainingSilence > 0:
+		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remainingSilence
+	}
+	return response
+}
+
+// AcceptClaim adopts the claimed epoch if CheckClaim permits it. The inventory in its answer is taken
+// after the previous writer has been fenced.
+func (r *Replica) AcceptClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+	if response := r.CheckClaim(streamName, claim, now); response.Refusal != "" {
+		return response
+	}
+	r.mergeProgress(streamName, r.streams[streamName], Progress{Epoch: claim.Epoch}, now)
+	return ClaimResponse{Inventory: r.BuildInventory(streamName)}
+}
+
+// ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
+// peerResponses has one element for each peer that answered.
+func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []ClaimResponse, now time.Time) ClaimResponse {
+	for _, response := range peerResponses {
+		if response.Refusal != "" {
+			return response
+		}
+	}
+	return r.AcceptClaim(streamName, claim, now)
+}
+
+// BuildGrant returns the final answer to a concluded claim, or a refusal if a higher epoch has appeared since.
+func (r *Replica) BuildGrant(streamName string, claim Claim, now time.Time) ClaimResponse {
+	response := r.AcceptClaim(streamName, claim, now)
+	if response.Refusal != "" {
+		return response
+	}
+	stream := r.streams[streamName]
+	response.IsUnconfirmed = !r.hasReachedNeighbor && !stream.hasUpload
+	response.Heads = map[string]segment.Record{}
+	for name, rendition := range stream.renditions {
+		if newest := rendition.segments.getNewest(); newest != nil {
+			response.Heads[name] = newest.Record
+		}
+	}
+	return response
+}

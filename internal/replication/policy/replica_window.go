@@ -1,0 +1,159 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// TickInterval is the period at which the owner of a Replica calls Tick.
+	TickInterval = 50 * time.Millisecond
+	// StreamStateRetention is how long an origin remembers the epoch and numbering of an idle stream.
+	StreamStateRetention = 7 * 24 * time.Hour
+
+	// pauseThreshold is the interval between ticks above which the process counts as having been paused.
+	pauseThreshold = time.Second
+	// holeTimeout is how long the head waits at a missing record that no neighbor offers. It covers one
+	// survey of the neighbors.
+	holeTimeout = RepairDelay + ClaimSurveyTimeout + 200*time.Millisecond
+	// backfillTimeout bounds the wait for older records before a rendition is first listed.
+	backfillTimeout = 500 * time.Millisecond
+)
+
+// hole tracks a head that cannot advance although newer records are held.
+type hole struct {
+	head       *segment.Segment
+	since      time.Time
+	isSurveyed bool
+}
+
+// Tick expires idle renditions and skips holes that nobody can fill. It returns the streams with a new
+// hole, for which the owner should ask every neighbor's inventory.
+func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
+	if !r.isRecovered {
+		return nil
+	}
+	r.detectPause(now)
+	hasExpired := false
+	for name, stream := range iterateSorted(r.streams) {
+		for renditionName, rendition := range iterateSorted(stream.renditions) {
+			if len(rendition.segments) == 0 {
+				continue
+			}
+			if now.Sub(rendition.storedAt) > r.options.IdleTimeout {
+				r.expireRendition(name, renditionName, rendition)
+				hasExpired = true
+				continue
+			}
+			// The byte limit evicts from any rendition, always at the oldest segment.
+			if oldest := rendition.segments[0]; r.options.Cache.Rendition(name, renditionName).Find(oldest.MSN, oldest.FileName()) == nil {
+				r.dropEvicted(name, renditionName, rendition)
+			}
+			if !rendition.isListed && (now.Sub(rendition.createdAt) > backfillTimeout || !r.isRepairing(name, renditionName, segment.MaxMSN)) {
+				r.startListing(name, renditionName, rendition)
+			}
+			if r.resolveHole(name, renditionName, rendition, now) && !slices.Contains(surveyStreams, name) {
+				surveyStreams = append(surveyStreams, name)
+			}
+		}
+		if now.Sub(stream.activeAt) > StreamStateRetention && !stream.hasSegments() {
+			delete(r.streams, name)
+			hasExpired = true
+		}
+	}
+	if hasExpired {
+		r.saveState()
+	}
+	return surveyStreams
+}
+
+// detectPause restarts every silence timer after a pause, during which this origin could not hear the writer.
+func (r *Replica) detectPause(now time.Time) {
+	if r.isRecovered && now.Sub(r.tickedAt) > pauseThreshold {
+		for _, stream := range r.streams {
+			if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
+				stream.activeAt = now
+			}
+		}
+	}
+	r.tickedAt = now
+}
+
+// resolveHole moves the head over a hole that has timed out. It returns true once per hole, when the
+// neighbors should be asked for the missing records.
+func (r *Replica) resolveHole(streamName, renditionName string, rendition *replicaRendition, now time.Time) (needsSurvey bool) {
+	cached := r.options.Cache.Rendition(streamName, renditionName)
+	head := cached.Head()
+	target := rendition.findSkipTarget(head)
+	if target == nil {
+		rendition.hole = hole{}
+		return false
+	}
+	if rendition.hole.head != head {
+		rendition.hole = hole{head: head, since: now}
+	}
+	age := now.Sub(rendition.hole.since)
+	switch {
+	case age >= RepairDelay && !rendition.hole.isSurveyed:
+		rendition.hole.isSurveyed = true
+		return true
+	case age >= RepairTimeout, age >= holeTimeout && !r.isRepairing(streamName, renditionName, target.MSN):
+		cached.SkipTo(target.MSN)
+		r.dropEvicted(streamName, renditionName, rendition)
+	}
+	return false
+}
+
+// findSkipTarget returns the first record above head that may be listed after it, or nil. After a fork,
+// that is a record with a higher discontinuity sequence, which the writer produces once it sees head's.
+func (h *replicaRendition) findSkipTarget(head *segment.Segment) *segment.Segment {
+	if h.segments[len(h.segments)-1].MSN <= head.MSN {
+		return nil
+	}
+	for held := range h.segments.iterateCurrent() {
+		epochOrder := held.Epoch.Compare(head.Epoch)
+		if held.MSN > head.MSN && (epochOrder == 0 || epochOrder > 0 && held.DiscontinuitySequence > head.DiscontinuitySequence) {
+			return held
+		}
+	}
+	return nil
+}
+
+func (r *Replica) startListing(streamName, renditionName string, rendition *replicaRendition) {
+	if cached := r.options.Cache.Rendition(streamName, renditionName); cached != nil {
+		cached.StartListing()
+		rendition.isListed = true
+	}
+}
+
+// dropEvicted deletes from the disk what the cache has evicted, and raises the floor accordingly.
+func (r *Replica) dropEvicted(streamName, renditionName string, rendition *replicaRendition) {
+	cached := r.options.Cache.Rendition(streamName, renditionName)
+	if cached == nil {
+		return
+	}
+	entries, retainedCount := cached.Entries(), r.options.Cache.Limits().RetainedSegments
+	if len(entries) >= retainedCount && entries[retainedCount-1].MSN <= cached.Head().MSN {
+		rendition.floor = max(rendition.floor, entries[0].MSN)
+	}
+	rendition.segments = rendition.segments.remove(r.options.Disk, func(held *segment.Segment) bool {
+		if cached.Find(held.MSN, held.FileName()) != nil {
+			return false
+		}
+		if held.MSN < entries[0].MSN {
+			rendition.floor = max(rendition.floor, held.MSN+1)
+		}
+		r.MarkChanged(streamName)
+		return true
+	})
+}
+
+func (r *Replica) expireRendition(streamName, renditionName string, rendition *replicaRendition) {
+	floor := rendition.segments[len(rendition.segments)-1].MSN + 1
+	rendition.segments.remove(r.options.Disk, func(*segment.Segment) bool { return true })
+	*rendition = replicaRendition{floor: floor}
+	r.options.Cache.RemoveRendition(streamName, renditionName)
+	r.MarkChanged(streamName)
+}

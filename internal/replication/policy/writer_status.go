@@ -1,0 +1,123 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// savedCopyCount is the number of origins on which a segment must be durable to count as saved.
+const savedCopyCount = 2
+
+// The values of StreamStatus.Role.
+const (
+	RoleActive  = "active"
+	RoleStandby = "standby"
+)
+
+// StreamStatus reports a Writer's role and how far each rendition in its spool has come.
+type StreamStatus struct {
+	Role string `json:"role"`
+	// Epoch is the highest that the publisher knows.
+	Epoch         segment.Epoch              `json:"epoch"`
+	StandbyReason string                     `json:"standby_reason,omitempty"`
+	Renditions    map[string]RenditionStatus `json:"renditions"`
+}
+
+// RenditionStatus holds MSNs, each of which is nil before the first.
+type RenditionStatus struct {
+	// SealedMSN is the newest that this publisher numbered.
+	SealedMSN *uint64 `json:"sealed_msn"`
+	// PublishedMSN is the newest that reached an origin.
+	PublishedMSN *uint64 `json:"published_msn"`
+	// SavedMSN is the newest up to which the whole window is fsynced on two origins. It keeps its value
+	// while fewer than two origins answer, and falls if an origin returns without its data.
+	SavedMSN *uint64 `json:"saved_msn"`
+}
+
+// BuildStatus returns the writer's status.
+func (w *Writer) BuildStatus() StreamStatus {
+	status := StreamStatus{Role: RoleActive, Epoch: w.progress.Epoch, Renditions: map[string]RenditionStatus{}}
+	if !w.IsActive() {
+		status.Role, status.StandbyReason = RoleStandby, w.standbyReason
+		if w.isGranted && w.standbyReason == "" {
+			status.StandbyReason = fmt.Sprintf("epoch %s replaced this publisher's epoch %s", w.progress.Epoch, w.epoch)
+		}
+	}
+	for name, rendition := range w.renditions {
+		sealedMSN := rendition.segments.getNewest().MSN
+		status.Renditions[name] = RenditionStatus{SealedMSN: &sealedMSN, PublishedMSN: rendition.publishedMSN, SavedMSN: rendition.savedMSN}
+	}
+	return status
+}
+
+// updateStatus derives the published and saved MSNs from the inventories of the reachable origins. A
+// fenced writer keeps its last values, because the origins' newer records are not its own.
+func (w *Writer) updateStatus() {
+	if w.isFenced() {
+		return
+	}
+	for name, rendition := range w.renditions {
+		var inventories []RenditionInventory
+		for _, origin := range w.origins {
+			if origin.isReachable {
+				inventories = append(inventories, origin.inventory.Renditions[name])
+			}
+		}
+		for spooled := range rendition.segments.iterateCurrent() {
+			for _, inventory := range inventories {
+				if _, isHeld := inventory.find(describeSegment(spooled)); isHeld {
+					rendition.markPublished(spooled.MSN)
+				}
+			}
+		}
+		if len(inventories) >= savedCopyCount {
+			rendition.savedMSN = findSavedMSN(rendition.segments, inventories, uint64(w.options.ListedSegments))
+		}
+	}
+}
+
+func (s *spooledRendition) markPublished(msn uint64) {
+	if s.publishedMSN == nil || msn > *s.publishedMSN {
+		s.publishedMSN = &msn
+	}
+}
+
+// findSavedMSN returns the highest MSN, up to the spool's newest, that ends windowLength MSNs in which
+// every known record is durable in savedCopyCount inventories. The window may include records of an
+// earlier writer, which only the inventories know.
+func findSavedMSN(spool history, inventories []RenditionInventory, windowLength uint64) *uint64 {
+	var known []Entry
+	for _, spooled := range spool {
+		known = append(known, describeSegment(spooled))
+	}
+	for _, inventory := range inventories {
+		known = append(known, inventory.Entries...)
+	}
+	slices.SortFunc(known, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch)) })
+
+	var savedMSN *uint64
+	var highestEpoch segment.Epoch
+	var firstEligibleMSN uint64
+	sealedMSN := spool.getNewest().MSN
+	for _, entry := range known {
+		if entry.Epoch.Compare(highestEpoch) < 0 || entry.MSN > sealedMSN {
+			continue
+		}
+		highestEpoch = entry.Epoch
+		copyCount := 0
+		for _, inventory := range inventories {
+			if inventory.holdsDurably(entry) {
+				copyCount++
+			}
+		}
+		if copyCount < savedCopyCount {
+			firstEligibleMSN = entry.MSN + windowLength
+		} else if entry.MSN >= firstEligibleMSN {
+			savedMSN = &entry.MSN
+		}
+	}
+	return savedMSN
+}

@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication/policy"
+)
+
+// The routes that an origin adds to its peer server for publishers. Bodies are JSON, except for the frame
+// of an upload. The origin answers 503 while it recovers.
+const (
+	// ClaimPath is followed by the stream name. POST sends a policy.Claim and returns a policy.ClaimResponse.
+	ClaimPath = "/v1/publish/claims/"
+	// UploadPath takes one frame by PUT, with the request's epoch in the query parameters "counter" and
+	// "publisher". It returns a policy.UploadResponse.
+	UploadPath = "/v1/publish/segments"
+	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
+	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
+	InventoriesPath = "/v1/publish/inventories"
+	// ReportPath takes a Report by POST.
+	ReportPath = "/v1/publish/reports"
+)
+
+const (
+	// InventoryWaitTimeout is the longest time that an origin holds a request for inventories.
+	InventoryWaitTimeout = 500 * time.Millisecond
+	// UploadTimeout bounds one upload. A connection that stops altogether is closed sooner, by its pings.
+	UploadTimeout = 30 * time.Second
+
+	inventoryTimeout = InventoryWaitTimeout + 2*time.Second
+	maxResponseBytes = 256 << 20
+)
+
+// InventoryUpdate holds the inventories that changed after the requested version.
+type InventoryUpdate struct {
+	Incarnation string `json:"incarnation"`
+	Version     uint64 `json:"version"`
+	// IsComplete is true if Streams does not depend on an earlier update: an absent stream is unknown.
+	IsComplete bool                        `json:"complete,omitempty"`
+	Streams    map[string]policy.Inventory `json:"streams,omitempty"`
+}
+
+// Report carries a publisher's monitoring data to the origins, which show it in the cluster's status.
+type Report struct {
+	Publisher string `json:"publisher"`
+	// RejectedUploads counts the encoder uploads that the publisher has refused since it started.
+	RejectedUploads uint64 `json:"rejected_uploads"`
+}
+
+// Connection reaches one node's peer server. It dials on first use and again after a failure.
+type Connection struct {
+	address   string
+	tlsConfig *tls.Config
+	// conn holds one value, which is nil before the first dial. Taking it out is the lock on dialing.
+	conn chan *peer.Conn
+}
+
+// NewConnection returns a connection that has not dialed yet.
+func NewConnection(address string, tlsConfig *tls.Config) *Connection {
+	connection := &Connection{address: address, tlsConfig: tlsConfig, conn: make(chan *peer.Conn, 1)}
+	connection.conn <- nil
+	return connection
+}
+
+// Connect returns the open connection.
+func (c *Connection) Connect(ctx context.Context) (conn *peer.Conn, err error) {
+	select {
+	case conn = <-c.conn:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("connect to %s: %w", c.address, ctx.Err())
+	}
+	if conn == nil || conn.Err() != nil {
+		conn, err = peer.Dial(ctx, c.address, c.tlsConfig)
+	}
+	c.conn <- conn
+	return conn, err
+}
+
+// Close aborts the requests in flight. The caller has cancelled their contexts, so that none dials again.
+func (c *Connection) Close() {
+	if conn := <-c.conn; conn != nil {
+		conn.Close()
+	}
+	c.conn <- nil
+}
+
+// Call sends one request and decodes the JSON body of a 200 response into result.
+func (c *Connection) Call(ctx context.Context, method, path string, body io.Reader, result any) error {
+	conn, err := c.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	response, err := conn.Do(ctx, method, path, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return peer.NewStatusError(response)
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxResponseBytes)).Decode(result)
+}
+
+// PostJSON is Call with the JSON encoding of request as the body.
+func (c *Connection) PostJSON(ctx context.Context, path string, request, result any) error {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.Call(ctx, http.MethodPost, path, bytes.NewReader(encoded), result)
+}
+
+// GetInventories returns the update that follows previous, or a complete one if previous is the zero value.
+// An empty stream selects all streams.
+func (c *Connection) GetInventories(ctx context.Context, path, stream string, previous InventoryUpdate) (InventoryUpdate, error) {
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	defer cancel()
+	query := url.Values{"stream": {stream}, "incarnation": {previous.Incarnation}, "after": {strconv.FormatUint(previous.Version, 10)}}
+	var update InventoryUpdate
+	if err := c.Call(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &update); err != nil {
+		return InventoryUpdate{}, err
+	}
+	return update, nil
+}
+
+// Sleep waits for duration or until ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}

@@ -62,6 +62,9 @@ func parseDocument(path string, content []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
+			if syntaxError, ok := errors.AsType[*yaml.LoadError](err); ok && syntaxError.Mark.Line > 0 {
+				return nil, &Error{File: path, Line: syntaxError.Mark.Line, Message: "invalid YAML: " + syntaxError.Message}
+			}
 			return nil, fmt.Errorf("%s: %w", path, err)
 		case len(document.Content) == 0 || isNull(document.Content[0]):
 		case root != nil:

@@ -4,17 +4,14 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // MaxOrigins is the largest number of enabled origins: each origin has at most one peer.
 const MaxOrigins = 2
 
-const streamNameRule = "1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
-
-var (
-	streamNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	sha256Pattern     = regexp.MustCompile(`^[0-9a-f]{64}$`)
-)
+var sha256Pattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // validate reports every inconsistent value, and fills in the node addresses that are derived.
 func (c *Cluster) validate(report *errorReport) {
@@ -81,7 +78,7 @@ func (c *Cluster) validateStreams(report *errorReport) {
 }
 
 func validateStreamName(report *errorReport, key keyPath, name string) {
-	if !streamNamePattern.MatchString(name) {
-		report.add(key, "expected %s, got %q", streamNameRule, name)
+	if err := segment.ValidateName(name); err != nil {
+		report.add(key, "%v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -57,7 +58,12 @@ func (a *Authority) Save(path string) error {
 }
 
 func (a *Authority) addGeneration() error {
+	number := big.NewInt(1)
+	if len(a.file.certificates) > 0 {
+		number.Add(number, a.file.certificates[0].SerialNumber)
+	}
 	certificate, key, err := createCertificate(&x509.Certificate{
+		SerialNumber:          number,
 		Subject:               pkix.Name{CommonName: "segrelay authority " + rand.Text()[:8]},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,

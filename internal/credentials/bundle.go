@@ -25,6 +25,7 @@ type bundleContent struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	sessionKeys [][]byte
+	generations string
 }
 
 // GetBundlePath returns the path of the bundle of name in directory.
@@ -65,6 +66,7 @@ func readBundle(path, name string) (*bundleContent, error) {
 		certificate: tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf},
 		authorities: x509.NewCertPool(),
 		sessionKeys: file.sessionKeys,
+		generations: formatGenerations(file.certificates[1:]),
 	}
 	for _, authority := range file.certificates[1:] {
 		content.authorities.AddCert(authority)

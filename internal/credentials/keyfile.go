@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/x509"
 	"encoding/pem"
@@ -31,7 +32,7 @@ func readKeyFile(path string) (*keyFile, error) {
 		return nil, err
 	}
 	file := &keyFile{}
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(bytes.TrimPrefix(content, []byte("\ufeff"))); block != nil; block, rest = pem.Decode(rest) {
 		if err := file.addBlock(block); err != nil {
 			return nil, fmt.Errorf("%s: PEM block %q: %w", path, block.Type, err)
 		}

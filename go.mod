@@ -11,7 +11,7 @@ require (
 
 require github.com/alecthomas/kong v1.17.0
 
-require pgregory.net/rapid v1.3.0 // indirect
+require pgregory.net/rapid v1.3.0
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -9,7 +9,14 @@ require (
 	golang.org/x/sys v0.51.0
 )
 
-require github.com/alecthomas/kong v1.17.0
+require (
+	github.com/HdrHistogram/hdrhistogram-go v1.4.0
+	github.com/alecthomas/kong v1.17.0
+	golang.org/x/net v0.64.0
+	golang.org/x/term v0.48.0
+)
+
+require golang.org/x/text v0.44.0 // indirect
 
 require pgregory.net/rapid v1.3.0
 

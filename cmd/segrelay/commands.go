@@ -21,6 +21,9 @@ type commandLine struct {
 
 	Validate validateCommand `cmd:"" help:"Check a cluster file."`
 
+	Load   loadCommand   `cmd:"" help:"Play verified viewers against any HLS server and report."`
+	Encode encodeCommand `cmd:"" help:"Push synthetic, checksummed streams with HLS push."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

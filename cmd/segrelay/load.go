@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+)
+
+type loadCommand struct {
+	URLs     []string      `arg:"" name:"url" help:"Playlist URLs, or report files with --merge."`
+	Viewers  int           `default:"100" help:"Concurrent viewers, each on its own connection."`
+	Duration time.Duration `default:"30s" help:"Length of the run, joins included."`
+	JSON     bool          `help:"Print the report as JSON, with histograms and the time series."`
+	Merge    bool          `help:"Play nothing; merge JSON reports of simultaneous runs into one."`
+
+	JoinRate             float64       `group:"Audience" default:"1000" help:"Viewers that start per second."`
+	Weights              []float64     `group:"Audience" placeholder:"W" help:"Share of the viewers for each URL (default: even)."`
+	RenditionWeights     []float64     `group:"Audience" placeholder:"W" help:"Share for each rendition, lowest first (default: 1,2,3,...)."`
+	Polling              float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that poll instead of blocking."`
+	Slow                 float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that read at --slow-rate."`
+	SlowRate             int           `group:"Audience" default:"500000" help:"Bits per second of a slow viewer."`
+	SessionDuration      time.Duration `group:"Audience" placeholder:"MEAN" help:"Replace each viewer after this mean time."`
+	SwitchInterval       time.Duration `group:"Audience" placeholder:"MEAN" help:"Switch rendition at this mean interval."`
+	SwitchToHighestAfter time.Duration `group:"Audience" placeholder:"TIME" help:"Switch every viewer to the highest rendition at this time."`
+	Seed                 uint64        `group:"Audience" help:"Seed of the switches and session durations."`
+
+	IgnoreRetryAfter bool          `group:"Player" help:"Retry a refused join without a pause."`
+	NoFailover       bool          `group:"Player" help:"Ignore backup variants."`
+	NoDeltaUpdates   bool          `group:"Player" help:"Always request whole playlists."`
+	Gzip             bool          `group:"Player" help:"Accept compressed playlists."`
+	HTTP2            bool          `group:"Player" name:"http2" help:"Use HTTP/2, which needs https URLs."`
+	PlaylistTimeout  time.Duration `group:"Player" placeholder:"TIME" help:"Silence before a failover (default: 2 target durations)."`
+	SegmentTimeout   time.Duration `group:"Player" placeholder:"TIME" help:"The same for a segment (default: 1.5 target durations)."`
+
+	MaxDelay    time.Duration `placeholder:"TIME" help:"Delivery delay that breaks P5 (default: 6 target durations)."`
+	ClockOffset time.Duration `placeholder:"TIME" help:"This machine's clock minus the encoder's; subtracted from each delay."`
+	clientTLSFlags
+}
+
+// clientTLSFlags is embedded by the commands that connect to https URLs.
+type clientTLSFlags struct {
+	CACert   string `name:"ca-cert" placeholder:"FILE" help:"Trust the certificates in this PEM file instead of the system's."`
+	Insecure bool   `help:"Do not verify the server's certificate."`
+}
+
+func (f clientTLSFlags) buildTLSConfig() (*tls.Config, error) {
+	tlsConfig := &tls.Config{InsecureSkipVerify: f.Insecure}
+	if f.CACert == "" {
+		return tlsConfig, nil
+	}
+	certificates, err := os.ReadFile(f.CACert)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig.RootCAs = x509.NewCertPool()
+	if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("%s: expected a PEM certificate", f.CACert)
+	}
+	return tlsConfig, nil
+}
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	produceReport := c.playViewers
+	if c.Merge {
+		produceReport = c.mergeReports
+	}
+	report, err := produceReport(ctx)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		fmt.Print(report)
+	} else if err := printIndentedJSON(report); err != nil {
+		return err
+	}
+	return report.Err()
+}
+
+func (c *loadCommand) playViewers(ctx context.Context) (*loadgen.Report, error) {
+	if c.Duration <= 0 {
+		return nil, fmt.Errorf("--duration %v: expected above 0", c.Duration)
+	}
+	tlsConfig, err := c.buildTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	load, err := loadgen.Start(loadgen.Options{
+		URLs: c.URLs, Weights: c.Weights, Viewers: c.Viewers, JoinRate: c.JoinRate, RenditionWeights: c.RenditionWeights,
+		PollingFraction: c.Polling, SlowFraction: c.Slow, SlowBitsPerSecond: c.SlowRate,
+		SwitchInterval: c.SwitchInterval, SessionDuration: c.SessionDuration, IgnoreRetryAfter: c.IgnoreRetryAfter,
+		DisableFailover: c.NoFailover, DisableDeltaUpdates: c.NoDeltaUpdates, Gzip: c.Gzip,
+		PlaylistTimeout: c.PlaylistTimeout, SegmentTimeout: c.SegmentTimeout, MaxDelay: c.MaxDelay,
+		TLS: tlsConfig, HTTP2: c.HTTP2, ClockOffset: c.ClockOffset, Seed: c.Seed,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if c.SwitchToHighestAfter > 0 {
+		defer time.AfterFunc(c.SwitchToHighestAfter, load.SwitchToHighest).Stop()
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Duration)
+	defer cancel()
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		c.printProgress(ctx, load)
+	}
+	<-ctx.Done()
+	return load.Stop(), nil
+}
+
+// printProgress rewrites one line of the terminal every second until ctx ends.
+func (c *loadCommand) printProgress(ctx context.Context, load *loadgen.Load) {
+	const clearLine = "\r\x1b[K"
+	defer fmt.Fprint(os.Stderr, clearLine)
+	var previous loadgen.Progress
+	ticks := time.Tick(time.Second)
+	for second := 1; ; second++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		current := load.Progress()
+		fmt.Fprintf(os.Stderr, clearLine+"%ds %d playing %.2f Gbps p99 %s stalls %d refused %d errors %d broken %d",
+			second, current.Playing, float64(current.Bytes-previous.Bytes)*8/1e9, loadgen.FormatDelay(current.DelayP99),
+			current.Stalls, current.Refusals, current.Errors, current.Violations)
+		previous = current
+	}
+}
+
+func (c *loadCommand) mergeReports(context.Context) (*loadgen.Report, error) {
+	merged := loadgen.NewReport()
+	for _, path := range c.URLs {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		var report loadgen.Report
+		if err := json.Unmarshal(content, &report); err != nil {
+			return nil, fmt.Errorf("%s: expected the output of segrelay load --json: %w", path, err)
+		}
+		if report.Viewers == 0 {
+			return nil, fmt.Errorf("%s: expected the output of segrelay load --json: no \"viewers\" key", path)
+		}
+		merged.Merge(&report)
+	}
+	return merged, nil
+}

@@ -1,0 +1,166 @@
+package httpclient
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// readBufferSize fits in a core's L2 cache beside the bytes it is compared with.
+	readBufferSize = 128 << 10
+	// limitedReadSize is the read size and the receive buffer of a rate-limited
+	// socket, so that the sender experiences the limit.
+	limitedReadSize = 16 << 10
+	tlsRecordSize   = 16 << 10
+)
+
+// readBuffers lends buffers only to sockets that have unread bytes, so all
+// connections of a core reuse one cache-resident buffer.
+var readBuffers = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
+
+// stream is a connection whose received bytes can be examined without a copy.
+type stream interface {
+	io.Writer
+	// peek returns at least one unread byte, valid until the next peek.
+	peek() ([]byte, error)
+	// discard marks byteCount bytes of the last peek as read.
+	discard(byteCount int)
+}
+
+// socket is a TCP connection with pooled read buffering, timeouts and an
+// optional read rate limit.
+type socket struct {
+	net.Conn
+	raw           syscall.RawConn
+	stopWatching  func() bool
+	bitsPerSecond int
+	idleTimeout   time.Duration
+	deadline      time.Time
+
+	buffer    *[readBufferSize]byte
+	unread    []byte
+	readError error
+	// readCallback is s.readAvailable, bound once to avoid an allocation per read.
+	readCallback func(uintptr) bool
+}
+
+func dialSocket(ctx context.Context, address string, timeout time.Duration, bitsPerSecond int) (*socket, error) {
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	tcp := connection.(*net.TCPConn)
+	raw, err := tcp.SyscallConn()
+	if err == nil && bitsPerSecond > 0 {
+		err = tcp.SetReadBuffer(4 * limitedReadSize)
+	}
+	if err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	s := &socket{Conn: tcp, raw: raw, bitsPerSecond: bitsPerSecond}
+	s.readCallback = s.readAvailable
+	s.stopWatching = context.AfterFunc(ctx, func() { tcp.Close() })
+	return s, nil
+}
+
+func (s *socket) Close() error {
+	s.stopWatching()
+	return s.Conn.Close()
+}
+
+func (s *socket) startRequest(timeouts Timeouts) {
+	s.idleTimeout, s.deadline = timeouts.Idle, time.Now().Add(timeouts.Total)
+}
+
+func (s *socket) peek() ([]byte, error) {
+	if len(s.unread) > 0 {
+		return s.unread, nil
+	}
+	deadline := time.Now().Add(s.idleTimeout)
+	if s.deadline.Before(deadline) {
+		deadline = s.deadline
+	}
+	if err := s.SetReadDeadline(deadline); err != nil {
+		return nil, err
+	}
+	if err := s.raw.Read(s.readCallback); err != nil {
+		return nil, err
+	}
+	if s.bitsPerSecond > 0 {
+		time.Sleep(time.Duration(len(s.unread)) * 8 * time.Second / time.Duration(s.bitsPerSecond))
+	}
+	return s.unread, s.readError
+}
+
+// readAvailable reads once from descriptor. It returns false, holding no
+// buffer, if the goroutine must wait for the socket to become readable.
+func (s *socket) readAvailable(descriptor uintptr) bool {
+	if s.buffer == nil {
+		s.buffer = readBuffers.Get().(*[readBufferSize]byte)
+	}
+	buffer := s.buffer[:]
+	if s.bitsPerSecond > 0 {
+		buffer = buffer[:limitedReadSize]
+	}
+	byteCount, err := syscall.Read(int(descriptor), buffer)
+	for err == syscall.EINTR {
+		byteCount, err = syscall.Read(int(descriptor), buffer)
+	}
+	switch {
+	case err == syscall.EAGAIN:
+		s.releaseEmptyBuffer()
+		return false
+	case err != nil:
+		s.readError = os.NewSyscallError("read", err)
+	case byteCount == 0:
+		s.readError = io.EOF
+	default:
+		s.unread = buffer[:byteCount]
+	}
+	return true
+}
+
+func (s *socket) discard(byteCount int) { s.unread = s.unread[byteCount:] }
+
+func (s *socket) releaseEmptyBuffer() {
+	if s.buffer != nil && len(s.unread) == 0 {
+		readBuffers.Put(s.buffer)
+		s.buffer, s.unread = nil, nil
+	}
+}
+
+// Read serves crypto/tls, which then needs no system call per record.
+func (s *socket) Read(destination []byte) (int, error) {
+	chunk, err := s.peek()
+	byteCount := copy(destination, chunk)
+	s.discard(byteCount)
+	return byteCount, err
+}
+
+// tlsStream adapts a TLS connection to stream, one record at a time.
+type tlsStream struct {
+	*tls.Conn
+	buffer [tlsRecordSize]byte
+	unread []byte
+}
+
+func (s *tlsStream) peek() ([]byte, error) {
+	for len(s.unread) == 0 {
+		byteCount, err := s.Read(s.buffer[:])
+		if byteCount == 0 && err != nil {
+			return nil, err
+		}
+		s.unread = s.buffer[:byteCount]
+	}
+	return s.unread, nil
+}
+
+func (s *tlsStream) discard(byteCount int) { s.unread = s.unread[byteCount:] }

@@ -1,0 +1,148 @@
+// Package memoryorigin is a minimal in-memory HLS origin for the synthetic
+// encoder, with blocking reloads and delta updates. It feeds the other caches
+// in the benchmarks, and the load generator's tests plant faults in front of it.
+package memoryorigin
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	listedCount   = 30
+	retainedCount = 61
+	// unskippedCount is the number of segments in a delta update.
+	unskippedCount = 7
+	blockTimeout   = 3 * time.Second
+)
+
+// Origin accepts uploads under /ingest/{stream}/ and serves /live/{stream}/.
+// It lists each segment as soon as its upload completes.
+type Origin struct {
+	*http.ServeMux
+	segmentDuration time.Duration
+
+	mu            sync.Mutex
+	multivariants map[string][]byte
+	renditions    map[string]*rendition
+}
+
+type rendition struct {
+	firstMSN int
+	bodies   [][]byte
+	// changed is closed and replaced when a segment is added.
+	changed chan struct{}
+}
+
+// New returns an Origin for segments of segmentDuration, which is at most 1 s.
+func New(segmentDuration time.Duration) *Origin {
+	o := &Origin{
+		ServeMux: http.NewServeMux(), segmentDuration: segmentDuration,
+		multivariants: map[string][]byte{}, renditions: map[string]*rendition{},
+	}
+	o.HandleFunc("PUT /ingest/{stream}/master.m3u8", o.storeUpload)
+	o.HandleFunc("PUT /ingest/{stream}/{rendition}/{file}", o.storeUpload)
+	o.HandleFunc("GET /live/{stream}/master.m3u8", o.serveMultivariantPlaylist)
+	o.HandleFunc("GET /live/{stream}/{rendition}/index.m3u8", o.serveMediaPlaylist)
+	o.HandleFunc("GET /live/{stream}/{rendition}/{file}", o.serveSegment)
+	return o
+}
+
+// getRendition returns the rendition that request names. The caller holds o.mu.
+func (o *Origin) getRendition(request *http.Request) *rendition {
+	key := request.PathValue("stream") + "/" + request.PathValue("rendition")
+	if o.renditions[key] == nil {
+		o.renditions[key] = &rendition{changed: make(chan struct{})}
+	}
+	return o.renditions[key]
+}
+
+func (o *Origin) storeUpload(writer http.ResponseWriter, request *http.Request) {
+	body := make([]byte, max(request.ContentLength, 0))
+	if _, err := io.ReadFull(request.Body, body); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if file := request.PathValue("file"); file == "" {
+		o.multivariants[request.PathValue("stream")] = body
+	} else if file != "index.m3u8" {
+		r := o.getRendition(request)
+		if r.bodies = append(r.bodies, body); len(r.bodies) > retainedCount {
+			r.firstMSN, r.bodies = r.firstMSN+1, r.bodies[1:]
+		}
+		close(r.changed)
+		r.changed = make(chan struct{})
+	}
+}
+
+func (o *Origin) serveMultivariantPlaylist(writer http.ResponseWriter, request *http.Request) {
+	o.mu.Lock()
+	body := o.multivariants[request.PathValue("stream")]
+	o.mu.Unlock()
+	writeBody(writer, "application/vnd.apple.mpegurl", 60, body)
+}
+
+// getSnapshot returns a copy of the rendition that request names.
+func (o *Origin) getSnapshot(request *http.Request) rendition {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return *o.getRendition(request)
+}
+
+func (o *Origin) serveMediaPlaylist(writer http.ResponseWriter, request *http.Request) {
+	query, r, maxAge := request.URL.Query(), o.getSnapshot(request), 1
+	if msn, err := strconv.Atoi(query.Get("_HLS_msn")); err == nil {
+		maxAge = 6
+		for timeout := time.After(blockTimeout); r.firstMSN+len(r.bodies) <= msn; r = o.getSnapshot(request) {
+			select {
+			case <-r.changed:
+			case <-request.Context().Done():
+				return
+			case <-timeout:
+				http.Error(writer, "the segment did not arrive", http.StatusServiceUnavailable)
+				return
+			}
+		}
+	}
+	endMSN := r.firstMSN + len(r.bodies)
+	msn := max(r.firstMSN, endMSN-listedCount)
+	body := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:1\n"+
+		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=6\n#EXT-X-MEDIA-SEQUENCE:%d\n", msn)
+	if skippedCount := endMSN - unskippedCount - msn; query.Get("_HLS_skip") == "YES" && skippedCount > 0 {
+		body = fmt.Appendf(body, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", skippedCount)
+		msn += skippedCount
+	}
+	for ; msn < endMSN; msn++ {
+		body = fmt.Appendf(body, "#EXTINF:%.3f,\n%d.ts\n", o.segmentDuration.Seconds(), msn)
+	}
+	writeBody(writer, "application/vnd.apple.mpegurl", maxAge, body)
+}
+
+func (o *Origin) serveSegment(writer http.ResponseWriter, request *http.Request) {
+	var msn int
+	var body []byte
+	r := o.getSnapshot(request)
+	if _, err := fmt.Sscanf(request.PathValue("file"), "%d.ts", &msn); err == nil && msn >= r.firstMSN && msn < r.firstMSN+len(r.bodies) {
+		body = r.bodies[msn-r.firstMSN]
+	}
+	writeBody(writer, "video/mp2t", retainedCount, body)
+}
+
+// writeBody answers with body, cacheable for maxAge seconds, or with 404 if body is nil.
+func writeBody(writer http.ResponseWriter, contentType string, maxAge int, body []byte) {
+	if body == nil {
+		http.Error(writer, "not found", http.StatusNotFound)
+		return
+	}
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.Header().Set("Cache-Control", "max-age="+strconv.Itoa(maxAge))
+	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	writer.Write(body)
+}

@@ -25,6 +25,7 @@ type Request struct {
 	IfModifiedSince string
 	AcceptEncoding  string
 	Authorization   string
+	UserAgent       string
 
 	// TLS reports whether the connection is encrypted.
 	TLS bool
@@ -44,12 +45,21 @@ type Result struct {
 	Response *Response
 	// Close closes the connection after Response (HTTP/2: after its open streams).
 	Close bool
+	// Observer, if not nil, is told once how the sending of Response ended.
+	Observer ResponseObserver
 
 	// Wait must only ever be closed, never sent on. Requests that wait for the same event should
 	// share one channel. A nil Wait waits for Deadline alone.
 	Wait <-chan struct{}
 	// Deadline is required when Response is nil.
 	Deadline time.Time
+}
+
+// ResponseObserver learns when a response ends.
+type ResponseObserver interface {
+	// ResponseFinished must not block. complete is false if the response was aborted, and true if
+	// its last byte was written; up to about Options.MaxUnsentBytes are then still untransmitted.
+	ResponseFinished(now time.Time, complete bool)
 }
 
 // Handler answers requests.

@@ -86,6 +86,7 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 		IfModifiedSince: source.Header.Get("If-Modified-Since"),
 		AcceptEncoding:  source.Header.Get("Accept-Encoding"),
 		Authorization:   source.Header.Get("Authorization"),
+		UserAgent:       source.Header.Get("User-Agent"),
 		TLS:             source.TLS != nil,
 		ReceivedAt:      now,
 	}
@@ -109,7 +110,10 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 		writer.Header().Set("Connection", "close")
 		_ = http.NewResponseController(writer).SetReadDeadline(now.Add(e.options.HeaderTimeout))
 	}
-	e.sendResponse(writer, result.Response, source.Method == http.MethodHead, now)
+	err := e.sendResponse(writer, result.Response, source.Method == http.MethodHead, now)
+	if result.Observer != nil {
+		result.Observer.ResponseFinished(time.Now(), err == nil)
+	}
 }
 
 // waitForResult blocks until the handler is due again. It returns false if the client has gone.
@@ -127,7 +131,7 @@ func (e *portableEngine) waitForResult(ctx context.Context, result Result) bool 
 	return true
 }
 
-func (e *portableEngine) sendResponse(writer http.ResponseWriter, response *Response, omitBody bool, now time.Time) {
+func (e *portableEngine) sendResponse(writer http.ResponseWriter, response *Response, omitBody bool, now time.Time) error {
 	header := writer.Header()
 	header["Content-Type"] = nil // Disables content sniffing.
 	for _, field := range response.header {
@@ -154,4 +158,5 @@ func (e *portableEngine) sendResponse(writer http.ResponseWriter, response *Resp
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		e.counters.slowConsumers.Add(1)
 	}
+	return err
 }

@@ -17,6 +17,8 @@ type commandLine struct {
 
 	Init initCommand `cmd:"" help:"Write a cluster file and credentials."`
 
+	Node nodeCommand `cmd:"" help:"Run one node in the foreground. SIGTERM drains it, and SIGHUP reloads the cluster file."`
+
 	Topology topologyCommand `cmd:"" help:"Print each node's ranked parents without contacting a node."`
 
 	Validate validateCommand `cmd:"" help:"Check a cluster file."`

@@ -70,6 +70,17 @@ func (r *Rendition) Get(msn uint64) *Entry {
 	return nil
 }
 
+// GetHighestEpoch is like Get, but prefers a record of a higher epoch that arrived after the head had passed msn.
+func (r *Rendition) GetHighestEpoch(msn uint64) *Entry {
+	best := r.Get(msn)
+	for _, entry := range r.snapshot.Load().superseded {
+		if best != nil && entry.MSN == msn && entry.Epoch.Compare(best.Epoch) > 0 {
+			best = entry
+		}
+	}
+	return best
+}
+
 // Find returns the entry with the given MSN and public file name, superseded or not, or nil.
 func (r *Rendition) Find(msn uint64, fileName string) *Entry {
 	if entry := r.Get(msn); entry != nil && entry.FileName() == fileName {

@@ -158,8 +158,8 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 		var renditionChanged <-chan struct{}
 		if rendition := s.store.Rendition(stream, renditionName); rendition != nil {
 			renditionChanged = rendition.Changed()
-			if head, entry := rendition.Head(), rendition.Get(msn); entry != nil && msn <= head.MSN {
-				s.sendSegment(w, entry.Segment)
+			if head, entry := rendition.Head(), rendition.GetHighestEpoch(msn); entry != nil && msn <= head.MSN {
+				s.SendSegment(w, entry.Segment)
 				return
 			}
 		}
@@ -185,7 +185,7 @@ func (s *Server) serveHeld(w http.ResponseWriter, r *http.Request) {
 	msn, _ := segment.ParseFileName(fileName)
 	if rendition := s.store.Rendition(r.PathValue("stream"), r.PathValue("rendition")); rendition != nil {
 		if entry := rendition.Find(msn, fileName); entry != nil {
-			s.sendSegment(w, entry.Segment)
+			s.SendSegment(w, entry.Segment)
 			return
 		}
 	}
@@ -197,7 +197,8 @@ func (s *Server) serveInventory(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(BuildInventory(s.store, r.URL.Query().Get("stream")))
 }
 
-func (s *Server) sendSegment(w http.ResponseWriter, sent *segment.Segment) {
+// SendSegment writes a frame to another node and counts it.
+func (s *Server) SendSegment(w http.ResponseWriter, sent *segment.Segment) {
 	s.segmentsSent.Inc()
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(FetchTimeout))
 	w.Header().Set("Content-Type", "application/octet-stream")

@@ -55,6 +55,7 @@ func (u *Upstream) applyDecision() {
 	if change != nil {
 		u.metrics.countSwitch(change.Reason)
 		if change.Reason.IsFailure() {
+			u.lastFailover = failoverEvent{change.Reason, time.Now()}
 			u.options.Logger.Warn("failover", "from", change.From, "to", change.To, "reason", change.Reason)
 		} else {
 			u.options.Logger.Info("parent changed", "from", change.From, "to", change.To, "reason", change.Reason)

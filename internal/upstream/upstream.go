@@ -82,16 +82,17 @@ type Upstream struct {
 	newSettings *Settings
 
 	// Only the goroutine uses the remaining fields.
-	settings  Settings
-	policy    *failover.Policy
-	decision  failover.Decision
-	links     map[string]*link
-	streams   map[string]*stream
-	fetches   map[fetchKey]*fetch
-	failures  map[fetchKey]failure
-	state     cache.State
-	resumedAt time.Time // zero unless the node is filling forward after a pause
-	hasServed bool
+	settings     Settings
+	policy       *failover.Policy
+	decision     failover.Decision
+	links        map[string]*link
+	streams      map[string]*stream
+	fetches      map[fetchKey]*fetch
+	failures     map[fetchKey]failure
+	state        cache.State
+	resumedAt    time.Time // zero unless the node is filling forward after a pause
+	hasServed    bool
+	lastFailover failoverEvent
 }
 
 // New returns an Upstream that holds every request until Start.

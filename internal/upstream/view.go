@@ -14,12 +14,13 @@ import (
 
 // view is the goroutine's state as requests see it. It is immutable.
 type view struct {
-	state    cache.State
-	parent   string
-	watches  []string
-	followed []string
-	isWarm   bool
-	demands  map[string]*demand // one per stream in the catalog
+	state        cache.State
+	parent       string
+	watches      []string
+	followed     []string
+	isWarm       bool
+	lastFailover failoverEvent
+	demands      map[string]*demand // one per stream in the catalog
 	// offers holds, for each followed rendition, the union of the healthy watches' ranges.
 	offers map[failover.Key]peer.Range
 	// absent holds the segments that a parent has just denied.
@@ -113,7 +114,7 @@ func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, offer peer.Rang
 // publishView replaces the view, and wakes whoever depends on a part that changed.
 func (u *Upstream) publishView(now time.Time) {
 	next := &view{
-		state: u.state, parent: u.decision.Parent, watches: u.decision.Healthy, isWarm: true,
+		state: u.state, parent: u.decision.Parent, watches: u.decision.Healthy, isWarm: true, lastFailover: u.lastFailover,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 	}
 	for name, known := range u.streams {
@@ -158,3 +159,14 @@ func (u *Upstream) publishView(now time.Time) {
 }
 
 func subtractSaturating(value, amount uint64) uint64 { return value - min(value, amount) }
+
+// LastFailover returns the reason for the newest failover and its time, which is zero if there was none.
+func (u *Upstream) LastFailover() (failover.Reason, time.Time) {
+	current := u.view.Load()
+	return current.lastFailover.reason, current.lastFailover.at
+}
+
+type failoverEvent struct {
+	reason failover.Reason
+	at     time.Time
+}

@@ -1,0 +1,195 @@
+// Package node wires one relay process together from its entry in the cluster file.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/upstream"
+)
+
+// childDrainTimeout bounds the wait for children that have no other parent. It exceeds one blocking fetch.
+const childDrainTimeout = 6 * time.Second
+
+// Options configure a Node.
+type Options struct {
+	ConfigPath    string
+	Name          string
+	DataDirectory string
+	Version       string
+	Logger        *slog.Logger
+}
+
+// Node is a running origin, shield, regional or edge.
+type Node struct {
+	options Options
+	logger  *slog.Logger
+	// self is the node's entry at start. A reload does not change its tier or listeners.
+	self    config.Node
+	cluster atomic.Pointer[config.Cluster]
+	bundle  *credentials.Bundle
+
+	registry *prometheus.Registry
+	counters counters
+	store    *cache.Store
+	peers    *peer.Server
+	source   peer.Source
+	upstream *upstream.Upstream // nil on an origin
+	origin   *originRole        // nil on the other tiers
+	viewer   *viewerRole
+
+	isDraining atomic.Bool
+	closers    []func()
+}
+
+// Start binds the node's listeners and starts it. It returns before the node is ready.
+func Start(options Options) (*Node, error) {
+	cluster, self, err := loadCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{options: options, logger: options.Logger.With("node", options.Name), self: self}
+	n.cluster.Store(cluster)
+	if err := n.start(cluster); err != nil {
+		n.Close()
+		return nil, err
+	}
+	n.logger.Info("started", "tier", self.Tier, "url", self.URL, "version", options.Version)
+	return n, nil
+}
+
+// start creates every part before it starts the ones that call into the others.
+func (n *Node) start(cluster *config.Cluster) (err error) {
+	if n.bundle, err = credentials.Load(cluster.CredentialsDirectory, n.self.Name); err != nil {
+		return err
+	}
+	n.store = cache.NewStore(cache.Limits{
+		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments, MaxBytes: int64(cluster.Window.MaxBytes),
+	})
+	n.registerMetrics()
+	n.peers, err = peer.Listen(peer.ServerOptions{
+		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.peers.Close)
+
+	if n.self.Tier == config.TierOrigin {
+		if n.origin, err = n.newOriginRole(cluster); err != nil {
+			return err
+		}
+		n.source = n.origin
+	} else {
+		n.upstream = n.newUpstream(cluster)
+		n.source = n.upstream
+	}
+	if n.viewer, err = n.startViewerRole(cluster); err != nil {
+		return err
+	}
+	if err := n.startAdmin(); err != nil {
+		return err
+	}
+	n.peers.Start(n.source)
+	if n.origin != nil {
+		n.origin.start()
+	} else {
+		n.upstream.Start()
+		n.onClose(n.upstream.Close)
+	}
+	return nil
+}
+
+// Reload applies the cluster file and the credentials again. If the file is invalid, the node keeps the old one.
+func (n *Node) Reload() error {
+	cluster, self, err := loadCluster(n.options)
+	if err != nil {
+		return err
+	}
+	if self.Tier != n.self.Tier {
+		return fmt.Errorf("%s: the tier of %s changed from %s to %s, which requires a restart", n.options.ConfigPath, self.Name, n.self.Tier, self.Tier)
+	}
+	if err := n.bundle.Reload(); err != nil {
+		return err
+	}
+	if err := n.viewer.reload(cluster, self); err != nil {
+		return err
+	}
+	previous := n.cluster.Swap(cluster)
+	if previous.Window != cluster.Window || previous.CredentialsDirectory != cluster.CredentialsDirectory ||
+		self.Listen != n.self.Listen || self.PeerListen != n.self.PeerListen || self.AdminListen != n.self.AdminListen {
+		n.logger.Warn("changes to window, credentials_directory and this node's listen addresses apply after a restart")
+	}
+	if n.origin != nil {
+		n.origin.reload(cluster)
+	} else {
+		n.upstream.Reconfigure(n.buildUpstreamSettings(cluster))
+	}
+	n.logger.Info("reloaded", "config_digest", cluster.Digest)
+	return nil
+}
+
+// Drain reports the node as not ready, and returns when its children and viewers have moved, or when
+// ctx or the cluster's drain timeout ends.
+func (n *Node) Drain(ctx context.Context) {
+	n.isDraining.Store(true)
+	n.logger.Info("draining")
+	ctx, cancel := context.WithTimeout(ctx, n.cluster.Load().DrainTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() { n.viewer.drain(ctx) })
+	group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, childDrainTimeout)
+		defer cancel()
+		n.peers.Drain(ctx)
+	})
+	group.Wait()
+}
+
+// Close stops the node at once.
+func (n *Node) Close() {
+	for _, closePart := range slices.Backward(n.closers) {
+		closePart()
+	}
+	n.closers = nil
+}
+
+// CheckReady returns nil if the node is caught up and not draining, and otherwise the reason.
+func (n *Node) CheckReady() error {
+	switch state := n.source.State(); {
+	case n.isDraining.Load():
+		return errors.New("draining")
+	case state != cache.StateServing:
+		return errors.New(state.String())
+	case n.upstream != nil && !n.upstream.IsWarm():
+		return errors.New("loading prewarmed streams")
+	}
+	return nil
+}
+
+// onClose registers a function that Close calls, in reverse order of registration.
+func (n *Node) onClose(closePart func()) { n.closers = append(n.closers, closePart) }
+
+func loadCluster(options Options) (*config.Cluster, config.Node, error) {
+	cluster, err := config.Load(options.ConfigPath)
+	if err != nil {
+		return nil, config.Node{}, err
+	}
+	self, found := cluster.FindNode(options.Name)
+	if !found {
+		return nil, config.Node{}, fmt.Errorf("%s has no node named %q; segrelay topology lists the names", options.ConfigPath, options.Name)
+	}
+	return cluster, self, nil
+}

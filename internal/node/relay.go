@@ -1,0 +1,35 @@
+package node
+
+import (
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/topology"
+	"github.com/segrelay/segrelay/internal/upstream"
+)
+
+func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
+	return upstream.New(upstream.Options{
+		Settings: n.buildUpstreamSettings(cluster), Store: n.store, ClientTLS: n.bundle.ClientTLS,
+		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
+		GetLoad:         func() *peer.Load { return n.viewer.getLoad() },
+		GetSummaries:    n.collectSummaries,
+		OnCatalogChange: n.peers.Refresh,
+	})
+}
+
+func (n *Node) buildUpstreamSettings(cluster *config.Cluster) upstream.Settings {
+	var settings upstream.Settings
+	for _, name := range topology.RankNodeParents(cluster, n.self.Name) {
+		parent, _ := cluster.FindNode(name)
+		settings.Parents = append(settings.Parents, upstream.Parent{Name: name, Address: parent.PeerAddress})
+	}
+	for tier, found := topology.FindParentTier(cluster, n.self.Tier); found; tier, found = topology.FindParentTier(cluster, tier) {
+		settings.Depth++
+	}
+	for _, stream := range cluster.Streams {
+		if stream.Prewarm {
+			settings.Prewarm = append(settings.Prewarm, stream.Name)
+		}
+	}
+	return settings
+}

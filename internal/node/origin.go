@@ -1,21 +1,94 @@
 package node
 
 import (
-	"errors"
+	"path/filepath"
+	"sync"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/topology"
 )
 
-// originRole fills an origin's store from its disk, the publishers and its peers.
-type originRole struct{ peer.Source }
+// originRole fills an origin's store from its disk, the publishers and its neighbors.
+type originRole struct {
+	*origin.Origin
+	node *Node
+
+	mu sync.Mutex
+	// summaryLinks send this origin's summaries to the other origins, so that each one can show the whole tree.
+	summaryLinks map[summaryTarget]*peer.Link
+}
+
+type summaryTarget struct{ name, address string }
 
 // newOriginRole mounts its routes on n.peers and registers its shutdown with n.onClose.
-func (n *Node) newOriginRole(*config.Cluster) (*originRole, error) {
-	return nil, errors.New("origins are not implemented yet")
+func (n *Node) newOriginRole(cluster *config.Cluster) (*originRole, error) {
+	opened, err := origin.Open(origin.Options{
+		Directory: filepath.Join(n.options.DataDirectory, "origin"), Store: n.store, Server: n.peers,
+		Neighbors: n.listOriginNeighbors(cluster), Fetches: n.counters.fetches, Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	role := &originRole{Origin: opened, node: n}
+	n.onClose(func() {
+		role.setSummaryLinks(nil)
+		opened.Close()
+	})
+	return role, nil
 }
 
 // start is called once every other part of the node exists.
-func (o *originRole) start() {}
+func (o *originRole) start() { o.reload(o.node.cluster.Load()) }
 
-func (o *originRole) reload(*config.Cluster) {}
+func (o *originRole) reload(cluster *config.Cluster) {
+	neighbors := o.node.listOriginNeighbors(cluster)
+	o.SetNeighbors(neighbors)
+	o.setSummaryLinks(neighbors)
+}
+
+func (o *originRole) setSummaryLinks(neighbors []origin.Neighbor) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	previous := o.summaryLinks
+	o.summaryLinks = map[summaryTarget]*peer.Link{}
+	for _, neighbor := range neighbors {
+		target := summaryTarget{neighbor.Name, neighbor.Address}
+		if link := previous[target]; link != nil {
+			o.summaryLinks[target] = link
+			delete(previous, target)
+		} else if neighbor.IsOrigin {
+			o.summaryLinks[target] = peer.OpenLink(peer.LinkOptions{Address: neighbor.Address, TLS: neighbor.TLS, BuildReport: o.buildReport})
+		}
+	}
+	for _, link := range previous {
+		link.Close()
+	}
+}
+
+func (o *originRole) buildReport(withSummaries bool) peer.Report {
+	if !withSummaries {
+		return peer.Report{}
+	}
+	return peer.Report{Summaries: o.node.collectSummaries()}
+}
+
+// listOriginNeighbors returns the other enabled origins and the enabled nodes of the tier below.
+func (n *Node) listOriginNeighbors(cluster *config.Cluster) []origin.Neighbor {
+	nodes := cluster.ListEnabledNodes(config.TierOrigin)
+	if tier, found := topology.FindChildTier(cluster, config.TierOrigin); found {
+		nodes = append(nodes, cluster.ListEnabledNodes(tier)...)
+	}
+	var neighbors []origin.Neighbor
+	for _, node := range nodes {
+		if node.Name != n.self.Name {
+			neighbors = append(neighbors, origin.Neighbor{
+				Neighbor: policy.Neighbor{Name: node.Name, IsOrigin: node.Tier == config.TierOrigin},
+				Address:  node.PeerAddress, TLS: n.bundle.ClientTLS(node.Name),
+			})
+		}
+	}
+	return neighbors
+}

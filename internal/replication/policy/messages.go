@@ -8,6 +8,7 @@ package policy
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -25,8 +26,9 @@ type Disk interface {
 
 // Entry describes one record that a node holds.
 type Entry struct {
-	MSN   uint64        `json:"msn"`
-	Epoch segment.Epoch `json:"epoch"`
+	MSN                   uint64        `json:"msn"`
+	Epoch                 segment.Epoch `json:"epoch"`
+	DiscontinuitySequence uint64        `json:"discontinuity_sequence,omitempty"`
 	// FileName contains a prefix of the digest, so it identifies the record.
 	FileName  string `json:"file_name"`
 	IsDurable bool   `json:"durable,omitempty"`
@@ -45,6 +47,15 @@ type Inventory struct {
 	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
 }
 
+// AddEntry builds the inventory of a node of the tier below, which reports only its records.
+func (i *Inventory) AddEntry(rendition string, entry Entry) {
+	if i.Renditions == nil {
+		i.Renditions = map[string]RenditionInventory{}
+	}
+	i.Renditions[rendition] = RenditionInventory{Entries: append(i.Renditions[rendition].Entries, entry)}
+	i.observePosition(entry.Epoch, Position{entry.MSN, entry.DiscontinuitySequence})
+}
+
 // Claim asks for a stream's next epoch. The publisher proposes the epoch, so one claim can go to every
 // origin at once and can be repeated.
 type Claim struct {
@@ -54,6 +65,14 @@ type Claim struct {
 	IsFirstOfProcess bool `json:"first_of_process,omitempty"`
 	// IsForced is an operator's order to take over from a live writer.
 	IsForced bool `json:"forced,omitempty"`
+}
+
+// Validate returns an error if the claimed epoch is one that no origin adopts.
+func (c Claim) Validate() error {
+	if c.Epoch.Counter == 0 || c.Epoch.Counter > maxPlausibleNumber || c.Epoch.Publisher == "" {
+		return fmt.Errorf("epoch %.80q: expected a counter from 1 to %d and a publisher", c.Epoch, uint64(maxPlausibleNumber))
+	}
+	return nil
 }
 
 // ClaimResponse answers a publisher's claim, or an origin's request for consent to one.
@@ -116,5 +135,5 @@ func (e Entry) supersedes(other Entry) bool {
 }
 
 func describeSegment(held *segment.Segment) Entry {
-	return Entry{MSN: held.MSN, Epoch: held.Epoch, FileName: held.FileName()}
+	return Entry{MSN: held.MSN, Epoch: held.Epoch, DiscontinuitySequence: held.DiscontinuitySequence, FileName: held.FileName()}
 }

@@ -47,10 +47,6 @@ func (p *Progress) observePosition(epoch segment.Epoch, position Position) {
 	}
 }
 
-func (p *Progress) observeRecord(record *segment.Record) {
-	p.observePosition(record.Epoch, getPosition(record))
-}
-
 func (p *Progress) merge(other Progress) {
 	p.adoptEpoch(other.Epoch)
 	if other.Current != nil {

@@ -169,7 +169,7 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 			delete(w.renditions, name)
 			continue
 		}
-		w.progress.observeRecord(&newest.Record)
+		w.progress.observePosition(newest.Epoch, getPosition(&newest.Record))
 		if head, hasHead := w.heads[name]; !hasHead || cmp.Or(newest.Epoch.Compare(head.Epoch), cmp.Compare(newest.MSN, head.MSN)) >= 0 {
 			w.heads[name], isConfirmed = newest.Record, true
 		}

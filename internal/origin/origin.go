@@ -1,0 +1,282 @@
+// Package origin is the top tier of the relay: it takes uploads from publishers, keeps the window on disk,
+// grants epochs, and recovers from its neighbors at every start. It performs the I/O for a policy.Replica,
+// which makes the decisions.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/diskstore"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// DefaultIdleTimeout is how long a stream without input stays playable.
+	DefaultIdleTimeout = time.Hour
+
+	summaryInterval = 200 * time.Millisecond
+	reportExpiry    = 10 * time.Second
+)
+
+// Options configure an Origin.
+type Options struct {
+	// Directory holds the window and the epochs.
+	Directory string
+	Store     *cache.Store
+	// Server receives the origin's routes. The caller starts it with the Origin as its source.
+	Server *peer.Server
+	// Neighbors are the other origins and every node of the tier below.
+	Neighbors []Neighbor
+	// IdleTimeout is the time after a rendition's last segment at which it is deleted. The default is DefaultIdleTimeout.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+	// Fetches counts the segment bodies that the origin begins to receive from its neighbors.
+	Fetches prometheus.Counter
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+	// SyncFile replaces (*os.File).Sync, so that tests can simulate a slow or failing disk.
+	SyncFile func(*os.File) error
+}
+
+// Status is an origin's part of the cluster's status.
+type Status struct {
+	// UnsavedSegments counts the listed segments that are not durable on two origins. It is zero in a
+	// deployment with one origin, where no segment ever is.
+	UnsavedSegments int `json:"unsaved_segments"`
+	// RejectedUploads counts the encoder uploads that the connected publishers have refused, and the
+	// publishers' uploads that this origin has refused as corrupt or conflicting.
+	RejectedUploads uint64 `json:"rejected_uploads"`
+	// DiskError is why the disk cannot be written, or empty.
+	DiskError string `json:"disk_error,omitempty"`
+}
+
+// Origin implements peer.Source. It is safe for concurrent use.
+type Origin struct {
+	options     Options
+	incarnation string
+	disk        *diskstore.Store
+	metrics     metrics
+	// loaded closes when the disk has been read.
+	loaded        chan struct{}
+	isRecovered   atomic.Bool
+	rejectedCount atomic.Uint64
+	// changed signals a change of an inventory or the end of a repair.
+	changed cache.Notifier
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+
+	mu        sync.Mutex
+	replica   *policy.Replica
+	neighbors map[string]*neighbor
+	reports   map[string]receivedReport // by publisher
+}
+
+type receivedReport struct {
+	replication.Report
+	receivedAt time.Time
+}
+
+// Open locks the directory, mounts the routes and starts the recovery, which continues in the background.
+func Open(options Options) (*Origin, error) {
+	o := &Origin{
+		options: options, incarnation: rand.Text(), loaded: make(chan struct{}),
+		neighbors: map[string]*neighbor{}, reports: map[string]receivedReport{},
+	}
+	var err error
+	o.disk, err = diskstore.Open(diskstore.Options{
+		Directory: options.Directory, Logger: options.Logger, SyncFile: options.SyncFile,
+		OnChange: func(changed *segment.Segment) {
+			o.update(func(replica *policy.Replica, _ time.Time) { replica.MarkChanged(changed.Stream) })
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open origin: %w", err)
+	}
+	o.ctx, o.cancel = context.WithCancel(context.Background())
+	o.replica = policy.NewReplica(policy.ReplicaOptions{
+		Cache: options.Store, Disk: o.disk, Incarnation: o.incarnation,
+		SaveState:   func(state policy.ReplicaState) { o.disk.SaveState(state) },
+		IdleTimeout: cmp.Or(options.IdleTimeout, DefaultIdleTimeout),
+	})
+	var state policy.ReplicaState
+	if o.disk.LoadState(&state) {
+		o.replica.RestoreState(state, time.Now())
+	}
+	o.metrics = registerMetrics(o)
+	o.mountRoutes()
+	o.SetNeighbors(options.Neighbors)
+	o.group.Go(func() {
+		o.recoverStreams()
+		o.runTimers()
+	})
+	return o, nil
+}
+
+// Close stops the origin and releases its directory.
+func (o *Origin) Close() {
+	o.mu.Lock()
+	o.cancel()
+	o.mu.Unlock()
+	o.SetNeighbors(nil)
+	o.group.Wait()
+	o.disk.Close()
+}
+
+// State implements cache.Source.
+func (o *Origin) State() cache.State {
+	if o.isRecovered.Load() {
+		return cache.StateServing
+	}
+	return cache.StateCatchingUp
+}
+
+// Follow implements cache.Source. An origin holds every stream, so demand changes nothing.
+func (o *Origin) Follow(stream string) bool {
+	return !o.isRecovered.Load() || o.options.Store.Stream(stream) != nil
+}
+
+// Fetch implements cache.Source. An origin never forwards a miss.
+func (o *Origin) Fetch(stream, rendition string, msn uint64) bool {
+	if !o.isRecovered.Load() {
+		return true
+	}
+	held := o.options.Store.Rendition(stream, rendition)
+	return held != nil && msn > held.Head().MSN
+}
+
+// BuildCatalog implements peer.Source.
+func (o *Origin) BuildCatalog() peer.Catalog { return peer.BuildCatalog(o.options.Store) }
+
+// GetStatus returns the origin's present status.
+func (o *Origin) GetStatus() Status {
+	status := Status{RejectedUploads: o.rejectedCount.Load()}
+	if err := o.disk.Err(); err != nil {
+		status.DiskError = err.Error()
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, report := range o.reports {
+		if time.Since(report.receivedAt) < reportExpiry {
+			status.RejectedUploads += report.RejectedUploads
+		}
+	}
+	for _, candidate := range o.neighbors {
+		if candidate.IsOrigin {
+			status.UnsavedSegments = o.replica.CountUnsaved(time.Now())
+			break
+		}
+	}
+	return status
+}
+
+// update runs an event on the replica, starts the repairs that are due, and wakes the waiters.
+func (o *Origin) update(event func(replica *policy.Replica, now time.Time)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now, version, repairCount := time.Now(), o.replica.Version(), o.replica.CountPendingRepairs()
+	event(o.replica, now)
+	if o.ctx.Err() == nil {
+		for _, repair := range o.replica.StartRepairs(now) {
+			holder := o.neighbors[repair.Neighbor.Name]
+			o.group.Go(func() { o.fetchRepair(holder, repair) })
+		}
+	}
+	if o.replica.Version() != version || o.replica.CountPendingRepairs() != repairCount {
+		o.changed.Notify()
+	}
+}
+
+// waitUntil waits until isDone, which runs with o.mu held, is true, and reports whether it became so in time.
+func (o *Origin) waitUntil(ctx context.Context, timeout time.Duration, isDone func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		changed := o.changed.Changed()
+		o.mu.Lock()
+		isFinished := isDone()
+		o.mu.Unlock()
+		if isFinished {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// recoverStreams reads the disk, copies what the neighbors hold beyond it, and then declares the origin ready.
+func (o *Origin) recoverStreams() {
+	startedAt, restoredCount := time.Now(), 0
+	o.disk.LoadSegments(o.ctx, func(restored *segment.Segment) {
+		restoredCount++
+		o.update(func(replica *policy.Replica, now time.Time) { replica.RestoreSegment(restored, now) })
+	})
+	close(o.loaded)
+	unreachable := o.surveyNeighbors(o.ctx, policy.RecoverySurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+		return o.askInventory(ctx, asked, "")
+	})
+	isComplete := o.waitUntil(o.ctx, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 })
+	if o.ctx.Err() != nil {
+		return
+	}
+	o.update((*policy.Replica).FinishRecovery)
+	o.isRecovered.Store(true)
+	o.options.Store.Notify()
+	o.options.Logger.Info("recovery finished", "duration", time.Since(startedAt).Round(time.Millisecond), "segments_from_disk", restoredCount,
+		"damaged_files", o.disk.CountDamaged(), "unreachable_neighbors", unreachable, "copied_everything_offered", isComplete)
+}
+
+func (o *Origin) runTimers() {
+	ticker, summaries := time.NewTicker(policy.TickInterval), time.NewTicker(summaryInterval)
+	defer ticker.Stop()
+	defer summaries.Stop()
+	for {
+		select {
+		case <-o.ctx.Done():
+			return
+		case <-summaries.C:
+			o.observeSummaries()
+		case <-ticker.C:
+			var streamsWithHoles []string
+			o.update(func(replica *policy.Replica, now time.Time) { streamsWithHoles = replica.Tick(now) })
+			for _, stream := range streamsWithHoles {
+				o.options.Logger.Warn("a segment is missing; asking the neighbors for it", "stream", stream)
+				o.group.Go(func() {
+					o.surveyNeighbors(o.ctx, policy.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+						return o.askInventory(ctx, asked, stream)
+					})
+				})
+			}
+		}
+	}
+}
+
+// observeSummaries tells the replica how far any node of the tree has seen each stream advance.
+func (o *Origin) observeSummaries() {
+	summaries := o.options.Server.GetSummaries(true)
+	o.update(func(replica *policy.Replica, now time.Time) {
+		for _, summary := range summaries {
+			for stream, position := range summary.Positions {
+				replica.ObservePosition(stream, position.Epoch, policy.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, now)
+			}
+		}
+	})
+}

@@ -1,0 +1,236 @@
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// The routes between origins. Unlike the routes of the peer server, they answer from the disk's content
+// while the origin is still recovering.
+const (
+	// peerInventoriesPath is like replication.InventoriesPath. An empty stream selects all streams.
+	peerInventoriesPath = "/v1/origin/inventories"
+	// peerConsentPath is like replication.ClaimPath, but the receiver asks nobody else.
+	peerConsentPath = "/v1/origin/consents/"
+	// peerSegmentsPath is followed by "STREAM/RENDITION/FILE" and returns one frame.
+	peerSegmentsPath = "/v1/origin/segments/"
+)
+
+const (
+	// inventoryDelay lets the renditions of one segment and their fsyncs share an update, after the
+	// segments have left for the tier below.
+	inventoryDelay = 25 * time.Millisecond
+	// statePersistenceTimeout bounds how long a slow disk delays a grant or a consent.
+	statePersistenceTimeout = 200 * time.Millisecond
+	maxRequestBytes         = 4 << 10
+	maxReportCount          = 1024
+)
+
+func (o *Origin) mountRoutes() {
+	publishers, origins := []credentials.Role{credentials.RolePublisher}, []credentials.Role{credentials.RoleOrigin}
+	server := o.options.Server
+	server.Handle("PUT "+replication.UploadPath, publishers, o.requireRecovery(o.serveUpload))
+	server.Handle("POST "+replication.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
+	server.Handle("GET "+replication.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
+	server.Handle("POST "+replication.ReportPath, publishers, o.serveReport)
+	server.Handle("GET "+peerInventoriesPath, origins, o.serveInventories)
+	server.Handle("POST "+peerConsentPath+"{stream}", origins, o.serveConsent)
+	server.Handle("GET "+peerSegmentsPath+"{stream}/{rendition}/{file}", origins, o.serveSegment)
+}
+
+func (o *Origin) requireRecovery(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !o.isRecovered.Load() {
+			http.Error(w, "the origin is recovering", http.StatusServiceUnavailable)
+			return
+		}
+		handler(w, r)
+	}
+}
+
+// serveUpload answers as soon as the segment is in the cache. The inventory reports the fsync.
+func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	counter, err := strconv.ParseUint(query.Get("counter"), 10, 64)
+	if err != nil || counter == 0 {
+		http.Error(w, fmt.Sprintf("epoch counter %.32q: expected a positive integer", query.Get("counter")), http.StatusBadRequest)
+		return
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(replication.UploadTimeout))
+	uploaded, err := segment.Read(r.Body)
+	if err != nil {
+		if errors.Is(err, segment.ErrCorrupt) {
+			o.rejectedCount.Add(1)
+			o.options.Logger.Warn("rejected a corrupt upload", "error", err)
+		}
+		o.metrics.uploads.WithLabelValues("invalid").Inc()
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	var response policy.UploadResponse
+	o.update(func(replica *policy.Replica, now time.Time) {
+		response = replica.AcceptUpload(segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, uploaded, now)
+	})
+	o.metrics.uploads.WithLabelValues(string(response.Outcome)).Inc()
+	if response.Outcome == policy.OutcomeConflict {
+		o.rejectedCount.Add(1)
+		o.options.Logger.Error("rejected other bytes for a stored segment", "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
+	}
+	writeJSON(w, response)
+}
+
+func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
+	if stream, claim, ok := readClaim(w, r); ok {
+		writeJSON(w, o.decideClaim(r.Context(), stream, claim))
+	}
+}
+
+// decideClaim performs the steps that package policy describes at ClaimSurveyTimeout.
+func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Claim) (response policy.ClaimResponse) {
+	o.update(func(replica *policy.Replica, now time.Time) { response = replica.CheckClaim(stream, claim, now) })
+	if response.Refusal != "" {
+		return response
+	}
+	var peerResponses []policy.ClaimResponse // guarded by o.mu
+	unreachable := o.surveyNeighbors(ctx, policy.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+		if !asked.IsOrigin {
+			return o.askInventory(ctx, asked, stream)
+		}
+		var consent policy.ClaimResponse
+		if err := asked.connection.PostJSON(ctx, peerConsentPath+stream, claim, &consent); err != nil {
+			return err
+		}
+		o.update(func(replica *policy.Replica, now time.Time) {
+			replica.ObserveInventory(asked.Neighbor.Neighbor, stream, consent.Inventory, 0, now)
+			peerResponses = append(peerResponses, consent)
+		})
+		return nil
+	})
+	if ctx.Err() != nil {
+		// The survey was cut short, so the neighbors' silence proves nothing.
+		return policy.ClaimResponse{Refusal: "the request was cancelled"}
+	}
+	o.update(func(replica *policy.Replica, now time.Time) {
+		response = replica.ConcludeClaim(stream, claim, peerResponses, now)
+	})
+	if response.Refusal != "" {
+		return response
+	}
+	o.disk.WaitForState(statePersistenceTimeout)
+	o.waitUntil(ctx, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
+	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BuildGrant(stream, claim, now) })
+	if response.Refusal == "" {
+		o.metrics.grants.Inc()
+		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced, "unreachable_neighbors", unreachable)
+	}
+	return response
+}
+
+func (o *Origin) serveConsent(w http.ResponseWriter, r *http.Request) {
+	stream, claim, ok := readClaim(w, r)
+	if !ok {
+		return
+	}
+	var response policy.ClaimResponse
+	o.update(func(replica *policy.Replica, now time.Time) { response = replica.AcceptClaim(stream, claim, now) })
+	if response.Refusal == "" {
+		o.disk.WaitForState(statePersistenceTimeout)
+	}
+	writeJSON(w, response)
+}
+
+func (o *Origin) serveInventories(w http.ResponseWriter, r *http.Request) {
+	select {
+	case <-o.loaded:
+	case <-r.Context().Done():
+		return
+	}
+	query := r.URL.Query()
+	selected := query.Get("stream")
+	after, err := strconv.ParseUint(query.Get("after"), 10, 64)
+	update := replication.InventoryUpdate{Incarnation: o.incarnation, Streams: map[string]policy.Inventory{}}
+	if err != nil || query.Get("incarnation") != o.incarnation {
+		after, update.IsComplete = 0, true
+	}
+	listChanged := func() []string {
+		return slices.DeleteFunc(o.replica.ListChangedStreams(after), func(name string) bool { return selected != "" && name != selected })
+	}
+	if !update.IsComplete && o.waitUntil(r.Context(), replication.InventoryWaitTimeout, func() bool { return len(listChanged()) > 0 }) {
+		replication.Sleep(r.Context(), inventoryDelay)
+	}
+	o.mu.Lock()
+	update.Version = o.replica.Version()
+	for _, name := range listChanged() {
+		update.Streams[name] = o.replica.BuildInventory(name)
+	}
+	o.mu.Unlock()
+	writeJSON(w, update)
+}
+
+func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request) {
+	o.mu.Lock()
+	held := o.replica.FindSegment(r.PathValue("stream"), r.PathValue("rendition"), r.PathValue("file"))
+	o.mu.Unlock()
+	if held == nil {
+		http.NotFound(w, r)
+		return
+	}
+	o.options.Server.SendSegment(w, held)
+}
+
+func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
+	var report replication.Report
+	if !readJSON(w, r, &report) {
+		return
+	}
+	o.mu.Lock()
+	maps.DeleteFunc(o.reports, func(publisher string, held receivedReport) bool {
+		return publisher == report.Publisher || time.Since(held.receivedAt) > reportExpiry
+	})
+	if len(o.reports) < maxReportCount {
+		o.reports[report.Publisher] = receivedReport{report, time.Now()}
+	}
+	o.mu.Unlock()
+	writeJSON(w, struct{}{})
+}
+
+// readClaim answers 400 and returns false if the request is invalid.
+func readClaim(w http.ResponseWriter, r *http.Request) (stream string, claim policy.Claim, ok bool) {
+	if !readJSON(w, r, &claim) {
+		return "", claim, false
+	}
+	stream = r.PathValue("stream")
+	if err := errors.Join(segment.ValidateName(stream), claim.Validate()); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return "", claim, false
+	}
+	return stream, claim, true
+}
+
+// readJSON answers 400 and returns false if the body is invalid.
+func readJSON(w http.ResponseWriter, r *http.Request, value any) bool {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(policy.ClaimTimeout))
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(value)
+	if err != nil {
+		http.Error(w, "decode request: "+err.Error(), http.StatusBadRequest)
+	}
+	return err == nil
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replication.UploadTimeout))
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(value)
+}

@@ -50,7 +50,7 @@ func NewHandler(options Options) *http.ServeMux {
 func Serve(address string, handler http.Handler) (*http.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("open admin port: %w", err)
+		return nil, fmt.Errorf("serve HTTP: %w", err)
 	}
 	server := &http.Server{
 		Addr:           listener.Addr().String(),

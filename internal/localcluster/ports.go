@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+
+	"github.com/segrelay/segrelay/internal/config"
 )
 
 // The reservable ports lie below the ephemeral range of Linux and macOS,
@@ -27,7 +29,7 @@ func ReservePorts(portCount int) (basePort int, release func(), err error) {
 		if release, err = lockBlocks(basePort, blockCount); err != nil {
 			continue
 		}
-		if CheckPortsFree(basePort, portCount) == nil {
+		if checkPortsFree(basePort, portCount) == nil {
 			return basePort, release, nil
 		}
 		release()
@@ -53,8 +55,8 @@ func lockBlocks(basePort, blockCount int) (release func(), err error) {
 	return release, nil
 }
 
-// CheckPortsFree returns the error of the first of portCount loopback TCP ports that cannot be bound.
-func CheckPortsFree(basePort, portCount int) error {
+// checkPortsFree returns the error of the first of portCount loopback TCP ports that cannot be bound.
+func checkPortsFree(basePort, portCount int) error {
 	for port := basePort; port < basePort+portCount; port++ {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 		if err != nil {
@@ -63,4 +65,20 @@ func CheckPortsFree(basePort, portCount int) error {
 		listener.Close()
 	}
 	return nil
+}
+
+// CheckClusterPorts verifies that every listener of settings, and spareCount loopback ports
+// after the highest of them, can be bound. It returns the first spare port.
+func CheckClusterPorts(settings *config.Cluster, spareCount int) (firstSparePort int, err error) {
+	for _, node := range settings.Nodes {
+		for _, address := range []string{node.Listen, node.PeerListen, node.AdminListen} {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return 0, fmt.Errorf("%s: %w", node.Name, err)
+			}
+			firstSparePort = max(firstSparePort, listener.Addr().(*net.TCPAddr).Port+1)
+			listener.Close()
+		}
+	}
+	return firstSparePort, checkPortsFree(firstSparePort, spareCount)
 }

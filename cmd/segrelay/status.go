@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admin"
+	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/treepage"
+)
+
+type statusCommand struct {
+	configFlag
+	JSON    bool          `xor:"json-all,json-listen" help:"Print JSON, with every node."`
+	All     bool          `xor:"json-all" help:"Print every problem and every node, also in a large cluster."`
+	Check   bool          `xor:"check-listen" help:"Exit with status 1 if there is a critical problem."`
+	Listen  string        `xor:"json-listen,check-listen" placeholder:"HOST:PORT" help:"Serve the tree as a web page, without authentication, instead of printing it."`
+	Timeout time.Duration `default:"800ms" help:"How long to wait for the nodes. Raise it on a link with a long round trip."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	cluster, err := c.loadCluster()
+	if err != nil {
+		return err
+	}
+	collector, err := status.NewCollector(cluster, c.Timeout)
+	if err != nil {
+		return err
+	}
+	if c.Listen != "" {
+		return c.servePage(ctx, collector)
+	}
+	tree, err := collector.Collect(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = printIndentedJSON(tree)
+	} else {
+		err = tree.WriteText(os.Stdout, c.All)
+	}
+	if err == nil && c.Check && tree.HasCriticalProblem() {
+		return errors.New("the cluster has a critical problem")
+	}
+	return err
+}
+
+func (c *statusCommand) servePage(ctx context.Context, collector *status.Collector) error {
+	server, err := admin.Serve(c.Listen, treepage.NewHandler(treepage.Options{Collect: collector.Collect}))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Serving the tree at http://%s/\n", server.Addr)
+	<-ctx.Done()
+	return server.Close()
+}

@@ -1,0 +1,130 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/segrelay/segrelay/internal/config"
+)
+
+const (
+	// maxDelayMilliseconds is a third of the buffer of a player that is three 1 s segments behind.
+	maxDelayMilliseconds = 1000
+	minCertificateDays   = 14
+	namedNodeCount       = 4
+)
+
+// Problem is one condition that needs attention. Nodes that have the same condition share one Problem,
+// so the list stays short when hundreds of nodes are affected.
+type Problem struct {
+	Severity Health `json:"severity"`
+	// Message is a complete line that names the first few of Nodes.
+	Message string   `json:"message"`
+	Nodes   []string `json:"nodes,omitempty"`
+}
+
+type condition struct {
+	severity Health
+	text     string
+}
+
+// findProblems fills in t.Problems and the Health of t.Nodes.
+func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report, hasRecentRejections bool) {
+	t.Problems = []Problem{}
+	addProblem := func(severity Health, nodes []string, format string, arguments ...any) {
+		t.Problems = append(t.Problems, Problem{Severity: severity, Message: fmt.Sprintf(format, arguments...), Nodes: nodes})
+	}
+	for _, stream := range t.Streams {
+		if stream.State == StreamStalled {
+			addProblem(HealthCritical, nil, "stream %s: no new segment for %d s", stream.Name, stream.IdleSeconds)
+		}
+		if stream.UnsavedSegments > 0 && len(cluster.ListEnabledNodes(config.TierOrigin)) > 1 {
+			addProblem(HealthCritical, nil, "stream %s: %d segments are not saved on two origins", stream.Name, stream.UnsavedSegments)
+		}
+	}
+	if hasRecentRejections {
+		addProblem(HealthWarning, nil, "a publisher is rejecting uploads (%d so far); its /v1/status has the reasons", t.RejectedUploads)
+	}
+
+	commonGenerations := findMostCommon(reports, func(report *Report) string { return report.Generations })
+	commonVersion := findMostCommon(reports, func(report *Report) string { return report.Version })
+	var conditions []condition
+	nodesByCondition := map[condition][]string{}
+	for index := range t.Nodes {
+		node := &t.Nodes[index]
+		if node.Health == HealthDisabled {
+			continue
+		}
+		for _, found := range node.listConditions(cluster.Digest, commonGenerations, commonVersion) {
+			if nodesByCondition[found] == nil {
+				conditions = append(conditions, found)
+			}
+			nodesByCondition[found] = append(nodesByCondition[found], node.Name)
+			if node.Health != HealthCritical {
+				node.Health = found.severity
+			}
+		}
+	}
+	for _, found := range conditions {
+		addProblem(found.severity, nodesByCondition[found], "%s: %s", formatNodeNames(nodesByCondition[found]), found.text)
+	}
+
+	var unknownNames []string
+	for name := range reports {
+		if _, found := cluster.FindNode(name); !found {
+			unknownNames = append(unknownNames, name)
+		}
+	}
+	if slices.Sort(unknownNames); len(unknownNames) > 0 {
+		addProblem(HealthWarning, unknownNames, "%s: running, but not in this cluster file", formatNodeNames(unknownNames))
+	}
+	// HealthCritical sorts before HealthWarning.
+	slices.SortStableFunc(t.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
+}
+
+func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion string) []condition {
+	if !n.Reporting {
+		return []condition{{HealthCritical, "not reporting"}}
+	}
+	var conditions []condition
+	check := func(isPresent bool, severity Health, text string) {
+		if isPresent {
+			conditions = append(conditions, condition{severity, text})
+		}
+	}
+	check(n.Draining, HealthWarning, "draining")
+	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
+	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")
+	check(n.RefusesJoins, HealthWarning, "refusing joins")
+	check(n.isOnFallback(), HealthWarning, "on a fallback instead of "+n.PreferredParent)
+	check(n.RecentFailover != "" && !n.isOnFallback(), HealthWarning, "failed over recently "+n.RecentFailover)
+	check(n.ReloadError != "", HealthWarning, "reload failed: "+n.ReloadError)
+	check(n.ReloadError == "" && n.ConfigDigest != expectedDigest, HealthWarning, "cluster file differs from this one")
+	check(n.Generations != commonGenerations, HealthWarning, fmt.Sprintf("credential generations %s, while most nodes have %s", n.Generations, commonGenerations))
+	check(n.Version != commonVersion, HealthWarning, fmt.Sprintf("version %s, while most nodes have %s", n.Version, commonVersion))
+	check(n.CertificateDays < 0, HealthCritical, "a certificate has expired")
+	check(n.CertificateDays >= 0 && n.CertificateDays < minCertificateDays, HealthWarning, fmt.Sprintf("a certificate expires within %d days", minCertificateDays))
+	return conditions
+}
+
+// findMostCommon returns the most frequent value among reports, and the greater one in a tie.
+func findMostCommon(reports map[string]*Report, getValue func(*Report) string) string {
+	counts, mostCommon := map[string]int{}, ""
+	for _, report := range reports {
+		value := getValue(report)
+		counts[value]++
+		if cmp.Or(cmp.Compare(counts[value], counts[mostCommon]), cmp.Compare(value, mostCommon)) > 0 {
+			mostCommon = value
+		}
+	}
+	return mostCommon
+}
+
+func formatNodeNames(names []string) string {
+	if len(names) <= namedNodeCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:namedNodeCount-1], ", "), len(names)-namedNodeCount+1)
+}

@@ -1,0 +1,81 @@
+// Package status builds an operator's view of a running cluster from the reports
+// that travel up the tree, and names its problems.
+package status
+
+import "time"
+
+// SummariesPath is the peer port's route that returns the []peer.Summary of a node and its subtree to operators.
+const SummariesPath = "/v1/summaries"
+
+// Report is a node's monitoring data, the Status of its peer.Summary. Rates cover the last few seconds.
+type Report struct {
+	// Parent is the parent in use. It is empty on an origin and on a node that reaches none.
+	Parent string `json:"parent,omitempty"`
+	// NotReady is the reason why /readyz fails.
+	NotReady string `json:"not_ready,omitempty"`
+	Draining bool   `json:"draining,omitempty"`
+
+	Viewers int `json:"viewers,omitempty"`
+	// Headroom is the number of further joins that an edge expects to admit.
+	Headroom int `json:"headroom,omitempty"`
+	// RefusesJoins is true if the node refused a join recently.
+	RefusesJoins bool `json:"refuses_joins,omitempty"`
+	// EgressKbps is the rate at which the node sends to viewers and children.
+	EgressKbps int64 `json:"egress_kbps,omitempty"`
+	// DelayMilliseconds is the mean time from the start of an upload until this node held the segment.
+	// It includes the offset between the publisher's clock and the node's, and is nil without new segments.
+	DelayMilliseconds *int64 `json:"delay_ms,omitempty"`
+
+	FailoverCount int `json:"failover_count,omitempty"`
+	// RecentFailover describes the last failover while it is recent.
+	RecentFailover string `json:"recent_failover,omitempty"`
+
+	Version      string `json:"version,omitempty"`
+	ConfigDigest string `json:"config,omitempty"`
+	// ReloadError is the error of the last reload, if it failed.
+	ReloadError string `json:"reload_error,omitempty"`
+	// Generations is credentials.Bundle.Generations.
+	Generations string `json:"generations,omitempty"`
+	// CertificateDays is the number of whole days until the first of the node's certificates expires.
+	CertificateDays int `json:"certificate_days"`
+
+	// Ingest is set by origins.
+	Ingest *Ingest `json:"ingest,omitempty"`
+}
+
+// Ingest is what an origin knows about streams and publishers.
+type Ingest struct {
+	Streams []Stream `json:"streams"`
+	// RejectedUploads is the number of uploads that the connected publishers have refused since they started.
+	RejectedUploads uint64 `json:"rejected_uploads"`
+	// HasRecentRejections is true if RejectedUploads rose recently.
+	HasRecentRejections bool `json:"has_recent_rejections,omitempty"`
+}
+
+// Stream is the state of one stream at the origins.
+type Stream struct {
+	Name           string `json:"name"`
+	RenditionCount int    `json:"rendition_count"`
+	NewestMSN      uint64 `json:"newest_msn"`
+	// Publisher is the ID of the publisher that numbered the newest segment.
+	Publisher string `json:"publisher"`
+	// IdleSeconds is the time since NewestMSN last rose.
+	IdleSeconds int         `json:"idle_seconds"`
+	State       StreamState `json:"state"`
+	// UnsavedSegments is the number of listed segments that are not on two origins.
+	UnsavedSegments int `json:"unsaved_segments"`
+}
+
+// StreamState tells whether a stream advances.
+type StreamState string
+
+// The values of StreamState.
+const (
+	StreamLive StreamState = "live"
+	// StreamStalled means no new segment for three target durations, which empties a player's buffer.
+	StreamStalled StreamState = "stalled"
+	StreamEnded   StreamState = "ended"
+)
+
+// RecentPeriod is how long a failover or a rejected upload counts as recent.
+const RecentPeriod = time.Minute

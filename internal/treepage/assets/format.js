@@ -1,0 +1,40 @@
+// Formats values and creates elements. Text from the cluster is only ever set as text content.
+
+/** @param {number} [count] */
+export function formatCount(count = 0) {
+  return count.toLocaleString('en-US');
+}
+
+/** @param {number | null} [milliseconds] */
+export function formatDelay(milliseconds) {
+  return typeof milliseconds === 'number' ? `${formatCount(milliseconds)} ms` : '–';
+}
+
+/** @param {number} [kbps] */
+export function formatRate(kbps = 0) {
+  const exponent = Math.min(3, Math.max(1, Math.floor(Math.log10(kbps) / 3)));
+  return `${(kbps / 1000 ** exponent).toFixed(1)} ${['Mbps', 'Gbps', 'Tbps'][exponent - 1]}`;
+}
+
+/**
+ * @param {string} tagName
+ * @param {string} className
+ * @param {...(string | Node)} children
+ */
+export function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Replaces the children of parent only if they differ, so that a click or a text selection survives a refresh.
+ * @param {Element} parent
+ * @param {Node[]} children
+ */
+export function updateChildren(parent, children) {
+  if (children.length !== parent.childNodes.length || children.some((child, index) => !child.isEqualNode(parent.childNodes[index]))) {
+    parent.replaceChildren(...children);
+  }
+}

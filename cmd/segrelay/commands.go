@@ -15,9 +15,13 @@ type commandLine struct {
 	logFlags
 	PrintVersion kong.VersionFlag `name:"version" help:"Print the version."`
 
+	Up upCommand `cmd:"" help:"Start a whole local cluster with a demo stream and a web page."`
+
 	Init initCommand `cmd:"" help:"Write a cluster file and credentials."`
 
 	Node nodeCommand `cmd:"" help:"Run one node in the foreground. SIGTERM drains it, and SIGHUP reloads the cluster file."`
+
+	Status statusCommand `cmd:"" help:"Show the live tree, problems first."`
 
 	Topology topologyCommand `cmd:"" help:"Print each node's ranked parents without contacting a node."`
 

@@ -1,0 +1,190 @@
+// Package harness runs a cluster of real segrelay processes on one machine and
+// injects seeded faults. It uses only the binary's commands and cluster file.
+package harness
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/workload"
+)
+
+// Options describes a cluster with two origins and two publishers.
+type Options struct {
+	Binary string
+	// Directory receives the cluster files, data directories and logs.
+	Directory                             string
+	ShieldCount, RegionalCount, EdgeCount int
+	JoinLimit                             int
+	Seed                                  uint64
+}
+
+// Cluster is a running cluster whose peer traffic passes through fault proxies.
+type Cluster struct {
+	Recorder   *history.Recorder
+	Nodes      []history.Node
+	Publishers []workload.Publisher
+
+	options   Options
+	network   *network
+	processes map[string]*process
+	portLock  net.Listener
+}
+
+// Ports come in blocks below the ephemeral range, so that no outgoing connection
+// takes the port of a killed process. The first port of a block is its lock.
+const (
+	firstPort      = 18000
+	portBlockSize  = 100
+	portBlockCount = 10
+)
+
+// StartCluster starts every process and waits until all are ready. The caller
+// must call Close.
+func StartCluster(options Options) (*Cluster, error) {
+	c := &Cluster{options: options, network: newNetwork(), processes: map[string]*process{}}
+	if err := c.start(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start() error {
+	basePort, err := c.reservePorts()
+	if err != nil {
+		return err
+	}
+	configPath := filepath.Join(c.options.Directory, "cluster.yaml")
+	if _, err := c.runCommand("init", "--dir", c.options.Directory, "--origins", "2",
+		"--shields", strconv.Itoa(c.options.ShieldCount), "--regionals", strconv.Itoa(c.options.RegionalCount),
+		"--edges", strconv.Itoa(c.options.EdgeCount), "--max-viewers", strconv.Itoa(c.options.JoinLimit),
+		"--base-port", strconv.Itoa(basePort+3)); err != nil {
+		return err
+	}
+	topology, err := c.runCommand("topology", "--config", configPath, "--json")
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(topology, &c.Nodes); err != nil {
+		return fmt.Errorf("parse topology: %w", err)
+	}
+	c.Recorder = history.NewRecorder(history.History{Seed: c.options.Seed, JoinLimit: c.options.JoinLimit, Exclusive: true, Nodes: c.Nodes})
+	for _, node := range c.Nodes {
+		err = errors.Join(err, c.addProcess(configPath, node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name))
+	}
+	for number := 1; number <= 2; number++ {
+		address := fmt.Sprint("127.0.0.1:", basePort+number)
+		publisher := workload.Publisher{Name: fmt.Sprint("publisher-", number), URL: "http://" + address}
+		c.Publishers = append(c.Publishers, publisher)
+		err = errors.Join(err, c.addProcess(configPath, publisher.Name, publisher.URL+"/v1/status", "publish", "--listen", address))
+	}
+	if err != nil {
+		return err
+	}
+	for _, process := range c.processes {
+		process.start()
+	}
+	for _, process := range c.processes {
+		if !process.waitUntilReady() {
+			return fmt.Errorf("start cluster: %+v", c.Recorder.Snapshot().Incidents)
+		}
+	}
+	return nil
+}
+
+// reservePorts locks a block whose ports are all free and returns its first port.
+func (c *Cluster) reservePorts() (int, error) {
+	for _, blockIndex := range rand.Perm(portBlockCount) {
+		basePort := firstPort + blockIndex*portBlockSize
+		var listeners []net.Listener
+		for port := basePort; port < basePort+portBlockSize; port++ {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			if err != nil {
+				break
+			}
+			listeners = append(listeners, listener)
+		}
+		if len(listeners) == portBlockSize {
+			c.portLock, listeners = listeners[0], listeners[1:]
+		}
+		for _, listener := range listeners {
+			listener.Close()
+		}
+		if c.portLock != nil {
+			return basePort, nil
+		}
+	}
+	return 0, fmt.Errorf("no block of %d free ports from %d to %d", portBlockSize, firstPort, firstPort+portBlockCount*portBlockSize)
+}
+
+func (c *Cluster) runCommand(arguments ...string) ([]byte, error) {
+	output, err := exec.Command(c.options.Binary, arguments...).Output()
+	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("segrelay %s: %w: %s", arguments[0], err, exitError.Stderr)
+	}
+	return output, err
+}
+
+// addProcess writes a copy of the cluster file in which every other node's
+// peer_address is a proxy for this process alone.
+func (c *Cluster) addProcess(configPath, name, readyURL string, arguments ...string) error {
+	text, err := os.ReadFile(configPath)
+	if err != nil {
+		return err
+	}
+	var file struct {
+		Nodes []map[string]string `yaml:"nodes"`
+		Rest  map[string]any      `yaml:",inline"`
+	}
+	if err := yaml.Unmarshal(text, &file); err != nil {
+		return fmt.Errorf("parse %s: %w", configPath, err)
+	}
+	for _, node := range file.Nodes {
+		if node["name"] != name {
+			if node["peer_address"], err = c.network.addProxy(name, node["name"], node["peer_listen"]); err != nil {
+				return err
+			}
+		}
+	}
+	if text, err = yaml.Marshal(file); err != nil {
+		return err
+	}
+	prefix := filepath.Join(c.options.Directory, name)
+	c.processes[name] = &process{
+		name: name, dataDirectory: prefix + ".data", logPath: prefix + ".log", readyURL: readyURL, recorder: c.Recorder,
+		arguments: slices.Concat([]string{c.options.Binary}, arguments, []string{"--config", prefix + ".yaml", "--data-dir", prefix + ".data"}),
+	}
+	return os.WriteFile(prefix+".yaml", text, 0o600)
+}
+
+// GetReceivedBytes returns the bytes that node has received on connections that it opened.
+func (c *Cluster) GetReceivedBytes(node string) int64 { return c.network.getReceivedBytes(node).Load() }
+
+// listTier returns the names of the nodes of tier.
+func (c *Cluster) listTier(tier string) []string { return history.ListTier(c.Nodes, tier) }
+
+// Close kills every process and removes the data directories. The logs stay.
+func (c *Cluster) Close() {
+	for _, process := range c.processes {
+		process.stop(syscall.SIGKILL)
+		os.RemoveAll(process.dataDirectory)
+		os.RemoveAll(process.dataDirectory + ".old")
+	}
+	c.network.close()
+	if c.portLock != nil {
+		c.portLock.Close()
+	}
+}

@@ -1,0 +1,216 @@
+package harness
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/workload"
+)
+
+// Episode injects a group of faults and returns when all are removed.
+type Episode func(*Injector)
+
+// warmUpDuration lets the streams start and the viewers join.
+const warmUpDuration = 7 * time.Second
+
+// faultKinds are the ways in which a process fails.
+var faultKinds = []history.FaultKind{
+	history.FaultKill, history.FaultKill, history.FaultPause, history.FaultPartition, history.FaultPartition, history.FaultSlow, history.FaultDrain,
+}
+
+// ListShortEpisodes returns one episode of each main class.
+func ListShortEpisodes() []Episode {
+	return []Episode{
+		func(i *Injector) {
+			i.failPath(history.FaultKill, history.FaultPause, history.FaultSlow, history.FaultPartition)
+		},
+		(*Injector).RestartEncoder,
+		func(i *Injector) {
+			i.failPath(history.FaultPartition, history.FaultKill, history.FaultPause, history.FaultPause)
+		},
+		func(i *Injector) { i.killProcess(i.findActivePublisher(), diskIntact, 4*time.Second)() },
+		(*Injector).OverloadEdges,
+		(*Injector).CutPower,
+	}
+}
+
+// DrawEpisode returns a random episode.
+func (i *Injector) DrawEpisode() Episode {
+	return choose(i.random,
+		(*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier,
+		(*Injector).RestartEncoder, (*Injector).RestartEncoder, (*Injector).FailPublisher, (*Injector).FailPublisher,
+		(*Injector).OverloadEdges, (*Injector).CutPower, (*Injector).ReplaceOrigins, (*Injector).FailMany)
+}
+
+// WarmUp waits for a loaded cluster and takes the first snapshot of each disk.
+func (i *Injector) WarmUp() {
+	time.Sleep(warmUpDuration)
+	for _, process := range i.cluster.processes {
+		process.saveSnapshot()
+	}
+}
+
+// RunEpisode runs episode at a random phase of the tick, and then leaves the
+// cluster without faults for recoveryDuration.
+func (i *Injector) RunEpisode(episode Episode, recoveryDuration time.Duration) {
+	// Half of the episodes start within the burst that follows a tick.
+	phase := i.drawDuration(0, choose(i.random, 40*time.Millisecond, history.SegmentDuration))
+	time.Sleep((history.SegmentDuration + phase - i.cluster.Recorder.Now()%history.SegmentDuration) % history.SegmentDuration)
+	episode(i)
+	time.Sleep(recoveryDuration)
+	if i.random.IntN(3) == 0 {
+		i.cluster.processes[choose(i.random, append(i.cluster.listTier(history.TierOrigin), i.listPublishers()...)...)].saveSnapshot()
+	}
+}
+
+// FailOnePerTier fails at most one node of each tier, all on one path. In one
+// episode of three, all fail in the same way.
+func (i *Injector) FailOnePerTier() {
+	kinds := make([]history.FaultKind, 4)
+	isUniform, uniformKind := i.random.IntN(3) == 0, choose(i.random, faultKinds...)
+	for index := range kinds {
+		if kinds[index] = choose(i.random, faultKinds...); isUniform {
+			kinds[index] = uniformKind
+		}
+		if i.random.IntN(4) == 0 {
+			kinds[index] = ""
+		}
+	}
+	i.failPath(kinds...)
+}
+
+// failPath applies kinds to the origin, shield, regional and edge of a random
+// edge's preferred path, together or staggered. An empty kind skips its tier.
+func (i *Injector) failPath(kinds ...history.FaultKind) {
+	stagger := choose(i.random, time.Millisecond, 2*time.Second)
+	var steps []step
+	name := choose(i.random, i.cluster.listTier(history.TierEdge)...)
+	for index, kind := range slices.Backward(kinds) {
+		if kind != "" {
+			steps = append(steps, delayStep(i.drawDuration(0, stagger), i.drawFault(kind, name, i.drawFaultDuration())))
+		}
+		if index > 0 {
+			name = i.findNode(name).Parents[0]
+		}
+	}
+	runTogether(steps...)
+}
+
+// drawFaultDuration mostly exceeds the 6 s of P5, so that a missing failover shows.
+func (i *Injector) drawFaultDuration() time.Duration {
+	if i.random.IntN(5) == 0 {
+		return i.drawDuration(300*time.Millisecond, 3*time.Second)
+	}
+	return i.drawDuration(7*time.Second, 9*time.Second)
+}
+
+// RestartEncoder pauses, terminates or kills the active encoder. The standby
+// takes over if the interruption is long.
+func (i *Injector) RestartEncoder() {
+	state := choose(i.random, workload.EncoderPaused, workload.EncoderTerminated, workload.EncoderKilled, workload.EncoderKilled)
+	i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 1, 2, 3, 8)*history.SegmentDuration)()
+}
+
+// FailPublisher fails the active publisher or, less often, either publisher.
+func (i *Injector) FailPublisher() {
+	active := i.findActivePublisher()
+	i.drawFault(choose(i.random, faultKinds...), choose(i.random, append(i.listPublishers(), active, active)...), i.drawFaultDuration())()
+}
+
+// OverloadEdges offers more viewers than all edges admit, and kills or pauses one
+// edge once they are full.
+func (i *Injector) OverloadEdges() {
+	edges := i.cluster.listTier(history.TierEdge)
+	edgeFault := i.drawFault(choose(i.random, history.FaultKill, history.FaultPause), choose(i.random, edges...), 4*time.Second)
+	runTogether(func() { i.workload.Overload(i.cluster.options.JoinLimit) }, delayStep(i.drawDuration(4*time.Second, 5*time.Second), edgeFault))
+}
+
+// CutPower kills every process at once. The nodes return, with one origin's disk
+// possibly lost, and must serve the saved window before a publisher returns.
+// SIGKILL keeps the page cache, so this does not test fsync.
+func (i *Injector) CutPower() {
+	weakOrigin, weakDisk := choose(i.random, i.cluster.listTier(history.TierOrigin)...), choose(i.random, diskIntact, diskEmpty, diskOld, diskDamaged)
+	var nodeSteps []step
+	var nodeNames []string
+	for _, node := range i.cluster.Nodes {
+		disk := diskIntact
+		if node.Name == weakOrigin {
+			disk = weakDisk
+		}
+		nodeSteps = append(nodeSteps, i.killProcess(node.Name, disk, i.drawDuration(time.Second, 1300*time.Millisecond)))
+		nodeNames = append(nodeNames, node.Name)
+	}
+	i.runWithoutPublishers("power cut", func() {
+		runTogether(nodeSteps...)
+		i.workload.AuditWindow(nodeNames...)
+	})
+}
+
+// ReplaceOrigins lets one origin recover from a lost disk, and then destroys the
+// other and restarts every relay. The first must then supply the saved window.
+func (i *Injector) ReplaceOrigins() {
+	origins := i.cluster.listTier(history.TierOrigin)
+	survivorIndex := i.random.IntN(2)
+	recoverSurvivor := i.killProcess(origins[survivorIndex], choose(i.random, diskEmpty, diskOld, diskDamaged), 0)
+	// The survivor restarts too, so that the window must be on its disk.
+	restarts := []step{i.killProcess(origins[survivorIndex], diskIntact, 500*time.Millisecond)}
+	for _, node := range i.cluster.Nodes {
+		if node.Tier != history.TierOrigin {
+			restarts = append(restarts, i.killProcess(node.Name, diskEmpty, 500*time.Millisecond))
+		}
+	}
+	destroyOther := i.restartAfter(history.FaultKill, origins[1-survivorIndex], diskEmpty, func() {
+		runTogether(restarts...)
+		i.workload.AuditWindow(append(i.cluster.listTier(history.TierEdge), origins[survivorIndex])...)
+	})
+	i.runWithoutPublishers("origins replaced", func() {
+		recoverSurvivor()
+		destroyOther()
+	})
+}
+
+// runWithoutPublishers runs body as an outage while both publishers are killed,
+// so that their spools cannot hide an origin's loss of data.
+func (i *Injector) runWithoutPublishers(detail string, body step) {
+	var finished sync.WaitGroup
+	finished.Add(1)
+	steps := []step{func() { defer finished.Done(); body() }}
+	for _, name := range i.listPublishers() {
+		steps = append(steps, i.restartAfter(history.FaultKill, name, diskIntact, finished.Wait))
+	}
+	i.recordFault(history.FaultOutage, "", detail, func(*history.Fault) { runTogether(steps...) })
+}
+
+// FailMany fails three to six processes of any tiers. At most one origin loses data.
+func (i *Injector) FailMany() {
+	origins := i.cluster.listTier(history.TierOrigin)
+	names := slices.Concat(origins, i.listPublishers(), i.cluster.listTier(history.TierShield), i.cluster.listTier(history.TierRegional))
+	protectedOrigin := choose(i.random, origins...)
+	var steps []step
+	for _, index := range i.random.Perm(len(names))[:3+i.random.IntN(4)] {
+		kind, duration := choose(i.random, faultKinds...), i.drawFaultDuration()
+		fault := i.drawFault(kind, names[index], duration)
+		if kind == history.FaultKill && names[index] == protectedOrigin {
+			fault = i.killProcess(protectedOrigin, diskIntact, duration)
+		}
+		steps = append(steps, delayStep(i.drawDuration(0, 3*time.Second), fault))
+	}
+	i.recordFault(history.FaultOutage, "", "many failures", func(*history.Fault) { runTogether(steps...) })
+}
+
+// findActivePublisher returns the publisher that last reported the active role
+// for the stream that both publishers receive.
+func (i *Injector) findActivePublisher() string {
+	samples, names := i.cluster.Recorder.Snapshot().PublisherSamples, i.listPublishers()
+	for _, sample := range slices.Backward(samples) {
+		if sample.Publisher == names[1] {
+			if sample.Role == "active" {
+				return names[1]
+			}
+			break
+		}
+	}
+	return names[0]
+}

@@ -1,0 +1,78 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// FaultKind is the class of a fault, as far as the promises distinguish them.
+type FaultKind string
+
+const (
+	// FaultKill is SIGKILL and a later start, possibly with a changed disk.
+	FaultKill FaultKind = "kill"
+	// FaultDrain is SIGTERM and a later start.
+	FaultDrain FaultKind = "drain"
+	// FaultPause is SIGSTOP and a later SIGCONT.
+	FaultPause FaultKind = "pause"
+	// FaultPartition blocks the target's peer traffic in one or both directions.
+	FaultPartition FaultKind = "partition"
+	// FaultSlow limits the rate of the target's peer traffic.
+	FaultSlow FaultKind = "slow"
+	// FaultEncoder stops or pauses the encoders of the target publisher.
+	FaultEncoder FaultKind = "encoder"
+	// FaultOverload offers more viewers than the edges admit. It has no target.
+	FaultOverload FaultKind = "overload"
+	// FaultOutage marks a period with more failures than P5 tolerates. It has no
+	// target. Only the limits on delay are suspended.
+	FaultOutage FaultKind = "outage"
+	// FaultUnknown marks a period in which any process may fail, at most one per
+	// tier at a time. It has no target.
+	FaultUnknown FaultKind = "unknown"
+)
+
+// Fault is one injected fault. It ends when its cause has been removed and,
+// after a restart, the target reports ready.
+type Fault struct {
+	Interval
+	Kind   FaultKind
+	Target string
+	Detail string
+	// Stopped is the part of a kill or pause in which the target certainly did
+	// not run. It is zero if unknown.
+	Stopped Interval
+}
+
+// IsRestart reports whether the fault replaces its target with a new process.
+func (f Fault) IsRestart() bool { return f.Kind == FaultKill || f.Kind == FaultDrain }
+
+func (f Fault) String() string {
+	return fmt.Sprintf("%7.2fs to %7.2fs %s %s %s", f.Start.Seconds(), f.End.Seconds(), f.Kind, f.Target, f.Detail)
+}
+
+// ApplyFaultLog replaces the FaultUnknown periods with the faults in text. Each
+// line is "START END KIND [TARGET]" in Unix seconds, blank, or a # comment.
+func (h *History) ApplyFaultLog(text string) error {
+	kinds := []FaultKind{FaultKill, FaultDrain, FaultPause, FaultPartition, FaultSlow, FaultOutage, FaultUnknown}
+	faults := slices.DeleteFunc(slices.Clone(h.Faults), func(fault Fault) bool { return fault.Kind == FaultUnknown })
+	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		var fault Fault
+		var start, end float64
+		// Sscan reports an error for the optional TARGET, so the count decides.
+		fieldCount, _ := fmt.Sscan(line, &start, &end, &fault.Kind, &fault.Target)
+		needsTarget := fault.Kind != FaultOutage && fault.Kind != FaultUnknown
+		if fieldCount < 3 || !(start <= end) || !slices.Contains(kinds, fault.Kind) || needsTarget && fault.Target == "" {
+			return fmt.Errorf("line %d: expected START END KIND [TARGET] with START <= END and KIND in %v, got %q", index+1, kinds, line)
+		}
+		fault.Start = time.UnixMicro(int64(start * 1e6)).Sub(h.StartedAt)
+		fault.End = time.UnixMicro(int64(end * 1e6)).Sub(h.StartedAt)
+		faults = append(faults, fault)
+	}
+	h.Faults = faults
+	return nil
+}

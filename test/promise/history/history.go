@@ -1,0 +1,248 @@
+// Package history defines the record of one run: what encoders sent, what
+// clients received, what the processes reported and which faults were active.
+// It holds observations only. Package validate draws the conclusions.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+// SegmentDuration is the duration of every segment that the encoders send.
+const SegmentDuration = time.Second
+
+// WindowLength is the number of newest segments that must stay fetchable.
+const WindowLength = 30
+
+// History is the record of one run. Every time.Duration that denotes an
+// instant is an offset from StartedAt on the recording process's monotonic
+// clock, so no check depends on the clocks of the cluster.
+type History struct {
+	Seed      uint64
+	StartedAt time.Time
+	// IngestEnd is when the encoders stopped.
+	IngestEnd time.Duration
+	// JoinLimit is each edge's configured viewer limit, or 0 if it is unknown.
+	JoinLimit int
+	// Exclusive is true if the cluster carried only the recorded streams and
+	// started empty, so that its counters can be compared with Uploads.
+	Exclusive bool
+
+	Nodes     []Node
+	Uploads   []Upload
+	Sessions  []Session
+	Exchanges []Exchange
+	// Playlists holds each distinct media playlist body once.
+	Playlists        []string
+	PublisherSamples []PublisherSample
+	NodeSamples      []NodeSample
+	Faults           []Fault
+	Incidents        []Incident
+	// RecorderStalls lists when the recording process itself was not scheduled.
+	// They explain a delay; they never excuse one.
+	RecorderStalls []Interval
+}
+
+// Interval is a closed time range.
+type Interval struct{ Start, End time.Duration }
+
+// Overlaps reports whether the interval shares an instant with [start, end].
+func (i Interval) Overlaps(start, end time.Duration) bool {
+	return i.Start <= end && start <= i.End
+}
+
+// Node is one element of the output of `segrelay topology --json`.
+type Node struct {
+	Name     string   `json:"name"`
+	Tier     string   `json:"tier"`
+	URL      string   `json:"url"`
+	AdminURL string   `json:"admin_url"`
+	Parents  []string `json:"parents"`
+}
+
+// The values of Node.Tier.
+const (
+	TierOrigin   = "origin"
+	TierShield   = "shield"
+	TierRegional = "regional"
+	TierEdge     = "edge"
+)
+
+// ListTier returns the names of the nodes of tier.
+func ListTier(nodes []Node, tier string) []string {
+	var names []string
+	for _, node := range nodes {
+		if node.Tier == tier {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// Track identifies one rendition of one stream.
+type Track struct{ Stream, Rendition string }
+
+func (t Track) String() string { return t.Stream + "/" + t.Rendition }
+
+// Content identifies a body by its length and XXH64 digest.
+type Content struct {
+	Size   int64
+	Digest uint64
+}
+
+// Upload is one complete media segment or initialization section that an
+// encoder sent. Bodies are pseudorandom, so Content identifies the upload.
+type Upload struct {
+	Track
+	Content
+	Publisher string
+	// Run counts the encoder's starts. Index restarts at 0 in each run.
+	Run, Index int
+	// Tick is the second of the broadcast. It is equal for simultaneous
+	// segments of the primary and the standby encoder.
+	Tick           int
+	Initialization bool
+	Start          time.Duration
+	// Accepted is true if the segment and its playlist both got a 2xx status.
+	Accepted bool
+}
+
+// Role says why a client makes requests.
+type Role string
+
+const (
+	// RoleViewer plays one stream from the edges, as a player does.
+	RoleViewer Role = "viewer"
+	// RoleProbe fetches URIs from one node as soon as that node lists them.
+	RoleProbe Role = "probe"
+	// RoleAudit fetches a saved segment from a node whose playlist has reached it.
+	RoleAudit Role = "audit"
+	// RoleRecoveryAudit fetches the whole saved window after a loss of data.
+	RoleRecoveryAudit Role = "recovery-audit"
+)
+
+// Session is the time between a viewer's admission and its departure.
+type Session struct {
+	Interval
+	Client string
+	Stream string
+	Home   string
+	// PollInterval is 0 for a viewer that uses blocking reloads.
+	PollInterval time.Duration
+}
+
+// Resource is the kind of object that a request asks for.
+type Resource string
+
+// The values of Resource. ResourceRedirect is /join/{stream}.m3u8.
+const (
+	ResourceRedirect       Resource = "redirect"
+	ResourceJoin           Resource = "join"
+	ResourcePlaylist       Resource = "playlist"
+	ResourceSegment        Resource = "segment"
+	ResourceInitialization Resource = "initialization"
+)
+
+// Exchange is one HTTP request and its outcome.
+type Exchange struct {
+	Interval
+	Track
+	Content
+	Client   string
+	Role     Role
+	Resource Resource
+	Node     string
+	// MSN and URI are those of the playlist entry that caused the request.
+	MSN uint64 `json:",omitempty"`
+	URI string `json:",omitempty"`
+	// Status is 0 if no header arrived.
+	Status int
+	// Error is the transport error or timeout. Empty means a complete response.
+	Error string `json:",omitempty"`
+	// Message is the start of the body of a response other than 200.
+	Message    string `json:",omitempty"`
+	RetryAfter string `json:",omitempty"`
+	// SwitchHeld is true if the response has "Segrelay-Reason: switch-held".
+	SwitchHeld bool `json:",omitempty"`
+	// CloseDelimited is true if only the end of the connection framed the body.
+	CloseDelimited bool `json:",omitempty"`
+	// PlaylistIndex indexes History.Playlists for a successful playlist request.
+	PlaylistIndex int `json:",omitempty"`
+}
+
+// Succeeded reports whether the response was complete and had status 200.
+func (e *Exchange) Succeeded() bool { return e.Error == "" && e.Status == 200 }
+
+// IsTimeout reports whether the client gave up waiting.
+func (e *Exchange) IsTimeout() bool { return strings.HasSuffix(e.Error, "timeout") }
+
+func (e *Exchange) String() string {
+	return fmt.Sprintf("%s requested %s %s %s from %s at %.3fs: status %d %s%s after %.3fs",
+		e.Client, e.Resource, e.Track, e.URI, e.Node, e.Start.Seconds(), e.Status, e.Message, e.Error, (e.End - e.Start).Seconds())
+}
+
+// PublisherSample is one rendition in one answer of a publisher's /v1/status.
+type PublisherSample struct {
+	Interval
+	Track
+	Publisher                string
+	Role                     string
+	Sealed, Published, Saved *uint64
+}
+
+// NodeSample is one reading of a node's /metrics and /v1/status. Each tick has
+// two rounds of readings.
+type NodeSample struct {
+	Interval
+	Node   string
+	Round  int
+	Parent string
+	Counters
+	// ReceivedBytes is what the fault proxies have forwarded to the node on
+	// connections that it opened, or 0 without proxies.
+	ReceivedBytes int64
+}
+
+// Counters holds a node's metrics, each summed over its labels.
+type Counters struct {
+	Fetches, Stored, Sent, Retries, Failovers int
+}
+
+// Incident is a failure of a process that the harness did not cause.
+type Incident struct {
+	At               time.Duration
+	Process, Message string
+}
+
+// Write stores the history at path as gzipped JSON.
+func (h *History) Write(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressor).Encode(h), compressor.Close(), file.Close())
+}
+
+// Read loads a history that Write stored at path.
+func Read(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("read history %s: %w", path, err)
+	}
+	var h History
+	if err := json.NewDecoder(decompressor).Decode(&h); err != nil {
+		return nil, fmt.Errorf("read history %s: %w", path, err)
+	}
+	return &h, nil
+}

@@ -1,0 +1,152 @@
+package validate
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/hls"
+)
+
+// recoveryAllowance is how long the effects of a fault may outlast it.
+const recoveryAllowance = 4 * time.Second
+
+// index is a history with the lookups that several validators share.
+type index struct {
+	*history.History
+	nodes            map[string]history.Node
+	uploadsByContent map[history.Content]*history.Upload
+	// playlists parallels History.Playlists. A malformed one is nil.
+	playlists []*hls.Media
+	// exchangesByClient is in the order in which each client made its requests.
+	exchangesByClient map[string][]*history.Exchange
+	// published holds the first sighting of each MSN of each track.
+	published map[history.Track]map[uint64]*publication
+	// deliveries holds, for each viewer session, the delay of each tick.
+	deliveries []delivery
+}
+
+// publication is what the cluster published under one MSN.
+type publication struct {
+	entry hls.Entry
+	// hasSequence is false if entry comes from a delta update.
+	hasSequence bool
+	listing     *history.Exchange
+	// upload is nil for a gap and for a segment that no client received.
+	upload *history.Upload
+}
+
+func buildIndex(h *history.History) *index {
+	x := &index{
+		History: h, nodes: map[string]history.Node{}, uploadsByContent: map[history.Content]*history.Upload{},
+		exchangesByClient: map[string][]*history.Exchange{}, published: map[history.Track]map[uint64]*publication{},
+	}
+	for _, node := range h.Nodes {
+		x.nodes[node.Name] = node
+	}
+	for i := range h.Uploads {
+		x.uploadsByContent[h.Uploads[i].Content] = &h.Uploads[i]
+	}
+	for _, text := range h.Playlists {
+		media, _ := hls.ParseMedia(text) // validateListings reports the error.
+		x.playlists = append(x.playlists, media)
+	}
+	for i := range h.Exchanges {
+		exchange := &h.Exchanges[i]
+		x.exchangesByClient[exchange.Client] = append(x.exchangesByClient[exchange.Client], exchange)
+		if media := x.getMedia(exchange); media != nil {
+			x.addListing(exchange, media)
+		}
+		if found := x.published[exchange.Track][exchange.MSN]; found != nil && found.upload == nil {
+			found.upload = x.getSegmentUpload(exchange)
+		}
+	}
+	x.deliveries = x.listDeliveries()
+	return x
+}
+
+func (x *index) addListing(exchange *history.Exchange, media *hls.Media) {
+	if x.published[exchange.Track] == nil {
+		x.published[exchange.Track] = map[uint64]*publication{}
+	}
+	for _, entry := range media.Entries {
+		switch found := x.published[exchange.Track][entry.MSN]; {
+		case found == nil:
+			x.published[exchange.Track][entry.MSN] = &publication{entry: entry, hasSequence: !media.Delta, listing: exchange}
+		case !found.hasSequence && !media.Delta:
+			found.entry.DiscontinuitySequence, found.hasSequence = entry.DiscontinuitySequence, true
+		}
+	}
+}
+
+// getMedia returns the well-formed media playlist that exchange received, or nil.
+func (x *index) getMedia(exchange *history.Exchange) *hls.Media {
+	if exchange.Resource != history.ResourcePlaylist || !exchange.Succeeded() {
+		return nil
+	}
+	return x.playlists[exchange.PlaylistIndex]
+}
+
+// getSegmentUpload returns the upload whose bytes exchange received as a segment, or nil.
+func (x *index) getSegmentUpload(exchange *history.Exchange) *history.Upload {
+	if exchange.Resource != history.ResourceSegment || !exchange.Succeeded() {
+		return nil
+	}
+	return x.uploadsByContent[exchange.Content]
+}
+
+// hasFault reports whether a fault that matches overlaps [start, end].
+func (x *index) hasFault(start, end time.Duration, matches func(history.Fault) bool) bool {
+	return slices.ContainsFunc(x.Faults, func(fault history.Fault) bool { return fault.Overlaps(start, end) && matches(fault) })
+}
+
+// hasProcessFault reports whether any process may have failed in [start, end].
+func (x *index) hasProcessFault(start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind != history.FaultOverload })
+}
+
+func (x *index) hasOutage(start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind == history.FaultOutage })
+}
+
+// mayBeStopped reports whether process may have been killed, drained or paused in [start, end].
+func (x *index) mayBeStopped(process string, start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool {
+		isStop := fault.IsRestart() || fault.Kind == history.FaultPause
+		return fault.Kind == history.FaultUnknown || isStop && fault.Target == process
+	})
+}
+
+// mayHaveFailed reports whether process may have had any fault in [start, end].
+func (x *index) mayHaveFailed(process string, start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown || fault.Target == process })
+}
+
+// isIngestFault reports whether fault may interrupt an encoder or a publisher.
+func (x *index) isIngestFault(fault history.Fault) bool {
+	_, isNode := x.nodes[fault.Target]
+	return !isNode && fault.Kind != history.FaultOverload
+}
+
+// listTracks returns the published tracks in a fixed order.
+func (x *index) listTracks() []history.Track {
+	return slices.SortedFunc(maps.Keys(x.published), func(a, b history.Track) int { return cmp.Compare(a.String(), b.String()) })
+}
+
+func sortKeys[K cmp.Ordered, V any](values map[K]V) []K { return slices.Sorted(maps.Keys(values)) }
+
+// uploadName formats an upload, which may be nil, only when a message is built.
+type uploadName struct{ upload *history.Upload }
+
+func (n uploadName) String() string {
+	if n.upload == nil {
+		return "bytes that no encoder uploaded"
+	}
+	return fmt.Sprintf("%s of %s run %d index %d (tick %d)", n.upload.Track, n.upload.Publisher, n.upload.Run, n.upload.Index, n.upload.Tick)
+}
+
+// isSameRun reports whether one encoder sent a and b without a restart between them.
+func isSameRun(a, b *history.Upload) bool { return a.Publisher == b.Publisher && a.Run == b.Run }

@@ -1,0 +1,90 @@
+package validate
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// saveTimeout is how long a healthy cluster may take to report a segment as saved.
+const saveTimeout = 3 * time.Second
+
+// validateDurability checks P2: the saved status is true, and saved segments
+// stay fetchable for the window.
+func validateDurability(x *index, result *Result) {
+	validateSavedStatus(x, result)
+	validateSaveProgress(x, result)
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if exchange.Role != history.RoleAudit && exchange.Role != history.RoleRecoveryAudit || exchange.Resource != history.ResourceSegment {
+			continue
+		}
+		if next := x.published[exchange.Track][exchange.MSN+history.WindowLength]; next != nil && next.listing.End <= exchange.End {
+			continue // The segment left the window during the request.
+		}
+		if exchange.Role == history.RoleRecoveryAudit {
+			result.require("survives-loss", exchange.Succeeded(), exchange.End, "%v: the segment is saved and in the window", exchange)
+		} else if !x.isPathUncertain(exchange) {
+			result.require("stays-fetchable", exchange.Succeeded(), exchange.End, "%v: the segment is saved and in the window", exchange)
+		}
+	}
+}
+
+// isPathUncertain reports whether a failure of exchange could be due to a fault
+// of its node, or to the lack of any path from that node to an origin.
+func (x *index) isPathUncertain(exchange *history.Exchange) bool {
+	start := exchange.Start - time.Second
+	return exchange.Status != 404 && x.mayHaveFailed(exchange.Node, start, exchange.End) || x.hasOutage(start, exchange.End)
+}
+
+func validateSavedStatus(x *index, result *Result) {
+	for _, sample := range x.PublisherSamples {
+		sealed, published, saved := getRank(sample.Sealed), getRank(sample.Published), getRank(sample.Saved)
+		result.require("status-order", saved <= published && published <= sealed, sample.End,
+			"%s reports %s as sealed %d, published %d, saved %d", sample.Publisher, sample.Track, sealed, published, saved)
+		if sample.Saved == nil {
+			continue
+		}
+		found := x.published[sample.Track][*sample.Saved]
+		if found == nil || found.upload == nil {
+			continue
+		}
+		for _, fault := range x.Faults {
+			if x.nodes[fault.Target].Tier == history.TierOrigin && fault.Stopped.Start < sample.Start && sample.End < fault.Stopped.End {
+				// SIGSTOP takes effect asynchronously.
+				result.require("saved-on-two", found.upload.Start < fault.Stopped.Start+50*time.Millisecond, sample.End,
+					"%s reports %s MSN %d as saved, but it was uploaded at %.3fs and %s has not run since %.3fs",
+					sample.Publisher, sample.Track, saved, found.upload.Start.Seconds(), fault.Target, fault.Stopped.Start.Seconds())
+			}
+		}
+	}
+}
+
+// validateSaveProgress checks that each segment that is published while nothing
+// fails is reported as saved. Otherwise a status that never advances would pass.
+func validateSaveProgress(x *index, result *Result) {
+	for _, track := range x.listTracks() {
+		samples, savedMSN := x.PublisherSamples, int64(-1)
+		for _, msn := range sortKeys(x.published[track]) {
+			found := x.published[track][msn]
+			deadline := found.listing.End + saveTimeout
+			for ; len(samples) > 0 && samples[0].End <= deadline; samples = samples[1:] {
+				if samples[0].Track == track {
+					savedMSN = max(savedMSN, getRank(samples[0].Saved))
+				}
+			}
+			if len(samples) > 0 && !x.hasProcessFault(found.listing.End-time.Second, deadline) {
+				result.require("becomes-saved", savedMSN >= int64(msn), deadline,
+					"%s MSN %d was listed %v ago and nothing has failed since, but the highest saved_msn is %d", track, msn, saveTimeout, savedMSN)
+			}
+		}
+	}
+}
+
+// getRank returns msn, or -1 for null.
+func getRank(msn *uint64) int64 {
+	if msn == nil {
+		return -1
+	}
+	return int64(*msn)
+}

@@ -1,0 +1,154 @@
+package validate
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// ingestMargin is how far the effect of an ingest fault may be from the fault:
+// a takeover, or a hole that is declared only when a later segment arrives.
+const ingestMargin = 6 * time.Second
+
+// validateOrder checks P3: numbers rise for every viewer and on every node, and
+// they carry the encoder's segments in order, aligned across renditions.
+func validateOrder(x *index, result *Result) {
+	for _, client := range sortKeys(x.exchangesByClient) {
+		validateViewerOrder(x, result, x.exchangesByClient[client])
+		validatePlaylistProgress(x, result, x.exchangesByClient[client])
+	}
+	validateStableEntries(x, result)
+	for _, track := range x.listTracks() {
+		validateContentOrder(x, result, track)
+		validateAlignment(x, result, track)
+	}
+}
+
+func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange) {
+	var previous *history.Exchange
+	for _, exchange := range exchanges {
+		if exchange.Role != history.RoleViewer || exchange.Resource != history.ResourceSegment || !exchange.Succeeded() {
+			continue
+		}
+		// A viewer that received nothing for almost a window has not kept up.
+		if previous != nil && exchange.End-previous.End < (history.WindowLength-5)*history.SegmentDuration {
+			expected := previous.MSN + 1
+			for expected < exchange.MSN && x.isGapInStream(exchange.Stream, expected) {
+				expected++
+			}
+			result.require("viewer-sequence", exchange.MSN == expected, exchange.End,
+				"%v: expected MSN %d after MSN %d from %s", exchange, expected, previous.MSN, previous.Node)
+		}
+		previous = exchange
+	}
+}
+
+func (x *index) isGapInStream(stream string, msn uint64) bool {
+	for track, publications := range x.published {
+		if found := publications[msn]; track.Stream == stream && found != nil && found.entry.Gap {
+			return true
+		}
+	}
+	return false
+}
+
+// validatePlaylistProgress compares the consecutive playlists that one client
+// got from each node.
+func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exchange) {
+	type source struct {
+		node  string
+		track history.Track
+	}
+	previousBySource := map[source]*history.Exchange{}
+	for _, exchange := range exchanges {
+		media := x.getMedia(exchange)
+		if media == nil {
+			continue
+		}
+		result.require("never-ends", !media.Ended || exchange.End > x.IngestEnd, exchange.End, "%v: EXT-X-ENDLIST during the broadcast", exchange)
+		key := source{exchange.Node, exchange.Track}
+		previous := previousBySource[key]
+		previousBySource[key] = exchange
+		if previous == nil {
+			continue
+		}
+		earlier := x.getMedia(previous)
+		mayHaveRestarted := x.hasFault(previous.Start, exchange.End, func(fault history.Fault) bool {
+			return fault.Kind == history.FaultUnknown || fault.Target == exchange.Node && fault.IsRestart()
+		})
+		// A restarted node may list more old segments than it did before.
+		result.require("append-only", media.LastMSN() >= earlier.LastMSN() && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
+			"%v: lists MSN %d to %d, but at %.3fs it listed %d to %d", exchange, media.FirstMSN, media.LastMSN(), previous.End.Seconds(), earlier.FirstMSN, earlier.LastMSN())
+	}
+}
+
+// validateStableEntries checks that all playlists of all nodes agree on each entry.
+func validateStableEntries(x *index, result *Result) {
+	isChecked := make([]bool, len(x.playlists))
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		media := x.getMedia(exchange)
+		if media == nil || isChecked[exchange.PlaylistIndex] {
+			continue
+		}
+		isChecked[exchange.PlaylistIndex] = true
+		for _, entry := range media.Entries {
+			found := x.published[exchange.Track][entry.MSN]
+			if media.Delta {
+				entry.DiscontinuitySequence = found.entry.DiscontinuitySequence
+			}
+			if entry.Gap {
+				entry.InitializationURI = found.entry.InitializationURI // A gap has no media to initialize.
+			}
+			result.require("stable-entry", entry == found.entry, exchange.End,
+				"%v: lists %+v, but %s listed %+v at %.3fs", exchange, entry, found.listing.Node, found.entry, found.listing.End.Seconds())
+		}
+	}
+}
+
+// validateContentOrder compares the encoder segments that consecutive MSNs carry.
+func validateContentOrder(x *index, result *Result, track history.Track) {
+	newestByPublisher := map[string]*history.Upload{}
+	var previous *publication
+	for _, msn := range sortKeys(x.published[track]) {
+		found := x.published[track][msn]
+		at, upload := found.listing.End, found.upload
+		if found.entry.Gap {
+			result.require("nothing-dropped", x.hasFault(at-ingestMargin, at, x.isIngestFault), at, "%s MSN %d is a gap, but no encoder or publisher failed", track, msn)
+		}
+		if upload == nil {
+			continue
+		}
+		if newest := newestByPublisher[upload.Publisher]; newest != nil {
+			result.require("content-order", upload.Tick > newest.Tick, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
+		}
+		newestByPublisher[upload.Publisher] = upload
+		if previous != nil && previous.entry.MSN+1 == msn && previous.hasSequence && found.hasSequence {
+			isContinuous := isSameRun(upload, previous.upload) && upload.Index == previous.upload.Index+1
+			increase := int64(found.entry.DiscontinuitySequence - previous.entry.DiscontinuitySequence)
+			result.require("one-discontinuity", increase == 1 || increase == 0 && isContinuous, at,
+				"%s MSN %d is %v after %v, and the discontinuity sequence rises by %d", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
+			result.require("nothing-dropped", isContinuous && increase == 0 || x.hasFault(previous.upload.Start-ingestMargin, at, x.isIngestFault), at,
+				"%s MSN %d is %v after %v with %d discontinuities, but no encoder or publisher failed", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
+		}
+		previous = found
+	}
+}
+
+// validateAlignment compares track with each later rendition of its stream.
+func validateAlignment(x *index, result *Result, track history.Track) {
+	for _, other := range x.listTracks() {
+		if other.Stream != track.Stream || other.Rendition <= track.Rendition {
+			continue
+		}
+		for msn, a := range x.published[track] {
+			b := x.published[other][msn]
+			if b == nil || a.upload == nil || b.upload == nil || !a.hasSequence || !b.hasSequence {
+				continue
+			}
+			isAligned := isSameRun(a.upload, b.upload) && a.upload.Index == b.upload.Index && a.entry.DiscontinuitySequence == b.entry.DiscontinuitySequence
+			result.require("aligned-renditions", isAligned, max(a.listing.End, b.listing.End), "MSN %d is %v with discontinuity sequence %d, and %v with %d",
+				msn, uploadName{a.upload}, a.entry.DiscontinuitySequence, uploadName{b.upload}, b.entry.DiscontinuitySequence)
+		}
+	}
+}

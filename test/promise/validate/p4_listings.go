@@ -1,0 +1,48 @@
+package validate
+
+import (
+	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/hls"
+)
+
+// validateListings checks P4: playlists are well-formed, and every URI that a
+// probe or viewer takes from one returns 200 from the node that listed it.
+func validateListings(x *index, result *Result) {
+	for _, client := range sortKeys(x.exchangesByClient) {
+		var listing *history.Exchange
+		for _, exchange := range x.exchangesByClient[client] {
+			switch exchange.Resource {
+			case history.ResourcePlaylist:
+				if !exchange.Succeeded() {
+					continue
+				}
+				listing = exchange
+				var err error
+				if x.getMedia(exchange) == nil {
+					_, err = hls.ParseMedia(x.Playlists[exchange.PlaylistIndex])
+				}
+				result.require("well-formed", err == nil, exchange.End, "%v: %v", exchange, err)
+			case history.ResourceSegment, history.ResourceInitialization:
+				if listing != nil && (exchange.Role == history.RoleProbe || exchange.Role == history.RoleViewer) && !x.isExemptFromListing(listing, exchange) {
+					result.require("deliverable", exchange.Succeeded(), exchange.End, "%v: the node listed it at %.3fs", exchange, listing.End.Seconds())
+				}
+			}
+		}
+	}
+}
+
+// isExemptFromListing reports whether the node may fail exchange although it
+// listed the URI in listing.
+func (x *index) isExemptFromListing(listing, exchange *history.Exchange) bool {
+	if exchange.SwitchHeld {
+		return true // validateAdmission checks that it was a switch to a higher rendition.
+	}
+	// A node that answers at all is running, so only a restart excuses a status.
+	if exchange.Error == "" {
+		return x.hasFault(listing.Start, exchange.End, func(fault history.Fault) bool {
+			return fault.Target == exchange.Node && fault.IsRestart() && fault.Start > listing.Start
+		})
+	}
+	// A viewer's short timeout is a matter of delay, which P5 limits.
+	return x.mayBeStopped(exchange.Node, listing.Start, exchange.End) || exchange.Role == history.RoleViewer && exchange.IsTimeout()
+}

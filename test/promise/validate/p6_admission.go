@@ -1,0 +1,132 @@
+package validate
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// stallDelay is the longest delivery delay that never empties the buffer of a
+// player that started three segments from the live edge.
+const stallDelay = 2 * history.SegmentDuration
+
+// validateAdmission checks P6: only joins are refused, with 503 and Retry-After,
+// the join limit holds, and overload stalls nobody.
+func validateAdmission(x *index, result *Result) {
+	averageSizes := x.computeAverageSizes()
+	for _, client := range sortKeys(x.exchangesByClient) {
+		var played *history.Exchange
+		for _, exchange := range x.exchangesByClient[client] {
+			switch {
+			case exchange.Role != history.RoleViewer || exchange.Error != "":
+			case exchange.Resource == history.ResourceJoin || exchange.Resource == history.ResourceRedirect:
+				validateJoin(x, result, exchange)
+			case exchange.SwitchHeld:
+				result.require("watching-not-refused", played != nil && averageSizes[exchange.Track] > averageSizes[played.Track], exchange.End,
+					"%v: refused as a switch, but the viewer's last segment was: %v", exchange, played)
+			case !x.mayBeUnavailable(exchange):
+				// A 400 answers a blocking reload that is too far ahead, and a 404 is a matter of P4.
+				isRefusal := exchange.Status == http.StatusForbidden || exchange.Status == http.StatusTooManyRequests ||
+					exchange.Status == http.StatusServiceUnavailable && !x.mayBeReloadTimeout(exchange)
+				result.require("watching-not-refused", !isRefusal, exchange.End, "%v: the viewer was already watching", exchange)
+			}
+			if exchange.Resource == history.ResourceSegment && exchange.Succeeded() {
+				played = exchange
+			}
+		}
+	}
+	isOverload := func(fault history.Fault) bool { return fault.Kind == history.FaultOverload }
+	for _, d := range x.deliveries {
+		if x.hasFault(d.ingestedAt, d.getEnd(), isOverload) && x.isTolerated(d) && !x.isDisplaced(d) {
+			requireDelay(result, "no-stall", d, stallDelay+d.session.PollInterval)
+		}
+	}
+	validateJoinLimit(x, result)
+}
+
+func validateJoin(x *index, result *Result, exchange *history.Exchange) {
+	isAdmitted := exchange.Status == http.StatusOK || exchange.Status == http.StatusFound && exchange.Resource == history.ResourceRedirect
+	if isAdmitted || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
+		return
+	}
+	seconds, err := strconv.Atoi(exchange.RetryAfter)
+	result.require("refusal-form", exchange.Status == http.StatusServiceUnavailable && err == nil && seconds > 0, exchange.End,
+		"%v: expected 503 with a positive Retry-After, got Retry-After %q", exchange, exchange.RetryAfter)
+}
+
+// hasStarted reports whether any node had listed a segment of stream at the instant at.
+func (x *index) hasStarted(stream string, at time.Duration) bool {
+	for track, publications := range x.published {
+		for _, found := range publications {
+			if track.Stream == stream && found.listing.End <= at {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayBeUnavailable reports whether the edge of exchange may be answering 503
+// because it has failed or reaches no parent, which is not a matter of admission.
+func (x *index) mayBeUnavailable(exchange *history.Exchange) bool {
+	return x.mayHaveFailed(exchange.Node, exchange.Start-time.Second, exchange.End) || x.hasOutage(exchange.Start-recoveryAllowance, exchange.End)
+}
+
+// mayBeReloadTimeout reports whether exchange was held as long as a blocking
+// reload must be before the specification lets it fail with 503.
+func (x *index) mayBeReloadTimeout(exchange *history.Exchange) bool {
+	return exchange.Resource == history.ResourcePlaylist && exchange.End-exchange.Start >= 3*history.SegmentDuration
+}
+
+// isDisplaced reports whether the viewer of d used an edge that was failing.
+func (x *index) isDisplaced(d delivery) bool {
+	start := d.ingestedAt - history.SegmentDuration
+	for _, exchange := range x.exchangesByClient[d.session.Client] {
+		if exchange.Overlaps(start, d.getEnd()) && x.mayHaveFailed(exchange.Node, exchange.Start-time.Second, exchange.End) {
+			return true
+		}
+	}
+	return false
+}
+
+// validateJoinLimit counts, for each edge and second, the viewers that have
+// played from that edge without a failed request ever since it admitted them.
+func validateJoinLimit(x *index, result *Result) {
+	type edgeSecond struct {
+		edge   string
+		second time.Duration
+	}
+	viewerCounts := map[edgeSecond]int{}
+	for _, session := range x.Sessions {
+		end := session.End
+		for _, exchange := range x.exchangesByClient[session.Client] {
+			if exchange.Start >= session.Start && (!exchange.Succeeded() || exchange.Node != session.Home) {
+				end = exchange.Start
+				break
+			}
+		}
+		for second := session.Start.Truncate(time.Second) + time.Second; second < end; second += time.Second {
+			viewerCounts[edgeSecond{session.Home, second}]++
+		}
+	}
+	for key, viewerCount := range viewerCounts {
+		// A restarted edge learns of its earlier sessions only when they return.
+		if x.JoinLimit > 0 && !x.mayHaveFailed(key.edge, key.second-recoveryAllowance, key.second) {
+			result.require("join-limit", viewerCount <= x.JoinLimit, key.second, "%s serves %d viewers that it admitted, limit %d", key.edge, viewerCount, x.JoinLimit)
+		}
+	}
+}
+
+func (x *index) computeAverageSizes() map[history.Track]int64 {
+	sizes, counts := map[history.Track]int64{}, map[history.Track]int64{}
+	for _, upload := range x.Uploads {
+		sizes[upload.Track] += upload.Size
+		counts[upload.Track]++
+	}
+	for track := range sizes {
+		sizes[track] /= counts[track]
+	}
+	return sizes
+}

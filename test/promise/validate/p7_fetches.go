@@ -1,0 +1,140 @@
+package validate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+const (
+	// retainedLength is the number of segments per rendition that a starting node may fetch.
+	retainedLength = 61
+	// Framing, records and heartbeats may add this much to the bytes of the segments.
+	wireOverheadPercent        = 5
+	wireOverheadBytesPerSecond = 40_000
+)
+
+// snapshot holds one sample per node, taken while no counter changed anywhere.
+type snapshot struct {
+	history.Interval
+	samples map[string]history.NodeSample
+}
+
+// validateFetches checks P7: each node fetches each segment once, apart from
+// retries that it accounts for, by its own counters, its parents' and the wire.
+func validateFetches(x *index, result *Result) {
+	var periodStart *snapshot
+	snapshots := x.listSnapshots()
+	for index, current := range snapshots {
+		isIdle := current.Start > x.IngestEnd+time.Second
+		if !isIdle && x.hasProcessFault(current.Start-time.Second, current.End) {
+			continue
+		}
+		for _, name := range sortKeys(current.samples) {
+			validateNodeCounters(x, result, current.samples[name])
+		}
+		if periodStart == nil || x.hasProcessFault(periodStart.Start-time.Second, current.End) {
+			periodStart = &snapshots[index]
+		} else if len(current.samples) == len(x.Nodes) && len(periodStart.samples) == len(x.Nodes) {
+			validatePeriod(x, result, *periodStart, current)
+		}
+	}
+}
+
+// listSnapshots returns the ticks at which both rounds of samples agree.
+func (x *index) listSnapshots() []snapshot {
+	rounds := map[int]map[string]history.NodeSample{}
+	for _, sample := range x.NodeSamples {
+		if rounds[sample.Round] == nil {
+			rounds[sample.Round] = map[string]history.NodeSample{}
+		}
+		rounds[sample.Round][sample.Node] = sample
+	}
+	var snapshots []snapshot
+	for _, round := range sortKeys(rounds) {
+		first, second := rounds[round], rounds[round+1]
+		candidate := snapshot{samples: first}
+		isStable := round%2 == 0 && len(first) == len(second)
+		for name, sample := range first {
+			later, found := second[name]
+			isStable = isStable && found && later.Counters == sample.Counters
+			candidate.Start, candidate.End = max(candidate.Start, sample.End), max(candidate.End, later.End)
+		}
+		for _, later := range second {
+			// Every first reading must precede every second one.
+			isStable = isStable && later.Start > candidate.Start
+		}
+		if isStable {
+			snapshots = append(snapshots, candidate)
+		}
+	}
+	return snapshots
+}
+
+func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
+	result.require("fetched-once", sample.Fetches <= sample.Stored+sample.Retries, sample.End,
+		"%s has begun %d fetches, stored %d segments and reported %d retries", sample.Node, sample.Fetches, sample.Stored, sample.Retries)
+	result.require("retry-has-cause", sample.Retries == 0 || sample.Failovers > 0 || x.hasProcessFault(0, sample.End), sample.End,
+		"%s reports %d retries, but no failover, and nothing has failed", sample.Node, sample.Retries)
+	if !x.Exclusive {
+		return
+	}
+	var startedAt time.Duration
+	for _, fault := range x.Faults {
+		if fault.Target == sample.Node && fault.IsRestart() && fault.Start < sample.End {
+			startedAt = max(startedAt, fault.Start)
+		}
+	}
+	availableCount := 0
+	for _, publications := range x.published {
+		for msn, found := range publications {
+			evictor := publications[msn+retainedLength]
+			if found.getStart() < sample.End && (evictor == nil || evictor.listing.End > startedAt) {
+				availableCount++
+			}
+		}
+	}
+	result.require("no-more-than-published", sample.Fetches <= availableCount+sample.Retries, sample.End,
+		"%s has begun %d fetches and reported %d retries, but only %d segments were available since its start", sample.Node, sample.Fetches, sample.Retries, availableCount)
+}
+
+// getStart returns an instant before which no node can have fetched p.
+func (p *publication) getStart() time.Duration {
+	if p.upload != nil {
+		return p.upload.Start
+	}
+	return p.listing.End - history.SegmentDuration
+}
+
+// validatePeriod compares two snapshots between which nothing failed.
+func validatePeriod(x *index, result *Result, first, last snapshot) {
+	var publishedBytes int64
+	for _, publications := range x.published {
+		for _, found := range publications {
+			if found.upload != nil && found.listing.End > first.Start-history.SegmentDuration/2 && found.upload.Start < last.End {
+				publishedBytes += found.upload.Size
+			}
+		}
+	}
+	byteLimit := publishedBytes*(100+wireOverheadPercent)/100 + int64((last.End-first.Start).Seconds()*wireOverheadBytesPerSecond)
+	sentCount, fetchCount, retryCount := 0, 0, 0
+	for _, name := range sortKeys(last.samples) {
+		before, after := first.samples[name], last.samples[name]
+		sentCount += after.Sent - before.Sent
+		fetchCount += after.Fetches - before.Fetches
+		retryCount += after.Retries - before.Retries
+		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.Exclusive && after.ReceivedBytes > 0 && after.Retries == before.Retries {
+			result.require("bytes-on-the-wire", receivedBytes <= byteLimit, last.End,
+				"%s received %d bytes since %.1fs, while %d bytes were published", name, receivedBytes, first.End.Seconds(), publishedBytes)
+		}
+	}
+	// A parent may have begun to send a body whose request the child had abandoned.
+	result.require("both-ends-agree", fetchCount <= sentCount && sentCount <= fetchCount+retryCount, last.End,
+		"since %.1fs, nodes began to send %d segments and to receive %d, with %d retries", first.End.Seconds(), sentCount, fetchCount, retryCount)
+}
+
+// listNodeSamples returns the samples of node in order.
+func (x *index) listNodeSamples(node string) []history.NodeSample {
+	return slices.DeleteFunc(slices.Clone(x.NodeSamples), func(sample history.NodeSample) bool { return sample.Node != node })
+}

@@ -1,0 +1,62 @@
+package validate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// The worst delivery delays that the documents state as targets.
+const (
+	parentFaultDelay = 2 * time.Second
+	edgeCrashDelay   = 2 * time.Second
+	edgeHangDelay    = 4 * time.Second
+	takeoverDelay    = 4 * time.Second
+)
+
+// validateTargets checks the delay targets, and that no node fails over without cause.
+func validateTargets(x *index, result *Result) {
+	for _, d := range x.deliveries {
+		if !x.isTolerated(d) {
+			continue
+		}
+		start := d.ingestedAt - history.SegmentDuration
+		rule, limit := "parent-fault-delay", parentFaultDelay
+		switch {
+		case !x.hasProcessFault(start, d.getEnd()):
+			rule = "healthy-delay"
+		case x.hasFault(start-time.Second, d.getEnd(), x.isIngestFault):
+			rule, limit = "takeover-delay", takeoverDelay
+		case !x.hasFault(start, d.getEnd(), x.isEdgeFault) || !x.isDisplaced(d):
+		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return x.isEdgeFault(fault) && fault.Kind != history.FaultKill }):
+			rule, limit = "edge-hang-delay", edgeHangDelay
+		default:
+			rule, limit = "edge-crash-delay", edgeCrashDelay
+		}
+		requireDelay(result, rule, d, limit+d.session.PollInterval)
+	}
+	for _, node := range x.Nodes {
+		validateFailoverCauses(x, result, node)
+	}
+}
+
+func (x *index) isEdgeFault(fault history.Fault) bool {
+	return x.nodes[fault.Target].Tier == history.TierEdge
+}
+
+// validateFailoverCauses checks that node fails over only if it or a node of the
+// tier above has a fault, so that a failure does not cascade.
+func validateFailoverCauses(x *index, result *Result, node history.Node) {
+	samples := x.listNodeSamples(node.Name)
+	for index := 1; index < len(samples); index++ {
+		before, after := samples[index-1], samples[index]
+		hasCause := x.hasFault(before.Start-2*time.Second, after.End, func(fault history.Fault) bool {
+			return fault.Kind == history.FaultOutage || fault.Kind == history.FaultUnknown || fault.Target == node.Name || slices.Contains(node.Parents, fault.Target)
+		})
+		if !hasCause {
+			result.require("no-spurious-failover", after.Failovers <= before.Failovers, after.End,
+				"%s failed over from %s to %s, but neither it nor a parent had a fault", node.Name, before.Parent, after.Parent)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/hls"
+)
+
+// joinTimeout exceeds the 3 s for which an edge may hold a join.
+const joinTimeout = 5 * time.Second
+
+// timeouts limits the wait for a response's header and for the whole response.
+type timeouts struct{ playlistHeader, segmentHeader, total time.Duration }
+
+// client makes sequential requests on its own connections and records each one.
+type client struct {
+	workload  *Workload
+	name      string
+	role      history.Role
+	timeouts  timeouts
+	transport *http.Transport
+	buffer    []byte
+	// isSwitchHeld is true if the last response refused a switch to a higher rendition.
+	isSwitchHeld bool
+}
+
+// newClient returns a client with a unique name. The caller must call close.
+func (w *Workload) newClient(role history.Role) *client {
+	limits := timeouts{playlistHeader: 8 * time.Second, segmentHeader: 6 * time.Second, total: 10 * time.Second}
+	if role == history.RoleViewer {
+		// The player settings for edge failover in docs/players.md.
+		limits = timeouts{playlistHeader: 2 * time.Second, segmentHeader: 1500 * time.Millisecond, total: 4 * time.Second}
+	}
+	return &client{
+		workload: w, name: fmt.Sprint(role, "-", w.clientCount.Add(1)), role: role, timeouts: limits,
+		transport: w.newTransport(), buffer: make([]byte, 64<<10),
+	}
+}
+
+func (w *Workload) newTransport() *http.Transport {
+	return &http.Transport{TLSClientConfig: w.options.TLS.Clone(), ForceAttemptHTTP2: true}
+}
+
+func (c *client) close() { c.transport.CloseIdleConnections() }
+
+// response is a recorded exchange with the parts that a client acts on.
+type response struct {
+	history.Exchange
+	location string
+	// body is nil for segments and initialization sections.
+	body []byte
+	// media is nil unless the response is a well-formed media playlist.
+	media *hls.Media
+}
+
+// get requests target and records the outcome in a copy of exchange. It records
+// nothing if ctx ends first, since the client then abandoned the request.
+func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exchange) response {
+	recorder := c.workload.recorder
+	exchange.Client, exchange.Role, exchange.Node = c.name, c.role, c.workload.findNodeName(target)
+	exchange.Start = recorder.Now()
+	result := response{Exchange: exchange}
+	if err := c.transfer(ctx, target, &result); err != nil {
+		result.Error = err.Error()
+	}
+	result.End = recorder.Now()
+	if result.Resource == history.ResourcePlaylist && result.Succeeded() {
+		parsed := c.workload.catalog.addPlaylist(playlistKey{result.Track, result.Content}, result.body)
+		result.PlaylistIndex, result.media = parsed.index, parsed.media
+	}
+	if ctx.Err() == nil {
+		recorder.Update(func(h *history.History) { h.Exchanges = append(h.Exchanges, result.Exchange) })
+	}
+	return result
+}
+
+func (c *client) transfer(ctx context.Context, target *url.URL, result *response) error {
+	isMedia := result.Resource == history.ResourceSegment || result.Resource == history.ResourceInitialization
+	headerTimeout := c.timeouts.playlistHeader
+	switch {
+	case isMedia:
+		headerTimeout = c.timeouts.segmentHeader
+	case result.Resource != history.ResourcePlaylist:
+		headerTimeout = joinTimeout
+	}
+	ctx, cancelTotal := context.WithTimeoutCause(ctx, max(headerTimeout, c.timeouts.total), errors.New("response timeout"))
+	defer cancelTotal()
+	ctx, cancelHeader := context.WithCancelCause(ctx)
+	defer cancelHeader(nil)
+	headerTimer := time.AfterFunc(headerTimeout, func() { cancelHeader(errors.New("header timeout")) })
+	defer headerTimer.Stop()
+
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.String(), nil)
+	if err != nil {
+		return err
+	}
+	reply, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	headerTimer.Stop()
+	result.Status, result.RetryAfter, result.location = reply.StatusCode, reply.Header.Get("Retry-After"), reply.Header.Get("Location")
+	result.SwitchHeld = reply.Header.Get("Segrelay-Reason") == "switch-held"
+	c.isSwitchHeld = result.SwitchHeld
+	result.CloseDelimited = reply.ProtoMajor == 1 && reply.ContentLength < 0 && len(reply.TransferEncoding) == 0 && !reply.Uncompressed
+
+	digest := xxhash.New()
+	var destination io.Writer = digest
+	var body bytes.Buffer
+	if !isMedia || reply.StatusCode != http.StatusOK {
+		destination = io.MultiWriter(digest, &body)
+	}
+	result.Size, err = io.CopyBuffer(destination, reply.Body, c.buffer)
+	result.Digest, result.body = digest.Sum64(), body.Bytes()
+	if reply.StatusCode != http.StatusOK {
+		result.Message = strings.TrimSpace(string(result.body[:min(len(result.body), 120)]))
+	}
+	return err
+}
+
+// variants maps a rendition name to its media playlist URLs, home node first.
+type variants map[string][]*url.URL
+
+// join requests the multivariant playlist at joinURL. The variants are nil
+// unless the node admitted the client.
+func (c *client) join(ctx context.Context, joinURL *url.URL, stream stream) (variants, response) {
+	result := c.get(ctx, joinURL, history.Exchange{Resource: history.ResourceJoin, Track: history.Track{Stream: stream.name}})
+	if !result.Succeeded() {
+		return nil, result
+	}
+	uris, _ := hls.ParseVariantURIs(string(result.body)) // An error leaves every rendition without a URL.
+	found := variants{}
+	for _, rendition := range stream.renditions {
+		for _, uri := range uris {
+			playlistURL, err := joinURL.Parse(uri)
+			if err == nil && slices.Contains(strings.Split(strings.TrimSuffix(playlistURL.Path, ".m3u8"), "/"), rendition.name) {
+				found[rendition.name] = append(found[rendition.name], playlistURL)
+			}
+		}
+		if found[rendition.name] == nil {
+			c.workload.recorder.AddIncident(result.Node, fmt.Sprintf("multivariant playlist of %s lacks rendition %s: %q", stream.name, rendition.name, result.body))
+			return nil, result
+		}
+	}
+	return found, result
+}
+
+// loadPlaylist requests playlistURL with the delivery directives in query.
+func (c *client) loadPlaylist(ctx context.Context, playlistURL *url.URL, track history.Track, query string) response {
+	target := *playlistURL
+	target.RawQuery = query
+	return c.get(ctx, &target, history.Exchange{Resource: history.ResourcePlaylist, Track: track})
+}
+
+// fetchEntry requests the segment or the initialization section of entry, with
+// query appended, and reports whether it arrived.
+func (c *client) fetchEntry(ctx context.Context, playlistURL *url.URL, track history.Track, entry hls.Entry, resource history.Resource, query string) bool {
+	uri := entry.URI
+	if resource == history.ResourceInitialization {
+		uri = entry.InitializationURI
+	}
+	target := playlistURL.ResolveReference(&url.URL{Path: uri, RawQuery: query})
+	result := c.get(ctx, target, history.Exchange{Resource: resource, Track: track, MSN: entry.MSN, URI: uri})
+	return result.Succeeded()
+}
+
+// findNodeName returns the name of the node that serves target, or its host.
+func (w *Workload) findNodeName(target *url.URL) string {
+	for _, node := range w.options.Nodes {
+		if strings.HasSuffix(node.URL, "//"+target.Host) {
+			return node.Name
+		}
+	}
+	return target.Host
+}
+
+// buildURL returns the URL of path on node. Options.Nodes holds valid URLs.
+func buildURL(node history.Node, path string) *url.URL {
+	scheme, host, _ := strings.Cut(node.URL, "://")
+	return &url.URL{Scheme: scheme, Host: host, Path: path}
+}
+
+func buildJoinURL(node history.Node, stream string) *url.URL {
+	return buildURL(node, "/live/"+stream+"/master.m3u8")
+}
+
+// fetchInitializationSection fetches the initialization section of entry unless
+// *loadedURI already names it, and reports whether the client now has it.
+func (c *client) fetchInitializationSection(ctx context.Context, playlistURL *url.URL, track history.Track, entry hls.Entry, loadedURI *string) bool {
+	if entry.InitializationURI == "" || entry.InitializationURI == *loadedURI {
+		return true
+	}
+	if !c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceInitialization, "") {
+		return false
+	}
+	*loadedURI = entry.InitializationURI
+	return true
+}

@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// recoveryTimeout is how long a ready node may take to serve a playlist again.
+const recoveryTimeout = 6 * time.Second
+
+// probeTrack follows track on node with blocking reloads. It fetches each new
+// entry at once, newest first, and on every fifth reload also the oldest one.
+func (w *Workload) probeTrack(ctx context.Context, node history.Node, track history.Track) {
+	c := w.newClient(history.RoleProbe)
+	defer c.close()
+	stream := w.streams[slices.IndexFunc(w.streams, func(s stream) bool { return s.name == track.Stream })]
+	var found variants
+	for found == nil {
+		if !sleep(ctx, 2*retryDelay) {
+			return
+		}
+		found, _ = c.join(ctx, buildJoinURL(node, track.Stream), stream)
+	}
+	playlistURL := found[track.Rendition][0]
+	w.catalog.setProbeURL(probeKey{node.Name, track}, playlistURL)
+
+	var lastMSN uint64
+	var query, initializationURI string
+	for reloadCount := 0; ctx.Err() == nil; reloadCount++ {
+		media := c.loadPlaylist(ctx, playlistURL, track, query).media
+		if media == nil {
+			// A plain reload shows the first playlist that a restarted node serves.
+			query = ""
+			sleep(ctx, retryDelay/2)
+			continue
+		}
+		for index, entry := range slices.Backward(media.Entries) {
+			if !entry.Gap && (entry.MSN > lastMSN || index == 0 && reloadCount%5 == 0) {
+				c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, "")
+				c.fetchInitializationSection(ctx, playlistURL, track, entry, &initializationURI)
+			}
+		}
+		if media.LastMSN() <= lastMSN {
+			sleep(ctx, retryDelay)
+		}
+		lastMSN = media.LastMSN()
+		query = fmt.Sprint("_HLS_msn=", lastMSN+1)
+	}
+}
+
+// auditContinuously fetches a random saved segment of the window from a random
+// node whose playlist has reached it, ten times a second.
+func (w *Workload) auditContinuously(ctx context.Context) {
+	random, tracks := w.newRandom("audit"), w.listTracks()
+	var audits sync.WaitGroup
+	defer audits.Wait()
+	for sleep(ctx, 100*time.Millisecond) {
+		node, track := w.options.Nodes[random.IntN(len(w.options.Nodes))], tracks[random.IntN(len(tracks))]
+		playlistURL, saved := w.catalog.getProbeURL(probeKey{node.Name, track}), w.catalog.listSavedEntries(track)
+		if playlistURL == nil || len(saved) == 0 {
+			continue
+		}
+		entry := saved[random.IntN(len(saved))]
+		audits.Go(func() {
+			c := w.newClient(history.RoleAudit)
+			defer c.close()
+			if media := c.loadPlaylist(ctx, playlistURL, track, "").media; media != nil && media.LastMSN() >= entry.MSN {
+				c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, "")
+			}
+		})
+	}
+}
+
+// AuditWindow fetches every saved segment of the window once from each of the
+// named nodes. The caller ensures that each is ready and has a path to an origin
+// that has kept its disk or has recovered.
+func (w *Workload) AuditWindow(nodeNames ...string) {
+	ctx := w.clientContext
+	var audits sync.WaitGroup
+	for _, name := range nodeNames {
+		for _, track := range w.listTracks() {
+			playlistURL := w.catalog.getProbeURL(probeKey{name, track})
+			if playlistURL == nil {
+				continue
+			}
+			audits.Go(func() {
+				c := w.newClient(history.RoleRecoveryAudit)
+				defer c.close()
+				deadline := time.Now().Add(recoveryTimeout)
+				for c.loadPlaylist(ctx, playlistURL, track, "").media == nil && time.Now().Before(deadline) && sleep(ctx, retryDelay) {
+				}
+				for _, entry := range w.catalog.listSavedEntries(track) {
+					c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, "")
+				}
+			})
+		}
+	}
+	audits.Wait()
+}

@@ -139,6 +139,7 @@ func (r *Rendition) update(modify func(next *snapshot) bool) bool {
 		return false
 	}
 	r.publish(next)
+	r.store.enforceByteLimit()
 	return true
 }
 

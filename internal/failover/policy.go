@@ -137,14 +137,14 @@ func (p *Policy) chooseParent(measured lag, heads map[Key]Head) (*parent, Reason
 		return nil, ""
 	case p.current.observation.Announcement.Draining:
 		return fallback, ReasonDraining
-	case !slices.Contains(p.ranking, p.current):
-		return fallback, ReasonRemoved
 	case !p.current.isReady && p.clock-max(p.current.readinessAt, fallback.readinessAt, p.resumeUntil) > readinessTimeout:
 		return fallback, ReasonNotReady
-	case p.mayFailBack(fallback, heads):
-		return fallback, ReasonFailback
+	case !p.mayFailBack(fallback, heads):
+		return nil, ""
+	case !slices.Contains(p.ranking, p.current):
+		return fallback, ReasonRemoved
 	}
-	return nil, ""
+	return fallback, ReasonFailback
 }
 
 // findBest returns the best-ranked healthy candidate other than the current parent. It prefers one
@@ -172,8 +172,8 @@ func (p *Policy) findBest(candidates []*parent) *parent {
 
 // mayFailBack reports whether candidate outranks the current parent, is stable and is caught up.
 func (p *Policy) mayFailBack(candidate *parent, heads map[Key]Head) bool {
-	rank := slices.Index(p.ranking, candidate)
-	if rank < 0 || rank > slices.Index(p.ranking, p.current) ||
+	rank, currentRank := slices.Index(p.ranking, candidate), slices.Index(p.ranking, p.current)
+	if rank < 0 || currentRank >= 0 && rank > currentRank ||
 		p.clock < max(candidate.readinessAt+stableDuration, candidate.penaltyUntil)+p.options.FailbackJitter {
 		return false
 	}

@@ -108,6 +108,9 @@ func (h *history) recordSegment(msn int64, listed *entry, verified *verifiedSegm
 	sample.delay = now.Sub(sample.uploadStart)
 	if msn >= h.liveMSN && !h.viewer.profile.slow {
 		h.viewer.recorder.addDelay(h.viewer.edge, sample)
+		if video := &h.viewer.video; sample.blocking && verified.synthetic && msn >= video.firstNewMSN {
+			h.viewer.recorder.addListingDelay(h.viewer.edge, sample.uploadStart, video.loadTime)
+		}
 		if limit := h.viewer.getMaxDelay(); sample.delay > limit {
 			h.addViolation(BoundedDelay, "MSN %d arrived after %s, limit %v", msn, FormatDelay(sample.delay), limit)
 		}

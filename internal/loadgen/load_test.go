@@ -190,6 +190,9 @@ func TestDelayIsMeasuredFromTheUploadAndCorrectedForTheClockOffset(t *testing.T)
 	if actual := report.Delay.Quantile(0); actual < 1100*time.Millisecond {
 		t.Errorf("smallest delay: expected at least 1.1s, got %v", actual)
 	}
+	if listing := report.ListingDelay; listing.Count() == 0 || listing.Count() >= report.Delay.Count() || listing.Quantile(0) < time.Second {
+		t.Errorf("expected one listing delay of at least 1s per segment, got %v", listing)
+	}
 }
 
 func TestEncoderPauseStallsViewersWithoutBreakingAPromise(t *testing.T) {

@@ -57,6 +57,14 @@ func (r *recorder) addDelay(edge string, sample delaySample) {
 	r.report.DelayFromListing = r.report.DelayFromListing || sample.fromListing
 }
 
+func (r *recorder) addListingDelay(edge string, uploadStart, listingTime time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, measurements := range r.listMeasurements(edge, uploadStart) {
+		measurements.ListingDelay.Record(listingTime.Sub(uploadStart), 1)
+	}
+}
+
 func (r *recorder) addStartup(startup time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -34,6 +34,8 @@ type renditionState struct {
 	// listedAt is the time at which any viewer first saw each MSN listed.
 	listedAt map[int64]time.Time
 	endMSN   int64
+	// serverEndMSNs holds the MSN after the newest that each server has listed.
+	serverEndMSNs map[string]int64
 	// synthetic is set by the first synthetic segment. Any other body is then wrong.
 	synthetic bool
 }
@@ -67,16 +69,21 @@ type verifiedSegment struct {
 func newRenditionState(name, stream string, bandwidth int) *renditionState {
 	return &renditionState{
 		name: name, stream: stream, bandwidth: bandwidth,
-		references: map[referenceKey]*reference{}, listedAt: map[int64]time.Time{},
+		references: map[referenceKey]*reference{}, listedAt: map[int64]time.Time{}, serverEndMSNs: map[string]int64{},
 	}
 }
 
 // observePlaylist notes the segments that media lists and evicts old references.
-func (r *renditionState) observePlaylist(media *playlist, now time.Time) {
+// It returns the first MSN that no earlier playlist from host has listed.
+func (r *renditionState) observePlaylist(host string, media *playlist, now time.Time) (firstNewMSN int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	firstNewMSN = r.serverEndMSNs[host]
+	if media.getEndMSN() > firstNewMSN {
+		r.serverEndMSNs[host] = media.getEndMSN()
+	}
 	if media.getEndMSN() <= r.endMSN {
-		return
+		return firstNewMSN
 	}
 	for msn := max(r.endMSN, media.getFirstMSN()); msn < media.getEndMSN(); msn++ {
 		r.listedAt[msn] = now
@@ -92,6 +99,7 @@ func (r *renditionState) observePlaylist(media *playlist, now time.Time) {
 			r.references[key] = &reference{verified: old.verified}
 		}
 	}
+	return firstNewMSN
 }
 
 // getListingTime returns the time at which msn was first seen listed, or zero.

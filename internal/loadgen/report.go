@@ -81,12 +81,17 @@ type Measurements struct {
 	// last byte. It omits slow viewers and the segments that were already
 	// listed when a viewer joined, which count towards Report.Startup.
 	Delay Histogram `json:"delay"`
+	// ListingDelay runs from the start of a synthetic segment's upload to the
+	// first playlist that lists it, with one sample per server and segment. For
+	// a server that lists only what it holds, it bounds the upload-to-edge delay.
+	ListingDelay Histogram `json:"listing_delay,omitzero"`
 }
 
 // Merge adds other to m.
 func (m *Measurements) Merge(other *Measurements) {
 	m.add(other.Counters)
 	m.Delay.Merge(other.Delay)
+	m.ListingDelay.Merge(other.ListingDelay)
 }
 
 // Findings counts occurrences and keeps the first few messages.

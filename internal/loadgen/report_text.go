@@ -37,6 +37,9 @@ func (r *Report) String() string {
 	if count := r.BlockingDelay.Count(); count > 0 && count != r.Delay.Count() {
 		fmt.Fprintf(table, "  blocking viewers\t%v\n", r.BlockingDelay)
 	}
+	if r.ListingDelay.Count() > 0 {
+		fmt.Fprintf(table, "Upload to listing\t%v\n", r.ListingDelay)
+	}
 	if r.DelayFromListing {
 		fmt.Fprintln(table, "\tmeasured from the first listing, since the segments carry no upload time")
 	}

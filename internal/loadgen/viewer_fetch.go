@@ -25,6 +25,8 @@ type track struct {
 	// playlist is the last one received from url, at loadTime, or nil.
 	playlist *playlist
 	loadTime time.Time
+	// firstNewMSN is the first MSN of playlist that no other viewer had seen on this server.
+	firstNewMSN int64
 	// nextPoll is the earliest time of the next reload that does not block.
 	nextPoll time.Time
 	// canBlock is kept across sources, so that a new one is asked for nextMSN at once.
@@ -119,7 +121,11 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	}
 	t.playlist, t.loadTime, t.canBlock = media, time.Now(), media.canBlock
 	v.targetDuration = media.targetDuration
-	t.rendition.observePlaylist(media, t.loadTime)
+	t.firstNewMSN = t.rendition.observePlaylist(t.url.server.Host, media, t.loadTime)
+	if previous == nil {
+		// Segments in the first playlist from a source may have been listed for long.
+		t.firstNewMSN = media.getEndMSN()
+	}
 	// RFC 8216, section 6.3.4: poll after one segment duration, or half of it
 	// if the playlist has not changed.
 	interval := media.targetDuration

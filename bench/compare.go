@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/bench/internal/plot"
+)
+
+type compareCommand struct {
+	Scenarios      []string          `default:"plain,tiers,tls,http2,uneven,generator,viewers,cores,memory,capacity" enum:"plain,tiers,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
+	Peers          []string          `default:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
+	NewNginx       string            `placeholder:"FILE" help:"Executable of nginx-new. By default micromamba installs conda-forge's into the user's cache directory."`
+	Build          map[string]string `placeholder:"NAME=FILE" help:"Also run this segrelay binary, such as one of an older commit."`
+	Variant        map[string]string `placeholder:"NAME=KEY:VALUE,..." help:"Also run this checkout with other values in the cluster file."`
+	Rounds         int               `default:"3" help:"Runs of each server in each scenario."`
+	Seconds        int               `default:"10" help:"Length of the measured interval."`
+	MemoryDuration time.Duration     `default:"2m" help:"The same for the memory scenario, which runs once."`
+	EdgeCores      int               `default:"0" help:"Cores of the edge. 0 means 2, or 1 on a machine with fewer than 4."`
+	Output         string            `default:"bin/compare" placeholder:"PREFIX" help:"Write every run to PREFIX.json and the plot to PREFIX.svg."`
+}
+
+func (c *compareCommand) Run(ctx context.Context) error {
+	w, err := openWorkspace()
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	servers, err := c.listServers(w)
+	if err != nil {
+		return err
+	}
+	base := trial{
+		protocol: plainHTTP, viewerCount: referenceViewerCount, edgeCores: w.chooseEdgeCores(c.EdgeCores),
+		duration: time.Duration(max(c.Seconds, 1)) * time.Second,
+	}
+	var runs []result
+	var panels []plot.Panel
+	var summary strings.Builder
+	printResultHeader()
+	for _, current := range listScenarios(base, max(c.MemoryDuration.Round(time.Second), time.Second)) {
+		if !slices.Contains(c.Scenarios, current.group) {
+			continue
+		}
+		if 2*current.trial.edgeCores > len(w.cores) && current.group == "cores" {
+			fmt.Printf("%-16s skipped: it needs %d cores\n", current.name, 2*current.trial.edgeCores)
+			continue
+		}
+		var outcomes map[string][]result
+		outcomes, err = c.runScenario(ctx, w, current, servers, &runs)
+		panels = append(panels, summarizeScenario(&summary, current, servers, outcomes)...)
+		if err != nil {
+			break
+		}
+	}
+	fmt.Print(summary.String())
+	return errors.Join(err, c.writeOutput(w, runs, panels))
+}
+
+// runScenario runs the servers alternately. It appends every run to runs, and
+// returns each server's outcome per round.
+func (c *compareCommand) runScenario(ctx context.Context, w *workspace, current scenario, servers []server, runs *[]result) (map[string][]result, error) {
+	outcomes, roundCount := map[string][]result{}, c.Rounds
+	if current.group == "memory" {
+		roundCount = 1
+	}
+	for range roundCount {
+		for _, target := range servers {
+			if _, isPeer := target.(peer); isPeer && current.relayOnly || !target.supports(current.trial.protocol) {
+				continue
+			}
+			measure := func(viewerCount int) (result, error) {
+				t := current.trial
+				t.viewerCount = viewerCount
+				measured, err := w.runTrial(ctx, target, t)
+				if err == nil {
+					measured.Scenario = current.name
+					measured.printRow()
+					*runs = append(*runs, measured)
+				}
+				return measured, err
+			}
+			var outcome result
+			var err error
+			switch earlier := outcomes[target.getName()]; {
+			case !current.searchesCapacity:
+				outcome, err = measure(current.trial.viewerCount)
+			case len(earlier) > 0 && earlier[0].Viewers > 0:
+				outcome, err = searchCapacity(ctx, earlier[0].Viewers, 1.09, measure)
+			default:
+				outcome, err = searchCapacity(ctx, 2000*current.trial.edgeCores, 1.6, measure)
+			}
+			if err != nil {
+				return outcomes, err
+			}
+			outcomes[target.getName()] = append(outcomes[target.getName()], outcome)
+		}
+	}
+	return outcomes, nil
+}
+
+// listServers returns this checkout first, and prints the peers' versions.
+func (c *compareCommand) listServers(w *workspace) ([]server, error) {
+	servers := []server{relay{name: "segrelay", binary: w.binary}}
+	for _, name := range slices.Sorted(maps.Keys(c.Build)) {
+		servers = append(servers, relay{name: name, binary: c.Build[name]})
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Variant)) {
+		variant := relay{name: name, binary: w.binary, settings: map[string]string{}}
+		for setting := range strings.SplitSeq(c.Variant[name], ",") {
+			key, value, _ := strings.Cut(setting, ":")
+			variant.settings[key] = value
+		}
+		servers = append(servers, variant)
+	}
+	for _, name := range c.Peers {
+		selected := peer{name: name, templateName: "nginx.tmpl", executable: "nginx", supportsTLS: true, shortLock: strings.HasSuffix(name, "-short")}
+		versionFlag := "-v"
+		var err error
+		switch {
+		case name == "none":
+			continue
+		case name == "varnish":
+			selected, versionFlag = peer{name: name, templateName: "varnish.tmpl", executable: "varnishd"}, "-V"
+		case name == "trafficserver":
+			selected.templateName, selected.executable, versionFlag = "trafficserver.tmpl", "traffic_server", "-V"
+		case strings.HasPrefix(name, "nginx-new"):
+			selected.executable, err = c.installNewNginx()
+		}
+		if err == nil {
+			selected.executable, err = exec.LookPath(selected.executable)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("peer %s: %w; install it or omit it from --peers", name, err)
+		}
+		output, _ := exec.Command(selected.executable, versionFlag).CombinedOutput()
+		version, _, _ := strings.Cut(string(output), "\n")
+		fmt.Printf("%s: %s\n", name, version)
+		servers = append(servers, selected)
+	}
+	return servers, nil
+}
+
+func (c *compareCommand) installNewNginx() (string, error) {
+	if c.NewNginx != "" {
+		return filepath.Abs(c.NewNginx)
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	prefix := filepath.Join(cacheDirectory, "segrelay-bench", "nginx")
+	executable := filepath.Join(prefix, "bin", "nginx")
+	if _, err := os.Stat(executable); err == nil {
+		return executable, nil
+	}
+	return executable, runCommand("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", "nginx")
+}
+
+func (c *compareCommand) writeOutput(w *workspace, runs []result, panels []plot.Panel) error {
+	content, err := json.MarshalIndent(map[string]any{"machine": w.machine, "runs": runs}, "", " ")
+	if err != nil {
+		return err
+	}
+	caption := fmt.Sprintf("%s. Bars are medians and lines are ranges of %d alternating runs.", w.machine, c.Rounds)
+	return errors.Join(os.MkdirAll(filepath.Dir(c.Output), 0o755),
+		os.WriteFile(c.Output+".json", content, 0o644), os.WriteFile(c.Output+".svg", plot.DrawBars(panels, caption), 0o644))
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+)
+
+const (
+	startTimeout = 30 * time.Second
+	// initialSegmentCount lets viewers join at once, and exceeds a delta update.
+	initialSegmentCount = 10
+)
+
+// server is software that can be measured as an edge.
+type server interface {
+	getName() string
+	supports(protocol) bool
+	// deploy starts the edge and all that is upstream of it, and fills d.
+	deploy(ctx context.Context, w *workspace, t trial, layout coreLayout, d *deployment) error
+}
+
+// deployment is the running processes of one run.
+type deployment struct {
+	directory          string
+	ingestURL, edgeURL string
+	// edgePID leads the edge's process group.
+	edgePID  int
+	cleanups []func()
+}
+
+func (w *workspace) newDeployment() (*deployment, error) {
+	directory, err := os.MkdirTemp(w.directory, "")
+	return &deployment{directory: directory, cleanups: []func(){func() { os.RemoveAll(directory) }}}, err
+}
+
+func (d *deployment) addCleanup(cleanup func()) { d.cleanups = append(d.cleanups, cleanup) }
+
+func (d *deployment) close() {
+	for _, cleanup := range slices.Backward(d.cleanups) {
+		cleanup()
+	}
+}
+
+// startEncoder pushes streams and returns once every one of joinURLs plays.
+func (d *deployment) startEncoder(ctx context.Context, streams []string, sizeVariation float64, joinURLs []string) error {
+	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
+		URL: d.ingestURL, Streams: streams, SizeVariation: sizeVariation, InitialSegments: initialSegmentCount,
+	})
+	if err != nil {
+		return err
+	}
+	d.addCleanup(encoder.Stop)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for encoder.Stats().Segments < int64(len(streams)*len(loadgen.ReferenceRenditions())*initialSegmentCount) {
+		if err := sleepUntil(ctx, time.Now().Add(20*time.Millisecond)); err != nil {
+			return fmt.Errorf("wait for the first uploads: %+v: %w", encoder.Stats(), err)
+		}
+	}
+	probe, err := loadgen.Start(loadgen.Options{URLs: joinURLs, Viewers: len(joinURLs), TLS: &tls.Config{InsecureSkipVerify: true}})
+	if err != nil {
+		return err
+	}
+	defer probe.Stop()
+	return probe.WaitUntilPlaying(ctx, len(joinURLs))
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
+	return ctx.Err()
+}

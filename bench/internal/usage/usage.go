@@ -1,0 +1,136 @@
+// Package usage reads the resource use of processes and of the machine from /proc.
+package usage
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Group is the processes of one server.
+type Group []procfs.Proc
+
+// FindGroup returns the processes in the process group that leaderPID leads.
+func FindGroup(leaderPID int) (Group, error) {
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		return nil, err
+	}
+	var group Group
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil && stat.PGRP == leaderPID {
+			group = append(group, process)
+		}
+	}
+	if len(group) == 0 {
+		return nil, fmt.Errorf("process group %d has no process", leaderPID)
+	}
+	return group, nil
+}
+
+// OpenProcess returns the Group that consists of pid.
+func OpenProcess(pid int) (Group, error) {
+	process, err := procfs.NewProc(pid)
+	return Group{process}, err
+}
+
+// ReadCPUTime returns the user and kernel time of g so far.
+func (g Group) ReadCPUTime() (time.Duration, error) {
+	var total time.Duration
+	for _, process := range g {
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		total += time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	return total, nil
+}
+
+// ReadMemory returns the resident bytes of g, including memory files that it
+// holds open without mapping them. The page cache is not included.
+func (g Group) ReadMemory() (int64, error) {
+	var total int64
+	for _, process := range g {
+		status, err := process.NewStatus()
+		if err != nil {
+			return 0, err
+		}
+		total += int64(status.RssAnon+status.RssFile) + max(int64(status.RssShmem), measureMemoryFiles(process.PID))
+	}
+	return total, nil
+}
+
+// measureMemoryFiles skips descriptors that are closed while it reads them.
+func measureMemoryFiles(pid int) (byteCount int64) {
+	directory := fmt.Sprintf("/proc/%d/fd/", pid)
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		var stat syscall.Stat_t
+		if target, _ := os.Readlink(directory + entry.Name()); strings.HasPrefix(target, "/memfd:") && syscall.Stat(directory+entry.Name(), &stat) == nil {
+			byteCount += stat.Blocks * 512
+		}
+	}
+	return byteCount
+}
+
+// ListAllowedCores returns the cores on which this process may run.
+func ListAllowedCores() ([]int, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	status, err := self.NewStatus()
+	var cores []int
+	for _, core := range status.CpusAllowedList {
+		cores = append(cores, int(core))
+	}
+	return cores, err
+}
+
+// ReadBusyTime returns the time that cores have spent on any process or interrupt.
+func ReadBusyTime(cores []int) (time.Duration, error) {
+	stat, err := procfs.NewStat()
+	var seconds float64
+	for _, core := range cores {
+		times := stat.CPU[int64(core)]
+		seconds += times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
+	}
+	return time.Duration(seconds * float64(time.Second)), err
+}
+
+// ReadSocketMemory returns the bytes in all TCP buffers of the machine.
+func ReadSocketMemory() (int64, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	sockets, err := filesystem.NetSockstat()
+	if err != nil {
+		return 0, err
+	}
+	for _, protocol := range sockets.Protocols {
+		if protocol.Protocol == "TCP" && protocol.Mem != nil {
+			return int64(*protocol.Mem * os.Getpagesize()), nil
+		}
+	}
+	return 0, nil
+}
+
+// DescribeMachine names the processor, the number of allowed cores and the kernel.
+func DescribeMachine() string {
+	model := "unknown processor"
+	if filesystem, err := procfs.NewDefaultFS(); err == nil {
+		if processors, err := filesystem.CPUInfo(); err == nil && len(processors) > 0 {
+			model = processors[0].ModelName
+		}
+	}
+	cores, _ := ListAllowedCores()
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	version, _, _ := strings.Cut(strings.TrimSpace(string(release)), "-")
+	return fmt.Sprintf("%s, %d cores, Linux %s", model, len(cores), version)
+}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"embed"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"text/template"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/memoryorigin"
+	"github.com/segrelay/segrelay/internal/localcluster"
+)
+
+// peerTemplates has one template per peer. Each template that it defines is one
+// configuration file, and the one called "command" is the command line.
+//
+//go:embed peers/*.tmpl
+var peerTemplates embed.FS
+
+// peer is another HTTP cache, fed by an in-memory origin that writes nothing to disk.
+type peer struct {
+	name, templateName, executable string
+	supportsTLS                    bool
+	// shortLock selects nginx's workaround for its 500 ms lock polling.
+	shortLock bool
+}
+
+// peerParameters is the data of a peer's template.
+type peerParameters struct {
+	Executable, Directory, User string
+	// Prefix is the directory above the executable's.
+	Prefix                   string
+	Port, ParentPort         int
+	Workers                  int
+	TLS, HTTP2, ShortLock    bool
+	CertificatePath, KeyPath string
+	// SlowViewers is the number of viewers that hold a connection busy for seconds.
+	SlowViewers int
+	// Saturated selects the tuning for runs near the peer's capacity.
+	Saturated bool
+}
+
+func (p peer) getName() string                 { return p.name }
+func (p peer) supports(selected protocol) bool { return selected == plainHTTP || p.supportsTLS }
+
+func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayout, d *deployment) error {
+	port, releasePorts, err := localcluster.ReservePorts(4)
+	if err != nil {
+		return err
+	}
+	d.addCleanup(releasePorts)
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+	if err != nil {
+		return err
+	}
+	origin := &http.Server{Handler: memoryorigin.New(time.Second)}
+	go origin.Serve(listener)
+	d.addCleanup(func() { origin.Close() })
+	d.ingestURL = fmt.Sprintf("http://127.0.0.1:%d/ingest", port)
+	if t.allTiers {
+		for range 2 {
+			port++
+			if _, err := p.startCache(ctx, d, layout.upstream, peerParameters{Port: port, ParentPort: port - 1, Workers: 1}); err != nil {
+				return err
+			}
+		}
+	}
+	edge := peerParameters{
+		Port: port + 1, ParentPort: port, Workers: len(layout.edge), TLS: t.protocol != plainHTTP, HTTP2: t.protocol == tlsHTTP2,
+		CertificatePath: w.certificatePath, KeyPath: w.keyPath, Saturated: t.viewerCount > 1000*len(layout.edge),
+	}
+	if t.uneven {
+		edge.SlowViewers = t.viewerCount / 20
+	}
+	if d.edgeURL = fmt.Sprintf("http://127.0.0.1:%d", edge.Port); edge.TLS {
+		d.edgeURL = strings.Replace(d.edgeURL, "http", "https", 1)
+	}
+	d.edgePID, err = p.startCache(ctx, d, layout.edge, edge)
+	return err
+}
+
+// startCache starts one instance on cores and returns its PID once it accepts connections.
+func (p peer) startCache(ctx context.Context, d *deployment, cores coreSet, parameters peerParameters) (int, error) {
+	arguments, directory, err := p.writeConfiguration(d, parameters)
+	if err != nil {
+		return 0, err
+	}
+	logPath := filepath.Join(directory, "output.log")
+	logFile, err := os.Create(logPath)
+	if err != nil {
+		return 0, err
+	}
+	defer logFile.Close()
+	arguments = append(cores.buildPrefix(), arguments...)
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, localcluster.NewChildAttributes()
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	d.addCleanup(func() {
+		syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		command.Wait()
+	})
+	for deadline := time.Now().Add(startTimeout); ; {
+		connection, err := net.Dial("tcp", fmt.Sprintf("127.0.0.1:%d", parameters.Port))
+		if err == nil {
+			return command.Process.Pid, connection.Close()
+		}
+		if time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(50*time.Millisecond)) != nil {
+			output, _ := os.ReadFile(logPath)
+			return 0, fmt.Errorf("%w\n%s", err, output)
+		}
+	}
+}
+
+// writeConfiguration renders p's files into a new directory and returns its command line.
+func (p peer) writeConfiguration(d *deployment, parameters peerParameters) (arguments []string, directory string, err error) {
+	templates, err := template.ParseFS(peerTemplates, "peers/"+p.templateName)
+	if err != nil {
+		return nil, "", err
+	}
+	account, err := user.Current()
+	if err != nil {
+		return nil, "", err
+	}
+	parent := d.directory
+	if p.templateName == "trafficserver.tmpl" {
+		parent = "/dev/shm" // Traffic Server always writes through to its disk cache.
+	}
+	if directory, err = os.MkdirTemp(parent, "cache"); err != nil {
+		return nil, "", err
+	}
+	d.addCleanup(func() { os.RemoveAll(directory) })
+	parameters.Executable, parameters.Prefix = p.executable, filepath.Dir(filepath.Dir(p.executable))
+	parameters.Directory, parameters.User, parameters.ShortLock = directory, account.Username, p.shortLock
+	for _, file := range templates.Templates() {
+		var content strings.Builder
+		if err := file.Execute(&content, parameters); err != nil {
+			return nil, "", err
+		}
+		if file.Name() == "command" {
+			arguments = strings.Fields(content.String())
+		} else if err := os.WriteFile(filepath.Join(directory, file.Name()), []byte(content.String()), 0o600); err != nil {
+			return nil, "", err
+		}
+	}
+	return arguments, directory, nil
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+)
+
+// result is the outcome of one run. CPU figures are microseconds per
+// viewer-second, which is one verified segment.
+type result struct {
+	Scenario       string `json:"scenario"`
+	Server         string `json:"server"`
+	Viewers        int    `json:"viewers"`
+	EdgeCores      int    `json:"edge_cores"`
+	GeneratorCores int    `json:"generator_cores"`
+	// EdgeCPU is charged to the edge's processes. EdgeCoreCPU is all that ran on
+	// its cores, so it adds timer interrupts and any foreign process.
+	EdgeCPU      float64           `json:"edge_cpu_us"`
+	EdgeCoreCPU  float64           `json:"edge_core_cpu_us"`
+	GeneratorCPU float64           `json:"generator_cpu_us"`
+	Delay        loadgen.Histogram `json:"delay"`
+	ListingDelay loadgen.Histogram `json:"listing_delay"`
+	// MemoryMB has a sample every 30 s and one at the end.
+	MemoryMB []float64 `json:"memory_mb"`
+	// SocketMemoryMB is the peak of all TCP buffers on the machine, the viewers' included.
+	SocketMemoryMB float64 `json:"socket_memory_mb"`
+	Refusals       int64   `json:"refusals"`
+	// Failure says why the run does not count, or is empty.
+	Failure string `json:"failure,omitempty"`
+}
+
+// addReport fills r from the whole run's report and its measured interval.
+func (r *result) addReport(t trial, report *loadgen.Report, interval *loadgen.Measurements, used cpuTimes) {
+	divide := func(total time.Duration) float64 {
+		return float64(total.Microseconds()) / float64(max(interval.Segments, 1))
+	}
+	r.EdgeCPU, r.EdgeCoreCPU, r.GeneratorCPU = divide(used.edge), divide(used.edgeCores), divide(used.generator)
+	r.Delay, r.ListingDelay, r.Refusals = interval.Delay, interval.ListingDelay, report.Refusals
+	expectedCount := float64(t.viewerCount) * t.duration.Seconds()
+	if t.uneven {
+		expectedCount *= 0.9 // Slow viewers skip segments.
+	}
+	if err := report.Err(); err != nil {
+		r.Failure, _, _ = strings.Cut(err.Error(), ";")
+	} else if report.Stalls > 0 {
+		r.Failure = fmt.Sprintf("%d stalls", report.Stalls)
+	} else if float64(interval.Delay.Count()) < 0.99*expectedCount {
+		r.Failure = fmt.Sprintf("%d of %.0f segments delivered, with %d refusals and %d errors %q",
+			interval.Delay.Count(), expectedCount, report.Refusals, report.Errors, report.ErrorMessages.Examples)
+	}
+}
+
+// computeGeneratorShare returns the generator's busy time per core as a
+// fraction of the edge's. Below 1, the edge is the slower side of a burst.
+func (r result) computeGeneratorShare() float64 {
+	return r.GeneratorCPU / float64(r.GeneratorCores) / (r.EdgeCPU / float64(r.EdgeCores))
+}
+
+func convertToMilliseconds(delay time.Duration) float64 {
+	if delay == loadgen.Infinite {
+		return math.Inf(1)
+	}
+	return delay.Seconds() * 1000
+}
+
+func printResultHeader() {
+	fmt.Printf("%-16s %-22s %7s %7s %7s %8s %8s %8s %8s %7s %7s %9s\n", "scenario", "server", "viewers", "CPU µs", "core µs",
+		"p50 ms", "p99 ms", "max ms", "list p99", "mem MB", "TCP MB", "generator")
+}
+
+func (r result) printRow() {
+	var notes string
+	if r.computeGeneratorShare() > 0.7 {
+		notes += "  the generator may limit the delay"
+	}
+	if r.Refusals > 0 {
+		notes += fmt.Sprintf("  %d refusals", r.Refusals)
+	}
+	if len(r.MemoryMB) > 2 {
+		notes += fmt.Sprintf("  MB every 30 s: %.0f", r.MemoryMB)
+	}
+	if r.Failure != "" {
+		notes += "  FAILED: " + r.Failure
+	}
+	fmt.Printf("%-16s %-22s %7d %7.1f %7.1f %8.1f %8.1f %8.1f %8.1f %7.0f %7.0f %3.0fµs %2.0f%%%s\n", r.Scenario, r.Server, r.Viewers, r.EdgeCPU, r.EdgeCoreCPU,
+		convertToMilliseconds(r.Delay.Quantile(0.5)), convertToMilliseconds(r.Delay.Quantile(0.99)), convertToMilliseconds(r.Delay.Max()),
+		convertToMilliseconds(r.ListingDelay.Quantile(0.99)), slices.Max(r.MemoryMB), r.SocketMemoryMB, r.GeneratorCPU, 100*r.computeGeneratorShare(), notes)
+}

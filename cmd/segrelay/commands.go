@@ -30,6 +30,11 @@ type commandLine struct {
 	Load   loadCommand   `cmd:"" help:"Play verified viewers against any HLS server and report."`
 	Encode encodeCommand `cmd:"" help:"Push synthetic, checksummed streams with HLS push."`
 
+	AddNodes    addNodesCommand    `cmd:"" help:"Append an inventory's nodes to a cluster file and issue their credentials."`
+	Credentials credentialsCommand `cmd:"" help:"Issue and rotate credential bundles."`
+	Token       tokenCommand       `cmd:"" help:"Generate an ingest token and print its digest for the cluster file."`
+	Stream      streamCommand      `cmd:"" help:"End a stream or switch it to the standby encoder."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

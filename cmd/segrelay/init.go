@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
@@ -62,20 +65,42 @@ func (f clusterFlags) buildSettings() (*config.Cluster, error) {
 }
 
 type initCommand struct {
-	Dir string `required:"" placeholder:"DIR" help:"Directory for cluster.yaml, authority.pem and credentials/."`
+	Dir       string `required:"" placeholder:"DIR" help:"Directory for cluster.yaml, authority.pem and credentials/."`
+	Inventory string `placeholder:"FILE" help:"CSV file of real hosts, with the columns tier and host, and optionally zone, name, url, listen, peer_listen, peer_address and admin_listen. It replaces the node counts."`
 	clusterFlags
 }
 
-func (c *initCommand) Run() error {
-	cluster, err := c.buildLocalCluster()
-	if err != nil {
-		return err
+func (c *initCommand) Run(command *kong.Context) error {
+	for _, parsed := range command.Path {
+		if c.Inventory != "" && parsed.Flag != nil && slices.Contains([]string{"origins", "shields", "regionals", "edges"}, parsed.Flag.Name) {
+			return fmt.Errorf("--inventory lists the nodes, so it cannot be combined with --%s", parsed.Flag.Name)
+		}
 	}
-	if cluster, err = provision.Create(c.Dir, cluster); err != nil {
+	cluster, err := c.createCluster()
+	if err != nil {
 		return err
 	}
 	fmt.Printf("%s: %s\n", filepath.Join(c.Dir, provision.ClusterFileName), formatTierSizes(cluster))
 	fmt.Printf("%s: one bundle per node, plus publisher.pem and operator.pem\n", filepath.Join(c.Dir, "credentials"))
 	fmt.Printf("%s: issues bundles; keep it off the nodes\n", filepath.Join(c.Dir, credentials.AuthorityFileName))
 	return nil
+}
+
+func (c *initCommand) createCluster() (*config.Cluster, error) {
+	if c.Inventory == "" {
+		cluster, err := c.buildLocalCluster()
+		if err != nil {
+			return nil, err
+		}
+		return provision.Create(c.Dir, cluster)
+	}
+	settings, err := c.buildSettings()
+	if err != nil {
+		return nil, err
+	}
+	inventory, err := provision.ReadInventory(c.Inventory)
+	if err != nil {
+		return nil, err
+	}
+	return provision.CreateFromInventory(c.Dir, settings, inventory, c.BasePort)
 }

@@ -3,12 +3,15 @@ package config
 import (
 	"bytes"
 	_ "embed"
+	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
 	"text/template"
+
+	"go.yaml.in/yaml/v4"
 )
 
 //go:embed cluster.yaml.tmpl
@@ -28,6 +31,25 @@ func Render(cluster *Cluster) ([]byte, error) {
 		return nil, fmt.Errorf("render cluster file: %w", err)
 	}
 	return content.Bytes(), nil
+}
+
+// AppendNodes returns content, a cluster file whose last key is nodes, with one more line per node.
+// Comments and layout are kept. It does not validate the result.
+func AppendNodes(content []byte, nodes []Node) ([]byte, error) {
+	root, err := parseDocument("cluster file", content)
+	if err != nil {
+		return nil, err
+	}
+	count := len(root.Content)
+	if count < 2 || root.Content[count-2].Value != "nodes" || root.Content[count-1].Style&yaml.FlowStyle != 0 {
+		return nil, errors.New(`append nodes: expected "nodes:" as the last key of the cluster file, with one "-" per node`)
+	}
+	indentation := strings.Repeat(" ", root.Content[count-1].Column-1)
+	content = append(bytes.Clone(bytes.TrimRight(content, "\n")), '\n')
+	for _, node := range nodes {
+		content = fmt.Appendf(content, "%s- %s\n", indentation, formatFlowValue(reflect.ValueOf(node)))
+	}
+	return content, nil
 }
 
 // formatFlowValue returns value in YAML flow style, omitting the zero fields of structs.

@@ -28,8 +28,7 @@ func (c *Cluster) validateNodes(report *errorReport) {
 	// requireUnique reports a value that an earlier key of any node already uses in namespace.
 	requireUnique := func(index int, field, namespace, value string) {
 		if firstIndex, found := firstIndexes[namespace+" "+value]; found {
-			report.add(keyPath{"nodes", index, field}, "%q is already used by %s on line %d",
-				value, c.Nodes[firstIndex].Name, report.findLine(keyPath{"nodes", firstIndex}))
+			report.add(keyPath{"nodes", index, field}, "%q is already used by an earlier entry (%s)", value, c.Nodes[firstIndex].Name)
 			return
 		}
 		firstIndexes[namespace+" "+value] = index
@@ -93,7 +92,7 @@ func (n *Node) validate(report *errorReport, key keyPath, servesTLS bool) {
 	}
 	if n.AdminURL == "" {
 		host, port, _ := net.SplitHostPort(n.AdminListen)
-		if isWildcardHost(host) {
+		if IsWildcardHost(host) {
 			host, _, _ = net.SplitHostPort(n.PeerAddress)
 		}
 		n.AdminURL = "http://" + net.JoinHostPort(host, port)
@@ -112,14 +111,14 @@ func (n *Node) validate(report *errorReport, key keyPath, servesTLS bool) {
 
 func validateListenAddress(address string) error {
 	host, portText, err := net.SplitHostPort(address)
-	if err != nil || !isValidHost(host) || !isValidPort(portText) {
+	if err != nil || !IsValidHost(host) || !isValidPort(portText) {
 		return fmt.Errorf("expected host:port with a port from 1 to 65535, such as 10.0.0.5:8080, got %q", address)
 	}
 	return nil
 }
 
 func validateDialAddress(address string) error {
-	if host, _, err := net.SplitHostPort(address); err == nil && isWildcardHost(host) {
+	if host, _, err := net.SplitHostPort(address); err == nil && IsWildcardHost(host) {
 		return fmt.Errorf("expected the host:port that other nodes dial, got the wildcard address %q", address)
 	}
 	return validateListenAddress(address)
@@ -128,10 +127,10 @@ func validateDialAddress(address string) error {
 func validateBaseURL(text string) error {
 	parsed, err := url.Parse(text)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || text != parsed.Scheme+"://"+parsed.Host ||
-		!isValidHost(parsed.Hostname()) || (parsed.Port() != "" && !isValidPort(parsed.Port())) {
+		!IsValidHost(parsed.Hostname()) || (parsed.Port() != "" && !isValidPort(parsed.Port())) {
 		return fmt.Errorf("expected http://host[:port] or https://host[:port] without a path, got %q", text)
 	}
-	if isWildcardHost(parsed.Hostname()) {
+	if IsWildcardHost(parsed.Hostname()) {
 		return fmt.Errorf("expected the URL that clients use, got the wildcard address %q", text)
 	}
 	return nil
@@ -142,12 +141,14 @@ func isValidPort(text string) bool {
 	return err == nil && port != 0
 }
 
-func isValidHost(host string) bool {
+// IsValidHost reports whether host is an IP address, a DNS name or empty.
+func IsValidHost(host string) bool {
 	_, err := netip.ParseAddr(host)
 	return err == nil || hostNamePattern.MatchString(host)
 }
 
-func isWildcardHost(host string) bool {
+// IsWildcardHost reports whether a listener on host binds every interface.
+func IsWildcardHost(host string) bool {
 	address, err := netip.ParseAddr(host)
 	return host == "" || (err == nil && address.IsUnspecified())
 }

@@ -35,11 +35,14 @@ type Identity struct {
 	Role Role
 }
 
+// GetNodeIdentity returns the identity in the bundle of node.
+func GetNodeIdentity(node config.Node) Identity { return Identity{node.Name, Role(node.Tier)} }
+
 // ListIdentities returns every identity that needs a bundle in cluster.
 func ListIdentities(cluster *config.Cluster) []Identity {
 	identities := []Identity{{config.PublisherName, RolePublisher}, {config.OperatorName, RoleOperator}}
 	for _, node := range cluster.Nodes {
-		identities = append(identities, Identity{node.Name, Role(node.Tier)})
+		identities = append(identities, GetNodeIdentity(node))
 	}
 	return identities
 }

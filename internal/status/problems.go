@@ -40,9 +40,9 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 		if stream.State == StreamStalled {
 			addProblem(HealthCritical, nil, "stream %s: no new segment for %d s", stream.Name, stream.IdleSeconds)
 		}
-		if stream.UnsavedSegments > 0 && len(cluster.ListEnabledNodes(config.TierOrigin)) > 1 {
-			addProblem(HealthCritical, nil, "stream %s: %d segments are not saved on two origins", stream.Name, stream.UnsavedSegments)
-		}
+	}
+	if t.UnsavedSegments > 0 {
+		addProblem(HealthCritical, nil, "%d listed segments are not saved on two origins", t.UnsavedSegments)
 	}
 	if hasRecentRejections {
 		addProblem(HealthWarning, nil, "a publisher is rejecting uploads (%d so far); its /v1/status has the reasons", t.RejectedUploads)
@@ -93,6 +93,9 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 		if isPresent {
 			conditions = append(conditions, condition{severity, text})
 		}
+	}
+	if n.Ingest != nil {
+		check(n.Ingest.DiskError != "", HealthCritical, "disk error: "+n.Ingest.DiskError)
 	}
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)

@@ -46,6 +46,10 @@ type Report struct {
 // Ingest is what an origin knows about streams and publishers.
 type Ingest struct {
 	Streams []Stream `json:"streams"`
+	// UnsavedSegments is the number of listed segments that are not on two origins.
+	UnsavedSegments int `json:"unsaved_segments"`
+	// DiskError is the error of the last write to the data directory, if it failed.
+	DiskError string `json:"disk_error,omitempty"`
 	// RejectedUploads is the number of uploads that the connected publishers have refused since they started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// HasRecentRejections is true if RejectedUploads rose recently.
@@ -62,8 +66,6 @@ type Stream struct {
 	// IdleSeconds is the time since NewestMSN last rose.
 	IdleSeconds int         `json:"idle_seconds"`
 	State       StreamState `json:"state"`
-	// UnsavedSegments is the number of listed segments that are not on two origins.
-	UnsavedSegments int `json:"unsaved_segments"`
 }
 
 // StreamState tells whether a stream advances.

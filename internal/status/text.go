@@ -51,12 +51,12 @@ func (t *Tree) WriteText(output io.Writer, printAll bool) error {
 	if len(t.Streams) == 0 {
 		writeRow("No streams.")
 	} else {
-		writeRow("STREAM", "STATE", "RENDITIONS", "NEWEST MSN", "UNSAVED", "PUBLISHER")
+		writeRow("STREAM", "STATE", "RENDITIONS", "NEWEST MSN", "PUBLISHER")
 	}
 	for _, stream := range t.Streams {
-		writeRow(stream.Name, stream.State, stream.RenditionCount, stream.NewestMSN, stream.UnsavedSegments, stream.Publisher)
+		writeRow(stream.Name, stream.State, stream.RenditionCount, stream.NewestMSN, stream.Publisher)
 	}
-	writeRow(fmt.Sprintf("Rejected uploads: %d", t.RejectedUploads))
+	writeRow(fmt.Sprintf("Unsaved segments: %d. Rejected uploads: %d.", t.UnsavedSegments, t.RejectedUploads))
 
 	if printAll || len(t.Nodes) <= maxPrintedNodes {
 		writeRow()

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ type Tree struct {
 	// Tiers omits tiers without nodes.
 	Tiers           []Tier   `json:"tiers"`
 	Streams         []Stream `json:"streams"`
+	UnsavedSegments int      `json:"unsaved_segments"`
 	RejectedUploads uint64   `json:"rejected_uploads"`
 	// Nodes has the order of the cluster file.
 	Nodes []Node `json:"nodes"`
@@ -123,24 +125,22 @@ func sumTier(tier config.Tier, nodes []Node) Tier {
 	return sum
 }
 
-// mergeIngest takes each stream from the origin that is further ahead, with the worse unsaved count.
-// Both origins hear from the same publishers, so their rejection counts are not added.
+// mergeIngest takes each stream from the origin that is further ahead.
+// Both origins hear from the same publishers, so their counts are not added.
 func (t *Tree) mergeIngest() (hasRecentRejections bool) {
 	streams := map[string]Stream{}
 	for _, node := range t.Nodes {
 		if !node.Reporting || node.Ingest == nil {
 			continue
 		}
+		t.UnsavedSegments = max(t.UnsavedSegments, node.Ingest.UnsavedSegments)
 		t.RejectedUploads = max(t.RejectedUploads, node.Ingest.RejectedUploads)
 		hasRecentRejections = hasRecentRejections || node.Ingest.HasRecentRejections
 		for _, stream := range node.Ingest.Streams {
 			other, found := streams[stream.Name]
-			unsavedCount := max(stream.UnsavedSegments, other.UnsavedSegments)
-			if found && (other.NewestMSN > stream.NewestMSN || other.NewestMSN == stream.NewestMSN && other.IdleSeconds > stream.IdleSeconds) {
-				stream = other
+			if !found || cmp.Or(cmp.Compare(stream.NewestMSN, other.NewestMSN), cmp.Compare(stream.IdleSeconds, other.IdleSeconds)) > 0 {
+				streams[stream.Name] = stream
 			}
-			stream.UnsavedSegments = unsavedCount
-			streams[stream.Name] = stream
 		}
 	}
 	t.Streams = slices.AppendSeq(t.Streams, maps.Values(streams))

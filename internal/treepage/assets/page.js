@@ -32,9 +32,9 @@ function render() {
     tier.tier === 'edge' ? formatCount(tier.headroom) : '–', formatRate(tier.egress_kbps), formatDelay(tier.median_delay_ms), formatDelay(tier.max_delay_ms),
   ]));
   renderTable('streams', state.streams.map((stream) => [
-    stream.name, stream.state, formatCount(stream.rendition_count), String(stream.newest_msn), formatCount(stream.unsaved_segments),
+    stream.name, stream.state, formatCount(stream.rendition_count), String(stream.newest_msn),
   ]));
-  document.getElementById('rejected-uploads').textContent = `Rejected uploads: ${formatCount(state.rejected_uploads)}`;
+  document.getElementById('ingest').textContent = `Unsaved segments: ${formatCount(state.unsaved_segments)} · Rejected uploads: ${formatCount(state.rejected_uploads)}`;
   const selected = state.nodes.find((node) => node.name === search.value.trim());
   renderDetails(selected);
   renderTree(state, selected?.name, watchedEdge || selected?.name);

@@ -33,7 +33,6 @@ export interface Stream {
   state: string;
   rendition_count: number;
   newest_msn: number;
-  unsaved_segments: number;
 }
 
 export interface Problem {
@@ -48,6 +47,7 @@ export interface State {
   problems: Problem[];
   tiers: Tier[];
   streams: Stream[];
+  unsaved_segments: number;
   rejected_uploads: number;
   nodes: TreeNode[];
   error?: string;

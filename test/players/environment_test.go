@@ -1,0 +1,119 @@
+package players
+
+import (
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func isLongMode() bool { return os.Getenv("SEGRELAY_LONG") == "1" }
+
+func requireLongMode(t *testing.T) {
+	t.Helper()
+	if !isLongMode() {
+		t.Skip("set SEGRELAY_LONG=1 to run the full matrix")
+	}
+}
+
+// skipMissing skips the test, or fails it in CI, because dependency is missing.
+func skipMissing(t *testing.T, dependency string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("%s is required in CI", dependency)
+	}
+	t.Skipf("%s is required", dependency)
+}
+
+// findProgram returns the path of the first of names that is on PATH.
+func findProgram(t *testing.T, names ...string) string {
+	t.Helper()
+	for _, name := range names {
+		if programPath, err := exec.LookPath(name); err == nil {
+			return programPath
+		}
+	}
+	skipMissing(t, names[0]+" on PATH")
+	return ""
+}
+
+// lineWriter calls handleLine with each complete line written to it.
+type lineWriter struct {
+	handleLine func(line string)
+	pending    string
+}
+
+func (w *lineWriter) Write(data []byte) (int, error) {
+	lines := strings.Split(w.pending+string(data), "\n")
+	w.pending = lines[len(lines)-1]
+	for _, line := range lines[:len(lines)-1] {
+		w.handleLine(line)
+	}
+	return len(data), nil
+}
+
+// startProcess runs a program until the test ends and passes its output to
+// handleLine. The returned function signals the process and waits for its exit.
+func startProcess(t *testing.T, handleLine func(string), name string, arguments ...string) (stop func(os.Signal)) {
+	t.Helper()
+	command := exec.Command(findProgram(t, name), arguments...)
+	output := &lineWriter{handleLine: handleLine}
+	command.Stdout, command.Stderr = output, output
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	// Both calls fail harmlessly when the process has already exited.
+	stop = func(signal os.Signal) {
+		_ = command.Process.Signal(signal)
+		_ = command.Wait()
+	}
+	t.Cleanup(func() { stop(syscall.SIGKILL) })
+	return stop
+}
+
+// readSnippet returns the first code block after heading in docs/players.md.
+func readSnippet(t *testing.T, heading string) string {
+	t.Helper()
+	document, err := os.ReadFile("../../docs/players.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	match := regexp.MustCompile("(?ms)^#+ " + regexp.QuoteMeta(heading) + "$.*?^```\\w*\n(.*?)^```").FindSubmatch(document)
+	if match == nil {
+		t.Fatalf("docs/players.md has no code block under the heading %q", heading)
+	}
+	return string(match[1])
+}
+
+// saveArtifact writes data to the directory SEGRELAY_PLAYER_ARTIFACTS, if it is set.
+func saveArtifact(t *testing.T, name string, data []byte) {
+	t.Helper()
+	directory := os.Getenv("SEGRELAY_PLAYER_ARTIFACTS")
+	if directory == "" {
+		return
+	}
+	fileName := strings.NewReplacer("/", "_", " ", "_").Replace(t.Name() + "_" + name)
+	if err := os.WriteFile(filepath.Join(directory, fileName), data, 0o644); err != nil {
+		t.Error(err)
+	}
+}
+
+// saveLogOnCleanup saves the log of observed as an artifact when the test ends.
+func saveLogOnCleanup(t *testing.T, observed *recording) {
+	t.Cleanup(func() { saveArtifact(t, observed.player.name+".log", []byte(observed.formatLog(math.MaxInt))) })
+}
+
+// pollUntil reports whether condition became true within timeout.
+func pollUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}

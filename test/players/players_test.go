@@ -1,0 +1,162 @@
+package players
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/watchpage"
+)
+
+// player describes one HLS client and its settings.
+type player struct {
+	name string
+	// library is the script that a browser player loads, if any.
+	library string
+	// script starts a browser player. Its variables are video and url.
+	script string
+	// snippetHeading replaces script with the snippet under this heading of docs/players.md.
+	snippetHeading string
+	// startCommand starts a player that is not a browser.
+	startCommand func(t *testing.T, joinURL string, observed *recording)
+	isWatchPage  bool
+	// isUnclocked marks a player that decodes segments as fast as they arrive.
+	isUnclocked bool
+}
+
+const (
+	hlsJSLibrary   = "../../internal/watchpage/assets/hls.min.js"
+	shakaLibrary   = "node_modules/shaka-player/dist/shaka-player.compiled.js"
+	videoJSLibrary = "node_modules/video.js/dist/video.min.js"
+)
+
+var (
+	defaultHLSJS = player{name: "hls.js default", library: hlsJSLibrary, script: `
+		const hls = new Hls();
+		hls.on(Hls.Events.ERROR, (_, error) => console.warn(error.details, error.fatal ? 'fatal' : ''));
+		hls.attachMedia(video);
+		hls.loadSource(url);`}
+	defaultShaka = player{name: "Shaka default", library: shakaLibrary, script: `
+		const player = new shaka.Player();
+		player.addEventListener('error', ({detail}) => console.warn('error', detail.code, 'severity', detail.severity));
+		await player.attach(video);
+		await player.load(url);`}
+	defaultVideoJS = player{name: "video.js default", library: videoJSLibrary, script: `
+		videojs(video).src({src: url, type: 'application/x-mpegURL'});`}
+
+	documentedHLSJS   = player{name: "hls.js documented", library: hlsJSLibrary, snippetHeading: "hls.js"}
+	documentedShaka   = player{name: "Shaka documented", library: shakaLibrary, snippetHeading: "Shaka Player"}
+	documentedVideoJS = player{name: "video.js documented", library: videoJSLibrary, snippetHeading: "video.js"}
+
+	watchPage      = player{name: "watch page", isWatchPage: true}
+	chromiumNative = player{name: "Chromium native", script: `video.src = url;`}
+	ffmpeg         = player{name: "ffmpeg", startCommand: startFFmpegPlayer, isUnclocked: true}
+	gstreamer      = player{name: "GStreamer", startCommand: startGStreamerPlayer}
+
+	defaultPlayers    = []player{defaultHLSJS, defaultShaka, defaultVideoJS}
+	documentedPlayers = []player{documentedHLSJS, documentedShaka, documentedVideoJS, watchPage}
+	// singleHostPlayers never fail over to a backup variant.
+	singleHostPlayers = []player{chromiumNative, ffmpeg, gstreamer}
+)
+
+// viewer is a running player.
+type viewer struct {
+	*recording
+	// tab is nil for a player that is not a browser.
+	tab context.Context
+}
+
+// startViewers starts each of players on joinURL. It does not wait for playback.
+func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
+	t.Helper()
+	browser := startBrowser(t)
+	var viewers []viewer
+	for _, kind := range players {
+		started := viewer{recording: &recording{player: kind}}
+		saveLogOnCleanup(t, started.recording)
+		if kind.startCommand != nil {
+			kind.startCommand(t, joinURL, started.recording)
+		} else {
+			server := httptest.NewServer(newPageHandler(t, kind, joinURL))
+			t.Cleanup(server.Close)
+			started.tab = openTab(t, browser, server.URL, started.recording)
+		}
+		viewers = append(viewers, started)
+	}
+	return viewers
+}
+
+// newPageHandler serves a page that plays joinURL with kind.
+func newPageHandler(t *testing.T, kind player, joinURL string) http.Handler {
+	t.Helper()
+	if kind.isWatchPage {
+		return watchpage.NewHandler(watchpage.Options{Stream: streamName, Edges: []watchpage.Edge{{Name: "home", URL: getOrigin(t, joinURL)}}})
+	}
+	mux := http.NewServeMux()
+	page := `<!doctype html><link rel="icon" href="data:,"><video autoplay muted width="640" height="360"></video>`
+	if kind.library != "" {
+		if _, err := os.Stat(kind.library); err != nil {
+			skipMissing(t, kind.library+" (run npm ci --prefix test/players)")
+		}
+		mux.HandleFunc("/library.js", func(writer http.ResponseWriter, request *http.Request) { http.ServeFile(writer, request, kind.library) })
+		page += `<script src="library.js"></script>`
+	}
+	script := kind.script
+	if kind.snippetHeading != "" {
+		script = readSnippet(t, kind.snippetHeading)
+	}
+	page += fmt.Sprintf("<script type=module>const video = document.querySelector('video'), url = %q;\n%s</script>", joinURL, script)
+	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, page) })
+	return mux
+}
+
+// getOrigin returns the scheme and host of rawURL.
+func getOrigin(t *testing.T, rawURL string) string {
+	t.Helper()
+	parsed, err := url.Parse(rawURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed.Scheme + "://" + parsed.Host
+}
+
+// startFFmpegPlayer derives the position from the count of decoded video frames.
+func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
+	frameCount := 0
+	arguments := strings.Fields("-hide_banner -nostdin -nostats -threads 1 -i " + joinURL + " -vsync passthrough -max_interleave_delta 1 -flush_packets 1 -f framecrc -")
+	startProcess(t, func(line string) {
+		switch {
+		case strings.HasPrefix(line, "0,"):
+			frameCount++
+			observed.addSample(positionSample{time.Now(), float64(frameCount) / frameRate})
+		case !strings.HasPrefix(line, "1,") && !strings.Contains(line, "Skip ("):
+			observed.logf("%s", line)
+		}
+	}, "ffmpeg", arguments...)
+}
+
+var gstreamerFramePattern = regexp.MustCompile(`last-message = chain .* pts: (\d+):(\d+):([\d.]+)`)
+
+// startGStreamerPlayer takes the position from the frames that reach a clocked video sink.
+func startGStreamerPlayer(t *testing.T, joinURL string, observed *recording) {
+	startProcess(t, func(line string) {
+		if match := gstreamerFramePattern.FindStringSubmatch(line); match != nil {
+			seconds := 0.0
+			for _, field := range match[1:] {
+				value, _ := strconv.ParseFloat(field, 64)
+				seconds = seconds*60 + value
+			}
+			observed.addSample(positionSample{time.Now(), seconds})
+		} else if !strings.HasPrefix(line, "/Gst") {
+			observed.logf("%s", line)
+		}
+	}, "gst-launch-1.0", "-v", "playbin3", "uri="+joinURL, "video-sink=fakesink sync=true silent=false", "audio-sink=fakesink sync=true")
+}

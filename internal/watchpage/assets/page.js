@@ -54,6 +54,7 @@ function renderStatus(player) {
   // The rendition's name is the directory of its media playlist.
   const rendition = hls?.levels[hls.currentLevel]?.uri.split('/').at(-2) ?? '';
   const delaySeconds = hls?.playingDate && state !== 'ended' ? (Date.now() - hls.playingDate.getTime()) / 1000 : null;
+  /** @type {Record<string, string>} */
   const messages = { joining: player.problem, buffering: 'Waiting for video', ended: 'The stream has ended.' };
 
   document.getElementById('state').dataset.state = state;

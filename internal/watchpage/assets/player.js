@@ -3,7 +3,8 @@
 /** @typedef {{name: string, url: string}} Edge */
 /** @typedef {{url: string, playlist: string}} Session A multivariant playlist and its final URL. */
 
-const JOIN_TIMEOUT_MS = 3000;
+// An edge may hold a join for 3 s while it ramps admissions.
+const JOIN_TIMEOUT_MS = 5000;
 const JOIN_RETRY_MS = 1000;
 const ENDED_RETRY_MS = 5000;
 const MINIMUM_FAILOVER_INTERVAL_MS = 200;
@@ -19,9 +20,10 @@ const isEdgeFailure = (status) => !status || status >= 500;
 
 /**
  * @param {number} maxTimeToFirstByteMs
- * @returns {object} An hls.js load policy that retries edge failures without limit.
+ * @returns {import('hls.js').LoadPolicy} A policy that retries edge failures without limit.
  */
 function createLoadPolicy(maxTimeToFirstByteMs) {
+  /** @type {import('hls.js').RetryConfig} */
   const retry = {
     maxNumRetry: Infinity, retryDelayMs: 250, maxRetryDelayMs: 250,
     shouldRetry: (_config, _count, _isTimeout, response) => isEdgeFailure(response?.code),
@@ -31,13 +33,16 @@ function createLoadPolicy(maxTimeToFirstByteMs) {
 
 /**
  * @param {Session} session
- * @returns {Function} An hls.js playlist loader that reuses session instead of joining again.
+ * @returns {import('hls.js').PlaylistLoaderConstructor} A loader that reuses session instead of joining again.
  */
 function createSessionLoader(session) {
-  return class extends Hls.DefaultConfig.loader {
+  const DefaultLoader = /** @type {import('hls.js').PlaylistLoaderConstructor} */ (Hls.DefaultConfig.loader);
+  return class extends DefaultLoader {
+    /** @type {import('hls.js').Loader<import('hls.js').PlaylistLoaderContext>['load']} */
     load(context, config, callbacks) {
       if (context.type === 'manifest') {
-        callbacks.onSuccess({ url: session.url, data: session.playlist }, this.stats, context, null);
+        // Loaders must complete asynchronously.
+        queueMicrotask(() => callbacks.onSuccess({ url: session.url, data: session.playlist }, this.stats, context, null));
       } else {
         super.load(context, config, callbacks);
       }
@@ -128,6 +133,7 @@ export class LivePlayer {
       fragLoadPolicy: createLoadPolicy(1500),
       keyLoadPolicy: createLoadPolicy(1500),
       liveSyncOnStallIncrease: 0,
+      liveSyncDurationCount: 3,
       liveMaxLatencyDurationCount: 10,
       maxLiveSyncPlaybackRate: 1.05,
       backBufferLength: 30,

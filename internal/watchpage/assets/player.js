@@ -133,7 +133,8 @@ export class LivePlayer {
       fragLoadPolicy: createLoadPolicy(1500),
       keyLoadPolicy: createLoadPolicy(1500),
       liveSyncOnStallIncrease: 0,
-      liveSyncDurationCount: 3,
+      // Leaves 2.5 segments in the buffer when one arrives, which outlasts a timeout.
+      liveSyncDurationCount: 3.5,
       liveMaxLatencyDurationCount: 10,
       maxLiveSyncPlaybackRate: 1.05,
       backBufferLength: 30,

@@ -21,6 +21,8 @@ type commandLine struct {
 
 	Node nodeCommand `cmd:"" help:"Run one node in the foreground. SIGTERM drains it, and SIGHUP reloads the cluster file."`
 
+	Publish publishCommand `cmd:"" help:"Accept HLS push from an encoder and publish it to the origins. SIGHUP reloads the cluster file."`
+
 	Status statusCommand `cmd:"" help:"Show the live tree, problems first."`
 
 	Topology topologyCommand `cmd:"" help:"Print each node's ranked parents without contacting a node."`

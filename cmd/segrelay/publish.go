@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/segrelay/segrelay/internal/publisher"
+)
+
+type publishCommand struct {
+	configFlag
+	Listen        string `default:"127.0.0.1:8439" env:"SEGRELAY_LISTEN" placeholder:"HOST:PORT" help:"Address for HLS push, status and metrics. Any address but loopback needs TLS and ingest tokens."`
+	DataDirectory string `name:"data-dir" required:"" env:"SEGRELAY_DATA_DIR" placeholder:"DIR" help:"Directory for the publisher's identity and spool."`
+	RequireToken  bool   `env:"SEGRELAY_REQUIRE_TOKEN" help:"Require ingest tokens on loopback too, such as behind a local reverse proxy."`
+}
+
+func (c publishCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	reloads := notifyReload()
+	server, err := publisher.Start(publisher.Options{
+		ConfigPath: c.Config, ListenAddress: c.Listen, DataDirectory: c.DataDirectory, RequireToken: c.RequireToken, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	logger.Info("publisher started", "ingest_url", server.URL()+"/ingest/{stream}/", "version", getVersion())
+	for {
+		select {
+		case <-reloads:
+			if err := server.Reload(); err != nil {
+				logger.Error("reload failed; the previous cluster file stays in use", "error", err)
+			} else {
+				logger.Info("reloaded the cluster file")
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package publisher
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	maxRequestCountPerStream = 256
+	// maxHeldBytes bounds the bodies in memory over all streams. Above it, only
+	// the streams that hold more than an equal share are refused.
+	maxHeldBytes = 2 << 30
+	// readIdleTimeout bounds the silence within a body. ffmpeg opens the
+	// initialization section's request one segment duration before it writes it.
+	readIdleTimeout = 30 * time.Second
+)
+
+// serveIngest serves /ingest/{stream}/{path}. It ignores the request's context,
+// because ffmpeg closes the connection without reading the response.
+func (p *Publisher) serveIngest(writer http.ResponseWriter, request *http.Request) {
+	name, path, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, ingestPrefix), "/")
+	err := p.authorizeStream(request, name)
+	switch {
+	case err != nil:
+	case request.Method == http.MethodDelete:
+	case request.Method == http.MethodPut || request.Method == http.MethodPost:
+		err = p.acceptUpload(writer, request, name, path)
+	default:
+		writeRefusal(writer, &refusal{status: http.StatusMethodNotAllowed, error: errors.New("expected PUT, POST or DELETE")})
+		return
+	}
+	if err == nil {
+		return
+	}
+	refused := asRefusal(err)
+	if refused.error == errNoCredentials && request.Header.Get("Expect") != "" {
+		// ffmpeg asks for the challenge in this way before each upload with Basic credentials.
+		writeRefusal(writer, refused)
+	} else if segment.ValidateName(name) != nil {
+		p.rejectUpload(writer, "", request.URL.Path, refused)
+	} else {
+		p.rejectUpload(writer, name, path, refused)
+	}
+}
+
+func (p *Publisher) rejectUpload(writer http.ResponseWriter, stream, path string, refused *refusal) {
+	p.metrics.rejectedUploads.WithLabelValues(string(refused.reason)).Inc()
+	p.problems.reportRejection(stream, path, refused)
+	writeRefusal(writer, refused)
+}
+
+func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Request, name, path string) error {
+	if err := sealing.ValidatePath(path); err != nil {
+		return &refusal{http.StatusBadRequest, reasonInvalidName, err}
+	}
+	target, err := p.acquireStream(name)
+	if err != nil {
+		return err
+	}
+	defer p.releaseStream(target)
+
+	var upload sealing.Upload
+	target.update(func(policy *sealing.Stream, now time.Time) { upload = policy.BeginUpload(path, now) })
+	reader := &bodyReader{controller: http.NewResponseController(writer), owner: target}
+	defer reader.releaseBytes()
+	data, err := reader.readBody(request, p.getSizeLimit(path))
+	isPlaylist := err == nil && sealing.IsPlaylist(path, data)
+	var parsed sealing.Playlist
+	if isPlaylist {
+		parsed, err = sealing.ParsePlaylist(name, path, data)
+	}
+	target.update(func(policy *sealing.Stream, now time.Time) {
+		switch {
+		case err != nil:
+			policy.FailUpload(upload, now)
+		case isPlaylist:
+			err = policy.CompletePlaylist(upload, parsed, now)
+		default:
+			policy.CompleteFile(upload, data, now)
+		}
+	})
+	switch {
+	case errors.Is(err, sealing.ErrUnsupported):
+		return &refusal{http.StatusUnprocessableEntity, reasonUnsupported, err}
+	case err == nil:
+		p.metrics.uploads.Inc()
+		p.metrics.uploadedBytes.Add(float64(len(data)))
+	}
+	return err
+}
+
+func (p *Publisher) getSizeLimit(path string) int64 {
+	if sealing.HasPlaylistExtension(path) {
+		return sealing.MaxPlaylistSize
+	}
+	return min(int64(p.cluster.Load().Ingest.MaxSegmentSize), segment.MaxBodySize)
+}
+
+// bodyReader reads one request body within the idle timeout and the memory limit.
+type bodyReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+	owner      *stream
+	byteCount  int
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if r.owner.publisher.heldBytes.Load() > maxHeldBytes && r.owner.heldBytes.Load() > maxHeldBytes/maxStreamCount*4 {
+		return 0, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("the publisher holds more than its limit of %d bytes", maxHeldBytes)}
+	}
+	_ = r.controller.SetReadDeadline(time.Now().Add(readIdleTimeout)) // A closed connection also fails the Read.
+	byteCount, err := r.body.Read(buffer)
+	r.byteCount += byteCount
+	r.owner.addHeldBytes(byteCount)
+	return byteCount, err
+}
+
+func (r *bodyReader) releaseBytes() { r.owner.addHeldBytes(-r.byteCount) }
+
+// readBody returns the complete, non-empty body of request.
+func (r *bodyReader) readBody(request *http.Request, sizeLimit int64) ([]byte, error) {
+	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, &refusal{http.StatusUnsupportedMediaType, reasonUnsupported, fmt.Errorf("Content-Encoding %.40q is not supported", encoding)}
+	}
+	if request.Header.Get("Content-Range") != "" {
+		return nil, &refusal{http.StatusBadRequest, reasonUnsupported, errors.New("Content-Range is not supported: send each file in one request")}
+	}
+	var data []byte
+	var err error
+	if request.ContentLength <= sizeLimit {
+		r.body = io.LimitReader(request.Body, sizeLimit+1)
+		data, err = io.ReadAll(r)
+	}
+	if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
+		return nil, refused
+	}
+	switch {
+	case err != nil:
+		return nil, &refusal{http.StatusBadRequest, reasonTruncated, fmt.Errorf("the body is truncated after %d bytes: %w", len(data), err)}
+	case max(request.ContentLength, int64(len(data))) > sizeLimit:
+		return nil, &refusal{http.StatusRequestEntityTooLarge, reasonTooLarge, fmt.Errorf("the body exceeds the limit of %d bytes", sizeLimit)}
+	case len(data) == 0:
+		return nil, errors.New("the body is empty")
+	}
+	return data, nil
+}

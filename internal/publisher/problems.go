@@ -1,0 +1,135 @@
+package publisher
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// reason classifies a rejected upload. It is a metric label.
+type reason string
+
+const (
+	reasonInvalidName  reason = "invalid_name"
+	reasonUnauthorized reason = "unauthorized"
+	reasonTooLarge     reason = "too_large"
+	reasonTruncated    reason = "truncated"
+	reasonMalformed    reason = "malformed"
+	reasonUnsupported  reason = "unsupported"
+	reasonOverload     reason = "overload"
+	// reasonUnusable marks input that was accepted and later could not be published.
+	reasonUnusable reason = "unusable"
+)
+
+// refusal is an error with its HTTP status.
+type refusal struct {
+	status int
+	reason reason
+	error
+}
+
+func asRefusal(err error) *refusal {
+	if refused, ok := errors.AsType[*refusal](err); ok {
+		return refused
+	}
+	return &refusal{http.StatusBadRequest, reasonMalformed, err}
+}
+
+const (
+	// maxProblemCount bounds the problems kept per reason, so that a flood of one kind hides no other.
+	maxProblemCount = 10
+	// maxLoggedPerSecond bounds the log lines per reason.
+	maxLoggedPerSecond = 20
+	maxProblemPathSize = 200
+)
+
+// Problem is a rejected upload, or accepted input that could not be published.
+type Problem struct {
+	Time   time.Time `json:"time"`
+	Stream string    `json:"stream,omitempty"`
+	Path   string    `json:"path,omitempty"`
+	// Status is the HTTP status of a rejected upload.
+	Status  int    `json:"status,omitempty"`
+	Reason  string `json:"reason"`
+	Message string `json:"message"`
+}
+
+// problemLog logs problems and keeps the newest for the status, because encoders ignore responses.
+type problemLog struct {
+	logger *slog.Logger
+
+	mu       sync.Mutex
+	byReason map[reason]*problemHistory
+}
+
+type problemHistory struct {
+	newest      []Problem
+	totalCount  uint64
+	loggedCount int // since loggedSince
+	loggedSince time.Time
+}
+
+func newProblemLog(logger *slog.Logger) *problemLog {
+	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}}
+}
+
+// reportRejection records a refused request for path. stream is empty if its name is invalid.
+func (l *problemLog) reportRejection(stream, path string, refused *refusal) {
+	path = path[:min(len(path), maxProblemPathSize)]
+	if l.add(Problem{Stream: stream, Path: path, Status: refused.status, Reason: string(refused.reason), Message: refused.Error()}) {
+		l.logger.Warn("upload rejected", "stream", stream, "path", path, "status", refused.status, "error", refused.Error())
+	}
+}
+
+func (l *problemLog) reportProblem(stream, message string) {
+	if l.add(Problem{Stream: stream, Reason: string(reasonUnusable), Message: message}) {
+		l.logger.Warn("input problem", "stream", stream, "problem", message)
+	}
+}
+
+// add stores problem and reports whether the rate limit permits a log line.
+func (l *problemLog) add(problem Problem) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	problem.Time = time.Now()
+	history := l.byReason[reason(problem.Reason)]
+	if history == nil {
+		history = &problemHistory{}
+		l.byReason[reason(problem.Reason)] = history
+	}
+	history.totalCount++
+	history.newest = append(history.newest[max(0, len(history.newest)+1-maxProblemCount):], problem)
+	if problem.Time.Sub(history.loggedSince) >= time.Second {
+		history.loggedSince, history.loggedCount = problem.Time, 0
+	}
+	history.loggedCount++
+	return history.loggedCount <= maxLoggedPerSecond
+}
+
+// countRejections returns the number of rejected uploads since the start.
+func (l *problemLog) countRejections() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var count uint64
+	for kind, history := range l.byReason {
+		if kind != reasonUnusable {
+			count += history.totalCount
+		}
+	}
+	return count
+}
+
+// listProblems returns the kept problems, newest first.
+func (l *problemLog) listProblems() []Problem {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	problems := []Problem{}
+	for _, history := range l.byReason {
+		problems = append(problems, history.newest...)
+	}
+	slices.SortFunc(problems, func(a, b Problem) int { return b.Time.Compare(a.Time) })
+	return problems
+}

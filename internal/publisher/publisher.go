@@ -1,0 +1,146 @@
+// Package publisher accepts HLS push from encoders and publishes it to the
+// origins as sealed segments. Package sealing makes the decisions, and package
+// replication holds the spool and the epochs; this package does the HTTP and
+// the concurrency around them.
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	maxStreamCount = 256
+	// idleTimeout is how long a stream stays in memory after its last request.
+	idleTimeout = 10 * time.Minute
+)
+
+// replicator is the part of replication.Client that a Publisher uses.
+type replicator interface {
+	Claim(stream string) (replication.Grant, bool)
+	Changed() <-chan struct{}
+	Publish(*segment.Segment) error
+	Takeover(ctx context.Context, stream string) error
+	Status() map[string]replication.StreamStatus
+	Origins() []replication.OriginStatus
+	SpoolError() error
+}
+
+// Publisher is the HTTP handler of a publisher and the streams behind it.
+type Publisher struct {
+	replicator replicator
+	snapshots  snapshotStore
+	logger     *slog.Logger
+	metrics    *metrics
+	problems   *problemLog
+	handler    http.Handler
+	// requiresToken is true if requests need a stream's ingest token.
+	requiresToken bool
+	cluster       atomic.Pointer[config.Cluster]
+	// heldBytes is the sum of stream.heldBytes.
+	heldBytes atomic.Int64
+
+	closing chan struct{}
+	workers sync.WaitGroup
+
+	mu       sync.Mutex
+	streams  map[string]*stream
+	isClosed bool
+}
+
+// newPublisher resumes the streams that have a snapshot in options.DataDirectory.
+func newPublisher(options Options, cluster *config.Cluster, origins replicator, problems *problemLog, registry *prometheus.Registry) (*Publisher, error) {
+	publisher := &Publisher{
+		replicator: origins, snapshots: snapshotStore{filepath.Join(options.DataDirectory, "encoders")},
+		logger: options.Logger, problems: problems, requiresToken: options.RequireToken,
+		closing: make(chan struct{}), streams: map[string]*stream{},
+	}
+	publisher.cluster.Store(cluster)
+	publisher.metrics = newMetrics(registry, publisher.getStatus)
+	publisher.handler = publisher.newHandler(registry)
+	names, err := publisher.snapshots.prepare(time.Now())
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		// The limit on streams is the only error. Such a stream resumes at its next upload.
+		if resumed, err := publisher.acquireStream(name); err == nil {
+			publisher.releaseStream(resumed)
+		}
+	}
+	return publisher, nil
+}
+
+// ServeHTTP serves ingest, status, metrics and the operator's actions.
+func (p *Publisher) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	p.handler.ServeHTTP(writer, request)
+}
+
+// close publishes what can be sealed and stops every stream.
+func (p *Publisher) close() {
+	p.mu.Lock()
+	p.isClosed = true
+	p.mu.Unlock()
+	close(p.closing)
+	p.workers.Wait()
+}
+
+// acquireStream returns the stream called name, which stays in memory until releaseStream.
+func (p *Publisher) acquireStream(name string) (*stream, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	acquired := p.streams[name]
+	switch {
+	case p.isClosed:
+		return nil, &refusal{http.StatusServiceUnavailable, reasonOverload, errors.New("the publisher is shutting down")}
+	case acquired == nil && len(p.streams) >= maxStreamCount:
+		return nil, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("the publisher already has the maximum of %d streams", maxStreamCount)}
+	case acquired == nil:
+		acquired = newStream(name, p)
+		p.streams[name] = acquired
+		p.workers.Go(acquired.run)
+	case acquired.requestCount >= maxRequestCountPerStream:
+		return nil, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("stream %s already has the maximum of %d requests in flight", name, maxRequestCountPerStream)}
+	}
+	acquired.requestCount++
+	return acquired, nil
+}
+
+func (p *Publisher) releaseStream(released *stream) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	released.requestCount--
+	released.releasedAt = time.Now()
+}
+
+// removeIfIdle removes idle from the table if it had no request for timeout, and reports whether it did.
+func (p *Publisher) removeIfIdle(idle *stream, timeout time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if idle.requestCount > 0 || time.Since(idle.releasedAt) < timeout {
+		return false
+	}
+	delete(p.streams, idle.name)
+	return true
+}
+
+func (p *Publisher) listStreams() []*stream {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Values(p.streams))
+}

@@ -1,0 +1,111 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/segrelay/segrelay/internal/publisher/sealing"
+)
+
+const ingestPrefix = "/ingest/"
+
+func (p *Publisher) newHandler(gatherer prometheus.Gatherer) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.Handle("GET /v1/status", p.requireMonitor(http.HandlerFunc(p.serveStatus)))
+	mux.Handle("GET /metrics", p.requireMonitor(promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})))
+	mux.Handle("POST /v1/streams/{stream}/end", p.serveAction("end", (*stream).end))
+	mux.Handle("POST /v1/streams/{stream}/takeover", p.serveAction("takeover", (*stream).takeOver))
+	// Without this, any web page could post to a publisher on the browser's loopback interface.
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Uploads bypass the mux, which would redirect a path with ".." instead of refusing it.
+		if strings.HasPrefix(request.URL.Path, ingestPrefix) {
+			p.serveIngest(writer, request)
+			return
+		}
+		if request.Method == http.MethodPut {
+			p.rejectUpload(writer, "", request.URL.Path, &refusal{http.StatusNotFound, reasonInvalidName, errors.New("expected the path /ingest/{stream}/{file}")})
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	}))
+}
+
+func writeRefusal(writer http.ResponseWriter, refused *refusal) {
+	switch refused.status {
+	case http.StatusUnauthorized:
+		writer.Header().Set("WWW-Authenticate", `Basic realm="segrelay"`)
+	case http.StatusMethodNotAllowed:
+		writer.Header().Set("Allow", "PUT, POST, DELETE")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		writer.Header().Set("Retry-After", "1")
+	}
+	http.Error(writer, refused.Error(), refused.status)
+}
+
+// serveAction serves an operator's action on one stream.
+func (p *Publisher) serveAction(actionName string, action func(*stream, context.Context) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		name := request.PathValue("stream")
+		err := p.authorizeStream(request, name)
+		var target *stream
+		if err == nil {
+			target, err = p.acquireStream(name)
+		}
+		if err == nil {
+			err = action(target, request.Context())
+			p.releaseStream(target)
+		}
+		if err != nil {
+			writeRefusal(writer, asRefusal(err))
+			return
+		}
+		p.logger.Info("operator action", "action", actionName, "stream", name)
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+// end publishes EXT-X-ENDLIST without the grace period.
+func (s *stream) end(ctx context.Context) error {
+	if len(s.publisher.replicator.Status()[s.name].Renditions) == 0 {
+		return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher has not published stream %s; address the active publisher", s.name)}
+	}
+	var ended <-chan struct{}
+	s.update(func(policy *sealing.Stream, now time.Time) {
+		policy.RequestEnd(now)
+		if s.ended == nil {
+			s.ended = make(chan struct{})
+		}
+		ended = s.ended
+	})
+	select {
+	case <-ended:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(sealing.EndTimeout):
+		return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher is the standby of stream %s (%s); address the active publisher",
+			s.name, s.publisher.replicator.Status()[s.name].StandbyReason)}
+	}
+}
+
+// takeOver makes this publisher the writer although another one is active.
+func (s *stream) takeOver(ctx context.Context) error {
+	s.mu.Lock()
+	isSupplied := s.policy.IsSupplied(time.Now())
+	s.mu.Unlock()
+	if !isSupplied {
+		return &refusal{status: http.StatusConflict, error: fmt.Errorf("no encoder is pushing stream %s to this publisher", s.name)}
+	}
+	if err := s.publisher.replicator.Takeover(ctx, s.name); err != nil {
+		return &refusal{status: http.StatusServiceUnavailable, error: err}
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package sealing
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// settleDelay is how long pairing waits when a body may belong to another
+// encoder process, so that the upload which would show this can arrive.
+// Regular uploads never wait.
+const settleDelay = 200 * time.Millisecond
+
+// pairEntries pairs every pending entry whose body and resources have arrived.
+func (s *Stream) pairEntries(now time.Time) {
+	for _, current := range s.listSources() {
+		current.reviewCandidate(&s.files, now)
+		currentRun := current.getCurrentRun()
+		if currentRun == nil {
+			continue
+		}
+		for _, pending := range currentRun.entries {
+			if pending.state == statePending && !pending.isGap {
+				s.pairEntry(current, currentRun, pending, now)
+			}
+		}
+		if currentRun.isSuppressed {
+			current.dropReadyBefore(now.Add(1))
+		}
+	}
+}
+
+func (s *Stream) pairEntry(owner *source, current *run, pending *entry, now time.Time) {
+	body := s.files.files[pending.path]
+	if body == nil || s.files.isUploading(pending.path, body.order, math.MaxUint64) {
+		// The first listing of a source may name segments from before this process started.
+		if current.restart != nil || pending.listedOrder != current.firstOrder {
+			s.reportPending(pending, fmt.Errorf("segment %s is listed in %s but was not uploaded", pending.path, owner.path), now)
+		}
+		return
+	}
+	delay, isUsable := s.computePairingDelay(current, pending, body)
+	if !isUsable || now.Sub(getLaterTime(pending.listedAt, body.completedAt)) < delay {
+		return
+	}
+	resources, err := s.collectResources(current, pending, body, now)
+	if err != nil {
+		s.reportPending(pending, fmt.Errorf("segment %s cannot be published: %w", pending.path, err), now)
+		return
+	}
+	s.files.remove(pending.path)
+	pending.state, pending.isPaired, pending.readyAt = stateReady, true, now
+	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.startedAt, resources
+	current.wasIrregular = isEarlyBody(pending, body) || isLateBody(pending, body)
+	if current.firstBodyOrder == 0 {
+		current.firstBodyOrder = body.order
+	}
+	s.pairedAt = now
+	s.measureSource(owner, pending)
+}
+
+// computePairingDelay decides whether body can be the segment that pending
+// lists, and how long to wait first for an upload that contradicts it.
+func (s *Stream) computePairingDelay(current *run, pending *entry, body *file) (delay time.Duration, isUsable bool) {
+	if current.restart == nil || body.order > current.firstOrder {
+		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && !current.wasIrregular {
+			return settleDelay, true
+		}
+		return 0, true
+	}
+	// The body precedes the first listing after a restart, so either process may have sent it.
+	precedesFirstBody := current.firstBodyOrder == 0 || body.order < current.firstBodyOrder
+	switch {
+	case pending.listedOrder != current.firstOrder:
+		return 0, !precedesFirstBody
+	case pending.number == current.restart.lastNumber+1 && isEarlyBody(pending, body):
+		return 0, false // The old process sent it and died before it could list it.
+	case precedesFirstBody && current.firstBodyOrder != 0:
+		return s.getReorderTimeout(), true
+	}
+	return settleDelay, true
+}
+
+// isEarlyBody reports whether body arrived most of a segment duration before a live encoder would send it.
+func isEarlyBody(pending *entry, body *file) bool {
+	return pending.listedAt.Sub(body.completedAt) > pending.followingDuration+pending.duration*3/4
+}
+
+// isLateBody reports whether body began more than half a segment duration after its entry was listed.
+func isLateBody(pending *entry, body *file) bool {
+	return body.startedAt.Sub(pending.listedAt) > pending.duration/2
+}
+
+func (s *Stream) reportPending(pending *entry, problem error, now time.Time) {
+	if !pending.isReported && now.Sub(pending.listedAt) > 2*s.getReorderTimeout() {
+		pending.isReported = true
+		s.reportProblem("%v", problem)
+	}
+}
+
+// collectResources returns the initialization section and the keys of pending.
+func (s *Stream) collectResources(current *run, pending *entry, body *file, now time.Time) (entryResources, error) {
+	findResource := func(kind, path string) (*segment.Resource, error) {
+		if path == "" {
+			return nil, nil
+		}
+		stored := s.files.files[path]
+		switch {
+		case stored == nil:
+			return nil, fmt.Errorf("its %s %s was not uploaded; restart the encoder or have it resend the file", kind, path)
+		case len(stored.data) > maxResourceSize:
+			return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
+		case s.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)):
+			return nil, fmt.Errorf("the upload of its %s %s has not finished", kind, path)
+		case current.restart != nil && stored.order < current.restart.lastOrder && now.Sub(current.startedAt) < s.getReorderTimeout():
+			return nil, fmt.Errorf("the restarted encoder may still replace its %s %s", kind, path)
+		}
+		s.files.useAsResource(stored, now)
+		return &segment.Resource{Extension: getExtension(path), Data: stored.data}, nil
+	}
+	findKeys := func(listedKeys []listedKey) (keys []segment.Key, err error) {
+		for _, listed := range listedKeys {
+			resource, err := findResource("key", listed.path)
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, segment.Key{Attributes: listed.attributes, Resource: resource})
+		}
+		return keys, nil
+	}
+
+	var resources entryResources
+	var err error
+	if resources.init, err = findResource("initialization section", pending.initPath); err != nil {
+		return resources, err
+	}
+	if resources.initKeys, err = findKeys(pending.initKeys); err != nil {
+		return resources, err
+	}
+	resources.keys, err = findKeys(pending.keys)
+	return resources, err
+}
+
+// measureSource updates what a synthesised multivariant playlist says about owner.
+func (s *Stream) measureSource(owner *source, paired *entry) {
+	owner.isSubtitles = strings.HasSuffix(strings.ToLower(paired.path), "vtt")
+	// A short final segment is mostly container overhead, so it does not raise a known peak.
+	if owner.peakBitrate > 0 && paired.duration < owner.targetDuration/4 {
+		return
+	}
+	if bitrate := int(8 * float64(len(paired.body)) / max(paired.duration.Seconds(), 0.1)); bitrate > owner.peakBitrate {
+		owner.peakBitrate = bitrate + bitrate/10 // The margin avoids a new playlist for each small increase.
+		s.multivariant = nil
+	}
+}

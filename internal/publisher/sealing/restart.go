@@ -1,0 +1,104 @@
+package sealing
+
+// comparison describes how a listing relates to a run.
+//
+// A listing that does not advance is either a delayed upload or the first after
+// a restart with the same names and numbers, and its text can be the same in
+// both cases. Only a restart also uploads the bodies again, so bodies decide.
+// See journal/encoder-restart.md.
+type comparison struct {
+	listedCount int
+	// advances and regresses compare the last numbers.
+	advances, regresses bool
+	// isDisjoint: the listing starts after the run's last number.
+	isDisjoint bool
+	// hasShrunk: the listing is shorter than the previous one, as in a new encoder process.
+	hasShrunk bool
+	// isDistant: the numbers jump further than any reordering explains.
+	isDistant bool
+	// resumesAfterEnd: the run has EXT-X-ENDLIST and the listing does not.
+	resumesAfterEnd bool
+
+	// hasConflict: a number has another path, duration or time than in the run.
+	hasConflict, hasPathConflict bool
+	// hasConflictingBody: the body of such an entry has arrived.
+	hasConflictingBody bool
+	// hasBody: some listed body has arrived and is unconsumed.
+	hasBody bool
+	// matchCount counts the entries that the run has with the same values.
+	matchCount int
+	// reuploadCount counts those whose body was paired and then arrived again.
+	reuploadCount int
+	// hasChangedBody: such a body differs from the paired one.
+	hasChangedBody bool
+}
+
+func compareListing(current *run, received *listing, files *fileStore) comparison {
+	lastNumber := current.getLastNumber()
+	result := comparison{
+		listedCount:     len(received.entries),
+		advances:        received.getLastNumber() > lastNumber,
+		regresses:       received.getLastNumber() < lastNumber,
+		isDisjoint:      received.getFirstNumber() > lastNumber,
+		hasShrunk:       len(received.entries) < current.listedCount,
+		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
+		resumesAfterEnd: current.isEnded && !received.isEnded,
+	}
+	for _, listed := range received.entries {
+		body, known := files.files[listed.path], current.findEntry(listed.number)
+		result.hasBody = result.hasBody || body != nil
+		switch {
+		case known == nil && listed.number >= current.entries[0].number && listed.number <= lastNumber:
+			result.matchCount++ // It fills a hole that an overtaking listing left.
+		case known == nil, listed.isGap, known.isGap:
+		case known.path != listed.path || known.duration != listed.duration || hasTimeConflict(known.listedEntry, listed):
+			result.hasConflict = true
+			result.hasPathConflict = result.hasPathConflict || known.path != listed.path
+			result.hasConflictingBody = result.hasConflictingBody || body != nil
+		default:
+			result.matchCount++
+			if body == nil || !known.isPaired {
+				continue
+			}
+			// The same bytes with the same program date-time are a retry.
+			isChanged := body.checksum != known.checksum
+			if isChanged || listed.programDateTime.IsZero() {
+				result.reuploadCount++
+			}
+			result.hasChangedBody = result.hasChangedBody || isChanged
+		}
+	}
+	return result
+}
+
+func hasTimeConflict(known, listed listedEntry) bool {
+	if known.programDateTime.IsZero() || listed.programDateTime.IsZero() {
+		return false
+	}
+	return known.programDateTime.Sub(listed.programDateTime).Abs() > listed.duration/2
+}
+
+// isRestart reports whether the listing is certainly from a new encoder process.
+func (c comparison) isRestart() bool {
+	switch {
+	case c.isDisjoint:
+		return c.hasShrunk || c.isDistant || c.resumesAfterEnd
+	case c.hasConflictingBody, c.hasPathConflict && c.hasBody:
+		return true
+	case c.hasChangedBody:
+		return c.regresses || c.reuploadCount == c.matchCount
+	case c.regresses:
+		// The numbers are older than the run's history, or a deterministic encoder repeated its bytes.
+		return c.matchCount == 0 && c.hasBody || c.reuploadCount >= min(2, c.listedCount)
+	case c.resumesAfterEnd:
+		return c.reuploadCount == c.listedCount
+	}
+	// Epoch numbering reused the number of an entry whose body the old process did not deliver.
+	return c.hasShrunk && c.listedCount == 1 && c.hasBody && !c.advances
+}
+
+// mayBeRestart reports whether a body that arrives later can make isRestart true.
+// It is false for a repeat of the current listing, whose names a restart may reuse.
+func (c comparison) mayBeRestart() bool {
+	return c.regresses || c.hasConflict || c.listedCount == 1
+}

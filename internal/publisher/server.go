@@ -1,0 +1,198 @@
+package publisher
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/net/netutil"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/replication"
+)
+
+const (
+	maxConnectionCount = 8192
+	// shutdownTimeout bounds each step of Close: the requests in flight, then the uploads to the origins.
+	shutdownTimeout = time.Second
+)
+
+// Options configure a publisher process.
+type Options struct {
+	ConfigPath    string
+	ListenAddress string
+	DataDirectory string
+	// RequireToken demands ingest tokens on loopback too. Any other address always does.
+	RequireToken bool
+	Logger       *slog.Logger
+}
+
+// Server is a running publisher.
+type Server struct {
+	options     Options
+	bundle      *credentials.Bundle
+	certificate atomic.Pointer[tls.Certificate] // nil without TLS
+	isPublic    bool
+	origins     *replication.Client
+	publisher   *Publisher
+	httpServer  *http.Server
+	url         string
+}
+
+// Start loads the cluster file and the spool, and serves options.ListenAddress in the background.
+func Start(options Options) (_ *Server, err error) {
+	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen address: %w", err)
+	}
+	server := &Server{options: options, isPublic: !address.IP.IsLoopback()}
+	options.RequireToken = options.RequireToken || server.isPublic
+	cluster, certificate, err := server.loadSettings()
+	if err != nil {
+		return nil, err
+	}
+	if options.RequireToken && !slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return len(stream.IngestTokenSHA256) > 0 }) {
+		return nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", options.ListenAddress, options.ConfigPath)
+	}
+	server.certificate.Store(certificate)
+	if server.bundle, err = credentials.Load(cluster.CredentialsDirectory, config.PublisherName); err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := server.openPublisher(options, cluster); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	server.serve(listener)
+	return server, nil
+}
+
+// loadSettings reads the cluster file and the ingest certificate, which is nil if the file names none.
+func (s *Server) loadSettings() (*config.Cluster, *tls.Certificate, error) {
+	cluster, err := config.Load(s.options.ConfigPath)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case cluster.Ingest.TLSCert == "" && s.isPublic:
+		return nil, nil, fmt.Errorf("%s is not a loopback address, so ingest needs TLS and a token per stream: set ingest.tls_cert, ingest.tls_key and the stream's ingest_token_sha256 in %s",
+			s.options.ListenAddress, s.options.ConfigPath)
+	case cluster.Ingest.TLSCert == "":
+		return cluster, nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(string(cluster.Ingest.TLSCert), string(cluster.Ingest.TLSKey))
+	if err != nil {
+		return nil, nil, fmt.Errorf("load ingest.tls_cert and ingest.tls_key: %w", err)
+	}
+	return cluster, &certificate, nil
+}
+
+func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err error) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	problems := newProblemLog(options.Logger)
+	var origins []replication.Origin
+	for _, node := range cluster.ListEnabledNodes(config.TierOrigin) {
+		origins = append(origins, replication.Origin{Name: node.Name, Address: node.PeerAddress, TLS: s.bundle.ClientTLS(node.Name)})
+	}
+	s.origins, err = replication.Open(replication.Options{
+		Directory: options.DataDirectory, Origins: origins,
+		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments,
+		CountRejectedUploads: problems.countRejections, Logger: options.Logger, Registerer: registry,
+	})
+	if err != nil {
+		return err
+	}
+	if s.publisher, err = newPublisher(options, cluster, s.origins, problems, registry); err != nil {
+		s.origins.Close()
+	}
+	return err
+}
+
+func (s *Server) serve(listener net.Listener) {
+	s.httpServer = &http.Server{
+		Handler:           s.publisher,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       readIdleTimeout,
+		WriteTimeout:      5 * time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
+	}
+	s.url = "http://" + listener.Addr().String()
+	listener = netutil.LimitListener(listener, maxConnectionCount)
+	if s.certificate.Load() != nil {
+		s.url = "https://" + listener.Addr().String()
+		listener = tls.NewListener(listener, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil },
+			// ffmpeg closes without reading. An unread session ticket would turn that
+			// close into a TCP reset, which discards the end of the upload.
+			SessionTicketsDisabled: true,
+		})
+	}
+	go s.httpServer.Serve(listener)
+}
+
+// URL returns the base URL of the listener.
+func (s *Server) URL() string { return s.url }
+
+// Reload applies the cluster file's ingest settings and tokens, the ingest certificate
+// and the publisher's credential bundle. After an error, the previous ones stay in use.
+func (s *Server) Reload() error {
+	cluster, certificate, err := s.loadSettings()
+	if err != nil {
+		return err
+	}
+	if (certificate == nil) != (s.certificate.Load() == nil) {
+		return errors.New("adding or removing ingest.tls_cert needs a restart")
+	}
+	if err := s.bundle.Reload(); err != nil {
+		return err
+	}
+	s.certificate.Store(certificate)
+	previous := s.publisher.cluster.Swap(cluster)
+	if !slices.EqualFunc(previous.ListEnabledNodes(config.TierOrigin), cluster.ListEnabledNodes(config.TierOrigin), func(a, b config.Node) bool {
+		return a.Name == b.Name && a.PeerAddress == b.PeerAddress
+	}) {
+		s.options.Logger.Warn("the origins changed; the publisher uses the previous ones until it restarts")
+	}
+	return nil
+}
+
+// Close finishes the requests in flight and publishes their segments. What no
+// origin received in time stays in the spool for the next start.
+func (s *Server) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) != nil {
+		s.httpServer.Close()
+	}
+	s.publisher.close()
+	for deadline := time.Now().Add(shutdownTimeout); s.hasUnpublished() && time.Now().Before(deadline); {
+		time.Sleep(tickInterval)
+	}
+	s.origins.Close()
+}
+
+func (s *Server) hasUnpublished() bool {
+	for _, stream := range s.origins.Status() {
+		for _, rendition := range stream.Renditions {
+			if stream.Role == replication.RoleActive && rendition.SealedMSN != nil && (rendition.PublishedMSN == nil || *rendition.PublishedMSN < *rendition.SealedMSN) {
+				return true
+			}
+		}
+	}
+	return false
+}

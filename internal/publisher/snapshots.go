@@ -1,0 +1,100 @@
+package publisher
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	snapshotSuffix = ".v1.json"
+	// maxSnapshotCount bounds the snapshot files. The least recently written are deleted at start.
+	maxSnapshotCount = 4 * maxStreamCount
+)
+
+// snapshotStore keeps one file per stream with what its encoder sends only once.
+// The files hold keys, so only their owner may read them.
+type snapshotStore struct {
+	directory string
+}
+
+func (s snapshotStore) getPath(stream string) string {
+	return filepath.Join(s.directory, stream+snapshotSuffix)
+}
+
+// prepare creates the directory, applies maxSnapshotCount, and returns the
+// streams whose EXT-X-ENDLIST is still withheld. Others resume at their next upload.
+func (s snapshotStore) prepare(now time.Time) ([]string, error) {
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	entries, err := os.ReadDir(s.directory)
+	if err != nil {
+		return nil, fmt.Errorf("read the data directory: %w", err)
+	}
+	var files []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	var endingStreams []string
+	for index, info := range files {
+		name, isSnapshot := strings.CutSuffix(info.Name(), snapshotSuffix)
+		switch {
+		case !isSnapshot || segment.ValidateName(name) != nil:
+		case index >= maxSnapshotCount:
+			if err := os.Remove(s.getPath(name)); err != nil {
+				return nil, fmt.Errorf("delete an old snapshot: %w", err)
+			}
+		default:
+			if restored, err := s.load(name, now); err == nil && !restored.GetEndTime().IsZero() {
+				endingStreams = append(endingStreams, name)
+			}
+		}
+	}
+	return endingStreams, nil
+}
+
+// load returns the policy of stream, which is new if the stream has no snapshot.
+func (s snapshotStore) load(stream string, now time.Time) (*sealing.Stream, error) {
+	content, err := os.ReadFile(s.getPath(stream))
+	if errors.Is(err, fs.ErrNotExist) {
+		return sealing.NewStream(stream), nil
+	}
+	var snapshot sealing.Snapshot
+	if err == nil {
+		err = json.Unmarshal(content, &snapshot)
+	}
+	var restored *sealing.Stream
+	if err == nil {
+		restored, err = sealing.RestoreStream(stream, snapshot, now)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w; the encoder must resend its multivariant playlist, initialization sections and keys", s.getPath(stream), err)
+	}
+	return restored, nil
+}
+
+func (s snapshotStore) save(stream string, snapshot sealing.Snapshot) error {
+	content, err := json.Marshal(snapshot)
+	if err == nil {
+		err = renameio.WriteFile(s.getPath(stream), content, 0o600, renameio.WithTempDir(s.directory))
+	}
+	if err != nil {
+		return fmt.Errorf("save %s: %w", s.getPath(stream), err)
+	}
+	return nil
+}

@@ -22,7 +22,11 @@ require (
 
 require golang.org/x/text v0.44.0 // indirect
 
-require pgregory.net/rapid v1.3.0
+require (
+	github.com/golang-jwt/jwt/v5 v5.3.1
+	golang.org/x/time v0.16.0
+	pgregory.net/rapid v1.3.0
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -2,22 +2,130 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/delivery"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/transport"
 )
 
+// shutdownTimeout lets the responses in progress finish at the end of a drain.
+const shutdownTimeout = 2 * time.Second
+
 // viewerRole serves the viewer port.
-type viewerRole struct{}
+type viewerRole struct {
+	isEdge  bool
+	handler *delivery.Handler
+	server  *transport.Server
+	// certificate is nil for plain HTTP.
+	certificate atomic.Pointer[tls.Certificate]
+}
 
 // startViewerRole serves n.store and n.source, and registers its shutdown with n.onClose.
-func (n *Node) startViewerRole(*config.Cluster) (*viewerRole, error) { return &viewerRole{}, nil }
+func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
+	settings, certificate, err := loadViewerSettings(cluster, n.self)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	n.onClose(cancel)
+	v := &viewerRole{isEdge: n.self.Tier == config.TierEdge}
+	v.certificate.Store(certificate)
+	v.handler = delivery.NewHandler(delivery.Options{
+		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys, IsEdgeDown: delivery.NewProber(ctx).IsEdgeDown,
+	}, settings, time.Now())
 
-// reload changes nothing if it returns an error.
-func (v *viewerRole) reload(*config.Cluster, config.Node) error { return nil }
+	viewer := cluster.GetViewer(n.self)
+	options := transport.Options{
+		Address: n.self.Listen, Handler: v.handler, Logger: n.logger, Engine: transport.Engine(viewer.Transport),
+		CongestionControl: viewer.CongestionControl, MaxPacingRate: int(viewer.MaxPacingRate / 8),
+		MaxUnsentBytes: int(viewer.MaxUnsentBytes), MaxConnections: viewer.MaxConnections,
+	}
+	if certificate != nil {
+		options.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return v.certificate.Load(), nil }}
+	}
+	if v.server, err = transport.Listen(options); err != nil {
+		return nil, fmt.Errorf("viewer port: %w", err)
+	}
+	n.onClose(v.server.Close)
+	n.registry.MustRegister(v.handler.ListCollectors()...)
+	n.registry.MustRegister(v.newTransportCollectors()...)
+	go v.runTicks(ctx, n.listSiblings)
+	return v, nil
+}
+
+func (n *Node) listSiblings() []admission.EdgeLoad {
+	if n.self.Tier != config.TierEdge {
+		return nil
+	}
+	var siblings []admission.EdgeLoad
+	for _, load := range n.upstream.Siblings() {
+		siblings = append(siblings, admission.EdgeLoad{Name: load.Name, Viewers: load.Viewers, Headroom: load.Headroom, IsHealthy: load.Healthy})
+	}
+	return siblings
+}
+
+func (v *viewerRole) runTicks(ctx context.Context, listSiblings func() []admission.EdgeLoad) {
+	ticker := time.NewTicker(admission.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		stats := v.server.Stats()
+		usage := admission.Usage{BytesSent: stats.BytesSent, BusyTime: stats.BusyTime / time.Duration(stats.WorkerCount)}
+		v.handler.Tick(time.Now(), usage, listSiblings())
+	}
+}
+
+func (v *viewerRole) newTransportCollectors() []prometheus.Collector {
+	return []prometheus.Collector{
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_bytes_sent_total", Help: "Bytes that the viewers' sockets accepted."},
+			func() float64 { return float64(v.server.Stats().BytesSent) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_slow_consumers_total", Help: "Responses that were aborted because the viewer read too slowly."},
+			func() float64 { return float64(v.server.Stats().SlowConsumers) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "segrelay_viewer_connections", Help: "Open connections on the viewer port."},
+			func() float64 { return float64(v.server.Stats().Connections) }),
+	}
+}
+
+// reload reads the certificate and the JWT keys again. It changes nothing if it returns an error.
+func (v *viewerRole) reload(cluster *config.Cluster, self config.Node) error {
+	settings, certificate, err := loadViewerSettings(cluster, self)
+	if err != nil {
+		return err
+	}
+	if (certificate == nil) != (v.certificate.Load() == nil) {
+		return errors.New("viewer.tls_cert: a change between HTTP and HTTPS requires a restart")
+	}
+	v.certificate.Store(certificate)
+	v.handler.Configure(settings, time.Now())
+	return nil
+}
 
 // drain returns when the viewers have moved or ctx ends.
-func (v *viewerRole) drain(context.Context) {}
+func (v *viewerRole) drain(ctx context.Context) {
+	v.handler.Drain(ctx)
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	_ = v.server.Shutdown(ctx) // After the timeout it closes the remaining connections, as intended.
+}
 
 // getLoad returns nil unless the node is an edge.
-func (v *viewerRole) getLoad() *peer.Load { return nil }
+func (v *viewerRole) getLoad() *peer.Load {
+	if !v.isEdge {
+		return nil
+	}
+	load := v.handler.GetLoad(time.Now())
+	return &peer.Load{Name: load.Name, Viewers: load.Viewers, Headroom: load.Headroom, Healthy: load.IsHealthy}
+}

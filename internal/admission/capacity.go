@@ -1,0 +1,121 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minSignificantLoad is the load below which a measurement is mostly fixed cost and sets no limit.
+	minSignificantLoad = 0.15
+	// smoothingTime is the time constant of the estimator's moving averages for 1 s segments.
+	smoothingTime = 1500 * time.Millisecond
+
+	// A shareHistogram covers 0 to maxDurationShare segment durations.
+	maxDurationShare = 2
+	shareBucketCount = 256
+)
+
+// shareHistogram is a weighted histogram of times as shares of the segment duration.
+type shareHistogram struct {
+	weights [shareBucketCount]float64
+	total   float64
+}
+
+func (h *shareHistogram) add(share, weight float64) {
+	h.weights[min(max(int(share*shareBucketCount/maxDurationShare), 0), shareBucketCount-1)] += weight
+	h.total += weight
+}
+
+func (h *shareHistogram) findQuantile(quantile float64) float64 {
+	remaining := quantile * h.total
+	for index, weight := range h.weights {
+		if remaining -= weight; remaining <= 0 {
+			return float64(index) * maxDurationShare / shareBucketCount
+		}
+	}
+	return maxDurationShare
+}
+
+// deliveryStatistics summarizes the latest delivery of each session, weighted by its rate. The
+// weights discount slow viewers, whose players choose low renditions.
+type deliveryStatistics struct {
+	waits, transfers shareHistogram
+	awaitedRate      float64
+	longestDuration  time.Duration
+}
+
+func (s *deliveryStatistics) add(sample *delivery, duration time.Duration) {
+	rate := float64(sample.byteCount) / duration.Seconds()
+	s.transfers.add(sample.transferTime.Seconds()/duration.Seconds(), rate)
+	s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
+	if sample.wasAwaited {
+		s.awaitedRate += rate
+	}
+	s.longestDuration = max(s.longestDuration, duration)
+}
+
+// isSynchronized reports whether most bytes go to viewers that use blocking reload.
+func (s *deliveryStatistics) isSynchronized() bool { return 2*s.awaitedRate > s.transfers.total }
+
+// estimateBurstShare returns the share of each segment duration that it takes to serve every viewer.
+// Viewers that share a link finish together, at the end of the burst. Viewers that wait for a CPU
+// are served in turn, so the median one waits for half of it. Medians ignore a minority of slow readers.
+func (s *deliveryStatistics) estimateBurstShare() float64 {
+	return s.transfers.findQuantile(0.6) + 2*s.waits.findQuantile(0.5)
+}
+
+// resourceAverage is a moving average of the rate that a resource served and of its load.
+type resourceAverage struct {
+	rate, load float64
+}
+
+func (a *resourceAverage) add(rate, load, weight float64) {
+	a.rate += weight * (rate - a.rate)
+	a.load += weight * (load - a.load)
+}
+
+// extrapolate returns the rate at which the load would be 1.
+func (a *resourceAverage) extrapolate() float64 {
+	if a.load < minSignificantLoad {
+		return math.Inf(1)
+	}
+	return a.rate / a.load
+}
+
+// capacityEstimator derives the node's capacity from the CPU's busy time and from the length of the burst.
+type capacityEstimator struct {
+	// rate is the capacity in bytes a second. It is infinite while the load is insignificant.
+	rate float64
+	// load is the greater of the two loads.
+	load float64
+
+	cpu, burst resourceAverage
+	usage      Usage
+	updatedAt  time.Time
+}
+
+// update takes one tick's measurements. provenRate is a rate that viewers are known to have received.
+func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliveryStatistics, provenRate float64) {
+	elapsed := now.Sub(e.updatedAt).Seconds()
+	if elapsed <= 0 {
+		return
+	}
+	if !e.updatedAt.IsZero() {
+		timeConstant := smoothingTime.Seconds() * max(deliveries.longestDuration.Seconds(), 1)
+		weight := 1 - math.Exp(-elapsed/timeConstant)
+		// The CPU's load comes in bursts, so it needs the longer average.
+		e.cpu.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, weight/2)
+		burstShare := deliveries.estimateBurstShare()
+		if e.burst.load < minSignificantLoad && burstShare >= minSignificantLoad {
+			weight = 1 // Joins are not limited until this average is significant, so it must not lag.
+		}
+		e.burst.add(deliveries.transfers.total, burstShare, weight)
+	}
+	e.usage, e.updatedAt = usage, now
+	e.rate, e.load = min(e.cpu.extrapolate(), e.burst.extrapolate()), max(e.cpu.load, e.burst.load)
+	if e.load < 0.6 {
+		// Round trips and the viewers' own links add a load that does not grow with their number.
+		e.rate = max(e.rate, provenShare*provenRate)
+	}
+}

@@ -1,0 +1,264 @@
+// Package admission decides which viewers a node serves, and which edges it sends viewers to.
+// It does no I/O and reads no clock: callers pass events and the time.
+//
+// There are three classes. An active session is always served. A session that arrives from another
+// edge, or returns after a pause, may use the reserve above the join limit. A new join may not.
+// The limit is the lowest of the configured viewers, the configured bandwidth and the measured
+// capacity (capacity.go). Measurements lag, so joins also follow a ramp (ramp.go).
+// journal/admission-controller.md compares the alternatives.
+package admission
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// TickInterval is how often the caller must call Tick while the controller has sessions.
+	TickInterval = 100 * time.Millisecond
+	// MaxHeadroom is the headroom of a node that knows of no limit.
+	MaxHeadroom = 100_000
+	// MaxJoinDelay is how long a join may be deferred before the caller refuses it.
+	MaxJoinDelay = 3 * time.Second
+
+	// switchUtilization is the share of the measured capacity up to which viewers may switch up.
+	switchUtilization = 0.92
+	// maxSessionCount bounds the session table, inactive sessions included.
+	maxSessionCount = 500_000
+)
+
+// Verdict is the answer to a request for capacity.
+type Verdict int
+
+const (
+	// Admit serves the request.
+	Admit Verdict = iota
+	// Defer means that the answer may change within MaxJoinDelay. The caller asks again.
+	Defer
+	// RefuseFull means that the limit of the request's class is reached.
+	RefuseFull
+	// RefuseSwitch means that a higher rendition does not fit. The session's present one still does.
+	RefuseSwitch
+)
+
+// Limits are the configured inputs of a Controller.
+type Limits struct {
+	// MaxViewers and MaxBitsPerSecond limit joins. Zero is no limit.
+	MaxViewers       int
+	MaxBitsPerSecond int64
+	// IsMeasured enables the measured limit and the ramp.
+	IsMeasured bool
+	// OtherEdgeCount is the number of other edges in the nearest zone. It sizes the reserve.
+	OtherEdgeCount int
+}
+
+// computeReserveFactor returns the ratio of a configured limit with its reserve to the limit itself.
+// The reserve is twice this edge's share of a failed edge's viewers, because some backups may be down.
+func (l *Limits) computeReserveFactor() float64 {
+	if l.OtherEdgeCount == 0 {
+		return 1.25
+	}
+	return 1 + min(max(2/float64(l.OtherEdgeCount), 0.25), 1)
+}
+
+// computeJoinUtilization returns the share of the measured capacity that joins may fill. The rest
+// holds this edge's share of a failed edge's viewers. Two or three edges alone would have to stay
+// half empty for that, so they rely on the players' switching down as well.
+func (l *Limits) computeJoinUtilization() float64 {
+	if l.OtherEdgeCount == 0 {
+		return 0.88
+	}
+	return min(max(0.95/(1+1/float64(l.OtherEdgeCount)), 0.7), 0.88)
+}
+
+// Controller holds the sessions of one node. It is safe for concurrent use.
+type Controller struct {
+	limits   atomic.Pointer[Limits]
+	sessions sync.Map // token -> *Session
+
+	// Totals over the sessions. Rates are in bytes a second.
+	sessionCount, viewerCount, demand, startingCount, startingDemand atomic.Int64
+
+	throughput    throughputMeter
+	isConstrained atomic.Bool // demand is above half of the capacity or of the bandwidth limit
+
+	// mu makes each check of a limit atomic with the change that it permits. It is taken after a
+	// Session.mu, and never for a request that continues an active session.
+	mu        sync.Mutex
+	capacity  capacityEstimator
+	ramp      ramp
+	joinRate  int64     // the rate that the latest join was expected to need
+	fullSince time.Time // zero unless the measured limit leaves no room for a join
+}
+
+// NewController returns a controller without sessions.
+func NewController(limits Limits) *Controller {
+	controller := &Controller{capacity: capacityEstimator{rate: math.Inf(1)}}
+	controller.SetLimits(limits)
+	return controller
+}
+
+// SetLimits replaces the limits. Active sessions stay.
+func (c *Controller) SetLimits(limits Limits) { c.limits.Store(&limits) }
+
+// Find returns the session of token, or nil. It does not allocate or lock.
+func (c *Controller) Find(token string) *Session {
+	found, _ := c.sessions.Load(token)
+	session, _ := found.(*Session)
+	return session
+}
+
+// Join decides on a new viewer of stream, whose highest rendition is media. If it fits, Join creates
+// a session under the token that issueToken returns, and counts it at once.
+func (c *Controller) Join(stream string, media *Media, now time.Time, issueToken func() string) Verdict {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	limits := c.limits.Load()
+	c.joinRate = media.Rate
+	if viewerCount := c.viewerCount.Load(); viewerCount > minStartingCount {
+		c.joinRate = min(media.Rate, c.demand.Load()/viewerCount)
+	}
+	switch {
+	case c.countConfiguredRoom(c.joinRate, 1) < 1 || c.sessionCount.Load() >= maxSessionCount:
+		return RefuseFull
+	case c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) < 1:
+		if c.isMeasuredFull(now) {
+			return RefuseFull
+		}
+		return Defer
+	case limits.IsMeasured && !c.isRampOpen(now):
+		return Defer
+	}
+	session := &Session{controller: c, stream: stream, rate: c.joinRate}
+	session.activate(now)
+	c.sessionCount.Add(1)
+	c.sessions.Store(issueToken(), session)
+	return Admit
+}
+
+// Adopt returns the session of a verified token that Find does not know, or nil if the table is
+// full. The session is inactive until its first segment is admitted.
+func (c *Controller) Adopt(token, stream string, now time.Time) *Session {
+	if c.sessionCount.Load() >= maxSessionCount {
+		return nil
+	}
+	found, isLoaded := c.sessions.LoadOrStore(token, &Session{controller: c, stream: stream, lastActiveAt: now})
+	if !isLoaded {
+		c.sessionCount.Add(1)
+	}
+	return found.(*Session)
+}
+
+// countConfiguredRoom returns how many more viewers of the given rate fit under the configured
+// limits multiplied by factor.
+func (c *Controller) countConfiguredRoom(rate int64, factor float64) float64 {
+	room := c.computeSpareBandwidth(factor) / float64(max(rate, 1))
+	if maxViewers := c.limits.Load().MaxViewers; maxViewers > 0 {
+		room = min(room, math.Ceil(float64(maxViewers)*factor)-float64(c.viewerCount.Load()))
+	}
+	return room
+}
+
+// computeSpareBandwidth returns the bytes a second left under the configured bandwidth multiplied by factor.
+func (c *Controller) computeSpareBandwidth(factor float64) float64 {
+	if bitsPerSecond := c.limits.Load().MaxBitsPerSecond; bitsPerSecond > 0 {
+		return float64(bitsPerSecond)/8*factor - float64(c.demand.Load())
+	}
+	return math.Inf(1)
+}
+
+// countMeasuredRoom returns how many more viewers of the given rate fit in the share utilization of
+// the measured capacity. The caller holds c.mu.
+func (c *Controller) countMeasuredRoom(rate int64, utilization float64) float64 {
+	if !c.limits.Load().IsMeasured || c.viewerCount.Load() == 0 {
+		return math.Inf(1)
+	}
+	return (c.capacity.rate*utilization - float64(c.demand.Load())) / float64(max(rate, 1))
+}
+
+// isMeasuredFull reports whether the measured limit has lasted too long to be noise. The caller holds c.mu.
+func (c *Controller) isMeasuredFull(now time.Time) bool {
+	return !c.fullSince.IsZero() && now.Sub(c.fullSince) >= MaxJoinDelay
+}
+
+// hasReserve reports whether a session that is not active here fits. The caller holds c.mu.
+func (c *Controller) hasReserve(rate int64) bool {
+	// The estimate is pessimistic at low load, so it alone never refuses a viewer who is watching.
+	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.load > 0.7
+	return c.countConfiguredRoom(rate, c.limits.Load().computeReserveFactor()) >= 1 && !isSaturated
+}
+
+// hasRoomForSwitch reports whether an active session may add extraRate. The caller holds c.mu.
+func (c *Controller) hasRoomForSwitch(extraRate int64) bool {
+	return c.computeSpareBandwidth(c.limits.Load().computeReserveFactor()) >= float64(extraRate) &&
+		c.countMeasuredRoom(extraRate, switchUtilization) >= 1
+}
+
+// Status is a snapshot of a controller.
+type Status struct {
+	Viewers int `json:"viewers"`
+	// Headroom is the number of further joins that are expected to fit, at most MaxHeadroom.
+	Headroom int `json:"headroom"`
+	// IsFull is true if joins are refused without delay.
+	IsFull bool `json:"full"`
+	// Utilization is the measured share of the time in which the CPU or the link is busy.
+	Utilization         float64 `json:"utilization"`
+	DemandBitsPerSecond int64   `json:"demand_bits_per_second"`
+	// SessionCount is the size of the session table, inactive sessions included.
+	SessionCount int `json:"-"`
+}
+
+// GetStatus returns the present state.
+func (c *Controller) GetStatus(now time.Time) Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	configuredRoom := c.countConfiguredRoom(c.joinRate, 1)
+	status := Status{
+		Viewers:             int(c.viewerCount.Load()),
+		IsFull:              configuredRoom < 1 || c.isMeasuredFull(now),
+		Utilization:         c.capacity.load,
+		DemandBitsPerSecond: 8 * c.demand.Load(),
+		SessionCount:        int(c.sessionCount.Load()),
+	}
+	if !status.IsFull {
+		measuredRoom := max(c.countMeasuredRoom(c.joinRate, c.limits.Load().computeJoinUtilization()), 1)
+		status.Headroom = int(min(configuredRoom, measuredRoom, MaxHeadroom))
+	}
+	return status
+}
+
+// Usage holds the transport's totals since it started.
+type Usage struct {
+	BytesSent int64
+	// BusyTime grows by one second per second when every worker is busy.
+	BusyTime time.Duration
+}
+
+// Tick expires sessions and updates the measured limit. It calls observeDelay once for each delivery
+// at the live edge since the last call, with the time from the segment's ingest to its last byte.
+// Calls must not overlap.
+func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Duration)) {
+	var deliveries deliveryStatistics
+	var startups startupStatistics
+	c.sessions.Range(func(token, value any) bool {
+		if isExpired := value.(*Session).tick(now, &deliveries, &startups, observeDelay); isExpired {
+			c.sessions.Delete(token)
+			c.sessionCount.Add(-1)
+		}
+		return true
+	})
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	limits, demand := c.limits.Load(), float64(c.demand.Load())
+	c.capacity.update(now, usage, &deliveries, c.throughput.measurePeak(now))
+	c.ramp.update(now, &startups, deliveries.isSynchronized(), demand)
+	if c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) >= 1 {
+		c.fullSince = time.Time{}
+	} else if c.fullSince.IsZero() {
+		c.fullSince = now
+	}
+	c.isConstrained.Store(c.countMeasuredRoom(1, 0.5) < 0 || c.computeSpareBandwidth(0.5) < 0)
+}

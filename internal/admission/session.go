@@ -1,0 +1,174 @@
+package admission
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+const (
+	// minIdleTimeout, or three segment durations, ends the count of a session that fetches no segments.
+	minIdleTimeout = 4 * time.Second
+	// inactiveRetention keeps an inactive session, and with it the debt of its token.
+	inactiveRetention = 30 * time.Second
+	// renditionChoicePeriod is the time after activation in which a session may choose any rendition.
+	renditionChoicePeriod = 2 * time.Second
+)
+
+// Media describes a rendition as of one segment. It is immutable.
+type Media struct {
+	Rendition string
+	MSN       uint64
+	// Rate is the rendition's recent mean, and StreamRate the sum over the stream's renditions, in bytes a second.
+	Rate, StreamRate int64
+	// Duration is the rendition's usual segment duration. It is positive.
+	Duration   time.Duration
+	IngestedAt time.Time
+}
+
+// Session is one token's state on this node. Only the token's own requests and Tick take its lock.
+type Session struct {
+	controller *Controller
+	stream     string
+
+	mu                        sync.Mutex
+	isActive                  bool // counted as a viewer
+	activatedAt, lastActiveAt time.Time
+
+	// rendition is the highest one that the session fetched recently, at renditionAt. rate is its Media.Rate.
+	rendition   string
+	renditionAt time.Time
+	rate        int64
+	duration    time.Duration
+	fetchedMSN  uint64
+
+	debt     debt
+	startup  startup
+	transfer transfer
+}
+
+// Stream returns the stream that the session's token is valid for.
+func (s *Session) Stream() string { return s.stream }
+
+// RequestPlaylist decides on a request for the media playlist whose newest segment is media.
+// Call it once per request. Playlist requests do not make a session active.
+func (s *Session) RequestPlaylist(media *Media, now time.Time) Verdict {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isActive {
+		s.lastActiveAt = now
+		s.controller.mu.Lock()
+		defer s.controller.mu.Unlock()
+		if !s.controller.hasReserve(media.Rate) {
+			return RefuseFull
+		}
+		return Admit
+	}
+	if s.confirmTransfer(now, true) && s.transfer.isAtLiveEdge {
+		s.finishStartup(startupCaughtUp)
+	}
+	if s.fetchedMSN >= media.MSN {
+		s.lastActiveAt = now // The encoder is late or down, so the viewer has nothing to fetch.
+	}
+	if media.Rendition != s.rendition && media.Rate > s.rate && s.rendition != "" {
+		return s.selectRendition(media, now)
+	}
+	return Admit
+}
+
+// ReleaseReload records that a blocking reload that arrived at receivedAt is being answered because
+// media appeared, which this node first listed at listedAt.
+func (s *Session) ReleaseReload(media *Media, receivedAt, listedAt time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.transfer.releasedMSN, s.transfer.releasedAt = media.MSN, listedAt
+	if listedAt.Sub(receivedAt) > media.Duration/4 {
+		s.transfer.reloadsPromptly = true
+	}
+}
+
+// RequestSegment decides on sending byteCount bytes of media. With Defer, the token is over its byte
+// rate for retryDelay. After Admit, the caller must call ResponseFinished once.
+func (s *Session) RequestSegment(media *Media, byteCount int, isNewest bool, now time.Time) (verdict Verdict, retryDelay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isActive && !s.enterReserve(media, now) {
+		return RefuseFull, 0
+	}
+	if verdict := s.selectRendition(media, now); verdict != Admit {
+		return verdict, 0
+	}
+	s.lastActiveAt = now
+	if retryDelay := s.debt.charge(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
+		return Defer, retryDelay
+	}
+	s.fetchedMSN = max(s.fetchedMSN, media.MSN)
+	s.beginTransfer(media, byteCount, isNewest, now)
+	return Admit, 0
+}
+
+// enterReserve activates a session that was admitted earlier or elsewhere, if it fits.
+func (s *Session) enterReserve(media *Media, now time.Time) bool {
+	s.controller.mu.Lock()
+	defer s.controller.mu.Unlock()
+	if !s.controller.hasReserve(media.Rate) {
+		return false
+	}
+	s.rate, s.rendition = media.Rate, ""
+	s.activate(now)
+	return true
+}
+
+// selectRendition updates the session's demand. A lower rendition replaces the present one only when
+// that has not been fetched for a while, because audio and subtitles are fetched beside the video.
+func (s *Session) selectRendition(media *Media, now time.Time) Verdict {
+	isOther := media.Rendition != s.rendition && s.rendition != ""
+	if isOther && media.Rate <= s.rate && now.Sub(s.renditionAt) < 5*media.Duration/2 {
+		return Admit
+	}
+	if isOther && media.Rate > s.rate && now.Sub(s.activatedAt) > renditionChoicePeriod {
+		s.controller.mu.Lock()
+		defer s.controller.mu.Unlock()
+		if !s.controller.hasRoomForSwitch(media.Rate - s.rate) {
+			return RefuseSwitch
+		}
+	}
+	// Small changes are ignored, so that most requests write nothing that other sessions share.
+	if change := media.Rate - s.rate; max(change, -change) > s.rate/64 {
+		s.controller.demand.Add(change)
+		if s.startup.isRunning {
+			s.controller.startingDemand.Add(change)
+		}
+		s.rate = media.Rate
+	}
+	s.rendition, s.renditionAt, s.duration = media.Rendition, now, media.Duration
+	return Admit
+}
+
+// activate counts the session. The caller holds controller.mu.
+func (s *Session) activate(now time.Time) {
+	s.isActive, s.activatedAt, s.lastActiveAt = true, now, now
+	s.controller.viewerCount.Add(1)
+	s.controller.demand.Add(s.rate)
+	s.beginStartup()
+}
+
+// tick applies the session's timeouts, adds its measurements, and reports whether it may be forgotten.
+func (s *Session) tick(now time.Time, deliveries *deliveryStatistics, startups *startupStatistics, observeDelay func(time.Duration)) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	idleTime := now.Sub(s.lastActiveAt)
+	if !s.isActive {
+		return idleTime > inactiveRetention
+	}
+	duration := cmp.Or(s.duration, time.Second)
+	s.tickStartup(now, duration, startups)
+	s.transfer.report(now, duration, deliveries, observeDelay)
+	if idleTime > max(minIdleTimeout, 3*duration) {
+		s.finishStartup(startupSilent)
+		s.isActive = false
+		s.controller.viewerCount.Add(-1)
+		s.controller.demand.Add(-s.rate)
+	}
+	return false
+}

@@ -1,0 +1,106 @@
+package admission
+
+import "time"
+
+// transfer times a session's segment responses. Responses that overlap count as one transfer.
+//
+// A transfer finishes when the kernel has accepted its last byte, which a buffering proxy makes far
+// too early. It is confirmed by the viewer's next request, which is never too early for a viewer
+// that makes one request at a time.
+type transfer struct {
+	responseCount int
+	startedAt     time.Time
+	byteCount     int64
+	media         *Media
+	isAtLiveEdge  bool
+	isSteady      bool // began after the session's startup
+	isUnconfirmed bool
+	isAborted     bool
+
+	// releasedAt is when releasedMSN, which a blocking reload waited for, was listed.
+	releasedMSN uint64
+	releasedAt  time.Time
+	// reloadsPromptly is true for a viewer that has been seen to reload well before the next segment.
+	// Other players reload on a timer, so their reload says nothing about the transfer.
+	reloadsPromptly bool
+
+	latest       delivery
+	isUnreported bool
+}
+
+// delivery is the measurement of one finished transfer.
+type delivery struct {
+	byteCount int64
+	// waitTime runs from the listing of the segment to its request. It is 0 unless wasAwaited.
+	waitTime, transferTime time.Duration
+	wasAwaited             bool
+	finishedAt, ingestedAt time.Time
+}
+
+func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, now time.Time) {
+	t := &s.transfer
+	if t.responseCount == 0 {
+		s.confirmTransfer(now, false)
+		t.startedAt, t.byteCount, t.isSteady, t.isAborted = now, 0, !s.startup.isRunning, false
+	}
+	t.responseCount++
+	t.byteCount += int64(byteCount)
+	t.media, t.isAtLiveEdge = media, isNewest
+}
+
+// ResponseFinished records the end of a response that RequestSegment admitted.
+func (s *Session) ResponseFinished(now time.Time, isComplete bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := &s.transfer
+	t.responseCount--
+	t.isAborted = t.isAborted || !isComplete
+	if t.responseCount > 0 || t.isAborted || t.byteCount == 0 {
+		return
+	}
+	s.lastActiveAt, t.isUnconfirmed = now, true
+	if t.isAtLiveEdge && s.startup.isConfirmed {
+		s.finishStartup(startupCaughtUp)
+	}
+	if !t.isSteady {
+		return
+	}
+	t.latest = delivery{byteCount: t.byteCount, transferTime: now.Sub(t.startedAt), finishedAt: now, ingestedAt: t.media.IngestedAt}
+	if t.releasedMSN == t.media.MSN && !t.releasedAt.IsZero() {
+		t.latest.waitTime, t.latest.wasAwaited = max(t.startedAt.Sub(t.releasedAt), 0), true
+	}
+	t.isUnreported = t.isAtLiveEdge || t.latest.wasAwaited
+}
+
+// confirmTransfer handles a request that follows a finished transfer, and reports whether it was the first.
+func (s *Session) confirmTransfer(now time.Time, isReload bool) bool {
+	t := &s.transfer
+	if !t.isUnconfirmed {
+		return false
+	}
+	t.isUnconfirmed = false
+	s.controller.throughput.add(t.startedAt, now, t.byteCount)
+	if s.startup.isRunning {
+		s.startup.isConfirmed = true
+		if !isReload {
+			s.startup.transferTime += now.Sub(t.startedAt)
+			s.startup.transferCount++
+		}
+	}
+	if isReload && t.isSteady && t.reloadsPromptly {
+		t.latest.transferTime = now.Sub(t.startedAt)
+	}
+	return true
+}
+
+// report adds the latest delivery to statistics if it is recent. A transfer that takes more than two
+// segment durations is left out: its viewer's own link is too slow.
+func (t *transfer) report(now time.Time, duration time.Duration, statistics *deliveryStatistics, observeDelay func(time.Duration)) {
+	if t.isUnreported && !t.latest.ingestedAt.IsZero() {
+		observeDelay(max(t.latest.finishedAt.Sub(t.latest.ingestedAt), 0))
+	}
+	t.isUnreported = false
+	if now.Sub(t.latest.finishedAt) < 2*duration && t.latest.transferTime < maxDurationShare*duration {
+		statistics.add(&t.latest, duration)
+	}
+}

@@ -1,0 +1,122 @@
+package delivery
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+const (
+	homePathway   = "home"
+	backupPathway = "backup"
+	// steeringTTL is the players' interval between steering requests, in seconds.
+	steeringTTL = 1
+	// redirectPeriod ends a drain for players that follow a playlist's redirect but keep fetching
+	// segments here. They fail over when the listener closes.
+	redirectPeriod = 8 * time.Second
+)
+
+// findUnhealthyReason returns why viewers should use another node, or 0 if they need not.
+func (h *Handler) findUnhealthyReason() reason {
+	switch state := h.options.Source.State(); {
+	case h.isDraining.Load():
+		return reasonDraining
+	case state == cache.StateCatchingUp:
+		return reasonCatchingUp
+	case state == cache.StateIsolated:
+		return reasonIsolated
+	}
+	return 0
+}
+
+// serveHealth answers a load balancer. With requiresRoom, a full node is unhealthy too.
+func (h *Handler) serveHealth(requiresRoom bool, now time.Time) transport.Result {
+	if cause := h.findUnhealthyReason(); cause != 0 {
+		return respond(h.responses.getError(cause))
+	}
+	if requiresRoom && h.controller.GetStatus(now).IsFull {
+		return respond(h.responses.getError(reasonFull))
+	}
+	return respond(h.responses.healthy)
+}
+
+// GetLoad returns this node's report for its siblings.
+func (h *Handler) GetLoad(now time.Time) admission.EdgeLoad {
+	status := h.controller.GetStatus(now)
+	return admission.EdgeLoad{Name: h.settings.Load().Self.Name, Viewers: status.Viewers, Headroom: status.Headroom, IsHealthy: h.findUnhealthyReason() == 0}
+}
+
+// canSendViewersTo is false for an edge that shares this one's URL, behind a load balancer.
+func (s *Settings) canSendViewersTo(edge admission.Edge) bool {
+	return s.HasBackupVariants && edge.URL != s.Self.URL
+}
+
+// Drain fails the health checks, and redirects joins and media playlists to other edges. It returns
+// when ctx ends, the viewers have moved, or they have no edge to move to. Tick must keep running.
+func (h *Handler) Drain(ctx context.Context) {
+	h.isDraining.Store(true)
+	h.options.Store.Notify()
+	ticker := time.NewTicker(admission.TickInterval)
+	defer ticker.Stop()
+	for startedAt := time.Now(); ctx.Err() == nil; <-ticker.C {
+		backup, hasBackup := h.directory.GetBackup(0, 0)
+		if !hasBackup || h.controller.GetStatus(time.Now()).Viewers == 0 ||
+			h.settings.Load().canSendViewersTo(backup) && time.Since(startedAt) > redirectPeriod {
+			return
+		}
+	}
+}
+
+// redirectToBackup returns a redirect to the same playlist on the session's backup edge, or on
+// another edge if that one is down. It returns nil if there is none.
+func (h *Handler) redirectToBackup(request *transport.Request, t *target) *transport.Response {
+	claims, _ := parseToken(t.token, t.stream, h.options.GetSessionKeys()) // A retired key only loses the preference.
+	backup, exists := h.directory.GetBackup(claims.backup, uint32(xxhash.Sum64String(t.token)))
+	if !exists || !h.settings.Load().canSendViewersTo(backup) {
+		return nil
+	}
+	return newRedirect(appendQuery(formatSessionURL(backup, t.stream, t.token)+t.rendition+"/"+playlist.MediaPlaylistName, request))
+}
+
+// steeringManifest is the response of a steering server (HLS section 7.1).
+type steeringManifest struct {
+	Version         int      `json:"VERSION"`
+	TTL             int      `json:"TTL"`
+	ReloadURI       string   `json:"RELOAD-URI,omitempty"`
+	PathwayPriority []string `json:"PATHWAY-PRIORITY"`
+}
+
+// serveSteering tells a player which of its two edges to use. The home edge answers the first
+// request, which Shaka Player waits for. It passes the player on to the backup edge, which can
+// still answer when the home edge hangs.
+func (h *Handler) serveSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
+	claims, isValid := h.verifyToken(token, stream, now)
+	if !isValid {
+		return h.refuse(request, reasonInvalidSession, now)
+	}
+	manifest := steeringManifest{Version: 1, TTL: steeringTTL, PathwayPriority: []string{homePathway, backupPathway}}
+	prefersBackup := h.findUnhealthyReason() != 0
+	if claims.home != admission.ComputeEdgeID(h.settings.Load().Self.Name) {
+		home, isHealthy, exists := h.directory.Find(claims.home)
+		pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
+		hasMoved := strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
+		prefersBackup = !prefersBackup && (hasMoved || exists && !isHealthy && h.options.IsEdgeDown(home, now))
+	}
+	if prefersBackup {
+		manifest.PathwayPriority = []string{backupPathway, homePathway}
+	}
+	if backup, _, exists := h.directory.Find(claims.backup); exists {
+		manifest.ReloadURI = formatSessionURL(backup, stream, token) + steeringName
+	}
+	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.
+	return respond(newResponse(http.StatusOK, "application/json", "no-store", body))
+}

@@ -1,0 +1,227 @@
+package delivery
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+const (
+	// speculativeTimeout bounds the wait for a file that probably does not exist, but that a node
+	// with a newer playlist may have listed.
+	speculativeTimeout = time.Second
+	// maxPacingDelay is how long a request may wait for its token's byte rate.
+	maxPacingDelay = 2 * time.Second
+
+	// One URL never has two bodies. Keys must stay out of shared caches.
+	segmentCacheControl  = "public, max-age=3600, immutable"
+	resourceCacheControl = "private, max-age=3600, immutable"
+)
+
+// file is an immutable body with its prepared responses.
+type file struct {
+	body                            []byte
+	contentType, cacheControl, etag string
+	// wholeRange answers "Range: bytes=0-", which ffmpeg and native players send with every request.
+	whole, wholeRange, notModified func() *transport.Response
+}
+
+func newFile(fileName string, body []byte, cacheControl string) *file {
+	f := &file{body: body, contentType: getContentType(fileName), cacheControl: cacheControl, etag: `"` + fileName + `"`}
+	f.whole = sync.OnceValue(func() *transport.Response { return f.newResponse(http.StatusOK, body) })
+	f.wholeRange = sync.OnceValue(func() *transport.Response { return f.newRangeResponse(0, len(body)) })
+	f.notModified = sync.OnceValue(func() *transport.Response { return f.newResponse(http.StatusNotModified, nil) })
+	return f
+}
+
+func (f *file) newResponse(status int, body []byte, extra ...transport.HeaderField) *transport.Response {
+	extra = append(extra, transport.HeaderField{Name: "ETag", Value: f.etag}, transport.HeaderField{Name: "Accept-Ranges", Value: "bytes"})
+	return newResponse(status, f.contentType, f.cacheControl, body, extra...)
+}
+
+func (f *file) newRangeResponse(start, end int) *transport.Response {
+	contentRange := fmt.Sprintf("bytes %d-%d/%d", start, end-1, len(f.body))
+	return f.newResponse(http.StatusPartialContent, f.body[start:end], transport.HeaderField{Name: "Content-Range", Value: contentRange})
+}
+
+// selectResponse applies the request's conditions and range (RFC 9110, section 13.2.2).
+func (f *file) selectResponse(request *transport.Request) *transport.Response {
+	if request.IfNoneMatch != "" && matchesETag(request.IfNoneMatch, f.etag) {
+		return f.notModified()
+	}
+	if request.Range == "" || request.Method != http.MethodGet || request.IfRange != "" && request.IfRange != f.etag {
+		return f.whole()
+	}
+	switch start, end, isValid := parseRange(request.Range, len(f.body)); {
+	case !isValid || len(f.body) == 0:
+		return f.whole()
+	case start == end:
+		contentRange := transport.HeaderField{Name: "Content-Range", Value: fmt.Sprintf("bytes */%d", len(f.body))}
+		return newResponse(http.StatusRequestedRangeNotSatisfiable, "", "no-store", nil, contentRange)
+	case end-start == len(f.body):
+		return f.wholeRange()
+	default:
+		return f.newRangeResponse(start, end)
+	}
+}
+
+// getContentType maps the extensions of HLS media to their types. It never returns a type that a
+// browser would execute, whatever the encoder named a file.
+func getContentType(fileName string) string {
+	switch strings.ToLower(path.Ext(fileName)) {
+	case ".ts", ".m2ts", ".mts":
+		return "video/mp2t"
+	case ".m4s", ".mp4", ".m4v", ".cmfv", ".fmp4":
+		return "video/mp4"
+	case ".m4a", ".cmfa":
+		return "audio/mp4"
+	case ".cmft":
+		return "application/mp4"
+	case ".aac":
+		return "audio/aac"
+	case ".ac3":
+		return "audio/ac3"
+	case ".ec3", ".eac3":
+		return "audio/eac3"
+	case ".mp3":
+		return "audio/mpeg"
+	case ".vtt", ".webvtt":
+		return "text/vtt"
+	}
+	return "application/octet-stream"
+}
+
+// preparedSegment is the memo of a cache.Entry.
+type preparedSegment struct {
+	*file
+	media admission.Media
+}
+
+func (h *Handler) serveSegment(request *transport.Request, t *target, now time.Time) transport.Result {
+	msn, isValid := segment.ParseFileName(t.fileName)
+	if !isValid {
+		return h.refuse(request, reasonNotFound, now)
+	}
+	rendition, changed := h.findRendition(t)
+	var entry *cache.Entry
+	if rendition != nil {
+		entry = rendition.Find(msn, t.fileName)
+	}
+	if entry == nil {
+		return h.waitForSegment(request, t, msn, rendition, changed, now)
+	}
+	if entry.Kind != segment.KindMedia {
+		return h.refuse(request, reasonNotFound, now)
+	}
+	prepared := entry.Memo.Load(func() any {
+		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(rendition, entry.Segment)}
+	}).(*preparedSegment)
+
+	response := prepared.selectResponse(request)
+	if request.Method == http.MethodHead || len(response.Body()) == 0 {
+		return respond(response)
+	}
+	switch verdict, retryDelay := t.session.RequestSegment(&prepared.media, len(response.Body()), msn >= rendition.Head().MSN, now); verdict {
+	case admission.Admit:
+		return transport.Result{Response: response, Observer: t.session}
+	case admission.Defer:
+		// The minimum keeps the requests of a crowd from being examined at every byte that is repaid.
+		if retryAt := now.Add(max(retryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= maxPacingDelay {
+			return transport.Result{Deadline: retryAt}
+		}
+		return h.refuse(request, reasonTokenRate, now)
+	default:
+		return h.refuseSession(request, verdict, now)
+	}
+}
+
+// findRendition returns t's rendition, or nil, and a channel that closes when that or its content changes.
+func (h *Handler) findRendition(t *target) (*cache.Rendition, <-chan struct{}) {
+	changed := h.options.Store.Changed()
+	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
+		return rendition, rendition.Changed()
+	}
+	return nil, changed
+}
+
+// waitForSegment holds a request for a segment that the node lacks. rendition may be nil.
+func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint64, rendition *cache.Rendition, changed <-chan struct{}, now time.Time) transport.Result {
+	source := h.options.Source
+	source.Follow(t.stream)
+	mayArrive := source.Fetch(t.stream, t.rendition, msn)
+	switch state := source.State(); {
+	case state == cache.StateCatchingUp:
+		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now)
+	case state == cache.StateIsolated:
+		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonIsolated, now)
+	case !mayArrive:
+		select {
+		case <-changed: // The segment may have arrived since the lookup.
+			return transport.Result{Deadline: now}
+		default:
+			return h.refuse(request, reasonNotFound, now)
+		}
+	case rendition != nil && rendition.Window() != nil && msn > rendition.Head().MSN+maxReloadAdvance:
+		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
+	}
+	return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+}
+
+// serveResource serves an initialization section or a key. Each viewer fetches few, so they are not memoized.
+func (h *Handler) serveResource(request *transport.Request, t *target, now time.Time) transport.Result {
+	rendition, changed := h.findRendition(t)
+	if rendition != nil {
+		if resource := rendition.FindResource(t.fileName); resource != nil {
+			return respond(newFile(strings.Clone(t.fileName), resource.Data, resourceCacheControl).selectResponse(request))
+		}
+	}
+	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
+		return result
+	}
+	return h.waitOrRefuse(request, changed, missTimeout, reasonNotFound, now)
+}
+
+func (h *Handler) refuseSession(request *transport.Request, verdict admission.Verdict, now time.Time) transport.Result {
+	if verdict == admission.RefuseSwitch {
+		return h.refuse(request, reasonSwitchHeld, now)
+	}
+	return h.refuse(request, reasonReserveFull, now)
+}
+
+// describeMedia returns what admission needs to know about described, a segment of rendition.
+func (h *Handler) describeMedia(rendition *cache.Rendition, described *segment.Segment) admission.Media {
+	media := admission.Media{Rendition: rendition.Name, MSN: described.MSN, IngestedAt: described.IngestedAt}
+	media.Rate, media.Duration = measureRendition(rendition)
+	if stream := h.options.Store.Stream(described.Stream); stream != nil {
+		for _, other := range stream.Renditions {
+			rate, _ := measureRendition(other)
+			media.StreamRate += rate
+		}
+	}
+	return media
+}
+
+// measureRendition returns the mean bytes a second and the mean duration of the recent segments.
+func measureRendition(rendition *cache.Rendition) (rate int64, duration time.Duration) {
+	const sampleCount = 20
+	entries := rendition.Entries()
+	var byteCount, segmentCount int
+	var totalDuration time.Duration
+	for _, entry := range entries[max(len(entries)-sampleCount, 0):] {
+		if entry.Kind == segment.KindMedia {
+			byteCount, segmentCount, totalDuration = byteCount+len(entry.Body), segmentCount+1, totalDuration+entry.Duration
+		}
+	}
+	if totalDuration <= 0 {
+		return 0, time.Second
+	}
+	return int64(float64(byteCount) / totalDuration.Seconds()), max(totalDuration/time.Duration(segmentCount), 100*time.Millisecond)
+}

@@ -1,0 +1,202 @@
+// Package delivery answers viewers' HTTP requests from a node's cache. Every tier uses it.
+//
+// A blocking reload or a segment request of a known session allocates nothing, takes only that
+// session's lock, and returns a response that was prepared once for all viewers.
+package delivery
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+const (
+	multivariantName = "master.m3u8"
+	steeringName     = "steering.json"
+	// sessionDirectory is the path element before the token.
+	sessionDirectory = "s/"
+
+	// missTimeout bounds the wait for something that the node is fetching.
+	missTimeout = 3 * time.Second
+)
+
+// Settings are the options that a reload may change. A Handler never modifies them.
+type Settings struct {
+	// Self is this node. OtherEdges is empty unless it is an edge.
+	Self       admission.Edge
+	OtherEdges []admission.Edge
+	Limits     admission.Limits
+
+	// Verifiers holds the verifier of each stream that requires a JWT.
+	Verifiers map[string]*JWTVerifier
+	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
+	SessionLifetime time.Duration
+
+	// HasBackupVariants lists each variant again on another edge. HasContentSteering adds steering between the two.
+	HasBackupVariants, HasContentSteering bool
+	// ReloadTimeout is the longest hold of a blocking reload, in target durations.
+	ReloadTimeout float64
+	// FailsReloadOnTimeout answers a reload that timed out with 503 instead of the present playlist.
+	FailsReloadOnTimeout bool
+}
+
+// Options are the fixed dependencies of a Handler.
+type Options struct {
+	Store  *cache.Store
+	Source cache.Source
+	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
+	GetSessionKeys func() [][]byte
+	// IsEdgeDown reports whether an edge that the siblings' reports do not show healthy has also
+	// failed a direct check. It must not block.
+	IsEdgeDown func(edge admission.Edge, now time.Time) bool
+}
+
+// Handler implements transport.Handler.
+type Handler struct {
+	options    Options
+	settings   atomic.Pointer[Settings]
+	controller *admission.Controller
+	directory  admission.Directory
+	responses  fixedResponses
+	metrics    *metrics
+	compressor compressor
+
+	// errorLimiter bounds the rate of errors that are answered without delay.
+	errorLimiter *rate.Limiter
+	isDraining   atomic.Bool
+	// incompleteSince maps a *cache.Stream to the time at which a join first found a rendition missing.
+	incompleteSince sync.Map
+}
+
+// NewHandler returns a handler. The caller registers ListCollectors and calls Tick.
+func NewHandler(options Options, settings Settings, now time.Time) *Handler {
+	h := &Handler{
+		options:      options,
+		controller:   admission.NewController(settings.Limits),
+		responses:    newFixedResponses(),
+		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
+	}
+	h.metrics = newMetrics(h)
+	h.Configure(settings, now)
+	return h
+}
+
+// Configure replaces the settings. No session is affected.
+func (h *Handler) Configure(settings Settings, now time.Time) {
+	h.controller.SetLimits(settings.Limits)
+	h.directory.SetEdges(settings.Self, settings.OtherEdges, now)
+	h.settings.Store(&settings)
+}
+
+// Tick passes the transport's usage and the siblings' loads to admission. Call it every admission.TickInterval.
+func (h *Handler) Tick(now time.Time, usage admission.Usage, siblings []admission.EdgeLoad) {
+	h.controller.Tick(now, usage, h.metrics.observeDelay)
+	h.metrics.tick(now, usage)
+	h.directory.Update(siblings, now)
+	h.incompleteSince.Range(func(key, _ any) bool {
+		if stream := key.(*cache.Stream); h.options.Store.Stream(stream.Name) != stream {
+			h.incompleteSince.Delete(key)
+		}
+		return true
+	})
+}
+
+// Handle routes a request. See docs/http.md.
+func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Result {
+	if delayed, isDelayed := request.State.(*transport.Response); isDelayed {
+		return respond(delayed)
+	}
+	switch request.Method {
+	case http.MethodGet, http.MethodHead:
+	case http.MethodOptions:
+		return respond(h.responses.preflight)
+	default:
+		return h.refuse(request, reasonMethodNotAllowed, now)
+	}
+	if rest, isLive := strings.CutPrefix(request.Path, "/live/"); isLive {
+		stream, rest, _ := strings.Cut(rest, "/")
+		if rest, hasSession := strings.CutPrefix(rest, sessionDirectory); hasSession {
+			token, rest, _ := strings.Cut(rest, "/")
+			return h.serveSession(request, stream, token, rest, now)
+		}
+		if rest == multivariantName {
+			return h.serveJoin(request, stream, now)
+		}
+	} else if rest, isEntry := strings.CutPrefix(request.Path, "/join/"); isEntry {
+		if stream, isPlaylist := strings.CutSuffix(rest, ".m3u8"); isPlaylist {
+			return h.redirectJoin(request, stream, now)
+		}
+	} else if request.Path == "/healthz" || request.Path == "/livez" {
+		return h.serveHealth(request.Path == "/healthz", now)
+	}
+	return h.refuse(request, reasonNotFound, now)
+}
+
+// target is a parsed request under a session token. Its strings belong to the request.
+type target struct {
+	stream, token, rendition, fileName string
+	session                            *admission.Session
+}
+
+// serveSession handles the URLs that contain a token. path follows the token.
+func (h *Handler) serveSession(request *transport.Request, stream, token, path string, now time.Time) transport.Result {
+	if path == steeringName {
+		return h.serveSteering(request, stream, token, now)
+	}
+	session := h.controller.Find(token)
+	if session == nil || session.Stream() != stream {
+		if _, isValid := h.verifyToken(token, stream, now); !isValid {
+			return h.refuse(request, reasonInvalidSession, now)
+		}
+		if session = h.controller.Adopt(strings.Clone(token), strings.Clone(stream), now); session == nil {
+			return h.refuse(request, reasonReserveFull, now)
+		}
+		h.metrics.transfers.Inc()
+	}
+	rendition, fileName, _ := strings.Cut(path, "/")
+	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
+	switch {
+	case fileName == playlist.MediaPlaylistName:
+		return h.serveMediaPlaylist(request, &parsed, now)
+	case segment.IsResourceFileName(fileName):
+		return h.serveResource(request, &parsed, now)
+	}
+	return h.serveSegment(request, &parsed, now)
+}
+
+// followStream records demand for stream. Unless the node can serve the stream's playlists, it
+// returns false and the result for the request. changed is the store's channel from before the call.
+func (h *Handler) followStream(request *transport.Request, stream string, changed <-chan struct{}, now time.Time) (transport.Result, bool) {
+	exists := h.options.Source.Follow(stream)
+	switch state := h.options.Source.State(); {
+	case state == cache.StateCatchingUp:
+		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now), false
+	case state == cache.StateIsolated:
+		return h.refuse(request, reasonIsolated, now), false
+	case !exists:
+		return h.refuse(request, reasonUnknownStream, now), false
+	}
+	return transport.Result{}, true
+}
+
+// waitOrRefuse waits for changed until the request is timeout old, and then refuses it.
+func (h *Handler) waitOrRefuse(request *transport.Request, changed <-chan struct{}, timeout time.Duration, cause reason, now time.Time) transport.Result {
+	if deadline := request.ReceivedAt.Add(timeout); now.Before(deadline) {
+		return transport.Result{Wait: changed, Deadline: deadline}
+	}
+	return h.refuse(request, cause, now)
+}
+
+func respond(response *transport.Response) transport.Result {
+	return transport.Result{Response: response}
+}

@@ -1,0 +1,188 @@
+package delivery
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// renditionTimeout is how long joins wait for the remaining renditions of a stream before they omit them.
+const renditionTimeout = 1500 * time.Millisecond
+
+// authenticatedJoin is the Request.State of a join whose JWT has been verified.
+type authenticatedJoin struct{}
+
+// serveJoin admits a viewer and returns the multivariant playlist with its session token.
+func (h *Handler) serveJoin(request *transport.Request, streamName string, now time.Time) transport.Result {
+	if segment.ValidateName(streamName) != nil {
+		return h.refuse(request, reasonUnknownStream, now)
+	}
+	settings := h.settings.Load()
+	if verifier := settings.Verifiers[streamName]; verifier != nil && request.State == nil {
+		if !verifier.accepts(request, streamName, now) {
+			return h.refuse(request, reasonInvalidJWT, now)
+		}
+		request.State = authenticatedJoin{}
+	}
+	if h.isDraining.Load() {
+		if backup, exists := h.directory.ChooseBackup(); exists && settings.canSendViewersTo(backup) {
+			return redirectToJoin(request, backup, streamName)
+		}
+		return h.refuseJoin(request, reasonNoEdge, now)
+	}
+	changed := h.options.Store.Changed()
+	if result, isServing := h.followStream(request, streamName, changed, now); !isServing {
+		return result
+	}
+	stream := h.options.Store.Stream(streamName)
+	multivariant := findMultivariant(stream)
+	highest, isComplete := h.inspectRenditions(stream, multivariant, now)
+	if highest == nil {
+		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+	}
+	if !isComplete {
+		since, _ := h.incompleteSince.LoadOrStore(stream, now)
+		if deadline := since.(time.Time).Add(renditionTimeout); now.Before(deadline) {
+			return transport.Result{Wait: changed, Deadline: deadline}
+		}
+	}
+
+	var token string
+	var backup admission.Edge
+	verdict := h.controller.Join(stream.Name, highest, now, func() string {
+		claims := tokenClaims{issuedAt: now, home: admission.ComputeEdgeID(settings.Self.Name), isAuthenticated: request.State != nil}
+		if chosen, exists := h.directory.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
+			backup, claims.backup = chosen, admission.ComputeEdgeID(chosen.Name)
+		}
+		token = signToken(claims, stream.Name, h.options.GetSessionKeys()[0])
+		return token
+	})
+	if waitTime := now.Sub(request.ReceivedAt); verdict == admission.Defer && waitTime < admission.MaxJoinDelay {
+		// The growing interval bounds the work of a surge that does not fit.
+		return transport.Result{Deadline: now.Add(5*time.Millisecond + waitTime/16 + rand.N(5*time.Millisecond+waitTime/16))}
+	}
+	if verdict != admission.Admit {
+		return h.refuseJoin(request, reasonFull, now)
+	}
+	h.metrics.joins.Inc()
+
+	options := playlist.MultivariantOptions{
+		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: sessionDirectory + token + "/"}},
+		IsAvailable: func(name string) bool { return findWindow(stream, name) != nil },
+	}
+	if backup.URL != "" && canFailOver(request) {
+		options.Pathways = append(options.Pathways, playlist.Pathway{ID: backupPathway, Prefix: formatSessionURL(backup, stream.Name, token)})
+		if settings.HasContentSteering && canSteer(request, backup) {
+			options.SteeringURI = options.Pathways[0].Prefix + steeringName
+		}
+	}
+	body := playlist.RenderMultivariant(multivariant, options)
+	if body == nil {
+		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
+	}
+	// A load balancer reads Segrelay-Session to keep the session on this edge.
+	return respond(h.newPlaylistResponse(body, "no-store", acceptsGzip(request.AcceptEncoding), transport.HeaderField{Name: "Segrelay-Session", Value: token}))
+}
+
+func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {
+	h.metrics.refusedJoinCount.Add(1)
+	return h.refuse(request, cause, now)
+}
+
+// findMultivariant returns the description in the newest record of stream. It returns nil for a nil stream.
+func findMultivariant(stream *cache.Stream) *segment.Multivariant {
+	if stream == nil {
+		return nil
+	}
+	var newest *segment.Segment
+	for _, rendition := range stream.Renditions {
+		candidate := rendition.Head()
+		if window := rendition.Window(); candidate.Multivariant == nil && window != nil {
+			candidate = window.Last()
+		}
+		if candidate.Multivariant != nil && (newest == nil || cmp.Or(candidate.Epoch.Compare(newest.Epoch), cmp.Compare(candidate.MSN, newest.MSN)) > 0) {
+			newest = candidate
+		}
+	}
+	if newest == nil {
+		return nil
+	}
+	return newest.Multivariant
+}
+
+func findWindow(stream *cache.Stream, name string) *cache.Window {
+	if rendition := stream.Renditions[name]; rendition != nil {
+		return rendition.Window()
+	}
+	return nil
+}
+
+// inspectRenditions returns the listed variant with the highest rate, or nil, and whether the node
+// lists every rendition of multivariant, which may be nil.
+func (h *Handler) inspectRenditions(stream *cache.Stream, multivariant *segment.Multivariant, now time.Time) (highest *admission.Media, isComplete bool) {
+	if multivariant == nil {
+		return nil, false
+	}
+	isComplete = true
+	for _, entry := range multivariant.Entries {
+		if window := findWindow(stream, entry.Rendition); window == nil {
+			isComplete = isComplete && entry.Rendition == ""
+		} else if entry.Tag == playlist.TagStreamInf {
+			if media := &h.prepareWindow(stream.Renditions[entry.Rendition], window, now).media; highest == nil || media.Rate > highest.Rate {
+				highest = media
+			}
+		}
+	}
+	return highest, isComplete
+}
+
+// canFailOver is false for the players that never use a backup variant and are hurt by a dead one:
+// ffmpeg, GStreamer, and Chromium's native player, which unlike a script sends Range with the join.
+func canFailOver(request *transport.Request) bool {
+	agent := request.UserAgent
+	isNativeChromium := request.Range != "" && strings.Contains(agent, "Chrome/")
+	return !isNativeChromium && !strings.HasPrefix(agent, "Lavf/") && !strings.HasPrefix(agent, "GStreamer")
+}
+
+// canSteer is false if Shaka Player could not tell the two pathways apart: it bans a failed one by a
+// substring match of its host name, without the port.
+func canSteer(request *transport.Request, backup admission.Edge) bool {
+	backupURL, err := url.Parse(backup.URL)
+	homeHost := (&url.URL{Host: request.Host}).Hostname()
+	return err == nil && !strings.Contains(homeHost, backupURL.Hostname()) && !strings.Contains(backupURL.Hostname(), homeHost)
+}
+
+func formatSessionURL(edge admission.Edge, stream, token string) string {
+	return edge.URL + "/live/" + stream + "/" + sessionDirectory + token + "/"
+}
+
+func appendQuery(location string, request *transport.Request) string {
+	if request.Query == "" {
+		return location
+	}
+	return location + "?" + request.Query
+}
+
+// redirectJoin sends a new viewer to the edge that has the fewest, with its query.
+func (h *Handler) redirectJoin(request *transport.Request, stream string, now time.Time) transport.Result {
+	if segment.ValidateName(stream) != nil {
+		return h.refuse(request, reasonUnknownStream, now)
+	}
+	edge, exists := h.directory.ChooseForJoin(h.GetLoad(now))
+	if !exists {
+		return h.refuseJoin(request, reasonNoEdge, now)
+	}
+	return redirectToJoin(request, edge, stream)
+}
+
+func redirectToJoin(request *transport.Request, edge admission.Edge, stream string) transport.Result {
+	return respond(newRedirect(appendQuery(edge.URL+"/live/"+stream+"/"+multivariantName, request)))
+}

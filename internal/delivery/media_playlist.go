@@ -1,0 +1,188 @@
+package delivery
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// maxReloadAdvance is how far above the last listed MSN a blocking reload may ask. The HLS
+// specification recommends 2, but players treat 400 as fatal, and one may come from a fresher edge.
+const maxReloadAdvance = 8
+
+// reloadDirectives are the delivery directives of a playlist request (HLS section 6.2.5).
+type reloadDirectives struct {
+	isBlocking, isDelta bool
+	msn                 uint64
+}
+
+func parseReloadDirectives(query string) (directives reloadDirectives, isValid bool) {
+	if query == "" {
+		return directives, true
+	}
+	skip, _ := findQueryValue(query, "_HLS_skip")
+	directives.isDelta = skip == "YES" || skip == "v2"
+	msnText, hasMSN := findQueryValue(query, "_HLS_msn")
+	// No parts are listed, so a part's index is satisfied by its whole segment.
+	partText, hasPart := findQueryValue(query, "_HLS_part")
+	if !hasMSN {
+		return directives, !hasPart
+	}
+	msn, isValid := parsePosition(msnText, segment.MaxMSN)
+	if hasPart && isValid {
+		_, isValid = parsePosition(partText, 0)
+	}
+	directives.isBlocking, directives.msn = true, uint64(msn)
+	return directives, isValid
+}
+
+// preparedWindow is the memo of a cache.Window.
+type preparedWindow struct {
+	media          admission.Media
+	targetDuration time.Duration
+	// listedAt is the time of the first request that saw the window.
+	listedAt time.Time
+	// forms holds the responses by the bits formDelta, formGzip and formBlocking.
+	forms [formCount]func() playlistForm
+}
+
+const (
+	formDelta = 1 << iota
+	formGzip
+	formBlocking
+	formCount
+)
+
+// playlistForm is one representation of a window.
+type playlistForm struct {
+	etag               string
+	whole, notModified *transport.Response
+}
+
+func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window, now time.Time) *preparedWindow {
+	return window.Memo.Load(func() any {
+		targetSeconds := playlist.GetTargetDuration(window.Segments)
+		prepared := &preparedWindow{
+			media:          h.describeMedia(rendition, window.Last()),
+			targetDuration: time.Duration(targetSeconds) * time.Second,
+			listedAt:       now,
+		}
+		for form := range formCount {
+			prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, form, targetSeconds) })
+		}
+		return prepared
+	}).(*preparedWindow)
+}
+
+func (h *Handler) renderForm(window *cache.Window, form, targetSeconds int) playlistForm {
+	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{Ended: window.Ended, Delta: form&formDelta != 0})
+	etag := fmt.Sprintf(`W/"%016x"`, xxhash.Sum64(body))
+	// HLS appendix B.1 recommends 6 target durations for a blocking reload, and half of one otherwise.
+	cacheControl := "no-cache"
+	if form&formBlocking != 0 {
+		cacheControl = "max-age=" + strconv.Itoa(6*targetSeconds)
+	} else if targetSeconds >= 2 {
+		cacheControl = "max-age=" + strconv.Itoa(targetSeconds/2)
+	}
+	etagField := transport.HeaderField{Name: "ETag", Value: etag}
+	return playlistForm{
+		etag:        etag,
+		whole:       h.newPlaylistResponse(body, cacheControl, form&formGzip != 0, etagField),
+		notModified: newResponse(http.StatusNotModified, "", cacheControl, nil, etagField, transport.HeaderField{Name: "Vary", Value: "Accept-Encoding"}),
+	}
+}
+
+func (h *Handler) newPlaylistResponse(body []byte, cacheControl string, isGzip bool, extra ...transport.HeaderField) *transport.Response {
+	extra = append(extra, transport.HeaderField{Name: "Vary", Value: "Accept-Encoding"})
+	if isGzip {
+		body, extra = h.compressor.compress(body), append(extra, transport.HeaderField{Name: "Content-Encoding", Value: "gzip"})
+	}
+	return newResponse(http.StatusOK, contentTypePlaylist, cacheControl, body, extra...)
+}
+
+// admittedReload is the Request.State of a playlist request that admission has accepted.
+type admittedReload struct{}
+
+func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
+	if h.isDraining.Load() {
+		if redirect := h.redirectToBackup(request, t); redirect != nil {
+			return respond(redirect)
+		}
+	}
+	rendition, changed := h.findRendition(t)
+	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
+		return result
+	}
+	var window *cache.Window
+	if rendition != nil {
+		window = rendition.Window()
+	}
+	if window == nil {
+		if stream := h.options.Store.Stream(t.stream); rendition == nil && stream != nil && !isDeclared(stream, t.rendition) {
+			return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
+		}
+		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+	}
+	prepared := h.prepareWindow(rendition, window, now)
+	directives, isValid := parseReloadDirectives(request.Query)
+	if window.Ended {
+		directives = reloadDirectives{}
+	} else if !isValid || directives.msn > prepared.media.MSN+maxReloadAdvance {
+		return h.refuse(request, reasonInvalidReload, now)
+	}
+
+	hasWaited := request.State == admittedReload{}
+	if !hasWaited {
+		if verdict := t.session.RequestPlaylist(&prepared.media, now); verdict != admission.Admit {
+			return h.refuseSession(request, verdict, now)
+		}
+		request.State = admittedReload{}
+	}
+	if directives.msn > prepared.media.MSN {
+		settings := h.settings.Load()
+		timeout := time.Duration(settings.ReloadTimeout * float64(prepared.targetDuration))
+		if settings.FailsReloadOnTimeout || now.Sub(request.ReceivedAt) < timeout {
+			return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now)
+		}
+		directives.isBlocking = false // The playlist does not satisfy the URL, so caches must not keep it.
+	} else if hasWaited {
+		t.session.ReleaseReload(&prepared.media, request.ReceivedAt, prepared.listedAt)
+	}
+	// Closing lets a TCP load balancer move the viewer off a draining node.
+	return transport.Result{Response: prepared.selectResponse(request, directives), Close: h.isDraining.Load()}
+}
+
+func (p *preparedWindow) selectResponse(request *transport.Request, directives reloadDirectives) *transport.Response {
+	index := 0
+	if directives.isDelta {
+		index |= formDelta
+	}
+	if directives.isBlocking {
+		index |= formBlocking
+	}
+	if acceptsGzip(request.AcceptEncoding) {
+		index |= formGzip
+	}
+	form := p.forms[index]()
+	if request.IfNoneMatch != "" && matchesETag(request.IfNoneMatch, form.etag) {
+		return form.notModified
+	}
+	return form.whole
+}
+
+// isDeclared reports whether the stream's multivariant playlist names rendition.
+func isDeclared(stream *cache.Stream, rendition string) bool {
+	multivariant := findMultivariant(stream)
+	return multivariant == nil || slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool { return entry.Rendition == rendition })
+}

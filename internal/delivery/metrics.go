@@ -1,0 +1,97 @@
+package delivery
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+// statusPeriod is the interval that Status's egress rate and delay describe.
+const statusPeriod = 2 * time.Second
+
+// Status is a snapshot of the viewer side of a node.
+type Status struct {
+	admission.Status
+	JoinsRefused        int64 `json:"joins_refused"`
+	EgressBitsPerSecond int64 `json:"egress_bits_per_second"`
+	// DeliveryDelay is the recent mean time from a segment's ingest until a viewer's socket accepted its last byte.
+	DeliveryDelay time.Duration `json:"delivery_delay_ns"`
+}
+
+type metrics struct {
+	collectors       []prometheus.Collector
+	joins, transfers prometheus.Counter
+	refusals         [reasonCount]prometheus.Counter
+	refusedJoinCount atomic.Int64
+	delay            prometheus.Histogram
+
+	// Only Tick uses the totals of the present period.
+	periodStartedAt time.Time
+	periodStartSent int64
+	delaySum        time.Duration
+	delayCount      int
+
+	mu             sync.Mutex
+	previousPeriod Status
+}
+
+func newMetrics(h *Handler) *metrics {
+	m := &metrics{
+		joins: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_joins_total", Help: "New viewers that were admitted."}),
+		transfers: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_transfers_total",
+			Help: "Valid session tokens that this node did not know, mostly from another edge."}),
+		delay: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "segrelay_delivery_delay_seconds",
+			Help:    "Time from the start of a segment's upload until a viewer's socket accepted its last byte, for viewers at the live edge. Includes the offset between the publisher's clock and this node's.",
+			Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 4, 6}}),
+	}
+	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "segrelay_viewer_refusals_total", Help: "Error responses to viewers, by Segrelay-Reason."}, []string{"reason"})
+	for cause, description := range describeReasons() {
+		m.refusals[cause] = refusals.WithLabelValues(description.name)
+	}
+	newGauge := func(name, help string, read func(Status) float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(h.GetStatus(time.Now())) })
+	}
+	m.collectors = []prometheus.Collector{m.joins, m.transfers, m.delay, refusals,
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_joins_refused_total", Help: "Joins that got 503 because no edge had room."},
+			func() float64 { return float64(m.refusedJoinCount.Load()) }),
+		newGauge("segrelay_viewers", "Sessions that fetched a segment or joined recently.", func(s Status) float64 { return float64(s.Viewers) }),
+		newGauge("segrelay_join_headroom", "Further joins that the node expects to admit. 100000 means that it knows of no limit.", func(s Status) float64 { return float64(s.Headroom) }),
+		newGauge("segrelay_viewer_utilization_ratio", "Measured share of the time in which the CPU or the link is busy with viewers.", func(s Status) float64 { return s.Utilization }),
+		newGauge("segrelay_viewer_demand_bits_per_second", "Sum of the bit rates of the viewers' renditions.", func(s Status) float64 { return float64(s.DemandBitsPerSecond) }),
+	}
+	return m
+}
+
+func (m *metrics) observeDelay(delay time.Duration) {
+	m.delay.Observe(delay.Seconds())
+	m.delaySum += delay
+	m.delayCount++
+}
+
+func (m *metrics) tick(now time.Time, usage admission.Usage) {
+	elapsed := now.Sub(m.periodStartedAt)
+	if elapsed < statusPeriod {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.previousPeriod.EgressBitsPerSecond = int64(8 * float64(usage.BytesSent-m.periodStartSent) / elapsed.Seconds())
+	m.previousPeriod.DeliveryDelay = m.delaySum / time.Duration(max(m.delayCount, 1))
+	m.periodStartedAt, m.periodStartSent, m.delaySum, m.delayCount = now, usage.BytesSent, 0, 0
+}
+
+// ListCollectors returns the handler's Prometheus metrics.
+func (h *Handler) ListCollectors() []prometheus.Collector { return h.metrics.collectors }
+
+// GetStatus returns the present state.
+func (h *Handler) GetStatus(now time.Time) Status {
+	h.metrics.mu.Lock()
+	status := h.metrics.previousPeriod
+	h.metrics.mu.Unlock()
+	status.Status, status.JoinsRefused = h.controller.GetStatus(now), h.metrics.refusedJoinCount.Load()
+	return status
+}

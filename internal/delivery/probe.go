@@ -1,0 +1,93 @@
+package delivery
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+const (
+	probeTimeout  = 600 * time.Millisecond
+	probeInterval = 300 * time.Millisecond
+	// probeRetention is how long an edge is probed after the last question about it.
+	probeRetention = 30 * time.Second
+)
+
+// Prober checks other edges' /livez for content steering. Absence from the siblings' reports is not
+// proof of a failure, because an edge also leaves them when it changes its parent.
+type Prober struct {
+	ctx    context.Context
+	client *http.Client
+
+	mu     sync.Mutex
+	probes map[string]*probe // by URL
+}
+
+type probe struct {
+	askedAt time.Time
+	isDown  bool
+}
+
+// NewProber returns a prober that stops when ctx ends.
+func NewProber(ctx context.Context) *Prober {
+	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}}
+	context.AfterFunc(ctx, client.CloseIdleConnections)
+	return &Prober{ctx: ctx, client: client, probes: map[string]*probe{}}
+}
+
+// IsEdgeDown returns the result of the latest check of edge, and keeps checking it in the background.
+func (p *Prober) IsEdgeDown(edge admission.Edge, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	state := p.probes[edge.URL]
+	if state == nil {
+		state = &probe{}
+		p.probes[edge.URL] = state
+		go p.runProbe(edge.URL, state)
+	}
+	state.askedAt = now
+	return state.isDown
+}
+
+func (p *Prober) runProbe(baseURL string, state *probe) {
+	for {
+		isDown := !p.checkEdge(baseURL)
+		p.mu.Lock()
+		state.isDown = isDown
+		isExpired := time.Since(state.askedAt) > probeRetention
+		if isExpired {
+			delete(p.probes, baseURL)
+		}
+		p.mu.Unlock()
+		if isExpired {
+			return
+		}
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+func (p *Prober) checkEdge(baseURL string) bool {
+	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, baseURL+"/livez", nil)
+	if err != nil {
+		return false
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		// An edge that presents a certificate is running, even if only its viewers trust the issuer.
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		return isUntrusted
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
+	return response.StatusCode == http.StatusOK
+}

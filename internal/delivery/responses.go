@@ -1,0 +1,148 @@
+package delivery
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+const (
+	// Errors beyond this rate and burst are held for errorDelay. A client that retries without pause
+	// then costs two requests a second instead of a core.
+	immediateErrorRate  = 200
+	immediateErrorBurst = 1000
+	errorDelay          = 500 * time.Millisecond
+)
+
+// reason is the cause of an error response.
+type reason int
+
+const (
+	reasonNotFound reason = iota
+	reasonUnknownStream
+	reasonMethodNotAllowed
+	reasonInvalidReload
+	reasonInvalidJWT
+	reasonInvalidSession
+	reasonFull
+	reasonNoEdge
+	reasonReserveFull
+	reasonSwitchHeld
+	reasonTokenRate
+	reasonDraining
+	reasonCatchingUp
+	reasonIsolated
+	reasonUpstreamTimeout
+	reasonReloadTimeout
+	reasonCount
+)
+
+// reasonDescription defines the response for a reason.
+type reasonDescription struct {
+	// name is the Segrelay-Reason header and the metric label.
+	name    string
+	status  int
+	message string
+	// Retry-After is drawn from minRetry to maxRetry seconds. It is absent if maxRetry is 0,
+	// which tells the viewer to try another edge at once.
+	minRetry, maxRetry int
+	header             []transport.HeaderField
+}
+
+func describeReasons() [reasonCount]reasonDescription {
+	const unavailable, tooMany = http.StatusServiceUnavailable, http.StatusTooManyRequests
+	return [reasonCount]reasonDescription{
+		reasonNotFound:         {"not-found", http.StatusNotFound, "no such file; a stream starts at /live/STREAM/master.m3u8", 0, 0, nil},
+		reasonUnknownStream:    {"unknown-stream", http.StatusNotFound, "no stream of this name is being published", 0, 0, nil},
+		reasonMethodNotAllowed: {"method-not-allowed", http.StatusMethodNotAllowed, "expected " + allowedMethods, 0, 0, []transport.HeaderField{{Name: "Allow", Value: allowedMethods}}},
+		reasonInvalidReload:    {"invalid-reload", http.StatusBadRequest, "expected a decimal _HLS_msn near the live edge, and _HLS_part only with _HLS_msn", 0, 0, nil},
+		reasonInvalidJWT:       {"invalid-jwt", http.StatusUnauthorized, "this stream requires a valid JWT in ?token= or in Authorization: Bearer", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
+		reasonInvalidSession:   {"invalid-session", http.StatusForbidden, "the session token is invalid or expired; join again", 0, 0, nil},
+		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 2, 8, nil},
+		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 2, 8, nil},
+		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
+		// hls.js leaves a level at once on a 4xx status, but retries a 5xx while its buffer drains.
+		reasonSwitchHeld:      {"switch-held", tooMany, "there is no room for a higher rendition; stay on the present one", 5, 15, nil},
+		reasonTokenRate:       {"token-rate", tooMany, "this session exceeds the byte rate of one viewer", 1, 3, nil},
+		reasonDraining:        {"draining", unavailable, "this node is shutting down", 0, 0, nil},
+		reasonCatchingUp:      {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},
+		reasonIsolated:        {"isolated", unavailable, "this node reaches no parent", 0, 0, nil},
+		reasonUpstreamTimeout: {"upstream-timeout", unavailable, "the file did not arrive from upstream in time", 0, 0, nil},
+		reasonReloadTimeout:   {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
+	}
+}
+
+const allowedMethods = "GET, HEAD, OPTIONS"
+
+// fixedResponses are the responses that depend on no stream.
+type fixedResponses struct {
+	// errors holds one response per value of Retry-After.
+	errors             [reasonCount][]*transport.Response
+	preflight, healthy *transport.Response
+}
+
+func newFixedResponses() fixedResponses {
+	responses := fixedResponses{
+		healthy: newResponse(http.StatusOK, contentTypeText, "no-store", []byte("ok\n")),
+		preflight: newResponse(http.StatusNoContent, "", "no-store", nil,
+			transport.HeaderField{Name: "Allow", Value: allowedMethods},
+			transport.HeaderField{Name: "Access-Control-Allow-Methods", Value: allowedMethods},
+			// The wildcard does not cover Authorization.
+			transport.HeaderField{Name: "Access-Control-Allow-Headers", Value: "Authorization, Range, *"},
+			transport.HeaderField{Name: "Access-Control-Max-Age", Value: "86400"}),
+	}
+	for cause, description := range describeReasons() {
+		for seconds := description.minRetry; seconds <= description.maxRetry; seconds++ {
+			header := append(slices.Clone(description.header), transport.HeaderField{Name: "Segrelay-Reason", Value: description.name})
+			if seconds > 0 {
+				header = append(header, transport.HeaderField{Name: "Retry-After", Value: strconv.Itoa(seconds)})
+			}
+			response := newResponse(description.status, contentTypeText, "no-store", []byte(description.message+"\n"), header...)
+			responses.errors[cause] = append(responses.errors[cause], response)
+		}
+	}
+	return responses
+}
+
+func (r *fixedResponses) getError(cause reason) *transport.Response {
+	return r.errors[cause][rand.IntN(len(r.errors[cause]))]
+}
+
+// refuse counts an error and returns its response, after errorDelay if errors are frequent. Errors
+// that make a viewer who is watching try something else are never delayed.
+func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time) transport.Result {
+	h.metrics.refusals[cause].Inc()
+	response := h.responses.getError(cause)
+	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull
+	if deadline := request.ReceivedAt.Add(errorDelay); !isUrgent && now.Before(deadline) && !h.errorLimiter.AllowN(now, 1) {
+		request.State = response
+		return transport.Result{Deadline: deadline}
+	}
+	return respond(response)
+}
+
+const (
+	contentTypeText     = "text/plain; charset=utf-8"
+	contentTypePlaylist = "application/vnd.apple.mpegurl"
+)
+
+// newResponse adds the header fields that every response has. An empty contentType is omitted.
+func newResponse(status int, contentType, cacheControl string, body []byte, extra ...transport.HeaderField) *transport.Response {
+	header := []transport.HeaderField{
+		{Name: "Cache-Control", Value: cacheControl},
+		{Name: "Access-Control-Allow-Origin", Value: "*"},
+		{Name: "Access-Control-Expose-Headers", Value: "*"},
+	}
+	if contentType != "" {
+		header = append(header, transport.HeaderField{Name: "Content-Type", Value: contentType})
+	}
+	return transport.NewResponse(status, append(header, extra...), body)
+}
+
+func newRedirect(location string) *transport.Response {
+	return newResponse(http.StatusFound, "", "no-store", nil, transport.HeaderField{Name: "Location", Value: location})
+}

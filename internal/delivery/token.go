@@ -1,0 +1,83 @@
+package delivery
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+// A token is base64url of: flags (1 byte), issue time in Unix seconds (4), home (4), backup (4),
+// nonce (7), and 16 bytes of the HMAC-SHA256 of all that and the stream's name. Its 36 bytes fill 48
+// characters exactly, so no token has a second spelling.
+const (
+	tokenPayloadSize = 20
+	tokenSize        = tokenPayloadSize + 16
+	tokenLength      = tokenSize / 3 * 4
+
+	tokenVersion       = 0x10
+	tokenAuthenticated = 0x01
+)
+
+// tokenClaims is the content of a session token.
+type tokenClaims struct {
+	issuedAt     time.Time
+	home, backup admission.EdgeID
+	// isAuthenticated is true if the join presented a JWT.
+	isAuthenticated bool
+}
+
+func signToken(claims tokenClaims, stream string, key []byte) string {
+	payload := make([]byte, tokenPayloadSize, tokenSize)
+	payload[0] = tokenVersion
+	if claims.isAuthenticated {
+		payload[0] |= tokenAuthenticated
+	}
+	binary.BigEndian.PutUint32(payload[1:], uint32(claims.issuedAt.Unix()))
+	binary.BigEndian.PutUint32(payload[5:], uint32(claims.home))
+	binary.BigEndian.PutUint32(payload[9:], uint32(claims.backup))
+	rand.Read(payload[13:])
+	return base64.RawURLEncoding.EncodeToString(append(payload, computeSignature(payload, stream, key)...))
+}
+
+func computeSignature(payload []byte, stream string, key []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(payload)
+	mac.Write([]byte(stream))
+	return mac.Sum(nil)[:tokenSize-tokenPayloadSize]
+}
+
+// parseToken returns the claims of token if one of keys signed it for stream.
+func parseToken(token, stream string, keys [][]byte) (tokenClaims, bool) {
+	if len(token) != tokenLength {
+		return tokenClaims{}, false
+	}
+	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || len(decoded) != tokenSize || decoded[0]&^tokenAuthenticated != tokenVersion {
+		return tokenClaims{}, false
+	}
+	payload, signature := decoded[:tokenPayloadSize], decoded[tokenPayloadSize:]
+	if !slices.ContainsFunc(keys, func(key []byte) bool { return hmac.Equal(signature, computeSignature(payload, stream, key)) }) {
+		return tokenClaims{}, false
+	}
+	return tokenClaims{
+		isAuthenticated: payload[0]&tokenAuthenticated != 0,
+		issuedAt:        time.Unix(int64(binary.BigEndian.Uint32(payload[1:])), 0),
+		home:            admission.EdgeID(binary.BigEndian.Uint32(payload[5:])),
+		backup:          admission.EdgeID(binary.BigEndian.Uint32(payload[9:])),
+	}, true
+}
+
+// verifyToken checks a token that the node does not know. An issue time in the future is accepted,
+// because the nodes' clocks may differ.
+func (h *Handler) verifyToken(token, stream string, now time.Time) (tokenClaims, bool) {
+	settings := h.settings.Load()
+	claims, isSigned := parseToken(token, stream, h.options.GetSessionKeys())
+	return claims, isSigned && now.Sub(claims.issuedAt) <= settings.SessionLifetime &&
+		(claims.isAuthenticated || settings.Verifiers[stream] == nil)
+}

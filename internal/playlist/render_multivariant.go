@@ -1,0 +1,116 @@
+package playlist
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// MediaPlaylistName is the last path element of every media playlist URI.
+const MediaPlaylistName = "index.m3u8"
+
+// Pathway is one server's copy of every rendition.
+type Pathway struct {
+	// ID is the PATHWAY-ID. It also distinguishes the GROUP-IDs of every pathway but the first.
+	ID string
+	// Prefix precedes "RENDITION/index.m3u8" in each URI.
+	Prefix string
+}
+
+// MultivariantOptions select what RenderMultivariant lists.
+type MultivariantOptions struct {
+	// Pathways is not empty. The first is the preferred one.
+	Pathways []Pathway
+	// SteeringURI, if set, adds EXT-X-CONTENT-STEERING and each variant's PATHWAY-ID.
+	SteeringURI string
+	// IsAvailable reports whether a rendition may be listed.
+	IsAvailable func(rendition string) bool
+}
+
+// RenderMultivariant lists the available entries of source once per pathway, in the encoder's order
+// and with the encoder's attributes. It returns nil if no variant stream is available.
+func RenderMultivariant(source *segment.Multivariant, options MultivariantOptions) []byte {
+	var entries []Item // PlaylistURI is the rendition's name.
+	for _, entry := range source.Entries {
+		attributes, err := ParseAttributes(entry.Attributes)
+		if err != nil || entry.Rendition != "" && !options.IsAvailable(entry.Rendition) {
+			continue
+		}
+		item := Item{Tag: entry.Tag, Attributes: attributes}
+		if entry.Rendition != "" {
+			item = item.WithPlaylistURI(entry.Rendition)
+		}
+		entries = append(entries, item)
+	}
+	if !slices.ContainsFunc(entries, func(item Item) bool { return item.Tag == TagStreamInf }) {
+		return nil
+	}
+
+	var text strings.Builder
+	text.WriteString("#EXTM3U\n")
+	for _, tag := range source.Tags {
+		text.WriteString(tag + "\n")
+	}
+	if options.SteeringURI != "" {
+		attributes := Attributes{}.WithQuoted("SERVER-URI", options.SteeringURI).WithQuoted("PATHWAY-ID", options.Pathways[0].ID)
+		text.WriteString(Item{Tag: TagContentSteering, Attributes: attributes}.String())
+	}
+	groups := findGroups(entries)
+	for index, pathway := range options.Pathways {
+		groupSuffix := ""
+		if index > 0 {
+			groupSuffix = "-" + pathway.ID
+		}
+		for _, item := range entries {
+			if index > 0 && item.Tag == TagMedia && !groups[getGroup(item)] {
+				continue // A group without URIs, such as closed captions, serves every pathway.
+			}
+			item.Attributes = renameGroups(item, groups, groupSuffix)
+			if rendition := item.PlaylistURI(); rendition != "" {
+				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + MediaPlaylistName)
+			}
+			if options.SteeringURI != "" && item.Tag != TagMedia {
+				item.Attributes = item.Attributes.WithQuoted("PATHWAY-ID", pathway.ID)
+			}
+			text.WriteString(item.String())
+		}
+	}
+	return []byte(text.String())
+}
+
+// group identifies a rendition group. mediaType is also the name of the attribute that refers to it.
+type group struct{ mediaType, id string }
+
+func getGroup(media Item) group {
+	return group{media.Attributes.Get("TYPE"), media.Attributes.Get("GROUP-ID")}
+}
+
+// findGroups returns the groups of items. The value tells whether a member has a media playlist.
+func findGroups(items []Item) map[group]bool {
+	groups := map[group]bool{}
+	for _, item := range items {
+		if item.Tag == TagMedia {
+			groups[getGroup(item)] = groups[getGroup(item)] || item.PlaylistURI() != ""
+		}
+	}
+	return groups
+}
+
+// renameGroups returns item's attributes with suffix appended to the ID of each group that has media
+// playlists, and without references to groups that have no available member.
+func renameGroups(item Item, groups map[group]bool, suffix string) Attributes {
+	attributes := item.Attributes
+	if item.Tag == TagMedia {
+		return attributes.WithQuoted("GROUP-ID", getGroup(item).id+suffix)
+	}
+	for _, mediaType := range []string{"AUDIO", "VIDEO", "SUBTITLES"} {
+		id := attributes.Get(mediaType)
+		if hasPlaylists, exists := groups[group{mediaType, id}]; !exists {
+			attributes = attributes.Without(mediaType)
+		} else if hasPlaylists {
+			attributes = attributes.WithQuoted(mediaType, id+suffix)
+		}
+	}
+	return attributes
+}

@@ -1,0 +1,76 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// TestListedURIIsDeliverableOnEveryTier polls every node over slow links. The moment one lists a
+// segment, it is requested from that node and from all others, most of which cannot hold it yet.
+func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
+	runInParallel(t)
+	var uploaded sync.Map
+	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{OnUpload: func(info loadgen.SegmentInfo, body []byte) {
+		uploaded.Store([2]any{info.Rendition, info.Number}, bytes.Clone(body))
+	}})
+	var playlists [][]string // by node, then by rendition
+	for _, node := range b.cluster.ListNodes() {
+		b.network.setConditions(node.Name, condition{delay: 60 * time.Millisecond, bytesPerSecond: chooseByMode(2_000_000, 20_000_000)}, condition{})
+		own, err := findMediaPlaylists(node)
+		clustertest.Must(t, err)
+		playlists = append(playlists, own)
+	}
+
+	var group sync.WaitGroup
+	var requested sync.Map
+	var checkedCount atomic.Int64
+	checkSegment := func(uri string) {
+		body, err := download(uri)
+		info, _ := loadgen.VerifySegment(body)
+		expected, _ := uploaded.Load([2]any{path.Base(path.Dir(uri)), info.Number})
+		if err != nil || expected == nil || !bytes.Equal(body, expected.([]byte)) {
+			t.Errorf("%s: %d bytes that differ from the upload; error %v", uri, len(body), err)
+		}
+		checkedCount.Add(1)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), chooseByMode(6*time.Second, time.Minute))
+	defer cancel()
+	for _, own := range playlists {
+		for rendition, playlist := range own {
+			group.Go(func() {
+				for newest := ""; ctx.Err() == nil; time.Sleep(chooseByMode(40*time.Millisecond, 5*time.Millisecond)) {
+					uris, err := listURIs(playlist)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					if uris[len(uris)-1] == newest {
+						continue
+					}
+					newest = uris[len(uris)-1]
+					if _, isKnown := requested.LoadOrStore(path.Base(newest), true); !isKnown {
+						for _, other := range playlists {
+							uri := other[rendition][:strings.LastIndex(other[rendition], "/")+1] + path.Base(newest)
+							group.Go(func() { checkSegment(uri) })
+						}
+					}
+					checkSegment(newest)
+				}
+			})
+		}
+	}
+	group.Wait()
+	if t.Logf("checked %d responses", checkedCount.Load()); checkedCount.Load() < 300 {
+		t.Error("expected at least 300 responses")
+	}
+	b.expectSingleFetches(b.readCounters())
+}

@@ -1,0 +1,169 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/topology"
+)
+
+const (
+	streamName = "final"
+
+	fetchesMetric   = "segrelay_upstream_fetches_total"
+	storedMetric    = "segrelay_segments_stored_total"
+	sentMetric      = "segrelay_peer_segments_sent_total"
+	retriesMetric   = "segrelay_upstream_retries_total"
+	failoversMetric = "segrelay_failovers_total"
+)
+
+var (
+	standardSizes = config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 6}
+	relayTiers    = []config.Tier{config.TierShield, config.TierRegional, config.TierEdge}
+)
+
+// broadcast is a cluster behind proxies, with a synthetic encoder. The long mode uses the reference
+// bitrates and 2,600 viewers, and the short mode a tenth of the bitrates and 90 viewers.
+type broadcast struct {
+	*testing.T
+	cluster *localcluster.Cluster
+	network *network
+	encoder *loadgen.Encoder
+	load    *loadgen.Load
+	// uploads receives a value at the start of an upload if somebody is waiting.
+	uploads chan struct{}
+}
+
+func chooseByMode[T any](short, long T) T {
+	if clustertest.IsLongMode() {
+		return long
+	}
+	return short
+}
+
+// runInParallel lets short tests overlap. Long ones measure delay, so they run alone.
+func runInParallel(t *testing.T) {
+	if !clustertest.IsLongMode() {
+		t.Parallel()
+	}
+}
+
+func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.EncoderOptions) *broadcast {
+	b := &broadcast{T: t, network: newNetwork(), uploads: make(chan struct{})}
+	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
+	for _, node := range b.cluster.ListNodes() {
+		b.network.attach(t, b.cluster, node.Name, node.Process)
+	}
+	publisher := b.cluster.AddPublisher()
+	b.network.attach(t, b.cluster, publisher.Name, publisher.Process)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	clustertest.Must(t, b.cluster.StartNodes(ctx))
+	clustertest.Restart(t, publisher.Process)
+
+	options.URL, options.Streams, options.InitialSegments = publisher.URL+"/ingest", []string{streamName}, 3
+	options.BitrateScale, options.SizeVariation, options.Seed = chooseByMode(0.1, 1), 0.3, 1
+	onUpload := options.OnUpload
+	options.OnUpload = func(info loadgen.SegmentInfo, body []byte) {
+		if onUpload != nil {
+			onUpload(info, body)
+		}
+		select {
+		case b.uploads <- struct{}{}:
+		default:
+		}
+	}
+	var err error
+	b.encoder, err = loadgen.StartEncoder(options)
+	clustertest.Must(t, err)
+	t.Cleanup(b.encoder.Stop)
+	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
+		clustertest.WaitUntil(t, 20*time.Second, func() error {
+			_, err := findMediaPlaylists(edge)
+			return err
+		})
+	}
+	b.waitUntilRanked()
+	return b
+}
+
+// waitUntilRanked waits until every relay uses its best-ranked parent.
+func (b *broadcast) waitUntilRanked() {
+	rankings := topology.RankParents(b.cluster.Config())
+	for _, node := range b.cluster.ListNodes(relayTiers...) {
+		clustertest.WaitUntil(b, 45*time.Second, func() error {
+			if actual, _ := node.ReadParent(b.Context()); actual != rankings[node.Name][0] {
+				return fmt.Errorf("%s uses %q, expected %s", node.Name, actual, rankings[node.Name][0])
+			}
+			return nil
+		})
+	}
+}
+
+// startViewers plays viewers that never change edge, so that only the tree can repair a fault.
+func (b *broadcast) startViewers() {
+	options := loadgen.Options{Viewers: chooseByMode(90, 2600), DisableFailover: true, Seed: 1}
+	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
+		options.URLs = append(options.URLs, edge.GetJoinURL(streamName))
+	}
+	var err error
+	b.load, err = loadgen.Start(options)
+	clustertest.Must(b, err)
+	b.Cleanup(func() { b.load.Stop() })
+	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
+	defer cancel()
+	clustertest.Must(b, b.load.WaitUntilPlaying(ctx, options.Viewers))
+	time.Sleep(2 * time.Second)
+}
+
+// stopViewers checks the promises, and returns the worst delay of the segments uploaded since start.
+func (b *broadcast) stopViewers(start time.Time) time.Duration {
+	b.Helper()
+	report := b.load.Stop()
+	if err := report.Err(); err != nil || report.Stalls > 0 || report.Errors > 0 {
+		b.Errorf("expected no violation, stall or error: %v\n%v", err, report)
+	}
+	return report.MergeSeconds(start, report.End.Add(time.Second)).Delay.Max()
+}
+
+func (b *broadcast) getParent(node *localcluster.Node) *localcluster.Node {
+	name, err := node.ReadParent(b.Context())
+	clustertest.Must(b, err)
+	return b.cluster.GetNode(name)
+}
+
+// readCounters pauses the encoder, so that no fetch is in flight, and scrapes the running nodes.
+func (b *broadcast) readCounters() map[string]localcluster.Metrics {
+	b.encoder.Pause()
+	defer b.encoder.Resume()
+	time.Sleep(1500 * time.Millisecond)
+	return b.scrapeNodes()
+}
+
+func (b *broadcast) scrapeNodes() map[string]localcluster.Metrics {
+	scrapes := map[string]localcluster.Metrics{}
+	for _, node := range b.cluster.ListNodes() {
+		if node.GetState() == localcluster.StateRunning {
+			metrics, err := node.ReadMetrics(b.Context())
+			clustertest.Must(b, err)
+			scrapes[node.Name] = metrics
+		}
+	}
+	return scrapes
+}
+
+// expectSingleFetches checks that each body beyond one per stored segment is a retry with a reason.
+func (b *broadcast) expectSingleFetches(scrapes map[string]localcluster.Metrics) {
+	b.Helper()
+	for name, metrics := range scrapes {
+		if fetches, stored, retries := metrics.Sum(fetchesMetric), metrics.Sum(storedMetric), metrics.Sum(retriesMetric); fetches > stored+retries {
+			b.Errorf("%s fetched %v bodies for %v segments and %v retries", name, fetches, stored, retries)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package faults
+
+import (
+	"net/http"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
+	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{Jitter: 400 * time.Millisecond})
+	b.startViewers()
+	for range runtime.NumCPU() {
+		spinner := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
+		spinner.SysProcAttr = localcluster.NewChildAttributes()
+		clustertest.Must(t, spinner.Start())
+		t.Cleanup(func() { _ = spinner.Wait() })
+	}
+	start := time.Now()
+	time.Sleep(chooseByMode(8*time.Second, 10*time.Minute))
+	t.Logf("worst delivery delay %v", b.stopViewers(start))
+
+	b.encoder.Pause()
+	time.Sleep(chooseByMode(5*time.Second, 30*time.Second))
+	if _, err := findMediaPlaylists(b.cluster.GetNode("edge-1")); err != nil {
+		t.Errorf("join while the encoder is paused: %v", err)
+	}
+	b.encoder.Resume()
+	time.Sleep(2 * time.Second)
+
+	var sent, fetched float64
+	for name, metrics := range b.readCounters() {
+		if failovers, retries := metrics.Sum(failoversMetric), metrics.Sum(retriesMetric); failovers != 0 || retries != 0 {
+			t.Errorf("%s counts %v failovers and %v retries, expected none", name, failovers, retries)
+		}
+		if fetches, stored := metrics.Sum(fetchesMetric), metrics.Sum(storedMetric); fetches > stored {
+			t.Errorf("%s fetched %v bodies for %v segments", name, fetches, stored)
+		}
+		sent, fetched = sent+metrics.Sum(sentMetric), fetched+metrics.Sum(fetchesMetric)
+	}
+	if sent != fetched || sent == 0 {
+		t.Errorf("the nodes sent %v bodies and received %v", sent, fetched)
+	}
+}
+
+func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {
+	runInParallel(t)
+	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
+	edge := b.cluster.GetNode("edge-1")
+	playlists, err := findMediaPlaylists(edge)
+	clustertest.Must(t, err)
+	reference, err := findMediaPlaylists(b.cluster.GetNode("edge-2"))
+	clustertest.Must(t, err)
+
+	clustertest.Must(t, edge.Pause())
+	time.Sleep(6 * time.Second) // The parent closes the connection after 4 s.
+	expected, err := listURIs(reference[0])
+	clustertest.Must(t, err)
+	clustertest.Must(t, edge.Resume())
+	actual, err := listURIs(playlists[0])
+	clustertest.Must(t, err)
+
+	newest := expected[len(expected)-1]
+	if name := newest[strings.LastIndex(newest, "/"):]; !strings.Contains(strings.Join(actual, " "), name) {
+		t.Errorf("the first playlist after the pause lacks %s: %v", name, actual)
+	}
+	if failovers := clustertest.ReadMetric(t, edge, failoversMetric); failovers != 0 {
+		t.Errorf("%v failovers, expected none", failovers)
+	}
+}
+
+func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
+	runInParallel(t)
+	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
+	edge := b.cluster.GetNode("edge-1")
+	playlists, err := findMediaPlaylists(edge)
+	clustertest.Must(t, err)
+	for _, origin := range b.cluster.ListNodes(config.TierOrigin) {
+		origin.Kill()
+	}
+	time.Sleep(4 * time.Second)
+	segments, err := listURIs(playlists[0])
+	clustertest.Must(t, err)
+
+	b.network.setConditions(edge.Name, condition{isBlocked: true}, condition{isBlocked: true})
+	time.Sleep(3 * time.Second)
+	response, err := client.Get(playlists[0])
+	clustertest.Must(t, err)
+	response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("an isolated edge answered a playlist with %d, expected 503", response.StatusCode)
+	}
+	for _, uri := range segments {
+		_, err := download(uri)
+		clustertest.Must(t, err)
+	}
+}

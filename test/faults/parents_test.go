@@ -1,0 +1,138 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// TestOneParentPerTierFails fails the origin, shield and regional on one edge's path. Only the long
+// mode asserts the delay targets.
+func TestOneParentPerTierFails(t *testing.T) {
+	runInParallel(t)
+	setConditions := func(outgoing, incoming condition) func(*broadcast, *localcluster.Node) {
+		return func(b *broadcast, node *localcluster.Node) { b.network.setConditions(node.Name, outgoing, incoming) }
+	}
+	blocked, trickle := condition{isBlocked: true}, condition{bytesPerSecond: 20_000}
+	for _, fault := range []struct {
+		name                string
+		inject              func(*broadcast, *localcluster.Node)
+		together, staggered time.Duration
+	}{
+		{"killed", func(_ *broadcast, node *localcluster.Node) { node.Kill() }, 500 * time.Millisecond, 500 * time.Millisecond},
+		{"paused", func(b *broadcast, node *localcluster.Node) { clustertest.Must(b, node.Pause()) }, time.Second, 2 * time.Second},
+		{"partitioned", setConditions(blocked, blocked), 2 * time.Second, 2 * time.Second},
+		{"cannot_send", setConditions(blocked, condition{}), 2 * time.Second, 2 * time.Second},
+		{"cannot_receive", setConditions(condition{}, blocked), 2 * time.Second, 2 * time.Second},
+		{"slow", setConditions(trickle, trickle), 2 * time.Second, 2 * time.Second},
+		{"sends_slowly", setConditions(trickle, condition{}), 2 * time.Second, 2 * time.Second},
+	} {
+		t.Run(fault.name+"/together", func(t *testing.T) { runPathFault(t, fault.inject, 0, fault.together) })
+		// Each fault starts just before the tier below would have repaired the previous one.
+		t.Run(fault.name+"/staggered", func(t *testing.T) { runPathFault(t, fault.inject, 450*time.Millisecond, fault.staggered) })
+	}
+}
+
+func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), interval, target time.Duration) {
+	runInParallel(t)
+	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
+	b.startViewers()
+	regional := b.getParent(b.cluster.GetNode("edge-1"))
+	shield := b.getParent(regional)
+	origin := b.getParent(shield)
+
+	<-b.uploads
+	start := time.Now()
+	for _, node := range []*localcluster.Node{origin, shield, regional} {
+		inject(b, node)
+		time.Sleep(interval)
+	}
+	time.Sleep(chooseByMode(5*time.Second, 15*time.Second))
+	worst := b.stopViewers(start)
+	t.Logf("worst delivery delay %v, target %v", worst, target)
+	if clustertest.IsLongMode() && worst > target {
+		t.Errorf("worst delivery delay %v exceeds %v", worst, target)
+	}
+	if actual := b.getParent(b.cluster.GetNode("edge-1")); actual == regional {
+		t.Errorf("edge-1 still uses %s", regional.Name)
+	}
+	scrapes := b.readCounters()
+	for _, failed := range []*localcluster.Node{origin, shield, regional} {
+		delete(scrapes, failed.Name) // Its fetches may still be in flight.
+	}
+	b.expectSingleFetches(scrapes)
+}
+
+func TestColdFailoverDoesNotCascade(t *testing.T) {
+	for name, restartsSiblings := range map[string]bool{"warm_siblings": false, "empty_siblings": true} {
+		t.Run(name, func(t *testing.T) { runColdFailover(t, restartsSiblings) })
+	}
+}
+
+func runColdFailover(t *testing.T, restartsSiblings bool) {
+	b := startBroadcast(t, config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 45}, loadgen.EncoderOptions{})
+	b.startViewers()
+	regionals := b.cluster.ListNodes(config.TierRegional)
+	victim, siblings := regionals[0], regionals[1:]
+	if restartsSiblings {
+		for _, sibling := range siblings {
+			sibling.Kill()
+		}
+		time.Sleep(2 * time.Second)
+	}
+	orphans := map[string]bool{}
+	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
+		if b.getParent(edge) == victim {
+			orphans[edge.Name] = true
+		}
+	}
+	if len(orphans) < 15 {
+		t.Fatalf("%s has %d edges, expected at least 15", victim.Name, len(orphans))
+	}
+	<-b.uploads
+	time.Sleep(500 * time.Millisecond) // No fetch is in flight halfway between two uploads.
+	before := b.scrapeNodes()
+
+	<-b.uploads
+	start := time.Now()
+	if restartsSiblings {
+		for _, sibling := range siblings {
+			clustertest.Must(t, sibling.Start())
+		}
+	}
+	time.Sleep(chooseByMode(6*time.Millisecond, 15*time.Millisecond))
+	victim.Kill()
+	time.Sleep(6 * time.Second)
+	t.Logf("worst delivery delay %v", b.stopViewers(start))
+
+	after := b.readCounters()
+	b.expectSingleFetches(after)
+	getIncrease := func(name, metric string) float64 { return after[name].Sum(metric) - before[name].Sum(metric) }
+	var sentByShields, storedBySiblings float64
+	for _, node := range b.cluster.ListNodes(relayTiers...) {
+		if node == victim {
+			continue
+		}
+		if failovers := getIncrease(node.Name, failoversMetric); orphans[node.Name] && failovers != 1 || !orphans[node.Name] && failovers != 0 {
+			t.Errorf("%s failed over %v times; child of %s: %v", node.Name, failovers, victim.Name, orphans[node.Name])
+		}
+		if fetches, stored := getIncrease(node.Name, fetchesMetric), getIncrease(node.Name, storedMetric); !orphans[node.Name] && fetches != stored {
+			t.Errorf("%s fetched %v bodies for %v segments", node.Name, fetches, stored)
+		}
+		switch node.Tier {
+		case config.TierShield:
+			sentByShields += getIncrease(node.Name, sentMetric)
+		case config.TierRegional:
+			storedBySiblings += getIncrease(node.Name, storedMetric)
+		}
+	}
+	// The victim's last round of segments is the only one that no surviving node has counted.
+	t.Logf("the shields sent %v bodies, and the siblings stored %v", sentByShields, storedBySiblings)
+	if excess := sentByShields - storedBySiblings; excess < 0 || excess > float64(len(loadgen.ReferenceRenditions())) {
+		t.Errorf("the shields sent %v bodies more than the siblings stored", excess)
+	}
+}

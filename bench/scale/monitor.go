@@ -1,0 +1,191 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/segrelay/segrelay/bench/internal/usage"
+	"github.com/segrelay/segrelay/internal/localcluster"
+)
+
+const scrapeConcurrency = 16
+
+// monitoredNode is a node whose counters continue across a planned crash.
+type monitoredNode struct {
+	*localcluster.Node
+	result *nodeResult
+
+	mu sync.Mutex
+	// carried holds the final counters of the node's earlier process.
+	carried counters
+}
+
+func newMonitoredNode(node *localcluster.Node, phaseCount int) *monitoredNode {
+	return &monitoredNode{Node: node, result: &nodeResult{Name: node.Name, Tier: node.Tier, Phases: make([]nodeUsage, phaseCount)}}
+}
+
+// readCounters returns the node's counters since the start of the run.
+func (n *monitoredNode) readCounters(ctx context.Context) (counters, error) {
+	metrics, err := n.ReadMetrics(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("scrape %s, which is %s: %w\n%s", n.Name, n.GetState(), err, n.ReadLogTail(3))
+	}
+	values := counters{}
+	for _, name := range []string{fetchesMetric, storedMetric, sentMetric, sentBytesMetric, watchBytesMetric, retriesMetric, failoversMetric, refusalsMetric} {
+		values[name] = metrics.Sum(name)
+	}
+	for name, event := range map[string]string{retriesMetric: "retry ", "segrelay_parent_switches_total": "switch "} {
+		for _, metric := range metrics[name].GetMetric() {
+			for _, label := range metric.GetLabel() {
+				values[reasonPrefix+event+label.GetValue()] += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	for _, metric := range metrics["segrelay_ingest_delay_seconds"].GetMetric() {
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			values[fmt.Sprint(delayPrefix, bucket.GetUpperBound())] += float64(bucket.GetCumulativeCount())
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return values.addScaled(n.carried, 1), nil
+}
+
+// carryCounters saves the counters of a process that is about to be killed.
+func (n *monitoredNode) carryCounters(ctx context.Context) error {
+	values, err := n.readCounters(ctx)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.carried = values
+	return err
+}
+
+// scrapePhases reads every node's counters and memory at each phase boundary,
+// shortly before an upload so as not to disturb a burst, and once at rest.
+func (r *hostRun) scrapePhases(ctx context.Context) {
+	const lead = 150 * time.Millisecond
+	r.scrapeNodes(ctx, r.plan.Phases[0].Start-lead, func(*monitoredNode, counters) {})
+	for index, current := range r.plan.Phases {
+		r.scrapeNodes(ctx, current.End-lead, func(node *monitoredNode, increase counters) {
+			node.result.Phases[index].Counters = increase
+			if process, err := usage.OpenProcess(node.GetPID()); err == nil {
+				byteCount, _ := process.ReadMemory() // The next scrape reports a process that has exited.
+				node.result.Phases[index].MemoryMB = byteCount / 1e6
+			}
+		})
+	}
+	r.scrapeNodes(ctx, r.plan.getEnd()+finalScrapeDelay, func(*monitoredNode, counters) {})
+}
+
+// scrapeNodes updates each node's totals at elapsed and passes their increase to record.
+func (r *hostRun) scrapeNodes(ctx context.Context, elapsed time.Duration, record func(*monitoredNode, counters)) {
+	if !r.waitUntil(ctx, elapsed) {
+		return
+	}
+	var scrapes sync.WaitGroup
+	for nodes := range slices.Chunk(r.nodes, len(r.nodes)/scrapeConcurrency+1) {
+		scrapes.Go(func() {
+			for _, node := range nodes {
+				totals, err := node.readCounters(ctx)
+				if r.reportProblem(err); err == nil {
+					record(node, counters{}.addScaled(totals, 1).addScaled(node.result.Totals, -1))
+					node.result.Totals = totals
+				}
+			}
+		})
+	}
+	scrapes.Wait()
+}
+
+// rateMeter turns successive readings of cumulative values into rates.
+type rateMeter map[any]reading
+
+type reading struct {
+	value float64
+	time  time.Time
+}
+
+// computeRate returns the increase per second of the value called key. It is 0 for the first reading.
+func (m rateMeter) computeRate(key any, value float64) float64 {
+	previous, known := m[key]
+	if m[key] = (reading{value, time.Now()}); !known {
+		return 0
+	}
+	return (value - previous.value) / time.Since(previous.time).Seconds()
+}
+
+// measureCores returns the cores that pid has used since the last call, or 0 if it is not running.
+func (m rateMeter) measureCores(pid int) float64 {
+	process, err := usage.OpenProcess(pid)
+	if err != nil {
+		return 0
+	}
+	used, err := process.ReadCPUTime()
+	if err != nil {
+		return 0
+	}
+	return m.computeRate(pid, used.Seconds())
+}
+
+// sampleUsage samples CPU and link load every second of every phase.
+func (r *hostRun) sampleUsage(ctx context.Context) {
+	cores, err := usage.ListAllowedCores()
+	if r.reportProblem(err); err != nil {
+		return
+	}
+	meter := rateMeter{}
+	const lead = 100 * time.Millisecond
+	r.waitUntil(ctx, r.plan.Phases[0].Start-lead)
+	for _, node := range r.nodes {
+		meter.measureCores(node.GetPID())
+	}
+	r.reportProblem(r.sampleHost(meter, cores, &hostUsage{}))
+	for index, current := range r.plan.Phases {
+		used := &r.result.Phases[index]
+		for elapsed := current.Start + time.Second; elapsed <= current.End && r.waitUntil(ctx, elapsed-lead); elapsed += time.Second {
+			for _, node := range r.nodes {
+				node.result.Phases[index].Cores.addSample(meter.measureCores(node.GetPID()))
+			}
+			r.reportProblem(r.sampleHost(meter, cores, used))
+		}
+		slog.Info("phase ended", "phase", current.Name, "busy", fmt.Sprintf("%.0f%%", 100*used.Busy.computeMean()),
+			"loopback_mbps", int(used.LoopbackMbps.computeMean()))
+	}
+}
+
+func (r *hostRun) sampleHost(meter rateMeter, cores []int, used *hostUsage) error {
+	busyTime, err := usage.ReadBusyTime(cores)
+	if err != nil {
+		return err
+	}
+	used.Busy.addSample(meter.computeRate("busy", busyTime.Seconds()) / float64(len(cores)))
+	var generatorCores, sent, received float64
+	r.mu.Lock()
+	for _, pid := range r.generatorPIDs {
+		generatorCores += meter.measureCores(pid)
+	}
+	r.mu.Unlock()
+	used.GeneratorCores.addSample(generatorCores)
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	interfaces, err := self.NetDev()
+	for name, device := range interfaces {
+		sentRate := meter.computeRate("sent "+name, float64(device.TxBytes)*8/1e6)
+		if name == "lo" {
+			used.LoopbackMbps.addSample(sentRate)
+			continue
+		}
+		sent, received = max(sent, sentRate), max(received, meter.computeRate("received "+name, float64(device.RxBytes)*8/1e6))
+	}
+	used.SentMbps.addSample(sent)
+	used.ReceivedMbps.addSample(received)
+	return err
+}

@@ -1,0 +1,217 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+)
+
+// formatReport returns the report and the number of missed targets.
+func (m *mergedRun) formatReport() (string, int) {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	m.writeSetup(table)
+	m.writePhases(table)
+	m.writeTiers(table)
+	m.writeHosts(table)
+	m.writeFetches(table)
+	table.Flush()
+	for _, class := range []audience{healthyEdges, failedEdges, cutOffEdges} {
+		if report := m.reports[class]; report != nil {
+			fmt.Fprintf(&text, "\n== Viewers of %s, whole run ==\n%v", class, report)
+		}
+	}
+	fmt.Fprintln(table, "\n== Targets ==")
+	missCount := 0
+	for _, checked := range m.checkTargets() {
+		verdict := "met"
+		if !checked.met {
+			verdict, missCount = "MISSED", missCount+1
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", verdict, checked.target, checked.actual)
+	}
+	table.Flush()
+	return text.String(), missCount
+}
+
+// listNodes returns the results of the nodes of tier.
+func (m *mergedRun) listNodes(tier config.Tier) (nodes []*nodeResult) {
+	for _, host := range m.hosts {
+		for _, node := range host.Nodes {
+			if node.Tier == tier {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
+}
+
+func (m *mergedRun) describeSize() string {
+	var sizes []string
+	for _, tier := range config.ListTiers() {
+		sizes = append(sizes, strconv.Itoa(len(m.listNodes(tier))))
+	}
+	bitrate := "the reference bitrates"
+	if m.plan.BitrateScale != 1 {
+		bitrate = fmt.Sprintf("%g TIMES the reference bitrates", m.plan.BitrateScale)
+	}
+	return fmt.Sprintf("%d viewers at %s, %s nodes on %d machines", m.all.Viewers, bitrate, strings.Join(sizes, " + "), len(m.hosts))
+}
+
+// describeClocks returns the largest offset, uncertainty and drift of any host.
+func (m *mergedRun) describeClocks() string {
+	var offset, uncertainty, drift time.Duration
+	for _, host := range m.hosts {
+		for _, clock := range host.Clock {
+			offset, uncertainty = max(offset, clock.Offset.Abs()), max(uncertainty, clock.Uncertainty)
+			drift = max(drift, (clock.Offset - host.Clock[0].Offset).Abs())
+		}
+	}
+	return fmt.Sprintf("clock offsets up to %s, measured to ±%s, drift up to %s",
+		loadgen.FormatDelay(offset), loadgen.FormatDelay(uncertainty), loadgen.FormatDelay(drift))
+}
+
+func (m *mergedRun) writeSetup(table io.Writer) {
+	fmt.Fprintf(table, "%s, joining at %.0f a second.\n", m.describeSize(), m.plan.JoinRate)
+	fmt.Fprintln(table, "Each viewer has its own TCP connection, verifies every byte, and runs on its edge's machine.")
+	machineCounts := map[string]int{}
+	for _, host := range m.hosts {
+		machineCounts[host.Machine]++
+	}
+	for _, machine := range slices.Sorted(maps.Keys(machineCounts)) {
+		fmt.Fprintf(table, "  %d x %s\n", machineCounts[machine], machine)
+	}
+	fmt.Fprintf(table, "Delays have %s.\nThe offset is subtracted from the viewers' figures, and not from the nodes' \"held\" figures.\n", m.describeClocks())
+	for _, current := range m.plan.Phases {
+		if len(current.Victims) > 0 {
+			fmt.Fprintf(table, "%s of %s from %.0f s to %.0f s\n", current.Name, strings.Join(current.Victims, ", "), current.FaultStart.Seconds(), current.FaultEnd.Seconds())
+		}
+	}
+	unstalledCount := m.all.Joins - m.all.StalledViewers
+	fmt.Fprintf(table, "Never stalled: %d of %d sessions (%.4f%%)\n", unstalledCount, m.all.Joins+m.all.NeverStarted,
+		100*float64(unstalledCount)/float64(max(m.all.Joins+m.all.NeverStarted, 1)))
+	fmt.Fprintf(table, "Delivery delay of all viewers: %v\n", m.all.Delay)
+	for _, problem := range m.problems[:min(len(m.problems), 20)] {
+		fmt.Fprintln(table, "PROBLEM:", problem)
+	}
+}
+
+func (m *mergedRun) writePhases(table io.Writer) {
+	fmt.Fprintln(table, "\n== Delivery ==\nphase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tlisting p99\tstalls\trefusals\tfailovers")
+	for _, current := range m.plan.Phases[m.plan.findPhase(phaseJoin):] {
+		for _, class := range []audience{healthyEdges, failedEdges, cutOffEdges} {
+			if m.reports[class] == nil {
+				continue
+			}
+			s := m.measurePhase(m.reports[class], current)
+			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, class, float64(s.Bytes)*8/1e9/(current.End-current.Start).Seconds())
+			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max(), s.ListingDelay.Quantile(0.99)} {
+				fmt.Fprintf(table, "\t%s", loadgen.FormatDelay(delay))
+			}
+			fmt.Fprintf(table, "\t%d\t%d\t%d\n", s.Stalls, s.Refusals, s.Failovers)
+		}
+	}
+}
+
+// sumPhase returns the increase of the counters of tier during a phase.
+func (m *mergedRun) sumPhase(tier config.Tier, phaseIndex int) counters {
+	sum := counters{}
+	for _, node := range m.listNodes(tier) {
+		sum.addScaled(node.Phases[phaseIndex].Counters, 1)
+	}
+	return sum
+}
+
+// findHeldDelay returns the upper bound of the bucket that contains the given
+// quantile of the time from upload until a node held a segment.
+func findHeldDelay(values counters, fraction float64) time.Duration {
+	total, bound := values[delayPrefix+"+Inf"], loadgen.Infinite
+	for key, count := range values {
+		if delay, err := time.ParseDuration(strings.TrimPrefix(key, delayPrefix) + "s"); err == nil && count >= fraction*total {
+			bound = min(bound, delay)
+		}
+	}
+	return bound
+}
+
+func (m *mergedRun) writeTiers(table io.Writer) {
+	fmt.Fprintln(table, "\n== Nodes (CPU in cores per node; peak is the busiest second of any node) ==\n"+
+		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\twatch B/s per node\theld p50\theld p99\tfailovers\tretries")
+	for index, current := range m.plan.Phases {
+		seconds := (current.End - current.Start).Seconds()
+		for _, tier := range config.ListTiers() {
+			nodes, sum := m.listNodes(tier), m.sumPhase(tier, index)
+			if len(nodes) == 0 {
+				continue
+			}
+			var cores gauge
+			var memory int64
+			var sentBytes float64
+			for _, node := range nodes {
+				cores.merge(node.Phases[index].Cores)
+				memory, sentBytes = max(memory, node.Phases[index].MemoryMB), max(sentBytes, node.Phases[index].Counters[sentBytesMetric])
+			}
+			held := "-\t-"
+			if sum[delayPrefix+"+Inf"] > 0 {
+				held = "≤ " + loadgen.FormatDelay(findHeldDelay(sum, 0.5)) + "\t≤ " + loadgen.FormatDelay(findHeldDelay(sum, 0.99))
+			}
+			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f\t%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
+				sentBytes*8/1e6/seconds, sum[watchBytesMetric]/seconds/float64(len(nodes)), held, sum[failoversMetric], sum[retriesMetric])
+		}
+	}
+}
+
+func (m *mergedRun) writeHosts(table io.Writer) {
+	fmt.Fprintln(table, "\n== Machines (peak is the busiest second of any machine) ==\n"+
+		"phase\tmachines with\tbusy mean\tbusy peak\tgenerator cores\tpeak Mbps out\tpeak Mbps in\tloopback Mbps mean\tpeak")
+	for index, current := range m.plan.Phases {
+		for _, tier := range config.ListTiers() {
+			var sum hostUsage
+			for _, host := range m.hosts {
+				// A machine is listed under the tier nearest to the viewers that it runs.
+				if len(host.Nodes) > 0 && host.Nodes[len(host.Nodes)-1].Tier == tier {
+					used := host.Phases[index]
+					sum.Busy.merge(used.Busy)
+					sum.GeneratorCores.merge(used.GeneratorCores)
+					sum.SentMbps.merge(used.SentMbps)
+					sum.ReceivedMbps.merge(used.ReceivedMbps)
+					sum.LoopbackMbps.merge(used.LoopbackMbps)
+				}
+			}
+			if sum.Busy.Count > 0 {
+				fmt.Fprintf(table, "%s\t%ss\t%.0f%%\t%.0f%%\t%.2f\t%.0f\t%.0f\t%.1f\t%.0f\n", current.Name, tier, 100*sum.Busy.computeMean(), 100*sum.Busy.Peak,
+					sum.GeneratorCores.computeMean(), sum.SentMbps.Peak, sum.ReceivedMbps.Peak, sum.LoopbackMbps.computeMean(), sum.LoopbackMbps.Peak)
+			}
+		}
+	}
+}
+
+func (m *mergedRun) sumTotals(tier config.Tier) counters {
+	sum := counters{}
+	for _, node := range m.listNodes(tier) {
+		sum.addScaled(node.Totals, 1)
+	}
+	return sum
+}
+
+func (m *mergedRun) writeFetches(table io.Writer) {
+	fmt.Fprintln(table, "\n== Segment transfers, whole run ==\ntier\tbegan to receive\tstored\tbegan to send\tretries\treasons")
+	for _, tier := range config.ListTiers() {
+		sum := m.sumTotals(tier)
+		var reasons []string
+		for _, key := range slices.Sorted(maps.Keys(sum)) {
+			if reason, found := strings.CutPrefix(key, reasonPrefix); found {
+				reasons = append(reasons, fmt.Sprintf("%s: %.0f", reason, sum[key]))
+			}
+		}
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%s\n", tier, sum[fetchesMetric], sum[storedMetric], sum[sentMetric], sum[retriesMetric], strings.Join(reasons, ", "))
+	}
+}

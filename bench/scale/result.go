@@ -1,0 +1,125 @@
+package main
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+)
+
+const resultSuffix = ".result.json.gz"
+
+// hostResult is all that one host measured. Slices called Phases follow plan.Phases.
+type hostResult struct {
+	Host    string `json:"host"`
+	Machine string `json:"machine"`
+	// Start is the common start, in Unix seconds on the reference clock.
+	Start int64 `json:"start"`
+	// Clock holds the offset before the run, which was applied, and the one after it.
+	Clock   []clockOffset                `json:"clock"`
+	Reports map[audience]*loadgen.Report `json:"reports"`
+	Nodes   []*nodeResult                `json:"nodes"`
+	Phases  []hostUsage                  `json:"phases"`
+	// Problems lists what went wrong outside the plan, such as a node that exited.
+	Problems []string `json:"problems"`
+}
+
+// gauge is the mean and the peak of a rate that is sampled every second.
+type gauge struct {
+	Sum   float32 `json:"sum,omitzero"`
+	Count int     `json:"count,omitzero"`
+	Peak  float32 `json:"peak,omitzero"`
+}
+
+func (g *gauge) addSample(value float64) { g.merge(gauge{float32(value), 1, float32(value)}) }
+
+func (g *gauge) merge(other gauge) {
+	g.Sum, g.Count, g.Peak = g.Sum+other.Sum, g.Count+other.Count, max(g.Peak, other.Peak)
+}
+
+func (g gauge) computeMean() float64 { return float64(g.Sum) / float64(max(g.Count, 1)) }
+
+// hostUsage is one phase of a whole machine.
+type hostUsage struct {
+	// Busy is the fraction of all cores in use.
+	Busy           gauge `json:"busy"`
+	GeneratorCores gauge `json:"generator_cores"`
+	// SentMbps and ReceivedMbps are those of the busiest interface other than loopback.
+	SentMbps     gauge `json:"sent_mbps"`
+	ReceivedMbps gauge `json:"received_mbps"`
+	LoopbackMbps gauge `json:"loopback_mbps"`
+}
+
+type nodeResult struct {
+	Name   string      `json:"name"`
+	Tier   config.Tier `json:"tier"`
+	Phases []nodeUsage `json:"phases"`
+	// Totals holds the counters of the whole run, read after the encoder stopped.
+	Totals counters `json:"totals"`
+}
+
+// nodeUsage is one phase of one node.
+type nodeUsage struct {
+	Cores gauge `json:"cores"`
+	// MemoryMB is the resident memory at the end of the phase.
+	MemoryMB int64 `json:"memory_mb"`
+	// Counters holds the increase during the phase.
+	Counters counters `json:"counters"`
+}
+
+// counters maps a metric name, or a key with one of the prefixes below, to its value.
+type counters map[string]float64
+
+const (
+	fetchesMetric    = "segrelay_upstream_fetches_total"
+	storedMetric     = "segrelay_segments_stored_total"
+	sentMetric       = "segrelay_peer_segments_sent_total"
+	sentBytesMetric  = "segrelay_peer_segment_bytes_sent_total"
+	watchBytesMetric = "segrelay_peer_watch_bytes_total"
+	retriesMetric    = "segrelay_upstream_retries_total"
+	failoversMetric  = "segrelay_failovers_total"
+	refusalsMetric   = "segrelay_joins_refused_total"
+	// delayPrefix precedes the upper bound in seconds of a cumulative bucket of the node's ingest delay.
+	delayPrefix = "le:"
+	// reasonPrefix precedes the reason of a retry or of a parent switch.
+	reasonPrefix = "reason:"
+)
+
+// addScaled adds factor times other to c.
+func (c counters) addScaled(other counters, factor float64) counters {
+	for key, value := range other {
+		if c[key] += factor * value; c[key] == 0 {
+			delete(c, key)
+		}
+	}
+	return c
+}
+
+func writeCompressed(path string, content []byte) error {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write(content)
+	return errors.Join(err, writer.Close(), os.WriteFile(path, compressed.Bytes(), 0o644))
+}
+
+func readResult(path string) (*hostResult, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var result hostResult
+	reader, err := gzip.NewReader(file)
+	if err == nil {
+		err = json.NewDecoder(reader).Decode(&result)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &result, nil
+}

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"log/slog"
-	"os/signal"
-	"syscall"
 
 	"github.com/segrelay/segrelay/internal/node"
 )
@@ -25,14 +23,9 @@ func (c nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	for {
 		select {
 		case <-reloads:
-			if err := running.Reload(); err != nil {
-				logger.Error("reload failed; the previous cluster file stays in use", "error", err)
-			}
+			running.ReloadAndReport()
 		case <-ctx.Done():
-			// A second signal ends the drain.
-			ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-			defer stop()
-			running.Drain(ctx)
+			running.Drain(context.Background()) // A second signal ends the process; see main.
 			return nil
 		}
 	}

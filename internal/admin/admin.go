@@ -37,7 +37,7 @@ func NewHandler(options Options) *http.ServeMux {
 		fmt.Fprintln(writer, "ready")
 	})
 	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, options.GetStatus())
+		WriteJSON(writer, options.GetStatus())
 	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(options.Gatherer, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -64,7 +64,8 @@ func Serve(address string, handler http.Handler) (*http.Server, error) {
 	return server, nil
 }
 
-func writeJSON(writer http.ResponseWriter, value any) {
+// WriteJSON responds with value as JSON that must not be cached.
+func WriteJSON(writer http.ResponseWriter, value any) {
 	body, err := json.Marshal(value)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)

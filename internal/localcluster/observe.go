@@ -10,37 +10,17 @@ import (
 	"net/http"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+"github.com/segrelay/segrelay/internal/admin"
 )
 
 // fetchTimeout bounds a request to a process, which may be paused.
 const fetchTimeout = 5 * time.Second
 
-// Metrics is one scrape of a node, by metric name.
-type Metrics map[string]*dto.MetricFamily
-
-// Sum adds the counters and gauges called name that have every label of labelPairs
-// (name, value, name, value...). A histogram contributes its sample count.
-// A metric that is absent sums to 0.
-func (m Metrics) Sum(name string, labelPairs ...string) float64 {
-	total := 0.0
-	for _, metric := range m[name].GetMetric() {
-		matchCount := 0
-		for _, label := range metric.GetLabel() {
-			for index := 0; index+1 < len(labelPairs); index += 2 {
-				if label.GetName() == labelPairs[index] && label.GetValue() == labelPairs[index+1] {
-					matchCount++
-				}
-			}
-		}
-		if matchCount == len(labelPairs)/2 {
-			total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
-		}
-	}
-	return total
-}
+// Metrics is one scrape of a node.
+type Metrics = admin.Metrics
 
 // ReadMetrics scrapes the node's /metrics.
 func (n *Node) ReadMetrics(ctx context.Context) (Metrics, error) {

@@ -1,42 +1,97 @@
 package node
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/status"
 )
 
-type status struct {
-	Name   string      `json:"name"`
-	Tier   config.Tier `json:"tier"`
-	Parent *string     `json:"parent"`
-	State  string      `json:"state"`
+// nodeStatus is the response of /v1/status.
+type nodeStatus struct {
+	Name string      `json:"name"`
+	Tier config.Tier `json:"tier"`
+	// Parent replaces the field of Report, so that it is null instead of absent.
+	Parent *string `json:"parent"`
+	// Watches names the healthy watched nodes, the parent first.
+	Watches []string `json:"watches,omitempty"`
+	State   string   `json:"state"`
+	*status.Report
 }
 
+// startAdmin serves the admin port and the operators' route of the peer port.
 func (n *Node) startAdmin() error {
+	n.monitor = newMonitor(n)
+	n.onClose(n.monitor.close)
+	n.peers.Handle("GET "+status.SummariesPath, []credentials.Role{credentials.RoleOperator}, func(writer http.ResponseWriter, _ *http.Request) {
+		admin.WriteJSON(writer, append(n.peers.GetSummaries(true), n.buildSummary()))
+	})
 	server, err := admin.Serve(n.self.AdminListen, admin.NewHandler(admin.Options{
-		Gatherer: n.registry, CheckReady: n.CheckReady, GetStatus: func() any { return n.getStatus() },
+		Gatherer:   prometheus.Gatherers{n.registry, n.monitor.scrapeRegistry},
+		CheckReady: n.CheckReady,
+		GetStatus:  func() any { return n.getStatus() },
 	}))
 	if err != nil {
-		return err
+		return fmt.Errorf("admin_listen: %w", err)
 	}
 	n.onClose(func() { _ = server.Close() })
 	return nil
 }
 
-func (n *Node) getStatus() status {
-	current := status{Name: n.self.Name, Tier: n.self.Tier, State: n.source.State().String()}
-	if n.upstream != nil {
-		if parent := n.upstream.Parent(); parent != "" {
-			current.Parent = &parent
-		}
+// ReloadAndReport calls Reload. It logs a failure and shows it in the status and the metrics until a reload succeeds.
+func (n *Node) ReloadAndReport() {
+	err := n.Reload()
+	if err != nil {
+		n.logger.Error("reload failed; the previous cluster file stays in use", "error", err)
+	}
+	n.monitor.recordLoad(err)
+}
+
+func (n *Node) getStatus() nodeStatus {
+	current := nodeStatus{Name: n.self.Name, Tier: n.self.Tier, State: n.source.State().String(), Report: n.buildReport()}
+	if current.Report.Parent != "" {
+		current.Parent, current.Watches = &current.Report.Parent, n.upstream.Watches()
 	}
 	return current
 }
 
 // collectSummaries returns the summaries of this node and its subtree.
 func (n *Node) collectSummaries() []peer.Summary {
-	return append(n.peers.GetSummaries(false), peer.Summary{Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store)})
+	return append(n.peers.GetSummaries(false), n.buildSummary())
+}
+
+func (n *Node) buildSummary() peer.Summary {
+	report, _ := json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
+	return peer.Summary{Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store), Status: report}
+}
+
+// buildReport adds the values that change at once, such as the parent, to the monitor's last sample.
+func (n *Node) buildReport() *status.Report {
+	report := n.monitor.getSample()
+	report.Version, report.ConfigDigest, report.Generations = cmp.Or(n.options.Version, "unknown"), n.cluster.Load().Digest, n.bundle.Generations()
+	report.Draining = n.isDraining.Load()
+	if err := n.CheckReady(); err != nil {
+		report.NotReady = err.Error()
+	}
+	if load := n.viewer.getLoad(); load != nil {
+		report.Viewers, report.Headroom = load.Viewers, load.Headroom
+	}
+	if n.upstream == nil {
+		report.Ingest = n.monitor.sampleIngest(time.Now())
+		return &report
+	}
+	report.Parent = n.upstream.Parent()
+	if reason, failedAt := n.upstream.LastFailover(); time.Since(failedAt) < status.RecentPeriod {
+		report.RecentFailover = string(reason)
+	}
+	return &report
 }

@@ -102,7 +102,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")
 	check(n.RefusesJoins, HealthWarning, "refusing joins")
 	check(n.isOnFallback(), HealthWarning, "on a fallback instead of "+n.PreferredParent)
-	check(n.RecentFailover != "" && !n.isOnFallback(), HealthWarning, "failed over recently "+n.RecentFailover)
+	check(n.RecentFailover != "" && !n.isOnFallback(), HealthWarning, "failed over in the last minute: "+n.RecentFailover)
 	check(n.ReloadError != "", HealthWarning, "reload failed: "+n.ReloadError)
 	check(n.ReloadError == "" && n.ConfigDigest != expectedDigest, HealthWarning, "cluster file differs from this one")
 	check(n.Generations != commonGenerations, HealthWarning, fmt.Sprintf("credential generations %s, while most nodes have %s", n.Generations, commonGenerations))

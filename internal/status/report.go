@@ -27,7 +27,7 @@ type Report struct {
 	DelayMilliseconds *int64 `json:"delay_ms,omitempty"`
 
 	FailoverCount int `json:"failover_count,omitempty"`
-	// RecentFailover describes the last failover while it is recent.
+	// RecentFailover is the reason of the last failover while it is recent.
 	RecentFailover string `json:"recent_failover,omitempty"`
 
 	Version      string `json:"version,omitempty"`

@@ -80,7 +80,7 @@ function renderDetails(node) {
   if (node.reporting) {
     facts.push(node.parent && `parent ${node.parent}`, `delay ${formatDelay(node.delay_ms)}`, `egress ${formatRate(node.egress_kbps)}`,
       node.tier === 'edge' && `viewers ${formatCount(node.viewers)} · headroom ${formatCount(node.headroom)}`,
-      `failovers ${formatCount(node.failover_count)}`, node.recent_failover && `last ${node.recent_failover}`);
+      `failovers ${formatCount(node.failover_count)}`, node.recent_failover && `last failover: ${node.recent_failover}`);
   }
   facts.push(...state.problems.filter((problem) => problem.nodes?.includes(node.name)).map(({ message }) => message.slice(message.indexOf(': ') + 2)));
   details.children[1].textContent = facts.filter(Boolean).join(' · ');

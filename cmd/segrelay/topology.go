@@ -16,7 +16,8 @@ const printedParentCount = 3
 
 type topologyCommand struct {
 	configFlag
-	JSON bool `help:"Print JSON, with the complete rankings."`
+	JSON       bool `xor:"format" help:"Print JSON, with the complete rankings."`
+	Prometheus bool `xor:"format" help:"Print the enabled nodes as targets for Prometheus's file_sd_configs."`
 }
 
 type topologyEntry struct {
@@ -34,6 +35,9 @@ func (c *topologyCommand) Run() error {
 	cluster, err := c.loadCluster()
 	if err != nil {
 		return err
+	}
+	if c.Prometheus {
+		return printIndentedJSON(listScrapeTargets(cluster))
 	}
 	rankings := topology.RankParents(cluster)
 	entries := make([]topologyEntry, len(cluster.Nodes))
@@ -56,4 +60,20 @@ func (c *topologyCommand) Run() error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", entry.Name, entry.Tier, cmp.Or(entry.Zone, "-"), entry.URL, cmp.Or(parents, "-"))
 	}
 	return table.Flush()
+}
+
+type scrapeTarget struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+func listScrapeTargets(cluster *config.Cluster) []scrapeTarget {
+	var targets []scrapeTarget
+	for _, node := range cluster.Nodes {
+		if scheme, address, _ := strings.Cut(node.AdminURL, "://"); !node.Disabled {
+			labels := map[string]string{"__scheme__": scheme, "node": node.Name, "tier": string(node.Tier), "zone": node.Zone}
+			targets = append(targets, scrapeTarget{Targets: []string{address}, Labels: labels})
+		}
+	}
+	return targets
 }

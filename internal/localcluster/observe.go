@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-"github.com/segrelay/segrelay/internal/admin"
+	"github.com/segrelay/segrelay/internal/admin"
 )
 
 // fetchTimeout bounds a request to a process, which may be paused.

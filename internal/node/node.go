@@ -49,6 +49,7 @@ type Node struct {
 	upstream *upstream.Upstream // nil on an origin
 	origin   *originRole        // nil on the other tiers
 	viewer   *viewerRole
+	monitor  *monitor
 
 	isDraining atomic.Bool
 	closers    []func()

@@ -2,7 +2,7 @@ package status
 
 import (
 	"cmp"
-"maps"
+	"maps"
 	"math"
 	"slices"
 	"time"

@@ -1,0 +1,24 @@
+# The Debian package. deploy/build.sh sets the variables.
+name: segrelay
+arch: ${PACKAGE_ARCHITECTURE}
+version: ${PACKAGE_VERSION}
+version_schema: none
+section: net
+maintainer: The segrelay authors
+description: Relay network for live HLS broadcasts
+license: MIT
+contents:
+  - {src: "${PACKAGE_BINARY}", dst: /usr/bin/segrelay, expand: true}
+  - {src: deploy/debian/segrelay@.service, dst: /lib/systemd/system/segrelay@.service}
+  - {src: deploy/debian/segrelay-publisher.service, dst: /lib/systemd/system/segrelay-publisher.service}
+  - {src: deploy/debian/60-segrelay.conf, dst: /usr/share/segrelay/60-segrelay.conf}
+  - {src: deploy/monitoring/alerts.yml, dst: /usr/share/segrelay/alerts.yml}
+  - {src: deploy/monitoring/dashboard.json, dst: /usr/share/segrelay/dashboard.json}
+  - {src: docs/*.md, dst: /usr/share/doc/segrelay/}
+  - {src: LICENSE, dst: /usr/share/doc/segrelay/copyright}
+  - {src: internal/watchpage/assets/hls.js-LICENSE.txt, dst: /usr/share/doc/segrelay/hls.js-LICENSE.txt}
+  - {dst: /etc/segrelay/credentials, type: dir}
+depends: [passwd]
+scripts:
+  postinstall: deploy/debian/postinstall.sh
+  preremove: deploy/debian/preremove.sh

@@ -1,0 +1,7 @@
+#!/bin/sh
+# Creates the service account. An upgrade restarts nothing, so the operator chooses the order.
+set -e
+getent passwd segrelay >/dev/null || useradd --system --user-group --home-dir /var/lib/segrelay --shell /usr/sbin/nologin segrelay
+if [ -d /run/systemd/system ]; then
+  systemctl daemon-reload
+fi

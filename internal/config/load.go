@@ -62,10 +62,7 @@ func parseDocument(path string, content []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			if syntaxError, ok := errors.AsType[*yaml.LoadError](err); ok && syntaxError.Mark.Line > 0 {
-				return nil, &Error{File: path, Line: syntaxError.Mark.Line, Message: "invalid YAML: " + syntaxError.Message}
-			}
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, describeSyntaxError(path, content, err)
 		case len(document.Content) == 0 || isNull(document.Content[0]):
 		case root != nil:
 			return nil, &Error{File: path, Line: document.Line, Message: "expected one YAML document, got a second"}
@@ -73,4 +70,17 @@ func parseDocument(path string, content []byte) (*yaml.Node, error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+// describeSyntaxError adds the likely cause when content has whitespace that looks like a space and is not one.
+func describeSyntaxError(path string, content []byte, err error) error {
+	syntaxError, ok := errors.AsType[*yaml.LoadError](err)
+	if !ok || syntaxError.Mark.Line == 0 {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	message := "invalid YAML: " + syntaxError.Message
+	if index := bytes.IndexAny(content, "\t\u00a0"); index >= 0 {
+		message += fmt.Sprintf("; line %d has a tab or a no-break space where YAML may expect a space", 1+bytes.Count(content[:index], []byte("\n")))
+	}
+	return &Error{File: path, Line: syntaxError.Mark.Line, Message: message}
 }

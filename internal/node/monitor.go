@@ -109,7 +109,7 @@ func (m *monitor) sample() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.rates.Observe(now, status.Totals{
-		BytesSent:    metrics.Sum("segrelay_viewer_bytes_sent_total") + metrics.Sum("segrelay_peer_segment_bytes_sent_total"),
+		BytesSent:    metrics.Sum("segrelay_viewer_sent_bytes_total") + metrics.Sum("segrelay_peer_segment_bytes_sent_total"),
 		DelaySeconds: metrics.SumObservations("segrelay_ingest_delay_seconds"),
 		DelayCount:   metrics.Sum("segrelay_ingest_delay_seconds"),
 		JoinsRefused: metrics.Sum("segrelay_joins_refused_total"),

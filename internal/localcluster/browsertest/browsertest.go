@@ -1,0 +1,44 @@
+// Package browsertest starts headless Chromium for tests.
+package browsertest
+
+import (
+	"context"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// Start runs Chromium, which reaches only loopback, until the test ends, and returns its first tab.
+func Start(t testing.TB) context.Context {
+	t.Helper()
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(clustertest.RequireProgram(t, "chromium")),
+		chromedp.WindowSize(1280, 900),
+		chromedp.DisableGPU,
+		chromedp.IgnoreCertErrors,
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
+		chromedp.Flag("mute-audio", true),
+		chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE localhost"),
+	)
+	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(cancelAllocator)
+	browser, cancelBrowser := chromedp.NewContext(allocator)
+	t.Cleanup(cancelBrowser)
+	if err := chromedp.Do(browser); err != nil {
+		t.Fatalf("start Chromium: %v", err)
+	}
+	return browser
+}
+
+// Evaluate returns the value of the JavaScript expression script in tab.
+func Evaluate[Result any](t testing.TB, tab context.Context, script string) Result {
+	t.Helper()
+	result, err := chromedp.Run(tab, chromedp.Evaluate[Result](script))
+	if err != nil {
+		t.Fatalf("evaluate %.60q: %v", script, err)
+	}
+	return result
+}

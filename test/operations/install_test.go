@@ -1,0 +1,45 @@
+package operations
+
+import (
+	"debug/elf"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
+	if !clustertest.IsLongMode() {
+		t.Skip("compiles everything again without cgo; set SEGRELAY_LONG=1")
+	}
+	unpack, directory := clustertest.RequireProgram(t, "dpkg-deb"), t.TempDir()
+	for _, arguments := range [][]string{
+		{"go", "install", "./cmd/segrelay"},
+		{"deploy/build.sh", directory},
+		{unpack, "--extract", filepath.Join(directory, "segrelay_1.2.3_"+runtime.GOARCH+".deb"), filepath.Join(directory, "root")},
+	} {
+		command := exec.Command(arguments[0], arguments[1:]...)
+		command.Dir, command.Env = clustertest.FindModuleRoot(t), append(os.Environ(), "GOBIN="+directory, "VERSION=1.2.3")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v:\n%s", arguments, err, output)
+		}
+	}
+	staticBinary := filepath.Join(directory, "segrelay-linux-"+runtime.GOARCH)
+	executable, err := elf.Open(staticBinary)
+	must(t, err)
+	defer executable.Close()
+	if version, err := exec.Command(staticBinary, "version").Output(); err != nil || !strings.HasPrefix(string(version), "segrelay 1.2.3 ") || executable.Section(".interp") != nil {
+		t.Errorf("expected a static binary of version 1.2.3, got %s, %v", version, err)
+	}
+	_, err = os.Stat(filepath.Join(directory, "root/lib/systemd/system/segrelay@.service"))
+	must(t, err)
+	for name, binary := range map[string]string{
+		"go install": filepath.Join(directory, "segrelay"), "static binary": staticBinary, "package": filepath.Join(directory, "root/usr/bin/segrelay"),
+	} {
+		t.Run(name, func(t *testing.T) { startDemo(t, binary, reserveUpPorts(t)).requireSegment(t) })
+	}
+}

@@ -1,0 +1,152 @@
+package operations
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/status"
+)
+
+// joinStream starts a session and returns the URL of its first media playlist.
+func joinStream(t *testing.T, joinURL string) string {
+	t.Helper()
+	statusCode, playlist := sendRequest(http.MethodGet, joinURL)
+	variant := regexp.MustCompile(`(?m)^[^#\n].*$`).FindString(playlist)
+	if statusCode != http.StatusOK || variant == "" {
+		t.Fatalf("GET %s: %d %s", joinURL, statusCode, playlist)
+	}
+	base, err := url.Parse(joinURL)
+	must(t, err)
+	resolved, err := base.Parse(variant)
+	must(t, err)
+	return resolved.String()
+}
+
+func TestAuthorityAndSessionKeyRotateWithoutDroppingAViewer(t *testing.T) {
+	t.Parallel()
+	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges})
+	directory, oldDirectory := b.Config().CredentialsDirectory, t.TempDir()
+	must(t, os.CopyFS(filepath.Join(oldDirectory, "credentials"), os.DirFS(string(directory))))
+	oldSessionURL := joinStream(t, b.GetNode("edge-1").GetJoinURL(streamName))
+	firstLoad := b.startViewers(20)
+
+	// rotate takes step on half of the nodes, makes them connect to the other half, and then takes it everywhere.
+	rotate := func(step, expectedGenerations string) {
+		mustRunCommand(t, "credentials", "rotate", step, "--config", b.ConfigPath)
+		clustertest.Restart(t, b.GetNode("origin-1").Process)
+		must(t, b.GetNode("edge-1").Reload())
+		waitForProblems(t, b.ConfigPath, "credential generations")
+		b.reloadAll()
+		waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool {
+			return !tree.HasCriticalProblem() && !slices.ContainsFunc(tree.Nodes, func(node status.Node) bool { return node.Generations != expectedGenerations })
+		})
+	}
+	rotate("add", "1,2")
+	rotate("activate", "2,1")
+	secondLoad := b.startViewers(20)
+	if report := requireUninterruptedPlayback(t, firstLoad); report.Errors > 0 {
+		t.Errorf("expected no failed request:\n%v", report)
+	}
+	if statusCode, body := sendRequest(http.MethodGet, oldSessionURL); statusCode != http.StatusOK {
+		t.Errorf("expected 200 for an old session before step retire, got %d %s", statusCode, body)
+	}
+	rotate("retire", "2")
+	if report := requireUninterruptedPlayback(t, secondLoad); report.Errors > 0 {
+		t.Errorf("expected no failed request:\n%v", report)
+	}
+	if statusCode, body := sendRequest(http.MethodGet, oldSessionURL); statusCode != http.StatusForbidden {
+		t.Errorf("expected 403 for an old session after step retire, got %d %s", statusCode, body)
+	}
+	must(t, os.Rename(filepath.Join(oldDirectory, "credentials", "operator.pem"), credentials.GetBundlePath(directory, config.OperatorName)))
+	requireFailure(t, "no node answered", "status", "--config", b.ConfigPath)
+}
+
+func TestViewerCertificateRotatesWithoutDroppingAViewer(t *testing.T) {
+	t.Parallel()
+	first, second := clustertest.WriteCertificate(t), clustertest.WriteCertificate(t)
+	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges, Configure: func(cluster *config.Cluster) {
+		cluster.Viewer.TLSCert, cluster.Viewer.TLSKey = first.CertPath, first.KeyPath
+	}})
+	secondPEM, err := os.ReadFile(string(second.CertPath))
+	must(t, err)
+	b.viewerTLS = &tls.Config{RootCAs: first.Roots}
+	first.Roots.AppendCertsFromPEM(secondPEM)
+	load := b.startViewers(20)
+
+	must(t, os.Rename(string(second.CertPath), string(first.CertPath)))
+	b.reloadAll()
+	waitForProblems(t, b.ConfigPath, "edge-1, edge-2: reload failed")
+	must(t, os.Rename(string(second.KeyPath), string(first.KeyPath)))
+	b.reloadAll()
+	waitForProblems(t, b.ConfigPath)
+	connection, err := tls.Dial("tcp", b.GetNode("edge-1").Listen, &tls.Config{RootCAs: second.Roots})
+	must(t, err)
+	connection.Close()
+	if report := requireUninterruptedPlayback(t, load); report.Errors > 0 {
+		t.Errorf("expected no failed request:\n%v", report)
+	}
+}
+
+func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
+	t.Parallel()
+	var tokens, digests []string
+	for range 2 {
+		match := regexp.MustCompile(`(?s)\ntoken: (\w+).*\[(\w+)\]`).FindStringSubmatch(mustRunCommand(t, "token"))
+		tokens, digests = append(tokens, match[1]), append(digests, match[2])
+	}
+	certificate := clustertest.WriteCertificate(t)
+	setDigests := func(digests []string) func(*config.Cluster) {
+		return func(cluster *config.Cluster) {
+			cluster.Ingest.TLSCert, cluster.Ingest.TLSKey = certificate.CertPath, certificate.KeyPath
+			cluster.Streams = []config.Stream{{Name: streamName, IngestTokenSHA256: digests}}
+		}
+	}
+	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: setDigests(digests[:1])})
+	publisher := cluster.AddPublisher()
+	// Loopback needs no token, so this publisher binds every interface.
+	publisher.Arguments = []string{"publish", "--log-level", "debug", "--listen", strings.TrimPrefix(publisher.URL, "https://127.0.0.1")}
+	must(t, publisher.Start())
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}}
+	waitForAcceptance := func(expected ...bool) {
+		clustertest.WaitUntil(t, waitTimeout, func() error {
+			for index, token := range tokens {
+				request, err := http.NewRequest(http.MethodPut, publisher.GetIngestURL(streamName)+"/0.ts", bytes.NewReader([]byte("segment")))
+				must(t, err)
+				request.SetBasicAuth("encoder", token)
+				response, err := client.Do(request)
+				if err != nil {
+					return err
+				}
+				if response.Body.Close(); (response.StatusCode/100 == 2) != expected[index] {
+					return fmt.Errorf("token %d: expected acceptance %v, got %s", index, expected[index], response.Status)
+				}
+			}
+			return nil
+		})
+	}
+	waitForAcceptance(true, false)
+	must(t, cluster.EditConfig(setDigests(digests)))
+	must(t, publisher.Reload())
+	waitForAcceptance(true, true)
+	must(t, cluster.EditConfig(setDigests(digests[1:])))
+	must(t, publisher.Reload())
+	waitForAcceptance(false, true)
+	requireFailure(t, "401", "stream", "end", streamName, "--publisher", publisher.URL, "--ca-cert", string(certificate.CertPath), "--token", tokens[0])
+	waitForProblems(t, cluster.ConfigPath, "a publisher is rejecting uploads")
+	if log := publisher.ReadLog(); strings.Contains(log, tokens[0]) || strings.Contains(log, tokens[1]) {
+		t.Errorf("the log contains a token:\n%s", log)
+	}
+}

@@ -43,7 +43,7 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of tier {{ $labels.tier }} failed over more than 3 times in 5 minutes."
       - alert: SegrelayHeadroomLow
-        expr: sum(segrelay_viewer_headroom{tier="edge"}) < 0.1 * sum(segrelay_viewers{tier="edge"})
+        expr: sum(segrelay_join_headroom{tier="edge"}) < 0.1 * sum(segrelay_viewers{tier="edge"})
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -15,7 +15,7 @@ tests:
       - {series: 'segrelay_ingest_delay_seconds_bucket{tier="edge", le="2"}', values: 0+20x120}
       - {series: 'segrelay_ingest_delay_seconds_bucket{tier="edge", le="+Inf"}', values: 0+20x120}
       - {series: 'segrelay_failovers_total{tier="edge"}', values: 0x20 1x38 1+1x60}
-      - {series: 'segrelay_viewer_headroom{tier="edge"}', values: 500x59 50x60}
+      - {series: 'segrelay_join_headroom{tier="edge"}', values: 500x59 50x60}
       - {series: 'segrelay_viewers{tier="edge"}', values: 1000x120}
       - {series: 'segrelay_joins_refused_total{tier="edge"}', values: 0x59 0+50x60}
       - {series: 'segrelay_reported_rejected_uploads_total{node="origin-1"}', values: 3x59 3+1x60}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
@@ -13,7 +12,6 @@ type counters struct {
 
 func (n *Node) registerMetrics() {
 	n.registry = prometheus.NewRegistry()
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(n.registry)
 	n.counters.fetches = factory.NewCounter(prometheus.CounterOpts{
 		Name: "segrelay_upstream_fetches_total", Help: "Segment bodies that this node began to receive from other nodes."})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/segrelay/segrelay/internal/admin"
@@ -52,6 +53,7 @@ func newMonitor(n *Node) *monitor {
 }
 
 func (m *monitor) registerMetrics() {
+	m.scrapeRegistry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(m.scrapeRegistry)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "segrelay_node_info", Help: "Always 1. The labels identify the node.",
@@ -109,7 +111,7 @@ func (m *monitor) sample() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.rates.Observe(now, status.Totals{
-		BytesSent:    metrics.Sum("segrelay_viewer_sent_bytes_total") + metrics.Sum("segrelay_peer_segment_bytes_sent_total"),
+		BytesSent:    metrics.Sum("segrelay_viewer_bytes_sent_total") + metrics.Sum("segrelay_peer_segment_bytes_sent_total"),
 		DelaySeconds: metrics.SumObservations("segrelay_ingest_delay_seconds"),
 		DelayCount:   metrics.Sum("segrelay_ingest_delay_seconds"),
 		JoinsRefused: metrics.Sum("segrelay_joins_refused_total"),

@@ -116,8 +116,7 @@ func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
 	}
 	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: setDigests(digests[:1])})
 	publisher := cluster.AddPublisher()
-	// Loopback needs no token, so this publisher binds every interface.
-	publisher.Arguments = []string{"publish", "--log-level", "debug", "--listen", strings.TrimPrefix(publisher.URL, "https://127.0.0.1")}
+	publisher.Arguments = append(publisher.Arguments, "--require-token", "--log-level", "debug")
 	must(t, publisher.Start())
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}}
 	waitForAcceptance := func(expected ...bool) {

@@ -88,7 +88,9 @@ func (i RenditionInventory) supersedes(target Entry) bool {
 // iterateSorted yields a map's elements in key order, which keeps decisions reproducible.
 func iterateSorted[Value any](table map[string]Value) iter.Seq2[string, Value] {
 	return func(yield func(string, Value) bool) {
-		for _, key := range slices.Sorted(maps.Keys(table)) {
+		keys := slices.AppendSeq(make([]string, 0, 8), maps.Keys(table))
+		slices.Sort(keys)
+		for _, key := range keys {
 			if !yield(key, table[key]) {
 				return
 			}

@@ -63,6 +63,9 @@ type Claim struct {
 	// IsFirstOfProcess is true until this process has held the stream. It permits taking over at once from
 	// an earlier process with the same publisher ID. Two live copies of one ID therefore cannot alternate.
 	IsFirstOfProcess bool `json:"first_of_process,omitempty"`
+	// IsContested is true if another origin has just told the publisher that the present writer is active.
+	// The claim then needs a peer's consent, so an origin that is cut off cannot depose a healthy writer.
+	IsContested bool `json:"contested,omitempty"`
 	// IsForced is an operator's order to take over from a live writer.
 	IsForced bool `json:"forced,omitempty"`
 }
@@ -79,7 +82,7 @@ func (c Claim) Validate() error {
 type ClaimResponse struct {
 	// Refusal is empty if the origin has adopted the claimed epoch.
 	Refusal string `json:"refusal,omitempty"`
-	// RetryAfter is the time until the refusal can end.
+	// RetryAfter is set if the present writer is active. It is the time until its silence would end that.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 	// Inventory has no renditions in a refusal.
 	Inventory Inventory `json:"inventory"`

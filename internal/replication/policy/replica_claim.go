@@ -31,7 +31,7 @@ func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) Clai
 	r.detectPause(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
-		return ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams), RetryAfter: time.Second}
+		return ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
 	}
 	response := ClaimResponse{Inventory: Inventory{Progress: stream.progress}}
 	present := stream.progress.Epoch
@@ -67,6 +67,9 @@ func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []
 		if response.Refusal != "" {
 			return response
 		}
+	}
+	if claim.IsContested && len(peerResponses) == 0 {
+		return ClaimResponse{Refusal: "the publisher reaches an origin that sees an active writer, and this origin does not reach it"}
 	}
 	return r.AcceptClaim(streamName, claim, now)
 }

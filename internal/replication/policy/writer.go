@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
@@ -20,6 +21,8 @@ const (
 	RetryDelay = 100 * time.Millisecond
 
 	maxClaimRetryDelay = 500 * time.Millisecond
+	// contestMargin covers the difference between two origins' timers for the same silence.
+	contestMargin = 250 * time.Millisecond
 )
 
 // ErrFenced means that a segment was sealed in an epoch that this publisher does not hold.
@@ -80,7 +83,9 @@ type originView struct {
 	inventory   Inventory
 	isClaiming  bool
 	claimAt     time.Time
-	queues      map[string]*uploadQueue
+	// refusedUntil is when the origin's latest refusal can end.
+	refusedUntil time.Time
+	queues       map[string]*uploadQueue
 }
 
 // NewWriter returns a standby writer.
@@ -134,7 +139,10 @@ func (w *Writer) StartClaim(originName string, now time.Time) (Claim, bool) {
 		w.proposal = segment.Epoch{Counter: max(w.progress.Epoch.Counter+1, getUnixSeconds(now)), Publisher: w.options.Publisher}
 	}
 	origin.isClaiming = true
-	return Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsForced: isForced}, true
+	isContested := !isForced && slices.ContainsFunc(w.origins, func(other *originView) bool {
+		return other != origin && other.refusedUntil.Sub(now) > contestMargin
+	})
+	return Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsContested: isContested, IsForced: isForced}, true
 }
 
 // FinishClaim applies an origin's answer to claim. response is nil if the request failed.
@@ -146,6 +154,7 @@ func (w *Writer) FinishClaim(originName string, claim Claim, response *ClaimResp
 		return
 	}
 	w.mergeProgress(response.Inventory.Progress)
+	origin.refusedUntil = now.Add(response.RetryAfter)
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal

@@ -1,0 +1,69 @@
+package durability
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// A file size limit of 0 fails every write as a full disk does, and needs no privilege.
+func TestFullDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
+	b := startBroadcast(t, 0)
+	setFileSizeLimit(t, b.origin2.Process, 0)
+	b.watchWithoutStall(b.origin2, b.requireUnsavedProgress)
+	b.waitForMetric(b.origin2, "segrelay_origin_disk_failing", isPositive)
+
+	setFileSizeLimit(t, b.origin2.Process, unix.RLIM_INFINITY)
+	b.recordSaved(b.origin1, WindowLength)
+	b.waitForMetric(b.origin2, "segrelay_origin_disk_failing", isZero)
+	b.stopPublisher()
+	b.verifyDiskAlone(b.origin2)
+}
+
+func TestFullSpoolDiskDelaysNothing(t *testing.T) {
+	b := startBroadcast(t, 0)
+	setFileSizeLimit(t, b.publisher.Process, 0)
+	b.watchWithoutStall(b.origin1, func() { b.waitForPublished(4) })
+	b.recordSaved(b.origin1, WindowLength)
+}
+
+// strace delays every fsync of origin-2 by fsyncDelay, which is longer than a player's buffer.
+func TestSlowDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
+	const fsyncDelay = 30 * time.Second
+	strace := clustertest.RequireProgram(t, "strace")
+	b := startBroadcast(t, 0)
+	// With -D the origin stays this process's child, so that Kill reaches it.
+	b.origin2.CommandPrefix = []string{strace, "-D", "-f", "--seccomp-bpf", "-o", os.DevNull, "-e", "trace=fsync", "-e", fmt.Sprint("inject=fsync:delay_enter=", fsyncDelay.Microseconds())}
+	clustertest.Restart(t, b.origin2.Process)
+	b.watchWithoutStall(b.origin2, b.requireUnsavedProgress)
+
+	// A new epoch must not wait for the slow disk either.
+	clustertest.Restart(t, b.publisher.Process)
+	b.waitForPublished(2)
+}
+
+// watchWithoutStall runs action while viewers play from node, and requires that they keep every promise.
+func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
+	b.t.Helper()
+	const viewerCount = 10
+	load, err := loadgen.Start(loadgen.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
+	clustertest.Must(b.t, err)
+	clustertest.Must(b.t, load.WaitUntilPlaying(b.t.Context(), viewerCount))
+	action()
+	report := load.Stop()
+	b.t.Logf("worst delivery delay from %s: %v", node.Name, report.Delay.Max())
+	if err := report.Err(); err != nil || report.Stalls > 0 {
+		b.t.Fatalf("expected no stall and no broken promise, got:\n%v", report)
+	}
+}
+
+func setFileSizeLimit(t *testing.T, process *localcluster.Process, byteCount uint64) {
+	clustertest.Must(t, unix.Prlimit(process.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}, nil))
+}

@@ -1,0 +1,179 @@
+package durability
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+func TestSavedSegmentsSurviveDestructionOfEitherOrigin(t *testing.T) {
+	t.Parallel()
+	for destroyed, survivor := range map[string]string{"origin-1": "origin-2", "origin-2": "origin-1"} {
+		t.Run(destroyed, func(t *testing.T) {
+			b := startBroadcast(t, 1)
+			clustertest.Must(t, b.cluster.GetNode(destroyed).EraseData())
+			b.stopPublisher()
+			b.verifyWindow(b.cluster.GetNode(survivor))
+
+			// A shield that starts empty has one path left, through the survivor.
+			shield := b.cluster.GetNode("shield-1")
+			clustertest.Restart(t, shield.Process)
+			b.verifyWindow(shield)
+			b.verifyDiskAlone(b.cluster.GetNode(survivor))
+		})
+	}
+}
+
+// SIGKILL keeps the page cache, so this does not test fsync. The savedcheck command does.
+func TestSavedSegmentsSurviveCrashOfBothOrigins(t *testing.T) {
+	b := startBroadcast(t, 0)
+	b.origin1.Kill()
+	b.origin2.Kill()
+	b.stopPublisher()
+	b.verifyDiskAlone(b.origin1)
+	b.verifyDiskAlone(b.origin2)
+}
+
+// The publisher is gone before the recovery, so everything that origin-1 lacks must come from its peer.
+func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
+	t.Parallel()
+	for name, damageDisk := range map[string]func(*broadcast){
+		"empty disk": func(b *broadcast) { clustertest.Must(b.t, b.origin1.EraseData()) },
+		"old disk": func(b *broadcast) {
+			b.origin1.Kill()
+			snapshot := b.t.TempDir()
+			clustertest.Must(b.t, os.CopyFS(snapshot, os.DirFS(b.origin1.DataDirectory)))
+			clustertest.Restart(b.t, b.origin1.Process)
+			b.waitForPublished(2)
+			b.recordSaved(b.origin1, WindowLength)
+			clustertest.Must(b.t, b.origin1.EraseData())
+			clustertest.Must(b.t, os.CopyFS(b.origin1.DataDirectory, os.DirFS(snapshot)))
+		},
+		"damaged disk": func(b *broadcast) {
+			b.origin1.Kill()
+			for index, path := range listFiles(b.t, b.origin1, "*") {
+				content, err := os.ReadFile(path)
+				clustertest.Must(b.t, err)
+				switch {
+				case index%4 == 0 || strings.HasSuffix(path, ".json"):
+					content = content[:len(content)/2]
+				case index%4 == 1:
+					content = nil
+				case index%4 == 2 && len(content) > 0:
+					content[len(content)-1] ^= 1
+				}
+				clustertest.Must(b.t, os.WriteFile(path, content, 0o600))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := startBroadcast(t, 0)
+			damageDisk(b)
+			b.stopPublisher()
+			clustertest.Restart(t, b.origin1.Process)
+			b.verifyWindow(b.origin1)
+			b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isZero)
+			clustertest.Must(t, b.origin2.EraseData())
+			b.verifyDiskAlone(b.origin1)
+		})
+	}
+}
+
+func TestOriginRecoversFromTierBelowWhenBothDisksAreLost(t *testing.T) {
+	b := startBroadcast(t, 1)
+	b.stopPublisher()
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		_, err := b.recording.Verify(t.Context(), b.cluster.GetNode("shield-1").URL)
+		return err
+	})
+	clustertest.Must(t, b.origin1.EraseData())
+	clustertest.Must(t, b.origin2.EraseData())
+	clustertest.Restart(t, b.origin1.Process)
+	b.verifyWindow(b.origin1)
+}
+
+func TestPublisherUploadsItsSpoolWhenBothDisksAreLost(t *testing.T) {
+	b := startBroadcast(t, 0)
+	clustertest.Must(t, b.origin1.EraseData())
+	clustertest.Must(t, b.origin2.EraseData())
+	clustertest.Must(t, b.cluster.StartNodes(t.Context()))
+	b.recordSaved(b.origin2, WindowLength)
+	b.stopPublisher()
+	b.verifyDiskAlone(b.origin1)
+	b.verifyDiskAlone(b.origin2)
+}
+
+func TestNothingIsReportedSavedWhileOneOriginIsDown(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct {
+		inject, repair func(*localcluster.Process) error
+	}{
+		"killed": {(*localcluster.Process).EraseData, (*localcluster.Process).Start},
+		"paused": {(*localcluster.Process).Pause, (*localcluster.Process).Resume},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := startBroadcast(t, 0)
+			clustertest.Must(t, fault.inject(b.origin2.Process))
+			b.requireUnsavedProgress()
+			clustertest.Must(t, fault.repair(b.origin2.Process))
+			b.recordSaved(b.origin1, WindowLength)
+			b.stopPublisher()
+			b.verifyDiskAlone(b.origin2)
+		})
+	}
+}
+
+func TestDiskEmptiedUnderRunningOriginIsWrittenAgain(t *testing.T) {
+	b := startBroadcast(t, 0)
+	b.stopPublisher()
+	b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isZero)
+	expected := len(listFiles(t, b.origin1, "*.segment"))
+	clustertest.Must(t, os.Rename(filepath.Join(b.origin1.DataDirectory, "origin"), filepath.Join(t.TempDir(), "removed")))
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		if actual := len(listFiles(t, b.origin1, "*.segment")); actual < expected {
+			return fmt.Errorf("%d segment files, expected %d", actual, expected)
+		}
+		return nil
+	})
+	b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isZero)
+	b.verifyDiskAlone(b.origin1)
+}
+
+func TestVerifyDetectsLostSegment(t *testing.T) {
+	b := startBroadcast(t, 0)
+	b.stopPublisher()
+	b.origin1.Kill()
+	b.origin2.Kill()
+	for name, rendition := range b.recording.Renditions {
+		clustertest.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, rendition.SavedMSN-5))[0]))
+		break
+	}
+	clustertest.Restart(t, b.origin1.Process)
+	if _, err := b.recording.Verify(t.Context(), b.origin1.URL); err == nil || !strings.Contains(err.Error(), "status 4") {
+		t.Fatalf("expected a failed fetch of the deleted segment, got %v", err)
+	}
+}
+
+// requireUnsavedProgress requires that the stream advances on origin-1 after a fault of origin-2, and
+// that the publisher and origin-1 report the new segments as not saved.
+func (b *broadcast) requireUnsavedProgress() {
+	b.t.Helper()
+	// A segment that was in flight at the fault may still become saved. The one after it may not.
+	firstUnsavedMSN := b.waitForPublished(0) + 2
+	b.waitForPublished(4)
+	if _, savedMSN := b.readProgress(); savedMSN >= firstUnsavedMSN {
+		b.t.Fatalf("saved MSN is %d, expected less than %d", savedMSN, firstUnsavedMSN)
+	}
+	b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isPositive)
+}
+
+func listFiles(t *testing.T, origin *localcluster.Node, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "origin", "v1", pattern))
+	clustertest.Must(t, err)
+	return paths
+}

@@ -1,0 +1,138 @@
+package durability
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+const takeoverTimeout = 4 * time.Second
+
+// originFaults are the states of origin-2 in which epochs must still be granted.
+var originFaults = map[string]func(*localcluster.Process) error{
+	"healthy origins": func(*localcluster.Process) error { return nil },
+	"dead origin":     (*localcluster.Process).EraseData,
+	"hung origin":     (*localcluster.Process).Pause,
+}
+
+func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range originFaults {
+		t.Run(name, func(t *testing.T) {
+			b := startBroadcast(t, 1)
+			standby := b.startStandby()
+			// The worst case: both fail directly after a segment, so the whole silence timeout is ahead.
+			b.waitForPublished(1)
+			clustertest.Must(t, injectFault(b.origin2.Process))
+			b.publisher.Kill()
+			failedAt, before := time.Now(), b.fetchPlaylists()
+			b.publisher = standby
+			b.waitForDiscontinuity(before)
+			elapsed := time.Since(failedAt)
+			t.Logf("the standby's first segment was listed %v after the crash", elapsed.Round(time.Millisecond))
+			if elapsed > takeoverTimeout {
+				t.Errorf("takeover took %v, expected at most %v", elapsed, takeoverTimeout)
+			}
+			b.waitForPublished(1)
+		})
+	}
+}
+
+func TestNewStreamAndPublisherRestart(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range originFaults {
+		t.Run(name, func(t *testing.T) {
+			b := createBroadcast(t, 1)
+			clustertest.Must(t, b.cluster.StartNodes(t.Context()))
+			clustertest.Must(t, injectFault(b.origin2.Process))
+			b.publisher = clustertest.StartPublisher(t, b.cluster)
+			b.startEncoder(b.publisher, 3)
+			b.waitForPublished(1)
+			before := b.fetchPlaylists()
+			clustertest.Restart(t, b.publisher.Process)
+			b.waitForDiscontinuity(before)
+		})
+	}
+}
+
+func TestPausedPublisherIsFencedAndBecomesStandby(t *testing.T) {
+	b := startBroadcast(t, 0)
+	standby, paused, before := b.startStandby(), b.publisher, b.fetchPlaylists()
+	clustertest.Must(t, paused.Pause())
+	b.waitForDiscontinuity(before)
+	clustertest.Must(t, paused.Resume())
+	b.waitForRole(paused, "standby")
+	b.publisher = standby
+	b.recordSaved(b.origin2, WindowLength)
+	b.waitForDiscontinuity(before)
+}
+
+func TestOperatorSwitchesToStandby(t *testing.T) {
+	b := startBroadcast(t, 0)
+	standby, before := b.startStandby(), b.fetchPlaylists()
+	response, err := http.Post(standby.URL+"/v1/streams/"+streamName+"/takeover", "", nil)
+	clustertest.Must(t, err)
+	response.Body.Close()
+	if response.StatusCode >= 300 {
+		t.Fatalf("takeover returned status %d", response.StatusCode)
+	}
+	b.waitForRole(b.publisher, "standby")
+	b.publisher = standby
+	b.waitForPublished(3)
+	b.waitForDiscontinuity(before)
+}
+
+// startStandby returns a second publisher whose encoder has supplied segments for longer than the silence timeout.
+func (b *broadcast) startStandby() *localcluster.Publisher {
+	standby := clustertest.StartPublisher(b.t, b.cluster)
+	b.startEncoder(standby, 1)
+	b.waitForPublished(3)
+	b.waitForRole(standby, "standby")
+	return standby
+}
+
+func (b *broadcast) waitForRole(publisher *localcluster.Publisher, expected string) {
+	b.t.Helper()
+	clustertest.WaitUntil(b.t, waitTimeout, func() error {
+		if status, err := FetchStatus(b.t.Context(), publisher.URL, streamName); err != nil || status.Role != expected {
+			return fmt.Errorf("%s has role %q, expected %q: %v", publisher.Name, status.Role, expected, err)
+		}
+		return nil
+	})
+}
+
+func (b *broadcast) fetchPlaylists() map[string]Playlist {
+	playlists, err := FetchPlaylists(b.t.Context(), b.origin1.URL, streamName)
+	clustertest.Must(b.t, err)
+	return playlists
+}
+
+// waitForDiscontinuity waits until every playlist of origin-1 has exactly one discontinuity, and requires
+// that it continues the playlist in before without a changed or skipped entry.
+func (b *broadcast) waitForDiscontinuity(before map[string]Playlist) {
+	b.t.Helper()
+	var after map[string]Playlist
+	clustertest.WaitUntil(b.t, waitTimeout, func() error {
+		after = b.fetchPlaylists()
+		for name, playlist := range after {
+			if playlist.DiscontinuityCount != 1 {
+				return fmt.Errorf("%s has %d discontinuities, expected 1", name, playlist.DiscontinuityCount)
+			}
+		}
+		return nil
+	})
+	for name, previous := range before {
+		if after[name].FirstMSN >= previous.NextMSN {
+			b.t.Errorf("%s starts at MSN %d, expected an overlap with the playlist that ended before %d", name, after[name].FirstMSN, previous.NextMSN)
+		}
+		for msn := after[name].FirstMSN; msn < previous.NextMSN; msn++ {
+			if expected, actual := previous.FileNames[msn], after[name].FileNames[msn]; actual != expected {
+				b.t.Errorf("%s MSN %d: expected %q, got %q", name, msn, expected, actual)
+			}
+		}
+	}
+}

@@ -53,6 +53,8 @@ type edgeState struct {
 	expectedViewers [2]int
 }
 
+func (s *edgeState) isHealthy() bool { return s.isReported && s.load.IsHealthy }
+
 // Directory chooses edges for joins and backups from the cluster file and the siblings' reports.
 // It is safe for concurrent use.
 type Directory struct {
@@ -91,15 +93,19 @@ func (d *Directory) SetEdges(self Edge, others []Edge, now time.Time) {
 	d.selectBackups(now)
 }
 
-// Update replaces the siblings' reports. It keeps the slice.
-func (d *Directory) Update(siblings []EdgeLoad, now time.Time) {
+// Update replaces the siblings' reports. It keeps the slice, and reports whether an edge ceased to be healthy.
+func (d *Directory) Update(siblings []EdgeLoad, now time.Time) (hasLostEdge bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if slices.Equal(siblings, d.siblings) && now.Sub(d.estimatedAt) < reportDelay {
-		return
+		return false
 	}
 	d.siblings = siblings
+	var wereHealthy []*edgeState
 	for _, state := range d.others {
+		if state.isHealthy() {
+			wereHealthy = append(wereHealthy, state)
+		}
 		state.isReported = false
 	}
 	for _, load := range siblings {
@@ -115,6 +121,7 @@ func (d *Directory) Update(siblings []EdgeLoad, now time.Time) {
 		d.self.expectedViewers = [2]int{d.self.expectedViewers[1], 0}
 	}
 	d.selectBackups(now)
+	return slices.ContainsFunc(wereHealthy, func(state *edgeState) bool { return !state.isHealthy() })
 }
 
 // selectBackups uses the nearest zone that has a usable edge, and in it other machines if there are
@@ -137,7 +144,7 @@ func (d *Directory) selectBackups(now time.Time) {
 func listUsableEdges(candidates []*edgeState, excludedHost string, now time.Time) []Edge {
 	var usable []Edge
 	for _, state := range candidates {
-		if state.isReported && state.load.IsHealthy && state.Host != excludedHost {
+		if state.isHealthy() && state.Host != excludedHost {
 			usable = append(usable, state.Edge)
 		}
 	}
@@ -177,7 +184,7 @@ func (d *Directory) Find(id EdgeID) (edge Edge, isHealthy, exists bool) {
 	if state == nil {
 		return Edge{}, false, false
 	}
-	return state.Edge, state.isReported && state.load.IsHealthy, true
+	return state.Edge, state.isHealthy(), true
 }
 
 // ChooseForJoin returns the healthy edge with room that has the fewest viewers. own is this edge's
@@ -195,7 +202,7 @@ func (d *Directory) ChooseForJoin(own EdgeLoad) (Edge, bool) {
 		}
 		count := max(state.load.Viewers, state.expectedViewers[0], state.expectedViewers[1])
 		hasRoom := count < state.load.Viewers+state.load.Headroom
-		if state.isReported && state.load.IsHealthy && hasRoom && (best == nil || count < bestCount) {
+		if state.isHealthy() && hasRoom && (best == nil || count < bestCount) {
 			best, bestCount = state, count
 		}
 	}

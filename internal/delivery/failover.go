@@ -2,9 +2,6 @@ package delivery
 
 import (
 	"context"
-	"encoding/json"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,15 +12,9 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-const (
-	homePathway   = "home"
-	backupPathway = "backup"
-	// steeringTTL is the players' interval between steering requests, in seconds.
-	steeringTTL = 1
-	// redirectPeriod ends a drain for players that follow a playlist's redirect but keep fetching
-	// segments here. They fail over when the listener closes.
-	redirectPeriod = 8 * time.Second
-)
+// redirectPeriod ends a drain for players that follow a playlist's redirect but keep fetching
+// segments here. They fail over when the listener closes.
+const redirectPeriod = 8 * time.Second
 
 // findUnhealthyReason returns why viewers should use another node, or 0 if they need not.
 func (h *Handler) findUnhealthyReason() reason {
@@ -85,38 +76,4 @@ func (h *Handler) redirectToBackup(request *transport.Request, t *target) *trans
 		return nil
 	}
 	return newRedirect(appendQuery(formatSessionURL(backup, t.stream, t.token)+t.rendition+"/"+playlist.MediaPlaylistName, request))
-}
-
-// steeringManifest is the response of a steering server (HLS section 7.1).
-type steeringManifest struct {
-	Version         int      `json:"VERSION"`
-	TTL             int      `json:"TTL"`
-	ReloadURI       string   `json:"RELOAD-URI,omitempty"`
-	PathwayPriority []string `json:"PATHWAY-PRIORITY"`
-}
-
-// serveSteering tells a player which of its two edges to use. The home edge answers the first
-// request, which Shaka Player waits for. It passes the player on to the backup edge, which can
-// still answer when the home edge hangs.
-func (h *Handler) serveSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
-	claims, isValid := h.verifyToken(token, stream, now)
-	if !isValid {
-		return h.refuse(request, reasonInvalidSession, now)
-	}
-	manifest := steeringManifest{Version: 1, TTL: steeringTTL, PathwayPriority: []string{homePathway, backupPathway}}
-	prefersBackup := h.findUnhealthyReason() != 0
-	if claims.home != admission.ComputeEdgeID(h.settings.Load().Self.Name) {
-		home, isHealthy, exists := h.directory.Find(claims.home)
-		pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
-		hasMoved := strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
-		prefersBackup = !prefersBackup && (hasMoved || exists && !isHealthy && h.options.IsEdgeDown(home, now))
-	}
-	if prefersBackup {
-		manifest.PathwayPriority = []string{backupPathway, homePathway}
-	}
-	if backup, _, exists := h.directory.Find(claims.backup); exists {
-		manifest.ReloadURI = formatSessionURL(backup, stream, token) + steeringName
-	}
-	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.
-	return respond(newResponse(http.StatusOK, "application/json", "no-store", body))
 }

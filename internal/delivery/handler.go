@@ -5,6 +5,7 @@
 package delivery
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"sync"
@@ -56,9 +57,6 @@ type Options struct {
 	Source cache.Source
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
-	// IsEdgeDown reports whether an edge that the siblings' reports do not show healthy has also
-	// failed a direct check. It must not block.
-	IsEdgeDown func(edge admission.Edge, now time.Time) bool
 }
 
 // Handler implements transport.Handler.
@@ -67,6 +65,7 @@ type Handler struct {
 	settings   atomic.Pointer[Settings]
 	controller *admission.Controller
 	directory  admission.Directory
+	prober     *prober
 	responses  fixedResponses
 	metrics    *metrics
 	compressor compressor
@@ -78,11 +77,12 @@ type Handler struct {
 	incompleteSince sync.Map
 }
 
-// NewHandler returns a handler. The caller registers ListCollectors and calls Tick.
-func NewHandler(options Options, settings Settings, now time.Time) *Handler {
+// NewHandler returns a handler whose background work stops when ctx ends. The caller registers ListCollectors and calls Tick.
+func NewHandler(ctx context.Context, options Options, settings Settings, now time.Time) *Handler {
 	h := &Handler{
 		options:      options,
 		controller:   admission.NewController(settings.Limits),
+		prober:       newProber(ctx),
 		responses:    newFixedResponses(),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}
@@ -102,7 +102,9 @@ func (h *Handler) Configure(settings Settings, now time.Time) {
 func (h *Handler) Tick(now time.Time, usage admission.Usage, siblings []admission.EdgeLoad) {
 	h.controller.Tick(now, usage, h.metrics.observeDelay)
 	h.metrics.tick(now, usage)
-	h.directory.Update(siblings, now)
+	if hasLostEdge := h.directory.Update(siblings, now); hasLostEdge {
+		h.prober.changed.Notify()
+	}
 	h.incompleteSince.Range(func(key, _ any) bool {
 		if stream := key.(*cache.Stream); h.options.Store.Stream(stream.Name) != stream {
 			h.incompleteSince.Delete(key)

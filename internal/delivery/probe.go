@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
 )
 
 const (
@@ -19,11 +19,13 @@ const (
 	probeRetention = 30 * time.Second
 )
 
-// Prober checks other edges' /livez for content steering. Absence from the siblings' reports is not
+// prober checks other edges' /livez for content steering. Absence from the siblings' reports is not
 // proof of a failure, because an edge also leaves them when it changes its parent.
-type Prober struct {
+type prober struct {
 	ctx    context.Context
 	client *http.Client
+	// changed signals that an edge may have failed.
+	changed cache.Notifier
 
 	mu     sync.Mutex
 	probes map[string]*probe // by URL
@@ -34,31 +36,34 @@ type probe struct {
 	isDown  bool
 }
 
-// NewProber returns a prober that stops when ctx ends.
-func NewProber(ctx context.Context) *Prober {
+// newProber returns a prober that stops when ctx ends.
+func newProber(ctx context.Context) *prober {
 	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}}
 	context.AfterFunc(ctx, client.CloseIdleConnections)
-	return &Prober{ctx: ctx, client: client, probes: map[string]*probe{}}
+	return &prober{ctx: ctx, client: client, probes: map[string]*probe{}}
 }
 
-// IsEdgeDown returns the result of the latest check of edge, and keeps checking it in the background.
-func (p *Prober) IsEdgeDown(edge admission.Edge, now time.Time) bool {
+// isDown returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
+func (p *prober) isDown(baseURL string, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	state := p.probes[edge.URL]
+	state := p.probes[baseURL]
 	if state == nil {
 		state = &probe{}
-		p.probes[edge.URL] = state
-		go p.runProbe(edge.URL, state)
+		p.probes[baseURL] = state
+		go p.runProbe(baseURL, state)
 	}
 	state.askedAt = now
 	return state.isDown
 }
 
-func (p *Prober) runProbe(baseURL string, state *probe) {
+func (p *prober) runProbe(baseURL string, state *probe) {
 	for {
 		isDown := !p.checkEdge(baseURL)
 		p.mu.Lock()
+		if isDown && !state.isDown {
+			p.changed.Notify()
+		}
 		state.isDown = isDown
 		isExpired := time.Since(state.askedAt) > probeRetention
 		if isExpired {
@@ -76,7 +81,7 @@ func (p *Prober) runProbe(baseURL string, state *probe) {
 	}
 }
 
-func (p *Prober) checkEdge(baseURL string) bool {
+func (p *prober) checkEdge(baseURL string) bool {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, baseURL+"/livez", nil)
 	if err != nil {
 		return false

@@ -39,8 +39,8 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	n.onClose(cancel)
 	v := &viewerRole{isEdge: n.self.Tier == config.TierEdge}
 	v.certificate.Store(certificate)
-	v.handler = delivery.NewHandler(delivery.Options{
-		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys, IsEdgeDown: delivery.NewProber(ctx).IsEdgeDown,
+	v.handler = delivery.NewHandler(ctx, delivery.Options{
+		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys,
 	}, settings, time.Now())
 
 	viewer := cluster.GetViewer(n.self)

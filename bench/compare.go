@@ -17,7 +17,7 @@ import (
 )
 
 type compareCommand struct {
-	Scenarios      []string          `default:"plain,tiers,tls,http2,uneven,generator,viewers,cores,memory,capacity" enum:"plain,tiers,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
+	Scenarios      []string          `default:"plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" enum:"plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
 	Peers          []string          `default:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
 	NewNginx       string            `placeholder:"FILE" help:"Executable of nginx-new. By default micromamba installs conda-forge's into the user's cache directory."`
 	Build          map[string]string `placeholder:"NAME=FILE" help:"Also run this segrelay binary, such as one of an older commit."`

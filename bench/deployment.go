@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
 const (
@@ -30,7 +32,9 @@ type deployment struct {
 	directory          string
 	ingestURL, edgeURL string
 	// edgePID leads the edge's process group.
-	edgePID  int
+	edgePID int
+	// edgeNode is nil unless the edge is segrelay.
+	edgeNode *localcluster.Node
 	cleanups []func()
 }
 
@@ -45,6 +49,15 @@ func (d *deployment) close() {
 	for _, cleanup := range slices.Backward(d.cleanups) {
 		cleanup()
 	}
+}
+
+// readIngestDelay returns the edge's ingest delay buckets, or nil if it has none.
+func (d *deployment) readIngestDelay(ctx context.Context) (map[string]float64, error) {
+	if d.edgeNode == nil {
+		return nil, nil
+	}
+	metrics, err := d.edgeNode.ReadMetrics(ctx)
+	return ingestdelay.ReadBuckets(metrics), err
 }
 
 // startEncoder pushes streams and returns once every one of joinURLs plays.

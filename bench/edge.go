@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 )
@@ -22,11 +23,14 @@ func (c *edgeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer w.close()
+	// Commits are compared at equal load, so a slow one must not refuse viewers.
+	settings := map[string]string{"measure_saturation": "false"}
+	maps.Copy(settings, c.Set)
 	var summary strings.Builder
 	var failures []error
 	printResultHeader()
 	for _, selected := range c.Protocols {
-		measured, err := w.runTrial(ctx, relay{"segrelay", w.binary, c.Set}, trial{
+		measured, err := w.runTrial(ctx, relay{"segrelay", w.binary, settings}, trial{
 			protocol: selected, viewerCount: c.Viewers, edgeCores: w.chooseEdgeCores(c.EdgeCores), allTiers: true,
 			duration: time.Duration(max(c.Seconds, 1)) * time.Second,
 		})

@@ -42,7 +42,7 @@ func (r relay) deploy(ctx context.Context, w *workspace, t trial, layout coreLay
 	if err := startCluster(ctx, cluster, d); err != nil {
 		return err
 	}
-	d.edgeURL, d.edgePID = edge.URL, edge.GetPID()
+	d.edgeURL, d.edgePID, d.edgeNode = edge.URL, edge.GetPID(), edge
 	return nil
 }
 

@@ -25,6 +25,8 @@ type result struct {
 	GeneratorCPU float64           `json:"generator_cpu_us"`
 	Delay        loadgen.Histogram `json:"delay"`
 	ListingDelay loadgen.Histogram `json:"listing_delay"`
+	// HeldP99 bounds segrelay's own measurement of upload to edge, joins included.
+	HeldP99 time.Duration `json:"held_p99_ns,omitzero"`
 	// MemoryMB has a sample every 30 s and one at the end.
 	MemoryMB []float64 `json:"memory_mb"`
 	// SocketMemoryMB is the peak of all TCP buffers on the machine, the viewers' included.
@@ -75,6 +77,9 @@ func printResultHeader() {
 
 func (r result) printRow() {
 	var notes string
+	if r.HeldP99 > 0 {
+		notes += "  held p99 ≤ " + loadgen.FormatDelay(r.HeldP99)
+	}
 	if r.computeGeneratorShare() > 0.7 {
 		notes += "  the generator may limit the delay"
 	}

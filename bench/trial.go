@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/localcluster"
@@ -74,9 +75,16 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	if err := d.startEncoder(ctx, streams, sizeVariation, joinURLs); err != nil {
 		return result{}, fmt.Errorf("play from %s: %w", target.getName(), err)
 	}
-	measured, err := w.measureLoad(ctx, t, layout, d.edgePID, joinURLs)
-	measured.Server = target.getName()
-	return measured, err
+	earlierBuckets, earlierErr := d.readIngestDelay(ctx)
+	measured, loadErr := w.measureLoad(ctx, t, layout, d.edgePID, joinURLs)
+	buckets, err := d.readIngestDelay(ctx)
+	for key := range buckets {
+		buckets[key] -= earlierBuckets[key]
+	}
+	if measured.Server = target.getName(); buckets != nil {
+		measured.HeldP99 = ingestdelay.FindQuantile(buckets, 0.99)
+	}
+	return measured, errors.Join(earlierErr, loadErr, err)
 }
 
 func (t trial) buildLoadArguments() []string {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
@@ -36,7 +37,7 @@ func (n *monitoredNode) readCounters(ctx context.Context) (counters, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scrape %s, which is %s: %w\n%s", n.Name, n.GetState(), err, n.ReadLogTail(3))
 	}
-	values := counters{}
+	values := counters(ingestdelay.ReadBuckets(metrics))
 	for _, name := range []string{fetchesMetric, storedMetric, sentMetric, sentBytesMetric, watchBytesMetric, retriesMetric, failoversMetric, refusalsMetric} {
 		values[name] = metrics.Sum(name)
 	}
@@ -45,11 +46,6 @@ func (n *monitoredNode) readCounters(ctx context.Context) (counters, error) {
 			for _, label := range metric.GetLabel() {
 				values[reasonPrefix+event+label.GetValue()] += metric.GetCounter().GetValue()
 			}
-		}
-	}
-	for _, metric := range metrics["segrelay_ingest_delay_seconds"].GetMetric() {
-		for _, bucket := range metric.GetHistogram().GetBucket() {
-			values[fmt.Sprint(delayPrefix, bucket.GetUpperBound())] += float64(bucket.GetCumulativeCount())
 		}
 	}
 	n.mu.Lock()

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
 )
@@ -130,18 +131,6 @@ func (m *mergedRun) sumPhase(tier config.Tier, phaseIndex int) counters {
 	return sum
 }
 
-// findHeldDelay returns the upper bound of the bucket that contains the given
-// quantile of the time from upload until a node held a segment.
-func findHeldDelay(values counters, fraction float64) time.Duration {
-	total, bound := values[delayPrefix+"+Inf"], loadgen.Infinite
-	for key, count := range values {
-		if delay, err := time.ParseDuration(strings.TrimPrefix(key, delayPrefix) + "s"); err == nil && count >= fraction*total {
-			bound = min(bound, delay)
-		}
-	}
-	return bound
-}
-
 func (m *mergedRun) writeTiers(table io.Writer) {
 	fmt.Fprintln(table, "\n== Nodes (CPU in cores per node; peak is the busiest second of any node) ==\n"+
 		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\twatch B/s per node\theld p50\theld p99\tfailovers\tretries")
@@ -160,8 +149,8 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 				memory, sentBytes = max(memory, node.Phases[index].MemoryMB), max(sentBytes, node.Phases[index].Counters[sentBytesMetric])
 			}
 			held := "-\t-"
-			if sum[delayPrefix+"+Inf"] > 0 {
-				held = "≤ " + loadgen.FormatDelay(findHeldDelay(sum, 0.5)) + "\t≤ " + loadgen.FormatDelay(findHeldDelay(sum, 0.99))
+			if ingestdelay.CountSamples(sum) > 0 {
+				held = "≤ " + loadgen.FormatDelay(ingestdelay.FindQuantile(sum, 0.5)) + "\t≤ " + loadgen.FormatDelay(ingestdelay.FindQuantile(sum, 0.99))
 			}
 			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f\t%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
 				sentBytes*8/1e6/seconds, sum[watchBytesMetric]/seconds/float64(len(nodes)), held, sum[failoversMetric], sum[retriesMetric])

@@ -72,7 +72,7 @@ type nodeUsage struct {
 	Counters counters `json:"counters"`
 }
 
-// counters maps a metric name, or a key with one of the prefixes below, to its value.
+// counters maps a metric name, a reason or a bucket of package ingestdelay to its value.
 type counters map[string]float64
 
 const (
@@ -84,8 +84,6 @@ const (
 	retriesMetric    = "segrelay_upstream_retries_total"
 	failoversMetric  = "segrelay_failovers_total"
 	refusalsMetric   = "segrelay_joins_refused_total"
-	// delayPrefix precedes the upper bound in seconds of a cumulative bucket of the node's ingest delay.
-	delayPrefix = "le:"
 	// reasonPrefix precedes the reason of a retry or of a parent switch.
 	reasonPrefix = "reason:"
 )

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
 )
@@ -48,7 +49,7 @@ func (m *mergedRun) checkTargets() []checkedTarget {
 		checkNone("stall on a healthy edge", healthy.Stalls),
 		checkNone("node failover before the faults", int64(healthyFailovers)),
 		checkDelay("startup p99", m.all.Startup.Quantile(0.99), time.Second, m.all.Startup.Count()),
-		checkDelay("upload to edge p99 at the peak (bucket bound)", findHeldDelay(held, 0.99), 250*time.Millisecond, int64(held[delayPrefix+"+Inf"])),
+		checkDelay("upload to edge p99 at the peak (bucket bound)", ingestdelay.FindQuantile(held, 0.99), 250*time.Millisecond, ingestdelay.CountSamples(held)),
 		checkDelay("delivery p99 at the peak", peak.Delay.Quantile(0.99), 750*time.Millisecond, peak.Delay.Count()),
 	}
 	for _, current := range m.plan.Phases[peakIndex+1:] {

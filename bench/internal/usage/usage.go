@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -51,8 +50,8 @@ func (g Group) ReadCPUTime() (time.Duration, error) {
 	return total, nil
 }
 
-// ReadMemory returns the resident bytes of g, including memory files that it
-// holds open without mapping them. The page cache is not included.
+// ReadMemory returns the resident bytes of g. The kernel's pages, such as the
+// page cache and socket and pipe buffers, are not included.
 func (g Group) ReadMemory() (int64, error) {
 	var total int64
 	for _, process := range g {
@@ -60,22 +59,9 @@ func (g Group) ReadMemory() (int64, error) {
 		if err != nil {
 			return 0, err
 		}
-		total += int64(status.RssAnon+status.RssFile) + max(int64(status.RssShmem), measureMemoryFiles(process.PID))
+		total += int64(status.VmRSS)
 	}
 	return total, nil
-}
-
-// measureMemoryFiles skips descriptors that are closed while it reads them.
-func measureMemoryFiles(pid int) (byteCount int64) {
-	directory := fmt.Sprintf("/proc/%d/fd/", pid)
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		var stat syscall.Stat_t
-		if target, _ := os.Readlink(directory + entry.Name()); strings.HasPrefix(target, "/memfd:") && syscall.Stat(directory+entry.Name(), &stat) == nil {
-			byteCount += stat.Blocks * 512
-		}
-	}
-	return byteCount
 }
 
 // ListAllowedCores returns the cores on which this process may run.

@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// The timing of package origin's handlers.
+const (
+	inventoryDelay          = 25 * time.Millisecond
+	inventoryTimeout        = replication.InventoryWaitTimeout + 2*time.Second
+	statePersistenceTimeout = 200 * time.Millisecond
+)
+
+// originProcess does for a policy.Replica what package origin does.
+type originProcess struct {
+	*process
+	cluster     *cluster
+	store       *cache.Store
+	replica     *policy.Replica
+	disk        *diskWriter
+	incarnation string
+	peer        *host
+	waiters     waiters
+	playlists   playlistChecker
+	// needsCompleteUpdate is set after a failed repair.
+	needsCompleteUpdate bool
+}
+
+func (c *cluster) startOrigin(self, peerOrigin *host) {
+	o := &originProcess{process: c.newProcess(self), cluster: c, store: newStore(), peer: peerOrigin, incarnation: fmt.Sprint(c.eventCount, self.name)}
+	c.origins[self] = o
+	o.disk = newDiskWriter(o.process, func() { o.update(func() { o.replica.MarkChanged(streamName) }) })
+	o.disk.isLying = c.plantedFault == plantNoFsync
+	o.replica = policy.NewReplica(policy.ReplicaOptions{Cache: o.store, Disk: o.disk, SaveState: o.disk.saveState, Incarnation: o.incarnation, IdleTimeout: time.Hour})
+	o.replica.RestoreState(self.disk.state, o.now())
+	if c.plantedFault != plantDiskNotRead {
+		for _, restored := range self.disk.listFiles() {
+			o.replica.RestoreSegment(restored, o.now())
+		}
+	}
+	checkRecovery := c.expectRecovery(o)
+	finishRecovery := func() {
+		o.update(func() { o.replica.FinishRecovery(o.now()) })
+		o.log("%s is ready", self.name)
+		checkRecovery()
+		o.runEvery(policy.TickInterval, o.tick)
+	}
+	o.watchPeer(replication.InventoryUpdate{})
+	if c.plantedFault == plantNoRecovery {
+		finishRecovery()
+		return
+	}
+	o.surveyNeighbors(policy.RecoverySurveyTimeout, o.askPeerInventory, func() {
+		o.waiters.waitUntil(o.process, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 }, finishRecovery)
+	})
+}
+
+func (o *originProcess) update(event func()) {
+	event()
+	for _, repair := range o.replica.StartRepairs(o.now()) {
+		o.fetchRepair(repair)
+	}
+	o.waiters.wake(o.process)
+	o.playlists.check(o.cluster, o.host, o.store)
+}
+
+func (o *originProcess) tick() {
+	o.update(func() {
+		if len(o.replica.Tick(o.now())) > 0 {
+			o.surveyNeighbors(policy.ClaimSurveyTimeout, o.askPeerInventory, func() {})
+		}
+	})
+}
+
+// surveyNeighbors asks every shield for its inventory, runs askPeer, and calls finish after the last result.
+func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(timeout time.Duration, done func(isReached bool)), finish func()) {
+	remaining := 1 + len(o.cluster.shieldHosts)
+	done := func(isReached bool) {
+		if isReached {
+			o.replica.MarkNeighborReached()
+		}
+		if remaining--; remaining == 0 {
+			finish()
+		}
+	}
+	askPeer(timeout, done)
+	for _, shield := range o.cluster.shieldHosts {
+		call(o.process, shield, timeout, func(reply func(*policy.Inventory)) {
+			var inventory policy.Inventory
+			for _, name := range renditionNames {
+				if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
+					for _, entry := range held.Entries() {
+						inventory.AddEntry(name, policy.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
+					}
+				}
+			}
+			reply(&inventory)
+		}, func(inventory *policy.Inventory) {
+			if inventory != nil && o.cluster.plantedFault != plantTierBelowIgnored {
+				o.update(func() {
+					o.replica.ObserveInventory(policy.Neighbor{Name: shield.name}, streamName, *inventory, 0, o.now())
+				})
+			}
+			done(inventory != nil)
+		})
+	}
+}
+
+func (o *originProcess) askPeerInventory(timeout time.Duration, done func(isReached bool)) {
+	call(o.process, o.peer, timeout, func(reply func(*replication.InventoryUpdate)) {
+		o.cluster.origins[o.peer].serveInventories(replication.InventoryUpdate{}, reply)
+	}, func(update *replication.InventoryUpdate) {
+		if update != nil {
+			o.observePeer(update.Streams[streamName], 0)
+		}
+		done(update != nil)
+	})
+}
+
+func (o *originProcess) observePeer(inventory policy.Inventory, repairDelay time.Duration) {
+	if !o.replica.IsRecovered() {
+		repairDelay = 0
+	}
+	o.update(func() {
+		o.replica.ObserveInventory(policy.Neighbor{Name: o.peer.name, IsOrigin: true}, streamName, inventory, repairDelay, o.now())
+	})
+}
+
+func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
+	if o.needsCompleteUpdate {
+		previous, o.needsCompleteUpdate = replication.InventoryUpdate{}, false
+	}
+	call(o.process, o.peer, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
+		o.cluster.origins[o.peer].serveInventories(previous, reply)
+	}, func(update *replication.InventoryUpdate) {
+		if update == nil {
+			o.runAfter(policy.RetryDelay, func() { o.watchPeer(replication.InventoryUpdate{}) })
+			return
+		}
+		o.replica.MarkNeighborReached()
+		if inventory, hasChanged := update.Streams[streamName]; hasChanged {
+			o.observePeer(inventory, policy.RepairDelay)
+		}
+		o.watchPeer(*update)
+	})
+}
+
+func (o *originProcess) fetchRepair(repair policy.Repair) {
+	holder := o.cluster.hosts[repair.Neighbor.Name]
+	call(o.process, holder, policy.RepairTimeout, func(reply func(*segment.Segment)) {
+		if repair.Neighbor.IsOrigin {
+			reply(o.cluster.origins[holder].replica.FindSegment(streamName, repair.Rendition, repair.Entry.FileName))
+		} else {
+			reply(findCached(o.cluster.shields[holder].store, repair.Rendition, repair.Entry.MSN, repair.Entry.FileName))
+		}
+	}, func(fetched *segment.Segment) {
+		o.update(func() {
+			if !o.replica.FinishRepair(repair, fetched, o.now()) {
+				o.needsCompleteUpdate = true
+			}
+		})
+	})
+}
+
+func (o *originProcess) serveInventories(previous replication.InventoryUpdate, reply func(*replication.InventoryUpdate)) {
+	update := &replication.InventoryUpdate{Incarnation: o.incarnation, IsComplete: previous.Incarnation != o.incarnation}
+	hasChanged := func() bool { return update.IsComplete || o.replica.Version() > previous.Version }
+	o.waiters.waitUntil(o.process, replication.InventoryWaitTimeout, hasChanged, func() {
+		delay := inventoryDelay
+		if update.IsComplete {
+			delay = 0
+		}
+		o.runAfter(delay, func() {
+			if update.Version = o.replica.Version(); hasChanged() {
+				update.Streams = map[string]policy.Inventory{streamName: o.replica.BuildInventory(streamName)}
+			}
+			reply(update)
+		})
+	})
+}
+
+func (o *originProcess) serveUpload(sender *publisherProcess, upload policy.Upload, reply func(*policy.UploadResponse)) {
+	o.update(func() {
+		if o.cluster.plantedFault == plantNoFence {
+			upload.Epoch = o.replica.BuildInventory(streamName).Epoch
+		}
+		response := o.replica.AcceptUpload(upload.Epoch, upload.Segment, o.now())
+		o.cluster.checkUpload(o, upload.Segment, response, sender)
+		reply(&response)
+	})
+}
+
+func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimResponse)) {
+	if !o.replica.IsRecovered() {
+		reply(nil)
+		return
+	}
+	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
+	response := o.replica.CheckClaim(streamName, claim, o.now())
+	if response.Refusal != "" {
+		reply(&response)
+		return
+	}
+	var peerResponses []policy.ClaimResponse
+	askConsent := func(timeout time.Duration, done func(bool)) {
+		call(o.process, o.peer, timeout, func(reply func(*policy.ClaimResponse)) {
+			o.cluster.origins[o.peer].serveConsent(claim, reply)
+		}, func(consent *policy.ClaimResponse) {
+			if consent != nil {
+				o.observePeer(consent.Inventory, 0)
+				peerResponses = append(peerResponses, *consent)
+			}
+			done(consent != nil)
+		})
+	}
+	o.surveyNeighbors(policy.ClaimSurveyTimeout, askConsent, func() {
+		o.update(func() { response = o.replica.ConcludeClaim(streamName, claim, peerResponses, o.now()) })
+		if response.Refusal != "" {
+			reply(&response)
+			return
+		}
+		o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
+			o.waiters.waitUntil(o.process, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
+				o.update(func() { response = o.replica.BuildGrant(streamName, claim, o.now()) })
+				reply(&response)
+			})
+		})
+	})
+}
+
+func (o *originProcess) serveConsent(claim policy.Claim, reply func(*policy.ClaimResponse)) {
+	var response policy.ClaimResponse
+	o.update(func() { response = o.replica.AcceptClaim(streamName, claim, o.now()) })
+	o.waiters.waitUntil(o.process, statePersistenceTimeout, func() bool { return response.Refusal != "" || o.disk.isStateDurable() }, func() { reply(&response) })
+}
+
+// serveWatch takes a shield's summary, if there is one, and returns the announcement.
+func (o *originProcess) serveWatch(positions map[string]peer.Position) *peer.Announcement {
+	if position, isReported := positions[streamName]; isReported && o.replica.IsRecovered() && o.cluster.plantedFault != plantTierBelowIgnored {
+		o.update(func() {
+			o.replica.ObservePosition(streamName, position.Epoch, policy.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, o.now())
+		})
+	}
+	return &peer.Announcement{Ready: o.replica.IsRecovered(), Streams: peer.BuildCatalog(o.store)}
+}
+
+// serveFetch blocks until the head has reached msn.
+func (o *originProcess) serveFetch(renditionName string, msn uint64, reply func(*segment.Segment)) {
+	isReached := func() bool {
+		held := o.store.Rendition(streamName, renditionName)
+		return held != nil && held.Head().MSN >= msn
+	}
+	o.waiters.waitUntil(o.process, blockingFetchTimeout, isReached, func() {
+		if isReached() {
+			reply(findNewest(o.store.Rendition(streamName, renditionName), msn))
+		} else {
+			reply(nil)
+		}
+	})
+}

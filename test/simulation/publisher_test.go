@@ -1,0 +1,168 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const spoolTimeout = 200 * time.Millisecond
+
+// publisherProcess does for a policy.Writer what package replication does, and numbers an encoder's segments.
+type publisherProcess struct {
+	*process
+	cluster *cluster
+	writer  *policy.Writer
+	disk    *diskWriter
+	waiters waiters
+	// hasUnsealedInput is true from the encoder's segment until it is sealed, or replaced by the next.
+	hasUnsealedInput bool
+	// spoolingCount is the number of sealed segments that wait for their fsync.
+	spoolingCount int
+	grantedEpoch  segment.Epoch
+	savedMSNs     map[string]uint64
+}
+
+func (c *cluster) startPublisher(self *host) {
+	p := &publisherProcess{process: c.newProcess(self), cluster: c, savedMSNs: map[string]uint64{}}
+	c.publishers[self] = p
+	if self.disk.publisherID == "" {
+		self.disk.publisherID = fmt.Sprintf("%x%s", c.random.IntN(256), self.name)
+	}
+	p.disk = newDiskWriter(p.process, func() { p.waiters.wake(p.process) })
+	p.writer = policy.NewWriter(policy.WriterOptions{
+		Publisher: policy.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32())), Disk: p.disk,
+		Origins: []string{c.originHosts[0].name, c.originHosts[1].name}, ListedSegments: listedSegments, RetainedSegments: retainedSegments,
+	})
+	for _, restored := range self.disk.listFiles() {
+		p.disk.Put(restored)
+		p.writer.RestoreSegment(restored, p.now())
+	}
+	for _, origin := range c.originHosts {
+		p.watchInventory(origin, replication.InventoryUpdate{})
+	}
+	p.runEvery(policy.TickInterval, p.dispatch)
+}
+
+func (p *publisherProcess) receiveSegment() {
+	p.hasUnsealedInput = true
+	p.writer.RecordDemand(p.now())
+	p.dispatch()
+}
+
+func (p *publisherProcess) dispatch() {
+	if grant, isActive := p.writer.GetGrant(); isActive {
+		if grant.Epoch != p.grantedEpoch {
+			p.grantedEpoch = grant.Epoch
+			p.log("%s holds epoch %s from MSN %d", p.host.name, grant.Epoch, grant.MinimumMSN)
+			p.cluster.checkGrant(p, grant)
+		}
+		if p.hasUnsealedInput && p.spoolingCount == 0 {
+			p.hasUnsealedInput = false
+			p.sealSegments(grant)
+		}
+	}
+	for _, upload := range p.writer.StartUploads(p.now()) {
+		origin := p.cluster.hosts[upload.Origin]
+		call(p.process, origin, connectionTimeout, func(reply func(*policy.UploadResponse)) {
+			p.cluster.origins[origin].serveUpload(p, upload, reply)
+		}, func(response *policy.UploadResponse) {
+			p.writer.FinishUpload(upload, response, p.now())
+			p.dispatch()
+		})
+	}
+	for _, origin := range p.cluster.originHosts {
+		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
+			call(p.process, origin, policy.ClaimTimeout, func(reply func(*policy.ClaimResponse)) {
+				p.cluster.origins[origin].serveClaim(claim, reply)
+			}, func(response *policy.ClaimResponse) {
+				p.writer.FinishClaim(origin.name, claim, response, p.now())
+				p.dispatch()
+			})
+		}
+	}
+}
+
+// sealSegments gives every rendition the same next MSN, and evens them out with gap records.
+func (p *publisherProcess) sealSegments(grant policy.Grant) {
+	var msn, discontinuitySequence uint64
+	for _, head := range grant.Heads {
+		msn = max(msn, head.MSN+1)
+		if head.Epoch != grant.Epoch && p.cluster.plantedFault != plantNoDiscontinuity {
+			head.DiscontinuitySequence++
+		}
+		discontinuitySequence = max(discontinuitySequence, head.DiscontinuitySequence)
+	}
+	if isFirst := grant.Heads[renditionNames[0]].Epoch != grant.Epoch; !isFirst && p.cluster.plantedFault == plantMinimumsIgnored {
+		grant.MinimumMSN, grant.MinimumDiscontinuitySequence = 0, 0
+	}
+	if p.cluster.plantedFault == plantNoDiscontinuity {
+		grant.MinimumDiscontinuitySequence = 0
+	}
+	if p.elapsed < faultsEnd && p.random.IntN(20) == 0 {
+		discontinuitySequence++ // The encoder restarted.
+	}
+	msn, discontinuitySequence = max(msn, grant.MinimumMSN), max(discontinuitySequence, grant.MinimumDiscontinuitySequence)
+	for _, name := range renditionNames {
+		record := segment.Record{Stream: streamName, Rendition: name, Epoch: grant.Epoch, Kind: segment.KindGap, TargetDuration: 1}
+		var records []segment.Record
+		if head, hasHead := grant.Heads[name]; hasHead && msn-head.MSN <= listedSegments {
+			for record.MSN, record.DiscontinuitySequence = head.MSN+1, head.DiscontinuitySequence; record.MSN < msn; record.MSN++ {
+				records = append(records, record)
+			}
+		}
+		record.Kind, record.MSN, record.DiscontinuitySequence = segment.KindMedia, msn, discontinuitySequence
+		// Renditions arrive a little apart, so a crash can leave them uneven.
+		p.spoolingCount++
+		p.runAfter(p.drawDuration(0, 30*time.Millisecond), func() { p.publishRecords(append(records, record)) })
+	}
+}
+
+func (p *publisherProcess) publishRecords(records []segment.Record) {
+	if len(records) == 0 {
+		p.spoolingCount--
+		return
+	}
+	sealed, err := segment.Seal(records[0], nil)
+	if err != nil {
+		panic(err)
+	}
+	p.cluster.recordSealed(sealed)
+	p.disk.Put(sealed)
+	timeout := spoolTimeout
+	if p.host.disk.fullCount > 0 || p.host.disk.extraDelay > 0 {
+		timeout = 0 // The store does not wait for a disk that is failing or has a backlog.
+	}
+	p.waiters.waitUntil(p.process, timeout, func() bool { return p.disk.IsDurable(sealed) }, func() {
+		if p.writer.Append(sealed, p.now()) == nil {
+			p.log("%s publishes %s", p.host.name, describeSegment(sealed))
+		}
+		p.dispatch()
+		p.publishRecords(records[1:])
+	})
+}
+
+func (p *publisherProcess) watchInventory(origin *host, previous replication.InventoryUpdate) {
+	call(p.process, origin, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
+		if serving := p.cluster.origins[origin]; serving.replica.IsRecovered() {
+			serving.serveInventories(previous, reply)
+		} else {
+			reply(nil)
+		}
+	}, func(update *replication.InventoryUpdate) {
+		if update == nil {
+			p.writer.MarkUnreachable(origin.name)
+			p.runAfter(policy.RetryDelay, func() { p.watchInventory(origin, replication.InventoryUpdate{}) })
+			return
+		}
+		if inventory, hasChanged := update.Streams[streamName]; hasChanged {
+			p.writer.ObserveInventory(origin.name, update.Incarnation, inventory)
+			p.cluster.checkSavedStatus(p)
+			p.dispatch()
+		}
+		p.watchInventory(origin, *update)
+	})
+}

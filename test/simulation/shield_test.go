@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/failover"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	blockingFetchTimeout = 3 * time.Second
+	summaryInterval      = time.Second
+)
+
+// shieldProcess follows the stream through the parent that a failover.Policy chooses. It is a reduced
+// package upstream: one fetch at a time for each rendition, and no backfill.
+type shieldProcess struct {
+	*process
+	cluster   *cluster
+	store     *cache.Store
+	policy    *failover.Policy
+	decision  failover.Decision
+	watches   map[string]failover.Observation
+	fetches   map[string]*shieldFetch // by rendition
+	playlists playlistChecker
+}
+
+type shieldFetch struct {
+	parent string
+	msn    uint64
+}
+
+func (c *cluster) startShield(self *host) {
+	ranking := []string{c.originHosts[0].name, c.originHosts[1].name}
+	if slices.Index(c.shieldHosts, self)%2 == 1 {
+		slices.Reverse(ranking)
+	}
+	if c.plantedFault == plantNoFallback {
+		ranking = ranking[:1]
+	}
+	s := &shieldProcess{
+		process: c.newProcess(self), cluster: c, store: newStore(), watches: map[string]failover.Observation{}, fetches: map[string]*shieldFetch{},
+		policy: failover.New(failover.Options{Ranking: ranking, LagTimeout: failover.GetLagTimeout(1), FailbackJitter: c.drawDuration(0, 2*time.Second)}),
+	}
+	c.shields[self] = s
+	for _, name := range ranking {
+		s.watchOrigin(c.hosts[name], 0)
+	}
+	s.runEvery(failover.UpdateInterval, s.update)
+}
+
+// watchOrigin models the watch as one request per heartbeat.
+func (s *shieldProcess) watchOrigin(origin *host, reportedAt time.Duration) {
+	var positions map[string]peer.Position
+	if s.decision.Parent == origin.name && s.elapsed-reportedAt >= summaryInterval {
+		positions, reportedAt = peer.BuildPositions(s.store), s.elapsed
+	}
+	call(s.process, origin, connectionTimeout, func(reply func(*peer.Announcement)) {
+		reply(s.cluster.origins[origin].serveWatch(positions))
+	}, func(announcement *peer.Announcement) {
+		observation := failover.Observation{Broken: true}
+		if announcement != nil {
+			observation = failover.Observation{Connected: true, ActivityCount: s.eventCount, Announcement: *announcement}
+		}
+		s.watches[origin.name] = observation
+		s.runAfter(peer.HeartbeatInterval, func() { s.watchOrigin(origin, reportedAt) })
+	})
+}
+
+func (s *shieldProcess) update() {
+	input := failover.Input{Watches: s.watches, Heads: map[failover.Key]failover.Head{}}
+	for _, name := range renditionNames {
+		var position failover.Head
+		if held := s.store.Rendition(streamName, name); held != nil {
+			position = failover.Head{NextMSN: held.Head().MSN + 1, Epoch: held.Head().Epoch, TargetDuration: time.Second}
+			for held.Get(position.NextMSN) != nil {
+				position.NextMSN++
+			}
+		}
+		input.Heads[failover.Key{Stream: streamName, Rendition: name}] = position
+	}
+	s.decision = s.policy.Update(s.now(), input)
+	if change := s.decision.Switch; change != nil {
+		s.log("%s switches from %q to %s: %s", s.host.name, change.From, change.To, change.Reason)
+		if change.Reason.IsFailure() {
+			s.cluster.checkFailover(s, change)
+			clear(s.fetches)
+		}
+	}
+	for _, name := range renditionNames {
+		s.planFetch(name, input.Heads[failover.Key{Stream: streamName, Rendition: name}])
+	}
+}
+
+func (s *shieldProcess) planFetch(renditionName string, position failover.Head) {
+	offered, isOffered := s.watches[s.decision.Parent].Announcement.Streams[streamName][renditionName]
+	if !isOffered || offered.Epoch.Compare(position.Epoch) < 0 || !slices.Contains(s.decision.Healthy, s.decision.Parent) {
+		return
+	}
+	fetch, isSkip := &shieldFetch{s.decision.Parent, position.NextMSN}, position.NextMSN < offered.First
+	if isSkip {
+		fetch.msn = offered.Last
+	}
+	if running := s.fetches[renditionName]; running != nil && (!isSkip || running.msn >= offered.First) {
+		return
+	}
+	s.fetches[renditionName] = fetch
+	origin := s.cluster.hosts[fetch.parent]
+	call(s.process, origin, connectionTimeout, func(reply func(*segment.Segment)) {
+		s.cluster.origins[origin].serveFetch(renditionName, fetch.msn, reply)
+	}, func(fetched *segment.Segment) {
+		if s.fetches[renditionName] != fetch {
+			return
+		}
+		delete(s.fetches, renditionName)
+		if fetched == nil || fetched.Epoch.Compare(position.Epoch) < 0 {
+			return
+		}
+		s.store.Insert(fetched)
+		held := s.store.Rendition(streamName, renditionName)
+		if isSkip {
+			held.SkipTo(fetched.MSN)
+		}
+		held.StartListing()
+		s.playlists.check(s.cluster, s.host, s.store)
+		s.update()
+	})
+}

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+var (
+	replaySeed = flag.Uint64("seed", 0, "replay one schedule and print its trace")
+	seedCount  = flag.Uint64("seeds", 0, "number of schedules (default 2,000, or 100,000 with SEGRELAY_LONG=1)")
+)
+
+// plantedFault is a deliberate bug in the code around the policies.
+type plantedFault string
+
+const (
+	plantNothing          plantedFault = ""
+	plantNoFsync          plantedFault = "an origin reports durability before its fsync"
+	plantDiskNotRead      plantedFault = "an origin does not read its disk"
+	plantNoRecovery       plantedFault = "an origin is ready before it asks its neighbors"
+	plantNoFence          plantedFault = "an origin accepts uploads of any epoch"
+	plantNoSilenceTimeout plantedFault = "an origin grants without waiting for the writer's silence"
+	plantTierBelowIgnored plantedFault = "an origin ignores the tier below"
+	plantMinimumsIgnored  plantedFault = "a writer ignores rising minimums"
+	plantNoDiscontinuity  plantedFault = "a new writer starts no discontinuity"
+	plantNoFallback       plantedFault = "a shield has no fallback"
+)
+
+// TestMain trades memory for speed: a run allocates much and keeps little.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(512 << 20)
+	m.Run()
+}
+
+func TestRandomFaultSchedules(t *testing.T) {
+	if *replaySeed != 0 {
+		c := newCluster(*replaySeed, plantNothing)
+		c.trace = t.Logf
+		if c.runScenario(*replaySeed); c.violation != nil {
+			t.Fatalf("%s: %s", c.violation.invariant, c.violation.detail)
+		}
+		return
+	}
+	lastSeed := *seedCount
+	if lastSeed == 0 {
+		if lastSeed = 2_000; clustertest.IsLongMode() {
+			lastSeed = 100_000
+		}
+	}
+	var seeds, failureCount, epochCount, forkCount, savedCount atomic.Uint64
+	var group sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for seed := seeds.Add(1); seed <= lastSeed && failureCount.Load() < 20; seed = seeds.Add(1) {
+				c := newCluster(seed, plantNothing)
+				if c.runScenario(seed); c.violation != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d (%s) breaks %q %s\nreplay: go test ./test/simulation -run Random -seed %d",
+						seed, selectScenario(seed).name, c.violation.invariant, c.violation.detail, seed)
+				}
+				epochCount.Add(uint64(len(c.writers)))
+				savedCount.Add(uint64(len(c.saved)))
+				if c.hasFork {
+					forkCount.Add(1)
+				}
+			}
+		})
+	}
+	group.Wait()
+	t.Logf("%d schedules: %d epochs, %d saved segments, %d schedules with a fork", lastSeed, epochCount.Load(), savedCount.Load(), forkCount.Load())
+	if forkCount.Load() == 0 || savedCount.Load() == 0 {
+		t.Error("expected the schedules to include forks and saved segments")
+	}
+}
+
+func TestPlantedFaultsAreDetected(t *testing.T) {
+	const lastSeed = 500
+	for planted, expected := range map[plantedFault]invariant{
+		plantNoFsync:          invariantSavedIsTrue,
+		plantDiskNotRead:      invariantSavedSurvives,
+		plantNoRecovery:       invariantCatchUp,
+		plantNoFence:          invariantFence,
+		plantNoSilenceTimeout: invariantNoTakeover,
+		plantTierBelowIgnored: invariantNoTakeover,
+		plantMinimumsIgnored:  invariantConvergence,
+		plantNoDiscontinuity:  invariantDiscontinuity,
+		plantNoFallback:       invariantFreshness,
+	} {
+		t.Run(string(planted), func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed <= lastSeed; seed++ {
+				c := newCluster(seed, planted)
+				c.onlyInvariant = expected
+				if c.runScenario(seed); c.violation != nil {
+					t.Logf("seed %d: %s", seed, c.violation.detail)
+					return
+				}
+			}
+			t.Errorf("none of %d schedules broke %q", lastSeed, expected)
+		})
+	}
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	for seed := uint64(1); seed <= 20; seed++ {
+		var traces [2]strings.Builder
+		for index := range traces {
+			c := newCluster(seed, plantNothing)
+			c.trace = func(format string, arguments ...any) { fmt.Fprintf(&traces[index], format, arguments...) }
+			c.runScenario(seed)
+		}
+		if traces[0].String() != traces[1].String() {
+			t.Errorf("two runs of seed %d have different traces", seed)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (c *rotateCommand) Run() error {
 	case credentials.StepAdd:
 		fmt.Println("When segrelay status shows no differing generations, run step activate.")
 	case credentials.StepActivate:
-		fmt.Println("Run step retire once the viewers who joined before this step have left: it ends their sessions.")
+		fmt.Println("Run step retire once the viewers who joined before this step have left: after it, no other edge accepts their sessions.")
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/admin"
+	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/peer"
@@ -82,8 +83,10 @@ func (n *Node) buildReport() *status.Report {
 	if err := n.CheckReady(); err != nil {
 		report.NotReady = err.Error()
 	}
-	if load := n.viewer.getLoad(); load != nil {
-		report.Viewers, report.Headroom = load.Viewers, load.Headroom
+	viewers := n.viewer.handler.GetStatus(time.Now())
+	report.Viewers = viewers.Viewers
+	if n.self.Tier == config.TierEdge && viewers.Headroom < admission.MaxHeadroom {
+		report.Headroom = &viewers.Headroom
 	}
 	if n.upstream == nil {
 		report.Ingest = n.monitor.sampleIngest(time.Now())

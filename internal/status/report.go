@@ -16,8 +16,9 @@ type Report struct {
 	Draining bool   `json:"draining,omitempty"`
 
 	Viewers int `json:"viewers,omitempty"`
-	// Headroom is the number of further joins that an edge expects to admit.
-	Headroom int `json:"headroom,omitempty"`
+	// Headroom is the number of further joins that an edge expects to admit. It is nil on other
+	// tiers, and on an edge that has no configured limit and too little load to measure one.
+	Headroom *int `json:"headroom,omitempty"`
 	// RefusesJoins is true if the node refused a join recently.
 	RefusesJoins bool `json:"refuses_joins,omitempty"`
 	// EgressKbps is the rate at which the node sends to viewers and children.

@@ -26,7 +26,7 @@ func buildEditedTree(edit func(*config.Cluster, map[string]*Report)) *Tree {
 			report.Parent = rankings[node.Name][0]
 		}
 		if node.Tier == config.TierEdge {
-			report.Viewers, report.Headroom, report.EgressKbps = 1300, 200, 4_800_000
+			report.Viewers, report.Headroom, report.EgressKbps = 1300, new(200), 4_800_000
 		}
 		reports[node.Name] = report
 	}
@@ -45,7 +45,7 @@ func formatTree(t *testing.T, tree *Tree) string {
 func TestHealthyTreeSumsEachTier(t *testing.T) {
 	tree := buildEditedTree(func(*config.Cluster, map[string]*Report) {})
 	expected := Tier{
-		Tier: config.TierEdge, NodeCount: 900, ReadyCount: 900, Viewers: 1_170_000, Headroom: 180_000, EgressKbps: 4_320_000_000,
+		Tier: config.TierEdge, NodeCount: 900, ReadyCount: 900, Viewers: 1_170_000, Headroom: new(180_000), EgressKbps: 4_320_000_000,
 		MedianDelayMilliseconds: new(int64(524)), MaxDelayMilliseconds: new(int64(973)),
 	}
 	if !reflect.DeepEqual(tree.Tiers[3], expected) || len(tree.Problems) != 0 || tree.RejectedUploads != 3 {

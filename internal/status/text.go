@@ -8,8 +8,6 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
-
-	"github.com/segrelay/segrelay/internal/config"
 )
 
 // The limits that keep the text of a large cluster on one screen.
@@ -43,7 +41,7 @@ func (t *Tree) WriteText(output io.Writer, printAll bool) error {
 	writeRow()
 	writeRow("TIER", "READY", "ON FALLBACK", "VIEWERS", "HEADROOM", "EGRESS", "MEDIAN DELAY", "MAX DELAY")
 	for _, tier := range t.Tiers {
-		writeRow(tier.Tier, fmt.Sprintf("%d/%d", tier.ReadyCount, tier.NodeCount), tier.OnFallbackCount, tier.Viewers, formatHeadroom(tier.Tier, tier.Headroom),
+		writeRow(tier.Tier, fmt.Sprintf("%d/%d", tier.ReadyCount, tier.NodeCount), tier.OnFallbackCount, tier.Viewers, formatHeadroom(tier.Headroom),
 			formatRate(tier.EgressKbps), formatDelay(tier.MedianDelayMilliseconds), formatDelay(tier.MaxDelayMilliseconds))
 	}
 
@@ -66,7 +64,7 @@ func (t *Tree) WriteText(output io.Writer, printAll bool) error {
 				writeRow(node.Name, node.Health, "-", "-", "-", "-", "-", "-")
 				continue
 			}
-			writeRow(node.Name, node.Health, cmp.Or(node.Parent, "-"), node.Viewers, formatHeadroom(node.Tier, node.Headroom),
+			writeRow(node.Name, node.Health, cmp.Or(node.Parent, "-"), node.Viewers, formatHeadroom(node.Headroom),
 				formatRate(node.EgressKbps), formatDelay(node.DelayMilliseconds), node.FailoverCount)
 		}
 	}
@@ -83,11 +81,11 @@ func replaceControlCharacters(text string) string {
 	}, text)
 }
 
-func formatHeadroom(tier config.Tier, headroom int) string {
-	if tier != config.TierEdge {
+func formatHeadroom(headroom *int) string {
+	if headroom == nil {
 		return "-"
 	}
-	return strconv.Itoa(headroom)
+	return strconv.Itoa(*headroom)
 }
 
 func formatDelay(milliseconds *int64) string {

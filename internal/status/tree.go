@@ -50,10 +50,11 @@ type Node struct {
 type Tier struct {
 	Tier config.Tier `json:"tier"`
 	// NodeCount counts the enabled nodes, and ReadyCount those of them that report ready.
-	NodeCount  int   `json:"node_count"`
-	ReadyCount int   `json:"ready_count"`
-	Viewers    int   `json:"viewers"`
-	Headroom   int   `json:"headroom"`
+	NodeCount  int `json:"node_count"`
+	ReadyCount int `json:"ready_count"`
+	Viewers    int `json:"viewers"`
+	// Headroom sums the ready nodes that know theirs. It is nil if none does.
+	Headroom   *int  `json:"headroom"`
 	EgressKbps int64 `json:"egress_kbps"`
 	// MedianDelayMilliseconds and MaxDelayMilliseconds are taken over the nodes that report a delay.
 	MedianDelayMilliseconds *int64 `json:"median_delay_ms"`
@@ -98,6 +99,7 @@ func (n Node) isOnFallback() bool {
 func sumTier(tier config.Tier, nodes []Node) Tier {
 	sum := Tier{Tier: tier}
 	var delays []int64
+	var headroom int
 	for _, node := range nodes {
 		isEnabled := node.Health != HealthDisabled
 		if node.Tier == tier && isEnabled {
@@ -110,7 +112,10 @@ func sumTier(tier config.Tier, nodes []Node) Tier {
 		sum.EgressKbps += node.EgressKbps
 		if isEnabled && node.NotReady == "" {
 			sum.ReadyCount++
-			sum.Headroom += node.Headroom
+			if node.Headroom != nil {
+				headroom += *node.Headroom
+				sum.Headroom = &headroom
+			}
 		}
 		if node.isOnFallback() {
 			sum.OnFallbackCount++

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
@@ -24,13 +25,15 @@ func readRepositoryFile(t *testing.T, path string) string {
 	return string(content)
 }
 
+func setJoinLimit(cluster *config.Cluster) { cluster.Viewer.MaxViewers = 100 }
+
 func TestStatusNamesFaultsAndOutlivesTheOrigins(t *testing.T) {
 	t.Parallel()
-	b := startBroadcast(t, localcluster.Options{Sizes: twoPerTier})
+	b := startBroadcast(t, localcluster.Options{Sizes: twoPerTier, Configure: setJoinLimit})
 	b.startViewers(10)
 	waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool {
 		edges := tree.Tiers[3]
-		return edges.Viewers == 10 && edges.Headroom > 0 && edges.EgressKbps > 0 && edges.MaxDelayMilliseconds != nil && len(tree.Problems) == 0
+		return edges.Viewers == 10 && edges.Headroom != nil && *edges.Headroom == 190 && edges.EgressKbps > 0 && edges.MaxDelayMilliseconds != nil && len(tree.Problems) == 0
 	})
 	if output := mustRunCommand(t, "status", "--config", b.ConfigPath, "--check"); !strings.HasPrefix(output, "No problems.") {
 		t.Errorf("unexpected output:\n%s", output)
@@ -65,7 +68,7 @@ func TestAlertRulesFireOnlyOnTheirFaults(t *testing.T) {
 func TestPrometheusAnswersEveryPanelAndKnowsEveryAlertMetric(t *testing.T) {
 	t.Parallel()
 	prometheusPath, directory := clustertest.RequireProgram(t, "prometheus"), t.TempDir()
-	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges})
+	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges, Configure: setJoinLimit})
 	b.startViewers(10)
 	clustertest.Restart(t, b.GetNode("origin-1").Process) // This gives the panel of parent switches a series.
 	alerts := readRepositoryFile(t, "deploy/monitoring/alerts.yml")

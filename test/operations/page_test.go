@@ -88,7 +88,7 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 			report.Parent = parents[0]
 		}
 		if node.Tier == config.TierEdge {
-			report.Viewers, report.Headroom, report.EgressKbps = 1333, 150, 4_900_000
+			report.Viewers, report.Headroom, report.EgressKbps = 1333, new(150), 4_900_000
 		}
 		reports[node.Name] = report
 	}

@@ -40,7 +40,7 @@ func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
 	}
 
 	requireFailure(t, "standby", "stream", "end", streamName, "--publisher", b.publisher.URL)
-	requireFailure(t, "404", "stream", "end", "other", "--publisher", standby.URL)
+	requireFailure(t, "has not published stream other", "stream", "end", "other", "--publisher", standby.URL)
 	mustRunCommand(t, "stream", "end", streamName, "--publisher", standby.URL)
 	// Both encoders still push. The stream must stay ended for longer than a standby waits before it takes over.
 	tree := waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool { return tree.Streams[0].IdleSeconds >= 5 })

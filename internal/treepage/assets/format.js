@@ -5,6 +5,11 @@ export function formatCount(count = 0) {
   return count.toLocaleString('en-US');
 }
 
+/** @param {number | null} [headroom] Absent if no edge has a limit yet. */
+export function formatHeadroom(headroom) {
+  return typeof headroom === 'number' ? formatCount(headroom) : '–';
+}
+
 /** @param {number | null} [milliseconds] */
 export function formatDelay(milliseconds) {
   return typeof milliseconds === 'number' ? `${formatCount(milliseconds)} ms` : '–';

@@ -2,7 +2,7 @@
 
 /** @import { Problem, State } from './types.d.ts' */
 
-import { createElement, formatCount, formatDelay, formatRate, updateChildren } from './format.js';
+import { createElement, formatCount, formatDelay, formatHeadroom, formatRate, updateChildren } from './format.js';
 import { createActions, renderTree } from './tree.js';
 
 const POLL_INTERVAL_MS = 500;
@@ -29,7 +29,7 @@ function render() {
   }
   renderTable('tiers', state.tiers.map((tier) => [
     tier.tier, `${tier.ready_count}/${tier.node_count}`, formatCount(tier.on_fallback_count), formatCount(tier.viewers),
-    tier.tier === 'edge' ? formatCount(tier.headroom) : '–', formatRate(tier.egress_kbps), formatDelay(tier.median_delay_ms), formatDelay(tier.max_delay_ms),
+    formatHeadroom(tier.headroom), formatRate(tier.egress_kbps), formatDelay(tier.median_delay_ms), formatDelay(tier.max_delay_ms),
   ]));
   renderTable('streams', state.streams.map((stream) => [
     stream.name, stream.state, formatCount(stream.rendition_count), String(stream.newest_msn),
@@ -79,7 +79,7 @@ function renderDetails(node) {
   const facts = [node.name, node.health, node.zone];
   if (node.reporting) {
     facts.push(node.parent && `parent ${node.parent}`, `delay ${formatDelay(node.delay_ms)}`, `egress ${formatRate(node.egress_kbps)}`,
-      node.tier === 'edge' && `viewers ${formatCount(node.viewers)} · headroom ${formatCount(node.headroom)}`,
+      node.tier === 'edge' && `viewers ${formatCount(node.viewers)} · headroom ${formatHeadroom(node.headroom)}`,
       `failovers ${formatCount(node.failover_count)}`, node.recent_failover && `last failover: ${node.recent_failover}`);
   }
   facts.push(...state.problems.filter((problem) => problem.nodes?.includes(node.name)).map(({ message }) => message.slice(message.indexOf(': ') + 2)));

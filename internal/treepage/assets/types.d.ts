@@ -22,7 +22,7 @@ export interface Tier {
   ready_count: number;
   on_fallback_count: number;
   viewers: number;
-  headroom: number;
+  headroom: number | null;
   egress_kbps: number;
   median_delay_ms: number | null;
   max_delay_ms: number | null;

@@ -31,7 +31,7 @@ const (
 )
 
 // logByteLimit bounds the uncompressed log excerpt of one host.
-const logByteLimit = 400 << 10
+const logByteLimit = 200 << 10
 
 type hostCommand struct {
 	Dir     string `required:"" help:"Directory that scale plan created."`
@@ -89,6 +89,11 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	run.waitUntil(ctx, run.plan.getEnd()+shutdownDelay)
 	if ctx.Err() != nil {
 		run.reportProblem(errors.New("interrupted"))
+	}
+	for _, report := range run.result.Reports {
+		for _, second := range report.Seconds {
+			second.Delay.Coarsen()
+		}
 	}
 	content, err := json.Marshal(&run.result)
 	prefix := filepath.Join(c.Output, c.Name)

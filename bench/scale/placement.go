@@ -32,6 +32,10 @@ func placeNodes(cluster *config.Cluster, hosts []hostPlan, upstreamCount int) {
 		tierSize := len(cluster.ListEnabledNodes(node.Tier))
 		if node.Tier != config.TierEdge {
 			hostIndex := slices.Index(copyCounts, slices.Min(copyCounts))
+			if node.Tier == config.TierOrigin {
+				// The origins take the last hosts, one each.
+				hostIndex = max(len(upstreamHosts)-1-index, 0)
+			}
 			childCount := len(cluster.ListEnabledNodes(tiers[slices.Index(tiers, node.Tier)+1]))
 			copyCounts[hostIndex] += max(1, float64(childCount)/float64(tierSize))
 			assignHost(node, &upstreamHosts[hostIndex])

@@ -106,7 +106,7 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 }
 
 func (m *mergedRun) writePhases(table io.Writer) {
-	fmt.Fprintln(table, "\n== Delivery ==\nphase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tlisting p99\tstalls\trefusals\tfailovers")
+	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%) ==\nphase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tlisting p99\tstalls\trefusals\tfailovers")
 	for _, current := range m.plan.Phases[m.plan.findPhase(phaseJoin):] {
 		for _, class := range []audience{healthyEdges, failedEdges, cutOffEdges} {
 			if m.reports[class] == nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -31,11 +32,15 @@ func (h *Histogram) Record(value time.Duration, count int64) {
 		h.infiniteCount += count
 		return
 	}
-	h.allocateBuckets()
-	if err := h.finite.RecordValues(max(value, 0).Microseconds(), count); err != nil {
-		panic(fmt.Sprintf("record %v in histogram: %v", value, err))
-	}
+	h.recordMicroseconds(max(value, 0).Microseconds(), count)
 	h.finiteMax = max(h.finiteMax, value)
+}
+
+func (h *Histogram) recordMicroseconds(value, count int64) {
+	h.allocateBuckets()
+	if err := h.finite.RecordValues(value, count); err != nil {
+		panic(fmt.Sprintf("record %d µs in histogram: %v", value, err))
+	}
 }
 
 func (h *Histogram) allocateBuckets() {
@@ -52,6 +57,22 @@ func (h *Histogram) Merge(other Histogram) {
 	}
 	h.finiteMax = max(h.finiteMax, other.finiteMax)
 	h.infiniteCount += other.infiniteCount
+}
+
+// Coarsen rounds every sample up by at most 3%, which shrinks the JSON form to about a third.
+func (h *Histogram) Coarsen() {
+	if h.finite == nil {
+		return
+	}
+	bars := h.finite.Distribution()
+	h.finite.Reset()
+	for _, bar := range bars {
+		if bar.Count > 0 {
+			const keptBitCount = 6
+			rounded := bar.To | (1<<max(bits.Len64(uint64(bar.To))-keptBitCount, 0) - 1)
+			h.recordMicroseconds(min(rounded, h.finiteMax.Microseconds()), bar.Count)
+		}
+	}
 }
 
 // Count returns the number of samples, infinite ones included.

@@ -1,0 +1,2 @@
+// Package poller is a Linux epoll instance that cooperates with the Go scheduler.
+package poller

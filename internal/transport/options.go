@@ -16,7 +16,10 @@ type Engine string
 const (
 	// EngineAuto selects the fastest engine that is available.
 	EngineAuto Engine = "auto"
-	// EnginePortable is net/http.
+	// EngineEpoll is event loops with zero-copy sending. Listen fails where it is unavailable.
+	EngineEpoll Engine = "epoll"
+	// EnginePortable is net/http. It is the fallback outside Linux and costs about twice the CPU
+	// per viewer (journal/event-loop.md). Select it to rule out a fault in EngineEpoll.
 	EnginePortable Engine = "portable"
 )
 
@@ -25,6 +28,7 @@ type Options struct {
 	// Address is the host and port to listen on. Port 0 selects a free port.
 	Address string
 	// TLS enables HTTPS with HTTP/2. Use GetCertificate to replace certificates while serving.
+	// Its callbacks must not block.
 	TLS     *tls.Config
 	Handler Handler
 	// Logger defaults to discarding.
@@ -45,7 +49,7 @@ type Options struct {
 	WriteTimeout time.Duration
 
 	// CongestionControl names a Linux TCP congestion control algorithm, such as "cubic" or "bbr".
-	// The default is the system's.
+	// The default is the system's. If that is BBR, EngineEpoll uses Reno for peers within 1 ms.
 	CongestionControl string
 	// MaxPacingRate limits each connection to this many bytes a second on Linux. 0 is no limit.
 	MaxPacingRate int
@@ -71,8 +75,8 @@ func (o *Options) applyDefaults() error {
 		return errors.New("option Handler is nil")
 	}
 	o.Engine = cmp.Or(o.Engine, EngineAuto)
-	if o.Engine != EngineAuto && o.Engine != EnginePortable {
-		return fmt.Errorf("unknown engine %q: expected %q or %q", o.Engine, EngineAuto, EnginePortable)
+	if o.Engine != EngineAuto && o.Engine != EngineEpoll && o.Engine != EnginePortable {
+		return fmt.Errorf("unknown engine %q: expected %q, %q or %q", o.Engine, EngineAuto, EngineEpoll, EnginePortable)
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

@@ -106,7 +106,7 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 		result = e.options.Handler.Handle(&request, now)
 	}
 	// An HTTP/1.1 request body is not read, so its connection cannot be reused.
-	if result.Close || source.ProtoMajor == 1 && source.ContentLength != 0 {
+	if result.Close || !source.ProtoAtLeast(1, 1) || source.ProtoMajor == 1 && source.ContentLength != 0 {
 		writer.Header().Set("Connection", "close")
 		_ = http.NewResponseController(writer).SetReadDeadline(now.Add(e.options.HeaderTimeout))
 	}

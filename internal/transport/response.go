@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // HeaderField is one response header field.
@@ -19,6 +20,10 @@ type Response struct {
 	// header includes Content-Length when the status allows a body.
 	header []HeaderField
 	body   []byte
+
+	// The encoded header for each HTTP version, computed on first use by the epoll engine.
+	http1Once, http2Once     sync.Once
+	http1Header, http2Header []byte
 }
 
 // NewResponse returns a response that refers to body, which must never change afterwards.

@@ -9,8 +9,9 @@ import (
 
 // Server is a listening transport.
 type Server struct {
-	address net.Addr
-	engine  engine
+	address    net.Addr
+	engineName Engine
+	engine     engine
 }
 
 // engine serves the connections of one listener.
@@ -40,8 +41,24 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{address: listener.Addr(), engine: startPortableEngine(listener, &options)}, nil
+	if options.Engine != EnginePortable {
+		epoll, err := startEpollEngine(listener, &options)
+		if err == nil {
+			listener.Close()
+			return &Server{address: listener.Addr(), engineName: EngineEpoll, engine: epoll}, nil
+		}
+		if options.Engine == EngineEpoll {
+			listener.Close()
+			return nil, fmt.Errorf("listen on %s with engine %q: %w", options.Address, EngineEpoll, err)
+		}
+		options.Logger.Info("serving viewers with the portable engine", "reason", err)
+	}
+	portable := startPortableEngine(listener, &options)
+	return &Server{address: listener.Addr(), engineName: EnginePortable, engine: portable}, nil
 }
+
+// Engine returns the engine in use: EngineEpoll or EnginePortable.
+func (s *Server) Engine() Engine { return s.engineName }
 
 // Addr returns the bound address.
 func (s *Server) Addr() net.Addr { return s.address }

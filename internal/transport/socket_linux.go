@@ -21,5 +21,12 @@ func configureListener(fd int, options *Options) error {
 	if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, options.MaxUnsentBytes); err != nil {
 		return fmt.Errorf("set TCP_NOTSENT_LOWAT to %d: %w", options.MaxUnsentBytes, err)
 	}
+	if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1); err != nil {
+		return fmt.Errorf("set TCP_NODELAY: %w", err)
+	}
+	// Viewers send only requests. A fixed buffer bounds the kernel memory of one that floods.
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 2*maxHeaderBytes); err != nil {
+		return fmt.Errorf("set SO_RCVBUF to %d: %w", 2*maxHeaderBytes, err)
+	}
 	return nil
 }

@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"bytes"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// http2Client sends and receives single frames.
+type http2Client struct {
+	*http2.Framer
+	t          testing.TB
+	connection net.Conn
+}
+
+// dialHTTP2 connects with the initial window size streamWindow and a large connection window.
+func dialHTTP2(f *fixture, streamWindow uint32) *http2Client {
+	connection := f.dial()
+	c := &http2Client{Framer: http2.NewFramer(connection, connection), t: f.t, connection: connection}
+	c.AllowIllegalWrites = true
+	c.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	sendText(f.t, connection, http2.ClientPreface)
+	requireNoError(f.t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow}))
+	requireNoError(f.t, c.WriteWindowUpdate(0, 1<<30))
+	requireNoError(f.t, c.WriteSettingsAck())
+	return c
+}
+
+// encodeRequest returns the header block of a GET request. extra holds names and values in turn.
+func encodeRequest(path string, extra ...string) []byte {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	fields := append([]string{":method", "GET", ":scheme", "https", ":authority", "a", ":path", path}, extra...)
+	for index := 0; index < len(fields); index += 2 {
+		_ = encoder.WriteField(hpack.HeaderField{Name: fields[index], Value: fields[index+1]}) // A bytes.Buffer does not fail.
+	}
+	return block.Bytes()
+}
+
+func (c *http2Client) writeRequest(id uint32, path string, extra ...string) error {
+	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: encodeRequest(path, extra...), EndStream: true, EndHeaders: true})
+}
+
+func (c *http2Client) sendRequest(id uint32, path string, extra ...string) {
+	c.t.Helper()
+	requireNoError(c.t, c.writeRequest(id, path, extra...))
+}
+
+// readUntil skips frames until one of type T arrives.
+func readUntil[T http2.Frame](c *http2Client) T {
+	c.t.Helper()
+	for {
+		frame, err := c.ReadFrame()
+		requireNoError(c.t, err)
+		if expected, ok := frame.(T); ok {
+			return expected
+		}
+	}
+}
+
+// readData returns the next length bytes of DATA frames, and fails if a frame exceeds them.
+func (c *http2Client) readData(length int) []byte {
+	c.t.Helper()
+	var data []byte
+	for len(data) < length {
+		data = append(data, readUntil[*http2.DataFrame](c).Data()...)
+	}
+	if len(data) > length {
+		c.t.Fatalf("the window allows %d bytes, got %d", length, len(data))
+	}
+	return data
+}
+
+func TestHTTP2RespectsFlowControl(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		expected := createBody(1, 100_000)
+		client := dialHTTP2(v.start(t, Options{Handler: serveBody(expected)}), 1000)
+		client.sendRequest(1, "/")
+		actual := client.readData(1000)
+		// A smaller initial size makes the window negative: -900 + 30,900 leaves 30,000.
+		requireNoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 100}))
+		requireNoError(t, client.WriteWindowUpdate(1, 30_900))
+		actual = append(actual, client.readData(30_000)...)
+		requireNoError(t, client.WriteWindowUpdate(1, 69_000))
+		if actual = append(actual, client.readData(69_000)...); !bytes.Equal(actual, expected) {
+			t.Error("the body differs")
+		}
+	}, tlsHTTP2)
+}
+
+func TestHTTP2StreamWithoutWindowIsReset(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		var observer countingObserver
+		f := v.start(t, Options{Handler: observer.observe(serveBody(createBody(1, 8000))), WriteTimeout: 200 * time.Millisecond})
+		client := dialHTTP2(f, 0)
+		client.sendRequest(1, "/")
+		readUntil[*http2.RSTStreamFrame](client)
+		f.waitForStats("an aborted response", func(s Stats) bool { return observer.abortedCount.Load() == 1 && s.UnsentBytes == 0 })
+	}, tlsHTTP2)
+}
+
+func TestHTTP2StreamErrorsLeaveConnectionUsable(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		f := v.start(t, Options{Handler: serveBodyAfter(make(chan struct{}), nil)})
+		client := dialHTTP2(f, 1000)
+		id := uint32(1)
+		requireReset := func(path string, extra ...string) {
+			t.Helper()
+			client.sendRequest(id, path, extra...)
+			if actual := readUntil[*http2.RSTStreamFrame](client).StreamID; actual != id {
+				t.Fatalf("expected a reset of stream %d, got %d", id, actual)
+			}
+			id += 2
+		}
+		requireReset("")
+		requireReset("/%zz")
+		requireReset("/", "Upper", "case")
+		requireReset("/", ":path", "/twice")
+		for range maxConcurrentStreams {
+			client.sendRequest(id, "/wait")
+			id += 2
+		}
+		requireReset("/")
+		requireNoError(t, client.WriteRSTStream(id-4, http2.ErrCodeCancel))
+		f.waitForWaiters(maxConcurrentStreams - 1)
+
+		block := encodeRequest("/")
+		requireNoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block[:3], EndStream: true}))
+		requireNoError(t, client.WriteContinuation(id, true, block[3:]))
+		if status := readUntil[*http2.MetaHeadersFrame](client).PseudoValue("status"); status != "200" {
+			t.Errorf("expected status 200, got %s", status)
+		}
+		requireNoError(t, client.WritePing(false, [8]byte{7}))
+		if ping := readUntil[*http2.PingFrame](client); !ping.IsAck() || ping.Data[0] != 7 {
+			t.Errorf("expected the acknowledgement of the PING, got %v", ping)
+		}
+	}, tlsHTTP2)
+}
+
+func TestHTTP2OversizedHeaderIsRefused(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		client := dialHTTP2(v.start(t, Options{Handler: serveBody(nil)}), 1000)
+		value := strings.Repeat("a", 10_000)
+		client.sendRequest(1, "/", "first", value, "second", value)
+		if status := readUntil[*http2.MetaHeadersFrame](client).PseudoValue("status"); status != "431" {
+			t.Errorf("expected status 431, got %s", status)
+		}
+	}, tlsHTTP2)
+}
+
+func TestHTTP2ConnectionErrors(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		f := v.start(t, Options{Handler: serveBody(nil)})
+		for name, test := range map[string]struct {
+			frameType http2.FrameType
+			flags     http2.Flags
+			streamID  uint32
+			payload   []byte
+			expected  http2.ErrCode
+		}{
+			"even stream":         {http2.FrameHeaders, 5, 2, encodeRequest("/"), http2.ErrCodeProtocol},
+			"invalid HPACK":       {http2.FrameHeaders, 5, 1, []byte{0xff, 0x7f}, http2.ErrCodeCompression},
+			"stray CONTINUATION":  {http2.FrameContinuation, 4, 1, nil, http2.ErrCodeProtocol},
+			"DATA on idle stream": {http2.FrameData, 0, 1, nil, http2.ErrCodeProtocol},
+			"PUSH_PROMISE":        {http2.FramePushPromise, 4, 1, []byte{0, 0, 0, 2}, http2.ErrCodeProtocol},
+			"window overflow":     {http2.FrameWindowUpdate, 0, 0, []byte{0x7f, 0xff, 0xff, 0xff}, http2.ErrCodeFlowControl},
+			"short PING":          {http2.FramePing, 0, 0, []byte{1}, http2.ErrCodeFrameSize},
+			"oversized frame":     {http2.FrameHeaders, 5, 1, make([]byte, 16<<10+1), http2.ErrCodeFrameSize},
+		} {
+			client := dialHTTP2(f, 1000)
+			requireNoError(t, client.WriteRawFrame(test.frameType, test.flags, test.streamID, test.payload))
+			if actual := readUntil[*http2.GoAwayFrame](client).ErrCode; actual != test.expected {
+				t.Errorf("%s: expected %v, got %v", name, test.expected, actual)
+			}
+		}
+	}, tlsHTTP2)
+}

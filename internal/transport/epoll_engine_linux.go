@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// connectionsPerLoop is the number of connections on every running loop from which another loop
+// is started. A small audience on a large machine thus loads each body once, not once per core.
+const connectionsPerLoop = 128
+
+// epollEngine serves a Handler on up to GOMAXPROCS event loops. The first loop also accepts.
+type epollEngine struct {
+	options      *Options
+	tlsConfig    *tls.Config
+	maxLoopCount int
+
+	connectionCount  atomic.Int64
+	runningLoopCount atomic.Int64 // Loops that are not parked.
+	loadedBytes      atomic.Int64
+
+	mu sync.Mutex
+	// loops only grows, and only before isStopping is set.
+	loops      []*eventLoop
+	isStopping bool
+}
+
+// startEpollEngine serves a duplicate of listener's socket. The caller still owns listener.
+func startEpollEngine(listener net.Listener, options *Options) (engine, error) {
+	e := &epollEngine{options: options, maxLoopCount: runtime.GOMAXPROCS(0)}
+	if options.TLS != nil {
+		e.tlsConfig = options.TLS.Clone()
+		e.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		e.tlsConfig.DynamicRecordSizingDisabled = true
+	}
+	listenerFD, err := duplicateListener(listener.(*net.TCPListener))
+	if err != nil {
+		return nil, err
+	}
+	loop, err := newEventLoop(e)
+	if err != nil {
+		unix.Close(listenerFD)
+		return nil, err
+	}
+	if err := loop.poller.Add(listenerFD, listenerID); err != nil {
+		unix.Close(listenerFD)
+		loop.poller.Close()
+		return nil, fmt.Errorf("add the listener to epoll: %w", err)
+	}
+	loop.acceptor = &acceptor{fd: listenerFD, loop: loop, adaptsPacing: options.CongestionControl == "" && usesBBR(listenerFD)}
+	e.loops = append(e.loops, loop)
+	go loop.run()
+	return e, nil
+}
+
+func duplicateListener(listener *net.TCPListener) (int, error) {
+	socket, err := listener.SyscallConn()
+	if err != nil {
+		return -1, err
+	}
+	fd := -1
+	var duplicateError error
+	if err := socket.Control(func(source uintptr) { fd, duplicateError = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return -1, err
+	}
+	if duplicateError != nil {
+		return -1, fmt.Errorf("duplicate the listener: %w", duplicateError)
+	}
+	return fd, nil
+}
+
+// assignConnection gives the accepted socket fd to the loop with the fewest connections.
+func (e *epollEngine) assignConnection(fd int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.isStopping {
+		unix.Close(fd)
+		return
+	}
+	target := e.loops[0]
+	for _, loop := range e.loops[1:] {
+		if loop.counters.connections.Load() < target.counters.connections.Load() {
+			target = loop
+		}
+	}
+	if target.counters.connections.Load() >= connectionsPerLoop && len(e.loops) < e.maxLoopCount {
+		if loop, err := newEventLoop(e); err == nil { // Otherwise the existing loops serve it.
+			e.loops = append(e.loops, loop)
+			go loop.run()
+			target = loop
+		}
+	}
+	target.counters.connections.Add(1)
+	isOverLimit := e.connectionCount.Add(1) > int64(e.options.MaxConnections)
+	target.post(func() { target.addConnection(fd, isOverLimit) })
+}
+
+func (e *epollEngine) shutdown(ctx context.Context) error {
+	e.mu.Lock()
+	e.isStopping = true
+	loops := e.loops
+	e.mu.Unlock()
+	for _, loop := range loops {
+		loop.post(loop.startDraining)
+	}
+	var err error
+	for _, loop := range loops {
+		select {
+		case <-loop.stopped:
+		case <-ctx.Done():
+			err = ctx.Err()
+			loop.post(loop.closeConnections)
+			<-loop.stopped
+		}
+	}
+	return err
+}
+
+func (e *epollEngine) readStats() Stats {
+	e.mu.Lock()
+	loops := e.loops
+	e.mu.Unlock()
+	stats := Stats{WorkerCount: e.maxLoopCount}
+	for _, loop := range loops {
+		loop.counters.addTo(&stats)
+		stats.BusyTime += time.Duration(loop.busyNanoseconds.Load())
+	}
+	return stats
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"crypto/tls"
+	"iter"
+	"net"
+	"time"
+)
+
+// handshakeProtocol runs the handshake of crypto/tls, which expects to block, as a coroutine of the
+// loop. Afterwards tls.Conn is used directly, since its reads can be retried after errWouldBlock.
+type handshakeProtocol struct {
+	connection *connection
+	// resume and stop are nil until the first bytes arrive, so a silent client costs no stack.
+	resume func() (struct{}, bool)
+	stop   func()
+	err    error
+}
+
+func (p *handshakeProtocol) advance() error {
+	c := p.connection
+	if c.loop.isDraining {
+		return errClosed
+	}
+	if !c.isReadable {
+		return errWouldBlock
+	}
+	if p.resume == nil {
+		socket := &tlsSocket{connection: c}
+		c.tls = tls.Server(socket, c.loop.engine.tlsConfig)
+		p.resume, p.stop = iter.Pull(func(yield func(struct{}) bool) {
+			socket.yield = yield
+			p.err = c.tls.Handshake()
+			socket.yield = nil
+		})
+	}
+	if _, isSuspended := p.resume(); isSuspended {
+		return errWouldBlock
+	}
+	if p.err != nil {
+		c.loop.options.Logger.Debug("TLS handshake failed", "error", p.err)
+		return p.err
+	}
+	if c.tls.ConnectionState().NegotiatedProtocol == "h2" {
+		c.protocol = newHTTP2Protocol(c)
+	} else {
+		c.protocol = newHTTP1Protocol(c)
+	}
+	return c.protocol.advance()
+}
+
+func (p *handshakeProtocol) isExpired() bool { return false }
+
+func (p *handshakeProtocol) release() {
+	if p.stop != nil {
+		p.stop()
+	}
+}
+
+// tlsSocket is the net.Conn under a tls.Conn. Writes collect in the loop's outputBuffer, so that
+// one system call sends several records.
+type tlsSocket struct {
+	connection *connection
+	// yield suspends the handshake. It is nil afterwards.
+	yield func(struct{}) bool
+}
+
+// Read returns errWouldBlock, which is a temporary net.Error, only after the handshake.
+func (s *tlsSocket) Read(buffer []byte) (int, error) {
+	for {
+		count, err := s.connection.readSocket(buffer)
+		if err != errWouldBlock || s.yield == nil {
+			return count, err
+		}
+		if !s.yield(struct{}{}) {
+			return 0, net.ErrClosed
+		}
+	}
+}
+
+func (s *tlsSocket) Write(data []byte) (int, error) {
+	loop := s.connection.loop
+	loop.outputBuffer = append(loop.outputBuffer, data...)
+	return len(data), nil
+}
+
+// The connection owns the socket and its deadlines, and does not record addresses.
+
+func (*tlsSocket) Close() error                     { return nil }
+func (*tlsSocket) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (*tlsSocket) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
+func (*tlsSocket) SetDeadline(time.Time) error      { return nil }
+func (*tlsSocket) SetReadDeadline(time.Time) error  { return nil }
+func (*tlsSocket) SetWriteDeadline(time.Time) error { return nil }

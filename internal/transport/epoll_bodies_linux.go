@@ -67,7 +67,7 @@ func (h *hotBodies) sendBody(fd int, response *Response, offset int, now time.Ti
 	end := min(start+zerocopy.PartBytes, len(response.body))
 	hasMore := end < len(response.body)
 	part, isLoaded := h.loadPart(h.bodies[response], index, response.body[start:end], now)
-	if !isLoaded || tuning.copy {
+	if !isLoaded {
 		return sendBytes(fd, response.body[offset:end], hasMore)
 	}
 	count, err := h.sender.Send(fd, part, offset-start, hasMore)

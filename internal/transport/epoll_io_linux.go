@@ -93,7 +93,7 @@ func (c *connection) queueOutput(plaintext []byte) error {
 // flushFullOutput sends the queued output if it is enough for one system call. The caller has more
 // to send. A nil error means that it may queue another record.
 func (c *connection) flushFullOutput() error {
-	if c.unblockedBytes >= unblockedThresholdBytes && len(c.loop.outputBuffer) < tuning.batch*recordBytes {
+	if c.unblockedBytes >= unblockedThresholdBytes && len(c.loop.outputBuffer) < recordsPerWrite*recordBytes {
 		return nil
 	}
 	if err := c.flushOutput(true); err != nil {

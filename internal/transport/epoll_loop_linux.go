@@ -3,7 +3,6 @@ package transport
 import (
 	"container/list"
 	"net/http"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -127,12 +126,7 @@ func (l *eventLoop) run() {
 		if l.now.Sub(yieldedAt) >= yieldInterval {
 			// While some loop is parked, its processor is free for the other goroutines.
 			if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
-				switch tuning.yield {
-				case 1:
-					l.poller.Yield()
-				case 2:
-					runtime.Gosched()
-				}
+				l.poller.Yield()
 			}
 			yieldedAt = time.Now()
 		}
@@ -140,9 +134,7 @@ func (l *eventLoop) run() {
 		if len(events) == 0 && !hasWork {
 			// In a burst the next event is microseconds away. Waiting for it here costs less than
 			// parking, which wakes a second thread to look for work.
-			if tuning.hold > 0 {
-				events = l.poller.Poll(1)
-			}
+			events = l.poller.Poll(1)
 			if len(events) == 0 {
 				l.park()
 				yieldedAt = time.Now()
@@ -209,7 +201,7 @@ func (l *eventLoop) runTurn(events []unix.EpollEvent) bool {
 
 // resumeWaiters calls the handler for due requests and reports whether more may be due.
 func (l *eventLoop) resumeWaiters() bool {
-	for range tuning.wake {
+	for range waitersPerTurn {
 		exchange := l.waiters.popDue(l.now)
 		if exchange == nil {
 			return false

@@ -93,9 +93,6 @@ func (s *waiterSet) popDue(now time.Time) *exchange {
 	var due *exchange
 	if len(s.dueGroups) > 0 {
 		due = s.dueGroups[0].members.Front().Value.(*exchange)
-		if tuning.rr {
-			s.dueGroups = append(s.dueGroups[1:], s.dueGroups[0])
-		}
 	} else if len(s.deadlines) > 0 && !now.Before(s.deadlines[0].deadline) {
 		due = s.deadlines[0].exchange
 	} else {

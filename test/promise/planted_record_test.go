@@ -1,0 +1,150 @@
+package promise
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// mutableRecord is a private copy of a history that has no violation.
+type mutableRecord struct {
+	*history.History
+	t *testing.T
+}
+
+func copyRecord(t *testing.T, original *history.History) mutableRecord {
+	path := filepath.Join(t.TempDir(), "history.json.gz")
+	if err := original.Write(path); err != nil {
+		t.Fatal(err)
+	}
+	copied, err := history.Read(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return mutableRecord{copied, t}
+}
+
+// findExchange returns the first successful exchange of role and resource after 7 s.
+func (r mutableRecord) findExchange(role history.Role, resource history.Resource) *history.Exchange {
+	index := slices.IndexFunc(r.Exchanges, func(e history.Exchange) bool {
+		return e.Role == role && e.Resource == resource && e.Succeeded() && e.Start > 7*time.Second
+	})
+	if index < 0 {
+		r.t.Fatalf("the record has no %s exchange of a %s after 7 s", resource, role)
+	}
+	return &r.Exchanges[index]
+}
+
+// changeUploads applies change to the media segments from index 5 on.
+func (r mutableRecord) changeUploads(change func(*history.Upload)) {
+	for index := range r.Uploads {
+		if r.Uploads[index].Index >= 5 {
+			change(&r.Uploads[index])
+		}
+	}
+}
+
+// changeEdgeSamples applies change to the edge's samples after 7 s.
+func (r mutableRecord) changeEdgeSamples(change func(*history.NodeSample)) {
+	for index := range r.NodeSamples {
+		if sample := &r.NodeSamples[index]; sample.Node == "edge-1" && sample.Start > 7*time.Second {
+			change(sample)
+		}
+	}
+}
+
+func (r mutableRecord) replaceInPlaylist(old, replacement string) {
+	text := &r.Playlists[r.findExchange(history.RoleViewer, history.ResourcePlaylist).PlaylistIndex]
+	*text = strings.Replace(*text, old, replacement, 1)
+}
+
+// delayViewers makes every segment arrive later at the viewers.
+func (r mutableRecord) delayViewers(delay time.Duration) {
+	for index := range r.Exchanges {
+		if exchange := &r.Exchanges[index]; exchange.Role == history.RoleViewer && exchange.Resource == history.ResourceSegment {
+			exchange.End += delay
+		}
+	}
+}
+
+// addFault claims a fault from 4 s to 11 s.
+func (r mutableRecord) addFault(kind history.FaultKind, target string) {
+	interval := history.Interval{Start: 4 * time.Second, End: 11 * time.Second}
+	r.Faults = append(r.Faults, history.Fault{Interval: interval, Stopped: interval, Kind: kind, Target: target})
+}
+
+// recordBug is a defect that is planted in a recorded history.
+type recordBug struct {
+	name, promise, rule string
+	apply               func(mutableRecord)
+}
+
+func listRecordBugs() []recordBug {
+	const viewer, segment = history.RoleViewer, history.ResourceSegment
+	return []recordBug{
+		{"bytes of another stream", "P1", "uploaded-bytes", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Stream = "other" }) }},
+		{"close-delimited body", "P1", "framed", func(r mutableRecord) { r.findExchange(viewer, segment).CloseDelimited = true }},
+		{"number reused", "P1", "one-body-per-number", func(r mutableRecord) { r.findExchange(viewer, segment).MSN-- }},
+		{"old initialization section", "P1", "matching-initialization", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Run++ }) }},
+		{"saved with one origin down", "P2", "saved-on-two", func(r mutableRecord) { r.addFault(history.FaultKill, "origin-2") }},
+		{"never saved", "P2", "becomes-saved", func(r mutableRecord) {
+			for index := range r.PublisherSamples {
+				r.PublisherSamples[index].Saved = nil
+			}
+		}},
+		{"saved segment lost", "P2", "survives-loss", func(r mutableRecord) {
+			exchange := r.findExchange(history.RoleAudit, segment)
+			exchange.Role, exchange.Status = history.RoleRecoveryAudit, 404
+		}},
+		{"viewer skips a number", "P3", "viewer-sequence", func(r mutableRecord) { r.findExchange(viewer, segment).MSN++ }},
+		{"early end", "P3", "never-ends", func(r mutableRecord) { r.replaceInPlaylist("#EXTINF", "#EXT-X-ENDLIST\n#EXTINF") }},
+		{"entry changes", "P3", "stable-entry", func(r mutableRecord) { r.replaceInPlaylist("#EXTINF:", "#EXTINF:1") }},
+		{"segments replayed", "P3", "content-order", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Tick -= 2 }) }},
+		{"restart without discontinuity", "P3", "one-discontinuity", func(r mutableRecord) {
+			r.addFault(history.FaultEncoder, "publisher-1")
+			r.changeUploads(func(u *history.Upload) { u.Run++ })
+		}},
+		{"segment dropped", "P3", "nothing-dropped", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Index++ }) }},
+		{"renditions drift apart", "P3", "aligned-renditions", func(r mutableRecord) {
+			r.changeUploads(func(u *history.Upload) { u.Index += len(u.Rendition) - len("360p") })
+		}},
+		{"malformed playlist", "P4", "well-formed", func(r mutableRecord) { r.replaceInPlaylist("#EXTM3U", "") }},
+		{"connection reset", "P4", "deliverable", func(r mutableRecord) { r.findExchange(history.RoleProbe, segment).Error = "connection reset" }},
+		{"just over six seconds", "P5", "six-seconds", func(r mutableRecord) {
+			r.addFault(history.FaultPause, "shield-1")
+			r.delayViewers(6 * time.Second)
+		}},
+		{"nobody admitted", "P5", "viewers-played", func(r mutableRecord) { r.Sessions = nil }},
+		{"stall under overload", "P6", "no-stall", func(r mutableRecord) {
+			r.addFault(history.FaultOverload, "")
+			r.delayViewers(2500 * time.Millisecond)
+		}},
+		{"own rendition held back", "P6", "watching-not-refused", func(r mutableRecord) {
+			exchange := r.findExchange(viewer, segment)
+			exchange.Rendition, exchange.Status, exchange.SwitchHeld = "360p", 429, true
+		}},
+		{"limit ignored", "P6", "join-limit", func(r mutableRecord) { r.JoinLimit = 2 }},
+		{"one extra fetch", "P7", "fetched-once", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Fetches++ }) }},
+		{"fetch that only the parent counts", "P7", "both-ends-agree", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Sent++ }) }},
+		{"retry without a failure", "P7", "retry-has-cause", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Retries++ }) }},
+		// The cluster carried the other bugs' streams too, so its counters exceed this stream's segments.
+		{"more fetches than segments", "P7", "no-more-than-published", func(r mutableRecord) { r.Exclusive = true }},
+		{"uncounted traffic", "P7", "bytes-on-the-wire", func(r mutableRecord) {
+			r.Exclusive = true
+			r.changeEdgeSamples(func(s *history.NodeSample) { s.ReceivedBytes = 10 << 20 })
+		}},
+		{"crash", "H", "no-incident", func(r mutableRecord) { r.Incidents = []history.Incident{{Process: "edge-1", Message: "exited"}} }},
+		{"slow failover", "T", "parent-fault-delay", func(r mutableRecord) {
+			r.addFault(history.FaultKill, "shield-1")
+			r.delayViewers(2500 * time.Millisecond)
+		}},
+		{"cascading failover", "T", "no-spurious-failover", func(r mutableRecord) {
+			r.addFault(history.FaultKill, "origin-1")
+			r.changeEdgeSamples(func(s *history.NodeSample) { s.Failovers++ })
+		}},
+	}
+}

@@ -1,0 +1,137 @@
+// Package promise checks the product's promises from outside. See README.md.
+package promise
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/harness"
+	"github.com/segrelay/segrelay/test/promise/validate"
+	"github.com/segrelay/segrelay/test/promise/workload"
+)
+
+// binaryPath is the segrelay binary under test.
+var binaryPath = os.Getenv("SEGRELAY_BINARY")
+
+func TestMain(m *testing.M) {
+	if binaryPath != "" {
+		m.Run()
+		return
+	}
+	directory, err := os.MkdirTemp("", "segrelay-binary-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "segrelay")
+	if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/segrelay").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build segrelay: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, JoinLimit: 40, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
+	report := runCheck(t, options, workload.Options{ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
+		for _, episode := range harness.ListShortEpisodes() {
+			injector.RunEpisode(episode, 2*time.Second)
+		}
+	})
+	if count := report.CountViolations(false); count > 0 {
+		t.Errorf("seed %d: %d violations", options.Seed, count)
+	}
+}
+
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	if os.Getenv("SEGRELAY_LONG") != "1" {
+		t.Skip("set SEGRELAY_LONG=1 to run")
+	}
+	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 4, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
+	viewerCount, episodeCount := int(readNumber(t, "SEGRELAY_VIEWERS", 200)), readNumber(t, "SEGRELAY_EPISODES", 30)
+	options.JoinLimit = viewerCount/2 + 20
+	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
+	report := runCheck(t, options, workload.Options{ViewerCount: viewerCount, BitrateScale: 1}, func(injector *harness.Injector) {
+		for range episodeCount {
+			injector.RunEpisode(injector.DrawEpisode(), 5*time.Second)
+		}
+	})
+	if count := report.CountViolations(true); count > 0 {
+		t.Errorf("seed %d: %d violations, of which %d break a promise", options.Seed, count, report.CountViolations(false))
+	}
+}
+
+// runCheck loads a new cluster, calls injectFaults and validates the history. It
+// fails the test if a validator had nothing to check.
+func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload.Options, injectFaults func(*harness.Injector)) *validate.Report {
+	cluster, directory := startCluster(t, clusterOptions)
+	loadOptions.Seed, loadOptions.Nodes, loadOptions.Publishers = clusterOptions.Seed, cluster.Nodes, cluster.Publishers
+	loadOptions.Stream, loadOptions.SecondStream, loadOptions.GetReceivedBytes = "final", "studio", cluster.GetReceivedBytes
+	load := workload.Start(loadOptions, cluster.Recorder)
+	injector := harness.NewInjector(cluster, load)
+	injector.WarmUp()
+	injectFaults(injector)
+	// P5 applies again 4 s after an outage, and then needs 6 s to expose a stream that never resumed.
+	time.Sleep(9 * time.Second)
+	load.Stop()
+
+	recorded := cluster.Recorder.Snapshot()
+	if err := recorded.Write(filepath.Join(directory, "history.json.gz")); err != nil {
+		t.Error(err)
+	}
+	report := validate.Check(recorded)
+	t.Log(formatReport(report))
+	for _, result := range report.Results {
+		if len(result.CheckCounts) == 0 {
+			t.Errorf("%s was not exercised", result.Name)
+		}
+	}
+	return report
+}
+
+// startCluster returns a running cluster and its directory, which is kept if the test fails.
+func startCluster(t *testing.T, options harness.Options) (*harness.Cluster, string) {
+	directory, err := os.MkdirTemp("", fmt.Sprintf("segrelay-promise-%d-", options.Seed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the logs and the history are in %s", directory)
+			return
+		}
+		os.RemoveAll(directory)
+	})
+	options.Binary, options.Directory = binaryPath, directory
+	cluster, err := harness.StartCluster(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Close)
+	return cluster, directory
+}
+
+func formatReport(report *validate.Report) string {
+	var text strings.Builder
+	report.Print(&text)
+	return text.String()
+}
+
+// readNumber returns the environment variable name, or fallback if it is unset.
+func readNumber(t *testing.T, name string, fallback uint64) uint64 {
+	if os.Getenv(name) == "" {
+		return fallback
+	}
+	number, err := strconv.ParseUint(os.Getenv(name), 10, 64)
+	if err != nil {
+		t.Fatalf("%s must be a non-negative integer: %v", name, err)
+	}
+	return number
+}

@@ -13,6 +13,9 @@ import (
 const (
 	// skipBoundaryMultiple is CAN-SKIP-UNTIL in target durations, the minimum of section 4.4.3.8.
 	skipBoundaryMultiple = 6
+	// minSkippedCount keeps deltas from the first seconds of a stream. video.js ignores a delta that
+	// lists as many segments as it holds, and then freezes until the window slides.
+	minSkippedCount = 4
 	// maxDiscontinuityTagCount bounds the tags between two segments whose
 	// discontinuity sequence numbers differ by more than 1 (a healed split).
 	maxDiscontinuityTagCount = 1000
@@ -23,7 +26,7 @@ type MediaOptions struct {
 	// Ended appends EXT-X-ENDLIST.
 	Ended bool
 	// Delta requests a delta update (_HLS_skip). It has no effect if Ended is
-	// set or no segment is older than the skip boundary.
+	// set or fewer than four segments are older than the skip boundary.
 	Delta bool
 }
 
@@ -81,6 +84,9 @@ func countSkippable(segments []*segment.Segment, boundary time.Duration) int {
 	count := len(segments)
 	for ; count > 0 && boundary > 0; count-- {
 		boundary -= segments[count-1].Duration
+	}
+	if count < minSkippedCount {
+		return 0
 	}
 	return count
 }

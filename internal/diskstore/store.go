@@ -69,6 +69,7 @@ type Store struct {
 type file struct {
 	segment   *segment.Segment
 	name      string
+	mayExist  bool // a write has begun
 	isWritten bool // the content is in the file, but perhaps only in the page cache
 	isDurable bool
 }
@@ -107,7 +108,7 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
-// Close makes one last attempt to write what is pending, and releases the directory.
+// Close writes one last batch and releases the directory.
 func (s *Store) Close() {
 	s.stop()
 	<-s.stopped
@@ -152,7 +153,7 @@ func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)
 			s.damagedCount++
 			s.removals[entry.Name()] = struct{}{}
 		} else if s.files[loaded.Digest] == nil {
-			s.files[loaded.Digest] = &file{segment: loaded, name: entry.Name(), isWritten: true}
+			s.files[loaded.Digest] = &file{segment: loaded, name: entry.Name(), mayExist: true, isWritten: true}
 		}
 		s.mu.Unlock()
 		if err != nil {
@@ -186,7 +187,8 @@ func (s *Store) Put(added *segment.Segment) {
 	defer s.mu.Unlock()
 	if s.files[added.Digest] == nil {
 		name := formatFileName(added)
-		s.files[added.Digest] = &file{segment: added, name: name}
+		_, mayExist := s.removals[name]
+		s.files[added.Digest] = &file{segment: added, name: name, mayExist: mayExist}
 		delete(s.removals, name)
 		s.wakeWriter()
 	}
@@ -198,7 +200,9 @@ func (s *Store) Remove(removed *segment.Segment) {
 	defer s.mu.Unlock()
 	if member := s.files[removed.Digest]; member != nil {
 		delete(s.files, removed.Digest)
-		s.removals[member.name] = struct{}{}
+		if member.mayExist { // This bounds the removals while the device hangs.
+			s.removals[member.name] = struct{}{}
+		}
 	}
 }
 

@@ -33,9 +33,11 @@ func (s *Store) runWriter(ctx context.Context) {
 	defer close(s.stopped)
 	audit := time.NewTicker(auditInterval)
 	defer audit.Stop()
-	for ctx.Err() == nil {
+	for {
 		select {
 		case <-ctx.Done():
+			_ = s.writeBatch(s.takeBatch()) // writeBatch logs its error.
+			return
 		case <-s.wake:
 		case <-audit.C:
 			s.auditFiles()
@@ -68,6 +70,9 @@ func (s *Store) takeBatch() batch {
 	}
 	slices.SortFunc(next.files, func(a, b file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
 	next.files = next.files[:min(len(next.files), maxBatchSize)]
+	for _, member := range next.files {
+		s.files[member.segment.Digest].mayExist = true
+	}
 	return next
 }
 

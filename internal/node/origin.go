@@ -9,6 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/policy"
 	"github.com/segrelay/segrelay/internal/topology"
+	"github.com/segrelay/segrelay/internal/upstream"
 )
 
 // originRole fills an origin's store from its disk, the publishers and its neighbors.
@@ -27,7 +28,8 @@ type summaryTarget struct{ name, address string }
 func (n *Node) newOriginRole(cluster *config.Cluster) (*originRole, error) {
 	opened, err := origin.Open(origin.Options{
 		Directory: filepath.Join(n.options.DataDirectory, "origin"), Store: n.store, Server: n.peers,
-		Neighbors: n.listOriginNeighbors(cluster), Fetches: n.counters.fetches, Logger: n.logger, Registerer: n.registry,
+		Neighbors: n.listOriginNeighbors(cluster), Fetches: n.counters.fetches, IngestDelay: upstream.RegisterIngestDelay(n.registry),
+		Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type Options struct {
 	Logger      *slog.Logger
 	// Fetches counts the segment bodies that the origin begins to receive from its neighbors.
 	Fetches prometheus.Counter
+	// IngestDelay receives the age in seconds of each upload that becomes the head of its rendition.
+	IngestDelay prometheus.Observer
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// SyncFile replaces (*os.File).Sync, so that tests can simulate a slow or failing disk.

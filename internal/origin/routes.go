@@ -84,6 +84,9 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		response = replica.AcceptUpload(segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, uploaded, now)
 	})
 	o.metrics.uploads.WithLabelValues(string(response.Outcome)).Inc()
+	if held := o.options.Store.Rendition(uploaded.Stream, uploaded.Rendition); held != nil && held.Head() == uploaded && !uploaded.IngestedAt.IsZero() {
+		o.options.IngestDelay.Observe(time.Since(uploaded.IngestedAt).Seconds())
+	}
 	if response.Outcome == policy.OutcomeConflict {
 		o.rejectedCount.Add(1)
 		o.options.Logger.Error("rejected other bytes for a stored segment", "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)

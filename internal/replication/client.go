@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -82,7 +83,6 @@ type Client struct {
 	options   Options
 	publisher string
 	spool     *diskstore.Store
-	origins   []*originLink
 	uploads   *prometheus.CounterVec
 	changed   cache.Notifier
 
@@ -91,20 +91,26 @@ type Client struct {
 	group  sync.WaitGroup
 
 	mu      sync.Mutex
+	origins []*originLink
 	streams map[string]*stream
 }
 
 // originLink is the connection to one origin. Client.mu guards status.
 type originLink struct {
 	*Connection
+	Origin
 	status OriginStatus
+	// ctx ends when the origin leaves the configuration.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
-// stream holds a Writer and ends its inventory requests. Client.mu guards it.
+// stream holds a Writer. Client.mu guards it.
 type stream struct {
 	name   string
 	writer *policy.Writer
-	cancel context.CancelFunc
+	// isDiscarded ends the stream's inventory requests.
+	isDiscarded bool
 	// notified is the grant of which the waiters on Client.Changed were last told, without its heads.
 	notified Grant
 }
@@ -137,20 +143,42 @@ func Open(options Options) (*Client, error) {
 		}, []string{"origin", "outcome"}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for _, origin := range options.Origins {
-		c.origins = append(c.origins, &originLink{NewConnection(origin.Address, origin.TLS), OriginStatus{Name: origin.Name}})
-	}
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	spool.LoadSegments(c.ctx, func(restored *segment.Segment) {
 		c.ensureStream(restored.Stream).writer.RestoreSegment(restored, time.Now())
 	})
+	c.SetOrigins(options.Origins)
 	c.group.Go(c.runTimers)
-	for _, origin := range c.origins {
-		c.group.Go(func() { c.sendReports(origin) })
-	}
 	return c, nil
+}
+
+// SetOrigins replaces the set of origins. Those with the same name and address keep their connections,
+// and a new one receives the whole spool.
+func (c *Client) SetOrigins(configured []Origin) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.origins = slices.DeleteFunc(c.origins, func(present *originLink) bool {
+		if slices.ContainsFunc(configured, func(origin Origin) bool { return origin.Name == present.Name && origin.Address == present.Address }) {
+			return false
+		}
+		present.cancel()
+		for _, s := range c.streams {
+			s.writer.RemoveOrigin(present.Name)
+		}
+		return true
+	})
+	for _, origin := range configured {
+		if c.findOrigin(origin.Name) != nil || c.ctx.Err() != nil {
+			continue
+		}
+		added := &originLink{Connection: NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
+		added.ctx, added.cancel = context.WithCancel(c.ctx)
+		context.AfterFunc(added.ctx, added.Close)
+		c.origins = append(c.origins, added)
+		c.group.Go(func() { c.sendReports(added) })
+		for _, s := range c.streams {
+			c.attachOrigin(s, added)
+		}
+	}
 }
 
 // Close stops all uploads. What they have not delivered stays in the spool for the next Open.
@@ -158,9 +186,6 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	c.cancel()
 	c.mu.Unlock()
-	for _, origin := range c.origins {
-		origin.Close()
-	}
 	c.group.Wait()
 	c.spool.Close()
 }
@@ -233,7 +258,7 @@ func (c *Client) Status() map[string]StreamStatus {
 	return statuses
 }
 
-// Origins returns the state of each origin, in the order of Options.Origins.
+// Origins returns the state of each origin.
 func (c *Client) Origins() []OriginStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -252,22 +277,33 @@ func (c *Client) ensureStream(name string) *stream {
 	if existing := c.streams[name]; existing != nil {
 		return existing
 	}
-	var originNames []string
-	for _, origin := range c.options.Origins {
-		originNames = append(originNames, origin.Name)
-	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	created := &stream{name: name, cancel: cancel, writer: policy.NewWriter(policy.WriterOptions{
-		Publisher: c.publisher, Origins: originNames, Disk: c.spool,
+	created := &stream{name: name, writer: policy.NewWriter(policy.WriterOptions{
+		Publisher: c.publisher, Disk: c.spool,
 		ListedSegments: c.options.ListedSegments, RetainedSegments: c.options.RetainedSegments,
 	})}
 	c.streams[name] = created
-	if ctx.Err() == nil {
-		for index, origin := range c.origins {
-			c.group.Go(func() { c.watchInventory(ctx, created, originNames[index], origin.Connection) })
-		}
+	for _, origin := range c.origins {
+		c.attachOrigin(created, origin)
 	}
 	return created
+}
+
+// attachOrigin makes a stream replicate to an origin. The caller holds c.mu.
+func (c *Client) attachOrigin(s *stream, origin *originLink) {
+	s.writer.AddOrigin(origin.Name)
+	if origin.ctx.Err() == nil {
+		c.group.Go(func() { c.watchInventory(s, origin) })
+	}
+}
+
+// findOrigin returns the named origin, or nil. The caller holds c.mu.
+func (c *Client) findOrigin(name string) *originLink {
+	for _, origin := range c.origins {
+		if origin.Name == name {
+			return origin
+		}
+	}
+	return nil
 }
 
 // generateID returns 50 random bits as letters and digits.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -26,12 +25,12 @@ func (c *Client) dispatch(s *stream) {
 	}
 	now := time.Now()
 	for _, upload := range s.writer.StartUploads(now) {
-		index := slices.IndexFunc(c.options.Origins, func(origin Origin) bool { return origin.Name == upload.Origin })
-		c.group.Go(func() { c.sendUpload(s, c.origins[index].Connection, upload) })
+		origin := c.findOrigin(upload.Origin)
+		c.group.Go(func() { c.sendUpload(s, origin, upload) })
 	}
-	for index, origin := range c.options.Origins {
+	for _, origin := range c.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
-			c.group.Go(func() { c.sendClaim(s, origin.Name, c.origins[index].Connection, claim) })
+			c.group.Go(func() { c.sendClaim(s, origin, claim) })
 		}
 	}
 
@@ -51,12 +50,17 @@ func (c *Client) dispatch(s *stream) {
 	c.changed.Notify()
 }
 
-// apply runs an event on a stream's writer.
-func (c *Client) apply(s *stream, event func(*policy.Writer)) {
+// applyResult passes the result of a request to a stream's writer. It returns false instead if the
+// stream or the origin has been removed meanwhile.
+func (c *Client) applyResult(s *stream, origin *originLink, apply func(*policy.Writer)) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	event(s.writer)
+	if s.isDiscarded || origin.ctx.Err() != nil {
+		return false
+	}
+	apply(s.writer)
 	c.dispatch(s)
+	return true
 }
 
 // runTimers starts the retries that have become due, and discards idle streams.
@@ -66,7 +70,7 @@ func (c *Client) runTimers() {
 		c.mu.Lock()
 		for name, s := range c.streams {
 			if s.writer.ExpireSpool(time.Now().Add(-spoolIdleTimeout)) {
-				s.cancel()
+				s.isDiscarded = true
 				delete(c.streams, name)
 				c.changed.Notify()
 			} else {
@@ -77,63 +81,66 @@ func (c *Client) runTimers() {
 	}
 }
 
-func (c *Client) sendClaim(s *stream, originName string, connection *Connection, claim policy.Claim) {
-	ctx, cancel := context.WithTimeout(c.ctx, policy.ClaimTimeout)
+func (c *Client) sendClaim(s *stream, origin *originLink, claim policy.Claim) {
+	ctx, cancel := context.WithTimeout(origin.ctx, policy.ClaimTimeout)
 	defer cancel()
 	response := new(policy.ClaimResponse)
-	if err := connection.PostJSON(ctx, ClaimPath+url.PathEscape(s.name), claim, response); err != nil {
-		c.options.Logger.Debug("claim failed", "stream", s.name, "origin", originName, "error", err)
+	if err := origin.PostJSON(ctx, ClaimPath+url.PathEscape(s.name), claim, response); err != nil {
+		c.options.Logger.Debug("claim failed", "stream", s.name, "origin", origin.Name, "error", err)
 		response = nil
 	}
-	c.apply(s, func(writer *policy.Writer) { writer.FinishClaim(originName, claim, response, time.Now()) })
+	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishClaim(origin.Name, claim, response, time.Now()) })
 }
 
-func (c *Client) sendUpload(s *stream, connection *Connection, upload policy.Upload) {
-	ctx, cancel := context.WithTimeout(c.ctx, UploadTimeout)
+func (c *Client) sendUpload(s *stream, origin *originLink, upload policy.Upload) {
+	ctx, cancel := context.WithTimeout(origin.ctx, UploadTimeout)
 	defer cancel()
 	query := url.Values{"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher}}
 	head, body := upload.Segment.FrameParts()
 	response := new(policy.UploadResponse)
-	err := connection.Call(ctx, http.MethodPut, UploadPath+"?"+query.Encode(), io.MultiReader(bytes.NewReader(head), bytes.NewReader(body)), response)
+	err := origin.Call(ctx, http.MethodPut, UploadPath+"?"+query.Encode(), io.MultiReader(bytes.NewReader(head), bytes.NewReader(body)), response)
 	outcome := string(response.Outcome)
 	if err != nil {
 		response, outcome = nil, "error"
 	}
 	c.uploads.WithLabelValues(upload.Origin, outcome).Inc()
-	if c.ctx.Err() == nil && (err != nil || response.Outcome == policy.OutcomeConflict) {
+	if origin.ctx.Err() == nil && (err != nil || response.Outcome == policy.OutcomeConflict) {
 		c.options.Logger.Warn("upload failed", "origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition,
 			"msn", upload.Segment.MSN, "outcome", outcome, "error", err)
 	}
-	c.apply(s, func(writer *policy.Writer) { writer.FinishUpload(upload, response, time.Now()) })
+	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishUpload(upload, response, time.Now()) })
 }
 
-// watchInventory keeps a writer informed of what one origin holds, until ctx ends.
-func (c *Client) watchInventory(ctx context.Context, s *stream, originName string, connection *Connection) {
+// watchInventory keeps a writer informed of what one origin holds, until either is removed.
+func (c *Client) watchInventory(s *stream, origin *originLink) {
 	var update InventoryUpdate
-	for ctx.Err() == nil {
+	for isAttached := true; isAttached; {
 		var err error
-		update, err = connection.GetInventories(ctx, InventoriesPath, s.name, update)
-		if inventory, hasChanged := update.Streams[s.name]; hasChanged || update.IsComplete {
-			c.apply(s, func(writer *policy.Writer) { writer.ObserveInventory(originName, update.Incarnation, inventory) })
-		}
+		update, err = origin.GetInventories(origin.ctx, InventoriesPath, s.name, update)
+		isAttached = c.applyResult(s, origin, func(writer *policy.Writer) {
+			if inventory, hasChanged := update.Streams[s.name]; hasChanged || update.IsComplete {
+				writer.ObserveInventory(origin.Name, update.Incarnation, inventory)
+			} else if err != nil {
+				writer.MarkUnreachable(origin.Name)
+			}
+		})
 		if err != nil {
-			c.apply(s, func(writer *policy.Writer) { writer.MarkUnreachable(originName) })
-			Sleep(ctx, policy.RetryDelay)
+			Sleep(origin.ctx, policy.RetryDelay)
 		}
 	}
 }
 
 // sendReports also opens the connection before the first stream needs it, and tracks the origin's status.
 func (c *Client) sendReports(origin *originLink) {
-	for c.ctx.Err() == nil {
+	for origin.ctx.Err() == nil {
 		report := Report{Publisher: c.publisher}
 		if c.options.CountRejectedUploads != nil {
 			report.RejectedUploads = c.options.CountRejectedUploads()
 		}
-		ctx, cancel := context.WithTimeout(c.ctx, reportTimeout)
+		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
 		err := origin.PostJSON(ctx, ReportPath, report, &struct{}{})
 		cancel()
-		if c.ctx.Err() != nil {
+		if origin.ctx.Err() != nil {
 			return
 		}
 		c.mu.Lock()
@@ -148,6 +155,6 @@ func (c *Client) sendReports(origin *originLink) {
 		} else if err != nil && previous.LastError == "" {
 			c.options.Logger.Warn("origin is unreachable", "origin", previous.Name, "error", err)
 		}
-		Sleep(c.ctx, reportInterval)
+		Sleep(origin.ctx, reportInterval)
 	}
 }

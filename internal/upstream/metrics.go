@@ -24,12 +24,17 @@ func newMetrics(registerer prometheus.Registerer, failovers prometheus.Counter) 
 		retries: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "segrelay_upstream_retries_total", Help: "Upstream requests that failed and are repeated, by the parent's failure.",
 		}, []string{"reason"}),
-		ingestDelay: factory.NewHistogram(prometheus.HistogramOpts{
-			Name:    "segrelay_ingest_delay_seconds",
-			Help:    "Time from the start of the encoder's upload until this node held the segment. Includes the offset between the two clocks.",
-			Buckets: []float64{.005, .01, .015, .02, .03, .04, .05, .075, .1, .125, .15, .2, .25, .3, .4, .5, .75, 1, 1.5, 2, 3, 6},
-		}),
+		ingestDelay: RegisterIngestDelay(registerer),
 	}
+}
+
+// RegisterIngestDelay registers the histogram of segment delays, which origins keep too.
+func RegisterIngestDelay(registerer prometheus.Registerer) prometheus.Histogram {
+	return promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+		Name:    "segrelay_ingest_delay_seconds",
+		Help:    "Time from the start of the encoder's upload until this node held the segment. Includes the offset between the two clocks.",
+		Buckets: []float64{.005, .01, .015, .02, .03, .04, .05, .075, .1, .125, .15, .2, .25, .3, .4, .5, .75, 1, 1.5, 2, 3, 6},
+	})
 }
 
 func (m *metrics) countSwitch(reason failover.Reason) {

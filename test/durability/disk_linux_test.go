@@ -36,7 +36,7 @@ func TestFullSpoolDiskDelaysNothing(t *testing.T) {
 
 // strace delays every fsync of origin-2 by fsyncDelay, which is longer than a player's buffer.
 func TestSlowDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
-	const fsyncDelay = 30 * time.Second
+	const fsyncDelay = 10 * time.Second
 	strace := clustertest.RequireProgram(t, "strace")
 	b := startBroadcast(t, 0)
 	// With -D the origin stays this process's child, so that Kill reaches it.

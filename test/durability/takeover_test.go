@@ -31,7 +31,7 @@ func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
 			b.publisher.Kill()
 			failedAt, before := time.Now(), b.fetchPlaylists()
 			b.publisher = standby
-			b.waitForDiscontinuity(before)
+			b.waitForDiscontinuities(before, 1)
 			elapsed := time.Since(failedAt)
 			t.Logf("the standby's first segment was listed %v after the crash", elapsed.Round(time.Millisecond))
 			if elapsed > takeoverTimeout {
@@ -54,7 +54,7 @@ func TestNewStreamAndPublisherRestart(t *testing.T) {
 			b.waitForPublished(1)
 			before := b.fetchPlaylists()
 			clustertest.Restart(t, b.publisher.Process)
-			b.waitForDiscontinuity(before)
+			b.waitForDiscontinuities(before, 1)
 		})
 	}
 }
@@ -63,12 +63,12 @@ func TestPausedPublisherIsFencedAndBecomesStandby(t *testing.T) {
 	b := startBroadcast(t, 0)
 	standby, paused, before := b.startStandby(), b.publisher, b.fetchPlaylists()
 	clustertest.Must(t, paused.Pause())
-	b.waitForDiscontinuity(before)
+	b.waitForDiscontinuities(before, 1)
 	clustertest.Must(t, paused.Resume())
 	b.waitForRole(paused, "standby")
 	b.publisher = standby
 	b.recordSaved(b.origin2, WindowLength)
-	b.waitForDiscontinuity(before)
+	b.waitForDiscontinuities(before, 1)
 }
 
 func TestOperatorSwitchesToStandby(t *testing.T) {
@@ -83,7 +83,7 @@ func TestOperatorSwitchesToStandby(t *testing.T) {
 	b.waitForRole(b.publisher, "standby")
 	b.publisher = standby
 	b.waitForPublished(3)
-	b.waitForDiscontinuity(before)
+	b.waitForDiscontinuities(before, 1)
 }
 
 // startStandby returns a second publisher whose encoder has supplied segments for longer than the silence timeout.
@@ -111,16 +111,16 @@ func (b *broadcast) fetchPlaylists() map[string]Playlist {
 	return playlists
 }
 
-// waitForDiscontinuity waits until every playlist of origin-1 has exactly one discontinuity, and requires
+// waitForDiscontinuities waits until every playlist of origin-1 has exactly expectedCount of them, and requires
 // that it continues the playlist in before without a changed or skipped entry.
-func (b *broadcast) waitForDiscontinuity(before map[string]Playlist) {
+func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedCount int) {
 	b.t.Helper()
 	var after map[string]Playlist
 	clustertest.WaitUntil(b.t, waitTimeout, func() error {
 		after = b.fetchPlaylists()
 		for name, playlist := range after {
-			if playlist.DiscontinuityCount != 1 {
-				return fmt.Errorf("%s has %d discontinuities, expected 1", name, playlist.DiscontinuityCount)
+			if playlist.DiscontinuityCount != expectedCount {
+				return fmt.Errorf("%s has %d discontinuities, expected %d", name, playlist.DiscontinuityCount, expectedCount)
 			}
 		}
 		return nil

@@ -35,13 +35,14 @@ func (c *cluster) startPublisher(self *host) {
 	p.disk = newDiskWriter(p.process, func() { p.waiters.wake(p.process) })
 	p.writer = policy.NewWriter(policy.WriterOptions{
 		Publisher: policy.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32())), Disk: p.disk,
-		Origins: []string{c.originHosts[0].name, c.originHosts[1].name}, ListedSegments: listedSegments, RetainedSegments: retainedSegments,
+		ListedSegments: listedSegments, RetainedSegments: retainedSegments,
 	})
 	for _, restored := range self.disk.listFiles() {
 		p.disk.Put(restored)
 		p.writer.RestoreSegment(restored, p.now())
 	}
 	for _, origin := range c.originHosts {
+		p.writer.AddOrigin(origin.name)
 		p.watchInventory(origin, replication.InventoryUpdate{})
 	}
 	p.runEvery(policy.TickInterval, p.dispatch)

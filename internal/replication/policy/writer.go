@@ -44,7 +44,6 @@ type Grant struct {
 type WriterOptions struct {
 	// Publisher is the result of FormatPublisher.
 	Publisher string
-	Origins   []string
 	// Disk is the spool. The Writer only removes from it.
 	Disk Disk
 	// ListedSegments is the length of the window that must be on two origins to count as saved.
@@ -88,13 +87,19 @@ type originView struct {
 	queues       map[string]*uploadQueue
 }
 
-// NewWriter returns a standby writer.
+// NewWriter returns a standby writer without origins.
 func NewWriter(options WriterOptions) *Writer {
-	writer := &Writer{options: options, renditions: map[string]*spooledRendition{}}
-	for _, name := range options.Origins {
-		writer.origins = append(writer.origins, &originView{name: name, queues: map[string]*uploadQueue{}})
-	}
-	return writer
+	return &Writer{options: options, renditions: map[string]*spooledRendition{}}
+}
+
+// AddOrigin adds an origin, which counts as unreachable until its first inventory.
+func (w *Writer) AddOrigin(name string) {
+	w.origins = append(w.origins, &originView{name: name, queues: map[string]*uploadQueue{}})
+}
+
+// RemoveOrigin forgets an origin. The owner discards the results of its requests in flight.
+func (w *Writer) RemoveOrigin(name string) {
+	w.origins = slices.DeleteFunc(w.origins, func(origin *originView) bool { return origin.name == name })
 }
 
 // RecordDemand records that the encoder supplies segments, which makes a standby writer claim the stream.
@@ -223,7 +228,7 @@ func (w *Writer) getOrigin(name string) *originView {
 			return origin
 		}
 	}
-	panic("policy: origin " + name + " is not in WriterOptions.Origins")
+	panic("policy: origin " + name + " was not added")
 }
 
 func getUnixSeconds(now time.Time) uint64 { return uint64(max(now.Unix(), 1)) }

@@ -29,7 +29,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 
 // fixture runs origins and replication clients in this process, over real mutual TLS.
 type fixture struct {
-	t       *testing.T
+	t       testing.TB
 	bundles map[string]*credentials.Bundle
 }
 
@@ -38,8 +38,7 @@ type testOrigin struct {
 	name, address string
 }
 
-func newFixture(t *testing.T) *fixture {
-	t.Parallel()
+func newFixture(t testing.TB) *fixture {
 	authority, err := credentials.NewAuthority()
 	clustertest.Must(t, err)
 	f, directory := &fixture{t, map[string]*credentials.Bundle{}}, config.Path(t.TempDir())
@@ -234,7 +233,7 @@ func TestSingleOriginPublishesButSavesNothing(t *testing.T) {
 	sealed := f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")
 	clustertest.Must(t, client.Publish(sealed))
 	f.waitUntil("the segment is published and durable", func() bool {
-		return client.Status()["final"].Renditions["720p"].PublishedMSN != nil && target.disk.IsDurable(f.sealSegment(grant.Epoch, grant.MinimumMSN, "body"))
+		return client.Status()["final"].Renditions["720p"].PublishedMSN != nil && target.disk.IsDurable(sealed)
 	})
 	f.waitUntil("the origin has the publisher's report", func() bool { return target.GetStatus() == Status{RejectedUploads: 7} })
 	if savedMSN := client.Status()["final"].Renditions["720p"].SavedMSN; savedMSN != nil {

@@ -207,6 +207,7 @@ func newGrantedWriter(response ClaimResponse, disk memoryDisk, spooled ...*segme
 	}
 	writer.RecordDemand(startTime)
 	claim, _ := writer.StartClaim("origin-1", startTime)
+	response.Inventory.adoptEpoch(claim.Epoch)
 	writer.FinishClaim("origin-1", claim, &response, startTime)
 	grant, _ := writer.GetGrant()
 	return writer, grant

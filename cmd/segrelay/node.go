@@ -3,9 +3,15 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime/debug"
 
 	"github.com/segrelay/segrelay/internal/node"
 )
+
+// nodeGCPercent keeps the collector from doubling a heap that is mostly segment bodies.
+// They contain no pointers, so the more frequent collections cost little.
+const nodeGCPercent = 25
 
 type nodeCommand struct {
 	configFlag
@@ -14,6 +20,9 @@ type nodeCommand struct {
 }
 
 func (c nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(nodeGCPercent)
+	}
 	reloads := notifyReload()
 	running, err := node.Start(node.Options{ConfigPath: c.Config, Name: c.Name, DataDirectory: c.DataDirectory, Version: getVersion(), Logger: logger})
 	if err != nil {

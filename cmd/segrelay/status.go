@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admin"
@@ -21,17 +23,13 @@ type statusCommand struct {
 	Timeout time.Duration `default:"800ms" help:"How long to wait for the nodes. Raise it on a link with a long round trip."`
 }
 
-func (c *statusCommand) Run(ctx context.Context) error {
-	cluster, err := c.loadCluster()
-	if err != nil {
-		return err
-	}
-	collector, err := status.NewCollector(cluster, c.Timeout)
+func (c *statusCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	collector, err := c.newCollector()
 	if err != nil {
 		return err
 	}
 	if c.Listen != "" {
-		return c.servePage(ctx, collector)
+		return c.servePage(ctx, collector, logger)
 	}
 	tree, err := collector.Collect(ctx)
 	if err != nil {
@@ -48,12 +46,36 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *statusCommand) servePage(ctx context.Context, collector *status.Collector) error {
-	server, err := admin.Serve(c.Listen, treepage.NewHandler(treepage.Options{Collect: collector.Collect}))
+func (c *statusCommand) newCollector() (*status.Collector, error) {
+	cluster, err := c.loadCluster()
+	if err != nil {
+		return nil, err
+	}
+	return status.NewCollector(cluster, c.Timeout)
+}
+
+// servePage serves until ctx ends. SIGHUP reloads the cluster file and the operator's bundle.
+func (c *statusCommand) servePage(ctx context.Context, first *status.Collector, logger *slog.Logger) error {
+	var current atomic.Pointer[status.Collector]
+	current.Store(first)
+	reloads := notifyReload()
+	server, err := admin.Serve(c.Listen, treepage.NewHandler(treepage.Options{
+		Collect: func(ctx context.Context) (*status.Tree, error) { return current.Load().Collect(ctx) },
+	}))
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Serving the tree at http://%s/\n", server.Addr)
-	<-ctx.Done()
-	return server.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return server.Close()
+		case <-reloads:
+			if collector, err := c.newCollector(); err != nil {
+				logger.Error("reload failed; the previous cluster file stays in use", "error", err)
+			} else {
+				current.Store(collector)
+			}
+		}
+	}
 }

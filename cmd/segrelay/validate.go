@@ -5,16 +5,23 @@ import (
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/node"
 )
 
 type validateCommand struct {
 	configFlag
+	Name string `help:"Also check the bundle, certificate and JWT keys that this node reads. Run it on the node's machine."`
 }
 
 func (c *validateCommand) Run() error {
 	cluster, err := c.loadCluster()
 	if err != nil {
 		return err
+	}
+	if c.Name != "" {
+		if err := node.CheckFiles(node.Options{ConfigPath: c.Config, Name: c.Name}); err != nil {
+			return err
+		}
 	}
 	fmt.Printf("%s is valid: %s\n", c.Config, formatTierSizes(cluster))
 	return nil

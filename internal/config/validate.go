@@ -48,8 +48,8 @@ func (i Ingest) validate(report *errorReport, key keyPath) {
 	for index, name := range i.AllowedStreams {
 		validateStreamName(report, key.join("allowed_streams", index), name)
 	}
-	if i.MaxSegmentSize < KiB || i.MaxSegmentSize > 256*MiB {
-		report.add(key.join("max_segment_size"), "expected 1KiB to 256MiB, got %s", i.MaxSegmentSize)
+	if i.MaxSegmentSize < KiB || i.MaxSegmentSize > segment.MaxBodySize {
+		report.add(key.join("max_segment_size"), "expected 1KiB to %s, got %s", ByteSize(segment.MaxBodySize), i.MaxSegmentSize)
 	}
 	report.requireBoth(key, "tls_cert", i.TLSCert, "tls_key", i.TLSKey)
 }

@@ -73,7 +73,7 @@ func Start(options Options) (*Node, error) {
 
 // start creates every part before it starts the ones that call into the others.
 func (n *Node) start(cluster *config.Cluster) (err error) {
-	if n.bundle, err = credentials.Load(cluster.CredentialsDirectory, n.self.Name); err != nil {
+	if n.bundle, err = loadBundle(cluster, n.self); err != nil {
 		return err
 	}
 	n.store = cache.NewStore(cache.Limits{
@@ -182,6 +182,26 @@ func (n *Node) CheckReady() error {
 
 // onClose registers a function that Close calls, in reverse order of registration.
 func (n *Node) onClose(closePart func()) { n.closers = append(n.closers, closePart) }
+
+// CheckFiles returns the error that Start would return for the cluster file, the bundle,
+// the viewer certificate or the JWT keys. It binds no port.
+func CheckFiles(options Options) error {
+	cluster, self, err := loadCluster(options)
+	if err != nil {
+		return err
+	}
+	_, bundleError := loadBundle(cluster, self)
+	_, _, viewerError := loadViewerSettings(cluster, self)
+	return errors.Join(bundleError, viewerError)
+}
+
+func loadBundle(cluster *config.Cluster, self config.Node) (*credentials.Bundle, error) {
+	bundle, err := credentials.Load(cluster.CredentialsDirectory, self.Name)
+	if err == nil && bundle.Identity() != credentials.GetNodeIdentity(self) {
+		return nil, fmt.Errorf("the bundle of %s has the role %s, but its tier is %s; run segrelay credentials issue %[1]s", self.Name, bundle.Identity().Role, self.Tier)
+	}
+	return bundle, err
+}
 
 func loadCluster(options Options) (*config.Cluster, config.Node, error) {
 	cluster, err := config.Load(options.ConfigPath)

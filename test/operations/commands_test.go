@@ -36,18 +36,20 @@ func TestInvalidCommandsNameTheCause(t *testing.T) {
 	path, invalidPath, unused := filepath.Join(directory, "cluster.yaml"), filepath.Join(directory, "invalid.yaml"), filepath.Join(directory, "unused")
 	mustRunCommand(t, "init", "--dir", directory)
 	must(t, os.WriteFile(invalidPath, []byte("version: 1\nnode: []\n"), 0o644))
+	must(t, os.Rename(filepath.Join(directory, "credentials", "edge-2.pem"), filepath.Join(directory, "credentials", "edge-1.pem")))
 	for expected, arguments := range map[string][]string{
-		`did you mean "topology"`:                {"topolgy"},
-		"cluster.yaml: file already exists":      {"init", "--dir", directory},
-		"--origins: expected 1 or 2, got 3":      {"init", "--dir", unused, "--origins", "3"},
-		"--base-port: expected 39 ports":         {"init", "--dir", unused, "--base-port", "65530"},
-		"must be used together":                  {"init", "--dir", unused, "--tls-cert", path},
-		"--tls-cert and --tls-key: ":             {"init", "--dir", unused, "--tls-cert", path, "--tls-key", path},
-		"cannot be combined with --edges":        {"init", "--dir", unused, "--inventory", path, "--edges", "6"},
-		"invalid.yaml:2: node: unknown key":      {"validate", "--config", invalidPath},
-		`has no node named "edge-99"`:            {"node", "--config", path, "--name", "edge-99", "--data-dir", unused},
-		"expected step add, got retire":          {"credentials", "rotate", "retire", "--config", path},
-		`publisher or operator, got "../edge-1"`: {"credentials", "issue", "--config", path, "../edge-1"},
+		`did you mean "topology"`:                          {"topolgy"},
+		"cluster.yaml: file already exists":                {"init", "--dir", directory},
+		"--origins: expected 1 or 2, got 3":                {"init", "--dir", unused, "--origins", "3"},
+		"--base-port: expected 39 ports":                   {"init", "--dir", unused, "--base-port", "65530"},
+		"must be used together":                            {"init", "--dir", unused, "--tls-cert", path},
+		"--tls-cert and --tls-key: ":                       {"init", "--dir", unused, "--tls-cert", path, "--tls-key", path},
+		"cannot be combined with --edges":                  {"init", "--dir", unused, "--inventory", path, "--edges", "6"},
+		"invalid.yaml:2: node: unknown key":                {"validate", "--config", invalidPath},
+		`has no node named "edge-99"`:                      {"node", "--config", path, "--name", "edge-99", "--data-dir", unused},
+		`a certificate for "edge-1", got one for "edge-2"`: {"validate", "--config", path, "--name", "edge-1"},
+		"expected step add, got retire":                    {"credentials", "rotate", "retire", "--config", path},
+		`publisher or operator, got "../edge-1"`:           {"credentials", "issue", "--config", path, "../edge-1"},
 	} {
 		requireFailure(t, expected, arguments...)
 	}

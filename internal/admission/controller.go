@@ -252,9 +252,12 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	limits, demand := c.limits.Load(), float64(c.demand.Load())
-	c.capacity.update(now, usage, &deliveries, c.throughput.measurePeak(now))
-	c.ramp.update(now, &startups, deliveries.isSynchronized(), demand)
+	limits, provenRate := c.limits.Load(), c.throughput.measurePeak(now)
+	c.capacity.update(now, usage, &deliveries, provenRate)
+	c.ramp.update(now, &startups, float64(c.demand.Load()-c.startingDemand.Load()), provenRate, c.viewerCount.Load() == 0)
+	if !deliveries.isSynchronized() || c.capacity.burst.load < minSignificantLoad {
+		c.capacity.rate = min(c.capacity.rate, c.ramp.limitCapacity(now, limits.computeJoinUtilization()))
+	}
 	if c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) >= 1 {
 		c.fullSince = time.Time{}
 	} else if c.fullSince.IsZero() {

@@ -51,8 +51,9 @@ type Session struct {
 func (s *Session) Stream() string { return s.stream }
 
 // RequestPlaylist decides on a request for the media playlist whose newest segment is media.
-// Call it once per request. Playlist requests do not make a session active.
-func (s *Session) RequestPlaylist(media *Media, now time.Time) Verdict {
+// Call it once per request. Playlist requests do not make a session active. awaitedMSN is the MSN
+// that a blocking reload asks for, or 0 if the player polls or may send its reloads on a timer.
+func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time) Verdict {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.isActive {
@@ -64,6 +65,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) Verdict {
 		}
 		return Admit
 	}
+	s.transfer.isSequential = awaitedMSN == s.fetchedMSN+1 && s.transfer.responseCount == 0
 	if s.confirmTransfer(now, true) && s.transfer.isAtLiveEdge {
 		s.finishStartup(startupCaughtUp)
 	}
@@ -76,15 +78,11 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) Verdict {
 	return Admit
 }
 
-// ReleaseReload records that a blocking reload that arrived at receivedAt is being answered because
-// media appeared, which this node first listed at listedAt.
-func (s *Session) ReleaseReload(media *Media, receivedAt, listedAt time.Time) {
+// ReleaseReload records that a blocking reload waited for msn, which this node listed at listedAt.
+func (s *Session) ReleaseReload(msn uint64, listedAt time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.transfer.releasedMSN, s.transfer.releasedAt = media.MSN, listedAt
-	if listedAt.Sub(receivedAt) > media.Duration/4 {
-		s.transfer.reloadsPromptly = true
-	}
+	s.transfer.releasedMSN, s.transfer.releasedAt = msn, listedAt
 }
 
 // RequestSegment decides on sending byteCount bytes of media. With Defer, the token is over its byte

@@ -7,9 +7,9 @@ import (
 
 const (
 	binDuration = 25 * time.Millisecond
-	binCount    = 128
+	binCount    = 256
 	// minMeasuredInterval keeps the burst allowance of a traffic shaper from passing for its rate.
-	minMeasuredInterval = 100 * time.Millisecond
+	minMeasuredInterval = 250 * time.Millisecond
 	// peakRetention is the least time for which a peak counts, and half of the longest.
 	peakRetention = 30 * time.Second
 )

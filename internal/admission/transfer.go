@@ -20,12 +20,12 @@ type transfer struct {
 	// releasedAt is when releasedMSN, which a blocking reload waited for, was listed.
 	releasedMSN uint64
 	releasedAt  time.Time
-	// reloadsPromptly is true for a viewer that has been seen to reload well before the next segment.
-	// Other players reload on a timer, so their reload says nothing about the transfer.
-	reloadsPromptly bool
+	// isSequential is true for a viewer that asks for the next segment as soon as it has one.
+	isSequential bool
 
-	latest       delivery
-	isUnreported bool
+	// finished is the last transfer. It becomes latest at once, or for a sequential viewer when it is confirmed.
+	finished, latest delivery
+	isUnreported     bool
 }
 
 // delivery is the measurement of one finished transfer.
@@ -46,6 +46,7 @@ func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, now 
 	t.responseCount++
 	t.byteCount += int64(byteCount)
 	t.media, t.isAtLiveEdge = media, isNewest
+	s.startup.hasReachedLiveEdge = s.startup.hasReachedLiveEdge || isNewest
 }
 
 // ResponseFinished records the end of a response that RequestSegment admitted.
@@ -65,11 +66,14 @@ func (s *Session) ResponseFinished(now time.Time, isComplete bool) {
 	if !t.isSteady {
 		return
 	}
-	t.latest = delivery{byteCount: t.byteCount, transferTime: now.Sub(t.startedAt), finishedAt: now, ingestedAt: t.media.IngestedAt}
+	t.finished = delivery{byteCount: t.byteCount, transferTime: now.Sub(t.startedAt), finishedAt: now, ingestedAt: t.media.IngestedAt}
 	if t.releasedMSN == t.media.MSN && !t.releasedAt.IsZero() {
-		t.latest.waitTime, t.latest.wasAwaited = max(t.startedAt.Sub(t.releasedAt), 0), true
+		t.finished.waitTime, t.finished.wasAwaited = max(t.startedAt.Sub(t.releasedAt), 0), true
 	}
-	t.isUnreported = t.isAtLiveEdge || t.latest.wasAwaited
+	t.isUnreported = t.isAtLiveEdge || t.finished.wasAwaited
+	if !t.isSequential {
+		t.latest = t.finished
+	}
 }
 
 // confirmTransfer handles a request that follows a finished transfer, and reports whether it was the first.
@@ -80,15 +84,14 @@ func (s *Session) confirmTransfer(now time.Time, isReload bool) bool {
 	}
 	t.isUnconfirmed = false
 	s.controller.throughput.add(t.startedAt, now, t.byteCount)
-	if s.startup.isRunning {
-		s.startup.isConfirmed = true
-		if !isReload {
-			s.startup.transferTime += now.Sub(t.startedAt)
-			s.startup.transferCount++
-		}
+	s.startup.isConfirmed = true
+	if !isReload && !s.startup.hasReachedLiveEdge && now.Sub(s.activatedAt) < maxStartupDurations*s.duration {
+		s.startup.transferShares += min(now.Sub(t.startedAt).Seconds()/s.duration.Seconds(), maxShare)
+		s.startup.transferCount++
 	}
-	if isReload && t.isSteady && t.reloadsPromptly {
-		t.latest.transferTime = now.Sub(t.startedAt)
+	if t.isSteady && t.isSequential {
+		t.latest = t.finished
+		t.latest.transferTime, t.latest.finishedAt = now.Sub(t.startedAt), now
 	}
 	return true
 }
@@ -96,8 +99,8 @@ func (s *Session) confirmTransfer(now time.Time, isReload bool) bool {
 // report adds the latest delivery to statistics if it is recent. A transfer that takes more than two
 // segment durations is left out: its viewer's own link is too slow.
 func (t *transfer) report(now time.Time, duration time.Duration, statistics *deliveryStatistics, observeDelay func(time.Duration)) {
-	if t.isUnreported && !t.latest.ingestedAt.IsZero() {
-		observeDelay(max(t.latest.finishedAt.Sub(t.latest.ingestedAt), 0))
+	if t.isUnreported && !t.finished.ingestedAt.IsZero() {
+		observeDelay(max(t.finished.finishedAt.Sub(t.finished.ingestedAt), 0))
 	}
 	t.isUnreported = false
 	if now.Sub(t.latest.finishedAt) < 2*duration && t.latest.transferTime < maxDurationShare*duration {

@@ -75,7 +75,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	h.metrics.joins.Inc()
 
 	options := playlist.MultivariantOptions{
-		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: sessionDirectory + token + "/"}},
+		// Shaka Player sorts redundant URIs as strings, and "./" precedes "http".
+		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: "./" + sessionDirectory + token + "/"}},
 		IsAvailable: func(name string) bool { return findWindow(stream, name) != nil },
 	}
 	if backup.URL != "" && canFailOver(request) {

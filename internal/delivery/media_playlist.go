@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,8 +23,9 @@ const maxReloadAdvance = 8
 
 // reloadDirectives are the delivery directives of a playlist request (HLS section 6.2.5).
 type reloadDirectives struct {
-	isBlocking, isDelta bool
-	msn                 uint64
+	isDelta bool
+	// msn is 0 unless the reload blocks.
+	msn uint64
 }
 
 func parseReloadDirectives(query string) (directives reloadDirectives, isValid bool) {
@@ -43,7 +44,7 @@ func parseReloadDirectives(query string) (directives reloadDirectives, isValid b
 	if hasPart && isValid {
 		_, isValid = parsePosition(partText, 0)
 	}
-	directives.isBlocking, directives.msn = true, uint64(msn)
+	directives.msn = uint64(msn)
 	return directives, isValid
 }
 
@@ -53,14 +54,13 @@ type preparedWindow struct {
 	targetDuration time.Duration
 	// listedAt is the time of the first request that saw the window.
 	listedAt time.Time
-	// forms holds the responses by the bits formDelta, formGzip and formBlocking.
+	// forms holds the responses by the bits formDelta and formGzip.
 	forms [formCount]func() playlistForm
 }
 
 const (
 	formDelta = 1 << iota
 	formGzip
-	formBlocking
 	formCount
 )
 
@@ -72,29 +72,24 @@ type playlistForm struct {
 
 func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window, now time.Time) *preparedWindow {
 	return window.Memo.Load(func() any {
-		targetSeconds := playlist.GetTargetDuration(window.Segments)
 		prepared := &preparedWindow{
 			media:          h.describeMedia(rendition, window.Last()),
-			targetDuration: time.Duration(targetSeconds) * time.Second,
+			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
 			listedAt:       now,
 		}
 		for form := range formCount {
-			prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, form, targetSeconds) })
+			prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, form) })
 		}
 		return prepared
 	}).(*preparedWindow)
 }
 
-func (h *Handler) renderForm(window *cache.Window, form, targetSeconds int) playlistForm {
+func (h *Handler) renderForm(window *cache.Window, form int) playlistForm {
 	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{Ended: window.Ended, Delta: form&formDelta != 0})
 	etag := fmt.Sprintf(`W/"%016x"`, xxhash.Sum64(body))
-	// HLS appendix B.1 recommends 6 target durations for a blocking reload, and half of one otherwise.
-	cacheControl := "no-cache"
-	if form&formBlocking != 0 {
-		cacheControl = "max-age=" + strconv.Itoa(6*targetSeconds)
-	} else if targetSeconds >= 2 {
-		cacheControl = "max-age=" + strconv.Itoa(targetSeconds/2)
-	}
+	// The token in the path makes shared caching useless, and players that repeat a blocking URL would
+	// spin on the browser's copy. So the lifetimes of HLS appendix B.1 do not apply.
+	const cacheControl = "no-cache"
 	etagField := transport.HeaderField{Name: "ETag", Value: etag}
 	return playlistForm{
 		etag:        etag,
@@ -144,7 +139,11 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 
 	hasWaited := request.State == admittedReload{}
 	if !hasWaited {
-		if verdict := t.session.RequestPlaylist(&prepared.media, now); verdict != admission.Admit {
+		awaitedMSN := directives.msn
+		if strings.HasPrefix(request.UserAgent, "Mozilla/") {
+			awaitedMSN = 0 // Shaka Player and video.js send their blocking reloads on a timer.
+		}
+		if verdict := t.session.RequestPlaylist(&prepared.media, awaitedMSN, now); verdict != admission.Admit {
 			return h.refuseSession(request, verdict, now)
 		}
 		request.State = admittedReload{}
@@ -155,9 +154,8 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if settings.FailsReloadOnTimeout || now.Sub(request.ReceivedAt) < timeout {
 			return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now)
 		}
-		directives.isBlocking = false // The playlist does not satisfy the URL, so caches must not keep it.
 	} else if hasWaited {
-		t.session.ReleaseReload(&prepared.media, request.ReceivedAt, prepared.listedAt)
+		t.session.ReleaseReload(prepared.media.MSN, prepared.listedAt)
 	}
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	return transport.Result{Response: prepared.selectResponse(request, directives), Close: h.isDraining.Load()}
@@ -167,9 +165,6 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	index := 0
 	if directives.isDelta {
 		index |= formDelta
-	}
-	if directives.isBlocking {
-		index |= formBlocking
 	}
 	if acceptsGzip(request.AcceptEncoding) {
 		index |= formGzip

@@ -130,7 +130,7 @@ func TestLagTimeoutRunsFromTheFirstNewsOfASegment(t *testing.T) {
 	h.parents["a"].newest = 11
 	h.run(time.Second)
 	h.parents["b"].last = 11
-	h.run(400 * time.Millisecond)
+	h.run(transferGrace)
 	h.expectSwitches()
 	h.run(UpdateInterval)
 	h.expectSwitches(Switch{"a", "b", ReasonLag})

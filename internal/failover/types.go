@@ -12,7 +12,7 @@ import (
 
 const (
 	// UpdateInterval is the longest time between two calls of Update on a node that is running.
-	UpdateInterval = 100 * time.Millisecond
+	UpdateInterval = peer.HeartbeatInterval
 	// SilenceTimeout is how long a parent may send nothing.
 	SilenceTimeout = 500 * time.Millisecond
 

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const minReconnectDelay = 25 * time.Millisecond
@@ -131,8 +133,6 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 		return
 	}
 	encoder := json.NewEncoder(writer)
-	ticker := time.NewTicker(reportInterval)
-	defer ticker.Stop()
 	var summariesSentAt time.Time
 	for {
 		report := l.options.BuildReport(time.Since(summariesSentAt) > summaryInterval-reportInterval/2)
@@ -145,7 +145,7 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-tick.After(reportInterval):
 		case <-l.reportDue:
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const (
@@ -171,13 +172,13 @@ func (s *Server) runFeed(ctx context.Context) {
 		}})
 		// Counts may wait for the interval. A change of membership or health may not.
 		hasSameHealth := func(a, b Load) bool { return a.Name == b.Name && a.Healthy == b.Healthy }
-		if time.Since(siblingsAt) >= siblingInterval || !slices.EqualFunc(loads, siblings, hasSameHealth) {
+		if time.Since(siblingsAt) >= siblingInterval-HeartbeatInterval/2 || !slices.EqualFunc(loads, siblings, hasSameHealth) {
 			siblings, siblingsAt = loads, time.Now()
 			current.siblings = encodeLine(watchMessage{Siblings: &loads})
 		}
 		s.feed.Store(new(current))
 		s.feedChanged.Notify()
-		heartbeat.Reset(HeartbeatInterval)
+		heartbeat.Reset(tick.Until(HeartbeatInterval))
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/failover"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const (
@@ -157,7 +158,7 @@ func (u *Upstream) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		u.runPass(ctx, time.Now())
-		timer.Reset(failover.UpdateInterval)
+		timer.Reset(tick.Until(failover.UpdateInterval))
 	}
 }
 

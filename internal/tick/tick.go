@@ -1,0 +1,14 @@
+// Package tick aligns periodic work to multiples of its interval on the wall clock. A node's timers, and
+// the heartbeats of parents with a similar clock, then share one wake-up of the process instead of
+// each causing one. Only the cost depends on the clocks. See journal/idle-cost.md.
+package tick
+
+import "time"
+
+// Until returns the time to the next multiple of interval. It is never more than interval.
+func Until(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}
+
+// After returns a channel that receives at the next multiple of interval.
+func After(interval time.Duration) <-chan time.Time { return time.After(Until(interval)) }

@@ -19,19 +19,17 @@ type ending struct {
 	endListAt time.Time
 	// endRequestedAt is the time of the pending RequestEnd, or zero.
 	endRequestedAt time.Time
-	isEnded        bool
+	// isEnded is true from the end until the next period, and isEndedByOperator if RequestEnd caused it.
+	isEnded, isEndedByOperator bool
 }
 
 // RequestEnd ends the stream at the next Seal within EndTimeout. Uploads are
 // then discarded until the encoder restarts.
 func (s *Stream) RequestEnd(now time.Time) { s.endRequestedAt = now }
 
-// IsEnded reports whether the last thing that this publisher did to the stream was to end it.
+// IsEnded reports whether the stream has ended and this publisher's encoder has not restarted since.
 func (s *Stream) IsEnded() bool {
-	if s.isEnded && s.period == nil {
-		return true
-	}
-	return slices.ContainsFunc(s.listSources(), func(owner *source) bool {
+	return s.isEnded || slices.ContainsFunc(s.listSources(), func(owner *source) bool {
 		return owner.getCurrentRun() != nil && owner.getCurrentRun().isSuppressed
 	})
 }
@@ -96,7 +94,7 @@ func (s *Stream) sealEndIfDue(now time.Time) {
 			owner.suppress()
 		}
 	}
-	s.period, s.isEnded = nil, true
+	s.period, s.isEnded, s.isEndedByOperator = nil, true, isRequested
 }
 
 // suppress discards everything that s supplies until its encoder restarts.

@@ -9,10 +9,15 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// settleDelay is how long pairing waits when a body may belong to another
-// encoder process, so that the upload which would show this can arrive.
-// Regular uploads never wait.
-const settleDelay = 200 * time.Millisecond
+const (
+	// settleDelay is how long pairing waits when a body may belong to another
+	// encoder process, so that the upload which would show this can arrive.
+	// Regular uploads never wait.
+	settleDelay = 200 * time.Millisecond
+	// maxIrregularCount is the number of consecutive early or late bodies after
+	// which that timing counts as normal for the encoder, and does not wait either.
+	maxIrregularCount = 3
+)
 
 // pairEntries pairs every pending entry whose body and resources have arrived.
 func (s *Stream) pairEntries(now time.Time) {
@@ -54,9 +59,11 @@ func (s *Stream) pairEntry(owner *source, current *run, pending *entry, now time
 	s.files.remove(pending.path)
 	pending.state, pending.isPaired, pending.readyAt = stateReady, true, now
 	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.startedAt, resources
-	current.wasIrregular = isEarlyBody(pending, body) || isLateBody(pending, body)
+	if current.irregularCount++; !isEarlyBody(pending, body) && !isLateBody(pending, body) {
+		current.irregularCount = 0
+	}
 	if current.firstBodyOrder == 0 {
-		current.firstBodyOrder = body.order
+		current.firstBodyOrder, current.firstBodyAt = body.order, body.startedAt
 	}
 	s.pairedAt = now
 	s.measureSource(owner, pending)
@@ -65,8 +72,11 @@ func (s *Stream) pairEntry(owner *source, current *run, pending *entry, now time
 // computePairingDelay decides whether body can be the segment that pending
 // lists, and how long to wait first for an upload that contradicts it.
 func (s *Stream) computePairingDelay(current *run, pending *entry, body *file) (delay time.Duration, isUsable bool) {
+	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
+		return 0, false // An encoder process of which this publisher saw no listing sent it.
+	}
 	if current.restart == nil || body.order > current.firstOrder {
-		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && !current.wasIrregular {
+		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
 			return settleDelay, true
 		}
 		return 0, true
@@ -89,9 +99,9 @@ func isEarlyBody(pending *entry, body *file) bool {
 	return pending.listedAt.Sub(body.completedAt) > pending.followingDuration+pending.duration*3/4
 }
 
-// isLateBody reports whether body began more than half a segment duration after its entry was listed.
+// isLateBody reports whether body began most of a segment duration after its entry was listed.
 func isLateBody(pending *entry, body *file) bool {
-	return body.startedAt.Sub(pending.listedAt) > pending.duration/2
+	return body.startedAt.Sub(pending.listedAt) > pending.duration*3/4
 }
 
 func (s *Stream) reportPending(pending *entry, problem error, now time.Time) {

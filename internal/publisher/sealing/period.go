@@ -37,7 +37,7 @@ type blockedRun struct {
 }
 
 // startPeriodIfDue starts a period after an encoder restart, a hole in all
-// renditions or a new epoch, and reports whether it did. It waits until every
+// renditions or a new epoch, and reports whether anything changed. It waits until every
 // expected rendition has a segment for the period, but at most the reorder timeout.
 // The caller has sealed everything that fits into the current period.
 func (s *Stream) startPeriodIfDue(now time.Time) bool {
@@ -54,11 +54,38 @@ func (s *Stream) startPeriodIfDue(now time.Time) bool {
 		isComplete = isComplete && hasAllPredecessors
 		isOverdue = isOverdue || hasAllPredecessors && now.Sub(candidate.first.readyAt) >= s.getReorderTimeout()
 	}
+	if dropEarlierProcess(blocked) {
+		return true
+	}
 	if len(blocked) == 0 || !isOverdue && !(isComplete && s.includesExpectedSources(blocked, now)) {
 		return false
 	}
 	s.startPeriod(blocked)
 	return true
+}
+
+// dropEarlierProcess keeps one period from mixing two encoder processes. If some
+// rendition has only segments from after a restart, it drops a segment from
+// before it that another rendition still holds, and reports whether it did.
+func dropEarlierProcess(blocked []blockedRun) bool {
+	for _, later := range blocked {
+		if later.run.period != nil || later.run.isClosed {
+			continue
+		}
+		for _, other := range blocked {
+			isOlder := other.first.listedAt.Before(later.run.startedAt.Add(-later.first.duration * 3 / 4))
+			// If the publisher restarted too, a new process shows by listing no earlier segment.
+			isFromBeforeRestart := isOlder && (other.run.isClosed || later.first == later.run.entries[0] && other.first != other.run.entries[0])
+			if later.run.restart != nil {
+				isFromBeforeRestart = other.run.isClosed || isOlder && (other.run.restart == nil || other.run.period != nil)
+			}
+			if isFromBeforeRestart {
+				other.run.raiseFloor(other.first.number + 1)
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // arePredecessorsAbsent reports whether waiting cannot give candidate an earlier first entry.
@@ -99,7 +126,7 @@ func (s *Stream) startPeriod(blocked []blockedRun) {
 	}
 	// A new writer starts where every rendition has a segment. Otherwise no segment is dropped.
 	anchor := reference
-	startsAtNewest := s.period == nil && len(s.tracks) > 0
+	startsAtNewest := s.period == nil && len(s.tracks) > 0 && s.findNewestHead().Kind != segment.KindEnd
 	for _, candidate := range blocked {
 		if sharesNumbering(candidate) && candidate.first.number != anchor.number && (candidate.first.number > anchor.number) == startsAtNewest {
 			anchor = candidate.first
@@ -117,7 +144,10 @@ func (s *Stream) startPeriod(blocked []blockedRun) {
 		started.discontinuitySequence = max(started.discontinuitySequence, existing.head.DiscontinuitySequence+1)
 	}
 	previous := s.period
-	s.period, s.isRestored = started, false
+	if s.isEndedByOperator {
+		s.files.revision++
+	}
+	s.period, s.isRestored, s.isEnded, s.isEndedByOperator = started, false, false, false
 
 	for _, candidate := range blocked {
 		if previous != nil && candidate.run.period == previous {
@@ -162,9 +192,10 @@ func (s *Stream) skipHole(candidate blockedRun, anchorNumber uint64) {
 
 // joinPeriod attaches a run that was not ready when the current period started,
 // and reports whether it did. A track takes only one run in a period.
-func (s *Stream) joinPeriod(owner *source, current *run) bool {
-	first, last := current.findFirstReady(), current.findLastReady()
-	if first == nil {
+func (s *Stream) joinPeriod(owner *source, current *run, now time.Time) bool {
+	first := current.findFirstReady()
+	// A rendition that appears with an encoder restart belongs to the next period.
+	if first == nil || now.Sub(current.startedAt) < settleDelay || s.isRestartPending() {
 		return false
 	}
 	if s.names[owner.path] == "" && s.isNameContested(owner.path) {
@@ -178,15 +209,31 @@ func (s *Stream) joinPeriod(owner *source, current *run) bool {
 		}
 		lowestMSN = max(lowestMSN, existing.head.MSN+1)
 	}
-	firstMSN, lastMSN := int64(first.number+s.period.offset), int64(last.number+s.period.offset)
-	if lastMSN >= int64(lowestMSN) && firstMSN <= int64(s.nextMSN) && lastMSN+timelineLength >= int64(s.nextMSN) {
-		startMSN := uint64(max(firstMSN, int64(lowestMSN)))
-		s.attachRun(owner, current, startMSN-s.period.offset, startMSN)
-	} else {
+	// lead is by how many MSNs the run would be ahead of all others if it shared their numbering.
+	switch lead := int64(first.number + s.period.offset - s.nextMSN); {
+	case lead > maxGapCount, lead < -timelineLength, int64(lowestMSN-s.nextMSN)-lead > maxGapCount:
 		s.attachRun(owner, current, first.number, max(lowestMSN+1, s.nextMSN)-1)
+	case lead > 0:
+		return false
+	case lead < int64(lowestMSN-s.nextMSN):
+		current.raiseFloor(first.number + 1) // Its MSN precedes the period or is a gap.
+		return s.joinPeriod(owner, current, now)
+	default:
+		s.attachRun(owner, current, first.number, first.number+s.period.offset)
 	}
 	s.period.targetDuration = max(s.period.targetDuration, playlist.RoundToSeconds(owner.targetDuration))
 	return true
+}
+
+// isRestartPending reports whether a track of the current period has a later run, which needs a new period.
+func (s *Stream) isRestartPending() bool {
+	for _, owner := range s.sources {
+		if existing := s.tracks[s.names[owner.path]]; existing != nil && existing.period == s.period &&
+			owner.getCurrentRun() != nil && owner.getCurrentRun().period != s.period && !owner.getCurrentRun().isSuppressed {
+			return true
+		}
+	}
+	return false
 }
 
 // attachRun maps the entry number of current to msn in the current period.

@@ -27,7 +27,7 @@ type comparison struct {
 	hasBody bool
 	// matchCount counts the entries that the run has with the same values.
 	matchCount int
-	// reuploadCount counts those whose body was paired and then arrived again.
+	// reuploadCount counts those whose body was paired and then arrived again, or arrived late.
 	reuploadCount int
 	// hasChangedBody: such a body differs from the paired one.
 	hasChangedBody bool
@@ -57,11 +57,11 @@ func compareListing(current *run, received *listing, files *fileStore) compariso
 			result.hasConflictingBody = result.hasConflictingBody || body != nil
 		default:
 			result.matchCount++
-			if body == nil || !known.isPaired {
+			if body == nil || !known.isPaired && !isLateBody(known, body) {
 				continue
 			}
 			// The same bytes with the same program date-time are a retry.
-			isChanged := body.checksum != known.checksum
+			isChanged := known.isPaired && body.checksum != known.checksum
 			if isChanged || listed.programDateTime.IsZero() {
 				result.reuploadCount++
 			}

@@ -69,10 +69,11 @@ type run struct {
 
 	// restart describes the previous run. It is nil for the first run of a source.
 	restart *restart
-	// firstBodyOrder is the upload order of the first paired body, or 0.
+	// firstBodyOrder is the upload order of the first paired body, or 0, and firstBodyAt its start.
 	firstBodyOrder uint64
-	// wasIrregular is true if the last paired body arrived far from its entry.
-	wasIrregular bool
+	firstBodyAt    time.Time
+	// irregularCount is the number of consecutive bodies that arrived far from their entries.
+	irregularCount int
 
 	// period is the period to which offset and startMSN apply, or nil.
 	period *period
@@ -134,9 +135,11 @@ func (r *run) raiseFloor(number uint64) {
 
 // merge adds the entries of received that the run does not have. Listings may arrive in any order.
 func (r *run) merge(received *listing) {
-	if len(r.entries) == 0 || received.getLastNumber() >= r.getLastNumber() {
+	if len(r.entries) == 0 || received.getLastNumber() > r.getLastNumber() {
 		r.playlistTags = slices.Concat(received.playlistTags, r.findHeaderTags(received))
 		r.listedCount, r.lastOrder = len(received.entries), max(r.lastOrder, received.order)
+	}
+	if len(r.entries) == 0 || received.getLastNumber() >= r.getLastNumber() {
 		r.isEnded = r.isEnded || received.isEnded
 	}
 	var followingDuration time.Duration

@@ -131,7 +131,7 @@ func (s *Stream) prepareTakeover(previous *segment.Record, now time.Time) {
 // advanceSource seals the next record of owner in the current period, and reports whether it did.
 func (s *Stream) advanceSource(owner *source, now time.Time) bool {
 	current := owner.getSealingRun()
-	if current == nil || s.period == nil || current.period != s.period && !s.joinPeriod(owner, current) {
+	if current == nil || s.period == nil || current.period != s.period && !s.joinPeriod(owner, current, now) {
 		return false
 	}
 	name := s.names[owner.path]
@@ -236,7 +236,7 @@ func (s *Stream) fillSilentTracks(now time.Time) {
 			continue
 		}
 		for silent.head.Kind != segment.KindEnd && silent.head.MSN+2 < s.nextMSN && silent.head.MSN+timelineLength >= s.nextMSN &&
-			s.endTime.Sub(getEndTime(silent.head)) > 2*silent.head.Duration {
+			s.endTime.Sub(getEndTime(silent.head)) > silent.head.Duration*3/2 {
 			if silent.gapCount == 0 {
 				s.reportProblem("rendition %s stopped while others continue; it has gaps from MSN %d", name, silent.head.MSN+1)
 			}

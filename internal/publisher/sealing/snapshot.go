@@ -19,6 +19,8 @@ type Snapshot struct {
 	Names map[string]string `json:"names,omitempty"`
 	// EndListAt is when the encoder sent the EXT-X-ENDLIST that is still withheld.
 	EndListAt time.Time `json:"end_list_at,omitzero"`
+	// IsEndedByOperator keeps the stream ended while its encoder runs on.
+	IsEndedByOperator bool `json:"ended_by_operator,omitempty"`
 }
 
 // Revision returns a number that changes whenever TakeSnapshot would return something new.
@@ -26,7 +28,7 @@ func (s *Stream) Revision() uint64 { return s.files.revision }
 
 // TakeSnapshot returns the persistent state. It shares only immutable data with s.
 func (s *Stream) TakeSnapshot() Snapshot {
-	snapshot := Snapshot{Resources: map[string][]byte{}, Names: maps.Clone(s.names), EndListAt: s.endListAt}
+	snapshot := Snapshot{Resources: map[string][]byte{}, Names: maps.Clone(s.names), EndListAt: s.endListAt, IsEndedByOperator: s.isEndedByOperator}
 	if s.uploaded != nil {
 		snapshot.MultivariantPath, snapshot.MultivariantText = s.uploaded.path, s.uploaded.text
 	}
@@ -43,7 +45,7 @@ func (s *Stream) TakeSnapshot() Snapshot {
 // restart while the publisher was down.
 func RestoreStream(name string, snapshot Snapshot, now time.Time) (*Stream, error) {
 	restored := NewStream(name)
-	restored.isRestored = true
+	restored.isRestored, restored.isEndedByOperator = true, snapshot.IsEndedByOperator
 	if snapshot.MultivariantText != "" {
 		parsed, err := ParsePlaylist(name, snapshot.MultivariantPath, []byte(snapshot.MultivariantText))
 		if err != nil {

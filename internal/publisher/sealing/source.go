@@ -96,7 +96,7 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	switch {
 	case comparison.isRestart():
 		s.startRun(received)
-	case comparison.hasPathConflict:
+	case comparison.hasPathConflict, comparison.regresses && comparison.matchCount == 0:
 		s.candidate = received
 	case comparison.advances && current.isEnded && !received.isEnded:
 		// The encoder resumed its old playlist after EXT-X-ENDLIST.

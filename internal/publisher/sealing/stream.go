@@ -134,7 +134,11 @@ func (s *Stream) CompletePlaylist(upload Upload, parsed Playlist, now time.Time)
 	}
 	received := *parsed.listing
 	received.order, received.receivedAt = upload.order, now
+	isFirstListing := len(current.runs) == 0
 	current.applyListing(&received, &s.files)
+	if isFirstListing && s.isEndedByOperator && len(received.entries) > 1 {
+		current.suppress() // The publisher restarted, but the encoder did not.
+	}
 	s.pairEntries(now)
 	s.updateEndListTime(now)
 	return nil

@@ -103,12 +103,8 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	problems := newProblemLog(options.Logger)
-	var origins []replication.Origin
-	for _, node := range cluster.ListEnabledNodes(config.TierOrigin) {
-		origins = append(origins, replication.Origin{Name: node.Name, Address: node.PeerAddress, TLS: s.bundle.ClientTLS(node.Name)})
-	}
 	s.origins, err = replication.Open(replication.Options{
-		Directory: options.DataDirectory, Origins: origins,
+		Directory: options.DataDirectory, Origins: s.listOrigins(cluster),
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments,
 		CountRejectedUploads: problems.countRejections, Logger: options.Logger, Registerer: registry,
 	})
@@ -119,6 +115,14 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 		s.origins.Close()
 	}
 	return err
+}
+
+func (s *Server) listOrigins(cluster *config.Cluster) []replication.Origin {
+	var origins []replication.Origin
+	for _, node := range cluster.ListEnabledNodes(config.TierOrigin) {
+		origins = append(origins, replication.Origin{Name: node.Name, Address: node.PeerAddress, TLS: s.bundle.ClientTLS(node.Name)})
+	}
+	return origins
 }
 
 func (s *Server) serve(listener net.Listener) {
@@ -148,7 +152,7 @@ func (s *Server) serve(listener net.Listener) {
 // URL returns the base URL of the listener.
 func (s *Server) URL() string { return s.url }
 
-// Reload applies the cluster file's ingest settings and tokens, the ingest certificate
+// Reload applies the cluster file's ingest settings, tokens and origins, the ingest certificate
 // and the publisher's credential bundle. After an error, the previous ones stay in use.
 func (s *Server) Reload() error {
 	cluster, certificate, err := s.loadSettings()
@@ -162,12 +166,8 @@ func (s *Server) Reload() error {
 		return err
 	}
 	s.certificate.Store(certificate)
-	previous := s.publisher.cluster.Swap(cluster)
-	if !slices.EqualFunc(previous.ListEnabledNodes(config.TierOrigin), cluster.ListEnabledNodes(config.TierOrigin), func(a, b config.Node) bool {
-		return a.Name == b.Name && a.PeerAddress == b.PeerAddress
-	}) {
-		s.options.Logger.Warn("the origins changed; the publisher uses the previous ones until it restarts")
-	}
+	s.publisher.cluster.Store(cluster)
+	s.origins.SetOrigins(s.listOrigins(cluster))
 	return nil
 }
 

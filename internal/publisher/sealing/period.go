@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxGapCount bounds the gaps that align a track at the start of a period. It
+	// maxGapCount bounds the gaps that all tracks get in order to reach a grant's minimum MSN. It
 	// is also the greatest difference at which two runs count as sharing their numbering.
 	maxGapCount = 10
 	// discoveryDelay is how long the first period waits for a multivariant playlist, which
@@ -27,6 +27,8 @@ type period struct {
 	startTime time.Time
 	// targetDuration is the encoder's, in seconds, when the period started.
 	targetDuration int
+	// skipsMSNs is true if startMSN is too far above every track for gaps, which stall players.
+	skipsMSNs bool
 }
 
 // blockedRun is a run whose first ready entry does not fit into the current period.
@@ -139,6 +141,7 @@ func (s *Stream) startPeriod(blocked []blockedRun) {
 		startTime:             getLaterTime(s.endTime, anchor.uploadedAt.Add(-anchor.duration).UTC().Truncate(time.Millisecond)),
 		targetDuration:        playlist.RoundToSeconds(s.getTargetDuration()),
 	}
+	started.skipsMSNs = started.startMSN > s.nextMSN+maxGapCount
 	started.offset = started.startMSN - anchor.number
 	for _, existing := range s.tracks {
 		started.discontinuitySequence = max(started.discontinuitySequence, existing.head.DiscontinuitySequence+1)

@@ -163,10 +163,12 @@ func (s *Stream) advanceSource(owner *source, now time.Time) bool {
 
 // getNextMSN returns the MSN of the next record of the rendition name, which current supplies.
 func (s *Stream) getNextMSN(name string, current *run) uint64 {
-	if existing := s.tracks[name]; existing != nil && existing.head.Kind != segment.KindEnd && existing.head.MSN+1+maxGapCount >= current.startMSN {
-		return existing.head.MSN + 1
+	existing := s.tracks[name]
+	if existing == nil || existing.head.Kind == segment.KindEnd || existing.head.MSN+timelineLength < current.startMSN ||
+		s.period.skipsMSNs && existing.head.MSN < s.period.startMSN {
+		return current.startMSN
 	}
-	return current.startMSN
+	return existing.head.MSN + 1
 }
 
 // isAbsent reports whether the entry number of current will not become ready in time.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const sampleInterval = 2 * time.Second
@@ -39,12 +40,10 @@ func newMonitor(n *Node) *monitor {
 	m.recordLoad(nil)
 	m.registerMetrics()
 	go func() {
-		ticker := time.NewTicker(sampleInterval)
-		defer ticker.Stop()
 		for ctx.Err() == nil {
 			m.sample()
 			select {
-			case <-ticker.C:
+			case <-tick.After(sampleInterval):
 			case <-ctx.Done():
 			}
 		}

@@ -1,0 +1,40 @@
+package operations
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/status"
+)
+
+func TestEachBundleOpensOnlyTheRoutesOfItsRole(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})
+	origin := cluster.GetNode("origin-1")
+	routesByBundle := map[string]struct{ method, path string }{
+		"edge-1":             {http.MethodGet, "/v1/inventory"},
+		config.PublisherName: {http.MethodPut, replication.UploadPath},
+		config.OperatorName:  {http.MethodGet, status.SummariesPath},
+	}
+	for name := range routesByBundle {
+		bundle, err := credentials.Load(cluster.Config().CredentialsDirectory, name)
+		must(t, err)
+		connection, err := peer.Dial(t.Context(), origin.PeerAddress, bundle.ClientTLS(origin.Name))
+		must(t, err)
+		defer connection.Close()
+		for owner, route := range routesByBundle {
+			response, err := connection.Do(t.Context(), route.method, route.path, nil)
+			must(t, err)
+			response.Body.Close()
+			if expectsRefusal := owner != name; (response.StatusCode == http.StatusForbidden) != expectsRefusal {
+				t.Errorf("%s with the bundle of %s: expected refusal %v, got %s", route.path, name, expectsRefusal, response.Status)
+			}
+		}
+	}
+}

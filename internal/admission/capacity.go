@@ -8,6 +8,9 @@ import (
 const (
 	// minSignificantLoad is the load below which a measurement is mostly fixed cost and sets no limit.
 	minSignificantLoad = 0.15
+	// From highLoad on, the capacity is the lowest estimate of the last one or two lowestRatePeriods.
+	highLoad         = 0.6
+	lowestRatePeriod = 2 * time.Second
 	// smoothingTime is the time constant of the estimator's moving averages for 1 s segments.
 	smoothingTime = 1500 * time.Millisecond
 
@@ -59,10 +62,10 @@ func (s *deliveryStatistics) add(sample *delivery, duration time.Duration) {
 func (s *deliveryStatistics) isSynchronized() bool { return 2*s.awaitedRate > s.transfers.total }
 
 // estimateBurstShare returns the share of each segment duration that it takes to serve every viewer.
-// Viewers that share a link finish together, at the end of the burst. Viewers that wait for a CPU
+// Viewers that share a link finish together, just before the end of the burst. Viewers that wait for a CPU
 // are served in turn, so the median one waits for half of it. Medians ignore a minority of slow readers.
 func (s *deliveryStatistics) estimateBurstShare() float64 {
-	return s.transfers.findQuantile(0.6) + 2*s.waits.findQuantile(0.5)
+	return 1.1*s.transfers.findQuantile(0.6) + 2*s.waits.findQuantile(0.5)
 }
 
 // resourceAverage is a moving average of the rate that a resource served and of its load.
@@ -91,8 +94,11 @@ type capacityEstimator struct {
 	load float64
 
 	cpu, burst resourceAverage
-	usage      Usage
-	updatedAt  time.Time
+	// lowestRates holds the lowest estimate of the present and of the previous lowestRatePeriod.
+	lowestRates     [2]float64
+	periodStartedAt time.Time
+	usage           Usage
+	updatedAt       time.Time
 }
 
 // update takes one tick's measurements. provenRate is a rate that viewers are known to have received.
@@ -114,8 +120,15 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 	}
 	e.usage, e.updatedAt = usage, now
 	e.rate, e.load = min(e.cpu.extrapolate(), e.burst.extrapolate()), max(e.cpu.load, e.burst.load)
-	if e.load < 0.6 {
+	if now.Sub(e.periodStartedAt) >= lowestRatePeriod {
+		e.lowestRates, e.periodStartedAt = [2]float64{e.rate, e.lowestRates[0]}, now
+	}
+	e.lowestRates[0] = min(e.lowestRates[0], e.rate)
+	if e.load < highLoad {
 		// Round trips and the viewers' own links add a load that does not grow with their number.
 		e.rate = max(e.rate, provenShare*provenRate)
+	} else {
+		// An admission cannot be undone, so a crowd of waiting joins would fill every peak of the noise.
+		e.rate = min(e.lowestRates[0], e.lowestRates[1])
 	}
 }

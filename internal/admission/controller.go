@@ -86,11 +86,12 @@ type Controller struct {
 
 	// mu makes each check of a limit atomic with the change that it permits. It is taken after a
 	// Session.mu, and never for a request that continues an active session.
-	mu        sync.Mutex
-	capacity  capacityEstimator
-	ramp      ramp
-	joinRate  int64     // the rate that the latest join was expected to need
-	fullSince time.Time // zero unless the measured limit leaves no room for a join
+	mu       sync.Mutex
+	capacity capacityEstimator
+	ramp     ramp
+	joinRate int64 // the rate that the latest join was expected to need
+	// The measured limit has left no room from fullSince to fullUntil, apart from short interruptions.
+	fullSince, fullUntil time.Time
 }
 
 // NewController returns a controller without sessions.
@@ -180,13 +181,13 @@ func (c *Controller) countMeasuredRoom(rate int64, utilization float64) float64 
 
 // isMeasuredFull reports whether the measured limit has lasted too long to be noise. The caller holds c.mu.
 func (c *Controller) isMeasuredFull(now time.Time) bool {
-	return !c.fullSince.IsZero() && now.Sub(c.fullSince) >= MaxJoinDelay
+	return c.fullUntil.Sub(c.fullSince) >= MaxJoinDelay && now.Sub(c.fullUntil) < MaxJoinDelay
 }
 
 // hasReserve reports whether a session that is not active here fits. The caller holds c.mu.
 func (c *Controller) hasReserve(rate int64) bool {
 	// The estimate is pessimistic at low load, so it alone never refuses a viewer who is watching.
-	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.load > 0.7
+	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.load > highLoad
 	return c.countConfiguredRoom(rate, c.limits.Load().computeReserveFactor()) >= 1 && !isSaturated
 }
 
@@ -215,16 +216,16 @@ func (c *Controller) GetStatus(now time.Time) Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	configuredRoom := c.countConfiguredRoom(c.joinRate, 1)
+	measuredRoom := c.countMeasuredRoom(c.joinRate, c.limits.Load().computeJoinUtilization())
 	status := Status{
 		Viewers:             int(c.viewerCount.Load()),
-		IsFull:              configuredRoom < 1 || c.isMeasuredFull(now),
+		IsFull:              configuredRoom < 1 || measuredRoom < 1 && c.isMeasuredFull(now),
 		Utilization:         c.capacity.load,
 		DemandBitsPerSecond: 8 * c.demand.Load(),
 		SessionCount:        int(c.sessionCount.Load()),
 	}
 	if !status.IsFull {
-		measuredRoom := max(c.countMeasuredRoom(c.joinRate, c.limits.Load().computeJoinUtilization()), 1)
-		status.Headroom = int(min(configuredRoom, measuredRoom, MaxHeadroom))
+		status.Headroom = int(min(configuredRoom, max(measuredRoom, 1), MaxHeadroom))
 	}
 	return status
 }
@@ -258,10 +259,11 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	if !deliveries.isSynchronized() || c.capacity.burst.load < minSignificantLoad {
 		c.capacity.rate = min(c.capacity.rate, c.ramp.limitCapacity(now, limits.computeJoinUtilization()))
 	}
-	if c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) >= 1 {
-		c.fullSince = time.Time{}
-	} else if c.fullSince.IsZero() {
-		c.fullSince = now
+	if c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) < 1 {
+		if now.Sub(c.fullUntil) >= MaxJoinDelay {
+			c.fullSince = now
+		}
+		c.fullUntil = now
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(1, 0.5) < 0 || c.computeSpareBandwidth(0.5) < 0)
 }

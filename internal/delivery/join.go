@@ -67,7 +67,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	})
 	if waitTime := now.Sub(request.ReceivedAt); verdict == admission.Defer && waitTime < admission.MaxJoinDelay {
 		// The growing interval bounds the work of a surge that does not fit.
-		return transport.Result{Deadline: now.Add(5*time.Millisecond + waitTime/16 + rand.N(5*time.Millisecond+waitTime/16))}
+		return transport.Result{Deadline: now.Add(5*time.Millisecond + waitTime/8 + rand.N(5*time.Millisecond+waitTime/8))}
 	}
 	if verdict != admission.Admit {
 		return h.refuseJoin(request, reasonFull, now)

@@ -62,8 +62,8 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonInvalidReload:    {"invalid-reload", http.StatusBadRequest, "expected a decimal _HLS_msn near the live edge, and _HLS_part only with _HLS_msn", 0, 0, nil},
 		reasonInvalidJWT:       {"invalid-jwt", http.StatusUnauthorized, "this stream requires a valid JWT in ?token= or in Authorization: Bearer", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
 		reasonInvalidSession:   {"invalid-session", http.StatusForbidden, "the session token is invalid or expired; join again", 0, 0, nil},
-		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 2, 8, nil},
-		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 2, 8, nil},
+		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 3, 12, nil},
+		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
 		// hls.js leaves a level at once on a 4xx status, but retries a 5xx while its buffer drains.
 		reasonSwitchHeld:      {"switch-held", tooMany, "there is no room for a higher rendition; stay on the present one", 5, 15, nil},

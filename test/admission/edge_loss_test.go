@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+func countViewers(t *testing.T, edge *localcluster.Node) int {
+	return int(clustertest.ReadMetric(t, edge, "segrelay_viewers"))
+}
+
+func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
+	runInParallel(t)
+	faults := []struct {
+		name     string
+		inject   func(*localcluster.Node) error
+		maxDelay time.Duration
+		// maxErrors is the number of failed requests per viewer of the lost edge.
+		maxErrors int64
+	}{
+		{"Killed", func(edge *localcluster.Node) error { edge.Kill(); return nil }, 2 * time.Second, 1},
+		{"Paused", func(edge *localcluster.Node) error { return edge.Pause() }, 4 * time.Second, 1},
+		{"Drained", func(edge *localcluster.Node) error {
+			ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+			defer cancel()
+			return edge.Terminate(ctx)
+		}, 2 * time.Second, 0},
+	}
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			runInParallel(t)
+			maxViewers := selectSize(30, 600)
+			e := startEnvironment(t, environmentOptions{
+				sizes: config.TierSizes{Origins: 1, Regionals: 3, Edges: 4}, bitrateScale: selectSize(0.02, 1),
+				configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
+			})
+			var joinURLs []string
+			for _, edge := range e.edges {
+				joinURLs = append(joinURLs, edge.GetJoinURL(streamName))
+			}
+			load := startPlaying(t, loadgen.Options{URLs: joinURLs, Viewers: len(e.edges) * maxViewers})
+			time.Sleep(2 * time.Second)
+			for _, joinURL := range joinURLs {
+				requireStatus(t, joinURL, http.StatusServiceUnavailable)
+			}
+
+			clustertest.Must(t, fault.inject(e.edges[0]))
+			time.Sleep(selectSize(5*time.Second, 10*time.Second))
+			for _, edge := range e.edges[1:] {
+				gained, share := countViewers(t, edge)-maxViewers, maxViewers/3
+				t.Logf("%s gained %d viewers", edge.Name, gained)
+				if gained < share*9/10 || gained > share*11/10 {
+					t.Errorf("expected %s to gain about %d viewers, got %d", edge.Name, share, gained)
+				}
+			}
+			report := requireUndisturbed(t, load)
+			if report.Delay.Max() > fault.maxDelay || report.Errors > fault.maxErrors*int64(maxViewers) {
+				t.Errorf("expected a delay of at most %v and %d errors per moved viewer, got\n%v", fault.maxDelay, fault.maxErrors, report)
+			}
+		})
+	}
+}
+
+func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
+	runInParallel(t)
+	maxViewers := selectSize(40, 400)
+	e := startEnvironment(t, environmentOptions{
+		sizes: config.TierSizes{Origins: 1, Regionals: 2, Edges: 5}, bitrateScale: 0.02,
+		configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
+	})
+	full, halfFull, paused := e.edges[0], e.edges[1], e.edges[4]
+	entryURL := full.URL + "/join/" + streamName + ".m3u8"
+	skewed := startPlaying(t, loadgen.Options{
+		URLs: []string{full.GetJoinURL(streamName), halfFull.GetJoinURL(streamName)}, Weights: []float64{2, 1}, Viewers: maxViewers * 3 / 2,
+	})
+	clustertest.Must(t, paused.Pause())
+	time.Sleep(2 * time.Second)
+
+	// These viewers bring the three edges with room to three quarters of their limit.
+	redirected := startPlaying(t, loadgen.Options{URLs: []string{entryURL}, Viewers: maxViewers * 7 / 4})
+	for _, edge := range e.edges[1:4] {
+		if count, expected := countViewers(t, edge), maxViewers*3/4; count < expected*9/10 || count > expected*11/10 {
+			t.Errorf("expected about %d viewers on %s, got %d", expected, edge.Name, count)
+		}
+	}
+	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.HasSuffix(location, "/master.m3u8?token=abc") {
+		t.Errorf("expected the redirect to keep the query, got %q", location)
+	}
+	time.Sleep(2 * time.Second)
+	remaining := startPlaying(t, loadgen.Options{URLs: []string{entryURL}, Viewers: maxViewers * 3 / 4})
+	if requireStatus(t, entryURL, http.StatusServiceUnavailable).Header.Get("Retry-After") == "" {
+		t.Error("expected Retry-After when every edge is full or dead")
+	}
+	for _, load := range []*loadgen.Load{skewed, redirected, remaining} {
+		if report := requireUndisturbed(t, load); report.Errors != 0 {
+			t.Errorf("expected no failed request, got\n%v", report)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+const (
+	streamName = "final"
+	// referenceBitsPerSecond is the mean rate of a viewer at the reference load.
+	referenceBitsPerSecond = 3.7e6
+)
+
+// selectSize returns long in long mode, and otherwise short.
+func selectSize[T any](short, long T) T {
+	if clustertest.IsLongMode() {
+		return long
+	}
+	return short
+}
+
+// runInParallel lets a short test overlap with others. Full-size tests need the machine to themselves.
+func runInParallel(t *testing.T) {
+	if !clustertest.IsLongMode() {
+		t.Parallel()
+	}
+}
+
+func requireLongMode(t *testing.T) {
+	if !clustertest.IsLongMode() {
+		t.Skip("set SEGRELAY_LONG=1 to run this test")
+	}
+}
+
+type environmentOptions struct {
+	// sizes defaults to one origin and one edge.
+	sizes        config.TierSizes
+	bitrateScale float64
+	configure    func(*config.Cluster)
+	// prepare runs before the nodes start.
+	prepare func(*localcluster.Cluster)
+}
+
+// environment is a cluster that carries one synthetic stream.
+type environment struct {
+	*localcluster.Cluster
+	edges   []*localcluster.Node
+	encoder *loadgen.Encoder
+}
+
+func startEnvironment(t *testing.T, options environmentOptions) *environment {
+	t.Helper()
+	cluster := clustertest.Create(t, localcluster.Options{
+		Sizes: cmp.Or(options.sizes, config.TierSizes{Origins: 1, Edges: 1}),
+		Configure: func(settings *config.Cluster) {
+			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
+			if options.configure != nil {
+				options.configure(settings)
+			}
+		},
+	})
+	if options.prepare != nil {
+		options.prepare(cluster)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	clustertest.Must(t, cluster.StartNodes(ctx))
+	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
+		URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{streamName},
+		BitrateScale: options.bitrateScale, SizeVariation: 0.2, InitialSegments: 4,
+	})
+	clustertest.Must(t, err)
+	t.Cleanup(encoder.Stop)
+	e := &environment{Cluster: cluster, edges: cluster.ListNodes(config.TierEdge), encoder: encoder}
+	for _, edge := range e.edges {
+		waitForMetric(t, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
+	}
+	return e
+}
+
+func waitForMetric(t *testing.T, node *localcluster.Node, name string, isExpected func(float64) bool) {
+	t.Helper()
+	clustertest.WaitUntil(t, 30*time.Second, func() error {
+		if value := clustertest.ReadMetric(t, node, name); !isExpected(value) {
+			return fmt.Errorf("%s of %s is %g", name, node.Name, value)
+		}
+		return nil
+	})
+}
+
+func startLoad(t *testing.T, options loadgen.Options) *loadgen.Load {
+	t.Helper()
+	load, err := loadgen.Start(options)
+	clustertest.Must(t, err)
+	t.Cleanup(func() { load.Stop() })
+	return load
+}
+
+// startPlaying starts the viewers and waits until all of them play.
+func startPlaying(t *testing.T, options loadgen.Options) *loadgen.Load {
+	t.Helper()
+	load := startLoad(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	clustertest.Must(t, load.WaitUntilPlaying(ctx, options.Viewers))
+	return load
+}
+
+// requireUndisturbed stops load and fails the test if a viewer was refused, stalled or saw a broken promise.
+func requireUndisturbed(t *testing.T, load *loadgen.Load) *loadgen.Report {
+	t.Helper()
+	report := load.Stop()
+	t.Logf("%d joins, startup %v, delay %v", report.Joins, report.Startup, report.Delay)
+	if err := report.Err(); err != nil || report.Stalls != 0 || report.Refusals != 0 {
+		t.Errorf("expected no violation, stall or refusal, got %v\n%v", err, report)
+	}
+	return report
+}
+
+// response is a finished HTTP exchange.
+type response struct {
+	*http.Response
+	body string
+}
+
+// fetchURL makes a GET request without following redirects.
+func fetchURL(t *testing.T, address string) response {
+	t.Helper()
+	client := http.Client{Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	received, err := client.Get(address)
+	clustertest.Must(t, err)
+	defer received.Body.Close()
+	body, err := io.ReadAll(received.Body)
+	clustertest.Must(t, err)
+	return response{received, string(body)}
+}
+
+func requireStatus(t *testing.T, address string, expected int) response {
+	t.Helper()
+	actual := fetchURL(t, address)
+	if actual.StatusCode != expected {
+		t.Fatalf("GET %s: expected status %d, got %d: %.200s", address, expected, actual.StatusCode, actual.body)
+	}
+	return actual
+}
+
+// listURIs fetches a playlist and returns its URI lines as absolute URLs.
+func listURIs(t *testing.T, playlistURL string) []string {
+	t.Helper()
+	fetched := requireStatus(t, playlistURL, http.StatusOK)
+	var addresses []string
+	for line := range strings.FieldsFuncSeq(fetched.body, func(r rune) bool { return r == '\n' }) {
+		if !strings.HasPrefix(line, "#") {
+			address, err := fetched.Request.URL.Parse(line)
+			clustertest.Must(t, err)
+			addresses = append(addresses, address.String())
+		}
+	}
+	return addresses
+}
+
+// moveURL returns address with the scheme and host of node.
+func moveURL(t *testing.T, address string, node *localcluster.Node) string {
+	t.Helper()
+	parsed, err := url.Parse(address)
+	clustertest.Must(t, err)
+	return node.URL + parsed.RequestURI()
+}

@@ -1,0 +1,162 @@
+package admission
+
+import (
+	"crypto/tls"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// overloadScenario is one behaviour of an audience that is three times too large.
+type overloadScenario struct {
+	name              string
+	options           loadgen.Options
+	switchesToHighest bool
+	isLongOnly        bool
+}
+
+func listOverloadScenarios() []overloadScenario {
+	return []overloadScenario{
+		{name: "HonouringRetryAfter", isLongOnly: true},
+		{name: "RetryingWithoutPause", options: loadgen.Options{IgnoreRetryAfter: true}},
+		{name: "SwitchingToHighest", switchesToHighest: true},
+		{name: "Polling", options: loadgen.Options{PollingFraction: 1}, isLongOnly: true},
+	}
+}
+
+// runOverload plays the scenario and fails the test unless joins were refused and nobody stalled.
+// It calls startMeasurement when the audience has settled, and returns the bits a second that the
+// viewers received from then on.
+func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario, startMeasurement func()) float64 {
+	settlingSeconds, measuredSeconds := selectSize(9, 15), selectSize(6, 25)
+	load := startLoad(t, scenario.options)
+	var startedAt time.Time
+	var startBytes int64
+	for second := 1; second <= settlingSeconds+measuredSeconds; second++ {
+		time.Sleep(time.Second)
+		progress := load.Progress()
+		t.Logf("%2d s: %d playing, utilization %.2f, demand %.0f Mbps, %d refusals, %d stalls", second, progress.Playing,
+			clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"),
+			clustertest.ReadMetric(t, edge, "segrelay_viewer_demand_bits_per_second")/1e6, progress.Refusals, progress.Stalls)
+		if second == settlingSeconds {
+			startedAt, startBytes = time.Now(), load.Progress().Bytes
+			startMeasurement()
+			if scenario.switchesToHighest {
+				load.SwitchToHighest()
+			}
+		}
+	}
+	bitsPerSecond := 8 * float64(load.Progress().Bytes-startBytes) / time.Since(startedAt).Seconds()
+	report := load.Stop()
+	t.Logf("result: %d of %d admitted, %.0f Mbps, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
+		bitsPerSecond/1e6, report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
+	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 || report.Refusals == 0 {
+		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
+	}
+	if scenario.switchesToHighest && report.SwitchesRefused == 0 {
+		t.Error("expected the edge to hold back switches")
+	}
+	return bitsPerSecond
+}
+
+func TestOverloadOfBandwidth(t *testing.T) {
+	runInParallel(t)
+	for _, scenario := range listOverloadScenarios() {
+		t.Run(scenario.name, func(t *testing.T) {
+			if scenario.isLongOnly {
+				requireLongMode(t)
+			}
+			runInParallel(t)
+			scale, viewerCapacity := selectSize(0.1, 1), selectSize(50, 100)
+			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
+			edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
+			scenario.options.URLs = []string{startShapingProxy(t, edge.Listen, linkRate) + "/live/" + streamName + "/master.m3u8"}
+			scenario.options.Viewers = 3 * viewerCapacity
+			requireUsedShare(t, runOverload(t, edge, scenario, func() {})/linkRate)
+		})
+	}
+}
+
+// TestOverloadOfCPU gives the edge a fraction of one core, so that one machine can offer three times its capacity.
+func TestOverloadOfCPU(t *testing.T) {
+	requireLongMode(t)
+	const period = 50 * time.Millisecond
+	for _, protocol := range []struct {
+		name        string
+		runTime     time.Duration
+		viewerCount int
+	}{{"HTTP", period / 10, 3000}, {"HTTPS", period * 2 / 5, 4000}} {
+		for _, scenario := range listOverloadScenarios() {
+			t.Run(protocol.name+"/"+scenario.name, func(t *testing.T) {
+				options := environmentOptions{prepare: func(cluster *localcluster.Cluster) {
+					cluster.GetNode("edge-1").Environment = []string{"GOMAXPROCS=1"}
+				}}
+				if protocol.name == "HTTPS" {
+					certificate := clustertest.WriteCertificate(t)
+					options.configure, scenario.options.TLS = enableTLS(certificate), &tls.Config{RootCAs: certificate.Roots}
+				}
+				edge := startEnvironment(t, options).edges[0]
+				throttleProcess(t, edge, protocol.runTime, period)
+				scenario.options.URLs, scenario.options.Viewers = []string{edge.GetJoinURL(streamName)}, protocol.viewerCount
+				var startedAt time.Time
+				var startSeconds float64
+				runOverload(t, edge, scenario, func() {
+					startedAt, startSeconds = time.Now(), clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")
+				})
+				allowedSeconds := time.Since(startedAt).Seconds() * protocol.runTime.Seconds() / period.Seconds()
+				requireUsedShare(t, (clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")-startSeconds)/allowedSeconds)
+			})
+		}
+	}
+}
+
+func requireUsedShare(t *testing.T, share float64) {
+	t.Logf("result: %.0f%% of the capacity used", 100*share)
+	if share < 0.6 {
+		t.Errorf("expected at least 60%% of the capacity in use, got %.0f%%", 100*share)
+	}
+}
+
+func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
+	edge := startEnvironment(t, environmentOptions{bitrateScale: selectSize(0.02, 1)}).edges[0]
+	load := startPlaying(t, loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: selectSize(500, 3000), JoinRate: 1000})
+	time.Sleep(selectSize(2*time.Second, 10*time.Second))
+	report := requireUndisturbed(t, load)
+	if startup := report.Startup.Quantile(0.99); clustertest.IsLongMode() && startup > time.Second {
+		t.Errorf("expected a startup p99 of at most 1 s, got %v", startup)
+	}
+}
+
+func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
+	runInParallel(t)
+	const maxViewers = 20
+	edge := startEnvironment(t, environmentOptions{
+		bitrateScale: 0.02, configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
+	}).edges[0]
+	joinURL := edge.GetJoinURL(streamName)
+	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
+	load := startPlaying(t, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers})
+
+	retryValues := map[string]bool{}
+	for range 30 {
+		retryValues[requireStatus(t, joinURL, http.StatusServiceUnavailable).Header.Get("Retry-After")] = true
+	}
+	if retryValues[""] || len(retryValues) < 3 {
+		t.Errorf("expected a jittered Retry-After on every refusal, got %v", retryValues)
+	}
+	if count := clustertest.ReadMetric(t, edge, "segrelay_joins_refused_total"); count != 30 {
+		t.Errorf("expected 30 refused joins in the metric, got %g", count)
+	}
+	requireStatus(t, edge.URL+"/healthz", http.StatusServiceUnavailable)
+	requireStatus(t, edge.URL+"/livez", http.StatusOK)
+	requireUndisturbed(t, load)
+
+	waitForMetric(t, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
+	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
+	requireUndisturbed(t, startPlaying(t, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers}))
+}

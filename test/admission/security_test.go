@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"crypto/tls"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+func enableTLS(certificate clustertest.Certificate) func(*config.Cluster) {
+	return func(settings *config.Cluster) {
+		settings.Viewer.TLSCert, settings.Viewer.TLSKey = certificate.CertPath, certificate.KeyPath
+		for index, node := range settings.Nodes {
+			if node.Tier == config.TierEdge {
+				settings.Nodes[index].URL = strings.Replace(node.URL, "http:", "https:", 1)
+			}
+		}
+	}
+}
+
+func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
+	runInParallel(t)
+	secret, secretPath := []byte(strings.Repeat("s3cret", 6)), filepath.Join(t.TempDir(), "jwt.key")
+	clustertest.Must(t, os.WriteFile(secretPath, append(secret, "\r\n"...), 0o600))
+	e := startEnvironment(t, environmentOptions{
+		sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: 1, Edges: 2}, bitrateScale: 0.02,
+		configure: func(settings *config.Cluster) {
+			settings.Streams[0].JWT = &config.JWT{KeyFiles: []config.Path{config.Path(secretPath)}}
+		},
+	})
+	// The nodes tolerate 30 s of clock difference, so this JWT is valid for about 4 s.
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": time.Now().Unix() - 26}).SignedString(secret)
+	clustertest.Must(t, err)
+	joinURL := e.edges[0].GetJoinURL(streamName) + "?token=" + token
+	variantURL := listURIs(t, joinURL)[0]
+	load := startPlaying(t, loadgen.Options{URLs: []string{e.edges[0].URL + "/join/" + streamName + ".m3u8?token=" + token}, Viewers: 10})
+	time.Sleep(5 * time.Second)
+	requireStatus(t, joinURL, http.StatusUnauthorized)
+
+	session := strings.Split(variantURL, "/")[6]
+	forged := strings.Repeat("E", len(session))
+	segmentURL := listURIs(t, variantURL)[0]
+	for _, node := range e.ListNodes() {
+		requireStatus(t, node.GetJoinURL(streamName), http.StatusUnauthorized)
+		for _, address := range []string{moveURL(t, variantURL, node), moveURL(t, segmentURL, node)} {
+			requireStatus(t, address, http.StatusOK)
+			requireStatus(t, strings.Replace(address, session, forged, 1), http.StatusForbidden)
+			requireStatus(t, strings.Replace(address, "/s/"+session, "", 1), http.StatusNotFound)
+		}
+		if text := node.ReadLog() + fetchURL(t, node.AdminURL+"/metrics").body; strings.Contains(text, session) || strings.Contains(text, token) {
+			t.Errorf("the log or the metrics of %s contain a token", node.Name)
+		}
+	}
+	e.edges[0].Kill()
+	time.Sleep(2 * time.Second)
+	if report := requireUndisturbed(t, load); report.Failovers == 0 {
+		t.Error("expected viewers to move to the other edge with their expired JWT")
+	}
+}
+
+func TestCertificateRotatesWithoutDroppingAViewer(t *testing.T) {
+	runInParallel(t)
+	old, renewed := clustertest.WriteCertificate(t), clustertest.WriteCertificate(t)
+	e := startEnvironment(t, environmentOptions{bitrateScale: 0.02, configure: enableTLS(old)})
+	edge := e.edges[0]
+	options := loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: 10, TLS: &tls.Config{RootCAs: old.Roots}}
+	loads := []*loadgen.Load{startPlaying(t, options)}
+	options.HTTP2 = true
+	loads = append(loads, startPlaying(t, options))
+	checkCertificate := func(certificate clustertest.Certificate) error {
+		connection, err := tls.Dial("tcp", edge.Listen, &tls.Config{RootCAs: certificate.Roots})
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	}
+
+	// A certificate with the wrong key is refused, and the old one stays.
+	clustertest.Must(t, e.EditConfig(func(settings *config.Cluster) { settings.Viewer.TLSCert = renewed.CertPath }))
+	clustertest.Must(t, edge.Reload())
+	time.Sleep(time.Second)
+	clustertest.Must(t, checkCertificate(old))
+	if !strings.Contains(edge.ReadLog(), "private key does not match") {
+		t.Error("expected the log to name the mismatch")
+	}
+
+	clustertest.Must(t, e.EditConfig(enableTLS(renewed)))
+	clustertest.Must(t, edge.Reload())
+	clustertest.WaitUntil(t, 10*time.Second, func() error { return checkCertificate(renewed) })
+	options.TLS = &tls.Config{RootCAs: renewed.Roots}
+	loads = append(loads, startPlaying(t, options))
+	time.Sleep(2 * time.Second)
+	for _, load := range loads {
+		if report := requireUndisturbed(t, load); report.Errors != 0 {
+			t.Errorf("expected no failed request, got\n%v", report)
+		}
+	}
+}

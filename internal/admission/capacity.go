@@ -123,12 +123,13 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 	if now.Sub(e.periodStartedAt) >= lowestRatePeriod {
 		e.lowestRates, e.periodStartedAt = [2]float64{e.rate, e.lowestRates[0]}, now
 	}
-	e.lowestRates[0] = min(e.lowestRates[0], e.rate)
 	if e.load < highLoad {
 		// Round trips and the viewers' own links add a load that does not grow with their number.
 		e.rate = max(e.rate, provenShare*provenRate)
+		e.lowestRates = [2]float64{math.Inf(1), math.Inf(1)}
 	} else {
 		// An admission cannot be undone, so a crowd of waiting joins would fill every peak of the noise.
+		e.lowestRates[0] = min(e.lowestRates[0], e.rate)
 		e.rate = min(e.lowestRates[0], e.lowestRates[1])
 	}
 }

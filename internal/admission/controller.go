@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// TickInterval is how often the caller must call Tick while the controller has sessions.
-	TickInterval = 100 * time.Millisecond
+	// TickInterval is how often the caller must call Tick.
+	TickInterval = 125 * time.Millisecond
 	// MaxHeadroom is the headroom of a node that knows of no limit.
 	MaxHeadroom = 100_000
 	// MaxJoinDelay is how long a join may be deferred before the caller refuses it.
@@ -253,6 +253,9 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.viewerCount.Load() == 0 {
+		c.throughput.forget() // The next audience may come through another link.
+	}
 	limits, provenRate := c.limits.Load(), c.throughput.measurePeak(now)
 	c.capacity.update(now, usage, &deliveries, provenRate)
 	c.ramp.update(now, &startups, float64(c.demand.Load()-c.startingDemand.Load()), provenRate, c.viewerCount.Load() == 0)

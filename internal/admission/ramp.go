@@ -12,7 +12,7 @@ const (
 	// provenShare is the part of the proven throughput that joins may fill before the load is measured.
 	provenShare = 0.75
 	// silenceTimeout ends the startup of a session that has nothing in flight and makes no request.
-	silenceTimeout = 400 * time.Millisecond
+	silenceTimeout = 350 * time.Millisecond
 	// maxStartupDurations ends the startup of a session that does not reach the live edge.
 	maxStartupDurations = 4
 	// congestionRetention ends a congestion that no fast startup has ended.

@@ -27,6 +27,9 @@ type throughputMeter struct {
 	peakStartedAt      time.Time
 }
 
+// forget discards the peak. The caller holds Controller.mu.
+func (m *throughputMeter) forget() { m.peak, m.previousPeak = 0, 0 }
+
 // add counts a confirmed transfer. It takes no lock.
 func (m *throughputMeter) add(startedAt, now time.Time, byteCount int64) {
 	origin := m.origin.Load()

@@ -14,6 +14,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -74,13 +75,11 @@ func (n *Node) listSiblings() []admission.EdgeLoad {
 }
 
 func (v *viewerRole) runTicks(ctx context.Context, listSiblings func() []admission.EdgeLoad) {
-	ticker := time.NewTicker(admission.TickInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-tick.After(admission.TickInterval):
 		}
 		stats := v.server.Stats()
 		usage := admission.Usage{BytesSent: stats.BytesSent, BusyTime: stats.BusyTime / time.Duration(stats.WorkerCount)}

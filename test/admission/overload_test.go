@@ -3,6 +3,7 @@ package admission
 import (
 	"crypto/tls"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -30,9 +31,8 @@ func listOverloadScenarios() []overloadScenario {
 }
 
 // runOverload plays the scenario and fails the test unless joins were refused and nobody stalled.
-// It calls startMeasurement when the audience has settled, and returns the bits a second that the
-// viewers received from then on.
-func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario, startMeasurement func()) float64 {
+// It returns the bits a second that the viewers received after the audience had settled.
+func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario) float64 {
 	settlingSeconds, measuredSeconds := selectSize(9, 15), selectSize(6, 25)
 	load := startLoad(t, scenario.options)
 	var startedAt time.Time
@@ -45,7 +45,6 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 			clustertest.ReadMetric(t, edge, "segrelay_viewer_demand_bits_per_second")/1e6, progress.Refusals, progress.Stalls)
 		if second == settlingSeconds {
 			startedAt, startBytes = time.Now(), load.Progress().Bytes
-			startMeasurement()
 			if scenario.switchesToHighest {
 				load.SwitchToHighest()
 			}
@@ -53,18 +52,22 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 	}
 	bitsPerSecond := 8 * float64(load.Progress().Bytes-startBytes) / time.Since(startedAt).Seconds()
 	report := load.Stop()
-	t.Logf("result: %d of %d admitted, %.0f Mbps, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
-		bitsPerSecond/1e6, report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
+	requireOnlyJoinsRefused(t, report, scenario)
+	return bitsPerSecond
+}
+
+func requireOnlyJoinsRefused(t *testing.T, report *loadgen.Report, scenario overloadScenario) {
+	t.Logf("result: %d of %d admitted, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
+		report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
 	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 || report.Refusals == 0 {
 		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
 	}
 	if scenario.switchesToHighest && report.SwitchesRefused == 0 {
 		t.Error("expected the edge to hold back switches")
 	}
-	return bitsPerSecond
 }
 
-func TestOverloadOfBandwidth(t *testing.T) {
+func TestOverloadOfProxyBandwidth(t *testing.T) {
 	runInParallel(t)
 	for _, scenario := range listOverloadScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -77,7 +80,7 @@ func TestOverloadOfBandwidth(t *testing.T) {
 			edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
 			scenario.options.URLs = []string{startShapingProxy(t, edge.Listen, linkRate) + "/live/" + streamName + "/master.m3u8"}
 			scenario.options.Viewers = 3 * viewerCapacity
-			requireUsedShare(t, runOverload(t, edge, scenario, func() {})/linkRate)
+			requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
 		})
 	}
 }
@@ -87,32 +90,42 @@ func TestOverloadOfCPU(t *testing.T) {
 	requireLongMode(t)
 	const period = 50 * time.Millisecond
 	for _, protocol := range []struct {
-		name        string
-		runTime     time.Duration
-		viewerCount int
-	}{{"HTTP", period / 10, 3000}, {"HTTPS", period * 2 / 5, 4000}} {
+		name      string
+		coreShare float64
+	}{{"HTTP", 0.2}, {"HTTPS", 0.4}} {
 		for _, scenario := range listOverloadScenarios() {
 			t.Run(protocol.name+"/"+scenario.name, func(t *testing.T) {
 				options := environmentOptions{prepare: func(cluster *localcluster.Cluster) {
-					cluster.GetNode("edge-1").Environment = []string{"GOMAXPROCS=1"}
+					cluster.GetNode("edge-1").Environment = append(os.Environ(), "GOMAXPROCS=1")
 				}}
 				if protocol.name == "HTTPS" {
 					certificate := clustertest.WriteCertificate(t)
 					options.configure, scenario.options.TLS = enableTLS(certificate), &tls.Config{RootCAs: certificate.Roots}
 				}
 				edge := startEnvironment(t, options).edges[0]
-				throttleProcess(t, edge, protocol.runTime, period)
-				scenario.options.URLs, scenario.options.Viewers = []string{edge.GetJoinURL(streamName)}, protocol.viewerCount
-				var startedAt time.Time
-				var startSeconds float64
-				runOverload(t, edge, scenario, func() {
-					startedAt, startSeconds = time.Now(), clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")
-				})
-				allowedSeconds := time.Since(startedAt).Seconds() * protocol.runTime.Seconds() / period.Seconds()
-				requireUsedShare(t, (clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")-startSeconds)/allowedSeconds)
+				scenario.options.URLs = []string{edge.GetJoinURL(streamName)}
+				viewerCapacity := protocol.coreShare / measureCoresPerViewer(t, edge, scenario.options)
+				t.Logf("result: capacity of %.0f viewers", viewerCapacity)
+				throttleProcess(t, edge, time.Duration(protocol.coreShare*float64(period)), period)
+				scenario.options.Viewers = int(3 * viewerCapacity)
+				requireUsedShare(t, runOverload(t, edge, scenario)/referenceBitsPerSecond/viewerCapacity)
 			})
 		}
 	}
+}
+
+// measureCoresPerViewer returns the edge's CPU time per second and viewer, and leaves the edge empty.
+func measureCoresPerViewer(t *testing.T, edge *localcluster.Node, options loadgen.Options) float64 {
+	const duration = 4 * time.Second
+	options.Viewers = 500
+	load := startPlaying(t, options)
+	time.Sleep(time.Second)
+	startSeconds := clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")
+	time.Sleep(duration)
+	cpuSeconds := clustertest.ReadMetric(t, edge, "process_cpu_seconds_total") - startSeconds
+	load.Stop()
+	waitForMetric(t, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
+	return cpuSeconds / duration.Seconds() / float64(options.Viewers)
 }
 
 func requireUsedShare(t *testing.T, share float64) {

@@ -28,6 +28,13 @@ func (t *timeline) observe(msn uint64, clock time.Duration) {
 	}
 }
 
+func (t *timeline) getNewest() uint64 {
+	if len(*t) == 0 {
+		return 0
+	}
+	return (*t)[len(*t)-1].msn
+}
+
 // advance forgets everything below nextMSN and returns how long ago nextMSN was first announced, or -1.
 func (t *timeline) advance(nextMSN uint64, clock time.Duration) time.Duration {
 	*t = slices.DeleteFunc(*t, func(entry timelineEntry) bool { return entry.msn < nextMSN })
@@ -50,9 +57,12 @@ type progress struct {
 // lag is the worst state among the followed renditions.
 type lag struct {
 	// holders are the fallbacks that hold a segment which the parent should have delivered by now.
-	holders   []*parent
-	isBehind  bool
-	isStalled bool
+	holders []*parent
+	// isBehind is true if a segment has been available for behindTimeout.
+	isBehind bool
+	// isCatchingUp is true if more than one segment of a rendition is available.
+	isCatchingUp bool
+	isStalled    bool
 }
 
 // measureLag compares the node's heads with the announcements.
@@ -94,6 +104,7 @@ func (p *Policy) measureLag(heads map[Key]Head) lag {
 			}
 		}
 		result.isBehind = result.isBehind || head.NextMSN > 0 && heldAge > behindTimeout
+		result.isCatchingUp = result.isCatchingUp || head.NextMSN > 0 && state.heldByAny.getNewest() > head.NextMSN
 		result.isStalled = result.isStalled || !head.Ended && p.clock-state.advancedAt > max(head.TargetDuration, time.Second)*3/2
 	}
 	if p.clock-p.lateAt > timelyDuration {

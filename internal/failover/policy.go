@@ -22,6 +22,7 @@ type Policy struct {
 
 	progress   map[Key]*progress
 	lagBackoff int
+	isIsolated bool
 	isCorrupt  bool // the current parent sent a wrong segment since the last Update
 
 	probeIndex    int
@@ -90,7 +91,10 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 			decision.Healthy = append(decision.Healthy, watched.name)
 		}
 	}
-	decision.Isolated = p.clock-p.healthyAt > isolationTimeout || measured.isBehind
+	// Isolation ends only when the node has a healthy parent and has caught up with it.
+	p.isIsolated = p.clock-p.healthyAt > isolationTimeout || measured.isBehind ||
+		p.isIsolated && (len(decision.Healthy) == 0 || measured.isCatchingUp)
+	decision.Isolated = p.isIsolated
 	return decision
 }
 

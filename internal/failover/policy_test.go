@@ -190,3 +190,23 @@ func TestNodeWithoutAnyParentIsIsolatedUntilOneReturns(t *testing.T) {
 	}
 	h.expectSwitches(Switch{"a", "d", ReasonConnection})
 }
+
+func TestIsolationLastsUntilTheNodeHasCaughtUp(t *testing.T) {
+	h := startHarness(t)
+	for _, parent := range h.parents {
+		parent.last = 15
+	}
+	h.run(3 * time.Second)
+	for _, isBroken := range []bool{true, false} {
+		for _, parent := range h.parents {
+			parent.isBroken = isBroken
+		}
+		if h.run(500 * time.Millisecond); !h.decision.Isolated {
+			t.Fatalf("isolation ended five segments behind; connections broken: %v", isBroken)
+		}
+	}
+	h.nextMSN = 16
+	if h.run(UpdateInterval); h.decision.Isolated {
+		t.Fatal("still isolated")
+	}
+}

@@ -65,6 +65,9 @@ func (r *rendition) getHead() failover.Head {
 	}
 }
 
+// isCaughtUp reports whether the node holds the newest segment that a healthy watch holds.
+func (r *rendition) isCaughtUp() bool { return !r.isOffered || r.getHead().NextMSN > r.offer.Last }
+
 // updateStreams merges the healthy watches' catalogs, and starts and stops following.
 func (u *Upstream) updateStreams(now time.Time) {
 	isAnyParentReady := false
@@ -177,7 +180,7 @@ func (u *Upstream) updateOffer(followed *rendition) {
 // isCaughtUp reports whether the node holds everything that its healthy watches hold.
 func (u *Upstream) isCaughtUp() bool {
 	for followed := range u.iterateRenditions() {
-		if followed.isOffered && followed.getHead().NextMSN <= followed.offer.Last {
+		if !followed.isCaughtUp() {
 			return false
 		}
 	}

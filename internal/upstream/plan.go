@@ -13,6 +13,9 @@ import (
 const (
 	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
 	backfillTimeout = 500 * time.Millisecond
+	// liveEdgeTimeout is how long it waits for the newest segment that any watch holds, so that a restarted
+	// node does not list less than before. It covers a failover from a parent that lags.
+	liveEdgeTimeout = 2 * time.Second
 	// maxBackfillFetches bounds the node's fetches that nobody is waiting for.
 	maxBackfillFetches = 4
 	// maxForwardFetches is the number of consecutive segments that a rendition which is behind fetches at once.
@@ -23,22 +26,21 @@ const (
 func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 	maps.DeleteFunc(u.failures, func(_ fetchKey, failed failure) bool { return now.Sub(failed.retryAt) > failureRetention })
 	var backfill []backfillCandidate
-	isLiveEdgeHeld := true
+	isLiveEdgeInFlight := false
 	for followed := range u.iterateRenditions() {
 		u.updateOffer(followed)
-		u.planLiveEdge(ctx, followed, now)
+		isLiveEdgeInFlight = u.planLiveEdge(ctx, followed, now) || isLiveEdgeInFlight
 		if followed.held == nil {
 			continue
 		}
-		isLiveEdgeHeld = isLiveEdgeHeld && (!followed.isOffered || followed.getHead().NextMSN > followed.offer.Last)
-		missing := u.findMissing(followed)
-		if len(missing) == 0 || now.Sub(followed.heldAt) >= backfillTimeout {
+		missing, age := u.findMissing(followed), now.Sub(followed.heldAt)
+		if followed.isCaughtUp() && (len(missing) == 0 || age >= backfillTimeout) || age >= liveEdgeTimeout {
 			followed.held.StartListing()
 		}
 		backfill = append(backfill, missing...)
 	}
 	u.planRequested(ctx, now)
-	if !isLiveEdgeHeld {
+	if isLiveEdgeInFlight {
 		return
 	}
 	slices.SortFunc(backfill, func(a, b backfillCandidate) int { return cmp.Compare(a.distance, b.distance) })
@@ -56,10 +58,11 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 }
 
 // planLiveEdge keeps a blocking fetch open for the segment after the head. A rendition that is cold, or
-// that cannot get that segment from any watch, starts again near the parent's head.
-func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now time.Time) {
+// that cannot get that segment from any watch, starts again near the parent's head. It reports whether
+// the parent holds something newer than the rendition.
+func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now time.Time) bool {
 	if !slices.Contains(u.decision.Healthy, u.decision.Parent) {
-		return
+		return false
 	}
 	atParent, isAtParent := u.getRange(u.decision.Parent, followed)
 	next := followed.getHead().NextMSN
@@ -84,6 +87,7 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 			u.startFetch(ctx, followed, msn, purposeLive, now)
 		}
 	}
+	return isAtParent && atParent.Last >= next
 }
 
 // planRequested starts the fetches that requests wait for. A request stays until its segment is held,

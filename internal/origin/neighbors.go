@@ -71,14 +71,11 @@ func (o *Origin) surveyNeighbors(ctx context.Context, timeout time.Duration, ask
 	var group sync.WaitGroup
 	for _, asked := range neighbors {
 		group.Go(func() {
-			err := ask(ctx, asked)
-			o.update(func(replica *policy.Replica, _ time.Time) {
-				if err != nil {
-					unreachable = append(unreachable, asked.Name)
-				} else {
-					replica.MarkNeighborReached()
-				}
-			})
+			if ask(ctx, asked) != nil {
+				o.mu.Lock()
+				defer o.mu.Unlock()
+				unreachable = append(unreachable, asked.Name)
+			}
 		})
 	}
 	group.Wait()
@@ -146,10 +143,7 @@ func (o *Origin) watchPeer(watched *neighbor) {
 		}
 		isFailing = false
 		if update.IsComplete {
-			o.update(func(replica *policy.Replica, _ time.Time) {
-				replica.MarkNeighborReached()
-				replica.ForgetPeerInventories(watched.Name)
-			})
+			o.update(func(replica *policy.Replica, _ time.Time) { replica.ForgetPeerInventories(watched.Name) })
 		}
 		o.observeInventories(watched, update.Streams, policy.RepairDelay)
 	}

@@ -80,12 +80,9 @@ func (o *originProcess) tick() {
 }
 
 // surveyNeighbors asks every shield for its inventory, runs askPeer, and calls finish after the last result.
-func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(timeout time.Duration, done func(isReached bool)), finish func()) {
+func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(timeout time.Duration, done func()), finish func()) {
 	remaining := 1 + len(o.cluster.shieldHosts)
-	done := func(isReached bool) {
-		if isReached {
-			o.replica.MarkNeighborReached()
-		}
+	done := func() {
 		if remaining--; remaining == 0 {
 			finish()
 		}
@@ -108,19 +105,19 @@ func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(time
 					o.replica.ObserveInventory(policy.Neighbor{Name: shield.name}, streamName, *inventory, 0, o.now())
 				})
 			}
-			done(inventory != nil)
+			done()
 		})
 	}
 }
 
-func (o *originProcess) askPeerInventory(timeout time.Duration, done func(isReached bool)) {
+func (o *originProcess) askPeerInventory(timeout time.Duration, done func()) {
 	call(o.process, o.peer, timeout, func(reply func(*replication.InventoryUpdate)) {
 		o.cluster.origins[o.peer].serveInventories(replication.InventoryUpdate{}, reply)
 	}, func(update *replication.InventoryUpdate) {
 		if update != nil {
 			o.observePeer(update.Streams[streamName], 0)
 		}
-		done(update != nil)
+		done()
 	})
 }
 
@@ -144,7 +141,6 @@ func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
 			o.runAfter(policy.RetryDelay, func() { o.watchPeer(replication.InventoryUpdate{}) })
 			return
 		}
-		o.replica.MarkNeighborReached()
 		if inventory, hasChanged := update.Streams[streamName]; hasChanged {
 			o.observePeer(inventory, policy.RepairDelay)
 		}
@@ -209,7 +205,7 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 		return
 	}
 	var peerResponses []policy.ClaimResponse
-	askConsent := func(timeout time.Duration, done func(bool)) {
+	askConsent := func(timeout time.Duration, done func()) {
 		call(o.process, o.peer, timeout, func(reply func(*policy.ClaimResponse)) {
 			o.cluster.origins[o.peer].serveConsent(claim, reply)
 		}, func(consent *policy.ClaimResponse) {
@@ -217,7 +213,7 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 				o.observePeer(consent.Inventory, 0)
 				peerResponses = append(peerResponses, *consent)
 			}
-			done(consent != nil)
+			done()
 		})
 	}
 	o.surveyNeighbors(policy.ClaimSurveyTimeout, askConsent, func() {
@@ -229,6 +225,12 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 		o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
 			o.waiters.waitUntil(o.process, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
 				o.update(func() { response = o.replica.BuildGrant(streamName, claim, o.now()) })
+				if o.cluster.plantedFault == plantStaleHeads {
+					for name, head := range response.Heads {
+						head.MSN -= 2
+						response.Heads[name] = head
+					}
+				}
 				reply(&response)
 			})
 		})

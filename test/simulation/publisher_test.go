@@ -100,8 +100,15 @@ func (p *publisherProcess) sealSegments(grant policy.Grant) {
 	if isFirst := grant.Heads[renditionNames[0]].Epoch != grant.Epoch; !isFirst && p.cluster.plantedFault == plantMinimumsIgnored {
 		grant.MinimumMSN, grant.MinimumDiscontinuitySequence = 0, 0
 	}
-	if p.cluster.plantedFault == plantNoDiscontinuity {
+	switch p.cluster.plantedFault {
+	case plantNoDiscontinuity:
 		grant.MinimumDiscontinuitySequence = 0
+	case plantStaleHeads:
+		grant.MinimumMSN = 1000
+	case plantReusedMSN:
+		msn = max(msn, 1) - 1
+	case plantSkippedMSN:
+		grant.MinimumMSN += 2 * listedSegments
 	}
 	if p.elapsed < faultsEnd && p.random.IntN(20) == 0 {
 		discontinuitySequence++ // The encoder restarted.

@@ -66,7 +66,11 @@ func (s *shieldProcess) watchOrigin(origin *host, reportedAt time.Duration) {
 			observation = failover.Observation{Connected: true, ActivityCount: s.eventCount, Announcement: *announcement}
 		}
 		s.watches[origin.name] = observation
-		s.runAfter(peer.HeartbeatInterval, func() { s.watchOrigin(origin, reportedAt) })
+		interval := peer.HeartbeatInterval
+		if s.cluster.plantedFault == plantRareHeartbeats {
+			interval = s.drawDuration(0, 2*failover.SilenceTimeout)
+		}
+		s.runAfter(interval, func() { s.watchOrigin(origin, reportedAt) })
 	})
 }
 
@@ -88,6 +92,9 @@ func (s *shieldProcess) update() {
 		if change.Reason.IsFailure() {
 			s.cluster.checkFailover(s, change)
 			clear(s.fetches)
+			if s.cluster.plantedFault == plantCacheReset {
+				s.store = newStore()
+			}
 		}
 	}
 	for _, name := range renditionNames {
@@ -103,6 +110,9 @@ func (s *shieldProcess) planFetch(renditionName string, position failover.Head) 
 	fetch, isSkip := &shieldFetch{s.decision.Parent, position.NextMSN}, position.NextMSN < offered.First
 	if isSkip {
 		fetch.msn = offered.Last
+		if s.cluster.plantedFault == plantCacheReset {
+			fetch.msn = offered.First
+		}
 	}
 	if running := s.fetches[renditionName]; running != nil && (!isSkip || running.msn >= offered.First) {
 		return

@@ -32,6 +32,11 @@ const (
 	plantMinimumsIgnored  plantedFault = "a writer ignores rising minimums"
 	plantNoDiscontinuity  plantedFault = "a new writer starts no discontinuity"
 	plantNoFallback       plantedFault = "a shield has no fallback"
+	plantStaleHeads       plantedFault = "a grant returns old heads"
+	plantReusedMSN        plantedFault = "a writer uses an MSN twice"
+	plantSkippedMSN       plantedFault = "a new writer skips MSNs"
+	plantRareHeartbeats   plantedFault = "an origin sends too few heartbeats"
+	plantCacheReset       plantedFault = "a shield starts its playlist again after a failover"
 )
 
 // TestMain trades memory for speed: a run allocates much and keeps little.
@@ -94,6 +99,11 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantMinimumsIgnored:  invariantConvergence,
 		plantNoDiscontinuity:  invariantDiscontinuity,
 		plantNoFallback:       invariantFreshness,
+		plantStaleHeads:       invariantSavedIsFinal,
+		plantReusedMSN:        invariantWriteOnce,
+		plantSkippedMSN:       invariantNoFork,
+		plantRareHeartbeats:   invariantNoFailover,
+		plantCacheReset:       invariantAppendOnly,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()

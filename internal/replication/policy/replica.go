@@ -48,10 +48,9 @@ type Replica struct {
 	// fetchCounts holds the number of repairs in flight from each neighbor.
 	fetchCounts map[string]int
 
-	version            uint64
-	isRecovered        bool
-	hasReachedNeighbor bool
-	tickedAt           time.Time
+	version     uint64
+	isRecovered bool
+	tickedAt    time.Time
 }
 
 type replicaStream struct {
@@ -63,7 +62,8 @@ type replicaStream struct {
 	activeAt       time.Time
 	targetDuration time.Duration
 	version        uint64
-	hasUpload      bool
+	// isConfirmed is true once a writer or a neighbor has shown this process a record of the stream.
+	isConfirmed bool
 }
 
 type replicaRendition struct {
@@ -144,7 +144,7 @@ func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Seg
 	case rendition != nil && rendition.segments.supersedes(describeSegment(uploaded)):
 		response.Outcome = OutcomeObsolete
 	default:
-		stream.hasUpload = true
+		stream.isConfirmed = true
 		response.Outcome = r.storeSegment(uploaded, now)
 	}
 	return response

@@ -81,7 +81,7 @@ func (r *Replica) BuildGrant(streamName string, claim Claim, now time.Time) Clai
 		return response
 	}
 	stream := r.streams[streamName]
-	response.IsUnconfirmed = !r.hasReachedNeighbor && !stream.hasUpload
+	response.IsUnconfirmed = !stream.isConfirmed
 	response.Heads = map[string]segment.Record{}
 	for name, rendition := range stream.renditions {
 		if newest := rendition.segments.getNewest(); newest != nil {

@@ -46,14 +46,9 @@ type pendingRepair struct {
 	isFetching bool
 }
 
-// MarkNeighborReached records that a neighbor answered, even if it holds no stream.
-func (r *Replica) MarkNeighborReached() { r.hasReachedNeighbor = true }
-
 // ObservePosition records that some node holds a record of epoch at position.
 func (r *Replica) ObservePosition(streamName string, epoch segment.Epoch, position Position, now time.Time) {
-	if stream := r.ensureStream(streamName, now); stream != nil {
-		r.mergeProgress(streamName, stream, Progress{Epoch: epoch, Current: &position}, now)
-	}
+	r.ObserveInventory(Neighbor{}, streamName, Inventory{Progress: Progress{Epoch: epoch, Current: &position}}, 0, now)
 }
 
 // ObserveInventory merges a neighbor's progress, and schedules a repair at now+delay for each of its
@@ -64,6 +59,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 		return
 	}
 	r.mergeProgress(streamName, stream, inventory.Progress, now)
+	stream.isConfirmed = stream.isConfirmed || inventory.Current != nil || inventory.Earlier != nil
 	if neighbor.IsOrigin && inventory.Renditions != nil {
 		stream.peerInventories[neighbor.Name] = inventory
 	}

@@ -141,7 +141,7 @@ func (w *Writer) StartClaim(originName string, now time.Time) (Claim, bool) {
 	}
 	if w.proposal.Counter == 0 || w.proposal.Compare(w.progress.Epoch) < 0 {
 		// The clock only orders epochs whose origins could not see each other. A wrong clock costs a retry.
-		w.proposal = segment.Epoch{Counter: max(w.progress.Epoch.Counter+1, getUnixSeconds(now)), Publisher: w.options.Publisher}
+		w.proposal = segment.Epoch{Counter: max(w.progress.Epoch.Counter+1, uint64(max(now.UnixMilli(), 0))), Publisher: w.options.Publisher}
 	}
 	origin.isClaiming = true
 	isContested := !isForced && slices.ContainsFunc(w.origins, func(other *originView) bool {
@@ -191,7 +191,7 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = epoch, true, time.Time{}, ""
 	w.sealed, w.minimums = Position{}, Position{}
 	if w.progress.Earlier == nil || !isConfirmed {
-		w.minimums.MSN = getUnixSeconds(now)
+		w.minimums.MSN = uint64(max(now.Unix(), 0))
 	}
 	if w.progress.Earlier != nil {
 		w.sealed = *w.progress.Earlier
@@ -230,5 +230,3 @@ func (w *Writer) getOrigin(name string) *originView {
 	}
 	panic("policy: origin " + name + " was not added")
 }
-
-func getUnixSeconds(now time.Time) uint64 { return uint64(max(now.Unix(), 1)) }

@@ -41,7 +41,7 @@ func createBroadcast(t *testing.T, shieldCount int) *broadcast {
 func startBroadcast(t *testing.T, shieldCount int) *broadcast {
 	b := createBroadcast(t, shieldCount)
 	b.start()
-	b.recordSaved(b.origin1, WindowLength)
+	b.recordSaved(b.origin1)
 	return b
 }
 
@@ -100,9 +100,9 @@ func (b *broadcast) waitForPublished(segmentCount uint64) (publishedMSN uint64) 
 	return publishedMSN
 }
 
-// recordSaved records from node until a segment published after the call is saved, and each rendition
-// has minSegmentCount recorded segments.
-func (b *broadcast) recordSaved(node *localcluster.Node, minSegmentCount int) {
+// recordSaved records from node until a segment published after the call is saved, and the whole window
+// that ends at each rendition's saved MSN is recorded.
+func (b *broadcast) recordSaved(node *localcluster.Node) {
 	b.t.Helper()
 	targetMSN := b.waitForPublished(1)
 	clustertest.WaitUntil(b.t, waitTimeout, func() error {
@@ -110,8 +110,8 @@ func (b *broadcast) recordSaved(node *localcluster.Node, minSegmentCount int) {
 			return err
 		}
 		for name, rendition := range b.recording.Renditions {
-			if rendition.SavedMSN < targetMSN || len(rendition.Segments) < minSegmentCount {
-				return fmt.Errorf("%s: saved MSN %d and %d segments, expected %d and %d", name, rendition.SavedMSN, len(rendition.Segments), targetMSN, minSegmentCount)
+			if _, hasWindow := rendition.Segments[rendition.SavedMSN+1-WindowLength]; !hasWindow || rendition.SavedMSN < targetMSN {
+				return fmt.Errorf("%s: saved MSN is %d with %d recorded segments, expected %d with a whole window", name, rendition.SavedMSN, len(rendition.Segments), targetMSN)
 			}
 		}
 		return nil

@@ -21,7 +21,7 @@ func TestFullDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
 	b.waitForMetric(b.origin2, "segrelay_origin_disk_failing", isPositive)
 
 	setFileSizeLimit(t, b.origin2.Process, unix.RLIM_INFINITY)
-	b.recordSaved(b.origin1, WindowLength)
+	b.recordSaved(b.origin1)
 	b.waitForMetric(b.origin2, "segrelay_origin_disk_failing", isZero)
 	b.stopPublisher()
 	b.verifyDiskAlone(b.origin2)
@@ -31,7 +31,7 @@ func TestFullSpoolDiskDelaysNothing(t *testing.T) {
 	b := startBroadcast(t, 0)
 	setFileSizeLimit(t, b.publisher.Process, 0)
 	b.watchWithoutStall(b.origin1, func() { b.waitForPublished(4) })
-	b.recordSaved(b.origin1, WindowLength)
+	b.recordSaved(b.origin1)
 }
 
 // strace delays every fsync of origin-2 by fsyncDelay, which is longer than a player's buffer.

@@ -67,7 +67,7 @@ func TestPausedPublisherIsFencedAndBecomesStandby(t *testing.T) {
 	clustertest.Must(t, paused.Resume())
 	b.waitForRole(paused, "standby")
 	b.publisher = standby
-	b.recordSaved(b.origin2, WindowLength)
+	b.recordSaved(b.origin2)
 	b.waitForDiscontinuities(before, 1)
 }
 

@@ -96,12 +96,15 @@ func (c *cluster) checkGrant(p *publisherProcess, grant policy.Grant) {
 }
 
 func (c *cluster) checkUpload(o *originProcess, uploaded *segment.Segment, response policy.UploadResponse, sender *publisherProcess) {
-	if response.Outcome != policy.OutcomeStored {
+	if response.Outcome == policy.OutcomeFenced || response.Outcome == policy.OutcomeUnavailable {
 		return
 	}
 	// A restarted publisher without a grant uploads in the epoch of its spool.
 	if sender.grantedEpoch.Compare(c.storedEpochs[o]) < 0 && uploaded.Epoch.Compare(c.storedEpochs[o]) < 0 && sender.grantedEpoch.Counter != 0 {
-		c.reportViolation(invariantFence, "%s stored %s after a record of epoch %s", o.host.name, describeSegment(uploaded), c.storedEpochs[o])
+		c.reportViolation(invariantFence, "%s did not fence %s after a record of epoch %s", o.host.name, describeSegment(uploaded), c.storedEpochs[o])
+	}
+	if response.Outcome != policy.OutcomeStored {
+		return
 	}
 	if uploaded.Epoch.Compare(c.storedEpochs[o]) > 0 {
 		c.storedEpochs[o] = uploaded.Epoch

@@ -1,0 +1,53 @@
+# Saved status comes from inventories, and fsync is off the delivery path
+
+## Problem
+
+Two requirements conflict. A segment is saved when two origins have fsynced it, and the publisher must say so
+truthfully. And a full or slow disk on one origin must not delay the show. Half of the shields are that origin's
+children, and to them a parent that waits for its disk looks healthy.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fsync, then insert into the cache, then acknowledge | The first design. Not built: a disk that takes 10 s per fsync delays the children until their lag timeout (0.7 s), and the upload queue stalls behind each acknowledgement. |
+| Insert at once, acknowledge after the fsync | Not built. Delivery is safe, but the queue either stalls or needs out-of-order uploads. An acknowledgement is also a statement about the past: it stays true in the publisher after the disk is gone. Uploading the window again when the origin's incarnation changes repairs that, but sends 90 MB that the origin has usually just copied from its peer. |
+| Insert and answer at once; report durability in an inventory | Chosen. |
+
+The publisher long-polls each origin's inventory (MSN, epoch, file name, durable). Both the upload queue and
+`saved_msn` are functions of the spool and the inventories, so there is no retry state to get wrong. The same
+mechanism covers a lost disk, an origin that copied from its peer, and the part of the window that an earlier
+writer published and this one never had.
+
+The price is that a segment can be listed and then lost in a power cut. It was never reported as saved, the spool
+has it, and recovery copies it back from any shield that fetched it.
+
+## Numbers
+
+With every fsync of one origin delayed by 30 s (strace injection), the worst delivery delay of ten viewers on that
+origin was 152 ms. With every write failing it was 134 ms, and with every write of the publisher failing 91 ms.
+All three are single runs at a twentieth of the reference bitrate on a machine with a load average near 40, so they
+show only that the disk is off the path.
+
+BENCHMARK
+
+## Details that were not obvious
+
+- A file that is loaded at the start is not durable. The previous process may have died between `write` and
+  `fsync`, and the page cache makes the file look fine. The store fsyncs every loaded file before it counts.
+- After a failed fsync the file is deleted and written again, because the kernel may have dropped the dirty pages.
+- Files need no temporary name. The frame's digest exposes a torn file, which saves a rename per segment.
+- The format's version is a directory name. A version file would turn a damaged disk into a refusal to start,
+  and could not be written on a full one.
+- The spool waits for its fsync before uploading, but only until the disk has been busy for 200 ms. A timeout per
+  segment would have added 200 ms to every segment for as long as the disk is slow.
+- While an origin is unreachable its last inventory is not used. Otherwise a segment that was durable there
+  before a disk loss, and on the other origin afterwards, would count as being on two.
+- With a hung disk, the list of files to delete grew without bound although none had been written. Only files
+  whose write has begun are queued for deletion now.
+
+## A wrong test
+
+`TestSavedSegmentsSurviveCrashOfBothOrigins` failed several times in 25 runs on a loaded machine, with 105 or 111
+of 120 segments verified and no error. Nothing was lost: the setup killed the origins during the encoder's first
+burst, before 30 segments were saved. The setup now waits for a whole saved window. The assertion is unchanged.

@@ -1,0 +1,39 @@
+# Simulating epochs, recovery and failover
+
+## Problem
+
+The dangerous cases need three or four coincidences within a few hundred milliseconds. A test with real processes
+takes 5 to 15 s for one schedule and cannot repeat it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The real servers under `testing/synctest` with in-memory pipes | Not built. It covers more code, but goroutine scheduling is not seeded, so a failing seed would not replay. |
+| An event queue that drives the policies directly | Chosen. A schedule of 50 virtual seconds costs about 50 ms of CPU and replays exactly, which a test asserts. |
+
+The cost is that the code between the policies exists twice, in the product and as a model, and the encoder's
+numbering and the shields' fetching are simplified. To keep that small, every decision was moved into
+`replication/policy`. `test/durability` covers the real wiring.
+
+Five scenarios take turns. The two narrow ones (one origin fails; the writer fails) enable strict checks: no
+takeover, no fork, no skipped number, bounded delay. With only the random scenarios, these could not be asserted,
+and the one product bug below would have passed as a legitimate takeover. Clocks differ by up to two hours.
+
+## Findings
+
+- **Product.** An origin cut off in one direction deposed a healthy writer. See [epochs](epochs.md).
+- **The check "a saved segment stays fetchable" was wrong twice.** It measured the window from the origin's head.
+  An origin that resumes after a long pause has its head at a hole, far below what it holds, and rightly evicts
+  segments that have left the window. Measuring from the newest held record then failed after a fork, where that
+  record is below the head. The window now ends at the higher of the two. The planted fault for this check is
+  still detected.
+- **Planted faults hid behind each other.** Ignoring the rising minimums was first detected at seed 448, and a
+  missing discontinuity at seed 268, mostly because the run stopped at another invariant's violation or a random
+  encoder restart repaired the damage. With the other invariants muted, and no restarts after the faults end,
+  both are detected within 40 seeds.
+- **A fix masked a planted fault.** After contested claims were added, an origin that ignores the tier below passed
+  500 schedules. No scenario separated the standby and one origin from the writer and the other origin while the
+  shields saw both. One does now, and it detects the fault within 20 seeds.
+
+LONGRUN

@@ -28,7 +28,7 @@ second and the random ID decided, so it is milliseconds now.
 Check locally, then ask for the peer's consent and the tier below in parallel, then adopt locally. Adopting first
 would fence a healthy writer whenever the peer refuses. Asking in parallel keeps a hung origin's cost at one timeout
 of 600 ms. Measured with real processes and 1 s segments, from the publisher's crash to the standby's first listed
-segment: 1.83 and 1.98 s with the second origin healthy or dead, 2.63 s with it hung.
+segment, in four runs: 1.74 to 2.04 s with the second origin healthy or dead, 2.49 to 2.70 s with it hung.
 
 A recovering origin consents without a vote. Treating it as unreachable leaves a window in which it finishes its
 recovery with the old epoch and accepts the old writer. Making the claim wait lets a slow disk block a takeover.
@@ -37,7 +37,7 @@ recovery with the old epoch and accepts the old writer. Making the claim wait le
 
 The first rule was: grant if the peer consents, or if it is unreachable and no shield sees the writer. About 6% of
 the schedules with one failing origin broke it. An origin that can receive but not send gets the standby's claim,
-hears from no neighbor, and adopts the epoch. Its grant never arrives, but when the link heals, its higher epoch
+hears from no neighbor, and adopts the epoch. Its answer cannot leave, but when the link heals, its higher epoch
 fences the writer. One failure had cost a discontinuity.
 
 Refusing whenever no neighbor answers would stop a cluster of two origins and no shields from surviving the loss of

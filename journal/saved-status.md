@@ -24,12 +24,20 @@ has it, and recovery copies it back from any shield that fetched it.
 
 ## Numbers
 
-With every fsync of one origin delayed by 30 s (strace injection), the worst delivery delay of ten viewers on that
-origin was 152 ms. With every write failing it was 134 ms, and with every write of the publisher failing 91 ms.
-All three are single runs at a twentieth of the reference bitrate on a machine with a load average near 40, so they
-show only that the disk is off the path.
+Worst delivery delay of ten viewers on the affected origin, in four runs at a twentieth of the reference bitrate.
+The machine's load average was 30 to 70 on 32 cores, so the figures show only that the disk is off the path.
 
-BENCHMARK
+| Fault | Worst delay of each run (ms) |
+|---|---|
+| Every fsync of the origin takes 10 s or more (strace injection) | 152, 144, 285, 191 |
+| Every write of the origin fails | 134, 47, 121, 53 |
+| Every write of the publisher fails | 91, 89, 177, 38 |
+
+`BenchmarkPublishRound` on the same busy machine (one run of 300 rounds of 1.4 MB, ext4): spooled after 7.4 ms,
+listed on both origins after 11.8 ms, reported as saved after 37 ms (medians). 25 ms of the last figure is the delay
+that merges inventory updates. The spool's fsync is the larger part of the delivery path. Uploading in parallel
+with it would save that time, but after a power cut the publisher could then lack a segment that an unreachable
+origin has listed, and reuse its MSN. That was not worth 7 ms.
 
 ## Details that were not obvious
 

@@ -9,12 +9,12 @@ type byteLimit struct {
 }
 
 // computeByteLimit is generous while the node has room: a recorder may download every rendition and
-// the whole window. On a constrained node it leaves enough to catch up on one rendition.
+// the whole window. On a constrained node it allows one window of one rendition, and catching up.
 func computeByteLimit(session *Session, media *Media) byteLimit {
 	const minRate, minGenerousBurst = 64 << 10, 64 << 20
 	if session.controller.isConstrained.Load() {
 		rate := max(2.5*float64(session.rate), minRate)
-		return byteLimit{rate: rate, burst: 3 * rate * media.Duration.Seconds()}
+		return byteLimit{rate: rate, burst: 14 * rate * media.Duration.Seconds()}
 	}
 	rate := max(3*float64(media.StreamRate), minRate)
 	return byteLimit{rate: rate, burst: max(20*rate*media.Duration.Seconds(), minGenerousBurst)}

@@ -44,8 +44,9 @@ func (h *shareHistogram) findQuantile(quantile float64) float64 {
 // weights discount slow viewers, whose players choose low renditions.
 type deliveryStatistics struct {
 	waits, transfers shareHistogram
-	awaitedRate      float64
-	longestDuration  time.Duration
+	// awaitedRate is the part that blocking reloads waited for, and sequentialRate the part of sequential viewers.
+	awaitedRate, sequentialRate float64
+	longestDuration             time.Duration
 }
 
 func (s *deliveryStatistics) add(sample *delivery, duration time.Duration) {
@@ -55,17 +56,28 @@ func (s *deliveryStatistics) add(sample *delivery, duration time.Duration) {
 	if sample.wasAwaited {
 		s.awaitedRate += rate
 	}
+	if sample.isConfirmed {
+		s.sequentialRate += rate
+	}
 	s.longestDuration = max(s.longestDuration, duration)
 }
 
-// isSynchronized reports whether most bytes go to viewers that use blocking reload.
-func (s *deliveryStatistics) isSynchronized() bool { return 2*s.awaitedRate > s.transfers.total }
+// hidesThroughput reports whether most bytes go to players that reload beside their downloads. They
+// cause a burst but confirm nothing in time, so the proven throughput is far below the capacity.
+func (s *deliveryStatistics) hidesThroughput() bool {
+	return 2*(s.awaitedRate-s.sequentialRate) > s.transfers.total
+}
 
 // estimateBurstShare returns the share of each segment duration that it takes to serve every viewer.
 // Viewers that share a link finish together, just before the end of the burst. Viewers that wait for a CPU
 // are served in turn, so the median one waits for half of it. Medians ignore a minority of slow readers.
-func (s *deliveryStatistics) estimateBurstShare() float64 {
-	return 1.1*s.transfers.findQuantile(0.6) + 2*s.waits.findQuantile(0.5)
+// On a congested link packet loss starves some viewers, so the slower ones count there.
+func (s *deliveryStatistics) estimateBurstShare(isCongested bool) float64 {
+	transferShare := 1.1 * s.transfers.findQuantile(0.6)
+	if isCongested {
+		transferShare = max(transferShare, s.transfers.findQuantile(0.9))
+	}
+	return transferShare + 2*s.waits.findQuantile(0.5)
 }
 
 // resourceAverage is a moving average of the rate that a resource served and of its load.
@@ -102,7 +114,7 @@ type capacityEstimator struct {
 }
 
 // update takes one tick's measurements. provenRate is a rate that viewers are known to have received.
-func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliveryStatistics, provenRate float64) {
+func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliveryStatistics, provenRate float64, isCongested bool) {
 	elapsed := now.Sub(e.updatedAt).Seconds()
 	if elapsed <= 0 {
 		return
@@ -112,7 +124,7 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 		weight := 1 - math.Exp(-elapsed/timeConstant)
 		// The CPU's load comes in bursts, so it needs the longer average.
 		e.cpu.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, weight/2)
-		burstShare := deliveries.estimateBurstShare()
+		burstShare := deliveries.estimateBurstShare(isCongested)
 		if e.burst.load < minSignificantLoad && burstShare >= minSignificantLoad {
 			weight = 1 // Joins are not limited until this average is significant, so it must not lag.
 		}

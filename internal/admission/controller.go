@@ -257,9 +257,9 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 		c.throughput.forget() // The next audience may come through another link.
 	}
 	limits, provenRate := c.limits.Load(), c.throughput.measurePeak(now)
-	c.capacity.update(now, usage, &deliveries, provenRate)
+	c.capacity.update(now, usage, &deliveries, provenRate, c.ramp.isCongested(now))
 	c.ramp.update(now, &startups, float64(c.demand.Load()-c.startingDemand.Load()), provenRate, c.viewerCount.Load() == 0)
-	if !deliveries.isSynchronized() || c.capacity.burst.load < minSignificantLoad {
+	if !deliveries.hidesThroughput() || c.capacity.burst.load < minSignificantLoad {
 		c.capacity.rate = min(c.capacity.rate, c.ramp.limitCapacity(now, limits.computeJoinUtilization()))
 	}
 	if c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) < 1 {

@@ -55,10 +55,17 @@ type edgeState struct {
 
 func (s *edgeState) isHealthy() bool { return s.isReported && s.load.IsHealthy }
 
+// backupSet is an immutable choice of backups.
+type backupSet struct {
+	edges []Edge
+	// isLastResort is true if every other edge was last seen down. The reports may be what has failed.
+	isLastResort bool
+}
+
 // Directory chooses edges for joins and backups from the cluster file and the siblings' reports.
 // It is safe for concurrent use.
 type Directory struct {
-	backups     atomic.Pointer[[]Edge]
+	backups     atomic.Pointer[backupSet]
 	backupIndex atomic.Uint32
 
 	mu          sync.Mutex
@@ -136,7 +143,11 @@ func (d *Directory) selectBackups(now time.Time) {
 			backups = listUsableEdges(d.others[start:end], "", now)
 		}
 	}
-	d.backups.Store(&backups)
+	isLastResort := len(backups) == 0
+	for index := 0; isLastResort && index < min(len(d.others), minBackupCount); index++ {
+		backups = append(backups, d.others[index].Edge)
+	}
+	d.backups.Store(&backupSet{backups, isLastResort})
 }
 
 // listUsableEdges returns the candidates that are not on excludedHost and are reported healthy, and
@@ -160,20 +171,28 @@ func listUsableEdges(candidates []*edgeState, excludedHost string, now time.Time
 }
 
 // ChooseBackup returns the backups in turn, so that this edge's viewers spread evenly when it fails.
-func (d *Directory) ChooseBackup() (Edge, bool) { return d.GetBackup(0, d.backupIndex.Add(1)) }
-
-// GetBackup returns the edge preferred if that is a usable backup, and otherwise the one that index selects.
-func (d *Directory) GetBackup(preferred EdgeID, index uint32) (Edge, bool) {
-	backups := *d.backups.Load()
+// It returns false only if there is no other edge.
+func (d *Directory) ChooseBackup() (Edge, bool) {
+	backups := d.backups.Load().edges
 	if len(backups) == 0 {
 		return Edge{}, false
 	}
-	for _, backup := range backups {
-		if preferred != 0 && ComputeEdgeID(backup.Name) == preferred {
+	return backups[d.backupIndex.Add(1)%uint32(len(backups))], true
+}
+
+// ChooseForDrain returns a backup that is not known to be down: preferred if possible, and otherwise
+// the one that index selects.
+func (d *Directory) ChooseForDrain(preferred EdgeID, index uint32) (Edge, bool) {
+	backups := d.backups.Load()
+	if backups.isLastResort {
+		return Edge{}, false
+	}
+	for _, backup := range backups.edges {
+		if ComputeEdgeID(backup.Name) == preferred {
 			return backup, true
 		}
 	}
-	return backups[index%uint32(len(backups))], true
+	return backups.edges[index%uint32(len(backups.edges))], true
 }
 
 // Find returns the edge with the given ID, and whether the siblings' reports show it healthy.

@@ -130,7 +130,7 @@ func (r *ramp) update(now time.Time, latest *startupStatistics, steadyDemand, pr
 		r.recent.weightedShares = r.recent.weightedShares*decay + latest.weightedShares
 		r.share = r.recent.weightedShares / r.recent.transferWeight
 		r.lowestShare = min(cmp.Or(r.lowestShare, r.share), r.share)
-		isCongested := now.Before(r.congestedUntil)
+		isCongested := r.isCongested(now)
 		if !isCongested && now.Sub(r.deferredAt) > surgeRetention {
 			r.lowestShare = r.share
 		}
@@ -142,15 +142,17 @@ func (r *ramp) update(now time.Time, latest *startupStatistics, steadyDemand, pr
 		}
 	}
 	r.congestedRate = max(r.congestedRate, provenRate)
-	if now.Before(r.congestedUntil) {
+	if r.isCongested(now) {
 		r.deferredAt = now // The probe after a congestion is compared with the startups before it.
 	}
 }
 
+func (r *ramp) isCongested(now time.Time) bool { return now.Before(r.congestedUntil) }
+
 // limitCapacity returns the capacity that the startups imply, which is infinite without congestion.
 // A viewer who leaves may always be replaced, so that a fast startup can end a false alarm.
 func (r *ramp) limitCapacity(now time.Time, joinUtilization float64) float64 {
-	if now.Before(r.congestedUntil) {
+	if r.isCongested(now) {
 		return max(r.congestedRate, r.steadyDemand/joinUtilization)
 	}
 	return math.Inf(1)

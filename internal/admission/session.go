@@ -87,7 +87,7 @@ func (s *Session) ReleaseReload(msn uint64, listedAt time.Time) {
 
 // RequestSegment decides on sending byteCount bytes of media. With Defer, the token is over its byte
 // rate for retryDelay. After Admit, the caller must call ResponseFinished once.
-func (s *Session) RequestSegment(media *Media, byteCount int, isNewest bool, now time.Time) (verdict Verdict, retryDelay time.Duration) {
+func (s *Session) RequestSegment(media *Media, byteCount int, isNewest bool, receivedAt, now time.Time) (verdict Verdict, retryDelay time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.isActive && !s.enterReserve(media, now) {
@@ -101,7 +101,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, isNewest bool, now
 		return Defer, retryDelay
 	}
 	s.fetchedMSN = max(s.fetchedMSN, media.MSN)
-	s.beginTransfer(media, byteCount, isNewest, now)
+	s.beginTransfer(media, byteCount, isNewest, receivedAt, now)
 	return Admit, 0
 }
 

@@ -8,14 +8,14 @@ import "time"
 // too early. It is confirmed by the viewer's next request, which is never too early for a viewer
 // that makes one request at a time.
 type transfer struct {
-	responseCount int
-	startedAt     time.Time
-	byteCount     int64
-	media         *Media
-	isAtLiveEdge  bool
-	isSteady      bool // began after the session's startup
-	isUnconfirmed bool
-	isAborted     bool
+	responseCount         int
+	startedAt, finishedAt time.Time
+	byteCount             int64
+	media                 *Media
+	isAtLiveEdge          bool
+	isSteady              bool // began after the session's startup
+	isUnconfirmed         bool
+	isAborted             bool
 
 	// releasedAt is when releasedMSN, which a blocking reload waited for, was listed.
 	releasedMSN uint64
@@ -32,15 +32,19 @@ type transfer struct {
 type delivery struct {
 	byteCount int64
 	// waitTime runs from the listing of the segment to its request. It is 0 unless wasAwaited.
-	waitTime, transferTime time.Duration
-	wasAwaited             bool
-	finishedAt, ingestedAt time.Time
+	waitTime, transferTime  time.Duration
+	wasAwaited, isConfirmed bool
+	finishedAt, ingestedAt  time.Time
 }
 
-func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, now time.Time) {
+func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, receivedAt, now time.Time) {
 	t := &s.transfer
 	if t.responseCount == 0 {
-		s.confirmTransfer(now, false)
+		// A wait for upstream or for the token's byte rate is no part of the previous transfer.
+		if receivedAt.Before(s.transfer.finishedAt) {
+			receivedAt = now
+		}
+		s.confirmTransfer(receivedAt, false)
 		t.startedAt, t.byteCount, t.isSteady, t.isAborted = now, 0, !s.startup.isRunning, false
 	}
 	t.responseCount++
@@ -59,7 +63,7 @@ func (s *Session) ResponseFinished(now time.Time, isComplete bool) {
 	if t.responseCount > 0 || t.isAborted || t.byteCount == 0 {
 		return
 	}
-	s.lastActiveAt, t.isUnconfirmed = now, true
+	s.lastActiveAt, t.finishedAt, t.isUnconfirmed = now, now, true
 	if t.isAtLiveEdge && s.startup.isConfirmed {
 		s.finishStartup(startupCaughtUp)
 	}
@@ -91,7 +95,7 @@ func (s *Session) confirmTransfer(now time.Time, isReload bool) bool {
 	}
 	if t.isSteady && t.isSequential {
 		t.latest = t.finished
-		t.latest.transferTime, t.latest.finishedAt = now.Sub(t.startedAt), now
+		t.latest.transferTime, t.latest.finishedAt, t.latest.isConfirmed = now.Sub(t.startedAt), now, true
 	}
 	return true
 }

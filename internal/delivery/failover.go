@@ -16,6 +16,9 @@ import (
 // segments here. They fail over when the listener closes.
 const redirectPeriod = 8 * time.Second
 
+// backupTimeout is how long a drain waits for a healthy edge. The report of one that has just started lags.
+const backupTimeout = 2 * time.Second
+
 // findUnhealthyReason returns why viewers should use another node, or 0 if they need not.
 func (h *Handler) findUnhealthyReason() reason {
 	switch state := h.options.Source.State(); {
@@ -32,10 +35,10 @@ func (h *Handler) findUnhealthyReason() reason {
 // serveHealth answers a load balancer. With requiresRoom, a full node is unhealthy too.
 func (h *Handler) serveHealth(requiresRoom bool, now time.Time) transport.Result {
 	if cause := h.findUnhealthyReason(); cause != 0 {
-		return respond(h.responses.getError(cause))
+		return respond(h.responses.errors[cause].choose())
 	}
 	if requiresRoom && h.controller.GetStatus(now).IsFull {
-		return respond(h.responses.getError(reasonFull))
+		return respond(h.responses.errors[reasonFull].choose())
 	}
 	return respond(h.responses.healthy)
 }
@@ -58,10 +61,15 @@ func (h *Handler) Drain(ctx context.Context) {
 	h.options.Store.Notify()
 	ticker := time.NewTicker(admission.TickInterval)
 	defer ticker.Stop()
-	for startedAt := time.Now(); ctx.Err() == nil; <-ticker.C {
-		backup, hasBackup := h.directory.GetBackup(0, 0)
-		if !hasBackup || h.controller.GetStatus(time.Now()).Viewers == 0 ||
-			h.settings.Load().canSendViewersTo(backup) && time.Since(startedAt) > redirectPeriod {
+	backupFoundAt, backupMissedAt := time.Now(), time.Now()
+	for ; ctx.Err() == nil; <-ticker.C {
+		now, settings := time.Now(), h.settings.Load()
+		if backup, exists := h.directory.ChooseForDrain(0, 0); !exists {
+			backupMissedAt = now
+		} else if backupFoundAt = now; settings.canSendViewersTo(backup) && now.Sub(backupMissedAt) > redirectPeriod {
+			return
+		}
+		if len(settings.OtherEdges) == 0 || h.controller.GetStatus(now).Viewers == 0 || now.Sub(backupFoundAt) > backupTimeout {
 			return
 		}
 	}
@@ -71,7 +79,7 @@ func (h *Handler) Drain(ctx context.Context) {
 // another edge if that one is down. It returns nil if there is none.
 func (h *Handler) redirectToBackup(request *transport.Request, t *target) *transport.Response {
 	claims, _ := parseToken(t.token, t.stream, h.options.GetSessionKeys()) // A retired key only loses the preference.
-	backup, exists := h.directory.GetBackup(claims.backup, uint32(xxhash.Sum64String(t.token)))
+	backup, exists := h.directory.ChooseForDrain(claims.backup, uint32(xxhash.Sum64String(t.token)))
 	if !exists || !h.settings.Load().canSendViewersTo(backup) {
 		return nil
 	}

@@ -129,7 +129,7 @@ func (h *Handler) serveSegment(request *transport.Request, t *target, now time.T
 	if request.Method == http.MethodHead || len(response.Body()) == 0 {
 		return respond(response)
 	}
-	switch verdict, retryDelay := t.session.RequestSegment(&prepared.media, len(response.Body()), msn >= rendition.Head().MSN, now); verdict {
+	switch verdict, retryDelay := t.session.RequestSegment(&prepared.media, len(response.Body()), msn >= rendition.Head().MSN, request.ReceivedAt, now); verdict {
 	case admission.Admit:
 		return transport.Result{Response: response, Observer: t.session}
 	case admission.Defer:

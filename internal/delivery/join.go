@@ -33,7 +33,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		request.State = authenticatedJoin{}
 	}
 	if h.isDraining.Load() {
-		if backup, exists := h.directory.ChooseBackup(); exists && settings.canSendViewersTo(backup) {
+		if backup, exists := h.directory.ChooseForDrain(0, rand.Uint32()); exists && settings.canSendViewersTo(backup) {
 			return redirectToJoin(request, backup, streamName)
 		}
 		return h.refuseJoin(request, reasonNoEdge, now)

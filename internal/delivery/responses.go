@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/transport"
@@ -80,8 +81,8 @@ const allowedMethods = "GET, HEAD, OPTIONS"
 
 // fixedResponses are the responses that depend on no stream.
 type fixedResponses struct {
-	// errors holds one response per value of Retry-After.
-	errors             [reasonCount][]*transport.Response
+	// joinErrors differs from errors in that every 503 has Retry-After.
+	errors, joinErrors [reasonCount]errorResponses
 	preflight, healthy *transport.Response
 }
 
@@ -96,27 +97,40 @@ func newFixedResponses() fixedResponses {
 			transport.HeaderField{Name: "Access-Control-Max-Age", Value: "86400"}),
 	}
 	for cause, description := range describeReasons() {
-		for seconds := description.minRetry; seconds <= description.maxRetry; seconds++ {
-			header := append(slices.Clone(description.header), transport.HeaderField{Name: "Segrelay-Reason", Value: description.name})
-			if seconds > 0 {
-				header = append(header, transport.HeaderField{Name: "Retry-After", Value: strconv.Itoa(seconds)})
-			}
-			response := newResponse(description.status, contentTypeText, "no-store", []byte(description.message+"\n"), header...)
-			responses.errors[cause] = append(responses.errors[cause], response)
+		responses.errors[cause] = newErrorResponses(description)
+		if description.status == http.StatusServiceUnavailable && description.maxRetry == 0 {
+			description.minRetry, description.maxRetry = 1, 3
 		}
+		responses.joinErrors[cause] = newErrorResponses(description)
 	}
 	return responses
 }
 
-func (r *fixedResponses) getError(cause reason) *transport.Response {
-	return r.errors[cause][rand.IntN(len(r.errors[cause]))]
+// errorResponses holds one response per value of Retry-After.
+type errorResponses []*transport.Response
+
+func newErrorResponses(description reasonDescription) errorResponses {
+	var responses errorResponses
+	for seconds := description.minRetry; seconds <= description.maxRetry; seconds++ {
+		header := append(slices.Clone(description.header), transport.HeaderField{Name: "Segrelay-Reason", Value: description.name})
+		if seconds > 0 {
+			header = append(header, transport.HeaderField{Name: "Retry-After", Value: strconv.Itoa(seconds)})
+		}
+		responses = append(responses, newResponse(description.status, contentTypeText, "no-store", []byte(description.message+"\n"), header...))
+	}
+	return responses
 }
+
+func (r errorResponses) choose() *transport.Response { return r[rand.IntN(len(r))] }
 
 // refuse counts an error and returns its response, after errorDelay if errors are frequent. Errors
 // that make a viewer who is watching try something else are never delayed.
 func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time) transport.Result {
 	h.metrics.refusals[cause].Inc()
-	response := h.responses.getError(cause)
+	response := h.responses.errors[cause].choose()
+	if strings.HasSuffix(request.Path, multivariantName) {
+		response = h.responses.joinErrors[cause].choose()
+	}
 	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull
 	if deadline := request.ReceivedAt.Add(errorDelay); !isUrgent && now.Before(deadline) && !h.errorLimiter.AllowN(now, 1) {
 		request.State = response

@@ -14,6 +14,9 @@ import (
 const (
 	// tickInterval is the resolution of the policy's timeouts. Uploads do not wait for a tick.
 	tickInterval = 25 * time.Millisecond
+	// After activeTimeout without an upload, every short timeout has expired and idleTickInterval applies.
+	activeTimeout    = 10 * time.Second
+	idleTickInterval = time.Second
 	// snapshotRetryInterval is the delay after a failed write of the snapshot.
 	snapshotRetryInterval = time.Second
 )
@@ -97,15 +100,20 @@ func (s *stream) run() {
 		saver.Wait()
 		s.addHeldBytes(-s.bufferedBytes)
 	}()
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(tickInterval)
+	defer timer.Stop()
+	changedAt := time.Now()
 	for {
 		grantChanged := s.publisher.replicator.Changed()
 		s.sealAndPublish()
+		if timer.Reset(tickInterval); time.Since(changedAt) > activeTimeout {
+			timer.Reset(idleTickInterval)
+		}
 		select {
 		case <-s.changed:
+			changedAt = time.Now()
 		case <-grantChanged:
-		case <-ticker.C:
+		case <-timer.C:
 			if s.publisher.removeIfIdle(s, idleTimeout+s.publisher.cluster.Load().Ingest.EndGracePeriod) {
 				return
 			}

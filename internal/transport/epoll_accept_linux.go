@@ -12,8 +12,8 @@ type acceptor struct {
 	fd         int
 	loop       *eventLoop
 	isReadable bool
-	// adaptsPacing enables disablePacingIfNearby.
-	adaptsPacing bool
+	// distantAlgorithm is the result of deferBBR.
+	distantAlgorithm string
 	// retryAt delays accepting after a failure, such as a lack of file descriptors.
 	retryAt time.Time
 }
@@ -38,8 +38,8 @@ func (a *acceptor) acceptConnections() bool {
 		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(a.fd), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch errno {
 		case 0:
-			if a.adaptsPacing {
-				disablePacingIfNearby(int(fd))
+			if a.distantAlgorithm != "" {
+				selectForDistantPeer(int(fd), a.distantAlgorithm, nearbyRoundTripTime)
 			}
 			engine.assignConnection(int(fd))
 		case unix.EAGAIN:
@@ -58,19 +58,26 @@ func (a *acceptor) acceptConnections() bool {
 // nearbyRoundTripTime separates peers on the same host or LAN, such as a load balancer, from others.
 const nearbyRoundTripTime = time.Millisecond
 
-// usesBBR reports whether the sockets accepted from listenerFD start with a version of BBR.
-func usesBBR(listenerFD int) bool {
+// deferBBR makes the sockets of listenerFD start with Reno, which every user may select, if they
+// would start with a version of BBR. It returns that version's name, or "" if nothing changed.
+//
+// On a path shorter than nearbyRoundTripTime, BBR's timer for each packet costs half as much as
+// sending it, and there is no long queue to avoid (journal/congestion-control.md). Switching nearby
+// peers away from BBR would not help: a socket that has ever used it keeps pacing.
+func deferBBR(listenerFD int) string {
 	name, _ := unix.GetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	return strings.HasPrefix(name, "bbr")
+	if strings.HasPrefix(name, "bbr") && unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") == nil {
+		return name
+	}
+	return ""
 }
 
-// disablePacingIfNearby selects Reno, which every user may select, for a socket whose handshake
-// took less than nearbyRoundTripTime. On such a path BBR's timer for each packet costs as much as
-// sending the packet, and there is no long queue for it to avoid (journal/congestion-control.md).
-func disablePacingIfNearby(fd int) {
+// selectForDistantPeer selects algorithm for the socket fd, unless its handshake took less than
+// threshold.
+func selectForDistantPeer(fd int, algorithm string, threshold time.Duration) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	// Rtt is 0 when the handshake gave no sample.
-	if err == nil && info.Rtt > 0 && time.Duration(info.Rtt)*time.Microsecond < nearbyRoundTripTime {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // BBR works too.
+	if err != nil || info.Rtt == 0 || time.Duration(info.Rtt)*time.Microsecond >= threshold {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // Reno works too.
 	}
 }

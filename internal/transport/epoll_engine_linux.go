@@ -55,7 +55,10 @@ func startEpollEngine(listener net.Listener, options *Options) (engine, error) {
 		loop.poller.Close()
 		return nil, fmt.Errorf("add the listener to epoll: %w", err)
 	}
-	loop.acceptor = &acceptor{fd: listenerFD, loop: loop, adaptsPacing: options.CongestionControl == "" && usesBBR(listenerFD)}
+	loop.acceptor = &acceptor{fd: listenerFD, loop: loop}
+	if options.CongestionControl == "" {
+		loop.acceptor.distantAlgorithm = deferBBR(listenerFD)
+	}
 	e.loops = append(e.loops, loop)
 	go loop.run()
 	return e, nil

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/transport/poller"
 )
 
@@ -120,7 +121,7 @@ func (l *eventLoop) run() {
 
 	l.now = time.Now()
 	yieldedAt := l.now
-	hasWork := false
+	hasWork, wasInBurst := false, false
 	for !l.isDraining || l.counters.connections.Load() > 0 {
 		busySince := l.now
 		if l.now.Sub(yieldedAt) >= yieldInterval {
@@ -134,7 +135,9 @@ func (l *eventLoop) run() {
 		if len(events) == 0 && !hasWork {
 			// In a burst the next event is microseconds away. Waiting for it here costs less than
 			// parking, which wakes a second thread to look for work.
-			events = l.poller.Poll(1)
+			if wasInBurst {
+				events = l.poller.Poll(1)
+			}
 			if len(events) == 0 {
 				l.park()
 				yieldedAt = time.Now()
@@ -142,7 +145,9 @@ func (l *eventLoop) run() {
 			}
 			busySince = time.Now()
 		}
+		responseCount := l.counters.responses.Load()
 		hasWork = l.runTurn(events)
+		wasInBurst = l.counters.responses.Load() != responseCount
 		l.now = time.Now()
 		l.busyNanoseconds.Add(int64(l.now.Sub(busySince)))
 	}
@@ -255,7 +260,7 @@ func (l *eventLoop) sweepConnections() {
 	if l.isDraining {
 		interval = min(interval, drainSweepInterval)
 	}
-	l.sweepAt = l.now.Add(interval)
+	l.sweepAt = time.Now().Add(tick.Until(interval)) // Shares a wake-up with the node's other timers.
 }
 
 // addConnection takes over the socket fd, which assignConnection has already counted.

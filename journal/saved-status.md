@@ -51,8 +51,18 @@ origin has listed, and reuse its MSN. That was not worth 7 ms.
   segment would have added 200 ms to every segment for as long as the disk is slow.
 - While an origin is unreachable its last inventory is not used. Otherwise a segment that was durable there
   before a disk loss, and on the other origin afterwards, would count as being on two.
+- A backlog was first written 16 files at a time. A power cut during such a batch can keep a segment and lose the one
+  before it. The restarted origin would then list and announce only what follows the hole, and the saved window
+  before it could not be fetched through a relay. A batch now has one new file per rendition.
 - With a hung disk, the list of files to delete grew without bound although none had been written. Only files
   whose write has begun are queued for deletion now.
+
+## A real power cut
+
+Two origins ran on separate 8-core virtual machines whose disks drop unsynced writes, at the reference bitrates.
+After 41 s both lost power together, 40 ms after a round of uploads. Each was restarted alone, loaded 164 segments
+(in 382 and 169 ms), and served all 120 saved segments with the recorded bytes. As a control, a build whose fsync did
+nothing loaded 0 segments and failed the check. A cut during a backlog on a slow disk was not run on real machines.
 
 ## A wrong test
 

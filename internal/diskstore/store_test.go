@@ -111,6 +111,27 @@ func TestSegmentIsDurableOnlyAfterFileAndDirectoryAreSynced(t *testing.T) {
 	}
 }
 
+func TestBacklogIsWrittenInOrder(t *testing.T) {
+	release := make(chan struct{})
+	var backlog []*segment.Segment
+	var store *Store
+	store, _ = openStore(t, t.TempDir(), func(file *os.File) error {
+		<-release
+		for index, queued := range backlog[1:] {
+			if filepath.Base(file.Name()) == formatFileName(queued) && !store.IsDurable(backlog[index]) {
+				t.Errorf("MSN %d was written before its predecessor was durable", queued.MSN)
+			}
+		}
+		return nil
+	})
+	for msn := range uint64(10) {
+		backlog = append(backlog, sealSegment(t, msn))
+		store.Put(backlog[msn])
+	}
+	close(release)
+	putDurably(t, store, backlog[len(backlog)-1])
+}
+
 func TestFailedSyncIsReportedAndRetried(t *testing.T) {
 	var isFull atomic.Bool
 	isFull.Store(true)

@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxBatchSize bounds the files that are written in parallel and share one fsync of the directory.
-	maxBatchSize = 16
+	maxBatchSize = 64
 	retryDelay   = 250 * time.Millisecond
 	// auditInterval is the period at which files that were deleted or truncated by someone else are noticed.
 	auditInterval = time.Second
@@ -51,7 +51,8 @@ func (s *Store) runWriter(ctx context.Context) {
 	}
 }
 
-// takeBatch returns the pending removals and state, and the oldest files that are not durable.
+// takeBatch returns the pending removals and state, and the oldest files that are not durable. It takes
+// one new file per rendition, so that a power cut cannot keep a segment and lose its predecessor.
 func (s *Store) takeBatch() batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -69,6 +70,13 @@ func (s *Store) takeBatch() batch {
 		}
 	}
 	slices.SortFunc(next.files, func(a, b file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
+	isTaken := map[[2]string]bool{}
+	next.files = slices.DeleteFunc(next.files, func(member file) bool {
+		rendition := [2]string{member.segment.Stream, member.segment.Rendition}
+		isPostponed := isTaken[rendition]
+		isTaken[rendition] = isPostponed || !member.isWritten
+		return isPostponed
+	})
 	next.files = next.files[:min(len(next.files), maxBatchSize)]
 	for _, member := range next.files {
 		s.files[member.segment.Digest].mayExist = true

@@ -34,7 +34,7 @@ type planCommand struct {
 	Skew             float64  `default:"4" help:"Viewers of a host's busiest edge over those of its quietest."`
 	BitrateScale     float64  `default:"1" help:"Factor for the reference bitrates."`
 	SizeVariation    float64  `default:"0.1" help:"Vary segment sizes by up to this fraction."`
-	GeneratorViewers int      `default:"12000" help:"Most viewers in one generator process, unless one edge has more."`
+	GeneratorViewers int      `default:"1400" help:"Most viewers in one generator process, unless one edge has more."`
 	LoadArgument     []string `placeholder:"FLAG" sep:"none" help:"Extra flag for segrelay load, such as --load-argument=--polling=0.1."`
 
 	Startup       time.Duration `default:"20s" help:"Time in which the tiers start, one after the other."`

@@ -74,14 +74,21 @@ func (h *history) recordSkip(firstMSN, endMSN int64) {
 	h.continuous = false
 	if !h.viewer.profile.slow {
 		h.addViolation(IncreasingNumbers, "MSN %d to %d skipped", firstMSN, endMSN-1)
-		h.recordMissing(endMSN-firstMSN, time.Now())
+		h.recordMissing(firstMSN, endMSN-firstMSN, time.Now())
 	}
 }
 
-// recordMissing records count segments that never arrived.
-func (h *history) recordMissing(count int64, now time.Time) {
-	h.viewer.recorder.addDelay(h.viewer.edge, delaySample{uploadStart: now, delay: Infinite, count: count, blocking: h.isBlocking()})
+// recordMissing records count segments from firstMSN on that never arrived. In
+// the time series they belong to their first listing, or else to fallbackTime.
+func (h *history) recordMissing(firstMSN, count int64, fallbackTime time.Time) {
 	h.addViolation(BoundedDelay, "%d segments never arrived", count)
+	sample := delaySample{delay: Infinite, count: 1, blocking: h.isBlocking()}
+	for ; count > 0; firstMSN, count = firstMSN+1, count-sample.count {
+		if sample.uploadStart = h.viewer.video.rendition.getListingTime(firstMSN); sample.uploadStart.IsZero() {
+			sample.uploadStart, sample.count = fallbackTime, count
+		}
+		h.viewer.recorder.addDelay(h.viewer.edge, sample)
+	}
 }
 
 func (h *history) isBlocking() bool { return h.viewer.video.canBlock && !h.viewer.profile.polling }
@@ -192,7 +199,7 @@ func (h *history) recordEnd(endTime time.Time) {
 		missingCount = max(missingCount, int64(silence/v.targetDuration))
 	}
 	if missingCount > 0 {
-		h.recordMissing(missingCount, endTime.Add(-time.Second))
+		h.recordMissing(v.video.nextMSN, missingCount, h.lastArrival.Add(v.targetDuration))
 	}
 	if endTime.After(h.bufferEnd) {
 		h.failoverTime = time.Time{}

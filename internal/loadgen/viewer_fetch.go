@@ -57,7 +57,8 @@ func (v *viewer) fetchURL(url location, timeouts httpclient.Timeouts, sink httpc
 	for redirectCount := 0; ; redirectCount++ {
 		response, err := v.client.Get(url.server, url.target, timeouts, sink)
 		if err == nil && response.Status/100 == 3 && response.Location != "" && redirectCount < maxRedirectCount {
-			if url, err = url.resolveURI(response.Location); err == nil {
+			if next, err := url.resolveURI(response.Location); err == nil {
+				url = next
 				continue
 			}
 		}

@@ -4,6 +4,7 @@ package usage
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -80,7 +81,11 @@ func ListAllowedCores() ([]int, error) {
 
 // ReadBusyTime returns the time that cores have spent on any process or interrupt.
 func ReadBusyTime(cores []int) (time.Duration, error) {
-	stat, err := procfs.NewStat()
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := filesystem.Stat()
 	var seconds float64
 	for _, core := range cores {
 		times := stat.CPU[int64(core)]
@@ -107,13 +112,14 @@ func ReadSocketMemory() (int64, error) {
 	return 0, nil
 }
 
+var modelName = regexp.MustCompile(`model name\s*: (.*)`)
+
 // DescribeMachine names the processor, the number of allowed cores and the kernel.
 func DescribeMachine() string {
 	model := "unknown processor"
-	if filesystem, err := procfs.NewDefaultFS(); err == nil {
-		if processors, err := filesystem.CPUInfo(); err == nil && len(processors) > 0 {
-			model = processors[0].ModelName
-		}
+	processors, _ := os.ReadFile("/proc/cpuinfo")
+	if match := modelName.FindSubmatch(processors); match != nil {
+		model = string(match[1])
 	}
 	cores, _ := ListAllowedCores()
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")

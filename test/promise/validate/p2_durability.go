@@ -64,21 +64,26 @@ func validateSavedStatus(x *index, result *Result) {
 // fails is reported as saved. Otherwise a status that never advances would pass.
 func validateSaveProgress(x *index, result *Result) {
 	for _, track := range x.listTracks() {
-		samples, savedMSN := x.PublisherSamples, int64(-1)
-		for _, msn := range sortKeys(x.published[track]) {
-			found := x.published[track][msn]
+		for msn, found := range x.published[track] {
 			deadline := found.listing.End + saveTimeout
-			for ; len(samples) > 0 && samples[0].End <= deadline; samples = samples[1:] {
-				if samples[0].Track == track {
-					savedMSN = max(savedMSN, getRank(samples[0].Saved))
-				}
-			}
-			if len(samples) > 0 && !x.hasProcessFault(found.listing.End-time.Second, deadline) {
+			if deadline < x.IngestEnd && !x.hasProcessFault(found.listing.End-time.Second, deadline) {
+				savedMSN := x.findSavedMSN(track, deadline)
 				result.require("becomes-saved", savedMSN >= int64(msn), deadline,
 					"%s MSN %d was listed %v ago and nothing has failed since, but the highest saved_msn is %d", track, msn, saveTimeout, savedMSN)
 			}
 		}
 	}
+}
+
+// findSavedMSN returns the highest saved_msn of track that was reported before the instant at, or -1.
+func (x *index) findSavedMSN(track history.Track, at time.Duration) int64 {
+	savedMSN := int64(-1)
+	for _, sample := range x.PublisherSamples {
+		if sample.Track == track && sample.End <= at {
+			savedMSN = max(savedMSN, getRank(sample.Saved))
+		}
+	}
+	return savedMSN
 }
 
 // getRank returns msn, or -1 for null.

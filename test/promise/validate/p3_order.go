@@ -76,8 +76,13 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 		mayHaveRestarted := x.hasFault(previous.Start, exchange.End, func(fault history.Fault) bool {
 			return fault.Kind == history.FaultUnknown || fault.Target == exchange.Node && fault.IsRestart()
 		})
+		lastMSN := int64(earlier.LastMSN())
+		if mayHaveRestarted && x.hasOutage(previous.Start, exchange.End) {
+			// An outage can destroy every reachable copy of a segment that is not saved.
+			lastMSN = min(lastMSN, x.findSavedMSN(exchange.Track, exchange.Start))
+		}
 		// A restarted node may list more old segments than it did before.
-		result.require("append-only", media.LastMSN() >= earlier.LastMSN() && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
+		result.require("append-only", int64(media.LastMSN()) >= lastMSN && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
 			"%v: lists MSN %d to %d, but at %.3fs it listed %d to %d", exchange, media.FirstMSN, media.LastMSN(), previous.End.Seconds(), earlier.FirstMSN, earlier.LastMSN())
 	}
 }

@@ -26,7 +26,7 @@ func validateAdmission(x *index, result *Result) {
 			case exchange.SwitchHeld:
 				result.require("watching-not-refused", played != nil && averageSizes[exchange.Track] > averageSizes[played.Track], exchange.End,
 					"%v: refused as a switch, but the viewer's last segment was: %v", exchange, played)
-			case !x.mayBeUnavailable(exchange):
+			case !x.mayBeUnavailable(exchange) || exchange.Status != http.StatusServiceUnavailable || exchange.RetryAfter != "":
 				// A 400 answers a blocking reload that is too far ahead, and a 404 is a matter of P4.
 				isRefusal := exchange.Status == http.StatusForbidden || exchange.Status == http.StatusTooManyRequests ||
 					exchange.Status == http.StatusServiceUnavailable && !x.mayBeReloadTimeout(exchange)
@@ -47,8 +47,9 @@ func validateAdmission(x *index, result *Result) {
 }
 
 func validateJoin(x *index, result *Result, exchange *history.Exchange) {
-	isAdmitted := exchange.Status == http.StatusOK || exchange.Status == http.StatusFound && exchange.Resource == history.ResourceRedirect
-	if isAdmitted || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
+	// A draining edge redirects a join.
+	isRedirected := exchange.Status == http.StatusFound && (exchange.Resource == history.ResourceRedirect || x.mayBeStopped(exchange.Node, exchange.Start, exchange.End))
+	if exchange.Status == http.StatusOK || isRedirected || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
 		return
 	}
 	seconds, err := strconv.Atoi(exchange.RetryAfter)

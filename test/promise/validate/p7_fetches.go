@@ -77,7 +77,7 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 		"%s has begun %d fetches, stored %d segments and reported %d retries", sample.Node, sample.Fetches, sample.Stored, sample.Retries)
 	result.require("retry-has-cause", sample.Retries == 0 || sample.Failovers > 0 || x.hasProcessFault(0, sample.End), sample.End,
 		"%s reports %d retries, but no failover, and nothing has failed", sample.Node, sample.Retries)
-	if !x.Exclusive {
+	if !x.knowsAllSegments(sample.End) {
 		return
 	}
 	var startedAt time.Duration
@@ -98,6 +98,10 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 	result.require("no-more-than-published", sample.Fetches <= availableCount+sample.Retries, sample.End,
 		"%s has begun %d fetches and reported %d retries, but only %d segments were available since its start", sample.Node, sample.Fetches, sample.Retries, availableCount)
 }
+
+// knowsAllSegments reports whether the history holds every segment that the
+// cluster carried until the instant at. The probes stop with the encoders.
+func (x *index) knowsAllSegments(at time.Duration) bool { return x.Exclusive && at < x.IngestEnd-history.SegmentDuration }
 
 // getStart returns an instant before which no node can have fetched p.
 func (p *publication) getStart() time.Duration {
@@ -124,7 +128,7 @@ func validatePeriod(x *index, result *Result, first, last snapshot) {
 		sentCount += after.Sent - before.Sent
 		fetchCount += after.Fetches - before.Fetches
 		retryCount += after.Retries - before.Retries
-		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.Exclusive && after.ReceivedBytes > 0 && after.Retries == before.Retries {
+		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.knowsAllSegments(last.End) && after.ReceivedBytes > 0 && after.Retries == before.Retries {
 			result.require("bytes-on-the-wire", receivedBytes <= byteLimit, last.End,
 				"%s received %d bytes since %.1fs, while %d bytes were published", name, receivedBytes, first.End.Seconds(), publishedBytes)
 		}

@@ -33,9 +33,11 @@ The machine's load average was 30 to 70 on 32 cores, so the figures show only th
 | Every write of the origin fails | 134, 47, 121, 53 |
 | Every write of the publisher fails | 91, 89, 177, 38 |
 
-`BenchmarkPublishRound` on the same busy machine (one run of 300 rounds of 1.4 MB, ext4): spooled after 7.4 ms,
-listed on both origins after 11.8 ms, reported as saved after 37 ms (medians). 25 ms of the last figure is the delay
-that merges inventory updates. The spool's fsync is the larger part of the delivery path. Uploading in parallel
+One run at the full bitrates with 200 viewers, at a load average of 130, gave 547, 110 and 95 ms.
+
+`BenchmarkPublishRound` on an idle 8-core virtual machine, medians of three runs: spooled after 5.5, 6.8 and 7.0 ms,
+listed on both origins after 8.0, 9.3 and 9.6 ms, reported as saved after 33.5, 34.6 and 34.3 ms. 25 ms of the last
+figure is the delay that merges inventory updates. The spool's fsync is the larger part of the delivery path. Uploading in parallel
 with it would save that time, but after a power cut the publisher could then lack a segment that an unreachable
 origin has listed, and reuse its MSN. That was not worth 7 ms.
 
@@ -69,3 +71,6 @@ nothing loaded 0 segments and failed the check. A cut during a backlog on a slow
 `TestSavedSegmentsSurviveCrashOfBothOrigins` failed several times in 25 runs on a loaded machine, with 105 or 111
 of 120 segments verified and no error. Nothing was lost: the setup killed the origins during the encoder's first
 burst, before 30 segments were saved. The setup now waits for a whole saved window. The assertion is unchanged.
+
+The black-box promise check later found `saved_msn` above `published_msn` directly after a takeover: the first counted
+the previous writer's records and the second did not. Saved now implies published.

@@ -144,6 +144,24 @@ func (b *broadcast) verifyDiskAlone(node *localcluster.Node) {
 	b.verifyWindow(node)
 }
 
+// watchWithoutStall runs action while viewers play from node, and requires that they keep every promise.
+func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
+	b.t.Helper()
+	viewerCount := 10
+	if clustertest.IsLongMode() {
+		viewerCount = 200
+	}
+	load, err := loadgen.Start(loadgen.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
+	clustertest.Must(b.t, err)
+	clustertest.Must(b.t, load.WaitUntilPlaying(b.t.Context(), viewerCount))
+	action()
+	report := load.Stop()
+	b.t.Logf("worst delivery delay from %s: %v", node.Name, report.Delay.Max())
+	if err := report.Err(); err != nil || report.Stalls > 0 {
+		b.t.Fatalf("expected no stall and no broken promise, got:\n%v", report)
+	}
+}
+
 func (b *broadcast) waitForMetric(node *localcluster.Node, name string, isExpected func(float64) bool) {
 	b.t.Helper()
 	clustertest.WaitUntil(b.t, waitTimeout, func() error {

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -47,21 +46,6 @@ func TestSlowDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
 	// A new epoch must not wait for the slow disk either.
 	clustertest.Restart(t, b.publisher.Process)
 	b.waitForPublished(2)
-}
-
-// watchWithoutStall runs action while viewers play from node, and requires that they keep every promise.
-func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
-	b.t.Helper()
-	const viewerCount = 10
-	load, err := loadgen.Start(loadgen.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
-	clustertest.Must(b.t, err)
-	clustertest.Must(b.t, load.WaitUntilPlaying(b.t.Context(), viewerCount))
-	action()
-	report := load.Stop()
-	b.t.Logf("worst delivery delay from %s: %v", node.Name, report.Delay.Max())
-	if err := report.Err(); err != nil || report.Stalls > 0 {
-		b.t.Fatalf("expected no stall and no broken promise, got:\n%v", report)
-	}
 }
 
 func setFileSizeLimit(t *testing.T, process *localcluster.Process, byteCount uint64) {

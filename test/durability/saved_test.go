@@ -84,6 +84,20 @@ func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 	}
 }
 
+func TestViewersPlayWhileBothOriginsAreReplacedInTurn(t *testing.T) {
+	b := startBroadcast(t, 1)
+	b.watchWithoutStall(b.cluster.GetNode("shield-1"), func() {
+		clustertest.Must(t, b.origin1.EraseData())
+		b.waitForPublished(1)
+		clustertest.Restart(t, b.origin1.Process)
+		b.recordSaved(b.origin1)
+		clustertest.Must(t, b.origin2.EraseData())
+		b.waitForPublished(2)
+	})
+	b.stopPublisher()
+	b.verifyDiskAlone(b.origin1)
+}
+
 func TestOriginRecoversFromTierBelowWhenBothDisksAreLost(t *testing.T) {
 	b := startBroadcast(t, 1)
 	b.stopPublisher()

@@ -266,6 +266,23 @@ func TestSavedMSNRequiresTheWholeWindowOnTwoOrigins(t *testing.T) {
 	}
 }
 
+func TestPublishedMSNIsNeverBelowSavedMSN(t *testing.T) {
+	var inventory Inventory
+	previous := describeSegment(sealSegment(epochB, 100))
+	previous.IsDurable = true
+	inventory.AddEntry("720p", previous)
+	writer, grant := newGrantedWriter(ClaimResponse{Inventory: inventory}, memoryDisk{})
+	if err := writer.Append(sealSegment(grant.Epoch, 101), startTime); err != nil {
+		t.Fatal(err)
+	}
+	writer.ObserveInventory("origin-1", "incarnation", inventory)
+	writer.ObserveInventory("origin-2", "incarnation", inventory)
+	expected := RenditionStatus{SealedMSN: new(uint64(101)), PublishedMSN: new(uint64(100)), SavedMSN: new(uint64(100))}
+	if actual := writer.BuildStatus().Renditions["720p"]; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("expected sealed 101, published 100 and saved 100, got %+v", actual)
+	}
+}
+
 func TestSpoolIsBoundedAndExpires(t *testing.T) {
 	disk := memoryDisk{}
 	writer, grant := newGrantedWriter(ClaimResponse{}, disk)

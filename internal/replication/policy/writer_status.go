@@ -76,6 +76,9 @@ func (w *Writer) updateStatus() {
 		if len(inventories) >= savedCopyCount {
 			rendition.savedMSN = findSavedMSN(rendition.segments, inventories, uint64(w.options.ListedSegments))
 		}
+		if rendition.savedMSN != nil {
+			rendition.markPublished(*rendition.savedMSN) // After a takeover, it may be the previous writer's record.
+		}
 	}
 }
 

@@ -64,5 +64,8 @@ func TestRollingRestartOfEveryNodeCausesNoStall(t *testing.T) {
 		clustertest.Restart(t, node.Process)
 		t.Logf("%s: drained in %s, ready after %s", node.Name, drainTime.Round(time.Millisecond), time.Since(start).Round(time.Millisecond))
 	}
-	requireUninterruptedPlayback(t, load)
+	// Failover alone avoids stalls too, so only the absence of failed requests shows that the drains worked.
+	if report := requireUninterruptedPlayback(t, load); report.Errors > 0 {
+		t.Errorf("expected no failed request:\n%v", report)
+	}
 }

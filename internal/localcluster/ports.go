@@ -2,17 +2,16 @@ package localcluster
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 
 	"github.com/segrelay/segrelay/internal/config"
 )
 
-// The reservable ports lie below the ephemeral range of Linux and macOS,
-// so an outgoing connection cannot take the port of a node that is restarting.
 const (
 	firstReservablePort = 20000
-	lastReservablePort  = 32767
 	portBlockSize       = 64
 )
 
@@ -23,9 +22,8 @@ const (
 // which the kernel releases if the process dies.
 func ReservePorts(portCount int) (basePort int, release func(), err error) {
 	blockCount := (portCount + portBlockSize - 1) / portBlockSize
-	startCount := (lastReservablePort+1-firstReservablePort)/portBlockSize - blockCount + 1
-	for _, start := range rand.Perm(max(startCount, 0)) {
-		basePort = firstReservablePort + start*portBlockSize
+	firstEphemeral, lastEphemeral := readEphemeralRange()
+	for _, basePort = range listBasePorts(blockCount*portBlockSize, firstEphemeral, lastEphemeral) {
 		if release, err = lockBlocks(basePort, blockCount); err != nil {
 			continue
 		}
@@ -34,7 +32,33 @@ func ReservePorts(portCount int) (basePort int, release func(), err error) {
 		}
 		release()
 	}
-	return 0, nil, fmt.Errorf("reserve ports: no %d consecutive free ports from %d to %d", portCount, firstReservablePort, lastReservablePort)
+	return 0, nil, fmt.Errorf("reserve ports: no %d consecutive free ports from %d to %d", portCount, firstReservablePort, math.MaxUint16)
+}
+
+// listBasePorts returns the block-aligned starts of portCount ports in random order. Ranges outside the
+// ephemeral one come first, because an outgoing connection could take the port of a node that is restarting.
+func listBasePorts(portCount, firstEphemeral, lastEphemeral int) []int {
+	var outside, overlapping []int
+	for _, index := range rand.Perm((math.MaxUint16 - firstReservablePort) / portBlockSize) {
+		first := firstReservablePort + index*portBlockSize
+		switch last := first + portCount - 1; {
+		case last > math.MaxUint16:
+		case last < firstEphemeral || first > lastEphemeral:
+			outside = append(outside, first)
+		default:
+			overlapping = append(overlapping, first)
+		}
+	}
+	return append(outside, overlapping...)
+}
+
+// readEphemeralRange returns Linux's setting, or else the IANA range that macOS uses.
+func readEphemeralRange() (first, last int) {
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // A missing file fails the scan.
+	if _, err := fmt.Sscan(string(content), &first, &last); err != nil {
+		return 49152, math.MaxUint16
+	}
+	return first, last
 }
 
 func lockBlocks(basePort, blockCount int) (release func(), err error) {

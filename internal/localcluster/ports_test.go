@@ -19,3 +19,17 @@ func TestReservedRangesDoNotOverlap(t *testing.T) {
 		basePorts = append(basePorts, basePort)
 	}
 }
+
+func TestPortsOutsideTheEphemeralRangeComeFirst(t *testing.T) {
+	const portCount = 3000
+	for _, ephemeral := range [][2]int{{32768, 60999}, {16384, 32767}} {
+		for _, first := range listBasePorts(portCount, ephemeral[0], ephemeral[1])[:100] {
+			if last := first + portCount - 1; last > 65535 || (last >= ephemeral[0] && first <= ephemeral[1]) {
+				t.Fatalf("the ports %d to %d overlap %v or exceed 65535", first, last, ephemeral)
+			}
+		}
+	}
+	if len(listBasePorts(portCount, 1024, 65535)) == 0 {
+		t.Fatal("expected candidates when every port is ephemeral")
+	}
+}

@@ -1,24 +1,39 @@
 package players
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
-)
 
-func isLongMode() bool { return os.Getenv("SEGRELAY_LONG") == "1" }
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
 
 func requireLongMode(t *testing.T) {
 	t.Helper()
-	if !isLongMode() {
+	if !clustertest.IsLongMode() {
 		t.Skip("set SEGRELAY_LONG=1 to run the full matrix")
 	}
+}
+
+// coresPerScenario is the CPU that one cluster with its encoder and players needs at start.
+const coresPerScenario = 2
+
+// scenarioSemaphore limits concurrent scenarios, because starved players freeze.
+var scenarioSemaphore = make(chan struct{}, max(1, runtime.NumCPU()/coresPerScenario))
+
+// runInParallel is t.Parallel for a test that starts a broadcast.
+func runInParallel(t *testing.T) {
+	t.Parallel()
+	scenarioSemaphore <- struct{}{}
+	t.Cleanup(func() { <-scenarioSemaphore })
 }
 
 // skipMissing skips the test, or fails it in CI, because dependency is missing.
@@ -28,18 +43,6 @@ func skipMissing(t *testing.T, dependency string) {
 		t.Fatalf("%s is required in CI", dependency)
 	}
 	t.Skipf("%s is required", dependency)
-}
-
-// findProgram returns the path of the first of names that is on PATH.
-func findProgram(t *testing.T, names ...string) string {
-	t.Helper()
-	for _, name := range names {
-		if programPath, err := exec.LookPath(name); err == nil {
-			return programPath
-		}
-	}
-	skipMissing(t, names[0]+" on PATH")
-	return ""
 }
 
 // lineWriter calls handleLine with each complete line written to it.
@@ -61,16 +64,25 @@ func (w *lineWriter) Write(data []byte) (int, error) {
 // handleLine. The returned function signals the process and waits for its exit.
 func startProcess(t *testing.T, handleLine func(string), name string, arguments ...string) (stop func(os.Signal)) {
 	t.Helper()
-	command := exec.Command(findProgram(t, name), arguments...)
+	command := exec.Command(clustertest.RequireProgram(t, name), arguments...)
+	command.SysProcAttr = localcluster.NewChildAttributes()
 	output := &lineWriter{handleLine: handleLine}
 	command.Stdout, command.Stderr = output, output
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	// Both calls fail harmlessly when the process has already exited.
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		// Linux kills the child when the thread that started it exits.
+		runtime.LockOSThread()
+		defer close(exited)
+		err := command.Start()
+		started <- err
+		if err == nil {
+			handleLine(fmt.Sprintf("%s exited: %v", name, command.Wait()))
+		}
+	}()
+	clustertest.Must(t, <-started)
 	stop = func(signal os.Signal) {
-		_ = command.Process.Signal(signal)
-		_ = command.Wait()
+		_ = command.Process.Signal(signal) // fails only if the process has exited
+		<-exited
 	}
 	t.Cleanup(func() { stop(syscall.SIGKILL) })
 	return stop
@@ -106,14 +118,4 @@ func saveArtifact(t *testing.T, name string, data []byte) {
 // saveLogOnCleanup saves the log of observed as an artifact when the test ends.
 func saveLogOnCleanup(t *testing.T, observed *recording) {
 	t.Cleanup(func() { saveArtifact(t, observed.player.name+".log", []byte(observed.formatLog(math.MaxInt))) })
-}
-
-// pollUntil reports whether condition became true within timeout.
-func pollUntil(timeout time.Duration, condition func() bool) bool {
-	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
 	"github.com/segrelay/segrelay/internal/watchpage"
 )
 
@@ -77,7 +78,7 @@ type viewer struct {
 // startViewers starts each of players on joinURL. It does not wait for playback.
 func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
 	t.Helper()
-	browser := startBrowser(t)
+	browser := browsertest.Start(t)
 	var viewers []viewer
 	for _, kind := range players {
 		started := viewer{recording: &recording{player: kind}}
@@ -98,10 +99,11 @@ func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
 func newPageHandler(t *testing.T, kind player, joinURL string) http.Handler {
 	t.Helper()
 	if kind.isWatchPage {
-		return watchpage.NewHandler(watchpage.Options{Stream: streamName, Edges: []watchpage.Edge{{Name: "home", URL: getOrigin(t, joinURL)}}})
+		return watchpage.NewHandler(watchpage.Options{Stream: streamName, Edges: []watchpage.Edge{{Name: "edge-1", URL: getOrigin(t, joinURL)}}})
 	}
 	mux := http.NewServeMux()
-	page := `<!doctype html><link rel="icon" href="data:,"><video autoplay muted width="640" height="360"></video>`
+	// Hidden video is still decoded, and not compositing it saves half of the CPU time.
+	page := `<!doctype html><link rel="icon" href="data:,"><body style="visibility: hidden"><video autoplay muted width="640" height="360"></video>`
 	if kind.library != "" {
 		if _, err := os.Stat(kind.library); err != nil {
 			skipMissing(t, kind.library+" (run npm ci --prefix test/players)")
@@ -130,10 +132,12 @@ func getOrigin(t *testing.T, rawURL string) string {
 
 // startFFmpegPlayer derives the position from the count of decoded video frames.
 func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
-	frameCount := 0
+	frameCount, frameRate := 0, 0.0
 	arguments := strings.Fields("-hide_banner -nostdin -nostats -threads 1 -i " + joinURL + " -vsync passthrough -max_interleave_delta 1 -flush_packets 1 -f framecrc -")
 	startProcess(t, func(line string) {
 		switch {
+		case strings.HasPrefix(line, "#tb 0: 1/"):
+			frameRate, _ = strconv.ParseFloat(strings.TrimPrefix(line, "#tb 0: 1/"), 64)
 		case strings.HasPrefix(line, "0,"):
 			frameCount++
 			observed.addSample(positionSample{time.Now(), float64(frameCount) / frameRate})

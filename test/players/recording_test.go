@@ -2,7 +2,6 @@ package players
 
 import (
 	"fmt"
-	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -19,14 +18,29 @@ type positionSample struct {
 	seconds float64
 }
 
+// segmentID identifies media that a player needs. Any video rendition supplies it.
+type segmentID struct {
+	isAudio bool
+	msn     uint64
+}
+
+// parseSegmentID returns false unless segmentURL names a media segment.
+func parseSegmentID(segmentURL string) (segmentID, bool) {
+	directory, fileName := path.Split(segmentURL)
+	msn, ok := segment.ParseFileName(fileName)
+	return segmentID{path.Base(directory) == audioRendition, msn}, ok
+}
+
 // segmentReceipt is a media segment that a browser received completely.
 type segmentReceipt struct {
-	time      time.Time
-	origin    string
-	rendition string
-	msn       uint64
-	protocol  string
+	id       segmentID
+	time     time.Time
+	url      string
+	protocol string
 }
+
+// isFrom reports whether the segment came from the edge at baseURL.
+func (r segmentReceipt) isFrom(baseURL string) bool { return strings.HasPrefix(r.url, baseURL+"/") }
 
 // recording is everything observed of one player. It is safe for concurrent use.
 type recording struct {
@@ -46,15 +60,10 @@ func (r *recording) addSample(sample positionSample) {
 
 // addResponse records a complete, successful response if it is a media segment.
 func (r *recording) addResponse(responseURL, protocol string) {
-	parsed, err := url.Parse(responseURL)
-	if err != nil {
-		return
-	}
-	directory, fileName := path.Split(parsed.Path)
-	if msn, ok := segment.ParseFileName(fileName); ok {
+	if id, ok := parseSegmentID(responseURL); ok {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.receipts = append(r.receipts, segmentReceipt{time.Now(), parsed.Scheme + "://" + parsed.Host, path.Base(directory), msn, protocol})
+		r.receipts = append(r.receipts, segmentReceipt{id, time.Now(), responseURL, protocol})
 	}
 }
 
@@ -118,25 +127,16 @@ func (r *recording) measurePlayback(from, to time.Time) playback {
 const neverDelivered = time.Duration(1<<63 - 1)
 
 // measureWorstDelay returns the longest time from a segment's publication to its
-// first receipt, over publishTimes. A separate audio rendition must arrive too.
-func (r *recording) measureWorstDelay(publishTimes map[uint64]time.Time) time.Duration {
-	delaysByTrack := map[bool]map[uint64]time.Duration{false: {}}
-	for _, receipt := range slices.Backward(r.getReceipts()) {
-		isAudio := receipt.rendition == audioRendition
-		if delaysByTrack[isAudio] == nil {
-			delaysByTrack[isAudio] = map[uint64]time.Duration{}
-		}
-		delaysByTrack[isAudio][receipt.msn] = receipt.time.Sub(publishTimes[receipt.msn])
-	}
+// first receipt, over publishTimes.
+func (r *recording) measureWorstDelay(publishTimes map[segmentID]time.Time) time.Duration {
+	receipts := r.getReceipts()
 	var worst time.Duration
-	for _, delays := range delaysByTrack {
-		for msn := range publishTimes {
-			delay, found := delays[msn]
-			if !found {
-				return neverDelivered
-			}
-			worst = max(worst, delay)
+	for id, publishTime := range publishTimes {
+		index := slices.IndexFunc(receipts, func(receipt segmentReceipt) bool { return receipt.id == id })
+		if index < 0 {
+			return neverDelivered
 		}
+		worst = max(worst, receipts[index].time.Sub(publishTime))
 	}
 	return worst
 }
@@ -161,12 +161,12 @@ func TestRecordingDetectsFreezesSeeksAndMissingSegments(t *testing.T) {
 		}
 	}
 
-	publishTimes := map[uint64]time.Time{7: start, 8: start}
-	observed := recording{receipts: []segmentReceipt{{time: start.Add(time.Second), msn: 7}, {time: start.Add(9 * time.Second), msn: 7}}}
+	publishTimes := map[segmentID]time.Time{{msn: 7}: start, {msn: 8}: start}
+	observed := recording{receipts: []segmentReceipt{{time: start.Add(time.Second), id: segmentID{msn: 7}}, {time: start.Add(9 * time.Second), id: segmentID{msn: 7}}}}
 	if actual := observed.measureWorstDelay(publishTimes); actual != neverDelivered {
 		t.Errorf("delay without segment 8: expected neverDelivered, got %v", actual)
 	}
-	observed.receipts = append(observed.receipts, segmentReceipt{time: start.Add(3 * time.Second), msn: 8})
+	observed.receipts = append(observed.receipts, segmentReceipt{time: start.Add(3 * time.Second), id: segmentID{msn: 8}})
 	if actual := observed.measureWorstDelay(publishTimes); actual != 3*time.Second {
 		t.Errorf("delay: expected 3s, got %v", actual)
 	}

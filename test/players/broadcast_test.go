@@ -1,0 +1,177 @@
+package players
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+const (
+	// startTimeout bounds every start, with room for a machine of two busy cores.
+	startTimeout = 45 * time.Second
+	// minimumListedSegmentCount is what every player needs in order to start.
+	minimumListedSegmentCount = 4
+)
+
+// broadcastOptions configures startBroadcast.
+type broadcastOptions struct {
+	// sizes defaults to one origin and two edges.
+	sizes  config.TierSizes
+	format streamFormat
+	// sharesHostName leaves both edges on 127.0.0.1, which disables content steering.
+	sharesHostName bool
+	usesTLS        bool
+	// configure, if not nil, edits the cluster file.
+	configure func(*config.Cluster)
+	// startSource, if not nil, replaces the test encoder.
+	startSource func(ingestURL string)
+}
+
+// broadcast is a running cluster with one live stream. Viewers join at home.
+type broadcast struct {
+	cluster      *localcluster.Cluster
+	home, backup *localcluster.Node
+	ingestURL    string
+	format       streamFormat
+	stopEncoder  func(os.Signal)
+	client       *http.Client
+
+	mutex sync.Mutex
+	// publishTimes holds the time at which the origin first listed each segment.
+	publishTimes map[segmentID]time.Time
+}
+
+// startBroadcast returns once the stream is playable.
+func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
+	t.Helper()
+	if options.sizes == (config.TierSizes{}) {
+		options.sizes = config.TierSizes{Origins: 1, Edges: 2}
+	}
+	certificate := clustertest.WriteCertificate(t)
+	cluster := clustertest.Start(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
+		// The edges share their cores with the browsers and would measure that load as their own.
+		settings.Viewer.MeasureSaturation = false
+		scheme := "http://"
+		if options.usesTLS {
+			scheme = "https://"
+			settings.Viewer.TLSCert, settings.Viewer.TLSKey = certificate.CertPath, certificate.KeyPath
+		}
+		if lastEdge := &settings.Nodes[len(settings.Nodes)-1]; !options.sharesHostName {
+			lastEdge.URL = scheme + strings.Replace(lastEdge.Listen, "127.0.0.1", "localhost", 1)
+		}
+		if options.configure != nil {
+			options.configure(settings)
+		}
+	}})
+	live := &broadcast{
+		cluster:      cluster,
+		home:         cluster.GetNode("edge-1"),
+		backup:       cluster.GetNode("edge-2"),
+		ingestURL:    clustertest.StartPublisher(t, cluster).GetIngestURL(streamName),
+		format:       options.format,
+		client:       &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}},
+		publishTimes: map[segmentID]time.Time{},
+	}
+	if options.startSource != nil {
+		options.startSource(live.ingestURL)
+	} else {
+		live.startEncoder(t)
+	}
+
+	var mediaPlaylistURL string
+	clustertest.WaitUntil(t, startTimeout, func() error {
+		variantURLs, err := live.listURIs(cluster.GetNode("origin-1").GetJoinURL(streamName))
+		if err == nil {
+			mediaPlaylistURL = variantURLs[0]
+		}
+		return err
+	})
+	go live.recordPublishTimes(t.Context(), mediaPlaylistURL)
+	clustertest.WaitUntil(t, startTimeout, func() error {
+		if count := len(live.getPublishTimes(time.Time{}, time.Now())); count < minimumListedSegmentCount {
+			return fmt.Errorf("the origin lists %d segments, expected %d", count, minimumListedSegmentCount)
+		}
+		return nil
+	})
+	if options.format.hasSeparateAudio {
+		go live.recordPublishTimes(t.Context(), strings.Replace(mediaPlaylistURL, "/180p/", "/"+audioRendition+"/", 1))
+	}
+	return live
+}
+
+func (b *broadcast) startEncoder(t *testing.T) {
+	t.Helper()
+	var muxerArguments []string
+	if b.format.isEncrypted {
+		muxerArguments = pushEncryptionKey(t, b.ingestURL)
+	}
+	b.stopEncoder = startEncoder(t, buildEncoderArguments(b.format, b.ingestURL+"/%v.m3u8", muxerArguments))
+}
+
+func (b *broadcast) getJoinURL() string { return b.home.GetJoinURL(streamName) }
+
+// listURIs returns the absolute form of the URI lines of a playlist, at least one.
+func (b *broadcast) listURIs(playlistURL string) ([]string, error) {
+	response, err := b.client.Get(playlistURL)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return nil, errors.Join(fmt.Errorf("GET %s: status %d", playlistURL, response.StatusCode), err)
+	}
+	var uris []string
+	for line := range bytes.Lines(body) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && line[0] != '#' {
+			reference, err := url.Parse(string(line))
+			if err != nil {
+				return nil, err
+			}
+			uris = append(uris, response.Request.URL.ResolveReference(reference).String())
+		}
+	}
+	if len(uris) == 0 {
+		return nil, fmt.Errorf("%s lists nothing", playlistURL)
+	}
+	return uris, nil
+}
+
+// recordPublishTimes polls the origin's playlist until ctx ends. A failed poll
+// is repeated; requireDelivery fails if too few segments were recorded.
+func (b *broadcast) recordPublishTimes(ctx context.Context, mediaPlaylistURL string) {
+	for ; ctx.Err() == nil; time.Sleep(25 * time.Millisecond) {
+		segmentURLs, _ := b.listURIs(mediaPlaylistURL)
+		b.mutex.Lock()
+		for _, segmentURL := range segmentURLs {
+			if id, ok := parseSegmentID(segmentURL); ok && b.publishTimes[id].IsZero() {
+				b.publishTimes[id] = time.Now()
+			}
+		}
+		b.mutex.Unlock()
+	}
+}
+
+// getPublishTimes returns the segments that were published between from and to.
+func (b *broadcast) getPublishTimes(from, to time.Time) map[segmentID]time.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	times := maps.Clone(b.publishTimes)
+	maps.DeleteFunc(times, func(_ segmentID, published time.Time) bool { return published.Before(from) || published.After(to) })
+	return times
+}

@@ -1,0 +1,207 @@
+package players
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// observationDuration is how long playback is recorded after a fault.
+const observationDuration = 12 * time.Second
+
+// edgeFault is one way in which an edge stops serving.
+type edgeFault struct {
+	name   string
+	inject func(t *testing.T, edge *localcluster.Node)
+	// maxDelay is the target for the worst delivery delay of the edge's viewers.
+	maxDelay time.Duration
+}
+
+var (
+	killFault  = edgeFault{"kill", func(_ *testing.T, edge *localcluster.Node) { edge.Kill() }, 2 * time.Second}
+	pauseFault = edgeFault{"pause", func(t *testing.T, edge *localcluster.Node) { clustertest.Must(t, edge.Pause()) }, 4 * time.Second}
+	drainFault = edgeFault{"drain", func(t *testing.T, edge *localcluster.Node) { clustertest.Must(t, edge.Terminate(t.Context())) }, 2 * time.Second}
+)
+
+// promisedDelay is the promised bound on how far a viewer's newest segment is behind ingest.
+const promisedDelay = 6 * time.Second
+
+// injectFault injects fault at a random phase of the segment cycle, waits for
+// observationDuration, and returns the time of the fault.
+func injectFault(t *testing.T, fault edgeFault, edge *localcluster.Node, viewers []viewer) time.Time {
+	t.Helper()
+	time.Sleep(rand.N(time.Second))
+	faultTime := markEvent(viewers, fault.name+" "+edge.Name)
+	fault.inject(t, edge)
+	time.Sleep(observationDuration)
+	return faultTime
+}
+
+// computeMaxFreeze returns the freeze that a delivery delay of maxDelay may cause.
+// A player that starts three segments from the live edge has 2 s of slack.
+func computeMaxFreeze(maxDelay time.Duration) time.Duration {
+	return max(maxSteadyFreeze, maxDelay-2*time.Second)
+}
+
+func TestPlayersFailOverToBackupEdge(t *testing.T) {
+	t.Parallel()
+	audioGroup := broadcastOptions{format: streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}}
+	sharedHost := broadcastOptions{sharesHostName: true}
+	// Shaka waits 10 s for a hung edge unless it has the documented settings.
+	steeredPlayers := []player{defaultHLSJS, defaultVideoJS}
+	for _, testCase := range []struct {
+		name    string
+		fault   edgeFault
+		options broadcastOptions
+		// defaultPlayers must meet the promise without any setting.
+		defaultPlayers []player
+		isLong         bool
+	}{
+		{"steering", killFault, broadcastOptions{}, defaultPlayers, false},
+		{"steering", pauseFault, broadcastOptions{}, steeredPlayers, false},
+		{"steering", drainFault, broadcastOptions{}, defaultPlayers, true},
+		{"one host name", killFault, sharedHost, defaultPlayers, true},
+		{"one host name", pauseFault, sharedHost, nil, false},
+		{"one host name", drainFault, sharedHost, defaultPlayers, true},
+		{"audio group", killFault, audioGroup, defaultPlayers, true},
+		{"audio group", pauseFault, audioGroup, steeredPlayers, true},
+		{"audio group on one host name", killFault, broadcastOptions{format: audioGroup.format, sharesHostName: true}, defaultPlayers, true},
+		{"audio group on one host name", pauseFault, broadcastOptions{format: audioGroup.format, sharesHostName: true}, nil, true},
+		{"HTTP2", killFault, broadcastOptions{usesTLS: true}, defaultPlayers, true},
+		{"HTTP2", pauseFault, broadcastOptions{usesTLS: true}, steeredPlayers, true},
+	} {
+		t.Run(testCase.name+"/"+testCase.fault.name, func(t *testing.T) {
+			if testCase.isLong {
+				requireLongMode(t)
+			}
+			runInParallel(t)
+			live := startBroadcast(t, testCase.options)
+			viewers := startViewers(t, live.getJoinURL(), slices.Concat(documentedPlayers, testCase.defaultPlayers)...)
+			waitUntilPlaying(t, viewers)
+			faultTime := injectFault(t, testCase.fault, live.home, viewers)
+
+			for index, observed := range viewers {
+				maxDelay := promisedDelay
+				if index < len(documentedPlayers) {
+					maxDelay = testCase.fault.maxDelay
+				}
+				requireDelivery(t, live, observed, faultTime, maxDelay)
+				requirePlayback(t, observed, faultTime, computeMaxFreeze(maxDelay))
+				if !slices.ContainsFunc(observed.getReceipts(), func(receipt segmentReceipt) bool {
+					return receipt.isFrom(live.home.URL) && receipt.time.After(faultTime.Add(-steadyDuration))
+				}) {
+					t.Errorf("%s was not on its home edge before the fault", observed.player.name)
+				}
+				if observed.player.isWatchPage {
+					saveScreenshot(t, observed.tab, "page")
+				}
+			}
+		})
+	}
+}
+
+// TestPlayersIgnoreFailedBackupEdge gives the backup edge the url of a failed
+// process of another cluster. The home edge cannot detect that failure, so it
+// keeps listing the backup, as it does for viewers who joined before a failure.
+func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []edgeFault{pauseFault, killFault} {
+		t.Run(fault.name, func(t *testing.T) {
+			if fault.name == killFault.name {
+				requireLongMode(t)
+			}
+			runInParallel(t)
+			decoy := startBroadcast(t, broadcastOptions{}).backup
+			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
+				settings.Nodes[len(settings.Nodes)-1].URL = decoy.URL
+			}})
+			fault.inject(t, decoy)
+			variantURLs, err := live.listURIs(live.getJoinURL())
+			clustertest.Must(t, err)
+			if lastURL := variantURLs[len(variantURLs)-1]; !strings.HasPrefix(lastURL, decoy.URL) {
+				t.Fatalf("expected a backup variant on %s, got %s", decoy.URL, lastURL)
+			}
+
+			viewers := startViewers(t, live.getJoinURL(), slices.Concat(defaultPlayers, singleHostPlayers)...)
+			waitUntilPlaying(t, viewers)
+			start := time.Now()
+			time.Sleep(observationDuration)
+			for _, observed := range viewers {
+				requirePlayback(t, observed, start, maxSteadyFreeze)
+			}
+		})
+	}
+}
+
+func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []edgeFault{pauseFault, killFault} {
+		t.Run(fault.name, func(t *testing.T) {
+			if fault.name == killFault.name {
+				requireLongMode(t)
+			}
+			runInParallel(t)
+			port, releasePort, err := localcluster.ReservePorts(1)
+			clustertest.Must(t, err)
+			t.Cleanup(releasePort)
+			publicAddress := fmt.Sprintf("127.0.0.1:%d", port)
+			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
+				for index, node := range settings.Nodes {
+					if node.Tier == config.TierEdge {
+						settings.Nodes[index].URL = "http://" + publicAddress
+					}
+				}
+			}})
+
+			// The second edge is added after the joins, so that every viewer is on the one that fails.
+			live.backup.Kill()
+			startHAProxy(t, publicAddress, live)
+			viewers := startViewers(t, live.getJoinURL(), slices.Concat(singleHostPlayers, defaultPlayers)...)
+			waitUntilPlaying(t, viewers)
+			clustertest.Restart(t, live.backup.Process)
+			time.Sleep(3 * time.Second) // the configuration's health checks need 1 s
+			if count := clustertest.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
+				t.Errorf("expected sessions to stay on their edge, but %v moved", count)
+			}
+
+			faultTime := injectFault(t, fault, live.home, viewers)
+			for _, observed := range viewers {
+				if observed.tab != nil {
+					requireDelivery(t, live, observed, faultTime, promisedDelay)
+				}
+				requirePlayback(t, observed, faultTime, computeMaxFreeze(fault.maxDelay))
+			}
+		})
+	}
+}
+
+// startHAProxy runs the documented configuration with the addresses of live.
+func startHAProxy(t *testing.T, publicAddress string, live *broadcast) {
+	t.Helper()
+	configuration := readSnippet(t, "HAProxy")
+	for documented, actual := range map[string]string{"bind :80": "bind " + publicAddress, "192.0.2.1:8000": live.home.Listen, "192.0.2.2:8000": live.backup.Listen} {
+		if !strings.Contains(configuration, documented) {
+			t.Fatalf("the documented HAProxy configuration lacks %q", documented)
+		}
+		configuration = strings.ReplaceAll(configuration, documented, actual)
+	}
+	if strings.Contains(configuration, "192.0.2.") {
+		t.Fatal("the documented HAProxy configuration has an example address that the test does not replace")
+	}
+	configurationPath := filepath.Join(t.TempDir(), "haproxy.cfg")
+	clustertest.Must(t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
+	startProcess(t, func(line string) { t.Log("haproxy:", line) }, "haproxy", "-db", "-f", configurationPath)
+	clustertest.WaitUntil(t, startTimeout, func() error {
+		_, err := live.listURIs(live.getJoinURL())
+		return err
+	})
+}

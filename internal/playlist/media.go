@@ -83,6 +83,9 @@ func parseMediaLines(lines []line) (*Media, error) {
 	if parser.hasDuration {
 		return nil, errors.New("the last EXTINF has no URI: the playlist is truncated")
 	}
+	if !parser.hasTargetDuration && len(parser.media.Entries) == 0 {
+		return nil, errors.New("the playlist has neither EXT-X-TARGETDURATION nor EXT-X-STREAM-INF; ffmpeg omits each variant that has no bitrate (-b:v)")
+	}
 	if !parser.hasTargetDuration {
 		return nil, errors.New("the media playlist has no EXT-X-TARGETDURATION")
 	}

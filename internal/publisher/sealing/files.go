@@ -29,6 +29,8 @@ type file struct {
 	// isResource is true for an initialization section or key, which pairing does not consume.
 	isResource bool
 	usedAt     time.Time
+	// confirmedOrder is the first upload order of the newest run that used the resource.
+	confirmedOrder uint64
 }
 
 // fileStore holds the newest unconsumed body of each path.

@@ -125,10 +125,11 @@ func (s *Stream) collectResources(current *run, pending *entry, body *file, now 
 			return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
 		case s.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)):
 			return nil, fmt.Errorf("the upload of its %s %s has not finished", kind, path)
-		case current.restart != nil && stored.order < current.restart.lastOrder && now.Sub(current.startedAt) < s.getReorderTimeout():
+		case current.restart != nil && max(stored.order, stored.confirmedOrder) < current.restart.lastOrder && now.Sub(pending.listedAt) < s.getReorderTimeout():
 			return nil, fmt.Errorf("the restarted encoder may still replace its %s %s", kind, path)
 		}
 		s.files.useAsResource(stored, now)
+		stored.confirmedOrder = max(stored.confirmedOrder, current.firstOrder)
 		return &segment.Resource{Extension: getExtension(path), Data: stored.data}, nil
 	}
 	findKeys := func(listedKeys []listedKey) (keys []segment.Key, err error) {

@@ -161,6 +161,23 @@ func TestRestartWaitsForTheNewInitializationSection(t *testing.T) {
 	}
 }
 
+func TestKeyOfTheOldProcessIsAwaitedOnceAtItsFirstUse(t *testing.T) {
+	f := newFixture(t)
+	f.put("old.key", "kept from before")
+	f.put("new.key", "replaced later..")
+	f.startEncoder("x", 0, "a").run(2)
+	after := f.startEncoder("y", 0, "a")
+	after.header = "#EXT-X-KEY:METHOD=AES-128,URI=\"old.key\"\n"
+	after.run(4)
+	f.expect("xa0 xa1 | ya0 ya1 ya2 ya3", "a")
+	after.tags = map[int]string{4: "#EXT-X-KEY:METHOD=AES-128,URI=\"new.key\"\n"}
+	after.run(1)
+	f.put("new.key", "the replacement.")
+	if actual := string(f.published["a"][6].Keys[0].Resource.Data); actual != "the replacement." {
+		t.Fatalf("the segment has the key %q", actual)
+	}
+}
+
 func TestMissingInitializationSectionIsReported(t *testing.T) {
 	f := newFixture(t)
 	e := f.startEncoder("", 0, "a")

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -25,8 +24,6 @@ type period struct {
 	discontinuitySequence uint64
 	// startTime is the first program date-time if the encoder writes none.
 	startTime time.Time
-	// targetDuration is the encoder's, in seconds, when the period started.
-	targetDuration int
 	// skipsMSNs is true if startMSN is too far above every track for gaps, which stall players.
 	skipsMSNs bool
 }
@@ -139,7 +136,6 @@ func (s *Stream) startPeriod(blocked []blockedRun) {
 		startMSN:              max(s.nextMSN, s.grant.MinimumMSN),
 		discontinuitySequence: s.grant.MinimumDiscontinuitySequence,
 		startTime:             getLaterTime(s.endTime, anchor.uploadedAt.Add(-anchor.duration).UTC().Truncate(time.Millisecond)),
-		targetDuration:        playlist.RoundToSeconds(s.getTargetDuration()),
 	}
 	started.skipsMSNs = started.startMSN > s.nextMSN+maxGapCount
 	started.offset = started.startMSN - anchor.number
@@ -224,7 +220,6 @@ func (s *Stream) joinPeriod(owner *source, current *run, now time.Time) bool {
 	default:
 		s.attachRun(owner, current, first.number, first.number+s.period.offset)
 	}
-	s.period.targetDuration = max(s.period.targetDuration, playlist.RoundToSeconds(owner.targetDuration))
 	return true
 }
 

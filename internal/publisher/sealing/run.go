@@ -67,6 +67,9 @@ type run struct {
 	// isSuppressed discards the run, because the operator ended the stream during it.
 	isSuppressed bool
 
+	// outageEntry is the entry that dropOutageSegment dropped, or nil.
+	outageEntry *entry
+
 	// restart describes the previous run. It is nil for the first run of a source.
 	restart *restart
 	// firstBodyOrder is the upload order of the first paired body, or 0, and firstBodyAt its start.

@@ -241,6 +241,30 @@ func TestPublisherRestartUnderARunningEncoder(t *testing.T) {
 	}
 }
 
+func TestSegmentThatSpansAPublisherOutageIsDropped(t *testing.T) {
+	f := newFixture(t)
+	e := f.startEncoder("", 0, "a")
+	e.run(2)
+	f.advance(12 * time.Second)
+	f.restartPublisher()
+	for range 7 {
+		e.runRound(func(rendition string, number int) {
+			text := e.formatPlaylist(rendition, number)
+			if strings.Contains(text, "a_2.ts") {
+				text = strings.NewReplacer("1.000000,\na_2.ts", "13,\na_2.ts", "DURATION:1", "DURATION:13").Replace(text)
+			}
+			e.putBody(rendition, number)
+			f.put("a.m3u8", text)
+		})
+	}
+	f.expect("a0 a1 | a3 a4 a5 a6 a7 a8", "a")
+	for _, sealed := range f.published["a"] {
+		if sealed.TargetDuration != 1 {
+			t.Fatalf("MSN %d has the target duration %d", sealed.MSN, sealed.TargetDuration)
+		}
+	}
+}
+
 // startStandby runs a primary and a standby, each with its own encoder, for 20 s.
 func startStandby(t *testing.T) (primary, standby *encoder) {
 	primary, standby = newFixture(t).startEncoder("x", 0, "a", "b"), newFixture(t).startEncoder("y", 500, "a", "b")

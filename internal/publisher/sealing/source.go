@@ -78,7 +78,7 @@ func (s *source) dropReadyBefore(cutoff time.Time) {
 
 // applyListing extends the current run with received, or starts a new run.
 func (s *source) applyListing(received *listing, files *fileStore) {
-	s.listedAt, s.targetDuration = received.receivedAt, received.targetDuration
+	s.listedAt = received.receivedAt
 	current := s.getCurrentRun()
 	switch {
 	case len(received.entries) == 0:
@@ -107,6 +107,39 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 			s.candidate = nil
 		} else if comparison.mayBeRestart() && !received.isEnded {
 			s.candidate = received
+		}
+	}
+}
+
+// dropOutageSegment drops the last entry of the first listing after a publisher
+// restart if it is at least twice as long as every other. While its uploads fail, ffmpeg
+// extends one segment and discards a keyframe at each attempt. Publishing that
+// segment would show a damaged picture and raise the target duration.
+func (s *source) dropOutageSegment(first *listing) {
+	if len(first.entries) < 2 {
+		return
+	}
+	current := s.getCurrentRun()
+	last := current.findEntry(first.getLastNumber())
+	if !slices.ContainsFunc(first.entries, func(other listedEntry) bool {
+		return other.number != last.number && other.duration > last.duration*11/20
+	}) {
+		current.outageEntry = last
+		current.raiseFloor(last.number + 1)
+	}
+}
+
+// updateTargetDuration adopts the target duration of received, without the effect of a dropped outage segment.
+func (s *source) updateTargetDuration(received *listing) {
+	s.targetDuration = received.targetDuration
+	current := s.getCurrentRun()
+	if current == nil || current.outageEntry == nil || len(received.entries) == 0 || received.getFirstNumber() > current.outageEntry.number {
+		return
+	}
+	s.targetDuration = 0
+	for _, listed := range received.entries {
+		if listed.number != current.outageEntry.number {
+			s.targetDuration = max(s.targetDuration, listed.duration.Round(time.Second))
 		}
 	}
 }

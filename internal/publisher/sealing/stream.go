@@ -139,6 +139,10 @@ func (s *Stream) CompletePlaylist(upload Upload, parsed Playlist, now time.Time)
 	if isFirstListing && s.isEndedByOperator && len(received.entries) > 1 {
 		current.suppress() // The publisher restarted, but the encoder did not.
 	}
+	if isFirstListing && s.isRestored {
+		current.dropOutageSegment(&received)
+	}
+	current.updateTargetDuration(&received)
 	s.pairEntries(now)
 	s.updateEndListTime(now)
 	return nil

@@ -84,7 +84,7 @@ func (s *Stream) sealMedia(name string, msn uint64, current *run, ready *entry, 
 	if !ready.programDateTime.IsZero() {
 		record.ProgramDateTime = ready.programDateTime
 	}
-	if seconds := playlist.RoundToSeconds(ready.duration); seconds > s.computeTargetDuration() {
+	if existing, seconds := s.tracks[name], playlist.RoundToSeconds(ready.duration); existing != nil && existing.period == s.period && seconds > existing.head.TargetDuration {
 		s.reportProblem("segment %s lasts %s, which raises EXT-X-TARGETDURATION to %d; give the encoder a fixed keyframe interval", ready.path, ready.duration, seconds)
 	}
 	extended := s.appendRecord(name, record, ready, now)
@@ -158,7 +158,7 @@ func (s *Stream) appendRecord(name string, record segment.Record, listed *entry,
 // One long segment raises it for timelineLength segments, not for the rest of the
 // broadcast, because players keep three target durations from the live edge.
 func (s *Stream) computeTargetDuration() int {
-	seconds := s.period.targetDuration
+	seconds := playlist.RoundToSeconds(s.getTargetDuration())
 	for _, recent := range s.slots {
 		seconds = max(seconds, playlist.RoundToSeconds(recent.duration))
 	}

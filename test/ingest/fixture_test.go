@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/publisher"
+)
+
+const streamName = "final"
+
+// fixture is two origins, one edge and a publisher.
+type fixture struct {
+	t         *testing.T
+	cluster   *localcluster.Cluster
+	publisher *localcluster.Publisher
+	ingestURL string
+	joinURL   string
+}
+
+func startCluster(t *testing.T, configure func(*config.Cluster)) *fixture {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}, Configure: func(settings *config.Cluster) {
+		// A short window slides within a test. Admission is not the subject, and a busy machine must not trigger it.
+		settings.Window.ListedSegments, settings.Viewer.MeasureSaturation = 12, false
+		if configure != nil {
+			configure(settings)
+		}
+	}})
+	return &fixture{t: t, cluster: cluster, joinURL: cluster.GetNode("edge-1").GetJoinURL(streamName)}
+}
+
+func startFixture(t *testing.T, configure func(*config.Cluster)) *fixture {
+	f := startCluster(t, configure)
+	f.publisher = clustertest.StartPublisher(t, f.cluster)
+	f.ingestURL = f.publisher.GetIngestURL(streamName)
+	return f
+}
+
+// put uploads one file and returns the status code.
+func (f *fixture) put(path, content string) int {
+	f.t.Helper()
+	request, err := http.NewRequest(http.MethodPut, f.ingestURL+"/"+path, strings.NewReader(content))
+	clustertest.Must(f.t, err)
+	response, err := http.DefaultClient.Do(request)
+	clustertest.Must(f.t, err)
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func readStatus(t *testing.T, source *localcluster.Publisher) (status publisher.Status) {
+	t.Helper()
+	clustertest.Must(t, source.ReadStatus(t.Context(), &status))
+	return status
+}
+
+// runCommand runs segrelay and returns its output.
+func runCommand(t *testing.T, arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), arguments...).CombinedOutput()
+	return string(output), err
+}
+
+// findFFmpeg returns the program that the environment variable SEGRELAY_FFMPEG names, by default ffmpeg.
+func findFFmpeg(t *testing.T) string {
+	return clustertest.RequireProgram(t, cmp.Or(os.Getenv("SEGRELAY_FFMPEG"), "ffmpeg"))
+}
+
+// ffmpeg is a running encoder.
+type ffmpeg struct {
+	command *exec.Cmd
+	output  bytes.Buffer
+}
+
+// Arguments for a small live picture with sound, and for HLS push with a keyframe every 0.5 s.
+const (
+	liveInput  = "-re -f lavfi -i testsrc2=s=160x96:r=10[out0];sine=r=16000[out1] "
+	pushOutput = " -c:v libx264 -preset ultrafast -tune zerolatency -b:v 100k -g 5 -sc_threshold 0 -c:a aac -b:a 16k -f hls -method PUT -ignore_io_errors 1 "
+)
+
+// startFFmpeg splits arguments at spaces, and appends extraArguments unchanged.
+func startFFmpeg(t *testing.T, arguments string, extraArguments ...string) *ffmpeg {
+	return startFFmpegWithEnvironment(t, nil, arguments, extraArguments...)
+}
+
+func startFFmpegWithEnvironment(t *testing.T, environment []string, arguments string, extraArguments ...string) *ffmpeg {
+	started := &ffmpeg{command: exec.Command(findFFmpeg(t), append(strings.Fields("-nostdin -loglevel warning "+arguments), extraArguments...)...)}
+	started.command.Env = append(os.Environ(), environment...)
+	started.command.Stderr, started.command.SysProcAttr = &started.output, localcluster.NewChildAttributes()
+	clustertest.Must(t, started.command.Start())
+	t.Cleanup(func() {
+		if started.stop(syscall.SIGKILL); t.Failed() {
+			t.Logf("ffmpeg output:\n%s", &started.output)
+		}
+	})
+	return started
+}
+
+// stop sends signal and waits for the exit. Both fail harmlessly if ffmpeg has already exited.
+func (f *ffmpeg) stop(signal syscall.Signal) {
+	_ = f.command.Process.Signal(signal)
+	_ = f.command.Wait()
+}
+
+// decode decodes segments as one file, fails the test on any error, and returns ffmpeg's frame list.
+func decode(t *testing.T, segments []received) string {
+	t.Helper()
+	input := bytes.NewBuffer(bytes.Clone(segments[0].init))
+	for _, current := range segments {
+		input.Write(current.body)
+	}
+	var problems bytes.Buffer
+	command := exec.Command(findFFmpeg(t), strings.Fields("-loglevel error -xerror -i pipe: -f framecrc -")...)
+	command.Stdin, command.Stderr = input, &problems
+	frames, err := command.Output()
+	if err != nil || problems.Len() > 0 {
+		t.Fatalf("decode from MSN %d: %v: %s", segments[0].MSN, err, &problems)
+	}
+	return string(frames)
+}

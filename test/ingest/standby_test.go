@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// startEncoder pushes four small synthetic renditions to target.
+func startEncoder(t *testing.T, target *localcluster.Publisher, streams ...string) *loadgen.Encoder {
+	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{URL: target.URL + "/ingest", Streams: streams, BitrateScale: 0.02})
+	clustertest.Must(t, err)
+	t.Cleanup(encoder.Stop)
+	return encoder
+}
+
+func waitForRole(t *testing.T, target *localcluster.Publisher, role string) {
+	t.Helper()
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		if stream := readStatus(t, target).Streams[streamName]; stream.Role != role || !stream.EncoderLive {
+			return fmt.Errorf("%s: expected the role %s with a live encoder, got %+v", target.Name, role, stream)
+		}
+		return nil
+	})
+}
+
+// startPair starts an active publisher and a standby, each with an encoder, and a viewer.
+func startPair(t *testing.T) (f *fixture, encoder *loadgen.Encoder, standby *localcluster.Publisher, watcher *viewer) {
+	f = startFixture(t, nil)
+	encoder = startEncoder(t, f.publisher, streamName)
+	watcher = startViewer(t, f.joinURL, 4)
+	standby = clustertest.StartPublisher(t, f.cluster)
+	startEncoder(t, standby, streamName)
+	waitForRole(t, standby, "standby")
+	watcher.waitForSegments(0, 5)
+	return f, encoder, standby, watcher
+}
+
+// readUploadTime verifies a synthetic segment and returns when its upload started.
+func readUploadTime(t *testing.T, current received) time.Time {
+	t.Helper()
+	info, err := loadgen.VerifySegment(current.body)
+	clustertest.Must(t, err)
+	return info.UploadStart
+}
+
+func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture, *loadgen.Encoder){
+		"encoder killed":   func(_ *fixture, encoder *loadgen.Encoder) { encoder.Stop() },
+		"encoder ended":    func(_ *fixture, encoder *loadgen.Encoder) { encoder.End() },
+		"publisher killed": func(f *fixture, _ *loadgen.Encoder) { f.publisher.Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, encoder, standby, watcher := startPair(t)
+			failedAt := time.Now()
+			injectFault(f, encoder)
+			histories := watcher.waitForSegments(1, 3)
+			clustertest.Must(t, checkDiscontinuities(histories, 1))
+			for rendition, watched := range histories {
+				first := watched.split()[1][0]
+				delay, backlog := first.listedAt.Sub(failedAt), failedAt.Sub(readUploadTime(t, first))
+				if t.Logf("%s: takeover after %s", rendition, delay); delay > 4*time.Second || backlog > 1500*time.Millisecond {
+					t.Errorf("%s: the standby's first segment was listed %s after the fault and uploaded %s before it", rendition, delay, backlog)
+				}
+			}
+			waitForRole(t, standby, "active")
+
+			// The repaired pair stays the standby.
+			clustertest.Restart(t, f.publisher.Process)
+			encoder.Restart()
+			waitForRole(t, f.publisher, "standby")
+			clustertest.Must(t, checkDiscontinuities(watcher.waitForSegments(1, len(histories["720p"].split()[1])+3), 1))
+		})
+	}
+}
+
+func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
+	f, encoder, standby, watcher := startPair(t)
+	if output, err := runCommand(t, "stream", "end", streamName, "--publisher", standby.URL); err == nil || !strings.Contains(output, "address the active publisher") {
+		t.Fatalf("ending the stream on the standby: expected a refusal, got %v: %s", err, output)
+	}
+	if output, err := runCommand(t, "stream", "takeover", streamName, "--publisher", standby.URL); err != nil {
+		t.Fatalf("takeover: %v: %s", err, output)
+	}
+	clustertest.Must(t, checkDiscontinuities(watcher.waitForSegments(1, 3), 1))
+	waitForRole(t, f.publisher, "standby")
+
+	if output, err := runCommand(t, "stream", "end", streamName, "--publisher", standby.URL); err != nil {
+		t.Fatalf("end: %v: %s", err, output)
+	}
+	isEnded := func(watched history) bool { return watched.versions[len(watched.versions)-1].EndList }
+	watcher.waitUntil("EXT-X-ENDLIST", isEnded)
+	// Both encoders still run. The other publisher obtains the epoch and must not resume the stream.
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		if stream := readStatus(t, f.publisher).Streams[streamName]; !stream.Ended {
+			return fmt.Errorf("expected an ended stream, got %+v", stream)
+		}
+		return nil
+	})
+	time.Sleep(2 * time.Second)
+	watcher.waitUntil("EXT-X-ENDLIST", isEnded)
+
+	watcher.stop()
+	encoder.Restart()
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		text, err := fetch(watcher.histories["720p"].url.String())
+		if err == nil && strings.Contains(string(text), "#EXT-X-ENDLIST") {
+			return fmt.Errorf("the restarted encoder did not start the stream again:\n%s", text)
+		}
+		return err
+	})
+}
+
+func TestEncoderRestartLeavesOtherStreamsAlone(t *testing.T) {
+	f := startFixture(t, nil)
+	encoder := startEncoder(t, f.publisher, streamName)
+	startEncoder(t, f.publisher, "studio")
+	watcher, studioWatcher := startViewer(t, f.joinURL, 4), startViewer(t, f.cluster.GetNode("edge-1").GetJoinURL("studio"), 4)
+	watcher.waitForSegments(0, 3)
+	restartedAt := time.Now()
+	encoder.Restart()
+	histories := watcher.waitForSegments(1, 4)
+
+	clustertest.Must(t, checkDiscontinuities(histories, 1))
+	clustertest.Must(t, checkDiscontinuities(studioWatcher.waitForSegments(0, 6), 0))
+	for rendition, watched := range histories {
+		for _, current := range watched.split()[1] {
+			if readUploadTime(t, current).Before(restartedAt) {
+				t.Errorf("%s: MSN %d has a body from before the restart", rendition, current.MSN)
+			}
+		}
+	}
+}

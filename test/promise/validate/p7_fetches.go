@@ -101,7 +101,9 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 
 // knowsAllSegments reports whether the history holds every segment that the
 // cluster carried until the instant at. The probes stop with the encoders.
-func (x *index) knowsAllSegments(at time.Duration) bool { return x.Exclusive && at < x.IngestEnd-history.SegmentDuration }
+func (x *index) knowsAllSegments(at time.Duration) bool {
+	return x.Exclusive && at < x.IngestEnd-history.SegmentDuration
+}
 
 // getStart returns an instant before which no node can have fetched p.
 func (p *publication) getStart() time.Duration {

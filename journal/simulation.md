@@ -36,4 +36,10 @@ and the one product bug below would have passed as a legitimate takeover. Clocks
   500 schedules. No scenario separated the standby and one origin from the writer and the other origin while the
   shields saw both. One does now, and it detects the fault within 20 seeds.
 
-After these changes, 10,000 schedules passed: 20,533 epochs, 899,664 saved segments, 1,761 schedules with a fork.
+After these changes 10,000 schedules passed, but 60,000 had one failure, seed 24248, in the same check. An origin's
+disk was full while the stream advanced by more than the retained range, so it evicted saved segments without writing
+their successors. After a power cut it held only old records, and by those the evicted segments were inside the window
+again. The stream itself was 16 segments past them, with a window of 6, so no promise was broken. Keeping the last
+durable window on a failing disk would satisfy the check, but it would hold space on a full disk and memory beyond
+the byte limit for segments that no playlist lists. The check now ends the window at the highest MSN that the host
+has ever held, which is also simpler than both earlier versions.

@@ -145,16 +145,13 @@ func (c *cluster) checkSavedStatus(p *publisherProcess) {
 	}
 }
 
-// checkSavedSegments requires each saved segment from o until o holds a record one window later.
+// checkSavedSegments requires each saved segment from o until its host has received a record one window later.
 func (c *cluster) checkSavedSegments(o *originProcess) {
 	if o.isDead || !o.replica.IsRecovered() || o.host.disk.hasLostData {
 		return
 	}
-	inventory := o.replica.BuildInventory(streamName)
 	for _, saved := range c.saved {
-		// The newest record may lie above the head after a hole, and below it after a fork.
-		if held := inventory.Renditions[saved.Rendition].Entries; len(held) > 0 &&
-			max(held[len(held)-1].MSN, o.store.Rendition(streamName, saved.Rendition).Head().MSN) >= saved.MSN+listedSegments {
+		if o.host.disk.highestMSNs[saved.Rendition] >= saved.MSN+listedSegments {
 			continue
 		}
 		if findCached(o.store, saved.Rendition, saved.MSN, saved.FileName()) == nil {

@@ -21,11 +21,13 @@ type disk struct {
 	fullCount  int
 	// everDurable holds every segment that was ever durable here, for the checks.
 	everDurable map[*segment.Segment]bool
+	// highestMSNs holds, for each rendition, the highest MSN that any process of the host has held.
+	highestMSNs map[string]uint64
 	hasLostData bool
 }
 
 func newDisk() *disk {
-	return &disk{isDurable: map[*segment.Segment]bool{}, everDurable: map[*segment.Segment]bool{}}
+	return &disk{isDurable: map[*segment.Segment]bool{}, everDurable: map[*segment.Segment]bool{}, highestMSNs: map[string]uint64{}}
 }
 
 func (d *disk) listFiles() []*segment.Segment {
@@ -70,6 +72,7 @@ func (w *diskWriter) Put(added *segment.Segment) {
 		return
 	}
 	w.isSynced[added] = false
+	w.disk.highestMSNs[added.Rendition] = max(w.disk.highestMSNs[added.Rendition], added.MSN)
 	if _, exists := w.disk.isDurable[added]; !exists && w.disk.fullCount == 0 {
 		w.disk.isDurable[added] = false
 	}

@@ -141,9 +141,6 @@ func (s *Server) serve(listener net.Listener) {
 		s.url = "https://" + listener.Addr().String()
 		listener = tls.NewListener(listener, &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil },
-			// ffmpeg closes without reading. An unread session ticket would turn that
-			// close into a TCP reset, which discards the end of the upload.
-			SessionTicketsDisabled: true,
 		})
 	}
 	go s.httpServer.Serve(listener)

@@ -65,7 +65,7 @@ func (s *Stream) pairEntry(owner *source, current *run, pending *entry, now time
 	if current.firstBodyOrder == 0 {
 		current.firstBodyOrder, current.firstBodyAt = body.order, body.startedAt
 	}
-	s.pairedAt = now
+	s.pairedAt, owner.hasPaired = now, true
 	s.measureSource(owner, pending)
 }
 

@@ -58,6 +58,21 @@ func TestRewrittenBodyOfAPublishedSegmentIsIgnored(t *testing.T) {
 	f.expect("a0 a1 a2 a3 a4", "a")
 }
 
+func TestPlaylistsWithoutSegmentsDoNotDisturbTheStream(t *testing.T) {
+	f := newFixture(t)
+	e := f.startEncoder("", 100, "a")
+	e.run(2)
+	f.put("stray.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:60\n#EXTINF:60,\nstray.ts\n")
+	for _, first := range []int{0, 9000} {
+		f.startEncoder("", first, "a").putPlaylist("a", first)
+		e.run(1)
+	}
+	f.expect("a100 a101 a102 a103", "a")
+	if actual := f.published["a"][3].TargetDuration; actual != 1 {
+		t.Fatalf("expected the target duration 1, got %d", actual)
+	}
+}
+
 func TestNamesThatRepeatWithinARunArePairedInTurn(t *testing.T) {
 	f := newFixture(t)
 	for number := range 8 {

@@ -78,18 +78,23 @@ func hasTimeConflict(known, listed listedEntry) bool {
 	return known.programDateTime.Sub(listed.programDateTime).Abs() > listed.duration/2
 }
 
+// isUnrelated reports whether the listing cannot be merged into the run.
+func (c comparison) isUnrelated() bool {
+	return c.hasPathConflict || c.regresses && c.matchCount == 0 || c.isDisjoint && (c.hasShrunk || c.isDistant || c.resumesAfterEnd)
+}
+
 // isRestart reports whether the listing is certainly from a new encoder process.
 func (c comparison) isRestart() bool {
 	switch {
-	case c.isDisjoint:
-		return c.hasShrunk || c.isDistant || c.resumesAfterEnd
-	case c.hasConflictingBody, c.hasPathConflict && c.hasBody:
+	case c.isUnrelated():
+		return c.hasBody
+	case c.hasConflictingBody:
 		return true
 	case c.hasChangedBody:
 		return c.regresses || c.reuploadCount == c.matchCount
 	case c.regresses:
-		// The numbers are older than the run's history, or a deterministic encoder repeated its bytes.
-		return c.matchCount == 0 && c.hasBody || c.reuploadCount >= min(2, c.listedCount)
+		// A deterministic encoder repeats its bytes.
+		return c.reuploadCount >= min(2, c.listedCount)
 	case c.resumesAfterEnd:
 		return c.reuploadCount == c.listedCount
 	}

@@ -197,6 +197,15 @@ func TestEndListIsWithheldForTheGracePeriod(t *testing.T) {
 	f.expect("x%0 x%1 end | y%0 y%1", "a", "b")
 }
 
+func TestSilentRenditionDoesNotPreventTheEnd(t *testing.T) {
+	f := newFixture(t)
+	e := f.startEncoder("", 0, "a", "b")
+	e.run(1)
+	f.put("a.m3u8", e.formatPlaylist("a", 0)+"#EXT-X-ENDLIST\n")
+	f.advance(65 * time.Second)
+	f.expect("%0 end", "a", "b")
+}
+
 func TestWithheldEndListSurvivesAPublisherRestart(t *testing.T) {
 	f := newFixture(t)
 	e := f.startEncoder("", 0, "a")

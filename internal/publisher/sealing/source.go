@@ -22,6 +22,7 @@ type source struct {
 	candidate      *listing
 	listedAt       time.Time
 	targetDuration time.Duration
+	hasPaired      bool
 	// peakBitrate, in bits a second, and isSubtitles describe the source in a synthesised multivariant playlist.
 	peakBitrate int
 	isSubtitles bool
@@ -96,7 +97,7 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	switch {
 	case comparison.isRestart():
 		s.startRun(received)
-	case comparison.hasPathConflict, comparison.regresses && comparison.matchCount == 0:
+	case comparison.isUnrelated():
 		s.candidate = received
 	case comparison.advances && current.isEnded && !received.isEnded:
 		// The encoder resumed its old playlist after EXT-X-ENDLIST.

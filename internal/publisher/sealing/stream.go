@@ -155,6 +155,10 @@ func (s *Stream) Tick(now time.Time) {
 	for _, current := range s.sources {
 		newestListedAt = getLaterTime(newestListedAt, current.listedAt)
 		current.dropReadyBefore(now.Add(-backlogTimeout))
+		// A rendition without EXT-X-ENDLIST delays the grace period only until it counts as silent.
+		if last := current.getCurrentRun(); last != nil && last.isEnded && !s.isEnded && now.Sub(current.listedAt) < 4*s.getTargetDuration() {
+			s.updateEndListTime(now)
+		}
 	}
 	for path, current := range s.sources {
 		if newestListedAt.Sub(current.listedAt) > sourceTimeout {
@@ -227,10 +231,13 @@ func (s *Stream) listSources() []*source {
 }
 
 // getTargetDuration returns the greatest target duration that the encoder declares, at least 1 s.
+// A playlist without any uploaded segment does not count, so a stray upload cannot change it.
 func (s *Stream) getTargetDuration() time.Duration {
 	targetDuration := time.Second
 	for _, current := range s.sources {
-		targetDuration = max(targetDuration, current.targetDuration)
+		if current.hasPaired {
+			targetDuration = max(targetDuration, current.targetDuration)
+		}
 	}
 	return targetDuration
 }

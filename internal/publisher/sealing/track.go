@@ -87,6 +87,9 @@ func (s *Stream) sealMedia(name string, msn uint64, current *run, ready *entry, 
 	if existing, seconds := s.tracks[name], playlist.RoundToSeconds(ready.duration); existing != nil && existing.period == s.period && seconds > existing.head.TargetDuration {
 		s.reportProblem("segment %s lasts %s, which raises EXT-X-TARGETDURATION to %d; give the encoder a fixed keyframe interval", ready.path, ready.duration, seconds)
 	}
+	if existing := s.tracks[name]; existing != nil && existing.head.Init != nil && record.Init == nil {
+		s.reportProblem("segment %s has no EXT-X-MAP but earlier ones do, which HLS cannot express; players fail until those leave the window", ready.path)
+	}
 	extended := s.appendRecord(name, record, ready, now)
 	extended.period, extended.gapCount = s.period, 0
 }

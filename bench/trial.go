@@ -82,7 +82,7 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 		buckets[key] -= earlierBuckets[key]
 	}
 	if measured.Server = target.getName(); buckets != nil {
-		measured.HeldP99 = ingestdelay.FindQuantile(buckets, 0.99)
+		measured.HeldP99 = ingestdelay.BuildHistogram(buckets, 0).Quantile(0.99)
 	}
 	return measured, errors.Join(earlierErr, loadErr, err)
 }

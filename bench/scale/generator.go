@@ -27,7 +27,7 @@ func (r *hostRun) runGenerator(ctx context.Context, generator generatorPlan) err
 		hostViewerCount += other.countViewers()
 	}
 	var weights []string
-	arguments := append([]string{"load"}, r.plan.LoadArguments...)
+	arguments := append([]string{"-n", strconv.Itoa(r.plan.GeneratorNice), r.binary, "load"}, r.plan.LoadArguments...)
 	for index, edge := range generator.Edges {
 		arguments, weights = append(arguments, r.cluster.GetNode(edge).GetJoinURL(streamName)), append(weights, strconv.Itoa(generator.ViewerCounts[index]))
 	}
@@ -35,7 +35,7 @@ func (r *hostRun) runGenerator(ctx context.Context, generator generatorPlan) err
 		fmt.Sprint("--join-rate=", r.plan.JoinRate*float64(viewerCount)/float64(r.plan.Viewers)),
 		fmt.Sprint("--duration=", time.Until(r.start.Add(r.plan.getEnd()))), fmt.Sprint("--clock-offset=", r.offset))
 	var output, messages bytes.Buffer
-	command := exec.CommandContext(ctx, r.binary, arguments...)
+	command := exec.CommandContext(ctx, "nice", arguments...)
 	command.Stdout, command.Stderr, command.SysProcAttr = &output, &messages, localcluster.NewChildAttributes()
 	// Threads beyond its share of the cores would only look for work.
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", (r.host.Cores*viewerCount+hostViewerCount-1)/hostViewerCount))
@@ -52,6 +52,12 @@ func (r *hostRun) runGenerator(ctx context.Context, generator generatorPlan) err
 	var report loadgen.Report
 	if json.Unmarshal(output.Bytes(), &report) != nil {
 		return fmt.Errorf("generator of %s: %v: %.500s", generator.Edges[0], exitErr, messages.Bytes())
+	}
+	for _, edge := range generator.Edges {
+		if address := strings.TrimPrefix(r.cluster.GetNode(edge).URL, "http://"); report.Edges[address] != nil {
+			report.Edges[edge] = report.Edges[address]
+			delete(report.Edges, address)
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

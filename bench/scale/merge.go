@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,9 +18,11 @@ import (
 )
 
 type mergeCommand struct {
-	Results string `arg:"" help:"Directory that is searched recursively for the hosts' results."`
-	Dir     string `required:"" help:"Directory that scale plan created."`
-	Output  string `placeholder:"PREFIX" help:"Also write PREFIX.txt (the report), PREFIX.csv (each second), PREFIX.svg (the plot) and PREFIX.json.gz (the merged viewer reports)."`
+	Results   string `arg:"" help:"Directory that is searched recursively for the hosts' results."`
+	Dir       string `required:"" help:"Directory that scale plan created."`
+	HideHosts bool   `help:"Replace host names and addresses, for a report that will be published."`
+	CutOffAt  int64  `placeholder:"UNIX_SECONDS" help:"Time at which the cut-off really began, if not as planned."`
+	Output    string `placeholder:"PREFIX" help:"Also write PREFIX.txt (the report), PREFIX.csv (each second), PREFIX.svg (the plot) and PREFIX.json.gz (the merged viewer reports)."`
 }
 
 // mergedRun is the results of all hosts.
@@ -31,6 +34,8 @@ type mergedRun struct {
 	all      *loadgen.Report
 	reports  map[audience]*loadgen.Report
 	problems []string
+	// cutOffAdvance is how much earlier than planned the last phase began.
+	cutOffAdvance time.Duration
 }
 
 func (c *mergeCommand) Run() error {
@@ -54,10 +59,18 @@ func (c *mergeCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Results, err)
 	}
+	if c.CutOffAt != 0 {
+		if err := run.moveCutOff(time.Unix(c.CutOffAt, 0)); err != nil {
+			return err
+		}
+	}
 	text, missCount := run.formatReport()
+	content, err := json.Marshal(run.reports)
+	if c.HideHosts {
+		text, content = hideHosts(p, text), []byte(hideHosts(p, string(content)))
+	}
 	fmt.Print(text)
 	if c.Output != "" {
-		content, err := json.Marshal(run.reports)
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(c.Output), 0o755), os.WriteFile(c.Output+".txt", []byte(text), 0o644),
 			os.WriteFile(c.Output+".csv", run.formatSeconds(), 0o644), os.WriteFile(c.Output+".svg", run.drawPlot(), 0o644),
 			writeCompressed(c.Output+".json.gz", content))
@@ -71,6 +84,23 @@ func (c *mergeCommand) Run() error {
 	return nil
 }
 
+var ipv4Address = regexp.MustCompile(`\b\d+\.\d+\.\d+\.\d+\b`)
+
+// hideHosts replaces each host's name in text with its position in the host
+// list, and every other IPv4 address with a placeholder.
+func hideHosts(p *plan, text string) string {
+	var names []string
+	for _, host := range p.Hosts {
+		names = append(names, regexp.QuoteMeta(host.Name))
+	}
+	// The space or quote before a name keeps encoded histograms from matching.
+	text = regexp.MustCompile(`(?m)(^|[ ">])(`+strings.Join(names, "|")+`)\b`).ReplaceAllStringFunc(text, func(match string) string {
+		name := strings.TrimLeft(match, ` ">`)
+		return fmt.Sprintf("%shost-%d", strings.TrimSuffix(match, name), findHost(p.Hosts, name)+1)
+	})
+	return ipv4Address.ReplaceAllString(text, "ADDRESS")
+}
+
 func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 	if len(results) == 0 {
 		return nil, errors.New("no file ends with " + resultSuffix)
@@ -81,7 +111,7 @@ func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 	}
 	seen := map[string]bool{}
 	for _, result := range results {
-		if result.Start != results[0].Start || seen[result.Host] || len(result.Phases) != len(p.Phases) || findHost(p.Hosts, result.Host) < 0 {
+		if result.Start != results[0].Start || seen[result.Host] || len(result.Phases) != len(p.Phases) || len(result.Clock) == 0 || findHost(p.Hosts, result.Host) < 0 {
 			return nil, fmt.Errorf("the result of %s with start %d is a duplicate, or from another run or plan", result.Host, result.Start)
 		}
 		seen[result.Host] = true
@@ -104,9 +134,28 @@ func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 	return run, nil
 }
 
+// moveCutOff moves the marks of the cut-off so that it begins at actual. An
+// early one also moves the start of its phase in the viewers' figures.
+func (m *mergedRun) moveCutOff(actual time.Time) error {
+	index, elapsed := m.plan.findPhase(phaseCutOff), actual.Sub(m.start)
+	if index < 0 || elapsed <= m.plan.Phases[index-1].FaultEnd || elapsed >= m.plan.getEnd() {
+		return fmt.Errorf("--cut-off-at %d is %v after the start: expected a planned cut-off, after the other faults and before the end", actual.Unix(), elapsed)
+	}
+	cut := &m.plan.Phases[index]
+	cut.FaultStart, cut.FaultEnd = elapsed, elapsed+cut.FaultEnd-cut.FaultStart
+	m.cutOffAdvance = max(cut.Start-(elapsed-time.Second), 0)
+	return nil
+}
+
 // measurePhase returns what report holds for the segments uploaded during current.
 func (m *mergedRun) measurePhase(report *loadgen.Report, current phase) *loadgen.Measurements {
-	return report.MergeSeconds(m.start.Add(current.Start), m.start.Add(current.End))
+	locate := func(boundary time.Duration) time.Time {
+		if boundary == m.plan.Phases[len(m.plan.Phases)-1].Start {
+			boundary -= m.cutOffAdvance
+		}
+		return m.start.Add(boundary)
+	}
+	return report.MergeSeconds(locate(current.Start), locate(current.End))
 }
 
 // listSeconds returns the seconds of report that have deliveries, in order.

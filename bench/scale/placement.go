@@ -12,16 +12,17 @@ import (
 
 // placeNodes assigns every node of cluster to one of hosts and sets its
 // addresses. With upstreamCount above 0, only the first upstreamCount hosts get
-// origins, shields and regionals, and only the others get edges.
-func placeNodes(cluster *config.Cluster, hosts []hostPlan, upstreamCount int) {
+// origins, shields and regionals, and only the others get edges. hosts[0]
+// already sends publisherCopyCount copies of the stream.
+func placeNodes(cluster *config.Cluster, hosts []hostPlan, upstreamCount, publisherCopyCount int) {
 	upstreamHosts, edgeHosts := hosts, hosts
 	if upstreamCount > 0 {
 		upstreamHosts, edgeHosts = hosts[:upstreamCount], hosts[upstreamCount:]
 	}
 	// A host's link is the limit above the edges, so those nodes are balanced by
-	// the copies of the stream that they send. The publisher sends one per origin.
+	// the copies of the stream that they send.
 	copyCounts := make([]float64, len(upstreamHosts))
-	copyCounts[0] = float64(len(cluster.ListEnabledNodes(config.TierOrigin)))
+	copyCounts[0] = float64(publisherCopyCount)
 	tiers := config.ListTiers()
 	var totalCores, edgeIndex int
 	for _, host := range edgeHosts {

@@ -46,6 +46,7 @@ type plan struct {
 	JoinRate      float64 `json:"join_rate"`
 	BitrateScale  float64 `json:"bitrate_scale"`
 	SizeVariation float64 `json:"size_variation"`
+	GeneratorNice int     `json:"generator_nice"`
 	// LoadArguments is appended to every segrelay load command.
 	LoadArguments []string `json:"load_arguments"`
 	Phases        []phase  `json:"phases"`

@@ -18,11 +18,12 @@ import (
 )
 
 type planCommand struct {
-	Hosts         string `required:"" placeholder:"FILE" help:"One host name per line, optionally followed by its number of cores."`
-	Dir           string `required:"" help:"Directory to create. Copy it to every host."`
-	Cores         int    `default:"8" help:"Cores of a host whose line has no number."`
-	UpstreamHosts int    `default:"-1" help:"The first N hosts run all tiers but the edges, and the others only edges. 0 mixes them. -1 means a fifth of the hosts."`
-	BasePort      int    `default:"10000" help:"First port. Each node takes 3."`
+	Hosts           string `required:"" placeholder:"FILE" help:"One host name per line, optionally followed by its number of cores."`
+	Dir             string `required:"" help:"Directory to create. Copy it to every host."`
+	Cores           int    `default:"8" help:"Cores of a host whose line has no number."`
+	UpstreamHosts   int    `default:"-1" help:"The first N hosts run all tiers but the edges, and the others only edges. 0 mixes them. -1 means a fifth of the hosts."`
+	DedicatedIngest bool   `help:"Run nothing but the encoder and the publisher on the first host, which counts towards --upstream-hosts."`
+	BasePort        int    `default:"10000" help:"First port. Each node takes 3."`
 
 	Origins   int `default:"2"`
 	Shields   int `default:"12"`
@@ -35,6 +36,7 @@ type planCommand struct {
 	BitrateScale     float64  `default:"1" help:"Factor for the reference bitrates."`
 	SizeVariation    float64  `default:"0.1" help:"Vary segment sizes by up to this fraction."`
 	GeneratorViewers int      `default:"1400" help:"Most viewers in one generator process, unless one edge has more."`
+	GeneratorNice    int      `default:"0" help:"Niceness of the generators, so that they delay the edges less."`
 	LoadArgument     []string `placeholder:"FLAG" sep:"none" help:"Extra flag for segrelay load, such as --load-argument=--polling=0.1."`
 
 	Startup       time.Duration `default:"20s" help:"Time in which the tiers start, one after the other."`
@@ -64,10 +66,16 @@ func (c *planCommand) Run() error {
 	cluster := config.NewDefaultCluster()
 	cluster.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
 	cluster.Nodes = config.NewLocalNodes(config.TierSizes{Origins: c.Origins, Shields: c.Shields, Regionals: c.Regionals, Edges: c.Edges}, c.BasePort+2)
-	placeNodes(cluster, hosts, c.UpstreamHosts)
+	if !c.DedicatedIngest {
+		placeNodes(cluster, hosts, c.UpstreamHosts, c.Origins)
+	} else if c.UpstreamHosts >= 2 {
+		placeNodes(cluster, hosts[1:], c.UpstreamHosts-1, 0)
+	} else {
+		return fmt.Errorf("--upstream-hosts %d: expected at least 2 with --dedicated-ingest", c.UpstreamHosts)
+	}
 	created := &plan{
 		Hosts: hosts, ClockPort: c.BasePort, Viewers: c.Viewers, JoinRate: c.JoinRate,
-		BitrateScale: c.BitrateScale, SizeVariation: c.SizeVariation, LoadArguments: c.LoadArgument,
+		BitrateScale: c.BitrateScale, SizeVariation: c.SizeVariation, LoadArguments: c.LoadArgument, GeneratorNice: c.GeneratorNice,
 	}
 	if err := c.schedulePhases(created, cluster); err != nil {
 		return err

@@ -83,6 +83,9 @@ func (m *mergedRun) describeClocks() string {
 func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintf(table, "%s, joining at %.0f a second.\n", m.describeSize(), m.plan.JoinRate)
 	fmt.Fprintln(table, "Each viewer has its own TCP connection, verifies every byte, and runs on its edge's machine.")
+	if m.plan.GeneratorNice != 0 {
+		fmt.Fprintf(table, "The viewers run at niceness %d.\n", m.plan.GeneratorNice)
+	}
 	machineCounts := map[string]int{}
 	for _, host := range m.hosts {
 		machineCounts[host.Machine]++
@@ -90,7 +93,7 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 	for _, machine := range slices.Sorted(maps.Keys(machineCounts)) {
 		fmt.Fprintf(table, "  %d x %s\n", machineCounts[machine], machine)
 	}
-	fmt.Fprintf(table, "Delays have %s.\nThe offset is subtracted from the viewers' figures, and not from the nodes' \"held\" figures.\n", m.describeClocks())
+	fmt.Fprintf(table, "Every delay is corrected for %s.\n", m.describeClocks())
 	for _, current := range m.plan.Phases {
 		if len(current.Victims) > 0 {
 			fmt.Fprintf(table, "%s of %s from %.0f s to %.0f s\n", current.Name, strings.Join(current.Victims, ", "), current.FaultStart.Seconds(), current.FaultEnd.Seconds())
@@ -131,8 +134,22 @@ func (m *mergedRun) sumPhase(tier config.Tier, phaseIndex int) counters {
 	return sum
 }
 
+// measureHeldDelay bounds the time from upload until the nodes of tier held a
+// segment. It omits the nodes that fail in the phase, which catch up afterwards.
+func (m *mergedRun) measureHeldDelay(tier config.Tier, phaseIndex int) (delay loadgen.Histogram) {
+	victims := m.plan.Phases[phaseIndex].Victims
+	for _, host := range m.hosts {
+		for _, node := range host.Nodes {
+			if node.Tier == tier && !slices.Contains(victims, node.Name) && !slices.Contains(victims, host.Host) {
+				delay.Merge(ingestdelay.BuildHistogram(node.Phases[phaseIndex].Counters, host.Clock[0].Offset))
+			}
+		}
+	}
+	return delay
+}
+
 func (m *mergedRun) writeTiers(table io.Writer) {
-	fmt.Fprintln(table, "\n== Nodes (CPU in cores per node; peak is the busiest second of any node) ==\n"+
+	fmt.Fprintln(table, "\n== Nodes (CPU in cores per node; peak is the busiest second of any node; held is upload to node, without the failed nodes) ==\n"+
 		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\twatch B/s per node\theld p50\theld p99\tfailovers\tretries")
 	for index, current := range m.plan.Phases {
 		seconds := (current.End - current.Start).Seconds()
@@ -149,8 +166,8 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 				memory, sentBytes = max(memory, node.Phases[index].MemoryMB), max(sentBytes, node.Phases[index].Counters[sentBytesMetric])
 			}
 			held := "-\t-"
-			if ingestdelay.CountSamples(sum) > 0 {
-				held = "≤ " + loadgen.FormatDelay(ingestdelay.FindQuantile(sum, 0.5)) + "\t≤ " + loadgen.FormatDelay(ingestdelay.FindQuantile(sum, 0.99))
+			if delay := m.measureHeldDelay(tier, index); delay.Count() > 0 {
+				held = "≤ " + loadgen.FormatDelay(delay.Quantile(0.5)) + "\t≤ " + loadgen.FormatDelay(delay.Quantile(0.99))
 			}
 			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f\t%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
 				sentBytes*8/1e6/seconds, sum[watchBytesMetric]/seconds/float64(len(nodes)), held, sum[failoversMetric], sum[retriesMetric])

@@ -38,9 +38,9 @@ func TestFullPlanPlacesEveryNodeAndViewer(t *testing.T) {
 	for index := range 140 {
 		hostList += fmt.Sprintf("host%d.example %d\r\n", index, 4+4*(index%2))
 	}
-	p, err := createPlan(t, hostList)
-	if err != nil {
-		t.Fatal(err)
+	p, err := createPlan(t, hostList, "--dedicated-ingest")
+	if err != nil || len(p.Hosts[0].Nodes) > 0 {
+		t.Fatalf("expected no node on the first host, error %v", err)
 	}
 	var nodeCount, viewerCount, failedCount int
 	for index, host := range p.Hosts {
@@ -87,7 +87,7 @@ func TestClockOffsetIsMeasuredWithinItsUncertainty(t *testing.T) {
 
 // buildCleanResult returns a result of p's only host that meets every target.
 func buildCleanResult(p *plan) *hostResult {
-	result := &hostResult{Host: p.Hosts[0].Name, Phases: make([]hostUsage, len(p.Phases)), Reports: map[audience]*loadgen.Report{}}
+	result := &hostResult{Host: p.Hosts[0].Name, Clock: []clockOffset{{}}, Phases: make([]hostUsage, len(p.Phases)), Reports: map[audience]*loadgen.Report{}}
 	for _, class := range []audience{healthyEdges, failedEdges} {
 		report := loadgen.NewReport()
 		report.Viewers, report.Joins = p.Viewers/2, int64(p.Viewers/2)
@@ -116,8 +116,8 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		}
 	}
 	peakCounters := func(r *hostResult) counters { return r.Nodes[0].Phases[p.findPhase(phasePeak)].Counters }
-	if actual := ingestdelay.FindQuantile(peakCounters(buildCleanResult(p)), 0.99); actual != 100*time.Millisecond {
-		t.Errorf("held p99: expected 100ms, got %v", actual)
+	if actual := ingestdelay.BuildHistogram(peakCounters(buildCleanResult(p)), 30*time.Millisecond).Quantile(0.99); actual != 70*time.Millisecond {
+		t.Errorf("held p99 on a clock that is 30ms ahead: expected 70ms, got %v", actual)
 	}
 	for expected, plant := range map[string]func(*hostResult){
 		"":                           func(*hostResult) {},

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
 )
@@ -40,7 +39,7 @@ func (m *mergedRun) checkTargets() []checkedTarget {
 			healthyFailovers += m.sumPhase(tier, index)[failoversMetric]
 		}
 	}
-	peak, held := m.measurePhase(m.all, m.plan.Phases[peakIndex]), m.sumPhase(config.TierEdge, peakIndex)
+	peak, held := m.measurePhase(m.all, m.plan.Phases[peakIndex]), m.measureHeldDelay(config.TierEdge, peakIndex)
 	targets := []checkedTarget{
 		checkNone("problem with the run itself", int64(len(m.problems))),
 		checkNone("viewer who never played", int64(m.plan.Viewers)-min(m.all.Joins, int64(m.plan.Viewers))),
@@ -49,7 +48,7 @@ func (m *mergedRun) checkTargets() []checkedTarget {
 		checkNone("stall on a healthy edge", healthy.Stalls),
 		checkNone("node failover before the faults", int64(healthyFailovers)),
 		checkDelay("startup p99", m.all.Startup.Quantile(0.99), time.Second, m.all.Startup.Count()),
-		checkDelay("upload to edge p99 at the peak (bucket bound)", ingestdelay.FindQuantile(held, 0.99), 250*time.Millisecond, ingestdelay.CountSamples(held)),
+		checkDelay("upload to edge p99 at the peak (bucket bound)", held.Quantile(0.99), 250*time.Millisecond, held.Count()),
 		checkDelay("delivery p99 at the peak", peak.Delay.Quantile(0.99), 750*time.Millisecond, peak.Delay.Count()),
 	}
 	for _, current := range m.plan.Phases[peakIndex+1:] {

@@ -4,6 +4,8 @@ package ingestdelay
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,16 +28,20 @@ func ReadBuckets(metrics localcluster.Metrics) map[string]float64 {
 	return buckets
 }
 
-// CountSamples returns the number of samples in buckets.
-func CountSamples(buckets map[string]float64) int64 { return int64(buckets[keyPrefix+"+Inf"]) }
-
-// FindQuantile returns the upper bound of the bucket that contains the quantile at fraction.
-func FindQuantile(buckets map[string]float64, fraction float64) time.Duration {
-	rank, bound := fraction*float64(CountSamples(buckets)), loadgen.Infinite
+// BuildHistogram returns the samples in buckets, each at its bucket's upper
+// bound less clockOffset, which is the node's clock minus the publisher's.
+func BuildHistogram(buckets map[string]float64, clockOffset time.Duration) loadgen.Histogram {
+	cumulativeCounts := map[time.Duration]int64{loadgen.Infinite: int64(buckets[keyPrefix+"+Inf"])}
 	for key, count := range buckets {
-		if delay, err := time.ParseDuration(strings.TrimPrefix(key, keyPrefix) + "s"); err == nil && count >= rank {
-			bound = min(bound, delay)
+		if bound, err := time.ParseDuration(strings.TrimPrefix(key, keyPrefix) + "s"); err == nil {
+			cumulativeCounts[bound-clockOffset] = int64(count)
 		}
 	}
-	return bound
+	var histogram loadgen.Histogram
+	for _, bound := range slices.Sorted(maps.Keys(cumulativeCounts)) {
+		if count := cumulativeCounts[bound] - histogram.Count(); count > 0 {
+			histogram.Record(bound, count)
+		}
+	}
+	return histogram
 }

@@ -54,7 +54,7 @@ func listScenarios(base trial, memoryDuration time.Duration) []scenario {
 		{group: "plain", name: "plain", metrics: usual, trial: base},
 		{group: "tiers", name: "tiers", metrics: usual, trial: vary(func(t *trial) { t.allTiers = true })},
 		// With few viewers, no playlist response waits behind a burst.
-		{group: "upload", name: "upload", metrics: []metric{listing}, trial: vary(func(t *trial) { t.allTiers, t.viewerCount = true, 20 })},
+		{group: "upload", name: "upload", metrics: []metric{listing}, trial: vary(func(t *trial) { t.allTiers, t.sharedUpstream, t.viewerCount = true, true, 20 })},
 		{group: "tls", name: "tls", metrics: usual, trial: vary(func(t *trial) { t.protocol = tlsHTTP1 })},
 		{group: "http2", name: "http2", metrics: usual, trial: vary(func(t *trial) { t.protocol = tlsHTTP2 })},
 		{group: "uneven", name: "uneven", metrics: usual, trial: vary(func(t *trial) { t.uneven = true })},

@@ -28,7 +28,8 @@ const (
 
 const (
 	joinRate = 1000
-	// warmUpDuration follows the last join and precedes the measured interval.
+	// The measured interval starts warmUpDuration after 1.5 times the time that
+	// the joins need, since an edge that ramps its admissions holds some back.
 	warmUpDuration = 3 * time.Second
 )
 
@@ -43,6 +44,8 @@ type trial struct {
 	uneven bool
 	// halvedGenerator withholds half of the generator's cores.
 	halvedGenerator bool
+	// sharedUpstream lets the upstream processes use the generator's cores too.
+	sharedUpstream bool
 	// duration is the measured interval, in whole seconds.
 	duration time.Duration
 }
@@ -55,6 +58,9 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	}
 	if t.halvedGenerator {
 		layout.generator = layout.generator[len(layout.generator)/2:]
+	}
+	if t.sharedUpstream {
+		layout.upstream = w.cores[t.edgeCores:]
 	}
 	d, err := w.newDeployment()
 	defer d.close()
@@ -110,7 +116,7 @@ func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout,
 		return result{}, err
 	}
 	joinDuration := time.Duration(t.viewerCount) * time.Second / joinRate
-	start := time.Now().Add(joinDuration + warmUpDuration + time.Second).Truncate(time.Second)
+	start := time.Now().Add(joinDuration*3/2 + warmUpDuration + time.Second).Truncate(time.Second)
 	measured := result{Viewers: t.viewerCount, EdgeCores: len(layout.edge), GeneratorCores: len(layout.generator)}
 	used, err := sampleInterval(ctx, start, t.duration, layout.edge, edgePID, generator.Process.Pid, &measured)
 	generator.Process.Signal(syscall.SIGINT)

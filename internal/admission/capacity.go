@@ -14,6 +14,9 @@ const (
 	// smoothingTime is the time constant of the estimator's moving averages for 1 s segments.
 	smoothingTime = 1500 * time.Millisecond
 
+	// fastLinkFactor times the highest rendition's rate is a fast link.
+	fastLinkFactor = 6
+
 	// A shareHistogram covers 0 to maxDurationShare segment durations.
 	maxDurationShare = 2
 	shareBucketCount = 256
@@ -21,13 +24,15 @@ const (
 
 // shareHistogram is a weighted histogram of times as shares of the segment duration.
 type shareHistogram struct {
-	weights [shareBucketCount]float64
-	total   float64
+	weights     [shareBucketCount]float64
+	total       float64
+	sampleCount int
 }
 
 func (h *shareHistogram) add(share, weight float64) {
 	h.weights[min(max(int(share*shareBucketCount/maxDurationShare), 0), shareBucketCount-1)] += weight
 	h.total += weight
+	h.sampleCount++
 }
 
 func (h *shareHistogram) findQuantile(quantile float64) float64 {
@@ -40,44 +45,49 @@ func (h *shareHistogram) findQuantile(quantile float64) float64 {
 	return maxDurationShare
 }
 
-// deliveryStatistics summarizes the latest delivery of each session, weighted by its rate. The
-// weights discount slow viewers, whose players choose low renditions.
+// deliveryStatistics summarizes the latest delivery of each session, weighted by its rate.
 type deliveryStatistics struct {
-	waits, transfers shareHistogram
-	// awaitedRate is the part that blocking reloads waited for, and sequentialRate the part of sequential viewers.
-	awaitedRate, sequentialRate float64
-	longestDuration             time.Duration
+	// fastThroughput selects the viewers whose transfer times count: those who have once received
+	// this many bytes a second. The others' times may be due to their own links.
+	fastThroughput float64
+	// queueing is the part of each transfer time above that viewer's best.
+	waits, transfers, queueing shareHistogram
+	// awaitedRate is the part of servedRate that blocking reloads waited for.
+	awaitedRate, servedRate float64
+	longestDuration         time.Duration
 }
 
-func (s *deliveryStatistics) add(sample *delivery, duration time.Duration) {
+func (s *deliveryStatistics) add(sample *delivery, bestThroughput float64, duration time.Duration) {
 	rate := float64(sample.byteCount) / duration.Seconds()
-	s.transfers.add(sample.transferTime.Seconds()/duration.Seconds(), rate)
-	s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
+	s.servedRate += rate
 	if sample.wasAwaited {
 		s.awaitedRate += rate
 	}
-	if sample.isConfirmed {
-		s.sequentialRate += rate
+	s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
+	if bestThroughput >= max(s.fastThroughput, 1) {
+		share := sample.transferTime.Seconds() / duration.Seconds()
+		s.transfers.add(share, rate)
+		s.queueing.add(share-rate/bestThroughput, rate)
 	}
 	s.longestDuration = max(s.longestDuration, duration)
 }
 
-// hidesThroughput reports whether most bytes go to players that reload beside their downloads. They
-// cause a burst but confirm nothing in time, so the proven throughput is far below the capacity.
-func (s *deliveryStatistics) hidesThroughput() bool {
-	return 2*(s.awaitedRate-s.sequentialRate) > s.transfers.total
-}
+// isSynchronized reports whether most bytes are sent in a burst.
+func (s *deliveryStatistics) isSynchronized() bool { return 2*s.awaitedRate > s.servedRate }
 
 // estimateBurstShare returns the share of each segment duration that it takes to serve every viewer.
-// Viewers that share a link finish together, just before the end of the burst. Viewers that wait for a CPU
-// are served in turn, so the median one waits for half of it. Medians ignore a minority of slow readers.
-// On a congested link packet loss starves some viewers, so the slower ones count there.
-func (s *deliveryStatistics) estimateBurstShare(isCongested bool) float64 {
-	transferShare := 1.1 * s.transfers.findQuantile(0.6)
-	if isCongested {
-		transferShare = max(transferShare, s.transfers.findQuantile(0.9))
+// Viewers that share a link finish together just before the end of the burst, or with packet loss
+// some of them at its end. Viewers that wait for a CPU are served in turn, so their waits are
+// spread evenly over the burst, on top of a round trip.
+func (s *deliveryStatistics) estimateBurstShare(includesCPU bool) float64 {
+	var waitShare float64
+	if includesCPU {
+		waitShare = (s.waits.findQuantile(0.5) - s.waits.findQuantile(0.1)) / 0.4
 	}
-	return transferShare + 2*s.waits.findQuantile(0.5)
+	if queueingShare := s.queueing.findQuantile(0.85); queueingShare < minQueueingShare {
+		return waitShare + queueingShare // The rest of the transfer time does not depend on the load.
+	}
+	return waitShare + max(1.1*s.transfers.findQuantile(0.6), s.transfers.findQuantile(0.85))
 }
 
 // resourceAverage is a moving average of the rate that a resource served and of its load.
@@ -114,7 +124,7 @@ type capacityEstimator struct {
 }
 
 // update takes one tick's measurements. provenRate is a rate that viewers are known to have received.
-func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliveryStatistics, provenRate float64, isCongested bool) {
+func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliveryStatistics, provenRate float64, includesCPU bool) {
 	elapsed := now.Sub(e.updatedAt).Seconds()
 	if elapsed <= 0 {
 		return
@@ -124,14 +134,17 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 		weight := 1 - math.Exp(-elapsed/timeConstant)
 		// The CPU's load comes in bursts, so it needs the longer average.
 		e.cpu.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, weight/2)
-		burstShare := deliveries.estimateBurstShare(isCongested)
+		burstShare := deliveries.estimateBurstShare(includesCPU)
 		if e.burst.load < minSignificantLoad && burstShare >= minSignificantLoad {
 			weight = 1 // Joins are not limited until this average is significant, so it must not lag.
 		}
-		e.burst.add(deliveries.transfers.total, burstShare, weight)
+		e.burst.add(deliveries.servedRate, burstShare, weight)
 	}
 	e.usage, e.updatedAt = usage, now
-	e.rate, e.load = min(e.cpu.extrapolate(), e.burst.extrapolate()), max(e.cpu.load, e.burst.load)
+	e.rate, e.load = e.burst.extrapolate(), max(e.cpu.load, e.burst.load)
+	if includesCPU {
+		e.rate = min(e.rate, e.cpu.extrapolate())
+	}
 	if now.Sub(e.periodStartedAt) >= lowestRatePeriod {
 		e.lowestRates, e.periodStartedAt = [2]float64{e.rate, e.lowestRates[0]}, now
 	}

@@ -4,7 +4,8 @@
 // There are three classes. An active session is always served. A session that arrives from another
 // edge, or returns after a pause, may use the reserve above the join limit. A new join may not.
 // The limit is the lowest of the configured viewers, the configured bandwidth and the measured
-// capacity (capacity.go). Measurements lag, so joins also follow a ramp (ramp.go).
+// capacity (capacity.go). Measurements lag, so joins also follow a ramp (ramp.go), which
+// finds the rate of a link that it saturates (congestion.go).
 // journal/admission-controller.md compares the alternatives.
 package admission
 
@@ -23,10 +24,12 @@ const (
 	// MaxJoinDelay is how long a join may be deferred before the caller refuses it.
 	MaxJoinDelay = 3 * time.Second
 
+	// A few viewers on a machine that is busy with something else look like saturation. So measurements
+	// never limit a node below minLinkLimit viewers, and those of the CPU not below minCPULimit.
+	minLinkLimit, minCPULimit = 10, 100
+
 	// switchUtilization is the share of the measured capacity up to which viewers may switch up.
-	switchUtilization = 0.92
-	// maxSessionCount bounds the session table, inactive sessions included.
-	maxSessionCount = 500_000
+	switchUtilization = 0.9
 )
 
 // Verdict is the answer to a request for capacity.
@@ -76,20 +79,27 @@ func (l *Limits) computeJoinUtilization() float64 {
 // Controller holds the sessions of one node. It is safe for concurrent use.
 type Controller struct {
 	limits   atomic.Pointer[Limits]
-	sessions sync.Map // token -> *Session
+	sessions sessionTable
 
 	// Totals over the sessions. Rates are in bytes a second.
-	sessionCount, viewerCount, demand, startingCount, startingDemand atomic.Int64
+	viewerCount, demand, startingCount, startingDemand atomic.Int64
+	downloadingCount                                   atomic.Int64 // starting sessions that have requested a segment
 
-	throughput    throughputMeter
-	isConstrained atomic.Bool // demand is above half of the capacity or of the bandwidth limit
+	// highestRate is the rate of the highest rendition at the latest join, and highestThroughput a copy
+	// of congestion.highestRate.
+	highestRate, highestThroughput atomic.Int64
+
+	throughput     throughputMeter
+	fastThroughput float64     // Only Tick uses it. See deliveryStatistics.
+	isConstrained  atomic.Bool // demand is above half of the capacity or of the bandwidth limit
 
 	// mu makes each check of a limit atomic with the change that it permits. It is taken after a
 	// Session.mu, and never for a request that continues an active session.
-	mu       sync.Mutex
-	capacity capacityEstimator
-	ramp     ramp
-	joinRate int64 // the rate that the latest join was expected to need
+	mu         sync.Mutex
+	capacity   capacityEstimator
+	congestion congestionDetector
+	ramp       ramp
+	joinRate   int64 // the rate that the latest join was expected to need
 	// The measured limit has left no room from fullSince to fullUntil, apart from short interruptions.
 	fullSince, fullUntil time.Time
 }
@@ -105,11 +115,7 @@ func NewController(limits Limits) *Controller {
 func (c *Controller) SetLimits(limits Limits) { c.limits.Store(&limits) }
 
 // Find returns the session of token, or nil. It does not allocate or lock.
-func (c *Controller) Find(token string) *Session {
-	found, _ := c.sessions.Load(token)
-	session, _ := found.(*Session)
-	return session
-}
+func (c *Controller) Find(token string) *Session { return c.sessions.find(token) }
 
 // Join decides on a new viewer of stream, whose highest rendition is media. If it fits, Join creates
 // a session under the token that issueToken returns, and counts it at once.
@@ -118,11 +124,12 @@ func (c *Controller) Join(stream string, media *Media, now time.Time, issueToken
 	defer c.mu.Unlock()
 	limits := c.limits.Load()
 	c.joinRate = media.Rate
+	c.highestRate.Store(media.Rate)
 	if viewerCount := c.viewerCount.Load(); viewerCount > minStartingCount {
 		c.joinRate = min(media.Rate, c.demand.Load()/viewerCount)
 	}
 	switch {
-	case c.countConfiguredRoom(c.joinRate, 1) < 1 || c.sessionCount.Load() >= maxSessionCount:
+	case c.countConfiguredRoom(c.joinRate, 1) < 1 || c.sessions.isFull():
 		return RefuseFull
 	case c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) < 1:
 		if c.isMeasuredFull(now) {
@@ -132,24 +139,19 @@ func (c *Controller) Join(stream string, media *Media, now time.Time, issueToken
 	case limits.IsMeasured && !c.isRampOpen(now):
 		return Defer
 	}
-	session := &Session{controller: c, stream: stream, rate: c.joinRate}
+	session := &Session{controller: c, token: issueToken(), stream: stream, rate: c.joinRate}
 	session.activate(now)
-	c.sessionCount.Add(1)
-	c.sessions.Store(issueToken(), session)
+	c.sessions.add(session)
 	return Admit
 }
 
 // Adopt returns the session of a verified token that Find does not know, or nil if the table is
 // full. The session is inactive until its first segment is admitted.
 func (c *Controller) Adopt(token, stream string, now time.Time) *Session {
-	if c.sessionCount.Load() >= maxSessionCount {
+	if c.sessions.isFull() {
 		return nil
 	}
-	found, isLoaded := c.sessions.LoadOrStore(token, &Session{controller: c, stream: stream, lastActiveAt: now})
-	if !isLoaded {
-		c.sessionCount.Add(1)
-	}
-	return found.(*Session)
+	return c.sessions.add(&Session{controller: c, token: token, stream: stream, lastActiveAt: now})
 }
 
 // countConfiguredRoom returns how many more viewers of the given rate fit under the configured
@@ -173,7 +175,7 @@ func (c *Controller) computeSpareBandwidth(factor float64) float64 {
 // countMeasuredRoom returns how many more viewers of the given rate fit in the share utilization of
 // the measured capacity. The caller holds c.mu.
 func (c *Controller) countMeasuredRoom(rate int64, utilization float64) float64 {
-	if !c.limits.Load().IsMeasured || c.viewerCount.Load() == 0 {
+	if !c.limits.Load().IsMeasured || c.viewerCount.Load() < minLinkLimit {
 		return math.Inf(1)
 	}
 	return (c.capacity.rate*utilization - float64(c.demand.Load())) / float64(max(rate, 1))
@@ -185,9 +187,9 @@ func (c *Controller) isMeasuredFull(now time.Time) bool {
 }
 
 // hasReserve reports whether a session that is not active here fits. The caller holds c.mu.
-func (c *Controller) hasReserve(rate int64) bool {
-	// The estimate is pessimistic at low load, so it alone never refuses a viewer who is watching.
-	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.load > highLoad
+func (c *Controller) hasReserve(rate int64, now time.Time) bool {
+	// The estimate is noisy, and pessimistic at low load, so it alone never refuses a viewer who is watching.
+	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.load > 0.9 && c.isMeasuredFull(now)
 	return c.countConfiguredRoom(rate, c.limits.Load().computeReserveFactor()) >= 1 && !isSaturated
 }
 
@@ -222,7 +224,7 @@ func (c *Controller) GetStatus(now time.Time) Status {
 		IsFull:              configuredRoom < 1 || measuredRoom < 1 && c.isMeasuredFull(now),
 		Utilization:         c.capacity.load,
 		DemandBitsPerSecond: 8 * c.demand.Load(),
-		SessionCount:        int(c.sessionCount.Load()),
+		SessionCount:        int(c.sessions.count.Load()),
 	}
 	if !status.IsFull {
 		status.Headroom = int(min(configuredRoom, max(measuredRoom, 1), MaxHeadroom))
@@ -237,31 +239,34 @@ type Usage struct {
 	BusyTime time.Duration
 }
 
-// Tick expires sessions and updates the measured limit. It calls observeDelay once for each delivery
-// at the live edge since the last call, with the time from the segment's ingest to its last byte.
+// Tick expires sessions and updates the measured limit. It calls observeDelay for a sample of the
+// deliveries at the live edge, about one per viewer and second, with the time from the segment's ingest to its last byte.
 // Calls must not overlap.
 func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Duration)) {
-	var deliveries deliveryStatistics
-	var startups startupStatistics
-	c.sessions.Range(func(token, value any) bool {
-		if isExpired := value.(*Session).tick(now, &deliveries, &startups, observeDelay); isExpired {
-			c.sessions.Delete(token)
-			c.sessionCount.Add(-1)
-		}
-		return true
-	})
+	startups := c.tickStartups(now)
+	deliveries := deliveryStatistics{fastThroughput: c.fastThroughput}
+	stride := c.sessions.visitSome(func(session *Session) { session.tick(now, &deliveries, observeDelay) })
+	deliveries.servedRate, deliveries.awaitedRate = deliveries.servedRate*stride, deliveries.awaitedRate*stride
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.viewerCount.Load() == 0 {
-		c.throughput.forget() // The next audience may come through another link.
+	if c.viewerCount.Load() == 0 { // The next audience may come through another link.
+		c.throughput.forget()
+		c.congestion = congestionDetector{}
 	}
-	limits, provenRate := c.limits.Load(), c.throughput.measurePeak(now)
-	c.capacity.update(now, usage, &deliveries, provenRate, c.ramp.isCongested(now))
-	c.ramp.update(now, &startups, float64(c.demand.Load()-c.startingDemand.Load()), provenRate, c.viewerCount.Load() == 0)
-	if !deliveries.hidesThroughput() || c.capacity.burst.load < minSignificantLoad {
-		c.capacity.rate = min(c.capacity.rate, c.ramp.limitCapacity(now, limits.computeJoinUtilization()))
+	limits, highestRate, provenRate := c.limits.Load(), float64(c.highestRate.Load()), c.throughput.measurePeak(now)
+	c.ramp.update(now, &startups)
+	c.congestion.update(now, now.Sub(c.ramp.deferredAt) < surgeRetention, &deliveries, startups.throughputs, highestRate, provenRate)
+	c.highestThroughput.Store(int64(c.congestion.highestRate))
+	c.capacity.update(now, usage, &deliveries, provenRate, c.viewerCount.Load() >= minCPULimit)
+	linkRate := c.congestion.getCapacity(now)
+	if burstRate := c.capacity.burst.extrapolate(); deliveries.isSynchronized() && !math.IsInf(burstRate, 1) {
+		// Players that reload beside their downloads confirm late, so their burst proves too little.
+		linkRate = max(linkRate, provenShare*burstRate)
 	}
+	c.capacity.rate = min(c.capacity.rate, linkRate)
+	// On a link that is itself slow, the fastest viewers are the best evidence that there is.
+	c.fastThroughput = min(fastLinkFactor*highestRate, max(c.congestion.highestRate/2, highestRate))
 	if c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) < 1 {
 		if now.Sub(c.fullUntil) >= MaxJoinDelay {
 			c.fullSince = now

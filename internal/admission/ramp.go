@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -13,164 +14,146 @@ const (
 	provenShare = 0.75
 	// silenceTimeout ends the startup of a session that has nothing in flight and makes no request.
 	silenceTimeout = 350 * time.Millisecond
-	// maxStartupDurations ends the startup of a session that does not reach the live edge.
+	// maxStartupDurations, in segment durations, ends the startup of a session that does not reach the live edge.
 	maxStartupDurations = 4
-	// congestionRetention ends a congestion that no fast startup has ended.
-	congestionRetention = 5 * time.Minute
-	// Startups whose mean transfer takes less than fastShare of a segment duration show spare
-	// bandwidth. More than slowShare may show congestion. One transfer counts as at most maxShare.
-	fastShare, slowShare, maxShare = 0.06, 0.12, 1
-	// surgeRetention is how long a surge lasts after the ramp last deferred a join.
-	surgeRetention = 10 * time.Second
-	// minTransferCount is the least number of startup transfers that the mean covers.
-	minTransferCount = 8
-)
-
-// startupOutcome tells how a startup ended.
-type startupOutcome int
-
-const (
-	startupUnfinished startupOutcome = iota
-	// startupCaughtUp: the viewer confirmed at least one transfer.
-	startupCaughtUp
-	// startupSilent: the viewer left or does not read, so it tells nothing about the node.
-	startupSilent
+	// A startup transfer is fast from this multiple of the highest rendition's rate.
+	fastStartupFactor = 3
+	windowRetention   = time.Second
+	// outcomeRetention is the time constant with which the ramp forgets how startups ended.
+	outcomeRetention = 2 * time.Second
 )
 
 // startup is the period in which a new session downloads segments as fast as it can.
 type startup struct {
-	isRunning   bool
+	isRunning     bool
+	isDownloading bool
+	// isConfirmed is true once the viewer has confirmed a transfer. A startup that ends without is
+	// silent: the viewer left or does not read, and told nothing about the node.
 	isConfirmed bool
-	// hasReachedLiveEdge is true once the viewer has requested the newest segment.
-	hasReachedLiveEdge bool
-	// The remaining fields hold what Tick has not collected yet.
-	outcome                       startupOutcome
-	transferShares, transferCount float64
+	// firstThroughput is that of the first confirmed transfer, in bytes a second, until Tick collects it.
+	firstThroughput float64
+	// concurrency is the number of downloading startups when the present transfer began. fastConcurrency
+	// is the highest concurrency of a fast transfer that Tick has not collected.
+	concurrency, fastConcurrency int64
 }
 
+// beginStartup is called with controller.mu held.
 func (s *Session) beginStartup() {
 	s.startup = startup{isRunning: true}
 	s.controller.startingCount.Add(1)
 	s.controller.startingDemand.Add(s.rate)
+	s.controller.ramp.started = append(s.controller.ramp.started, s)
 }
 
-func (s *Session) finishStartup(outcome startupOutcome) {
+func (s *Session) finishStartup() {
 	if s.startup.isRunning {
-		s.startup.isRunning, s.startup.outcome = false, outcome
+		s.startup.isRunning = false
 		s.controller.startingCount.Add(-1)
+		if s.startup.isDownloading {
+			s.controller.downloadingCount.Add(-1)
+		}
 		s.controller.startingDemand.Add(-s.rate)
 	}
 }
 
-// tickStartup ends a startup that is overdue, and adds its measurements to statistics.
-func (s *Session) tickStartup(now time.Time, duration time.Duration, statistics *startupStatistics) {
-	if s.startup.isRunning {
-		isOverdue := now.Sub(s.activatedAt) > maxStartupDurations*duration
-		if s.transfer.responseCount > 0 {
-			isOverdue = isOverdue || now.Sub(s.transfer.startedAt) > max(3*duration/2, time.Second)
-		} else if !s.startup.isConfirmed {
-			isOverdue = now.Sub(s.lastActiveAt) > silenceTimeout
-		} else {
-			isOverdue = isOverdue || now.Sub(s.lastActiveAt) > 3*duration/2
-		}
-		if isOverdue && s.startup.isConfirmed {
-			s.finishStartup(startupCaughtUp)
-		} else if isOverdue {
-			s.finishStartup(startupSilent)
-		}
+func (s *Session) beginStartupTransfer() {
+	if !s.startup.isDownloading {
+		s.startup.isDownloading = true
+		s.controller.downloadingCount.Add(1)
 	}
-	switch s.startup.outcome {
-	case startupCaughtUp:
-		statistics.caughtUpCount++
-	case startupSilent:
+	s.startup.concurrency = s.controller.downloadingCount.Load()
+}
+
+// confirmStartupTransfer records a transfer that the viewer confirmed without delay.
+func (s *Session) confirmStartupTransfer(throughput float64) {
+	if !s.startup.isConfirmed {
+		s.startup.firstThroughput = throughput
+	}
+	// Where every viewer has a slow link, a transfer is fast if it is nearly as fast as any before.
+	highestRate, highestThroughput := float64(s.controller.highestRate.Load()), float64(s.controller.highestThroughput.Load())
+	if throughput >= min(fastStartupFactor*highestRate, max(0.75*highestThroughput, 1.2*highestRate)) {
+		s.startup.fastConcurrency = max(s.startup.fastConcurrency, s.startup.concurrency)
+	}
+}
+
+// tickStartup ends a startup that is overdue and adds its measurements to statistics. It reports whether it has ended.
+func (s *Session) tickStartup(now time.Time, statistics *startupStatistics) (hasEnded bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	duration := cmp.Or(s.duration, time.Second)
+	switch idleTime := now.Sub(s.lastActiveAt); {
+	case now.Sub(s.activatedAt) > maxStartupDurations*duration, idleTime > max(3*duration/2, time.Second),
+		idleTime > silenceTimeout && !s.startup.isConfirmed && s.transfer.responseCount == 0:
+		s.finishStartup()
+	}
+	if s.startup.firstThroughput > 0 {
+		statistics.throughputs = append(statistics.throughputs, s.startup.firstThroughput)
+	}
+	statistics.fastConcurrency = max(statistics.fastConcurrency, s.startup.fastConcurrency)
+	s.startup.firstThroughput, s.startup.fastConcurrency = 0, 0
+	if !s.startup.isRunning && s.startup.isConfirmed {
+		statistics.confirmedCount++
+	} else if !s.startup.isRunning {
 		statistics.silentCount++
 	}
-	statistics.transferCount += s.startup.transferCount
-	statistics.transferWeight += float64(s.rate) * s.startup.transferCount
-	statistics.weightedShares += float64(s.rate) * s.startup.transferShares
-	s.startup.outcome, s.startup.transferShares, s.startup.transferCount = startupUnfinished, 0, 0
+	return !s.startup.isRunning
 }
 
-// startupStatistics sums the startups' events. Transfers are weighted by their sessions' rates.
+// startupStatistics sums one tick's startup events.
 type startupStatistics struct {
-	caughtUpCount, silentCount                    float64
-	transferCount, transferWeight, weightedShares float64
+	confirmedCount, silentCount float64
+	throughputs                 []float64
+	fastConcurrency             int64
 }
 
-// ramp holds what the node has learned from recent startups.
-//
-// A new viewer downloads without pause and gets just the spare bandwidth. Slow startups therefore
-// show a full link even if the viewers poll, which causes no burst, or if a proxy hides the link.
+// ramp limits the sessions that start at once. Controller.mu guards it, except for running.
 type ramp struct {
-	recent    startupStatistics // exponentially decayed
-	updatedAt time.Time
-	// share is the recent mean startup transfer in segment durations, and lowestShare its minimum
-	// in the present surge.
-	share, lowestShare float64
-	deferredAt         time.Time
-
-	// While a congestion lasts, the link's capacity is taken to be congestedRate, the highest proven
-	// throughput. steadyDemand is the demand without starting sessions when the congestion began.
-	congestedUntil              time.Time
-	congestedRate, steadyDemand float64
+	// started holds the sessions that Tick has not yet moved to running.
+	started, running []*Session
+	// confirmedCount and silentCount are the recent startups, exponentially decayed.
+	confirmedCount, silentCount float64
+	updatedAt, deferredAt       time.Time
+	// window is the number of sessions that may start at once until windowExpiresAt.
+	window          int64
+	windowExpiresAt time.Time
 }
 
-func (r *ramp) update(now time.Time, latest *startupStatistics, steadyDemand, provenRate float64, isEmpty bool) {
-	if isEmpty {
-		*r = ramp{}
-		return
-	}
-	decay := math.Exp(-max(now.Sub(r.updatedAt), 0).Seconds() / 2)
+// tickStartups visits every starting session. The caller does not hold c.mu.
+func (c *Controller) tickStartups(now time.Time) (statistics startupStatistics) {
+	c.mu.Lock()
+	c.ramp.running, c.ramp.started = append(c.ramp.running, c.ramp.started...), nil
+	c.mu.Unlock()
+	c.ramp.running = slices.DeleteFunc(c.ramp.running, func(session *Session) bool { return session.tickStartup(now, &statistics) })
+	return statistics
+}
+
+func (r *ramp) update(now time.Time, latest *startupStatistics) {
+	decay := math.Exp(-max(now.Sub(r.updatedAt), 0).Seconds() / outcomeRetention.Seconds())
+	r.confirmedCount, r.silentCount = r.confirmedCount*decay+latest.confirmedCount, r.silentCount*decay+latest.silentCount
 	r.updatedAt = now
-	r.recent.caughtUpCount = r.recent.caughtUpCount*decay + latest.caughtUpCount
-	r.recent.silentCount = r.recent.silentCount*decay + latest.silentCount
-	if latest.transferWeight > 0 {
-		decay = minTransferCount / (minTransferCount + latest.transferCount)
-		r.recent.transferWeight = r.recent.transferWeight*decay + latest.transferWeight
-		r.recent.weightedShares = r.recent.weightedShares*decay + latest.weightedShares
-		r.share = r.recent.weightedShares / r.recent.transferWeight
-		r.lowestShare = min(cmp.Or(r.lowestShare, r.share), r.share)
-		isCongested := r.isCongested(now)
-		if !isCongested && now.Sub(r.deferredAt) > surgeRetention {
-			r.lowestShare = r.share
-		}
-		// Distant viewers are slow too, but they are as slow alone as in a surge.
-		if r.share < max(fastShare, 1.5*r.lowestShare) {
-			r.congestedUntil = time.Time{}
-		} else if r.share > max(slowShare, 3*r.lowestShare) && !isCongested {
-			r.congestedUntil, r.congestedRate, r.steadyDemand = now.Add(congestionRetention), 0, steadyDemand
-		}
-	}
-	r.congestedRate = max(r.congestedRate, provenRate)
-	if r.isCongested(now) {
-		r.deferredAt = now // The probe after a congestion is compared with the startups before it.
+	// A transfer that was fast beside n other startups shows that twice as many would still keep up.
+	if window := 2 * latest.fastConcurrency; window >= r.window || now.After(r.windowExpiresAt) {
+		r.window, r.windowExpiresAt = window, now.Add(windowRetention)
 	}
 }
 
-func (r *ramp) isCongested(now time.Time) bool { return now.Before(r.congestedUntil) }
-
-// limitCapacity returns the capacity that the startups imply, which is infinite without congestion.
-// A viewer who leaves may always be replaced, so that a fast startup can end a false alarm.
-func (r *ramp) limitCapacity(now time.Time, joinUtilization float64) float64 {
-	if r.isCongested(now) {
-		return max(r.congestedRate, r.steadyDemand/joinUtilization)
-	}
-	return math.Inf(1)
-}
-
-// isRampOpen reports whether one more session may start now. A starting session counts twice,
-// because it downloads faster than it plays. The caller holds c.mu.
+// isRampOpen reports whether one more session may start now. The caller holds c.mu.
 func (c *Controller) isRampOpen(now time.Time) bool {
-	demand := c.demand.Load() + c.joinRate
-	if float64(demand+c.startingDemand.Load()+c.joinRate) <= provenShare*c.throughput.measurePeak(now) {
+	// A starting session counts three times, because it downloads three segments at once.
+	demand, provenRate := float64(c.demand.Load()), c.throughput.measurePeak(now)
+	if demand+float64(2*c.startingDemand.Load()+3*c.joinRate) <= provenShare*provenRate {
 		return true
 	}
+	isCongested := now.Before(c.congestion.congestedUntil)
 	// Clients that only join, or fetch one segment, can never prove a throughput.
-	if recent := &c.ramp.recent; c.ramp.share < slowShare && recent.silentCount > 2*recent.caughtUpCount+minStartingCount/2 {
+	if c.ramp.silentCount > 2*c.ramp.confirmedCount+minStartingCount/2 && !isCongested {
 		return true
 	}
+	// Otherwise a few sessions at a time probe for more. Viewers whose own links are slow prove little
+	// each, so their number doubles as long as they are not slowed down.
 	startingCount := c.startingCount.Load()
-	if startingCount < minStartingCount+(c.viewerCount.Load()-startingCount)/16 {
+	isInWindow := startingCount < c.ramp.window && demand < 1.6*provenRate && !c.congestion.isSlowingDown && !isCongested
+	if isInWindow || startingCount < minStartingCount+(c.viewerCount.Load()-startingCount)/16 {
 		return true
 	}
 	c.ramp.deferredAt = now

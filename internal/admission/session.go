@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,8 +29,9 @@ type Media struct {
 
 // Session is one token's state on this node. Only the token's own requests and Tick take its lock.
 type Session struct {
-	controller *Controller
-	stream     string
+	controller    *Controller
+	token, stream string
+	isRemoved     atomic.Bool // no longer in the table
 
 	mu                        sync.Mutex
 	isActive                  bool // counted as a viewer
@@ -60,14 +62,14 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 		s.lastActiveAt = now
 		s.controller.mu.Lock()
 		defer s.controller.mu.Unlock()
-		if !s.controller.hasReserve(media.Rate) {
+		if !s.controller.hasReserve(media.Rate, now) {
 			return RefuseFull
 		}
 		return Admit
 	}
 	s.transfer.isSequential = awaitedMSN == s.fetchedMSN+1 && s.transfer.responseCount == 0
-	if s.confirmTransfer(now, true) && s.transfer.isAtLiveEdge {
-		s.finishStartup(startupCaughtUp)
+	if s.confirmTransfer(now) && s.transfer.isAtLiveEdge {
+		s.finishStartup()
 	}
 	if s.fetchedMSN >= media.MSN {
 		s.lastActiveAt = now // The encoder is late or down, so the viewer has nothing to fetch.
@@ -90,6 +92,9 @@ func (s *Session) ReleaseReload(msn uint64, listedAt time.Time) {
 func (s *Session) RequestSegment(media *Media, byteCount int, isNewest bool, receivedAt, now time.Time) (verdict Verdict, retryDelay time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isRemoved.Load() {
+		return Defer, time.Millisecond // The caller will find or adopt another session.
+	}
 	if !s.isActive && !s.enterReserve(media, now) {
 		return RefuseFull, 0
 	}
@@ -109,7 +114,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, isNewest bool, rec
 func (s *Session) enterReserve(media *Media, now time.Time) bool {
 	s.controller.mu.Lock()
 	defer s.controller.mu.Unlock()
-	if !s.controller.hasReserve(media.Rate) {
+	if !s.controller.hasReserve(media.Rate, now) {
 		return false
 	}
 	s.rate, s.rendition = media.Rate, ""
@@ -151,22 +156,21 @@ func (s *Session) activate(now time.Time) {
 	s.beginStartup()
 }
 
-// tick applies the session's timeouts, adds its measurements, and reports whether it may be forgotten.
-func (s *Session) tick(now time.Time, deliveries *deliveryStatistics, startups *startupStatistics, observeDelay func(time.Duration)) bool {
+// tick applies the session's timeouts and adds its latest delivery to deliveries.
+func (s *Session) tick(now time.Time, deliveries *deliveryStatistics, observeDelay func(time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	idleTime := now.Sub(s.lastActiveAt)
 	if !s.isActive {
-		return idleTime > inactiveRetention
+		s.isRemoved.Store(idleTime > inactiveRetention)
+		return
 	}
 	duration := cmp.Or(s.duration, time.Second)
-	s.tickStartup(now, duration, startups)
 	s.transfer.report(now, duration, deliveries, observeDelay)
 	if idleTime > max(minIdleTimeout, 3*duration) {
-		s.finishStartup(startupSilent)
+		s.finishStartup()
 		s.isActive = false
 		s.controller.viewerCount.Add(-1)
 		s.controller.demand.Add(-s.rate)
 	}
-	return false
 }

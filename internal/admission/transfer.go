@@ -2,6 +2,9 @@ package admission
 
 import "time"
 
+// socketBufferBytes is roughly what a socket still holds when a response finishes.
+const socketBufferBytes = 256 << 10
+
 // transfer times a session's segment responses. Responses that overlap count as one transfer.
 //
 // A transfer finishes when the kernel has accepted its last byte, which a buffering proxy makes far
@@ -22,6 +25,8 @@ type transfer struct {
 	releasedAt  time.Time
 	// isSequential is true for a viewer that asks for the next segment as soon as it has one.
 	isSequential bool
+	// bestThroughput is a lower bound of the viewer's own link, in bytes a second.
+	bestThroughput float64
 
 	// finished is the last transfer. It becomes latest at once, or for a sequential viewer when it is confirmed.
 	finished, latest delivery
@@ -32,9 +37,9 @@ type transfer struct {
 type delivery struct {
 	byteCount int64
 	// waitTime runs from the listing of the segment to its request. It is 0 unless wasAwaited.
-	waitTime, transferTime  time.Duration
-	wasAwaited, isConfirmed bool
-	finishedAt, ingestedAt  time.Time
+	waitTime, transferTime time.Duration
+	wasAwaited             bool
+	finishedAt, ingestedAt time.Time
 }
 
 func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, receivedAt, now time.Time) {
@@ -44,13 +49,15 @@ func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, rece
 		if receivedAt.Before(s.transfer.finishedAt) {
 			receivedAt = now
 		}
-		s.confirmTransfer(receivedAt, false)
+		s.confirmTransfer(receivedAt)
 		t.startedAt, t.byteCount, t.isSteady, t.isAborted = now, 0, !s.startup.isRunning, false
 	}
 	t.responseCount++
 	t.byteCount += int64(byteCount)
 	t.media, t.isAtLiveEdge = media, isNewest
-	s.startup.hasReachedLiveEdge = s.startup.hasReachedLiveEdge || isNewest
+	if s.startup.isRunning {
+		s.beginStartupTransfer()
+	}
 }
 
 // ResponseFinished records the end of a response that RequestSegment admitted.
@@ -65,7 +72,7 @@ func (s *Session) ResponseFinished(now time.Time, isComplete bool) {
 	}
 	s.lastActiveAt, t.finishedAt, t.isUnconfirmed = now, now, true
 	if t.isAtLiveEdge && s.startup.isConfirmed {
-		s.finishStartup(startupCaughtUp)
+		s.finishStartup()
 	}
 	if !t.isSteady {
 		return
@@ -77,25 +84,31 @@ func (s *Session) ResponseFinished(now time.Time, isComplete bool) {
 	t.isUnreported = t.isAtLiveEdge || t.finished.wasAwaited
 	if !t.isSequential {
 		t.latest = t.finished
+		t.bestThroughput = max(t.bestThroughput, computeThroughput(t.byteCount-socketBufferBytes, t.finished.transferTime))
 	}
 }
 
+func computeThroughput(byteCount int64, duration time.Duration) float64 {
+	return float64(byteCount) / max(duration, time.Millisecond).Seconds()
+}
+
 // confirmTransfer handles a request that follows a finished transfer, and reports whether it was the first.
-func (s *Session) confirmTransfer(now time.Time, isReload bool) bool {
+func (s *Session) confirmTransfer(now time.Time) bool {
 	t := &s.transfer
 	if !t.isUnconfirmed {
 		return false
 	}
 	t.isUnconfirmed = false
 	s.controller.throughput.add(t.startedAt, now, t.byteCount)
-	s.startup.isConfirmed = true
-	if !isReload && !s.startup.hasReachedLiveEdge && now.Sub(s.activatedAt) < maxStartupDurations*s.duration {
-		s.startup.transferShares += min(now.Sub(t.startedAt).Seconds()/s.duration.Seconds(), maxShare)
-		s.startup.transferCount++
+	throughput := computeThroughput(t.byteCount, now.Sub(t.startedAt))
+	t.bestThroughput = max(t.bestThroughput, throughput)
+	if s.startup.isRunning && (!t.isAtLiveEdge || t.isSequential) {
+		s.confirmStartupTransfer(throughput)
 	}
+	s.startup.isConfirmed = true
 	if t.isSteady && t.isSequential {
 		t.latest = t.finished
-		t.latest.transferTime, t.latest.finishedAt, t.latest.isConfirmed = now.Sub(t.startedAt), now, true
+		t.latest.transferTime, t.latest.finishedAt = now.Sub(t.startedAt), now
 	}
 	return true
 }
@@ -108,6 +121,6 @@ func (t *transfer) report(now time.Time, duration time.Duration, statistics *del
 	}
 	t.isUnreported = false
 	if now.Sub(t.latest.finishedAt) < 2*duration && t.latest.transferTime < maxDurationShare*duration {
-		statistics.add(&t.latest, duration)
+		statistics.add(&t.latest, t.bestThroughput, duration)
 	}
 }

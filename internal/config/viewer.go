@@ -23,8 +23,8 @@ type Viewer struct {
 	// ReloadTimeout is the longest hold of a blocking reload, in target durations.
 	ReloadTimeout float64 `yaml:"reload_timeout"`
 	// FailReloadOnTimeout answers a blocking reload that timed out with 503, as the HLS specification
-	// recommends. It is off because players give up after a few such answers during an encoder outage.
-	// Turn it on, with ReloadTimeout 3, for a conformance validator. See journal/viewer-http.md.
+	// recommends. It is off because Shaka Player and video.js then bounce between edges during an encoder
+	// outage. Turn it on, with ReloadTimeout 3, for a conformance validator. See journal/reload-timeout.md.
 	FailReloadOnTimeout bool `yaml:"fail_reload_on_timeout"`
 
 	// The remaining keys are the transport.Options of the same names, and apply at start. Zero is the default.

@@ -84,7 +84,7 @@ func (c *mergeCommand) Run() error {
 	return nil
 }
 
-var ipv4Address = regexp.MustCompile(`\b\d+\.\d+\.\d+\.\d+\b`)
+var ipv4Address = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+`)
 
 // hideHosts replaces each host's name in text with its position in the host
 // list, and every other IPv4 address with a placeholder.
@@ -147,15 +147,17 @@ func (m *mergedRun) moveCutOff(actual time.Time) error {
 	return nil
 }
 
+// locateBoundary returns the time at which the viewers passed a planned phase boundary.
+func (m *mergedRun) locateBoundary(planned time.Duration) time.Time {
+	if planned == m.plan.Phases[len(m.plan.Phases)-1].Start {
+		planned -= m.cutOffAdvance
+	}
+	return m.start.Add(planned)
+}
+
 // measurePhase returns what report holds for the segments uploaded during current.
 func (m *mergedRun) measurePhase(report *loadgen.Report, current phase) *loadgen.Measurements {
-	locate := func(boundary time.Duration) time.Time {
-		if boundary == m.plan.Phases[len(m.plan.Phases)-1].Start {
-			boundary -= m.cutOffAdvance
-		}
-		return m.start.Add(boundary)
-	}
-	return report.MergeSeconds(locate(current.Start), locate(current.End))
+	return report.MergeSeconds(m.locateBoundary(current.Start), m.locateBoundary(current.End))
 }
 
 // listSeconds returns the seconds of report that have deliveries, in order.

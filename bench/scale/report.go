@@ -116,7 +116,8 @@ func (m *mergedRun) writePhases(table io.Writer) {
 				continue
 			}
 			s := m.measurePhase(m.reports[class], current)
-			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, class, float64(s.Bytes)*8/1e9/(current.End-current.Start).Seconds())
+			duration := m.locateBoundary(current.End).Sub(m.locateBoundary(current.Start))
+			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, class, float64(s.Bytes)*8/1e9/duration.Seconds())
 			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max(), s.ListingDelay.Quantile(0.99)} {
 				fmt.Fprintf(table, "\t%s", loadgen.FormatDelay(delay))
 			}

@@ -147,3 +147,11 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestHiddenHostsLeaveNoNameOrAddress(t *testing.T) {
+	p := &plan{Hosts: []hostPlan{{Name: "rack1"}, {Name: "rack12"}}}
+	actual := hideHosts(p, `rack1: get a.ts from rack12:80: read 192.0.2.1:5-\u003e192.0.2.2:80`)
+	if expected := `host-1: get a.ts from host-2:80: read ADDRESS:5-\u003eADDRESS:80`; actual != expected {
+		t.Errorf("expected %q, got %q", expected, actual)
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 type encodeCommand struct {
-	URL             string        `arg:"" help:"Upload prefix without the stream name, such as http://127.0.0.1:8935/ingest."`
+	URL             string        `arg:"" help:"Upload prefix without the stream name, such as http://127.0.0.1:8439/ingest."`
 	Stream          []string      `default:"test" placeholder:"NAME" help:"Streams to push (default: test)."`
 	Duration        time.Duration `help:"Stop after this time. By default, run until interrupted."`
 	BitrateScale    float64       `default:"1" help:"Factor for the reference bitrates of 0.8, 1.6, 3 and 6 Mbps."`

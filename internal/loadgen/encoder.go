@@ -27,7 +27,7 @@ func ReferenceRenditions() []Rendition {
 
 // EncoderOptions configures an Encoder. Only URL and Streams are required.
 type EncoderOptions struct {
-	// URL is the prefix of the uploads, such as http://127.0.0.1:8935/ingest.
+	// URL is the prefix of the uploads, such as http://127.0.0.1:8439/ingest.
 	// Files go to URL/{stream}/master.m3u8 and URL/{stream}/{rendition}/.
 	URL     string
 	Streams []string

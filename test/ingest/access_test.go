@@ -48,7 +48,7 @@ func TestFFmpegPushesOverTLSWhileCredentialsRotate(t *testing.T) {
 	ingestURL := f.publisher.GetIngestURL(streamName)
 	const arguments = liveInput + pushOutput + "-hls_time 1 -hls_segment_type fmp4"
 
-	// ffmpeg 9 verifies the certificate, and its HLS muxer does not pass -ca_file on.
+	// ffmpeg 9 verifies the certificate.
 	var trusted []byte
 	for _, path := range []config.Path{oldCertificate.CertPath, newCertificate.CertPath} {
 		content, err := os.ReadFile(string(path))

@@ -338,3 +338,18 @@ func TestHealedSplitContinuesAboveBothSides(t *testing.T) {
 		t.Fatalf("unexpected record %+v", resumed.Record)
 	}
 }
+
+// BenchmarkRound measures what the policy adds to one segment in each of four
+// renditions: parsing, pairing, numbering and the digest, without the ticks.
+func BenchmarkRound(b *testing.B) {
+	f := newFixture(b)
+	e := f.startEncoder("", 0, "a", "b", "c", "d")
+	e.run(maxHistoryCount)
+	for ; b.Loop(); e.next++ {
+		f.now = f.now.Add(time.Second)
+		for _, rendition := range e.renditions {
+			e.putBoth(rendition, e.next)
+		}
+		clear(f.published)
+	}
+}

@@ -39,7 +39,7 @@ func TestRunWithRefusedViewersFails(t *testing.T) {
 func TestSummaryComparesWithTheBestPeer(t *testing.T) {
 	var output strings.Builder
 	servers := []server{relay{name: "segrelay"}, relay{name: "older"}, peer{name: "slow"}, peer{name: "fast"}}
-	summarizeScenario(&output, listScenarios(trial{}, 0)[0], servers, map[string][]result{
+	summarizeScenario(&output, nil, listScenarios(trial{}, 0)[0], servers, map[string][]result{
 		"segrelay": {{EdgeCPU: 90}, {EdgeCPU: 500}, {EdgeCPU: 100}}, "older": {{EdgeCPU: 110}}, "slow": {{EdgeCPU: 400}}, "fast": {{EdgeCPU: 250}},
 	})
 	if expected := "best peer, fast: 2.50x"; !strings.Contains(output.String(), expected) {

@@ -57,7 +57,7 @@ func (c *compareCommand) Run(ctx context.Context) error {
 		}
 		var outcomes map[string][]result
 		outcomes, err = c.runScenario(ctx, w, current, servers, &runs)
-		panels = append(panels, summarizeScenario(&summary, current, servers, outcomes)...)
+		panels = summarizeScenario(&summary, panels, current, servers, outcomes)
 		if err != nil {
 			break
 		}

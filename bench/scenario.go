@@ -53,8 +53,9 @@ func listScenarios(base trial, memoryDuration time.Duration) []scenario {
 	return []scenario{
 		{group: "plain", name: "plain", metrics: usual, trial: base},
 		{group: "tiers", name: "tiers", metrics: usual, trial: vary(func(t *trial) { t.allTiers = true })},
-		// With few viewers, no playlist response waits behind a burst.
-		{group: "upload", name: "upload", metrics: []metric{listing}, trial: vary(func(t *trial) { t.allTiers, t.sharedUpstream, t.viewerCount = true, true, 20 })},
+		// With few viewers, no playlist response waits behind a burst. The peers
+		// list a segment before they hold it, so only the delay compares like with like.
+		{group: "upload", name: "upload", metrics: []metric{listing, delay}, trial: vary(func(t *trial) { t.allTiers, t.sharedUpstream, t.viewerCount = true, true, 20 })},
 		{group: "tls", name: "tls", metrics: usual, trial: vary(func(t *trial) { t.protocol = tlsHTTP1 })},
 		{group: "http2", name: "http2", metrics: usual, trial: vary(func(t *trial) { t.protocol = tlsHTTP2 })},
 		{group: "uneven", name: "uneven", metrics: usual, trial: vary(func(t *trial) { t.uneven = true })},

@@ -8,14 +8,18 @@ import (
 	"github.com/segrelay/segrelay/bench/internal/plot"
 )
 
-// summarizeScenario prints each metric's runs, medians and ratios, and returns
-// one panel per metric. servers[0] is the one that the others are compared with.
+// summarizeScenario prints each metric's runs, medians and ratios, and adds them
+// to panels, which has one per group and metric. servers[0] is the one that the others are compared with.
 // A failed run stays in the figures and is flagged.
-func summarizeScenario(output io.Writer, current scenario, servers []server, outcomes map[string][]result) []plot.Panel {
-	var panels []plot.Panel
+func summarizeScenario(output io.Writer, panels []plot.Panel, current scenario, servers []server, outcomes map[string][]result) []plot.Panel {
 	for _, figure := range current.metrics {
-		panel := plot.Panel{Title: current.name + ": " + figure.title}
-		fmt.Fprintf(output, "\n%s\n", panel.Title)
+		title := current.group + ": " + figure.title
+		panelIndex := slices.IndexFunc(panels, func(panel plot.Panel) bool { return panel.Title == title })
+		if panelIndex < 0 {
+			panelIndex, panels = len(panels), append(panels, plot.Panel{Title: title})
+		}
+		panel := &panels[panelIndex]
+		fmt.Fprintf(output, "\n%s: %s\n", current.name, figure.title)
 		var ownMedian, bestAdvantage float64
 		var bestPeer string
 		for index, target := range servers {
@@ -34,7 +38,11 @@ func summarizeScenario(output io.Writer, current scenario, servers []server, out
 			}
 			sorted := slices.Sorted(slices.Values(values))
 			median := sorted[len(sorted)/2]
-			panel.Bars = append(panel.Bars, plot.Bar{Label: target.getName(), Values: sorted, Highlighted: index == 0})
+			label := target.getName()
+			if current.relayOnly {
+				label += ", " + current.name
+			}
+			panel.Bars = append(panel.Bars, plot.Bar{Label: label, Values: sorted, Highlighted: index == 0})
 			if index == 0 {
 				ownMedian = median
 			}
@@ -50,7 +58,6 @@ func summarizeScenario(output io.Writer, current scenario, servers []server, out
 		if bestPeer != "" {
 			fmt.Fprintf(output, "  segrelay's advantage over the best peer, %s: %.2fx\n", bestPeer, bestAdvantage)
 		}
-		panels = append(panels, panel)
 	}
 	return panels
 }

@@ -43,3 +43,7 @@ again. The stream itself was 16 segments past them, with a window of 6, so no pr
 durable window on a failing disk would satisfy the check, but it would hold space on a full disk and memory beyond
 the byte limit for segments that no playlist lists. The check now ends the window at the highest MSN that the host
 has ever held, which is also simpler than both earlier versions.
+
+With that check, 60,000 schedules pass (`go test ./test/simulation -run Random -seeds 60000`, 7 minutes on 12 busy
+cores): 122,629 epochs, 5,391,022 saved segments, and 10,658 schedules with a fork. Each of the 13 invariants is broken
+by at least one of the 14 planted faults.

@@ -59,6 +59,17 @@ origin has listed, and reuse its MSN. That was not worth 7 ms.
 - With a hung disk, the list of files to delete grew without bound although none had been written. Only files
   whose write has begun are queued for deletion now.
 
+## Ready was reported too early
+
+The black-box promise check lost a whole saved window. An origin restarted with an old disk, copied the window from
+its peer and reported ready. The peer was destroyed at that signal, and the origin was killed 230 ms later, when the
+copies were still only in memory. The test with real processes had missed it, because it also waited for
+`segrelay_origin_unsaved_segments` to reach 0, and the simulation excuses any origin that has lost a disk.
+
+Serving and readiness are separate now. Delaying both would put the disk back on the delivery path. The origin serves
+as soon as it has the segments, and `/readyz` waits for their fsync, for at most 10 s. The test now kills the origin the
+moment it is ready. Before the fix that left 38 to 80 of 120 saved segments on an empty or damaged disk.
+
 ## A real power cut
 
 Two origins ran on separate 8-core virtual machines whose disks drop unsynced writes, at the reference bitrates.

@@ -29,7 +29,9 @@ const (
 	DefaultIdleTimeout = time.Hour
 
 	summaryInterval = 200 * time.Millisecond
-	reportExpiry    = 10 * time.Second
+	// recoverySyncTimeout bounds how long a slow disk keeps a recovered origin from reporting ready.
+	recoverySyncTimeout = 10 * time.Second
+	reportExpiry        = 10 * time.Second
 )
 
 // Options configure an Origin.
@@ -75,6 +77,7 @@ type Origin struct {
 	// loaded closes when the disk has been read.
 	loaded        chan struct{}
 	isRecovered   atomic.Bool
+	isSynced      atomic.Bool
 	rejectedCount atomic.Uint64
 	// changed signals a change of an inventory or the end of a repair.
 	changed cache.Notifier
@@ -125,6 +128,7 @@ func Open(options Options) (*Origin, error) {
 	o.SetNeighbors(options.Neighbors)
 	o.group.Go(func() {
 		o.recoverStreams()
+		o.group.Go(o.waitForRecoveredWindow)
 		o.runTimers()
 	})
 	return o, nil
@@ -224,7 +228,7 @@ func (o *Origin) waitUntil(ctx context.Context, timeout time.Duration, isDone fu
 	}
 }
 
-// recoverStreams reads the disk, copies what the neighbors hold beyond it, and then declares the origin ready.
+// recoverStreams reads the disk, copies what the neighbors hold beyond it, and then lets the origin serve.
 func (o *Origin) recoverStreams() {
 	startedAt, restoredCount := time.Now(), 0
 	o.disk.LoadSegments(o.ctx, func(restored *segment.Segment) {
@@ -245,6 +249,22 @@ func (o *Origin) recoverStreams() {
 	o.options.Logger.Info("recovery finished", "duration", time.Since(startedAt).Round(time.Millisecond), "segments_from_disk", restoredCount,
 		"damaged_files", o.disk.CountDamaged(), "unreachable_neighbors", unreachable, "copied_everything_offered", isComplete)
 }
+
+// waitForRecoveredWindow sets isSynced when the segments held now are durable, or the disk is failing or slow.
+func (o *Origin) waitForRecoveredWindow() {
+	for _, stream := range o.options.Store.Streams() {
+		for _, rendition := range stream.Renditions {
+			for _, entry := range rendition.Entries() {
+				o.disk.WaitForSegment(entry.Segment, recoverySyncTimeout)
+			}
+		}
+	}
+	o.isSynced.Store(true)
+}
+
+// IsSynced reports whether what the recovery copied has reached the disk. The origin serves before that,
+// but must not report ready, because an operator then stops the other origin.
+func (o *Origin) IsSynced() bool { return o.isSynced.Load() }
 
 func (o *Origin) runTimers() {
 	ticker, summaries := time.NewTicker(policy.TickInterval), time.NewTicker(summaryInterval)

@@ -76,8 +76,8 @@ func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 			damageDisk(b)
 			b.stopPublisher()
 			clustertest.Restart(t, b.origin1.Process)
-			b.verifyWindow(b.origin1)
-			b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isZero)
+			// Readiness alone must make it safe to destroy the peer, so nothing else is awaited.
+			b.origin1.Kill()
 			clustertest.Must(t, b.origin2.EraseData())
 			b.verifyDiskAlone(b.origin1)
 		})

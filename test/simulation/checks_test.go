@@ -123,7 +123,11 @@ func (c *cluster) checkUpload(o *originProcess, uploaded *segment.Segment, respo
 func (c *cluster) checkSavedStatus(p *publisherProcess) {
 	statuses := p.writer.BuildStatus().Renditions
 	for _, name := range renditionNames {
-		savedMSN := statuses[name].SavedMSN
+		status := statuses[name]
+		savedMSN := status.SavedMSN
+		if status.PublishedMSN != nil && *status.PublishedMSN > *status.SealedMSN || savedMSN != nil && (status.PublishedMSN == nil || *savedMSN > *status.PublishedMSN) {
+			c.reportViolation(invariantSavedIsTrue, "%s: expected saved <= published <= sealed for %s", p.host.name, name)
+		}
 		if savedMSN == nil || *savedMSN == p.savedMSNs[name] {
 			continue
 		}

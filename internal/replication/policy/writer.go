@@ -183,6 +183,9 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 			delete(w.renditions, name)
 			continue
 		}
+		if rendition.publishedMSN != nil && *rendition.publishedMSN > newest.MSN {
+			rendition.publishedMSN, rendition.savedMSN = nil, nil // They covered superseded records.
+		}
 		w.progress.observePosition(newest.Epoch, getPosition(&newest.Record))
 		if head, hasHead := w.heads[name]; !hasHead || cmp.Or(newest.Epoch.Compare(head.Epoch), cmp.Compare(newest.MSN, head.MSN)) >= 0 {
 			w.heads[name], isConfirmed = newest.Record, true
@@ -197,6 +200,7 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 		w.sealed = *w.progress.Earlier
 	}
 	w.raiseMinimums()
+	w.updateStatus()
 }
 
 func (w *Writer) mergeProgress(observed Progress) {

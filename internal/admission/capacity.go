@@ -11,6 +11,8 @@ const (
 	// From highLoad on, the capacity is the lowest estimate of the last one or two lowestRatePeriods.
 	highLoad         = 0.6
 	lowestRatePeriod = 2 * time.Second
+	// startupDiscount reduces the CPU's capacity when all of the measured bytes belong to startups.
+	startupDiscount = 0.4
 	// smoothingTime is the time constant of the estimator's moving averages for 1 s segments.
 	smoothingTime = 1500 * time.Millisecond
 
@@ -54,6 +56,9 @@ type deliveryStatistics struct {
 	waits, transfers, queueing shareHistogram
 	// awaitedRate is the part of servedRate that blocking reloads waited for.
 	awaitedRate, servedRate float64
+	// capableCount is the number of viewers whose links have carried their renditions with ease.
+	// lateCount is the number of those who now receive slower than they play.
+	capableCount, lateCount int
 	longestDuration         time.Duration
 }
 
@@ -143,7 +148,9 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 	e.usage, e.updatedAt = usage, now
 	e.rate, e.load = e.burst.extrapolate(), max(e.cpu.load, e.burst.load)
 	if includesCPU {
-		e.rate = min(e.rate, e.cpu.extrapolate())
+		// Downloads without pause cost less per byte than playback does, so a surge flatters the CPU.
+		startupShare := max(1-e.burst.rate/max(e.cpu.rate, 1), 0)
+		e.rate = min(e.rate, e.cpu.extrapolate()*(1-startupDiscount*startupShare))
 	}
 	if now.Sub(e.periodStartedAt) >= lowestRatePeriod {
 		e.lowestRates, e.periodStartedAt = [2]float64{e.rate, e.lowestRates[0]}, now

@@ -90,7 +90,8 @@ type Controller struct {
 	highestRate, highestThroughput atomic.Int64
 
 	throughput     throughputMeter
-	fastThroughput float64     // Only Tick uses it. See deliveryStatistics.
+	fastThroughput float64 // Only Tick uses it. See deliveryStatistics.
+	overload       overloadDetector
 	isConstrained  atomic.Bool // demand is above half of the capacity or of the bandwidth limit
 
 	// mu makes each check of a limit atomic with the change that it permits. It is taken after a
@@ -129,7 +130,7 @@ func (c *Controller) Join(stream string, media *Media, now time.Time, issueToken
 		c.joinRate = min(media.Rate, c.demand.Load()/viewerCount)
 	}
 	switch {
-	case c.countConfiguredRoom(c.joinRate, 1) < 1 || c.sessions.isFull():
+	case c.countConfiguredRoom(c.joinRate, 1) < 1 || c.sessions.isFull() || c.overload.isOverloaded.Load():
 		return RefuseFull
 	case c.countMeasuredRoom(c.joinRate, limits.computeJoinUtilization()) < 1:
 		if c.isMeasuredFull(now) {
@@ -221,7 +222,7 @@ func (c *Controller) GetStatus(now time.Time) Status {
 	measuredRoom := c.countMeasuredRoom(c.joinRate, c.limits.Load().computeJoinUtilization())
 	status := Status{
 		Viewers:             int(c.viewerCount.Load()),
-		IsFull:              configuredRoom < 1 || measuredRoom < 1 && c.isMeasuredFull(now),
+		IsFull:              configuredRoom < 1 || c.overload.isOverloaded.Load() || measuredRoom < 1 && c.isMeasuredFull(now),
 		Utilization:         c.capacity.load,
 		DemandBitsPerSecond: 8 * c.demand.Load(),
 		SessionCount:        int(c.sessions.count.Load()),
@@ -256,6 +257,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	}
 	limits, highestRate, provenRate := c.limits.Load(), float64(c.highestRate.Load()), c.throughput.measurePeak(now)
 	c.ramp.update(now, &startups)
+	c.overload.update(now, &deliveries, limits.IsMeasured)
 	c.congestion.update(now, now.Sub(c.ramp.deferredAt) < surgeRetention, &deliveries, startups.throughputs, highestRate, provenRate)
 	c.highestThroughput.Store(int64(c.congestion.highestRate))
 	c.capacity.update(now, usage, &deliveries, provenRate, c.viewerCount.Load() >= minCPULimit)

@@ -195,6 +195,20 @@ func (d *Directory) ChooseForDrain(preferred EdgeID, index uint32) (Edge, bool) 
 	return backups.edges[index%uint32(len(backups.edges))], true
 }
 
+// ChooseWithRoom is like ChooseForDrain, but passes over the edges that report no headroom.
+func (d *Directory) ChooseWithRoom(index uint32) (Edge, bool) {
+	backups := d.backups.Load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for offset := 0; offset < len(backups.edges) && !backups.isLastResort; offset++ {
+		backup := backups.edges[(int(index>>1)+offset)%len(backups.edges)]
+		if state := d.byID[ComputeEdgeID(backup.Name)]; state != nil && (!state.isReported || state.load.Headroom > 0) {
+			return backup, true
+		}
+	}
+	return Edge{}, false
+}
+
 // Find returns the edge with the given ID, and whether the siblings' reports show it healthy.
 func (d *Directory) Find(id EdgeID) (edge Edge, isHealthy, exists bool) {
 	d.mu.Lock()

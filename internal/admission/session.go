@@ -31,6 +31,7 @@ type Media struct {
 type Session struct {
 	controller    *Controller
 	token, stream string
+	isShed        atomic.Bool // see ShouldMove
 	isRemoved     atomic.Bool // no longer in the table
 
 	mu                        sync.Mutex
@@ -167,7 +168,17 @@ func (s *Session) tick(now time.Time, deliveries *deliveryStatistics, observeDel
 	}
 	duration := cmp.Or(s.duration, time.Second)
 	s.transfer.report(now, duration, deliveries, observeDelay)
-	if idleTime > max(minIdleTimeout, 3*duration) {
+	if s.isCapable() {
+		deliveries.capableCount++
+		if s.isLate(now) {
+			deliveries.lateCount++
+		}
+	}
+	idleTimeout := max(minIdleTimeout, 3*duration)
+	if s.transfer.responseCount > 0 {
+		idleTimeout *= 4 // A slow download is a delivery too.
+	}
+	if idleTime > idleTimeout {
 		s.finishStartup()
 		s.isActive = false
 		s.controller.viewerCount.Add(-1)

@@ -75,13 +75,21 @@ func (h *Handler) Drain(ctx context.Context) {
 	}
 }
 
-// redirectToBackup returns a redirect to the same playlist on the session's backup edge, or on
-// another edge if that one is down. It returns nil if there is none.
-func (h *Handler) redirectToBackup(request *transport.Request, t *target) *transport.Response {
-	claims, _ := parseToken(t.token, t.stream, h.options.GetSessionKeys()) // A retired key only loses the preference.
-	backup, exists := h.directory.ChooseForDrain(claims.backup, uint32(xxhash.Sum64String(t.token)))
+// redirectSession returns a redirect to the same file on another edge, or nil if the viewer stays.
+// A draining node redirects playlists, which moves the segments with them. An overloaded node also
+// redirects segments, because a late viewer has several left to fetch.
+func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) *transport.Response {
+	var backup admission.Edge
+	var exists bool
+	if h.isDraining.Load() && t.fileName == playlist.MediaPlaylistName {
+		claims, _ := parseToken(t.token, t.stream, h.options.GetSessionKeys()) // A retired key only loses the preference.
+		backup, exists = h.directory.ChooseForDrain(claims.backup, uint32(xxhash.Sum64String(t.token)))
+	} else if t.session.ShouldMove(now) {
+		backup, exists = h.directory.ChooseWithRoom(uint32(xxhash.Sum64String(t.token)))
+	}
 	if !exists || !h.settings.Load().canSendViewersTo(backup) {
 		return nil
 	}
-	return newRedirect(appendQuery(formatSessionURL(backup, t.stream, t.token)+t.rendition+"/"+playlist.MediaPlaylistName, request))
+	h.metrics.redirects.Inc()
+	return newRedirect(appendQuery(formatSessionURL(backup, t.stream, t.token)+t.rendition+"/"+t.fileName, request))
 }

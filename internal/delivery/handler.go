@@ -72,6 +72,8 @@ type Handler struct {
 
 	// errorLimiter bounds the rate of errors that are answered without delay.
 	errorLimiter *rate.Limiter
+	// retryLimiter bounds the rate of refused joins that are invited to retry soon.
+	retryLimiter *rate.Limiter
 	isDraining   atomic.Bool
 	// incompleteSince maps a *cache.Stream to the time at which a join first found a rendition missing.
 	incompleteSince sync.Map
@@ -84,6 +86,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 		controller:   admission.NewController(settings.Limits),
 		prober:       newProber(ctx),
 		responses:    newFixedResponses(),
+		retryLimiter: rate.NewLimiter(shortRetryRate, shortRetryBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}
 	h.metrics = newMetrics(h)
@@ -167,6 +170,9 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	}
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
+	if redirect := h.redirectSession(request, &parsed, now); redirect != nil {
+		return respond(redirect)
+	}
 	switch {
 	case fileName == playlist.MediaPlaylistName:
 		return h.serveMediaPlaylist(request, &parsed, now)

@@ -67,7 +67,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	})
 	if waitTime := now.Sub(request.ReceivedAt); verdict == admission.Defer && waitTime < admission.MaxJoinDelay {
 		// The growing interval bounds the work of a surge that does not fit.
-		return transport.Result{Deadline: now.Add(5*time.Millisecond + waitTime/8 + rand.N(5*time.Millisecond+waitTime/8))}
+		interval := 5*time.Millisecond + waitTime/8
+		return transport.Result{Deadline: now.Add(min(interval+rand.N(interval), admission.MaxJoinDelay-waitTime))}
 	}
 	if verdict != admission.Admit {
 		return h.refuseJoin(request, reasonFull, now)
@@ -95,6 +96,9 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 
 func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {
 	h.metrics.refusedJoinCount.Add(1)
+	if !h.retryLimiter.AllowN(now, 1) {
+		cause = reasonCrowded
+	}
 	return h.refuse(request, cause, now)
 }
 

@@ -110,11 +110,6 @@ func (h *Handler) newPlaylistResponse(body []byte, cacheControl string, isGzip b
 type admittedReload struct{}
 
 func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
-	if h.isDraining.Load() {
-		if redirect := h.redirectToBackup(request, t); redirect != nil {
-			return respond(redirect)
-		}
-	}
 	rendition, changed := h.findRendition(t)
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
 		return result

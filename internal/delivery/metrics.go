@@ -23,11 +23,11 @@ type Status struct {
 }
 
 type metrics struct {
-	collectors       []prometheus.Collector
-	joins, transfers prometheus.Counter
-	refusals         [reasonCount]prometheus.Counter
-	refusedJoinCount atomic.Int64
-	delay            prometheus.Histogram
+	collectors                  []prometheus.Collector
+	joins, transfers, redirects prometheus.Counter
+	refusals                    [reasonCount]prometheus.Counter
+	refusedJoinCount            atomic.Int64
+	delay                       prometheus.Histogram
 
 	// Only Tick uses the totals of the present period.
 	periodStartedAt time.Time
@@ -44,6 +44,8 @@ func newMetrics(h *Handler) *metrics {
 		joins: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_joins_total", Help: "New viewers that were admitted."}),
 		transfers: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_transfers_total",
 			Help: "Valid session tokens that this node did not know, mostly from another edge."}),
+		redirects: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_redirects_total",
+			Help: "Requests of admitted viewers that were redirected to another edge, because this one is draining or overloaded."}),
 		delay: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "segrelay_delivery_delay_seconds",
 			Help:    "Time from the start of a segment's upload until a viewer's socket accepted its last byte, for viewers at the live edge. Includes the offset between the publisher's clock and this node's.",
 			Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 4, 6}}),
@@ -55,7 +57,7 @@ func newMetrics(h *Handler) *metrics {
 	newGauge := func(name, help string, read func(Status) float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(h.GetStatus(time.Now())) })
 	}
-	m.collectors = []prometheus.Collector{m.joins, m.transfers, m.delay, refusals,
+	m.collectors = []prometheus.Collector{m.joins, m.transfers, m.redirects, m.delay, refusals,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_joins_refused_total", Help: "Joins that got 503 because no edge had room."},
 			func() float64 { return float64(m.refusedJoinCount.Load()) }),
 		newGauge("segrelay_viewers", "Sessions that fetched a segment or joined recently.", func(s Status) float64 { return float64(s.Viewers) }),

@@ -17,6 +17,11 @@ const (
 	immediateErrorRate  = 200
 	immediateErrorBurst = 1000
 	errorDelay          = 500 * time.Millisecond
+
+	// Refused joins beyond this rate and burst get a longer Retry-After. Each retry costs a connection,
+	// and with TLS as much CPU as a viewer uses in a second or two.
+	shortRetryRate  = 30
+	shortRetryBurst = 300
 )
 
 // reason is the cause of an error response.
@@ -30,6 +35,7 @@ const (
 	reasonInvalidJWT
 	reasonInvalidSession
 	reasonFull
+	reasonCrowded
 	reasonNoEdge
 	reasonReserveFull
 	reasonSwitchHeld
@@ -64,6 +70,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonInvalidJWT:       {"invalid-jwt", http.StatusUnauthorized, "this stream requires a valid JWT in ?token= or in Authorization: Bearer", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
 		reasonInvalidSession:   {"invalid-session", http.StatusForbidden, "the session token is invalid or expired; join again", 0, 0, nil},
 		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 3, 12, nil},
+		reasonCrowded:          {"crowded", unavailable, "there is no room for a new viewer, and many are waiting", 15, 45, nil},
 		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
 		// hls.js leaves a level at once on a 4xx status, but retries a 5xx while its buffer drains.

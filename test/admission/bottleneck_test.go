@@ -15,9 +15,9 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
-// startShapingProxy forwards connections to target and returns its own URL. All responses share
+// startShapingProxy forwards connections to target and returns its own URL and limiter. All responses share
 // bitsPerSecond. The proxy's socket buffers hide the bottleneck from the edge's own sockets.
-func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) string {
+func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) (string, *rate.Limiter) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	clustertest.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -52,7 +52,7 @@ func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) strin
 			go forward(client)
 		}
 	}()
-	return "http://" + listener.Addr().String()
+	return "http://" + listener.Addr().String(), limiter
 }
 
 // throttleProcess lets node run for only runTime of every period until the test ends, as a CPU quota does.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/localcluster"
@@ -66,6 +68,25 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 				t.Errorf("expected a delay of at most %v and %d errors per moved viewer, got\n%v", fault.maxDelay, fault.maxErrors, report)
 			}
 		})
+	}
+}
+
+func TestLateViewersLeaveAnEdgeWhoseLinkDegrades(t *testing.T) {
+	runInParallel(t)
+	viewerCount, scale := selectSize(30, 100), selectSize(0.1, 1)
+	demand := float64(viewerCount) * referenceBitsPerSecond * scale
+	e := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, bitrateScale: scale})
+	proxyURL, limiter := startShapingProxy(t, e.edges[0].Listen, 5*demand)
+	load := startPlaying(t, loadgen.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: viewerCount})
+	time.Sleep(3 * time.Second)
+	limiter.SetLimit(rate.Limit(0.7 * demand / 8))
+	time.Sleep(12 * time.Second)
+	movedCount := countViewers(t, e.edges[1]) + countViewers(t, e.edges[2])
+	t.Logf("result: %d of %d viewers moved", movedCount, viewerCount)
+	if report := load.Stop(); movedCount == 0 || report.Delay.Max() > 4*time.Second || report.Errors != 0 {
+		t.Errorf("expected viewers to move without an error and with a delay of at most 4 s, got %d and\n%v", movedCount, report)
+	} else {
+		t.Logf("result: %d stalls, delay %v", report.Stalls, report.Delay)
 	}
 }
 

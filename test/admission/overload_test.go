@@ -40,9 +40,9 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 	for second := 1; second <= settlingSeconds+measuredSeconds; second++ {
 		time.Sleep(time.Second)
 		progress := load.Progress()
-		t.Logf("%2d s: %d playing, utilization %.2f, demand %.0f Mbps, %d refusals, %d stalls", second, progress.Playing,
+		t.Logf("%2d s: %d playing, utilization %.2f, demand %.0f Mbps, %d refusals, %d errors, %d stalls", second, progress.Playing,
 			clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"),
-			clustertest.ReadMetric(t, edge, "segrelay_viewer_demand_bits_per_second")/1e6, progress.Refusals, progress.Stalls)
+			clustertest.ReadMetric(t, edge, "segrelay_viewer_demand_bits_per_second")/1e6, progress.Refusals, progress.Errors, progress.Stalls)
 		if second == settlingSeconds {
 			startedAt, startBytes = time.Now(), load.Progress().Bytes
 			if scenario.switchesToHighest {
@@ -78,7 +78,8 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 			scale, viewerCapacity := selectSize(0.1, 1), selectSize(50, 100)
 			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
 			edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
-			scenario.options.URLs = []string{startShapingProxy(t, edge.Listen, linkRate) + "/live/" + streamName + "/master.m3u8"}
+			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
+			scenario.options.URLs = []string{proxyURL + "/live/" + streamName + "/master.m3u8"}
 			scenario.options.Viewers = 3 * viewerCapacity
 			requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
 		})

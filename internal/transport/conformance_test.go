@@ -122,7 +122,7 @@ func TestClosingTheChannelResumesEveryWaiter(t *testing.T) {
 	runVariants(t, func(t *testing.T, v variant) {
 		event, body := make(chan struct{}), createBody(1, 100_000)
 		f := v.start(t, Options{Handler: serveBodyAfter(event, body)})
-		const waiterCount = 300 // Enough for several event loops.
+		const waiterCount = 520 // Enough for several event loops.
 		var clients sync.WaitGroup
 		for index := range int64(waiterCount) {
 			clients.Go(func() { f.checkBody("/wait", body) })

@@ -13,15 +13,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// connectionsPerLoop is the number of connections on every running loop from which another loop
-// is started. A small audience on a large machine thus loads each body once, not once per core.
-const connectionsPerLoop = 128
+// Another loop is started when every loop has this many connections, which is a burst of about
+// 50 ms. Spreading a small audience over many cores would add wake-ups and copies of each body.
+const (
+	plainConnectionsPerLoop = 512
+	tlsConnectionsPerLoop   = 128
+)
 
 // epollEngine serves a Handler on up to GOMAXPROCS event loops. The first loop also accepts.
 type epollEngine struct {
-	options      *Options
-	tlsConfig    *tls.Config
-	maxLoopCount int
+	options            *Options
+	tlsConfig          *tls.Config
+	maxLoopCount       int
+	connectionsPerLoop int64
 
 	connectionCount  atomic.Int64
 	runningLoopCount atomic.Int64 // Loops that are not parked.
@@ -35,8 +39,9 @@ type epollEngine struct {
 
 // startEpollEngine serves a duplicate of listener's socket. The caller still owns listener.
 func startEpollEngine(listener net.Listener, options *Options) (engine, error) {
-	e := &epollEngine{options: options, maxLoopCount: runtime.GOMAXPROCS(0)}
+	e := &epollEngine{options: options, maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
 	if options.TLS != nil {
+		e.connectionsPerLoop = tlsConnectionsPerLoop
 		e.tlsConfig = options.TLS.Clone()
 		e.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		e.tlsConfig.DynamicRecordSizingDisabled = true
@@ -94,7 +99,7 @@ func (e *epollEngine) assignConnection(fd int) {
 			target = loop
 		}
 	}
-	if target.counters.connections.Load() >= connectionsPerLoop && len(e.loops) < e.maxLoopCount {
+	if target.counters.connections.Load() >= e.connectionsPerLoop && len(e.loops) < e.maxLoopCount {
 		if loop, err := newEventLoop(e); err == nil { // Otherwise the existing loops serve it.
 			e.loops = append(e.loops, loop)
 			go loop.run()

@@ -110,7 +110,7 @@ func TestServingContinuesWithoutFileDescriptors(t *testing.T) {
 }
 
 // With one processor and a loop that never runs out of work, another goroutine's socket is served
-// after a bounded number of turns. The runtime alone would take 10 ms or more: 100 calls. This test
+// after yieldInterval: 10 calls. The runtime alone would take 10 ms or more: 100 calls. This test
 // changes GOMAXPROCS, so it is not parallel.
 func TestBusyLoopYieldsToOtherGoroutines(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -138,8 +138,8 @@ func TestBusyLoopYieldsToOtherGoroutines(t *testing.T) {
 		requireNoError(t, err)
 		total += callCount.Load() - signalAt.Load()
 	}
-	if mean := total / sampleCount; mean > 2*waitersPerTurn {
-		t.Errorf("expected at most %d calls before the reader ran, got a mean of %d", 2*waitersPerTurn, mean)
+	if mean := total / sampleCount; mean > 20 {
+		t.Errorf("expected at most 20 calls before the reader ran, got a mean of %d", mean)
 	}
 }
 

@@ -57,6 +57,7 @@ type eventLoop struct {
 	outputBuffer []byte
 
 	now        time.Time
+	yieldedAt  time.Time
 	date       []byte
 	dateSecond int64
 	sweepAt    time.Time
@@ -120,17 +121,9 @@ func (l *eventLoop) run() {
 	defer l.engine.runningLoopCount.Add(-1)
 
 	l.now = time.Now()
-	yieldedAt := l.now
 	hasWork, wasInBurst := false, false
 	for !l.isDraining || l.counters.connections.Load() > 0 {
 		busySince := l.now
-		if l.now.Sub(yieldedAt) >= yieldInterval {
-			// While some loop is parked, its processor is free for the other goroutines.
-			if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
-				l.poller.Yield()
-			}
-			yieldedAt = time.Now()
-		}
 		events := l.poller.Poll(0)
 		if len(events) == 0 && !hasWork {
 			// In a burst the next event is microseconds away. Waiting for it here costs less than
@@ -140,7 +133,6 @@ func (l *eventLoop) run() {
 			}
 			if len(events) == 0 {
 				l.park()
-				yieldedAt = time.Now()
 				events = l.poller.Poll(0)
 			}
 			busySince = time.Now()
@@ -174,6 +166,20 @@ func (l *eventLoop) park() {
 	l.engine.runningLoopCount.Add(-1)
 	l.poller.Park(timeout)
 	l.engine.runningLoopCount.Add(1)
+	l.yieldedAt = time.Now()
+}
+
+// updateClock sets now, after yielding if that is due. It is called between any two connections.
+func (l *eventLoop) updateClock() {
+	if l.now = time.Now(); l.now.Sub(l.yieldedAt) < yieldInterval {
+		return
+	}
+	// While a loop is parked or not started, its processor is free for the other goroutines.
+	if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
+		l.poller.Yield()
+		l.now = time.Now()
+	}
+	l.yieldedAt = l.now
 }
 
 // runTurn does a bounded amount of work and reports whether more is ready.
@@ -186,12 +192,12 @@ func (l *eventLoop) runTurn(events []unix.EpollEvent) bool {
 		case listenerID:
 			l.acceptor.isReadable = true
 		default:
-			l.now = time.Now()
+			l.updateClock()
 			l.connections[event.Fd].handleEvents(event.Events)
 		}
 	}
 	// Tasks run after the events, because they close connections and reuse their IDs.
-	l.now = time.Now()
+	l.updateClock()
 	if hasTasks {
 		l.runTasks()
 	}
@@ -217,13 +223,13 @@ func (l *eventLoop) resumeWaiters() bool {
 		} else if exchange.response != nil {
 			exchange.connection.serve()
 		}
-		l.now = time.Now()
+		l.updateClock()
 	}
 	return true
 }
 
 func (l *eventLoop) serveBacklog() {
-	for end := l.now.Add(backlogTimePerTurn); l.backlog.Len() > 0 && l.now.Before(end); l.now = time.Now() {
+	for end := l.now.Add(backlogTimePerTurn); l.backlog.Len() > 0 && l.now.Before(end); l.updateClock() {
 		c := l.backlog.Remove(l.backlog.Front()).(*connection)
 		c.backlogElement = nil
 		c.serve()

@@ -86,7 +86,7 @@ func (p *Poller) Remove(fd int) {
 	_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) // It fails only if fd is not watched.
 }
 
-// Poll returns the ready events, which are valid until the next call. It holds the processor
+// Poll returns the ready events, which are valid until the next Poll. It holds the processor
 // while it waits, so timeoutMilliseconds must be 0 or very small.
 func (p *Poller) Poll(timeoutMilliseconds int) []unix.EpollEvent {
 	return p.events[:waitForEvents(p.fd, p.events, timeoutMilliseconds)]
@@ -103,7 +103,8 @@ func (p *Poller) Park(timeout time.Duration) {
 	// Read fails only after Close.
 	_ = p.outerConn.Read(func(outerFD uintptr) bool {
 		if isEnabled {
-			return waitForEvents(int(outerFD), p.events[:1], 0) > 0
+			var events [1]unix.EpollEvent
+			return waitForEvents(int(outerFD), events[:], 0) > 0
 		}
 		isEnabled = true
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}

@@ -56,7 +56,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 4, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
 	viewerCount, episodeCount := int(readNumber(t, "SEGRELAY_VIEWERS", 200)), readNumber(t, "SEGRELAY_EPISODES", 30)
-	options.JoinLimit = viewerCount/2 + 20
+	options.JoinLimit, options.UsesTLS = viewerCount/2+20, options.Seed%3 == 0
 	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
 	report := runCheck(t, options, workload.Options{ViewerCount: viewerCount, BitrateScale: 1}, func(injector *harness.Injector) {
 		for range episodeCount {
@@ -74,6 +74,7 @@ func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload
 	cluster, directory := startCluster(t, clusterOptions)
 	loadOptions.Seed, loadOptions.Nodes, loadOptions.Publishers = clusterOptions.Seed, cluster.Nodes, cluster.Publishers
 	loadOptions.Stream, loadOptions.SecondStream, loadOptions.GetReceivedBytes = "final", "studio", cluster.GetReceivedBytes
+	loadOptions.TLS = cluster.ClientTLS
 	load := workload.Start(loadOptions, cluster.Recorder)
 	injector := harness.NewInjector(cluster, load)
 	injector.WarmUp()

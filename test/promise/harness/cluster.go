@@ -3,6 +3,7 @@
 package harness
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Options struct {
 	ShieldCount, RegionalCount, EdgeCount int
 	JoinLimit                             int
 	Seed                                  uint64
+	// UsesTLS makes the edges serve HTTPS.
+	UsesTLS bool
 }
 
 // Cluster is a running cluster whose peer traffic passes through fault proxies.
@@ -36,6 +39,8 @@ type Cluster struct {
 	Recorder   *history.Recorder
 	Nodes      []history.Node
 	Publishers []workload.Publisher
+	// ClientTLS trusts the edges' certificate. It is nil without Options.UsesTLS.
+	ClientTLS *tls.Config
 
 	options   Options
 	network   *network
@@ -68,10 +73,18 @@ func (c *Cluster) start() error {
 		return err
 	}
 	configPath := filepath.Join(c.options.Directory, "cluster.yaml")
-	if _, err := c.runCommand("init", "--dir", c.options.Directory, "--origins", "2",
+	arguments := []string{"init", "--dir", c.options.Directory, "--origins", "2",
 		"--shields", strconv.Itoa(c.options.ShieldCount), "--regionals", strconv.Itoa(c.options.RegionalCount),
 		"--edges", strconv.Itoa(c.options.EdgeCount), "--max-viewers", strconv.Itoa(c.options.JoinLimit),
-		"--base-port", strconv.Itoa(basePort+3)); err != nil {
+		"--base-port", strconv.Itoa(basePort + 3)}
+	if c.options.UsesTLS {
+		certificatePath := filepath.Join(c.options.Directory, "viewer.pem")
+		if c.ClientTLS, err = writeCertificate(certificatePath); err != nil {
+			return err
+		}
+		arguments = append(arguments, "--tls-cert", certificatePath, "--tls-key", certificatePath)
+	}
+	if _, err := c.runCommand(arguments...); err != nil {
 		return err
 	}
 	topology, err := c.runCommand("topology", "--config", configPath, "--json")

@@ -41,7 +41,8 @@ func (i *Injector) DrawEpisode() Episode {
 	return choose(i.random,
 		(*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier,
 		(*Injector).RestartEncoder, (*Injector).RestartEncoder, (*Injector).FailPublisher, (*Injector).FailPublisher,
-		(*Injector).OverloadEdges, (*Injector).CutPower, (*Injector).ReplaceOrigins, (*Injector).FailMany)
+		(*Injector).OverloadEdges, (*Injector).CutPower, (*Injector).ReplaceOrigins, (*Injector).FailMany,
+		(*Injector).FailMany, (*Injector).RestartEncoderRepeatedly, (*Injector).RestartAllNodes, (*Injector).SplitNetwork)
 }
 
 // WarmUp waits for a loaded cluster and takes the first snapshot of each disk.
@@ -111,6 +112,48 @@ func (i *Injector) drawFaultDuration() time.Duration {
 func (i *Injector) RestartEncoder() {
 	state := choose(i.random, workload.EncoderPaused, workload.EncoderTerminated, workload.EncoderKilled, workload.EncoderKilled)
 	i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 1, 2, 3, 8)*history.SegmentDuration)()
+}
+
+// RestartEncoderRepeatedly gives both encoders four runs of one to three segments,
+// whose names, numbers and playlists are nearly identical.
+func (i *Injector) RestartEncoderRepeatedly() {
+	var sequences []step
+	for _, publisher := range i.listPublishers() {
+		var steps []step
+		for range 4 {
+			restart := i.interruptEncoder(publisher, choose(i.random, workload.EncoderTerminated, workload.EncoderKilled), history.SegmentDuration)
+			steps = append(steps, delayStep(choose[time.Duration](i.random, 1, 2, 3)*history.SegmentDuration, restart))
+		}
+		sequences = append(sequences, func() { runInOrder(steps) })
+	}
+	runTogether(sequences...)
+}
+
+// RestartAllNodes drains and restarts one node after the other, in random order.
+func (i *Injector) RestartAllNodes() {
+	var steps []step
+	for _, index := range i.random.Perm(len(i.cluster.Nodes)) {
+		steps = append(steps, i.drawFault(history.FaultDrain, i.cluster.Nodes[index].Name, 0))
+	}
+	runInOrder(steps)
+}
+
+// SplitNetwork separates the first publisher and half of every tier from the
+// rest. Viewers still reach every edge.
+func (i *Injector) SplitNetwork() {
+	side := []string{i.listPublishers()[0]}
+	for _, tier := range []string{history.TierOrigin, history.TierShield, history.TierRegional, history.TierEdge} {
+		names := i.cluster.listTier(tier)
+		for _, index := range i.random.Perm(len(names))[:len(names)/2] {
+			side = append(side, names[index])
+		}
+	}
+	condition := Condition{BlocksInbound: true, BlocksOutbound: true, AppliesTo: func(process string) bool { return !slices.Contains(side, process) }}
+	var steps []step
+	for _, name := range side {
+		steps = append(steps, i.impairLinks(history.FaultPartition, name, "split", condition, 10*time.Second))
+	}
+	i.recordFault(history.FaultSplit, "", "", func(*history.Fault) { runTogether(steps...) })
 }
 
 // FailPublisher fails the active publisher or, less often, either publisher.

@@ -37,6 +37,12 @@ func runTogether(steps ...step) {
 	group.Wait()
 }
 
+func runInOrder(steps []step) {
+	for _, step := range steps {
+		step()
+	}
+}
+
 func delayStep(delay time.Duration, delayed step) step {
 	return func() {
 		time.Sleep(delay)

@@ -28,6 +28,9 @@ const (
 	// FaultOutage marks a period with more failures than P5 tolerates. It has no
 	// target. Only the limits on delay are suspended.
 	FaultOutage FaultKind = "outage"
+	// FaultSplit marks an outage in which each side of the network has an origin and
+	// a publisher, and may number its own segments. It has no target.
+	FaultSplit FaultKind = "split"
 	// FaultUnknown marks a period in which any process may fail, at most one per
 	// tier at a time. It has no target.
 	FaultUnknown FaultKind = "unknown"
@@ -48,6 +51,9 @@ type Fault struct {
 // IsRestart reports whether the fault replaces its target with a new process.
 func (f Fault) IsRestart() bool { return f.Kind == FaultKill || f.Kind == FaultDrain }
 
+// IsOutage reports whether the fault exceeds what P5 tolerates.
+func (f Fault) IsOutage() bool { return f.Kind == FaultOutage || f.Kind == FaultSplit }
+
 func (f Fault) String() string {
 	return fmt.Sprintf("%7.2fs to %7.2fs %s %s %s", f.Start.Seconds(), f.End.Seconds(), f.Kind, f.Target, f.Detail)
 }
@@ -55,7 +61,7 @@ func (f Fault) String() string {
 // ApplyFaultLog replaces the FaultUnknown periods with the faults in text. Each
 // line is "START END KIND [TARGET]" in Unix seconds, blank, or a # comment.
 func (h *History) ApplyFaultLog(text string) error {
-	kinds := []FaultKind{FaultKill, FaultDrain, FaultPause, FaultPartition, FaultSlow, FaultOutage, FaultUnknown}
+	kinds := []FaultKind{FaultKill, FaultDrain, FaultPause, FaultPartition, FaultSlow, FaultOutage, FaultSplit, FaultUnknown}
 	faults := slices.DeleteFunc(slices.Clone(h.Faults), func(fault Fault) bool { return fault.Kind == FaultUnknown })
 	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
@@ -65,7 +71,7 @@ func (h *History) ApplyFaultLog(text string) error {
 		var start, end float64
 		// Sscan reports an error for the optional TARGET, so the count decides.
 		fieldCount, _ := fmt.Sscan(line, &start, &end, &fault.Kind, &fault.Target)
-		needsTarget := fault.Kind != FaultOutage && fault.Kind != FaultUnknown
+		needsTarget := !fault.IsOutage() && fault.Kind != FaultUnknown
 		if fieldCount < 3 || !(start <= end) || !slices.Contains(kinds, fault.Kind) || needsTarget && fault.Target == "" {
 			return fmt.Errorf("line %d: expected START END KIND [TARGET] with START <= END and KIND in %v, got %q", index+1, kinds, line)
 		}

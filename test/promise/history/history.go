@@ -120,6 +120,8 @@ const (
 	RoleViewer Role = "viewer"
 	// RoleProbe fetches URIs from one node as soon as that node lists them.
 	RoleProbe Role = "probe"
+	// RoleSlowReader reads segments more slowly than they are produced.
+	RoleSlowReader Role = "slow-reader"
 	// RoleAudit fetches a saved segment from a node whose playlist has reached it.
 	RoleAudit Role = "audit"
 	// RoleRecoveryAudit fetches the whole saved window after a loss of data.

@@ -35,7 +35,9 @@ type publication struct {
 	// hasSequence is false if entry comes from a delta update.
 	hasSequence bool
 	listing     *history.Exchange
-	// upload is nil for a gap and for a segment that no client received.
+	// isForked is true if two writers gave the MSN different entries.
+	isForked bool
+	// upload is nil for a gap, a forked MSN and a segment that no client received.
 	upload *history.Upload
 }
 
@@ -60,7 +62,7 @@ func buildIndex(h *history.History) *index {
 		if media := x.getMedia(exchange); media != nil {
 			x.addListing(exchange, media)
 		}
-		if found := x.published[exchange.Track][exchange.MSN]; found != nil && found.upload == nil {
+		if found := x.published[exchange.Track][exchange.MSN]; found != nil && found.upload == nil && !found.isForked {
 			found.upload = x.getSegmentUpload(exchange)
 		}
 	}
@@ -76,6 +78,8 @@ func (x *index) addListing(exchange *history.Exchange, media *hls.Media) {
 		switch found := x.published[exchange.Track][entry.MSN]; {
 		case found == nil:
 			x.published[exchange.Track][entry.MSN] = &publication{entry: entry, hasSequence: !media.Delta, listing: exchange}
+		case entry.URI != found.entry.URI && x.mayFork(found.listing.End):
+			found.isForked, found.upload = true, nil
 		case !found.hasSequence && !media.Delta:
 			found.entry.DiscontinuitySequence, found.hasSequence = entry.DiscontinuitySequence, true
 		}
@@ -109,7 +113,24 @@ func (x *index) hasProcessFault(start, end time.Duration) bool {
 }
 
 func (x *index) hasOutage(start, end time.Duration) bool {
-	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind == history.FaultOutage })
+	return x.hasFault(start, end, history.Fault.IsOutage)
+}
+
+// hasSplit reports whether the network may have had two writers in [start, end].
+func (x *index) hasSplit(start, end time.Duration) bool {
+	return x.hasFault(start-recoveryAllowance, end, func(fault history.Fault) bool { return fault.Kind == history.FaultSplit })
+}
+
+// mayFork reports whether docs/storage.md allows a second segment under an MSN
+// that was first listed at the instant at: the network was split, or an origin
+// failed together with a publisher.
+func (x *index) mayFork(at time.Duration) bool {
+	start, end := at-recoveryAllowance, at+history.SegmentDuration
+	return x.hasSplit(at, at) ||
+		x.hasFault(start, end, func(fault history.Fault) bool { return x.nodes[fault.Target].Tier == history.TierOrigin }) &&
+			x.hasFault(start, end, func(fault history.Fault) bool {
+				return fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault)
+			})
 }
 
 // mayBeStopped reports whether process may have been killed, drained or paused in [start, end].

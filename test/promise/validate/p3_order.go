@@ -36,7 +36,7 @@ func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange
 			for expected < exchange.MSN && x.isGapInStream(exchange.Stream, expected) {
 				expected++
 			}
-			result.require("viewer-sequence", exchange.MSN == expected, exchange.End,
+			result.require("viewer-sequence", exchange.MSN == expected || exchange.MSN > expected && x.hasSplit(previous.End, exchange.End), exchange.End,
 				"%v: expected MSN %d after MSN %d from %s", exchange, expected, previous.MSN, previous.Node)
 		}
 		previous = exchange
@@ -99,6 +99,9 @@ func validateStableEntries(x *index, result *Result) {
 		isChecked[exchange.PlaylistIndex] = true
 		for _, entry := range media.Entries {
 			found := x.published[exchange.Track][entry.MSN]
+			if found.isForked {
+				continue
+			}
 			if media.Delta {
 				entry.DiscontinuitySequence = found.entry.DiscontinuitySequence
 			}

@@ -92,6 +92,9 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 			evictor := publications[msn+retainedLength]
 			if found.getStart() < sample.End && (evictor == nil || evictor.listing.End > startedAt) {
 				availableCount++
+				if found.isForked {
+					availableCount++
+				}
 			}
 		}
 	}

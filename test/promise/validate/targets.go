@@ -26,6 +26,8 @@ func validateTargets(x *index, result *Result) {
 		switch {
 		case !x.hasProcessFault(start, d.getEnd()):
 			rule = "healthy-delay"
+		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown }):
+			rule, limit = "unknown-fault-delay", max(edgeHangDelay, takeoverDelay)
 		case x.hasFault(start-time.Second, d.getEnd(), x.isIngestFault):
 			rule, limit = "takeover-delay", takeoverDelay
 		case !x.hasFault(start, d.getEnd(), x.isEdgeFault) || !x.isDisplaced(d):
@@ -52,7 +54,7 @@ func validateFailoverCauses(x *index, result *Result, node history.Node) {
 	for index := 1; index < len(samples); index++ {
 		before, after := samples[index-1], samples[index]
 		hasCause := x.hasFault(before.Start-2*time.Second, after.End, func(fault history.Fault) bool {
-			return fault.Kind == history.FaultOutage || fault.Kind == history.FaultUnknown || fault.Target == node.Name || slices.Contains(node.Parents, fault.Target)
+			return fault.IsOutage() || fault.Kind == history.FaultUnknown || fault.Target == node.Name || slices.Contains(node.Parents, fault.Target)
 		})
 		if !hasCause {
 			result.require("no-spurious-failover", after.Failovers <= before.Failovers, after.End,

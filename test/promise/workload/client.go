@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,21 +38,24 @@ type client struct {
 	isSwitchHeld bool
 }
 
-// newClient returns a client with a unique name. The caller must call close.
+// newClient returns a client with a unique name. Over TLS, every second client
+// uses HTTP/2. The caller must call close.
 func (w *Workload) newClient(role history.Role) *client {
 	limits := timeouts{playlistHeader: 8 * time.Second, segmentHeader: 6 * time.Second, total: 10 * time.Second}
 	if role == history.RoleViewer {
 		// The player settings for edge failover in docs/players.md.
 		limits = timeouts{playlistHeader: 2 * time.Second, segmentHeader: 1500 * time.Millisecond, total: 4 * time.Second}
 	}
+	number, transport := w.clientCount.Add(1), w.newTransport()
+	transport.ForceAttemptHTTP2 = number%2 == 0
 	return &client{
-		workload: w, name: fmt.Sprint(role, "-", w.clientCount.Add(1)), role: role, timeouts: limits,
-		transport: w.newTransport(), buffer: make([]byte, 64<<10),
+		workload: w, name: fmt.Sprint(role, "-", number), role: role, timeouts: limits,
+		transport: transport, buffer: make([]byte, 64<<10),
 	}
 }
 
 func (w *Workload) newTransport() *http.Transport {
-	return &http.Transport{TLSClientConfig: w.options.TLS.Clone(), ForceAttemptHTTP2: true}
+	return &http.Transport{TLSClientConfig: w.options.TLS.Clone()}
 }
 
 func (c *client) close() { c.transport.CloseIdleConnections() }
@@ -99,7 +104,14 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	defer cancelTotal()
 	ctx, cancelHeader := context.WithCancelCause(ctx)
 	defer cancelHeader(nil)
-	headerTimer := time.AfterFunc(headerTimeout, func() { cancelHeader(errors.New("header timeout")) })
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	headerTimer := time.AfterFunc(headerTimeout, func() {
+		if !isConnected.Load() {
+			cancelHeader(errors.New("connect timeout"))
+		}
+		cancelHeader(errors.New("header timeout"))
+	})
 	defer headerTimer.Stop()
 
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.String(), nil)
@@ -123,12 +135,23 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	if !isMedia || reply.StatusCode != http.StatusOK {
 		destination = io.MultiWriter(digest, &body)
 	}
+	if isMedia && c.role == history.RoleSlowReader {
+		destination = slowWriter{destination}
+	}
 	result.Size, err = io.CopyBuffer(destination, reply.Body, c.buffer)
 	result.Digest, result.body = digest.Sum64(), body.Bytes()
 	if reply.StatusCode != http.StatusOK {
 		result.Message = strings.TrimSpace(string(result.body[:min(len(result.body), 120)]))
 	}
 	return err
+}
+
+// slowWriter accepts 300 kB/s, so that the sender's socket stays full.
+type slowWriter struct{ io.Writer }
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Second / 300_000)
+	return w.Writer.Write(data)
 }
 
 // variants maps a rendition name to its media playlist URLs, home node first.

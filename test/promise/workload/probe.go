@@ -53,6 +53,19 @@ func (w *Workload) probeTrack(ctx context.Context, node history.Node, track hist
 	}
 }
 
+// readSlowly keeps one slow download of track open on edge, beside the fast ones.
+func (w *Workload) readSlowly(ctx context.Context, edge history.Node, track history.Track) {
+	c := w.newClient(history.RoleSlowReader)
+	defer c.close()
+	for sleep(ctx, history.SegmentDuration/2) {
+		if playlistURL := w.catalog.getProbeURL(probeKey{edge.Name, track}); playlistURL != nil {
+			if media := c.loadPlaylist(ctx, playlistURL, track, "").media; media != nil {
+				c.fetchEntry(ctx, playlistURL, track, media.Entries[len(media.Entries)-1], history.ResourceSegment, "")
+			}
+		}
+	}
+}
+
 // auditContinuously fetches a random saved segment of the window from a random
 // node whose playlist has reached it, ten times a second.
 func (w *Workload) auditContinuously(ctx context.Context) {

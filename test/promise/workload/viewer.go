@@ -17,6 +17,8 @@ import (
 const (
 	retryDelay   = 100 * time.Millisecond
 	pollInterval = 500 * time.Millisecond
+	// slowDownloadDuration is the download time above which a player switches down.
+	slowDownloadDuration = 800 * time.Millisecond
 	// holdBackCount is how many segments from the live edge a player starts.
 	holdBackCount = 3
 )
@@ -164,10 +166,18 @@ func (v *viewer) playNextSegments(ctx context.Context) bool {
 		if !entry.Gap && !v.fetchInitializationSection(ctx, playlistURL, track, entry, &v.initializationURI) {
 			return false
 		}
+		start := time.Now()
 		if !entry.Gap && !v.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, v.drawQuery(entry)) {
 			return false
 		}
 		v.nextMSN, v.playedRenditionIndex = entry.MSN+1, v.renditionIndex
+		// Each rendition has about half the bitrate of the next.
+		for elapsed := time.Since(start); elapsed > slowDownloadDuration && v.renditionIndex > 0; elapsed /= 2 {
+			v.renditionIndex--
+		}
+		if v.renditionIndex != v.playedRenditionIndex {
+			return true
+		}
 	}
 	if hasAdvanced && v.random.Float64() < v.changeProbability {
 		v.renditionIndex = v.random.IntN(len(v.stream.renditions))

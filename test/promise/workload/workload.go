@@ -95,6 +95,7 @@ func Start(options Options, recorder *history.Recorder) *Workload {
 	for _, node := range options.Nodes {
 		if node.Tier == history.TierEdge {
 			w.edges = append(w.edges, node)
+			w.clients.Go(func() { w.readSlowly(ctx, node, history.Track{Stream: options.Stream, Rendition: "1080p"}) })
 		}
 		w.monitors.Go(func() { w.monitorNode(monitorContext, node) })
 		for _, track := range w.listTracks() {

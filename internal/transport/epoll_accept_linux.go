@@ -12,7 +12,7 @@ type acceptor struct {
 	fd         int
 	loop       *eventLoop
 	isReadable bool
-	// distantAlgorithm is the result of deferBBR.
+	// distantAlgorithm is the result of prepareCongestionControl, or "" to change nothing.
 	distantAlgorithm string
 	// retryAt delays accepting after a failure, such as a lack of file descriptors.
 	retryAt time.Time
@@ -58,18 +58,28 @@ func (a *acceptor) acceptConnections() bool {
 // nearbyRoundTripTime separates peers on the same host or LAN, such as a load balancer, from others.
 const nearbyRoundTripTime = time.Millisecond
 
-// deferBBR makes the sockets of listenerFD start with Reno, which every user may select, if they
-// would start with a version of BBR. It returns that version's name, or "" if nothing changed.
+// prepareCongestionControl sets the algorithm with which the sockets of listenerFD start, and returns
+// the one for distant peers: a version of BBR. The error says why BBR cannot be selected.
 //
-// On a path shorter than nearbyRoundTripTime, BBR's timer for each packet costs half as much as
-// sending it, and there is no long queue to avoid (journal/congestion-control.md). Switching nearby
-// peers away from BBR would not help: a socket that has ever used it keeps pacing.
-func deferBBR(listenerFD int) string {
-	name, _ := unix.GetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	if strings.HasPrefix(name, "bbr") && unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") == nil {
-		return name
+// On a long path with loss, only BBR sustains a viewer's bitrate. On a path shorter than
+// nearbyRoundTripTime, its timer for each packet nearly doubles the CPU cost. A socket that has ever
+// used BBR keeps that timer, so sockets start without it (journal/congestion-control.md).
+func prepareCongestionControl(listenerFD int) (string, error) {
+	name, err := unix.GetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if err == nil && strings.HasPrefix(name, "bbr") {
+		// Every user may select Reno. If that fails, every peer keeps BBR.
+		_ = unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		return name, nil
 	}
-	return ""
+	probeFD, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(probeFD)
+	if err := unix.SetsockoptString(probeFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
+		return "", err
+	}
+	return "bbr", nil
 }
 
 // selectForDistantPeer selects algorithm for the socket fd, unless its handshake took less than
@@ -78,6 +88,6 @@ func selectForDistantPeer(fd int, algorithm string, threshold time.Duration) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	// Rtt is 0 when the handshake gave no sample.
 	if err != nil || info.Rtt == 0 || time.Duration(info.Rtt)*time.Microsecond >= threshold {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // Reno works too.
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // The initial algorithm works too.
 	}
 }

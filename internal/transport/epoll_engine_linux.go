@@ -62,7 +62,10 @@ func startEpollEngine(listener net.Listener, options *Options) (engine, error) {
 	}
 	loop.acceptor = &acceptor{fd: listenerFD, loop: loop}
 	if options.CongestionControl == "" {
-		loop.acceptor.distantAlgorithm = deferBBR(listenerFD)
+		if loop.acceptor.distantAlgorithm, err = prepareCongestionControl(listenerFD); err != nil {
+			options.Logger.Warn("BBR is unavailable, so distant viewers with packet loss may stall; "+
+				"run: sysctl net.ipv4.tcp_congestion_control=bbr", "error", err)
+		}
 	}
 	e.loops = append(e.loops, loop)
 	go loop.run()

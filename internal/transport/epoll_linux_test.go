@@ -207,27 +207,33 @@ func TestCongestionControlIsSelectable(t *testing.T) {
 
 func TestOnlyDistantPeersGetBBR(t *testing.T) {
 	t.Parallel()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
-	defer listener.Close()
-	listenerFD, err := duplicateListener(listener)
-	requireNoError(t, err)
-	defer unix.Close(listenerFD)
-	if err := unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
-		t.Skipf("BBR is not available: %v", err)
-	}
-	algorithm := deferBBR(listenerFD)
-	for threshold, expected := range map[time.Duration]string{time.Hour: "reno", time.Nanosecond: "bbr"} {
-		client, err := net.Dial("tcp", listener.Addr().String())
+	for _, systemAlgorithm := range []string{"bbr", "reno"} {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		requireNoError(t, err)
-		defer client.Close()
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(listenerFD), Events: unix.POLLIN}}, int(testTimeout.Milliseconds())) // Accept reports a failure.
-		fd, _, err := unix.Accept(listenerFD)
+		defer listener.Close()
+		listenerFD, err := duplicateListener(listener)
 		requireNoError(t, err)
-		defer unix.Close(fd)
-		selectForDistantPeer(fd, algorithm, threshold)
-		if actual, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); actual != expected {
-			t.Errorf("threshold %v: expected %s, got %s", threshold, expected, actual)
+		defer unix.Close(listenerFD)
+		if err := unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, systemAlgorithm); err != nil {
+			t.Skipf("%s is not available: %v", systemAlgorithm, err)
+		}
+		algorithm, err := prepareCongestionControl(listenerFD)
+		requireNoError(t, err)
+		for threshold, expected := range map[time.Duration]string{time.Hour: "reno", time.Nanosecond: "bbr"} {
+			client, err := net.Dial("tcp", listener.Addr().String())
+			requireNoError(t, err)
+			defer client.Close()
+			accepted, err := listener.AcceptTCP()
+			requireNoError(t, err)
+			defer accepted.Close()
+			socket, err := accepted.SyscallConn()
+			requireNoError(t, err)
+			requireNoError(t, socket.Control(func(fd uintptr) {
+				selectForDistantPeer(int(fd), algorithm, threshold)
+				if actual, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); actual != expected {
+					t.Errorf("system algorithm %s, threshold %v: expected %s, got %s", systemAlgorithm, threshold, expected, actual)
+				}
+			}))
 		}
 	}
 }

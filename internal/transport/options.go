@@ -49,7 +49,8 @@ type Options struct {
 	WriteTimeout time.Duration
 
 	// CongestionControl names a Linux TCP congestion control algorithm, such as "cubic" or "bbr".
-	// The default is the system's. If that is BBR, EngineEpoll uses Reno for peers within 1 ms.
+	// By default EngineEpoll uses BBR, if it may, for peers more than 1 ms away, and an algorithm
+	// without pacing for the others. EnginePortable uses the system's.
 	CongestionControl string
 	// MaxPacingRate limits each connection to this many bytes a second on Linux. 0 is no limit.
 	MaxPacingRate int

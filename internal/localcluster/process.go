@@ -89,6 +89,8 @@ func (p *Process) Start() error {
 	go func() {
 		// Linux sends the parent-death signal when the forking thread exits, so that thread is held.
 		runtime.LockOSThread()
+		// A goroutine that ends while locked takes its thread along, which kills other children forked from it.
+		defer runtime.UnlockOSThread()
 		err := command.Start()
 		started <- err
 		if err == nil {

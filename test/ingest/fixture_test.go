@@ -101,7 +101,7 @@ func startFFmpegWithEnvironment(t *testing.T, environment []string, arguments st
 	clustertest.Must(t, started.command.Start())
 	t.Cleanup(func() {
 		if started.stop(syscall.SIGKILL); t.Failed() {
-			t.Logf("ffmpeg output:\n%s", &started.output)
+			t.Logf("ffmpeg ended with %s after this output:\n%s", started.command.ProcessState, &started.output)
 		}
 	})
 	return started

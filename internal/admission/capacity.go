@@ -92,7 +92,9 @@ func (s *deliveryStatistics) estimateBurstShare(includesCPU bool) float64 {
 	if queueingShare := s.queueing.findQuantile(0.85); queueingShare < minQueueingShare {
 		return waitShare + queueingShare // The rest of the transfer time does not depend on the load.
 	}
-	return waitShare + max(1.1*s.transfers.findQuantile(0.6), s.transfers.findQuantile(0.85))
+	// A full link slows every viewer. Loss on the viewers' own paths slows only some at a time.
+	endShare := max(1.1*s.transfers.findQuantile(0.6), s.transfers.findQuantile(0.85))
+	return waitShare + min(endShare, 2.5*s.transfers.findQuantile(0.25))
 }
 
 // resourceAverage is a moving average of the rate that a resource served and of its load.
@@ -157,7 +159,7 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 	}
 	if e.load < highLoad {
 		// Round trips and the viewers' own links add a load that does not grow with their number.
-		e.rate = max(e.rate, provenShare*provenRate)
+		e.rate = max(e.rate, provenRate)
 		e.lowestRates = [2]float64{math.Inf(1), math.Inf(1)}
 	} else {
 		// An admission cannot be undone, so a crowd of waiting joins would fill every peak of the noise.

@@ -26,8 +26,8 @@ type congestionDetector struct {
 	samples []float64
 	// highestRate is the highest sample so far, and highestQuartile the highest upper quartile of samples.
 	highestRate, highestQuartile float64
-	// isSlowingDown is true if new viewers are much slower than earlier ones were.
-	isSlowingDown bool
+	// slowdown is how many times slower new viewers are than earlier ones were.
+	slowdown float64
 
 	congestedUntil time.Time
 	// linkRate is the highest proven throughput since the congestion began.
@@ -45,14 +45,19 @@ func (d *congestionDetector) update(now time.Time, isSurge bool, deliveries *del
 		sorted := slices.Sorted(slices.Values(d.samples))
 		slow, fast := sorted[len(sorted)/4], sorted[len(sorted)*3/4-1]
 		d.highestQuartile = max(d.highestQuartile, fast)
-		d.isSlowingDown = 3*fast < d.highestQuartile
+		d.slowdown = d.highestQuartile / fast
 		// New viewers who all get the same rate, far below an earlier one, are sharing a link. This
 		// holds behind a buffering proxy too, where the sockets show nothing.
 		hasFairShares = len(sorted) == startupSampleCount && sorted[len(sorted)-2] < 1.7*slow && 4*fast < d.highestRate &&
 			highestRenditionRate/fast > minQueueingShare
 	}
 	// Viewers who have been fast before and are slow now are waiting for this node.
-	hasQueue := deliveries.queueing.sampleCount >= 3 && deliveries.queueing.findQuantile(0.5) > minQueueingShare
+	// Packet loss slows some of them at any time, so it takes most of them, or half and slower startups.
+	quantile := 0.25
+	if d.slowdown > 2 {
+		quantile = 0.5
+	}
+	hasQueue := deliveries.queueing.sampleCount >= 3 && deliveries.queueing.findQuantile(quantile) > minQueueingShare
 	if isSurge && (hasFairShares || hasQueue) {
 		if !now.Before(d.congestedUntil) {
 			d.linkRate = 0

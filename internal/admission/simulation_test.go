@@ -36,19 +36,21 @@ type scenario struct {
 	roundTrip    time.Duration
 	// drawAccessRate returns a viewer's own link rate in bytes a second.
 	drawAccessRate func(*rand.Rand) float64
-	duration       time.Duration
-	limits         Limits
+	// rateVariation is the standard deviation of the logarithm of each transfer's rate, as packet loss causes it.
+	rateVariation float64
+	duration      time.Duration
+	limits        Limits
 }
 
 type simulatedViewer struct {
-	session            *Session
-	rendition          int
-	accessRate         float64
-	arrivedAt, wakeAt  time.Time
-	nextMSN, listedMSN uint64
-	isAwaiting         bool
-	remainingBytes     float64
-	bufferEndsAt       time.Time
+	session              *Session
+	rendition            int
+	meanRate, accessRate float64
+	arrivedAt, wakeAt    time.Time
+	nextMSN, listedMSN   uint64
+	isAwaiting           bool
+	remainingBytes       float64
+	bufferEndsAt         time.Time
 }
 
 type outcome struct {
@@ -72,7 +74,7 @@ func simulate(s scenario, seed uint64) outcome {
 		for v.rendition > 0 && float64(rates[v.rendition]) > 0.7*v.accessRate {
 			v.rendition--
 		}
-		viewers[index] = v
+		v.meanRate, viewers[index] = v.accessRate, v
 	}
 
 	controller := NewController(s.limits)
@@ -104,6 +106,7 @@ func simulate(s scenario, seed uint64) outcome {
 				}
 			case v.nextMSN <= v.listedMSN:
 				v.remainingBytes = float64(rates[v.rendition]) * (0.8 + 0.4*float64(v.nextMSN*7%11)/10)
+				v.accessRate = v.meanRate * math.Exp(s.rateVariation*random.NormFloat64())
 				v.session.RequestSegment(describe(v.rendition, v.nextMSN), int(v.remainingBytes), v.nextMSN == head, now, now)
 			default:
 				v.reloadPlaylist(s, describe(v.rendition, head), now, random)
@@ -205,22 +208,27 @@ func TestSimulatedHouseholdsAreNotRefused(t *testing.T) {
 			name           string
 			joinRate       float64
 			drawAccessRate func(*rand.Rand) float64
+			rateVariation  float64
 		}{
-			{"Mixed", 22, drawHouseholdRate},
-			{"MixedSurge", 200, drawHouseholdRate},
-			{"Uniform12Mbps", 50, func(*rand.Rand) float64 { return 12e6 / 8 }},
+			{"Mixed", 22, drawHouseholdRate, 0},
+			{"MixedSurge", 200, drawHouseholdRate, 0},
+			{"Uniform12Mbps", 50, func(*rand.Rand) float64 { return 12e6 / 8 }, 0},
+			{"MixedLossy", 22, drawHouseholdRate, 0.5},
+			{"UniformLossy", 22, func(*rand.Rand) float64 { return 20e6 / 8 }, 0.7},
 		} {
 			t.Run(fmt.Sprintf("%s/%s", kind, audience.name), func(t *testing.T) {
 				t.Parallel()
 				s := scenario{
 					kind: kind, linkCapacity: 2700, viewerCount: 1300, joinRate: audience.joinRate, roundTrip: 50 * time.Millisecond,
-					drawAccessRate: audience.drawAccessRate, limits: Limits{IsMeasured: true, OtherEdgeCount: 14},
+					drawAccessRate: audience.drawAccessRate, rateVariation: audience.rateVariation, limits: Limits{IsMeasured: true, OtherEdgeCount: 14},
 				}
 				s.duration = time.Duration(float64(s.viewerCount)/s.joinRate+10) * time.Second
 				for seed := range uint64(3) {
 					actual := simulate(s, seed)
 					t.Logf("seed %d: %+v", seed, actual)
-					if actual.refused != 0 || actual.stalls != 0 {
+					// Loss causes stalls of its own. Heavy loss on every path also delays a cold edge's first
+					// joins, as docs/admission.md says.
+					if actual.admitted != s.viewerCount || actual.refused != 0 && s.rateVariation <= 0.5 || actual.stalls != 0 && s.rateVariation == 0 {
 						t.Errorf("seed %d: expected no refusal or stall, got %+v", seed, actual)
 					}
 				}

@@ -44,7 +44,7 @@ func newProber(ctx context.Context) *prober {
 }
 
 // isDown returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
-func (p *prober) isDown(baseURL string, now time.Time) bool {
+func (p *prober) isDown(baseURL string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	state := p.probes[baseURL]
@@ -53,7 +53,7 @@ func (p *prober) isDown(baseURL string, now time.Time) bool {
 		p.probes[baseURL] = state
 		go p.runProbe(baseURL, state)
 	}
-	state.askedAt = now
+	state.askedAt = time.Now()
 	return state.isDown
 }
 

@@ -43,7 +43,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		changed := h.prober.changed.Changed()
 		pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
 		hasMoved := strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
-		prefersBackup = isHealthy && (hasMoved || h.isEdgeDown(claims.home, now))
+		prefersBackup = isHealthy && (hasMoved || h.isEdgeDown(claims.home))
 		if deadline := request.ReceivedAt.Add(steeringHoldTime); isHealthy && !prefersBackup && now.Before(deadline) {
 			return transport.Result{Wait: changed, Deadline: deadline}
 		}
@@ -60,7 +60,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 }
 
 // isEdgeDown reports whether an edge is not healthy in the siblings' reports and has failed a direct check too.
-func (h *Handler) isEdgeDown(id admission.EdgeID, now time.Time) bool {
+func (h *Handler) isEdgeDown(id admission.EdgeID) bool {
 	edge, isHealthy, exists := h.directory.Find(id)
-	return exists && !isHealthy && h.prober.isDown(edge.URL, now)
+	return exists && !isHealthy && h.prober.isDown(edge.URL)
 }

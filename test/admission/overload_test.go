@@ -146,6 +146,17 @@ func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
 	}
 }
 
+func TestViewersOnSlowLinksAreNotRefused(t *testing.T) {
+	runInParallel(t)
+	scale := selectSize(0.05, 1)
+	edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
+	load := startPlaying(t, loadgen.Options{
+		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: selectSize(100, 1000), JoinRate: 50,
+		SlowFraction: 1, SlowBitsPerSecond: int(15e6 * scale),
+	})
+	requireUndisturbed(t, load)
+}
+
 func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 	runInParallel(t)
 	const maxViewers = 20

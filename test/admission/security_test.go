@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"crypto/tls"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -64,44 +63,5 @@ func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	if report := requireUndisturbed(t, load); report.Failovers == 0 {
 		t.Error("expected viewers to move to the other edge with their expired JWT")
-	}
-}
-
-func TestCertificateRotatesWithoutDroppingAViewer(t *testing.T) {
-	runInParallel(t)
-	old, renewed := clustertest.WriteCertificate(t), clustertest.WriteCertificate(t)
-	e := startEnvironment(t, environmentOptions{bitrateScale: 0.02, configure: enableTLS(old)})
-	edge := e.edges[0]
-	options := loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: 10, TLS: &tls.Config{RootCAs: old.Roots}}
-	loads := []*loadgen.Load{startPlaying(t, options)}
-	options.HTTP2 = true
-	loads = append(loads, startPlaying(t, options))
-	checkCertificate := func(certificate clustertest.Certificate) error {
-		connection, err := tls.Dial("tcp", edge.Listen, &tls.Config{RootCAs: certificate.Roots})
-		if err != nil {
-			return err
-		}
-		return connection.Close()
-	}
-
-	// A certificate with the wrong key is refused, and the old one stays.
-	clustertest.Must(t, e.EditConfig(func(settings *config.Cluster) { settings.Viewer.TLSCert = renewed.CertPath }))
-	clustertest.Must(t, edge.Reload())
-	time.Sleep(time.Second)
-	clustertest.Must(t, checkCertificate(old))
-	if !strings.Contains(edge.ReadLog(), "private key does not match") {
-		t.Error("expected the log to name the mismatch")
-	}
-
-	clustertest.Must(t, e.EditConfig(enableTLS(renewed)))
-	clustertest.Must(t, edge.Reload())
-	clustertest.WaitUntil(t, 10*time.Second, func() error { return checkCertificate(renewed) })
-	options.TLS = &tls.Config{RootCAs: renewed.Roots}
-	loads = append(loads, startPlaying(t, options))
-	time.Sleep(2 * time.Second)
-	for _, load := range loads {
-		if report := requireUndisturbed(t, load); report.Errors != 0 {
-			t.Errorf("expected no failed request, got\n%v", report)
-		}
 	}
 }

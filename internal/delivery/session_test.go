@@ -1,0 +1,174 @@
+package delivery
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func TestJoinListsBackupsForPlayersThatUseThem(t *testing.T) {
+	f := newFixture(t)
+	const browser = "Mozilla/5.0 Chrome/156"
+	for _, test := range []struct {
+		request                transport.Request
+		hasBackup, hasSteering bool
+	}{
+		{transport.Request{UserAgent: browser}, true, true},
+		{transport.Request{UserAgent: browser, Host: "invalid:8080"}, true, false},
+		{transport.Request{UserAgent: browser, Range: "bytes=0-"}, false, false},
+		{transport.Request{UserAgent: "Lavf/59.27.100"}, false, false},
+		{transport.Request{UserAgent: "GStreamer souphttpsrc"}, false, false},
+	} {
+		response := f.start(joinPath, test.request).finish(200)
+		body, prefix := string(response.Body()), "\n./s/"+response.HeaderValue("Segrelay-Session")
+		requireHeader(t, response, "Cache-Control", "no-store")
+		requireContains(t, response, prefix+"/low/index.m3u8\n", prefix+"/high/index.m3u8\n")
+		if strings.Contains(body, "\nhttp://edge-") != test.hasBackup || strings.Contains(body, "STEERING") != test.hasSteering {
+			t.Errorf("expected %+v, got\n%s", test, body)
+		}
+	}
+	f.get("/live/unknown/master.m3u8", 404)
+	f.get("/join/%0d%0aSet-Cookie.m3u8", 404)
+}
+
+func TestJoinWaitsBrieflyForAMissingRendition(t *testing.T) {
+	f := newColdFixture(t, "edge-1")
+	f.publish("low", 100)
+	if body := f.start(joinPath, transport.Request{}).finishAfter(renditionTimeout, 200).Body(); strings.Contains(string(body), "/high/") {
+		t.Errorf("expected only the rendition that the node holds, got\n%s", body)
+	}
+	f.start(joinPath, transport.Request{}).finishAfter(0, 200)
+}
+
+func TestTokenIsBoundToItsBytesStreamAndLifetime(t *testing.T) {
+	home, other := newFixture(t), newFixture(t)
+	session := home.join("")
+	token := strings.Split(session, "/")[4]
+	for index := range token {
+		replacement := map[bool]string{true: "B", false: "A"}[token[index] == 'A']
+		home.get(strings.Replace(session, token, token[:index]+replacement+token[index+1:], 1)+"low/index.m3u8", 403)
+	}
+	home.get(strings.Replace(session, "final", "other", 1)+"low/index.m3u8", 403)
+	other.now = other.now.Add(2 * time.Hour)
+	other.get(session+"low/index.m3u8", 403)
+	other.now = other.now.Add(-24 * time.Hour) // A node whose clock is behind accepts the token.
+	other.get(session+"low/index.m3u8", 200)
+}
+
+func TestSessionKeyRotation(t *testing.T) {
+	home, rotating, rotated := newFixture(t), newFixture(t), newFixture(t)
+	path := home.join("") + "low/index.m3u8"
+	rotating.keys = [][]byte{[]byte("second key"), home.keys[0]}
+	rotated.keys, home.keys = rotating.keys[:1], rotating.keys[:1]
+	rotating.get(path, 200)
+	home.get(path, 200)
+	rotated.get(path, 403)
+	rotated.get(rotating.join("")+"low/index.m3u8", 200)
+}
+
+func TestJWTGuardsTheJoin(t *testing.T) {
+	privateKey, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	otherKey, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	encoded, _ := x509.MarshalPKIXPublicKey(&privateKey.PublicKey)
+	keyFile := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: encoded})
+	key, err := ParseJWTKey([]byte("\ufeff" + strings.ReplaceAll(string(keyFile), "\n", "\r\n")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := newFixture(t)
+	unauthenticated := newFixture(t).join("")
+	f.configure(func(s *Settings) {
+		s.Verifiers = map[string]*JWTVerifier{"final": {Keys: []jwt.VerificationKey{key}, Issuer: "backend", Audience: "viewers"}}
+	})
+	sign := func(method jwt.SigningMethod, key any, name string, value any) string {
+		claims := jwt.MapClaims{"exp": f.now.Unix() + 60, "iss": "backend", "aud": "viewers", name: value}
+		token, err := jwt.NewWithClaims(method, claims).SignedString(key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return token
+	}
+	es256 := jwt.SigningMethodES256
+	for _, invalid := range []string{
+		"", "a.b.c", sign(es256, otherKey, "sub", ""), sign(es256, privateKey, "exp", f.now.Unix()-60), sign(es256, privateKey, "exp", nil),
+		sign(es256, privateKey, "iss", "other"), sign(es256, privateKey, "aud", "other"), sign(es256, privateKey, "stream", "other"),
+		sign(jwt.SigningMethodHS256, keyFile, "sub", ""), sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, "sub", ""),
+	} {
+		requireHeader(t, f.get(joinPath+"?token="+invalid, 401), "WWW-Authenticate", "Bearer")
+	}
+	valid := sign(es256, privateKey, "stream", "final")
+	f.start(joinPath, transport.Request{Authorization: "bearer " + valid}).finish(200)
+	session := f.join("?token=" + valid)
+	f.now = f.now.Add(10 * time.Minute)
+	f.get(joinPath+"?token="+valid, 401)
+	f.get(session+"low/index.m3u8", 200)
+	f.get(unauthenticated+"low/index.m3u8", 403)
+
+	for _, invalid := range []string{"short", string(encoded), `{"kty":"EC","crv":"P-256","x":"0123456789"}`, strings.ReplaceAll(string(keyFile), "PUBLIC", "PRIVATE")} {
+		if _, err := ParseJWTKey([]byte(invalid)); err == nil {
+			t.Errorf("expected an error for the key file %q", invalid)
+		}
+	}
+}
+
+func TestFrequentErrorsAreDelayedAndRetriesSpread(t *testing.T) {
+	f := newFixture(t)
+	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
+	session := f.join("")
+	for index := range immediateErrorBurst {
+		expected := map[bool]string{true: "full", false: "crowded"}[index < shortRetryBurst]
+		requireHeader(t, f.start(joinPath, transport.Request{}).finishAfter(0, 503), "Segrelay-Reason", expected)
+	}
+	f.start(session+"low/index.m3u8", transport.Request{}).finishAfter(0, 200)
+	f.start(joinPath, transport.Request{}).finishAfter(errorDelay, 503)
+}
+
+func TestDrainRedirectsPlaylistsAndJoinsToTheBackup(t *testing.T) {
+	f := newFixture(t)
+	joined := f.get(joinPath, 200)
+	session := "/live/final/s/" + joined.HeaderValue("Segrelay-Session") + "/"
+	f.handler.isDraining.Store(true)
+	location := f.get(session+"low/index.m3u8?_HLS_msn=110", 302).HeaderValue("Location")
+	requireContains(t, joined, "\n"+strings.TrimSuffix(location, "?_HLS_msn=110")+"\n")
+	f.get(f.getSegmentPath(session, "low", 109), 200)
+	f.get(joinPath, 302)
+	f.get("/healthz", 503)
+
+	f.configure(func(s *Settings) { s.HasBackupVariants = false })
+	f.get(session+"low/index.m3u8", 200)
+	f.get(joinPath, 503)
+}
+
+func TestSteeringPrefersTheBackupOnlyWhenHomeFailsACheck(t *testing.T) {
+	home, backup := newFixture(t), newColdFixture(t, "edge-2")
+	home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
+	path := home.join("") + steeringName
+	requireContains(t, home.start(path, transport.Request{}).finishAfter(0, 200), `["home","backup"]`, `"RELOAD-URI":"http://edge-2.invalid`+path)
+
+	homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer homeServer.Close()
+	backup.configure(func(s *Settings) { s.OtherEdges = []admission.Edge{{Name: "edge-1", URL: homeServer.URL}} })
+	requireContains(t, backup.start(path, transport.Request{}).finishAfter(steeringHoldTime, 200), `["home","backup"]`)
+	requireContains(t, backup.start(path+`?_HLS_pathway=%22backup%22`, transport.Request{}).finishAfter(0, 200), `["backup","home"]`)
+
+	held := backup.start(path, transport.Request{}).requireHeld()
+	homeServer.Close()
+	select {
+	case <-held.result.Wait:
+	case <-time.After(10 * time.Second):
+		t.Fatal("the failure of the home edge did not wake the request")
+	}
+	requireContains(t, held.finishAfter(0, 200), `["backup","home"]`)
+}

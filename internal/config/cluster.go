@@ -37,9 +37,11 @@ type Cluster struct {
 	CredentialsDirectory Path `yaml:"credentials_directory"`
 	// DrainTimeout bounds the time from SIGTERM to a node's exit.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
-	Window       Window        `yaml:"window"`
-	Ingest       Ingest        `yaml:"ingest"`
-	Viewer       Viewer        `yaml:"viewer"`
+	// CutThrough makes relays forward a segment while it arrives. See journal/hop-delay.md.
+	CutThrough bool   `yaml:"cut_through"`
+	Window     Window `yaml:"window"`
+	Ingest     Ingest `yaml:"ingest"`
+	Viewer     Viewer `yaml:"viewer"`
 	// Streams holds per-stream settings. A stream does not need an entry.
 	Streams []Stream `yaml:"streams"`
 	Nodes   []Node   `yaml:"nodes"`
@@ -120,6 +122,7 @@ func NewDefaultCluster() *Cluster {
 		Version:              FormatVersion,
 		CredentialsDirectory: "credentials",
 		DrainTimeout:         30 * time.Second,
+		CutThrough:           true,
 		Window:               Window{ListedSegments: 30, RetainedSegments: 61, MaxBytes: 2 * GiB},
 		Ingest:               Ingest{MaxSegmentSize: 64 * MiB, EndGracePeriod: time.Minute},
 		Viewer:               newDefaultViewer(),

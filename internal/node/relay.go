@@ -9,7 +9,7 @@ import (
 
 func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 	return upstream.New(upstream.Options{
-		Settings: n.buildUpstreamSettings(cluster), Store: n.store, ClientTLS: n.bundle.ClientTLS,
+		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
 		GetLoad:         func() *peer.Load { return n.viewer.getLoad() },
 		GetSummaries:    n.collectSummaries,
@@ -18,7 +18,7 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 }
 
 func (n *Node) buildUpstreamSettings(cluster *config.Cluster) upstream.Settings {
-	var settings upstream.Settings
+	settings := upstream.Settings{CutThrough: cluster.CutThrough}
 	for _, name := range topology.RankNodeParents(cluster, n.self.Name) {
 		parent, _ := cluster.FindNode(name)
 		settings.Parents = append(settings.Parents, upstream.Parent{Name: name, Address: parent.PeerAddress})

@@ -138,8 +138,7 @@ func (f *fixture) sealSegment(epoch segment.Epoch, msn uint64, body string) *seg
 }
 
 func encodeFrame(sealed *segment.Segment) []byte {
-	head, body := sealed.FrameParts()
-	return append(bytes.Clone(head), body...)
+	return bytes.Clone(sealed.Frame())
 }
 
 func TestEachRouteRequiresItsRole(t *testing.T) {

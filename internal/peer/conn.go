@@ -34,7 +34,7 @@ var (
 func newHTTP2Config() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          10_000,
-		MaxReadFrameSize:              256 << 10,
+		MaxReadFrameSize:              64 << 10,
 		MaxReceiveBufferPerConnection: 64 << 20,
 		MaxReceiveBufferPerStream:     16 << 20,
 		SendPingTimeout:               2 * time.Second,
@@ -65,7 +65,7 @@ func Dial(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, er
 			if err != nil {
 				return nil, err
 			}
-			return &countingConn{Conn: socket, byteCount: &conn.byteCount}, nil
+			return &countingConn{Conn: &burstConn{Conn: socket}, byteCount: &conn.byteCount}, nil
 		},
 	}
 	transport.Protocols.SetHTTP2(true)
@@ -92,9 +92,10 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 }
 
 // Fetch returns the verified segment msn, blocking for a bounded time until the node holds it.
-// It calls onBody when the body begins to arrive. A wrong frame gives an error that wraps segment.ErrCorrupt.
-func (c *Conn) Fetch(ctx context.Context, stream, rendition string, msn uint64, onBody func()) (*segment.Segment, error) {
-	fetched, err := c.readSegment(ctx, fmt.Sprintf("/v1/segments/%s/%s/%d", stream, rendition, msn), onBody)
+// It calls onBody when the body begins to arrive, and onProgress as segment.ReadWithProgress does.
+// A wrong frame gives an error that wraps segment.ErrCorrupt.
+func (c *Conn) Fetch(ctx context.Context, stream, rendition string, msn uint64, onBody func(), onProgress func([]byte)) (*segment.Segment, error) {
+	fetched, err := c.readSegment(ctx, fmt.Sprintf("/v1/segments/%s/%s/%d", stream, rendition, msn), onBody, onProgress)
 	if err == nil && (fetched.Stream != stream || fetched.Rendition != rendition || fetched.MSN != msn) {
 		return nil, newSwapError(fetched)
 	}
@@ -103,7 +104,7 @@ func (c *Conn) Fetch(ctx context.Context, stream, rendition string, msn uint64, 
 
 // FetchHeld returns the verified segment of one inventory entry. It is otherwise like Fetch.
 func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (*segment.Segment, error) {
-	fetched, err := c.readSegment(ctx, "/v1/held/"+entry.Stream+"/"+entry.Rendition+"/"+entry.FileName, onBody)
+	fetched, err := c.readSegment(ctx, "/v1/held/"+entry.Stream+"/"+entry.Rendition+"/"+entry.FileName, onBody, func([]byte) {})
 	if err == nil && DescribeSegment(fetched) != entry {
 		return nil, newSwapError(fetched)
 	}
@@ -130,7 +131,7 @@ func (c *Conn) GetJSON(ctx context.Context, path string, result any) error {
 	return json.NewDecoder(io.LimitReader(response.Body, maxInventoryBytes)).Decode(result)
 }
 
-func (c *Conn) readSegment(ctx context.Context, path string, onBody func()) (*segment.Segment, error) {
+func (c *Conn) readSegment(ctx context.Context, path string, onBody func(), onProgress func([]byte)) (*segment.Segment, error) {
 	response, err := c.Do(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
@@ -139,7 +140,7 @@ func (c *Conn) readSegment(ctx context.Context, path string, onBody func()) (*se
 	switch response.StatusCode {
 	case http.StatusOK:
 		onBody()
-		fetched, err := segment.Read(response.Body)
+		fetched, err := segment.ReadWithProgress(response.Body, onProgress)
 		if err != nil && !errors.Is(err, segment.ErrCorrupt) && ctx.Err() == nil && c.Err() == nil {
 			// A body that ends early on a live connection is as wrong as one with a bad digest.
 			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)

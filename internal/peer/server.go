@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +43,9 @@ type ServerOptions struct {
 
 // Server answers other nodes, and on origins publishers and operators.
 type Server struct {
+	// Arrivals receives the frames that the node is fetching, to forward them as they arrive.
+	Arrivals Arrivals
+
 	store    *cache.Store
 	source   Source
 	mux      *http.ServeMux
@@ -74,7 +76,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
-		store: options.Store, mux: http.NewServeMux(), listener: listener,
+		store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{},
 		stop: func() {},
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
@@ -141,45 +143,6 @@ func (s *Server) Close() {
 	_ = s.listener.Close()
 }
 
-// serveSegment waits for a segment at or below the head. A record above the head may still be superseded.
-func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
-	stream, renditionName := r.PathValue("stream"), r.PathValue("rendition")
-	msn, err := strconv.ParseUint(r.PathValue("msn"), 10, 64)
-	if err != nil {
-		http.Error(w, "invalid MSN", http.StatusBadRequest)
-		return
-	}
-	s.fetchCount.Add(1)
-	defer s.fetchCount.Add(-1)
-	timeout := time.NewTimer(blockingTimeout)
-	defer timeout.Stop()
-	for {
-		storeChanged := s.store.Changed()
-		var renditionChanged <-chan struct{}
-		if rendition := s.store.Rendition(stream, renditionName); rendition != nil {
-			renditionChanged = rendition.Changed()
-			if head, entry := rendition.Head(), rendition.GetHighestEpoch(msn); entry != nil && msn <= head.MSN {
-				s.SendSegment(w, entry.Segment)
-				return
-			}
-		}
-		mayArrive := s.source.Follow(stream) && s.source.Fetch(stream, renditionName, msn)
-		if !mayArrive && s.source.State() != cache.StateCatchingUp && !isClosed(storeChanged) && !isClosed(renditionChanged) {
-			http.NotFound(w, r)
-			return
-		}
-		select {
-		case <-storeChanged:
-		case <-renditionChanged:
-		case <-r.Context().Done():
-			return
-		case <-timeout.C:
-			w.WriteHeader(http.StatusNoContent)
-			return
-		}
-	}
-}
-
 func (s *Server) serveHeld(w http.ResponseWriter, r *http.Request) {
 	fileName := r.PathValue("file")
 	msn, _ := segment.ParseFileName(fileName)
@@ -195,23 +158,4 @@ func (s *Server) serveHeld(w http.ResponseWriter, r *http.Request) {
 func (s *Server) serveInventory(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(BuildInventory(s.store, r.URL.Query().Get("stream")))
-}
-
-// SendSegment writes a frame to another node and counts it.
-func (s *Server) SendSegment(w http.ResponseWriter, sent *segment.Segment) {
-	s.segmentsSent.Inc()
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(FetchTimeout))
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.FormatInt(sent.FrameSize(), 10))
-	count, _ := sent.WriteTo(w)
-	s.bytesSent.Add(float64(count))
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

@@ -2,6 +2,11 @@
 
 package peer
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+func restartCongestionControl(net.Conn) {}

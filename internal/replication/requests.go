@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -96,9 +95,8 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload policy.Upload)
 	ctx, cancel := context.WithTimeout(origin.ctx, UploadTimeout)
 	defer cancel()
 	query := url.Values{"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher}}
-	head, body := upload.Segment.FrameParts()
 	response := new(policy.UploadResponse)
-	err := origin.Call(ctx, http.MethodPut, UploadPath+"?"+query.Encode(), io.MultiReader(bytes.NewReader(head), bytes.NewReader(body)), response)
+	err := origin.Call(ctx, http.MethodPut, UploadPath+"?"+query.Encode(), bytes.NewReader(upload.Segment.Frame()), response)
 	outcome := string(response.Outcome)
 	if err != nil {
 		response, outcome = nil, "error"

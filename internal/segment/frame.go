@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 )
 
@@ -56,11 +57,11 @@ type Segment struct {
 	Body   []byte
 	Digest Digest
 
-	head     []byte // the frame up to the body
+	frame    []byte // ends with Body
 	fileName string
 }
 
-// Seal computes the digest of record and body. The segment keeps body, which the caller must not modify.
+// Seal computes the digest of record and body. The segment has its own copy of body.
 func Seal(record Record, body []byte) (*Segment, error) {
 	encoded, err := json.Marshal(record)
 	if err != nil {
@@ -69,19 +70,24 @@ func Seal(record Record, body []byte) (*Segment, error) {
 	if err := checkSizes(uint64(len(encoded)), uint64(len(body))); err != nil {
 		return nil, err
 	}
-	head := make([]byte, preambleSize, preambleSize+len(encoded))
-	copy(head, frameMagic)
-	binary.BigEndian.PutUint32(head[4:], uint32(len(encoded)))
-	binary.BigEndian.PutUint32(head[8:], uint32(len(body)))
-	head = append(head, encoded...)
-	digest := computeDigest(head, body)
-	copy(head[digestOffset:], digest[:])
-	return decodeFrame(head, body)
+	frame := slices.Concat(make([]byte, preambleSize), encoded, body)
+	copy(frame, frameMagic)
+	binary.BigEndian.PutUint32(frame[4:], uint32(len(encoded)))
+	binary.BigEndian.PutUint32(frame[8:], uint32(len(body)))
+	hash := sha256.New()
+	hash.Write(frame[:digestOffset])
+	hash.Write(frame[preambleSize:])
+	copy(frame[digestOffset:], hash.Sum(nil))
+	return decodeFrame(frame, len(encoded))
 }
 
 // Read reads and verifies one frame. The error wraps ErrCorrupt if the frame is wrong, and is the
 // reader's error (io.ErrUnexpectedEOF for a truncated frame) otherwise.
-func Read(reader io.Reader) (*Segment, error) {
+func Read(reader io.Reader) (*Segment, error) { return ReadWithProgress(reader, func([]byte) {}) }
+
+// ReadWithProgress is Read, and calls onProgress with each growing, unverified prefix of the frame.
+// The prefixes never change, and never include the frame's last byte.
+func ReadWithProgress(reader io.Reader, onProgress func(prefix []byte)) (*Segment, error) {
 	var preamble [preambleSize]byte
 	if _, err := io.ReadFull(reader, preamble[:]); err != nil {
 		return nil, fmt.Errorf("read frame preamble: %w", err)
@@ -93,20 +99,26 @@ func Read(reader io.Reader) (*Segment, error) {
 	if err := checkSizes(uint64(recordSize), uint64(bodySize)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	headSize := preambleSize + int(recordSize)
-	frame := make([]byte, headSize+int(bodySize))
-	copy(frame, preamble[:])
-	if _, err := io.ReadFull(reader, frame[preambleSize:]); err != nil {
+	frame := make([]byte, preambleSize+int(recordSize)+int(bodySize))
+	hash := sha256.New()
+	hash.Write(preamble[:digestOffset])
+	for filled := copy(frame, preamble[:]); filled < len(frame); {
+		count, err := io.ReadAtLeast(reader, frame[filled:], 1)
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
-		return nil, fmt.Errorf("read frame of %d bytes: %w", len(frame), err)
+		if err != nil {
+			return nil, fmt.Errorf("read frame of %d bytes: %w", len(frame), err)
+		}
+		if filled += count; filled < len(frame) {
+			onProgress(frame[:filled])
+		}
+		hash.Write(frame[filled-count : filled])
 	}
-	head, body := frame[:headSize:headSize], frame[headSize:]
-	if expected, actual := Digest(preamble[digestOffset:]), computeDigest(head, body); actual != expected {
+	if expected, actual := Digest(preamble[digestOffset:]), Digest(hash.Sum(nil)); actual != expected {
 		return nil, fmt.Errorf("%w: digest mismatch: expected %.16s, got %.16s", ErrCorrupt, expected, actual)
 	}
-	decoded, err := decodeFrame(head, body)
+	decoded, err := decodeFrame(frame, int(recordSize))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -114,19 +126,15 @@ func Read(reader io.Reader) (*Segment, error) {
 }
 
 // FrameSize returns the number of bytes that WriteTo writes.
-func (s *Segment) FrameSize() int64 { return int64(len(s.head) + len(s.Body)) }
+func (s *Segment) FrameSize() int64 { return int64(len(s.frame)) }
 
-// FrameParts returns the frame as two slices, which the caller must not modify.
-func (s *Segment) FrameParts() (head, body []byte) { return s.head, s.Body }
+// Frame returns the segment's frame, which the caller must not modify.
+func (s *Segment) Frame() []byte { return s.frame }
 
 // WriteTo writes the segment's frame.
 func (s *Segment) WriteTo(writer io.Writer) (int64, error) {
-	headCount, err := writer.Write(s.head)
-	if err != nil {
-		return int64(headCount), err
-	}
-	bodyCount, err := writer.Write(s.Body)
-	return int64(headCount + bodyCount), err
+	count, err := writer.Write(s.frame)
+	return int64(count), err
 }
 
 func checkSizes(recordSize, bodySize uint64) error {
@@ -139,18 +147,11 @@ func checkSizes(recordSize, bodySize uint64) error {
 	return nil
 }
 
-func computeDigest(head, body []byte) Digest {
-	hash := sha256.New()
-	hash.Write(head[:digestOffset])
-	hash.Write(head[preambleSize:])
-	hash.Write(body)
-	return Digest(hash.Sum(nil))
-}
-
 // decodeFrame builds the segment from the encoded record, so that the sealer and every reader see equal fields.
-func decodeFrame(head, body []byte) (*Segment, error) {
-	decoded := &Segment{Body: body, Digest: Digest(head[digestOffset:preambleSize]), head: head}
-	if err := json.Unmarshal(head[preambleSize:], &decoded.Record); err != nil {
+func decodeFrame(frame []byte, recordSize int) (*Segment, error) {
+	record, body := frame[preambleSize:preambleSize+recordSize], frame[preambleSize+recordSize:]
+	decoded := &Segment{Body: body, Digest: Digest(frame[digestOffset:preambleSize]), frame: frame}
+	if err := json.Unmarshal(record, &decoded.Record); err != nil {
 		return nil, fmt.Errorf("decode record: %w", err)
 	}
 	if err := decoded.validate(len(body)); err != nil {

@@ -93,13 +93,18 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn uint
 	ctx, cancel := context.WithTimeout(ctx, peer.FetchTimeout)
 	u.fetches[key] = &fetch{parent: parent, purpose: purpose, cancel: cancel}
 	conn := u.links[parent].state.Conn
+	onProgress := func([]byte) {}
+	if u.settings.CutThrough && purpose == purposeLive && msn == held.Head().MSN+1 {
+		arrival := u.options.Arrivals.Open(key.Stream, key.Rendition)
+		onProgress = func(prefix []byte) { arrival.Publish(msn, prefix) }
+	}
 	go func() {
 		defer cancel()
 		result := fetchResult{key: key}
 		fetched, err := conn.Fetch(ctx, key.Stream, key.Rendition, msn, func() {
 			result.hasBegun = true
 			u.options.Fetches.Inc()
-		})
+		}, onProgress)
 		if result.err = err; err == nil {
 			result.err = u.insert(fetched, purpose)
 		}

@@ -95,7 +95,8 @@ func (u *Upstream) updateStreams(now time.Time) {
 			if !isAnyParentReady {
 				followed.announcedAt = now
 			}
-			if now.Sub(followed.announcedAt) > withdrawalTimeout {
+			if !known.isFollowed || now.Sub(followed.announcedAt) > withdrawalTimeout {
+				u.options.Arrivals.Remove(name, renditionName)
 				delete(known.renditions, renditionName)
 				u.options.Store.RemoveRendition(name, renditionName)
 			} else if followed.held == nil {
@@ -103,8 +104,7 @@ func (u *Upstream) updateStreams(now time.Time) {
 			}
 		}
 		if !known.isFollowed {
-			clear(known.renditions)
-			u.options.Store.RemoveStream(name)
+			u.options.Store.RemoveStream(name) // A fetch may have finished after its rendition was removed.
 		}
 		if len(known.renditions) == 0 && now.Sub(known.announcedAt) > demandTimeout {
 			delete(u.streams, name)

@@ -43,12 +43,15 @@ type Settings struct {
 	Depth int
 	// Prewarm lists the streams to follow without demand.
 	Prewarm []string
+	// CutThrough forwards the live edge to the children while it arrives.
+	CutThrough bool
 }
 
 // Options configure an Upstream.
 type Options struct {
 	Settings
 	Store     *cache.Store
+	Arrivals  *peer.Arrivals
 	ClientTLS func(parentName string) *tls.Config
 	// Fetches counts the segment bodies that the node began to receive.
 	Fetches prometheus.Counter

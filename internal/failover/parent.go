@@ -7,8 +7,8 @@ type parent struct {
 	name        string
 	observation Observation
 
-	activeAt     time.Duration // when bytes last arrived
-	graceUntil   time.Duration // until then, a watch that is not connected has not failed
+	activeAt     time.Duration // when bytes last arrived, or the watch started
+	timedOutAt   time.Duration // when failure was last empty
 	isHealthy    bool          // connected and not silent
 	failure      Reason        // empty while healthy or within the grace period
 	isReady      bool          // healthy, announces readiness and is not draining
@@ -19,29 +19,35 @@ type parent struct {
 
 // startWatch resets everything but the penalty.
 func (p *parent) startWatch(clock time.Duration) {
-	*p = parent{name: p.name, penalty: p.penalty, penaltyUntil: p.penaltyUntil, graceUntil: clock + connectTimeout, readinessAt: clock}
+	*p = parent{name: p.name, penalty: p.penalty, penaltyUntil: p.penaltyUntil, activeAt: clock, readinessAt: clock}
 }
 
-// observe derives the parent's health. isResuming extends the grace period to a broken connection,
-// because a parent closes the connection of a child that was paused.
-func (p *parent) observe(observation Observation, clock time.Duration, isResuming bool) {
-	if observation.ActivityCount != p.observation.ActivityCount || !p.observation.Connected {
+// observe derives the parent's health, with the timeouts doubled backoff times. isResuming excuses a
+// broken connection, because a parent closes the connection of a child that was paused. It reports
+// whether the parent answered soon after a timeout.
+func (p *parent) observe(observation Observation, clock time.Duration, backoff int, isResuming bool) (wasSlow bool) {
+	if observation.Connected && (observation.ActivityCount != p.observation.ActivityCount || !p.observation.Connected) {
+		wasSlow = p.failure != "" && !p.observation.Broken && clock-p.timedOutAt < 2*SilenceTimeout<<backoff
 		p.activeAt = clock
+	}
+	if p.failure == "" {
+		p.timedOutAt = clock
 	}
 	p.observation = observation
 	p.isHealthy, p.failure = false, ""
 	switch {
-	case observation.Connected && clock-p.activeAt >= SilenceTimeout:
+	case observation.Connected && clock-p.activeAt >= SilenceTimeout<<backoff:
 		p.failure = ReasonSilent
 	case observation.Connected:
 		p.isHealthy = true
 	case isResuming:
-	case observation.Broken || clock >= p.graceUntil:
+	case observation.Broken || clock-p.activeAt >= connectTimeout<<backoff:
 		p.failure = ReasonConnection
 	}
 	if isReady := p.isHealthy && observation.Announcement.Ready && !observation.Announcement.Draining; isReady != p.isReady {
 		p.isReady, p.readinessAt = isReady, clock
 	}
+	return wasSlow
 }
 
 // penalize doubles the penalty, unless the last one ended more than maxPenalty ago.

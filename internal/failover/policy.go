@@ -25,6 +25,9 @@ type Policy struct {
 	isIsolated bool
 	isCorrupt  bool // the current parent sent a wrong segment since the last Update
 
+	silenceBackoff   int
+	silenceBackoffAt time.Duration
+
 	probeIndex    int
 	probeUntil    time.Duration
 	probeDuration time.Duration
@@ -65,12 +68,7 @@ func (p *Policy) ReportCorruption(name string) {
 // Update returns the decision for input at time now.
 func (p *Policy) Update(now time.Time, input Input) Decision {
 	p.advanceClock(now)
-	for _, watched := range p.watched {
-		watched.observe(input.Watches[watched.name], p.clock, p.clock < p.resumeUntil)
-		if watched.isHealthy {
-			p.healthyAt = p.clock
-		}
-	}
+	p.observeWatches(input.Watches)
 	measured := p.measureLag(input.Heads)
 
 	var decision Decision
@@ -108,6 +106,22 @@ func (p *Policy) advanceClock(now time.Time) {
 		}
 	}
 	p.updatedAt = now
+}
+
+func (p *Policy) observeWatches(observations map[string]Observation) {
+	isAnySlow := false
+	for _, watched := range p.watched {
+		isAnySlow = watched.observe(observations[watched.name], p.clock, p.silenceBackoff, p.clock < p.resumeUntil) || isAnySlow
+		if watched.isHealthy {
+			p.healthyAt = p.clock
+		}
+	}
+	switch {
+	case isAnySlow:
+		p.silenceBackoff, p.silenceBackoffAt = min(p.silenceBackoff+1, maxSilenceBackoff), p.clock
+	case p.clock-p.silenceBackoffAt > silenceBackoffDuration:
+		p.silenceBackoff, p.silenceBackoffAt = max(p.silenceBackoff-1, 0), p.clock
+	}
 }
 
 // chooseParent returns the parent to switch to and why, or nil.
@@ -174,17 +188,20 @@ func (p *Policy) findBest(candidates []*parent) *parent {
 	return best
 }
 
-// mayFailBack reports whether candidate outranks the current parent, is stable and is caught up.
+// mayFailBack reports whether candidate outranks the current parent, is stable, and holds
+// everything that this node or any watch holds.
 func (p *Policy) mayFailBack(candidate *parent, heads map[Key]Head) bool {
 	rank, currentRank := slices.Index(p.ranking, candidate), slices.Index(p.ranking, p.current)
 	if rank < 0 || currentRank >= 0 && rank > currentRank ||
-		p.clock < max(candidate.readinessAt+stableDuration, candidate.penaltyUntil)+p.options.FailbackJitter {
+		p.clock < max(max(candidate.readinessAt, p.switchedAt)+stableDuration, candidate.penaltyUntil)+p.options.FailbackJitter {
 		return false
 	}
 	for key, head := range heads {
-		_, isAtParent := p.current.getRange(key, head)
-		if announced, ok := candidate.getRange(key, head); isAtParent && (!ok || announced.Last+1 < head.NextMSN) {
-			return false
+		offered, isOffered := candidate.getRange(key, head)
+		for _, watched := range p.watched {
+			if other, ok := watched.getRange(key, head); ok && (!isOffered || offered.Last < other.Last || offered.Last+1 < head.NextMSN) {
+				return false
+			}
 		}
 	}
 	return true

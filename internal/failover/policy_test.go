@@ -210,3 +210,32 @@ func TestIsolationLastsUntilTheNodeHasCaughtUp(t *testing.T) {
 		t.Fatal("still isolated")
 	}
 }
+
+func TestBusyParentsRaiseTheSilenceTimeoutUntilTheyAreTimelyAgain(t *testing.T) {
+	h := startHarness(t)
+	for range 20 {
+		parent := h.parents[h.decision.Parent]
+		parent.isSilent = true
+		h.run(750 * time.Millisecond)
+		parent.isSilent = false
+		h.run(250 * time.Millisecond)
+	}
+	if failoverCount := len(slices.DeleteFunc(h.switches, func(s Switch) bool { return !s.Reason.IsFailure() })); failoverCount > 2 {
+		t.Fatalf("%d failovers in 20 short silences, expected at most 2", failoverCount)
+	}
+	h.run(silenceBackoffDuration + time.Second)
+	h.switches, h.parents["a"].isSilent = nil, true
+	h.run(SilenceTimeout)
+	h.expectSwitches(Switch{"a", "b", ReasonSilent})
+}
+
+func TestNoFailbackToAParentThatLacksTheNewestSegment(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].isBroken = true
+	h.run(time.Second)
+	h.parents["a"].isBroken = false
+	h.run(stableDuration - 500*time.Millisecond)
+	h.parents["b"].last = 11
+	h.run(time.Second)
+	h.expectSwitches(Switch{"a", "b", ReasonConnection})
+}

@@ -35,6 +35,12 @@ const (
 	timelyDuration = 1500 * time.Millisecond
 	maxLagBackoff  = 3
 
+	// A node that answers just after it was declared silent or unreachable shows that the machines are busy.
+	// The silence and connect timeouts then double, so that new watches and repeated fetches do not add to
+	// the load. They halve after each silenceBackoffDuration without that. The lag rule still applies.
+	maxSilenceBackoff      = 3
+	silenceBackoffDuration = 15 * time.Second
+
 	// A parent that lagged or corrupted a segment looks healthy on its watch, so failback waits for a penalty.
 	minPenalty = 10 * time.Second
 	maxPenalty = 5 * time.Minute

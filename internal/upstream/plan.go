@@ -13,9 +13,11 @@ import (
 const (
 	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
 	backfillTimeout = 500 * time.Millisecond
-	// liveEdgeTimeout is how long it waits for the newest segment that any watch holds, so that a restarted
-	// node does not list less than before. It covers a failover from a parent that lags.
-	liveEdgeTimeout = 2 * time.Second
+	// liveEdgeTimeout is how long it waits for the newest segment that any watch holds and the
+	// liveEdgeSegments before it, so that a restarted node lists nothing older than before and no viewer
+	// who is still playing skips a number. It covers a failover from a parent that lags.
+	liveEdgeTimeout  = 2 * time.Second
+	liveEdgeSegments = 8
 	// maxBackfillFetches bounds the node's fetches that nobody is waiting for.
 	maxBackfillFetches = 4
 	// maxForwardFetches is the number of consecutive segments that a rendition which is behind fetches at once.
@@ -34,7 +36,8 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 			continue
 		}
 		missing, age := u.findMissing(followed), now.Sub(followed.heldAt)
-		if followed.isCaughtUp() && (len(missing) == 0 || age >= backfillTimeout) || age >= liveEdgeTimeout {
+		isBackfilled := len(missing) == 0 || age >= backfillTimeout && missing[len(missing)-1].distance > liveEdgeSegments
+		if followed.isCaughtUp() && isBackfilled || age >= liveEdgeTimeout {
 			followed.held.StartListing()
 		}
 		backfill = append(backfill, missing...)
@@ -115,7 +118,7 @@ type backfillCandidate struct {
 	distance  uint64 // from the head
 }
 
-// findMissing returns the segments of a full window that followed lacks and a watch offers.
+// findMissing returns the segments of a full window that followed lacks and a watch offers, oldest first.
 func (u *Upstream) findMissing(followed *rendition) []backfillCandidate {
 	runStart, head := followed.held.Range()
 	listed := uint64(u.options.Store.Limits().ListedSegments)

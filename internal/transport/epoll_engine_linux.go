@@ -135,12 +135,15 @@ func (e *epollEngine) shutdown(ctx context.Context) error {
 	return err
 }
 
-func (e *epollEngine) readStats() Stats {
+func (e *epollEngine) listLoops() []*eventLoop {
 	e.mu.Lock()
-	loops := e.loops
-	e.mu.Unlock()
+	defer e.mu.Unlock()
+	return e.loops
+}
+
+func (e *epollEngine) readStats() Stats {
 	stats := Stats{WorkerCount: e.maxLoopCount}
-	for _, loop := range loops {
+	for _, loop := range e.listLoops() {
 		loop.counters.addTo(&stats)
 		stats.BusyTime += time.Duration(loop.busyNanoseconds.Load())
 	}

@@ -237,3 +237,25 @@ func TestOnlyDistantPeersGetBBR(t *testing.T) {
 		}
 	}
 }
+
+func TestMigrationKeepsAffinity(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var expected, actual unix.CPUSet
+	requireNoError(t, unix.SchedGetaffinity(0, &expected))
+	if expected.Count() < 2 {
+		t.Skip("migration needs two cores")
+	}
+	const attemptCount = 50
+	movedCount := 0
+	for range attemptCount {
+		core := readCurrentCore()
+		if migrateThread([]int32{core}); readCurrentCore() != core { // The kernel may move it back.
+			movedCount++
+		}
+	}
+	requireNoError(t, unix.SchedGetaffinity(0, &actual))
+	if actual != expected || movedCount < attemptCount/2 {
+		t.Errorf("expected migrations with affinity %x, got %d of %d with affinity %x", expected[0], movedCount, attemptCount, actual[0])
+	}
+}

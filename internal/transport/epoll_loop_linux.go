@@ -18,9 +18,9 @@ import (
 // share of each; journal/event-loop.md has the measurements.
 const (
 	eventsPerTurn = 64
-	// waitersPerTurn is small so that the segment requests of the first viewers are served between
-	// the playlist responses of the later ones.
-	waitersPerTurn = 16
+	// waitersPerTurn is large: playlists are cheap, and sending them first overlaps the viewers'
+	// round trips with the segments of the others.
+	waitersPerTurn = 1024
 	// backlogTimePerTurn bounds the time for TLS handshakes and for connections that used up their
 	// turn. Floods end up there, so they get a small share of a busy loop.
 	backlogTimePerTurn = 200 * time.Microsecond
@@ -33,8 +33,8 @@ const (
 // listenerID identifies the listener's events. A connection's ID is its index in connections.
 const listenerID = -2
 
-// eventLoop owns a set of connections. Only post, counters, busyNanoseconds and stopped may be
-// used from other goroutines.
+// eventLoop owns a set of connections. Only post, counters, busyNanoseconds, core and stopped may
+// be used from other goroutines.
 type eventLoop struct {
 	engine   *epollEngine
 	options  *Options
@@ -58,6 +58,7 @@ type eventLoop struct {
 
 	now        time.Time
 	yieldedAt  time.Time
+	migratedAt time.Time
 	date       []byte
 	dateSecond int64
 	sweepAt    time.Time
@@ -65,6 +66,7 @@ type eventLoop struct {
 
 	counters        counters
 	busyNanoseconds atomic.Int64
+	core            atomic.Int32
 	stopped         chan struct{}
 
 	mu    sync.Mutex
@@ -89,6 +91,7 @@ func newEventLoop(engine *epollEngine) (*eventLoop, error) {
 		},
 	}
 	l.waiters = waiterSet{post: l.post, count: &l.counters.waitingRequests, groups: make(map[<-chan struct{}]*waiterGroup)}
+	l.core.Store(noCore)
 	return l, nil
 }
 
@@ -163,6 +166,7 @@ func (l *eventLoop) park() {
 	if !deadline.IsZero() {
 		timeout = max(time.Until(deadline), 1)
 	}
+	l.core.Store(noCore)
 	l.engine.runningLoopCount.Add(-1)
 	l.poller.Park(timeout)
 	l.engine.runningLoopCount.Add(1)
@@ -180,6 +184,7 @@ func (l *eventLoop) updateClock() {
 		l.now = time.Now()
 	}
 	l.yieldedAt = l.now
+	l.separateFromOtherLoops()
 }
 
 // runTurn does a bounded amount of work and reports whether more is ready.

@@ -8,23 +8,30 @@ import (
 const (
 	// A node is overloaded when minLateShare of its capable viewers, and at least minLateCount, have
 	// been late for overloadDelay.
-	minLateShare  = 0.2
-	minLateCount  = 3
-	overloadDelay = time.Second
+	minLateShare         = 0.2
+	minLateCount         = 3
+	overloadDelay        = time.Second
+	maxOverloadRetention = 30 * time.Second
 )
 
 // overloadDetector notices that a node has lost capacity that it had already given to viewers: its
 // link has degraded, or another process has taken its CPU. Refusing joins cannot repair that.
 type overloadDetector struct {
-	isOverloaded atomic.Bool
-	keptUpAt     time.Time
+	isOverloaded              atomic.Bool
+	keptUpAt, overloadedUntil time.Time
 }
 
 func (d *overloadDetector) update(now time.Time, deliveries *deliveryStatistics, isEnabled bool) {
 	if !isEnabled || deliveries.lateCount < minLateCount || float64(deliveries.lateCount) < minLateShare*float64(deliveries.capableCount) {
 		d.keptUpAt = now
 	}
-	d.isOverloaded.Store(now.Sub(d.keptUpAt) > overloadDelay)
+	if lateTime := now.Sub(d.keptUpAt); lateTime > overloadDelay {
+		// The viewers who are the evidence move away, so the state must outlast them.
+		if until := now.Add(min(4*lateTime, maxOverloadRetention)); until.After(d.overloadedUntil) {
+			d.overloadedUntil = until
+		}
+	}
+	d.isOverloaded.Store(isEnabled && now.Before(d.overloadedUntil))
 }
 
 // isCapable reports whether the viewer's link has carried twice its present rate.
@@ -39,7 +46,8 @@ func (s *Session) isLate(now time.Time) bool {
 	if elapsed := now.Sub(t.startedAt); t.responseCount > 0 && elapsed > s.duration {
 		return elapsed < 6*s.duration
 	}
-	return t.latest.transferTime > s.duration && now.Sub(t.latest.finishedAt) < 2*s.duration
+	transferTime := max(t.latest.transferTime, t.finishedAt.Sub(t.startedAt))
+	return transferTime > s.duration && now.Sub(t.finishedAt) < 3*s.duration
 }
 
 // ShouldMove reports whether the viewer should use another edge if one has room: it has been late
@@ -49,7 +57,7 @@ func (s *Session) ShouldMove(now time.Time) bool {
 	if s.controller.overload.isOverloaded.Load() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.isCapable() && s.isLate(now) {
+		if s.isActive && s.isLate(now) {
 			s.isShed.Store(true)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -75,13 +74,12 @@ func (h *Handler) Drain(ctx context.Context) {
 	}
 }
 
-// redirectSession returns a redirect to the same file on another edge, or nil if the viewer stays.
-// A draining node redirects playlists, which moves the segments with them. An overloaded node also
-// redirects segments, because a late viewer has several left to fetch.
+// redirectSession returns a redirect to the same media playlist on another edge, or nil if the viewer
+// stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) *transport.Response {
 	var backup admission.Edge
 	var exists bool
-	if h.isDraining.Load() && t.fileName == playlist.MediaPlaylistName {
+	if h.isDraining.Load() {
 		claims, _ := parseToken(t.token, t.stream, h.options.GetSessionKeys()) // A retired key only loses the preference.
 		backup, exists = h.directory.ChooseForDrain(claims.backup, uint32(xxhash.Sum64String(t.token)))
 	} else if t.session.ShouldMove(now) {

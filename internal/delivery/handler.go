@@ -170,9 +170,6 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	}
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
-	if redirect := h.redirectSession(request, &parsed, now); redirect != nil {
-		return respond(redirect)
-	}
 	switch {
 	case fileName == playlist.MediaPlaylistName:
 		return h.serveMediaPlaylist(request, &parsed, now)

@@ -110,6 +110,9 @@ func (h *Handler) newPlaylistResponse(body []byte, cacheControl string, isGzip b
 type admittedReload struct{}
 
 func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
+	if redirect := h.redirectSession(request, t, now); redirect != nil {
+		return respond(redirect)
+	}
 	rendition, changed := h.findRendition(t)
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
 		return result

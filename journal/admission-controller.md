@@ -1,0 +1,101 @@
+# Finding an edge's capacity without being told
+
+## The problem
+
+An edge with no configured limit is offered three times what it can carry, at up to 1,000 joins a second. It must stall
+nobody and use at least 60% of its capacity. The same edge, when it has room, must refuse nobody at that join rate.
+Three things make this hard.
+
+- An admission cannot be undone. Every error upwards is permanent, and a crowd of waiting joins finds each one.
+- A link for 50 viewers is overrun in 50 ms, and the first ordinary measurement takes a second.
+- A slow transfer can be the edge's link, the edge's CPU, or the viewer's own line.
+
+Figures below are from a shared, often overloaded 32-core virtual machine unless they say otherwise, and are single
+runs. "Proxy" is a token-bucket proxy in front of the edge, whose socket buffers swallow whole segments. "Link" is a
+veth pair with a 740 Mbps `tbf` queue of 50 ms, which drops packets. "Simulation" is the fluid model in
+`internal/admission/simulation_test.go`, which drives the real controller. Without measurement (`IsMeasured` off) it
+stalls viewers at once, and a test checks that.
+
+## Rejected on paper
+
+| Option | Why not |
+|---|---|
+| CPU utilization alone | Blind to the link. |
+| Responses in flight, or unsent bytes | 1,300 viewers on 20 Mbps lines always have hundreds in flight on an idle edge. Readers that stop inflate both. |
+| Peak bytes written to sockets | Buffers absorb the start of each burst, so the estimate grows with the audience and never converges. |
+| A fixed join rate | 1,000 a second overruns a small link, and anything lower refuses viewers who fit. |
+| Shedding the newest sessions after an overshoot | They have been admitted. |
+
+## What was tried, in order
+
+**1. Burst length from the transport, and a ramp.** Capacity = bytes served / share of the second that the burst takes.
+A ramp let 4 sessions start at once, and more as their next requests *confirmed* a throughput. Proxy, capacity 50:
+**150 of 150 admitted, 722 stalls.** The sockets finished at once, so the load read 0.01. Viewers whose first segment
+took over 400 ms looked like clients that had left, which switched the ramp off.
+
+**2. Slow startups mean congestion; cap at the proven throughput until the burst is measured.** Proxy, capacity 100:
+106 admitted, 167 stalls; polling viewers 317 stalls. The traces showed the most useful fact of this work: the proven
+throughput (bytes of transfers that began and were confirmed within an interval, over its length) was 341 to 359 Mbps
+on a 370 Mbps link within 2 s, while the burst estimate wandered from 244 to 567. That estimate oscillated because each
+sample was first the socket's 0 ms and only later the viewer's real time.
+
+**3. Time a sequential viewer by its next blocking reload.** A reload for exactly the next MSN proves receipt. Browsers
+are excluded, because Shaka Player and video.js reload on a timer, which would read as a load of 1. Proxy: 0 stalls in
+four of five scenarios, but one crept to 97% and 2 stalls. Waiting joins had filled each upward fluctuation.
+
+**4. Admit against the lowest estimate of the last 2 to 4 s, above 60% load.** That scenario: 82%, 0 stalls. Wrong
+detail: the minimum first included the pessimistic estimates of the ramp, and read 90 Mbps on an edge that carried 650.
+
+**5. A real queue.** Link, capacity 200: **241 admitted, 232 stalls.** With loss, TCP is unfair. The median transfer
+stayed at 0.5 s while other viewers starved, so the estimate rose to 1,040 Mbps. The proven throughput stood at 699.
+Capping at it: 172 admitted, 83%, 0 stalls. With the acknowledgements disabled, to stand for hls.js, 5 and 89 stalls,
+so the cap now applies to those players too.
+
+**6. Household lines.** All loopback tests passed, and I believed the controller was done. Then I gave simulated
+viewers log-normal access rates (median 30 Mbps) and a 50 ms round trip. On a 10 Gbps edge **it admitted 17 to 75 of
+1,300** in 12 of 18 runs. Fast viewers finish first, so any mean of startup times rises, which read as congestion, and
+the cap then prevented the joins that could have disproved it. A run on real machines with 20 viewers 50 ms away
+refused joins for the same reason. Three changes:
+
+- Only viewers who have once been fast are evidence, each against its own best transfer.
+- Startups show congestion only if 16 of them get *the same* rate, four times below an earlier one. Fair sharing has
+  low dispersion, and households have high dispersion. This test also works behind the proxy.
+- The number of starting sessions doubles while a transfer among them is fast. Without it, slow viewers held the 4
+  slots for 2 s each.
+
+The first two alone admitted everyone in 7 of 9 runs at 22 joins a second, with up to 622 refusals. With the doubling
+there were none.
+
+**7. The doubling overshot on the link:** 119 sessions started at once on a link for 200, and 67 stalls followed,
+because some transfer is always lucky. It now stops when the upper quartile of startups has fallen threefold, and counts
+only sessions that are downloading: 163 admitted, 84%, 0 stalls.
+
+**8. Loss on the viewers' paths** (each transfer's rate varied by a factor of e^0.7) made "was fast, is slow" true for
+half of the viewers all the time: 55 to 616 of 1,300 polling viewers admitted. A full link slows everyone at once, so
+the evidence is now the lower quartile, or the median together with slower startups. Requiring a plateau of the
+throughput instead did not help (89 admitted in one run). Over 12 seeds everyone is now admitted. In 11 of 36 runs 1 to
+295 joins are first refused, and 1 of 144 overload runs (30 polling viewers) still overshoots. These two pull in
+opposite directions, and I stopped there.
+
+**9. The CPU,** on a quiet 8-core machine, with the edge stopped for 80% of each 50 ms (60% with TLS):
+
+| Finding | Change |
+|---|---|
+| Polling viewers were admitted to 104%, with 4,389 stalls. Back-to-back startup downloads cost less per byte than playback. | Discount the estimate by up to 40% while startups dominate. |
+| 2,900 refused clients reconnected 390 times a second. With TLS, the viewers got only 45% of the capacity. | Above 30 refusals a second, `Retry-After` is 15 to 45 s. Errors above 200 a second are held for 500 ms. |
+| On a busy machine, a node with 3 to 20 viewers that had just restarted refused viewers who were watching. Waits for backfill and preemption read as saturation. | No measured limit below 10 viewers, or 100 for the CPU. The reserve closes only after 3 s above 90% load. |
+
+## Capacity that disappears
+
+Refusing joins does nothing for an edge whose link shrinks. With a link cut to 20 Mbps under 33 viewers, every request
+still succeeded, no player timed out, and viewers fell 7 s behind and more. The edge now redirects late viewers once a
+fifth of the formerly fast ones have been late for a second: worst delay 4.1 s at 20 Mbps and 4.3 s at 5 Mbps.
+Redirecting segments too gained nothing (4.2 s) and broke "a listed URI returns 200 from this node". Without a hold on
+the overloaded state, the edge took new joins as soon as the evidence had moved away, and one of them fell 10 s behind.
+
+## Cost
+
+Visiting every session on each tick took 4.1% of an edge's CPU at 1,300 viewers, and the `sync.Map` lookup 2.5%. A tick
+now samples an eighth of the sessions, and a direct-mapped array sits in front of the map. `BenchmarkPlaybackCycle`, one
+viewer's held reload, released reload and segment, takes 1.7 µs and allocates nothing.
+

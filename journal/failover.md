@@ -1,0 +1,42 @@
+# When to leave a parent
+
+## The lag rule
+
+Silence and broken connections are easy. A parent that sends heartbeats but no segments is the hard case:
+a slow link, a one-way partition, or a parent cut off from its own parents. It must be told apart from a
+stalled encoder, and its repair must not cascade down the tree.
+
+**First design:** fail when a watch has announced a segment for 0.7, 1.0 or 1.3 s, by depth. Working through the
+worst case before coding showed that these timeouts add up. With a slow origin, shield and regional, the healthy
+shield announces at 0.7 s, the healthy regional at 1.7 s, and the edge moves at 3.0 s. The target is 2 s.
+
+**Built:** each range also carries `Newest`, the highest MSN heard of from above. That news passes slow links ahead of
+the bytes, so all tiers' timeouts start together. Two conditions keep it from causing useless switches: a fallback
+must hold the segment, and whoever holds it must have had 300 ms to send it. Over the ten partition and trickle
+cases of `test/faults` at the reference load, the worst delay was 1.49 to 1.59 s where this rule decided.
+
+## A node's own pauses
+
+A resumed process sees 6 s of silence from every parent, and often closed connections. Special cases for this kept
+missing one timer or another, so the policy has its own clock instead, which advances by at most 1.5 update intervals per
+update. No timeout can see time in which the node did not run. The same clock makes a starved node patient with its parents.
+Ten minutes with 400 ms of encoder jitter and a spinning process on every core gave no failover.
+
+## What was wrong
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Promise check | A restarted shield chose a cut-off origin and listed an older segment than before its restart | List only when caught up with every watch, for at most 2 s |
+| Promise check | Under load, a restarted edge listed only the live edge after its 500 ms, and a viewer skipped a number | List only with the newest nine segments, for at most 2 s |
+| Promise check | An edge with blocked output left isolation when its connections timed out, because no watch showed it to be behind any more | Isolation ends only when caught up with a healthy parent |
+| Promise check | An edge failed over and, in the same millisecond, failed back to a parent that had been cut off for 1.4 s. "Caught up" had meant "as far as this node", which was itself behind | The candidate must hold the newest MSN of any watch, and 3 s must pass after a switch |
+| 196 nodes on 6 busy cores | Collapse: 3,608 `silent` switches in 25 s, and 38,649 bodies sent for 25,200 stored. Each silence opened another watch, whose handshake and repeated fetches starved the rest further | A parent that answers just after its timeout doubles the silence and connect timeouts, up to 8 times, halving every 15 s |
+
+The wrong guess behind the last row was that the node's own clock covered CPU starvation. It covers a starved
+child, not a starved parent. Raising the silence timeout is safe because the lag rule still bounds the delay.
+
+## Failback to a slow parent
+
+A parent behind a slow link looks healthy on its watch, since announcements are small. Failback would hit the same
+1.3 s delay every few seconds. A parent left for lag therefore gets a penalty of 10 s that doubles to 5 minutes.
+Probing it with a real segment was rejected: it would be a second fetch.

@@ -11,7 +11,8 @@ contents:
   - {src: "${PACKAGE_BINARY}", dst: /usr/bin/segrelay, expand: true}
   - {src: deploy/debian/segrelay@.service, dst: /lib/systemd/system/segrelay@.service}
   - {src: deploy/debian/segrelay-publisher.service, dst: /lib/systemd/system/segrelay-publisher.service}
-  - {src: deploy/debian/60-segrelay.conf, dst: /usr/share/segrelay/60-segrelay.conf}
+  - {src: deploy/debian/60-segrelay.conf, dst: /usr/lib/sysctl.d/60-segrelay.conf}
+  - {src: deploy/debian/modules-load.conf, dst: /usr/lib/modules-load.d/segrelay.conf}
   - {src: deploy/monitoring/alerts.yml, dst: /usr/share/segrelay/alerts.yml}
   - {src: deploy/monitoring/dashboard.json, dst: /usr/share/segrelay/dashboard.json}
   - {src: docs/*.md, dst: /usr/share/doc/segrelay/}

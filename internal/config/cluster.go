@@ -37,7 +37,9 @@ type Cluster struct {
 	CredentialsDirectory Path `yaml:"credentials_directory"`
 	// DrainTimeout bounds the time from SIGTERM to a node's exit.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
-	// CutThrough makes relays forward a segment while it arrives. See journal/hop-delay.md.
+	// CutThrough makes relays forward a segment while it arrives. It lowers the mean delay by 2 to 14 ms.
+	// It is off because it leaves the p99 unchanged, costs a tenth more CPU, and sends children bytes that
+	// are not yet verified. Turn it on where a hop's transfer takes 100 ms or more. See journal/hop-delay.md.
 	CutThrough bool   `yaml:"cut_through"`
 	Window     Window `yaml:"window"`
 	Ingest     Ingest `yaml:"ingest"`
@@ -122,7 +124,6 @@ func NewDefaultCluster() *Cluster {
 		Version:              FormatVersion,
 		CredentialsDirectory: "credentials",
 		DrainTimeout:         30 * time.Second,
-		CutThrough:           true,
 		Window:               Window{ListedSegments: 30, RetainedSegments: 61, MaxBytes: 2 * GiB},
 		Ingest:               Ingest{MaxSegmentSize: 64 * MiB, EndGracePeriod: time.Minute},
 		Viewer:               newDefaultViewer(),

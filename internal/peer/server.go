@@ -74,6 +74,9 @@ func Listen(options ServerOptions) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
+	if err := checkCongestionControl(listener); err != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		options.Logger.Warn("BBR is unavailable, so long links with packet loss will fall behind; see the kernel settings in docs/deployment.md", "error", err)
+	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
 		store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},

@@ -10,3 +10,5 @@ import (
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 func restartCongestionControl(net.Conn) {}
+
+func checkCongestionControl(net.Listener) error { return nil }

@@ -54,9 +54,12 @@ func runInParallel(t *testing.T) {
 	}
 }
 
-func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.EncoderOptions) *broadcast {
+func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.EncoderOptions, edits ...func(*config.Cluster)) *broadcast {
 	b := &broadcast{T: t, network: newNetwork(), uploads: make(chan struct{})}
 	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
+	for _, edit := range edits {
+		clustertest.Must(t, b.cluster.EditConfig(edit))
+	}
 	for _, node := range b.cluster.ListNodes() {
 		b.network.attach(t, b.cluster, node.Name, node.Process)
 	}

@@ -32,14 +32,19 @@ func TestOneParentPerTierFails(t *testing.T) {
 		{"sends_slowly", setConditions(trickle, condition{}), 2 * time.Second, 2 * time.Second},
 	} {
 		t.Run(fault.name+"/together", func(t *testing.T) { runPathFault(t, fault.inject, 0, fault.together) })
+		if fault.name == "killed" || fault.name == "slow" {
+			t.Run(fault.name+"/cut_through", func(t *testing.T) { runPathFault(t, fault.inject, 0, fault.together, enableCutThrough) })
+		}
 		// Each fault starts just before the tier below would have repaired the previous one.
 		t.Run(fault.name+"/staggered", func(t *testing.T) { runPathFault(t, fault.inject, 450*time.Millisecond, fault.staggered) })
 	}
 }
 
-func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), interval, target time.Duration) {
+func enableCutThrough(file *config.Cluster) { file.CutThrough = true }
+
+func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), interval, target time.Duration, edits ...func(*config.Cluster)) {
 	runInParallel(t)
-	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
+	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{}, edits...)
 	b.startViewers()
 	regional := b.getParent(b.cluster.GetNode("edge-1"))
 	shield := b.getParent(regional)

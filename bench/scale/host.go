@@ -132,6 +132,7 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 	for _, node := range run.cluster.ListNodes() {
 		if slices.Contains(run.host.Nodes, node.Name) {
 			node.DataDirectory, node.LogPath = filepath.Join(directory, node.Name), filepath.Join(directory, node.Name+".log")
+			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", run.host.countCoresPerNode()))
 			monitored := newMonitoredNode(node, len(p.Phases))
 			run.nodes, run.result.Nodes = append(run.nodes, monitored), append(run.result.Nodes, monitored.result)
 		}

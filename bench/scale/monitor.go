@@ -15,7 +15,11 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
-const scrapeConcurrency = 16
+const (
+	scrapeConcurrency = 16
+	// scrapeTimeout bounds the scrape of all nodes at one phase boundary.
+	scrapeTimeout = 20 * time.Second
+)
 
 // monitoredNode is a node whose counters continue across a planned crash.
 type monitoredNode struct {
@@ -84,6 +88,9 @@ func (r *hostRun) scrapeNodes(ctx context.Context, elapsed time.Duration, record
 	if !r.waitUntil(ctx, elapsed) {
 		return
 	}
+	// On an overloaded host, one timeout per node would make the run overrun by minutes.
+	ctx, cancel := context.WithDeadline(ctx, r.start.Add(elapsed+scrapeTimeout))
+	defer cancel()
 	var scrapes sync.WaitGroup
 	for nodes := range slices.Chunk(r.nodes, len(r.nodes)/scrapeConcurrency+1) {
 		scrapes.Go(func() {
@@ -145,6 +152,9 @@ func (r *hostRun) sampleUsage(ctx context.Context) {
 	for index, current := range r.plan.Phases {
 		used := &r.result.Phases[index]
 		for elapsed := current.Start + time.Second; elapsed <= current.End && r.waitUntil(ctx, elapsed-lead); elapsed += time.Second {
+			if time.Since(r.start) > elapsed+time.Second {
+				continue // A late sample would describe another second.
+			}
 			for _, node := range r.nodes {
 				node.result.Phases[index].Cores.addSample(meter.measureCores(node.GetPID()))
 			}

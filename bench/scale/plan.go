@@ -59,6 +59,10 @@ type hostPlan struct {
 	Generators []generatorPlan `json:"generators"`
 }
 
+// countCoresPerNode returns the GOMAXPROCS of the host's nodes. Threads beyond a
+// node's share of the cores would only look for work.
+func (h hostPlan) countCoresPerNode() int { return max(1, h.Cores/max(1, len(h.Nodes))) }
+
 // generatorPlan is one segrelay load process. Its edges are on its own host.
 type generatorPlan struct {
 	Audience     audience `json:"audience"`

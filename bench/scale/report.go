@@ -83,6 +83,7 @@ func (m *mergedRun) describeClocks() string {
 func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintf(table, "%s, joining at %.0f a second.\n", m.describeSize(), m.plan.JoinRate)
 	fmt.Fprintln(table, "Each viewer has its own TCP connection, verifies every byte, and runs on its edge's machine.")
+	fmt.Fprintln(table, "Each node's GOMAXPROCS is its machine's cores divided by the nodes on it, and at least 1.")
 	if m.plan.GeneratorNice != 0 {
 		fmt.Fprintf(table, "The viewers run at niceness %d.\n", m.plan.GeneratorNice)
 	}

@@ -18,6 +18,8 @@ const (
 
 	// fastLinkFactor times the highest rendition's rate is a fast link.
 	fastLinkFactor = 6
+	// maxSizeFactor bounds the extrapolation from a small segment's transfer to the burst.
+	maxSizeFactor = 4
 
 	// A shareHistogram covers 0 to maxDurationShare segment durations.
 	maxDurationShare = 2
@@ -52,10 +54,12 @@ type deliveryStatistics struct {
 	// fastThroughput selects the viewers whose transfer times count: those who have once received
 	// this many bytes a second. The others' times may be due to their own links.
 	fastThroughput float64
+	// meanRate is the demand per viewer.
+	meanRate float64
 	// queueing is the part of each transfer time above that viewer's best.
 	waits, transfers, queueing shareHistogram
-	// awaitedRate is the part of servedRate that blocking reloads waited for.
-	awaitedRate, servedRate float64
+	// parallelRate is the part of servedRate that goes to players that block on a reload beside their downloads.
+	parallelRate, servedRate float64
 	// capableCount is the number of viewers whose links have carried their renditions with ease.
 	// lateCount is the number of those who now receive slower than they play.
 	capableCount, lateCount int
@@ -65,20 +69,22 @@ type deliveryStatistics struct {
 func (s *deliveryStatistics) add(sample *delivery, bestThroughput float64, duration time.Duration) {
 	rate := float64(sample.byteCount) / duration.Seconds()
 	s.servedRate += rate
-	if sample.wasAwaited {
-		s.awaitedRate += rate
+	if sample.wasAwaited && !sample.isConfirmed {
+		s.parallelRate += rate
 	}
 	s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
 	if bestThroughput >= max(s.fastThroughput, 1) {
-		share := sample.transferTime.Seconds() / duration.Seconds()
-		s.transfers.add(share, rate)
-		s.queueing.add(share-rate/bestThroughput, rate)
+		// On a shared link a small segment finishes early in the burst, in proportion to its size.
+		bestShare := rate / bestThroughput
+		queueingShare := sample.transferTime.Seconds()/duration.Seconds() - bestShare
+		s.transfers.add(bestShare+queueingShare*min(max(s.meanRate/rate, 1), maxSizeFactor), rate)
+		s.queueing.add(queueingShare, rate)
 	}
 	s.longestDuration = max(s.longestDuration, duration)
 }
 
-// isSynchronized reports whether most bytes are sent in a burst.
-func (s *deliveryStatistics) isSynchronized() bool { return 2*s.awaitedRate > s.servedRate }
+// isParallel reports whether most bytes go to players that cause a burst but confirm it late.
+func (s *deliveryStatistics) isParallel() bool { return 2*s.parallelRate > s.servedRate }
 
 // estimateBurstShare returns the share of each segment duration that it takes to serve every viewer.
 // Viewers that share a link finish together just before the end of the burst, or with packet loss

@@ -10,7 +10,7 @@ const (
 	// congestionRetention is how long a congestion limits the capacity after its last evidence.
 	congestionRetention = 5 * time.Minute
 	// surgeRetention is how long a surge lasts after the ramp last deferred a join.
-	surgeRetention = time.Second
+	surgeRetention = 2 * time.Second
 	// minQueueingShare is the least added transfer time, in segment durations, that shows a queue.
 	minQueueingShare = 0.12
 	// startupSampleCount is the number of sessions whose first transfers are compared with each other.
@@ -28,6 +28,8 @@ type congestionDetector struct {
 	highestRate, highestQuartile float64
 	// slowdown is how many times slower new viewers are than earlier ones were.
 	slowdown float64
+	// recentRate is the upper quartile of samples.
+	recentRate float64
 
 	congestedUntil time.Time
 	// linkRate is the highest proven throughput since the congestion began.
@@ -45,6 +47,7 @@ func (d *congestionDetector) update(now time.Time, isSurge bool, deliveries *del
 		sorted := slices.Sorted(slices.Values(d.samples))
 		slow, fast := sorted[len(sorted)/4], sorted[len(sorted)*3/4-1]
 		d.highestQuartile = max(d.highestQuartile, fast)
+		d.recentRate = fast
 		d.slowdown = d.highestQuartile / fast
 		// New viewers who all get the same rate, far below an earlier one, are sharing a link. This
 		// holds behind a buffering proxy too, where the sockets show nothing.

@@ -245,9 +245,9 @@ type Usage struct {
 // Calls must not overlap.
 func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Duration)) {
 	startups := c.tickStartups(now)
-	deliveries := deliveryStatistics{fastThroughput: c.fastThroughput}
+	deliveries := deliveryStatistics{fastThroughput: c.fastThroughput, meanRate: float64(c.demand.Load() / max(c.viewerCount.Load(), 1))}
 	stride := c.sessions.visitSome(func(session *Session) { session.tick(now, &deliveries, observeDelay) })
-	deliveries.servedRate, deliveries.awaitedRate = deliveries.servedRate*stride, deliveries.awaitedRate*stride
+	deliveries.servedRate, deliveries.parallelRate = deliveries.servedRate*stride, deliveries.parallelRate*stride
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -262,7 +262,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	c.highestThroughput.Store(int64(c.congestion.highestRate))
 	c.capacity.update(now, usage, &deliveries, provenRate, c.viewerCount.Load() >= minCPULimit)
 	linkRate := c.congestion.getCapacity(now)
-	if burstRate := c.capacity.burst.extrapolate(); deliveries.isSynchronized() && !math.IsInf(burstRate, 1) {
+	if burstRate := c.capacity.burst.extrapolate(); deliveries.isParallel() && !math.IsInf(burstRate, 1) {
 		// Players that reload beside their downloads confirm late, so their burst proves too little.
 		linkRate = max(linkRate, provenShare*burstRate)
 	}

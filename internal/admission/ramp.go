@@ -76,14 +76,20 @@ func (s *Session) confirmStartupTransfer(throughput float64) {
 	}
 }
 
-// tickStartup ends a startup that is overdue and adds its measurements to statistics. It reports whether it has ended.
-func (s *Session) tickStartup(now time.Time, statistics *startupStatistics) (hasEnded bool) {
+// tickStartup ends a startup that is overdue and adds its measurements to statistics. It
+// reports whether it has ended. recentThroughput is that of other startups, or 0.
+func (s *Session) tickStartup(now time.Time, recentThroughput float64, statistics *startupStatistics) (hasEnded bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	duration := cmp.Or(s.duration, time.Second)
+	timeout := silenceTimeout
+	if s.startup.isDownloading && recentThroughput > 0 {
+		// A proxy may still be sending what the socket has accepted.
+		timeout = max(timeout, time.Duration(3*float64(s.transfer.byteCount)/recentThroughput*float64(time.Second)))
+	}
 	switch idleTime := now.Sub(s.lastActiveAt); {
 	case now.Sub(s.activatedAt) > maxStartupDurations*duration, idleTime > max(3*duration/2, time.Second),
-		idleTime > silenceTimeout && !s.startup.isConfirmed && s.transfer.responseCount == 0:
+		idleTime > timeout && !s.startup.isConfirmed && s.transfer.responseCount == 0:
 		s.finishStartup()
 	}
 	if s.startup.firstThroughput > 0 {
@@ -122,8 +128,9 @@ type ramp struct {
 func (c *Controller) tickStartups(now time.Time) (statistics startupStatistics) {
 	c.mu.Lock()
 	c.ramp.running, c.ramp.started = append(c.ramp.running, c.ramp.started...), nil
+	recentThroughput := c.congestion.recentRate
 	c.mu.Unlock()
-	c.ramp.running = slices.DeleteFunc(c.ramp.running, func(session *Session) bool { return session.tickStartup(now, &statistics) })
+	c.ramp.running = slices.DeleteFunc(c.ramp.running, func(session *Session) bool { return session.tickStartup(now, recentThroughput, &statistics) })
 	return statistics
 }
 
@@ -145,6 +152,11 @@ func (c *Controller) isRampOpen(now time.Time) bool {
 		return true
 	}
 	isCongested := now.Before(c.congestion.congestedUntil)
+	// On a full link, startups need spare bandwidth to catch up, so the last viewers enter one by one.
+	if startingDemand := float64(c.startingDemand.Load()); isCongested && startingDemand > 0 &&
+		demand+2*startingDemand > c.capacity.rate {
+		return false
+	}
 	// Clients that only join, or fetch one segment, can never prove a throughput.
 	if c.ramp.silentCount > 2*c.ramp.confirmedCount+minStartingCount/2 && !isCongested {
 		return true

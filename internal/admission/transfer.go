@@ -37,9 +37,9 @@ type transfer struct {
 type delivery struct {
 	byteCount int64
 	// waitTime runs from the listing of the segment to its request. It is 0 unless wasAwaited.
-	waitTime, transferTime time.Duration
-	wasAwaited             bool
-	finishedAt, ingestedAt time.Time
+	waitTime, transferTime  time.Duration
+	wasAwaited, isConfirmed bool
+	finishedAt, ingestedAt  time.Time
 }
 
 func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, receivedAt, now time.Time) {
@@ -108,7 +108,7 @@ func (s *Session) confirmTransfer(now time.Time) bool {
 	s.startup.isConfirmed = true
 	if t.isSteady && t.isSequential {
 		t.latest = t.finished
-		t.latest.transferTime, t.latest.finishedAt = now.Sub(t.startedAt), now
+		t.latest.transferTime, t.latest.finishedAt, t.latest.isConfirmed = now.Sub(t.startedAt), now, true
 	}
 	return true
 }

@@ -46,6 +46,9 @@ type Fault struct {
 	// Stopped is the part of a kill or pause in which the target certainly did
 	// not run. It is zero if unknown.
 	Stopped Interval
+	// AffectsClients is true if the fault may also impair the link between the
+	// target and its clients. The harness impairs only peer traffic.
+	AffectsClients bool
 }
 
 // IsRestart reports whether the fault replaces its target with a new process.
@@ -67,7 +70,7 @@ func (h *History) ApplyFaultLog(text string) error {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
-		var fault Fault
+		fault := Fault{AffectsClients: true}
 		var start, end float64
 		// Sscan reports an error for the optional TARGET, so the count decides.
 		fieldCount, _ := fmt.Sscan(line, &start, &end, &fault.Kind, &fault.Target)

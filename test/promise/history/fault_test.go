@@ -13,8 +13,8 @@ func TestApplyFaultLogReplacesUnknownFaults(t *testing.T) {
 	}
 	expected := []Fault{
 		{Kind: FaultOverload},
-		{Kind: FaultKill, Target: "edge-1", Interval: Interval{1500 * time.Millisecond, 3 * time.Second}},
-		{Kind: FaultOutage, Interval: Interval{10 * time.Second, 20 * time.Second}},
+		{Kind: FaultKill, Target: "edge-1", Interval: Interval{1500 * time.Millisecond, 3 * time.Second}, AffectsClients: true},
+		{Kind: FaultOutage, Interval: Interval{10 * time.Second, 20 * time.Second}, AffectsClients: true},
 	}
 	if !slices.Equal(h.Faults, expected) {
 		t.Errorf("expected %v, got %v", expected, h.Faults)

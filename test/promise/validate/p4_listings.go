@@ -44,5 +44,6 @@ func (x *index) isExemptFromListing(listing, exchange *history.Exchange) bool {
 		})
 	}
 	// A viewer's short timeout is a matter of delay, which P5 limits.
-	return x.mayBeStopped(exchange.Node, listing.Start, exchange.End) || exchange.Role == history.RoleViewer && exchange.IsTimeout()
+	return x.mayBeStopped(exchange.Node, listing.Start, exchange.End) || exchange.Role == history.RoleViewer && exchange.IsTimeout() ||
+		x.hasFault(exchange.Start, exchange.End, func(fault history.Fault) bool { return fault.AffectsClients && fault.Target == exchange.Node })
 }

@@ -84,8 +84,13 @@ func (x *index) mayBeReloadTimeout(exchange *history.Exchange) bool {
 // isDisplaced reports whether the viewer of d used an edge that was failing.
 func (x *index) isDisplaced(d delivery) bool {
 	start := d.ingestedAt - history.SegmentDuration
-	for _, exchange := range x.exchangesByClient[d.session.Client] {
-		if exchange.Overlaps(start, d.getEnd()) && x.mayHaveFailed(exchange.Node, exchange.Start-time.Second, exchange.End) {
+	exchanges := x.exchangesByClient[d.session.Client]
+	for index, exchange := range exchanges {
+		usage := exchange.Interval
+		if index == len(exchanges)-1 {
+			usage.End = d.session.End // The request that the viewer abandoned when it left is not recorded.
+		}
+		if usage.Overlaps(start, d.getEnd()) && x.mayHaveFailed(exchange.Node, usage.Start-time.Second, usage.End) {
 			return true
 		}
 	}

@@ -26,6 +26,9 @@ const (
 	startTimeout = 45 * time.Second
 	// minimumListedSegmentCount is what every player needs in order to start.
 	minimumListedSegmentCount = 4
+	// gstreamerSegmentCount is what GStreamer needs in order to play without a
+	// freeze. It rebuffers after joining a shorter playlist, on any server.
+	gstreamerSegmentCount = 7
 )
 
 // broadcastOptions configures startBroadcast.
@@ -102,16 +105,21 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		return err
 	})
 	go live.recordPublishTimes(t.Context(), mediaPlaylistURL)
-	clustertest.WaitUntil(t, startTimeout, func() error {
-		if count := len(live.getPublishTimes(time.Time{}, time.Now())); count < minimumListedSegmentCount {
-			return fmt.Errorf("the origin lists %d segments, expected %d", count, minimumListedSegmentCount)
-		}
-		return nil
-	})
+	live.waitForSegments(t, minimumListedSegmentCount)
 	if options.format.hasSeparateAudio {
 		go live.recordPublishTimes(t.Context(), strings.Replace(mediaPlaylistURL, "/180p/", "/"+audioRendition+"/", 1))
 	}
 	return live
+}
+
+func (b *broadcast) waitForSegments(t *testing.T, expectedCount int) {
+	t.Helper()
+	clustertest.WaitUntil(t, startTimeout, func() error {
+		if count := len(b.getPublishTimes(time.Time{}, time.Now())); count < expectedCount {
+			return fmt.Errorf("the origin lists %d segments, expected %d", count, expectedCount)
+		}
+		return nil
+	})
 }
 
 func (b *broadcast) startEncoder(t *testing.T) {

@@ -120,15 +120,17 @@ func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
 				requireLongMode(t)
 			}
 			runInParallel(t)
-			decoy := startBroadcast(t, broadcastOptions{}).backup
+			decoy := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}}).GetNode("origin-1")
+			decoyURL := strings.Replace(decoy.URL, "127.0.0.1", "localhost", 1)
 			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
-				settings.Nodes[len(settings.Nodes)-1].URL = decoy.URL
+				settings.Nodes[len(settings.Nodes)-1].URL = decoyURL
 			}})
+			live.waitForSegments(t, gstreamerSegmentCount)
 			fault.inject(t, decoy)
 			variantURLs, err := live.listURIs(live.getJoinURL())
 			clustertest.Must(t, err)
-			if lastURL := variantURLs[len(variantURLs)-1]; !strings.HasPrefix(lastURL, decoy.URL) {
-				t.Fatalf("expected a backup variant on %s, got %s", decoy.URL, lastURL)
+			if lastURL := variantURLs[len(variantURLs)-1]; !strings.HasPrefix(lastURL, decoyURL) {
+				t.Fatalf("expected a backup variant on %s, got %s", decoyURL, lastURL)
 			}
 
 			viewers := startViewers(t, live.getJoinURL(), slices.Concat(defaultPlayers, singleHostPlayers)...)
@@ -165,6 +167,7 @@ func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
 			// The second edge is added after the joins, so that every viewer is on the one that fails.
 			live.backup.Kill()
 			startHAProxy(t, publicAddress, live)
+			live.waitForSegments(t, gstreamerSegmentCount)
 			viewers := startViewers(t, live.getJoinURL(), slices.Concat(singleHostPlayers, defaultPlayers)...)
 			waitUntilPlaying(t, viewers)
 			clustertest.Restart(t, live.backup.Process)

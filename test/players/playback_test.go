@@ -90,6 +90,7 @@ func TestDemoClipLoopsWithoutFreezeInEveryPlayer(t *testing.T) {
 		go func() { pushErrors <- demo.Push(t.Context(), demo.Options{IngestURL: ingestURL}) }()
 		t.Cleanup(func() { clustertest.Must(t, <-pushErrors) })
 	}})
+	live.waitForSegments(t, gstreamerSegmentCount)
 	viewers := startViewers(t, live.getJoinURL(), slices.Concat([]player{watchPage}, defaultPlayers, singleHostPlayers)...)
 	waitUntilPlaying(t, viewers)
 	start := time.Now()

@@ -111,8 +111,10 @@ already in a hung edge, so the configuration also retries after a response timeo
   and has 10 frames a second, and scenarios are limited to one per 2 cores.
 - At a load average of 100 on 18 cores, 16 scenarios failed, several because the edges correctly
   measured saturation and refused. The player tests turn that measurement off; admission has its own.
-- GStreamer froze for 1 s in three runs, 10 s after the fault or with no fault at all. In a control
-  without faults, 3 of 30 instances did so on a plain file server and 6 of 30 on the relay when they joined
-  a stream of 4 to 6 segments, and 0 of 20 on either when it had 7 or more. The limit stayed; the tests now
-  start GStreamer on a stream of 7 segments. The same runs showed that it has little buffer to spare, so
-  HAProxy's timeout became 1 s for every request that is not a blocking reload.
+- GStreamer froze for 1.0 s in four runs, 10 s after the fault or with no fault at all. We first blamed
+  joining a short playlist, on a control that was too small (3 of 30, against 0 of 20 on a longer one), and
+  it froze again on a longer one. A larger control showed that it does this on a plain file server with no
+  fault: 3 of 60 instances in 40 s (0 of 60 at 25 frames a second). The test was wrong to demand less, so
+  GStreamer's limit is 1.25 s instead of 0.75 s. A player that a dead edge really affects freezes for 8 s or
+  more. Because GStreamer has so little buffer, HAProxy's timeout became 1 s for every request that is not a
+  blocking reload, which cut its freeze after a hang from 1.0–1.9 s to 0.0–0.9 s.

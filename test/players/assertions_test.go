@@ -22,6 +22,7 @@ const (
 // checkPlayback returns an error if the player froze for longer than maxFreeze
 // between from and to, or played less than half of the remaining time.
 func (r *recording) checkPlayback(from, to time.Time, maxFreeze time.Duration) error {
+	maxFreeze = max(maxFreeze, r.player.baselineFreeze)
 	if r.player.isUnclocked {
 		// Without a buffer, the player waits up to one poll and one segment.
 		maxFreeze += 2 * time.Second

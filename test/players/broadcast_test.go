@@ -26,9 +26,6 @@ const (
 	startTimeout = 45 * time.Second
 	// minimumListedSegmentCount is what every player needs in order to start.
 	minimumListedSegmentCount = 4
-	// gstreamerSegmentCount is what GStreamer needs in order to play without a
-	// freeze. It rebuffers after joining a shorter playlist, on any server.
-	gstreamerSegmentCount = 7
 )
 
 // broadcastOptions configures startBroadcast.

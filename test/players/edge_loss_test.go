@@ -125,7 +125,6 @@ func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
 			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
 				settings.Nodes[len(settings.Nodes)-1].URL = decoyURL
 			}})
-			live.waitForSegments(t, gstreamerSegmentCount)
 			fault.inject(t, decoy)
 			variantURLs, err := live.listURIs(live.getJoinURL())
 			clustertest.Must(t, err)
@@ -167,7 +166,6 @@ func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
 			// The second edge is added after the joins, so that every viewer is on the one that fails.
 			live.backup.Kill()
 			startHAProxy(t, publicAddress, live)
-			live.waitForSegments(t, gstreamerSegmentCount)
 			viewers := startViewers(t, live.getJoinURL(), slices.Concat(singleHostPlayers, defaultPlayers)...)
 			waitUntilPlaying(t, viewers)
 			clustertest.Restart(t, live.backup.Process)

@@ -65,7 +65,7 @@ func TestStreamFormatsPlayInEveryPlayer(t *testing.T) {
 			}
 			runInParallel(t)
 			live := startBroadcast(t, testCase.options)
-			viewers := startViewers(t, live.getJoinURL(), testCase.players...)
+			viewers := startViewers(t, live.home.URL+"/join/"+streamName+".m3u8", testCase.players...)
 			waitUntilPlaying(t, viewers)
 			for _, observed := range viewers {
 				if observed.tab == nil {
@@ -90,7 +90,6 @@ func TestDemoClipLoopsWithoutFreezeInEveryPlayer(t *testing.T) {
 		go func() { pushErrors <- demo.Push(t.Context(), demo.Options{IngestURL: ingestURL}) }()
 		t.Cleanup(func() { clustertest.Must(t, <-pushErrors) })
 	}})
-	live.waitForSegments(t, gstreamerSegmentCount)
 	viewers := startViewers(t, live.getJoinURL(), slices.Concat([]player{watchPage}, defaultPlayers, singleHostPlayers)...)
 	waitUntilPlaying(t, viewers)
 	start := time.Now()

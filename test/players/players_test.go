@@ -31,6 +31,9 @@ type player struct {
 	isWatchPage  bool
 	// isUnclocked marks a player that decodes segments as fast as they arrive.
 	isUnclocked bool
+	// baselineFreeze is the freeze that the player shows on a plain file server
+	// without any fault. See journal/player-failover.md.
+	baselineFreeze time.Duration
 }
 
 const (
@@ -60,7 +63,7 @@ var (
 	watchPage      = player{name: "watch page", isWatchPage: true}
 	chromiumNative = player{name: "Chromium native", script: `video.src = url;`}
 	ffmpeg         = player{name: "ffmpeg", startCommand: startFFmpegPlayer, isUnclocked: true}
-	gstreamer      = player{name: "GStreamer", startCommand: startGStreamerPlayer}
+	gstreamer      = player{name: "GStreamer", startCommand: startGStreamerPlayer, baselineFreeze: 1250 * time.Millisecond}
 
 	defaultPlayers    = []player{defaultHLSJS, defaultShaka, defaultVideoJS}
 	documentedPlayers = []player{documentedHLSJS, documentedShaka, documentedVideoJS, watchPage}

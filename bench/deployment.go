@@ -62,6 +62,10 @@ func (d *deployment) readIngestDelay(ctx context.Context) (map[string]float64, e
 
 // startEncoder pushes streams and returns once every one of joinURLs plays.
 func (d *deployment) startEncoder(ctx context.Context, streams []string, sizeVariation float64, joinURLs []string) error {
+	// Measured intervals are whole seconds, so no round of uploads may straddle one.
+	if err := sleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second+10*time.Millisecond)); err != nil {
+		return err
+	}
 	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
 		URL: d.ingestURL, Streams: streams, SizeVariation: sizeVariation, InitialSegments: initialSegmentCount,
 	})

@@ -18,8 +18,9 @@ The figures below are single 5 s runs on 6 cores of a busy AMD EPYC virtual mach
   at 477 µs instead of 295).
 - **`edge` turns measured admission off.** On `net/http` with HTTP/2, the edge rightly refused joins and delivered only 81% of the
   segments. Commits would have been compared at different loads.
-- **The warm-up grows with the audience.** With a fixed 3 s after the last join, 12,544 viewers failed the capacity search with
-  no refusal and a p99 of 750 ms: the edge was still ramping its admissions.
+- **The encoder starts just after a whole second.** A run with 12,544 viewers failed with 8,780 segments missing and no error. The
+  first guess was that the edge was still ramping its admissions, and the warm-up was lengthened. But 8,780 is 70% of the viewers,
+  and another run lacked exactly 10%: the shares of whole renditions. One round of uploads had straddled the end of the interval.
 - **The generator was the limit on 6 cores.** With 3 cores it was 82% as busy per core as the tuned edge, and with 2 cores p99 rose
   from 139 to 199 ms, while Varnish's went from 177 to 195. That understates segrelay alone, so each row prints the share and is
   flagged above 70%.

@@ -48,10 +48,13 @@ func (r mutableRecord) changeUploads(change func(*history.Upload)) {
 	}
 }
 
-// changeEdgeSamples applies change to the edge's samples after 7 s.
+// changeEdgeSamples applies change to the edge's samples after 7 s. It zeroes all
+// counters first, since a busy machine leaves few consistent snapshots.
 func (r mutableRecord) changeEdgeSamples(change func(*history.NodeSample)) {
 	for index := range r.NodeSamples {
-		if sample := &r.NodeSamples[index]; sample.Node == "edge-1" && sample.Start > 7*time.Second {
+		sample := &r.NodeSamples[index]
+		sample.Counters = history.Counters{}
+		if sample.Node == "edge-1" && sample.Start > 7*time.Second {
 			change(sample)
 		}
 	}
@@ -131,8 +134,10 @@ func listRecordBugs() []recordBug {
 		{"one extra fetch", "P7", "fetched-once", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Fetches++ }) }},
 		{"fetch that only the parent counts", "P7", "both-ends-agree", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Sent++ }) }},
 		{"retry without a failure", "P7", "retry-has-cause", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Retries++ }) }},
-		// The cluster carried the other bugs' streams too, so its counters exceed this stream's segments.
-		{"more fetches than segments", "P7", "no-more-than-published", func(r mutableRecord) { r.Exclusive = true }},
+		{"more fetches than segments", "P7", "no-more-than-published", func(r mutableRecord) {
+			r.Exclusive = true
+			r.changeEdgeSamples(func(s *history.NodeSample) { s.Fetches, s.Stored = len(r.Uploads), len(r.Uploads) })
+		}},
 		{"uncounted traffic", "P7", "bytes-on-the-wire", func(r mutableRecord) {
 			r.Exclusive = true
 			r.changeEdgeSamples(func(s *history.NodeSample) { s.ReceivedBytes = 10 << 20 })

@@ -21,6 +21,14 @@ type snapshot struct {
 	samples map[string]history.NodeSample
 }
 
+func (s snapshot) countRetries() int {
+	retryCount := 0
+	for _, sample := range s.samples {
+		retryCount += sample.Retries
+	}
+	return retryCount
+}
+
 // validateFetches checks P7: each node fetches each segment once, apart from
 // retries that it accounts for, by its own counters, its parents' and the wire.
 func validateFetches(x *index, result *Result) {
@@ -34,7 +42,7 @@ func validateFetches(x *index, result *Result) {
 		for _, name := range sortKeys(current.samples) {
 			validateNodeCounters(x, result, current.samples[name])
 		}
-		if periodStart == nil || x.hasProcessFault(periodStart.Start-time.Second, current.End) {
+		if periodStart == nil || x.hasProcessFault(periodStart.Start-time.Second, current.End) || periodStart.countRetries() != current.countRetries() {
 			periodStart = &snapshots[index]
 		} else if len(current.samples) == len(x.Nodes) && len(periodStart.samples) == len(x.Nodes) {
 			validatePeriod(x, result, *periodStart, current)
@@ -116,7 +124,7 @@ func (p *publication) getStart() time.Duration {
 	return p.listing.End - history.SegmentDuration
 }
 
-// validatePeriod compares two snapshots between which nothing failed.
+// validatePeriod compares two snapshots between which nothing failed or was retried.
 func validatePeriod(x *index, result *Result, first, last snapshot) {
 	var publishedBytes int64
 	for _, publications := range x.published {
@@ -127,20 +135,18 @@ func validatePeriod(x *index, result *Result, first, last snapshot) {
 		}
 	}
 	byteLimit := publishedBytes*(100+wireOverheadPercent)/100 + int64((last.End-first.Start).Seconds()*wireOverheadBytesPerSecond)
-	sentCount, fetchCount, retryCount := 0, 0, 0
+	sentCount, fetchCount := 0, 0
 	for _, name := range sortKeys(last.samples) {
 		before, after := first.samples[name], last.samples[name]
 		sentCount += after.Sent - before.Sent
 		fetchCount += after.Fetches - before.Fetches
-		retryCount += after.Retries - before.Retries
-		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.knowsAllSegments(last.End) && after.ReceivedBytes > 0 && after.Retries == before.Retries {
+		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.knowsAllSegments(last.End) && after.ReceivedBytes > 0 {
 			result.require("bytes-on-the-wire", receivedBytes <= byteLimit, last.End,
 				"%s received %d bytes since %.1fs, while %d bytes were published", name, receivedBytes, first.End.Seconds(), publishedBytes)
 		}
 	}
-	// A parent may have begun to send a body whose request the child had abandoned.
-	result.require("both-ends-agree", fetchCount <= sentCount && sentCount <= fetchCount+retryCount, last.End,
-		"since %.1fs, nodes began to send %d segments and to receive %d, with %d retries", first.End.Seconds(), sentCount, fetchCount, retryCount)
+	result.require("both-ends-agree", sentCount == fetchCount, last.End,
+		"since %.1fs, nodes began to send %d segments and to receive %d", first.End.Seconds(), sentCount, fetchCount)
 }
 
 // listNodeSamples returns the samples of node in order.

@@ -55,12 +55,11 @@ func (d *congestionDetector) update(now time.Time, isSurge bool, deliveries *del
 			highestRenditionRate/fast > minQueueingShare
 	}
 	// Viewers who have been fast before and are slow now are waiting for this node.
-	// Packet loss slows some of them at any time, so it takes most of them, or half and slower startups.
-	quantile := 0.25
-	if d.slowdown > 2 {
-		quantile = 0.5
-	}
-	hasQueue := deliveries.queueing.sampleCount >= 3 && deliveries.queueing.findQuantile(quantile) > minQueueingShare
+	// Packet loss slows some of them at any time, so it takes most of them. Few samples, or half and
+	// slower startups, are enough only if a handful of viewers could have produced the whole throughput.
+	queueing, isSmallLink := &deliveries.queueing, 5*d.highestRate > provenRate
+	hasQueue := queueing.findQuantile(0.25) > minQueueingShare && (queueing.sampleCount >= 8 || queueing.sampleCount >= 3 && isSmallLink) ||
+		queueing.findQuantile(0.5) > minQueueingShare && queueing.sampleCount >= 2 && isSmallLink && d.slowdown > 2
 	if isSurge && (hasFairShares || hasQueue) {
 		if !now.Before(d.congestedUntil) {
 			d.linkRate = 0

@@ -28,6 +28,8 @@ const (
 	// never limit a node below minLinkLimit viewers, and those of the CPU not below minCPULimit.
 	minLinkLimit, minCPULimit = 10, 100
 
+	// trustedBurstShare of the capacity that the burst implies is safe even on a link that drops packets.
+	trustedBurstShare = 0.75
 	// switchUtilization is the share of the measured capacity up to which viewers may switch up.
 	switchUtilization = 0.9
 )
@@ -200,6 +202,9 @@ func (c *Controller) hasRoomForSwitch(extraRate int64) bool {
 		c.countMeasuredRoom(extraRate, switchUtilization) >= 1
 }
 
+// IsConstrained reports whether more than half of the measured capacity or of the bandwidth limit is in use.
+func (c *Controller) IsConstrained() bool { return c.isConstrained.Load() }
+
 // Status is a snapshot of a controller.
 type Status struct {
 	Viewers int `json:"viewers"`
@@ -264,7 +269,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	linkRate := c.congestion.getCapacity(now)
 	if burstRate := c.capacity.burst.extrapolate(); deliveries.isParallel() && !math.IsInf(burstRate, 1) {
 		// Players that reload beside their downloads confirm late, so their burst proves too little.
-		linkRate = max(linkRate, provenShare*burstRate)
+		linkRate = max(linkRate, trustedBurstShare*burstRate)
 	}
 	c.capacity.rate = min(c.capacity.rate, linkRate)
 	// On a link that is itself slow, the fastest viewers are the best evidence that there is.

@@ -17,7 +17,7 @@ const (
 	// maxStartupDurations, in segment durations, ends the startup of a session that does not reach the live edge.
 	maxStartupDurations = 4
 	// A startup transfer is fast from this multiple of the highest rendition's rate.
-	fastStartupFactor = 3
+	fastStartupFactor = 4
 	windowRetention   = time.Second
 	// outcomeRetention is the time constant with which the ramp forgets how startups ended.
 	outcomeRetention = 2 * time.Second
@@ -85,7 +85,7 @@ func (s *Session) tickStartup(now time.Time, recentThroughput float64, statistic
 	timeout := silenceTimeout
 	if s.startup.isDownloading && recentThroughput > 0 {
 		// A proxy may still be sending what the socket has accepted.
-		timeout = max(timeout, time.Duration(3*float64(s.transfer.byteCount)/recentThroughput*float64(time.Second)))
+		timeout = max(timeout, time.Duration(10*float64(s.transfer.byteCount)/recentThroughput*float64(time.Second)))
 	}
 	switch idleTime := now.Sub(s.lastActiveAt); {
 	case now.Sub(s.activatedAt) > maxStartupDurations*duration, idleTime > max(3*duration/2, time.Second),

@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// Errors beyond this rate and burst are held for errorDelay. A client that retries without pause
-	// then costs two requests a second instead of a core.
-	immediateErrorRate  = 200
-	immediateErrorBurst = 1000
-	errorDelay          = 500 * time.Millisecond
+	// Errors beyond this rate and burst are held for errorDelay, or on a constrained node for
+	// constrainedErrorDelay. That bounds the cost of clients that retry without pause.
+	immediateErrorRate    = 200
+	immediateErrorBurst   = 1000
+	errorDelay            = 500 * time.Millisecond
+	constrainedErrorDelay = 3 * time.Second
 
 	// Refused joins beyond this rate and burst get a longer Retry-After. Each retry costs a connection,
 	// and with TLS as much CPU as a viewer uses in a second or two.
@@ -130,7 +131,7 @@ func newErrorResponses(description reasonDescription) errorResponses {
 
 func (r errorResponses) choose() *transport.Response { return r[rand.IntN(len(r))] }
 
-// refuse counts an error and returns its response, after errorDelay if errors are frequent. Errors
+// refuse counts an error and returns its response, after a delay if errors are frequent. Errors
 // that make a viewer who is watching try something else are never delayed.
 func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time) transport.Result {
 	h.metrics.refusals[cause].Inc()
@@ -139,7 +140,11 @@ func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time
 		response = h.responses.joinErrors[cause].choose()
 	}
 	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull
-	if deadline := request.ReceivedAt.Add(errorDelay); !isUrgent && now.Before(deadline) && !h.errorLimiter.AllowN(now, 1) {
+	delay := errorDelay
+	if h.controller.IsConstrained() {
+		delay = constrainedErrorDelay
+	}
+	if deadline := request.ReceivedAt.Add(delay); !isUrgent && now.Before(deadline) && !h.errorLimiter.AllowN(now, 1) {
 		request.State = response
 		return transport.Result{Deadline: deadline}
 	}

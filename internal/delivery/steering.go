@@ -14,9 +14,10 @@ const (
 	homePathway   = "home"
 	backupPathway = "backup"
 
-	// homeTTL and backupTTL are a player's pauses between steering requests on each pathway, in seconds.
-	homeTTL, backupTTL = 1, 10
-	// steeringHoldTime is how long the backup edge holds a steering request while the home edge is
+	// steeringTTL is a player's pause between steering requests, in seconds. singleEdgeTTL replaces it
+	// while the player has no healthy edge to move to.
+	steeringTTL, singleEdgeTTL = 1, 5
+	// steeringHoldTime is how long an edge holds a steering request while the player's edge is
 	// healthy. Holding makes the requests rare and the reaction to a failure quick.
 	steeringHoldTime = 1500 * time.Millisecond
 )
@@ -30,31 +31,38 @@ type steeringManifest struct {
 }
 
 // serveSteering tells a player which of its two edges to use. The home edge answers the first
-// request, which Shaka Player waits for. It passes the player on to the backup edge, which can
-// still answer when the home edge hangs. A player that has moved is not sent back.
+// request, which Shaka Player waits for. Later requests go to the edge that the player does not play
+// from, which can still answer when the other one fails. A player moves only when its edge fails.
 func (h *Handler) serveSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
 	claims, isValid := h.verifyToken(token, stream, now)
 	if !isValid {
 		return h.refuse(request, reasonInvalidSession, now)
 	}
+	isHome := claims.home == admission.ComputeEdgeID(h.settings.Load().Self.Name)
+	ownPathway, otherPathway, otherID := backupPathway, homePathway, claims.home
+	if isHome {
+		ownPathway, otherPathway, otherID = homePathway, backupPathway, claims.backup
+	}
+	pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
+	playsFromHere := isHome != strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
+	changed := h.prober.changed.Changed()
 	isHealthy := h.findUnhealthyReason() == 0
-	prefersBackup := !isHealthy
-	if claims.home != admission.ComputeEdgeID(h.settings.Load().Self.Name) {
-		changed := h.prober.changed.Changed()
-		pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
-		hasMoved := strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
-		prefersBackup = isHealthy && (hasMoved || h.isEdgeDown(claims.home))
-		if deadline := request.ReceivedAt.Add(steeringHoldTime); isHealthy && !prefersBackup && now.Before(deadline) {
-			return transport.Result{Wait: changed, Deadline: deadline}
+	prefersSelf := isHealthy && (playsFromHere || h.isEdgeDown(otherID))
+	if deadline := request.ReceivedAt.Add(steeringHoldTime); isHealthy && !prefersSelf && now.Before(deadline) {
+		return transport.Result{Wait: changed, Deadline: deadline}
+	}
+
+	manifest := steeringManifest{Version: 1, TTL: steeringTTL, PathwayPriority: []string{otherPathway, ownPathway}}
+	nextServer := h.settings.Load().Self
+	if prefersSelf {
+		manifest.PathwayPriority = []string{ownPathway, otherPathway}
+		if other, isOtherHealthy, exists := h.directory.Find(otherID); isOtherHealthy || exists && isHome {
+			nextServer = other
+		} else {
+			manifest.TTL = singleEdgeTTL
 		}
 	}
-	manifest := steeringManifest{Version: 1, TTL: homeTTL, PathwayPriority: []string{homePathway, backupPathway}}
-	if prefersBackup {
-		manifest.TTL, manifest.PathwayPriority = backupTTL, []string{backupPathway, homePathway}
-	}
-	if backup, _, exists := h.directory.Find(claims.backup); exists {
-		manifest.ReloadURI = formatSessionURL(backup, stream, token) + steeringName
-	}
+	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName
 	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.
 	return respond(newResponse(http.StatusOK, "application/json", "no-store", body))
 }

@@ -38,6 +38,11 @@ answer, so the TTL adds to its delay after a crash. TTL 1 fixes that at one requ
 the backup edge now holds the request for 1.5 s and answers early if the home edge fails: one request
 every 2.5 s, and a reaction within the 1 s between requests. 1.5 s is below the players' 2 s timeout.
 
+At first the backup edge stayed the steering server for the whole session. When the home edge was killed
+and restarted, and the backup was killed later, video.js froze until the run ended: its steering server
+had died with its edge. `RELOAD-URI` now names whichever edge the player does not play from, and the
+second failure cost at most 3.1 s in four runs.
+
 Nothing on the server helps default Shaka through a hang: a request in flight waits for its 10 s
 connection timeout, whatever steering says.
 

@@ -109,6 +109,28 @@ func TestPlayersFailOverToBackupEdge(t *testing.T) {
 	}
 }
 
+func TestPlayersReturnToHomeEdgeWhenBackupFailsLater(t *testing.T) {
+	requireLongMode(t)
+	t.Parallel()
+	for _, fault := range []edgeFault{killFault, pauseFault} {
+		t.Run(fault.name, func(t *testing.T) {
+			runInParallel(t)
+			live := startBroadcast(t, broadcastOptions{})
+			viewers := startViewers(t, live.getJoinURL(), documentedPlayers...)
+			waitUntilPlaying(t, viewers)
+			injectFault(t, killFault, live.home, viewers)
+			clustertest.Restart(t, live.home.Process)
+			time.Sleep(observationDuration) // players learn of the recovery with their next steering requests
+
+			faultTime := injectFault(t, fault, live.backup, viewers)
+			for _, observed := range viewers {
+				requireDelivery(t, live, observed, faultTime, promisedDelay)
+				requirePlayback(t, observed, faultTime, computeMaxFreeze(promisedDelay))
+			}
+		})
+	}
+}
+
 // TestPlayersIgnoreFailedBackupEdge gives the backup edge the url of a failed
 // process of another cluster. The home edge cannot detect that failure, so it
 // keeps listing the backup, as it does for viewers who joined before a failure.

@@ -37,11 +37,10 @@ func (a *acceptor) acceptConnections() bool {
 		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(a.fd), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch errno {
 		case 0:
-			bbr := bbrRestarter{restartedAt: a.loop.now}
-			if a.distantAlgorithm != "" && selectForDistantPeer(int(fd), a.distantAlgorithm, nearbyRoundTripTime) {
-				bbr.algorithm = a.distantAlgorithm
+			if a.distantAlgorithm != "" {
+				selectForDistantPeer(int(fd), a.distantAlgorithm, nearbyRoundTripTime)
 			}
-			engine.assignConnection(int(fd), bbr)
+			engine.assignConnection(int(fd))
 		case unix.EAGAIN:
 			a.isReadable = false
 			return false

@@ -35,34 +35,11 @@ func prepareCongestionControl(listenerFD int) (string, error) {
 }
 
 // selectForDistantPeer selects algorithm for the socket fd, unless its handshake took less than
-// threshold, and reports whether it did.
-func selectForDistantPeer(fd int, algorithm string, threshold time.Duration) bool {
+// threshold.
+func selectForDistantPeer(fd int, algorithm string, threshold time.Duration) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	// Rtt is 0 when the handshake gave no sample.
-	isDistant := err != nil || info.Rtt == 0 || time.Duration(info.Rtt)*time.Microsecond >= threshold
-	return isDistant && unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) == nil
-}
-
-const (
-	bbrRestartInterval = 4 * time.Second
-	bbrIdleDuration    = 100 * time.Millisecond
-)
-
-// bbrRestarter resets BBR's model of the path between two bursts. BBR otherwise almost stops for
-// 200 ms whenever its round-trip sample is 10 s old, which falls in a burst if they are periodic.
-type bbrRestarter struct {
-	// algorithm is "" unless selectForDistantPeer selected it.
-	algorithm           string
-	restartedAt, sentAt time.Time
-}
-
-// restartIfDue is called before a response, and reports whether it restarted BBR on the socket fd.
-func (r *bbrRestarter) restartIfDue(fd int, now time.Time) bool {
-	if r.algorithm == "" || now.Sub(r.restartedAt) < bbrRestartInterval || now.Sub(r.sentAt) < bbrIdleDuration {
-		return false
+	if err != nil || info.Rtt == 0 || time.Duration(info.Rtt)*time.Microsecond >= threshold {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // The initial algorithm works too.
 	}
-	r.restartedAt = now
-	// Selecting the algorithm in use does nothing, so select another one first.
-	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") == nil &&
-		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, r.algorithm) == nil
 }

@@ -54,7 +54,6 @@ type connection struct {
 	pendingDeadline time.Time
 	// unblockedBytes counts the bytes sent since the socket was last full.
 	unblockedBytes int
-	bbr            bbrRestarter
 
 	// idleDeadline applies while idleElement is set.
 	idleDeadline   time.Time

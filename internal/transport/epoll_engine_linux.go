@@ -89,7 +89,7 @@ func duplicateListener(listener *net.TCPListener) (int, error) {
 }
 
 // assignConnection gives the accepted socket fd to the loop with the fewest connections.
-func (e *epollEngine) assignConnection(fd int, bbr bbrRestarter) {
+func (e *epollEngine) assignConnection(fd int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.isStopping {
@@ -111,7 +111,7 @@ func (e *epollEngine) assignConnection(fd int, bbr bbrRestarter) {
 	}
 	target.counters.connections.Add(1)
 	isOverLimit := e.connectionCount.Add(1) > int64(e.options.MaxConnections)
-	target.post(func() { target.addConnection(fd, bbr, isOverLimit) })
+	target.post(func() { target.addConnection(fd, isOverLimit) })
 }
 
 func (e *epollEngine) shutdown(ctx context.Context) error {

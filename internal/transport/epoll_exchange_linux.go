@@ -30,7 +30,6 @@ func (e *exchange) startResponse(result Result) {
 	}
 	e.closesConnection = e.closesConnection || result.Close
 	e.startedAt = loop.now
-	e.connection.bbr.restartIfDue(e.connection.fd, loop.now)
 	loop.counters.responses.Add(1)
 	loop.counters.responsesInFlight.Add(1)
 	loop.counters.unsentBytes.Add(int64(len(e.unsentBody)))

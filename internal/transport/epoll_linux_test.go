@@ -229,14 +229,7 @@ func TestOnlyDistantPeersGetBBR(t *testing.T) {
 			socket, err := accepted.SyscallConn()
 			requireNoError(t, err)
 			requireNoError(t, socket.Control(func(fd uintptr) {
-				if selectForDistantPeer(int(fd), algorithm, threshold) {
-					now := time.Now()
-					restarter := bbrRestarter{algorithm: algorithm, sentAt: now}
-					later := now.Add(bbrIdleDuration)
-					if restarter.restartIfDue(int(fd), now) || !restarter.restartIfDue(int(fd), later) || restarter.restartIfDue(int(fd), later) {
-						t.Error("expected one restart, after bbrIdleDuration")
-					}
-				}
+				selectForDistantPeer(int(fd), algorithm, threshold)
 				if actual, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); actual != expected {
 					t.Errorf("system algorithm %s, threshold %v: expected %s, got %s", systemAlgorithm, threshold, expected, actual)
 				}

@@ -275,7 +275,7 @@ func (l *eventLoop) sweepConnections() {
 }
 
 // addConnection takes over the socket fd, which assignConnection has already counted.
-func (l *eventLoop) addConnection(fd int, bbr bbrRestarter, isOverLimit bool) {
+func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	if len(l.freeIDs) == 0 {
 		l.freeIDs = append(l.freeIDs, int32(len(l.connections)))
 		l.connections = append(l.connections, nil)
@@ -283,7 +283,6 @@ func (l *eventLoop) addConnection(fd int, bbr bbrRestarter, isOverLimit bool) {
 	id := l.freeIDs[len(l.freeIDs)-1]
 	l.freeIDs = l.freeIDs[:len(l.freeIDs)-1]
 	c := newConnection(l, fd, id)
-	c.bbr = bbr
 	l.connections[id] = c
 	if err := l.poller.Add(fd, id); err != nil {
 		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)

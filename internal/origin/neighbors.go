@@ -82,6 +82,20 @@ func (o *Origin) surveyNeighbors(ctx context.Context, timeout time.Duration, ask
 	return unreachable
 }
 
+// askRecoveryInventory gives a neighbor policy.RecoverySurveyTimeout. An origin only has to connect in that
+// time: it answers when it has read its disk, which may hold the only copy of the saved segments.
+func (o *Origin) askRecoveryInventory(ctx context.Context, asked *neighbor) error {
+	surveyCtx, cancel := context.WithTimeout(ctx, policy.RecoverySurveyTimeout)
+	defer cancel()
+	if !asked.IsOrigin {
+		return o.askInventory(surveyCtx, asked, "")
+	}
+	if _, err := asked.connection.Connect(surveyCtx); err != nil {
+		return err
+	}
+	return o.askInventory(ctx, asked, "")
+}
+
 // askInventory schedules immediate repairs of what a neighbor holds of one stream, or of all if stream is empty.
 func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream string) error {
 	if asked.IsOrigin {

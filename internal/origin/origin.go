@@ -31,7 +31,9 @@ const (
 	summaryInterval = 200 * time.Millisecond
 	// recoverySyncTimeout bounds how long a slow disk keeps a recovered origin from reporting ready.
 	recoverySyncTimeout = 10 * time.Second
-	reportExpiry        = 10 * time.Second
+	// peerLoadTimeout bounds the wait for a peer that is connected but still reading its disk.
+	peerLoadTimeout = 15 * time.Second
+	reportExpiry    = 10 * time.Second
 )
 
 // Options configure an Origin.
@@ -236,9 +238,7 @@ func (o *Origin) recoverStreams() {
 		o.update(func(replica *policy.Replica, now time.Time) { replica.RestoreSegment(restored, now) })
 	})
 	close(o.loaded)
-	unreachable := o.surveyNeighbors(o.ctx, policy.RecoverySurveyTimeout, func(ctx context.Context, asked *neighbor) error {
-		return o.askInventory(ctx, asked, "")
-	})
+	unreachable := o.surveyNeighbors(o.ctx, peerLoadTimeout, o.askRecoveryInventory)
 	isComplete := o.waitUntil(o.ctx, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 })
 	if o.ctx.Err() != nil {
 		return

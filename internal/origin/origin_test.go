@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -51,13 +52,13 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (f *fixture) startOrigin(name string) testOrigin {
+func (f *fixture) startOrigin(name string, neighbors ...Neighbor) testOrigin {
 	store := cache.NewStore(cache.Limits{ListedSegments: 30, RetainedSegments: 61})
 	server, err := peer.Listen(peer.ServerOptions{Address: "127.0.0.1:0", TLS: f.bundles[name].ServerTLS(), Store: store, Logger: discardLogger})
 	clustertest.Must(f.t, err)
 	f.t.Cleanup(server.Close)
 	opened, err := Open(Options{
-		Directory: f.t.TempDir(), Store: store, Server: server, Logger: discardLogger,
+		Directory: f.t.TempDir(), Store: store, Server: server, Logger: discardLogger, Neighbors: neighbors,
 		Fetches: prometheus.NewCounter(prometheus.CounterOpts{Name: "fetches"}), IngestDelay: prometheus.ObserverFunc(func(float64) {}),
 	})
 	clustertest.Must(f.t, err)
@@ -306,5 +307,23 @@ func TestTakeoverFencesTheWriter(t *testing.T) {
 	defer cancel()
 	if err := writer.Takeover(ctx, "final"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("expected a timeout without origins, got %v", err)
+	}
+}
+
+func TestRecoveryWaitsForAPeerThatIsStillReadingItsDisk(t *testing.T) {
+	f := newFixture(t)
+	const loadDuration = policy.RecoverySurveyTimeout + 500*time.Millisecond
+	loading := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(loadDuration)
+		writeJSON(w, replication.InventoryUpdate{})
+	}))
+	loading.Config.TLSConfig = f.bundles["origin-2"].ServerTLS()
+	go func() { _ = loading.Config.ServeTLS(loading.Listener, "", "") }()
+	defer loading.Config.Close()
+
+	startedAt := time.Now()
+	f.startOrigin("origin-1", Neighbor{policy.Neighbor{Name: "origin-2", IsOrigin: true}, loading.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")})
+	if elapsed := time.Since(startedAt); elapsed < loadDuration {
+		t.Fatalf("recovered after %v, before the peer answered at %v", elapsed, loadDuration)
 	}
 }

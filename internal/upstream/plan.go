@@ -13,10 +13,10 @@ import (
 const (
 	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
 	backfillTimeout = 500 * time.Millisecond
-	// liveEdgeTimeout is how long it waits for the newest segment that any watch holds and the
-	// liveEdgeSegments before it, so that a restarted node lists nothing older than before and no viewer
-	// who is still playing skips a number. It covers a failover from a parent that lags.
-	liveEdgeTimeout  = 2 * time.Second
+	// liveEdgeTimeout is how long it waits for the newest segment that any watch holds, so that a restarted
+	// node lists nothing older than before. It covers a failover from a parent that lags.
+	liveEdgeTimeout = 2 * time.Second
+	// liveEdgeSegments before the head are awaited without a timeout, so that no viewer skips a number.
 	liveEdgeSegments = 8
 	// maxBackfillFetches bounds the node's fetches that nobody is waiting for.
 	maxBackfillFetches = 4
@@ -37,15 +37,12 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 		}
 		missing, age := u.findMissing(followed), now.Sub(followed.heldAt)
 		isBackfilled := len(missing) == 0 || age >= backfillTimeout && missing[len(missing)-1].distance > liveEdgeSegments
-		if followed.isCaughtUp() && isBackfilled || age >= liveEdgeTimeout {
+		if followed.isOffered && isBackfilled && (followed.isCaughtUp() || age >= liveEdgeTimeout) {
 			followed.held.StartListing()
 		}
 		backfill = append(backfill, missing...)
 	}
 	u.planRequested(ctx, now)
-	if isLiveEdgeInFlight {
-		return
-	}
 	slices.SortFunc(backfill, func(a, b backfillCandidate) int { return cmp.Compare(a.distance, b.distance) })
 	runningCount := 0
 	for _, running := range u.fetches {
@@ -54,7 +51,10 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 		}
 	}
 	for _, candidate := range backfill {
-		if runningCount < maxBackfillFetches && u.startFetch(ctx, candidate.rendition, candidate.msn, purposeBackfill, now) {
+		if runningCount == maxBackfillFetches || isLiveEdgeInFlight && candidate.distance > liveEdgeSegments {
+			return
+		}
+		if u.startFetch(ctx, candidate.rendition, candidate.msn, purposeBackfill, now) {
 			runningCount++
 		}
 	}

@@ -92,6 +92,10 @@ func listRecordBugs() []recordBug {
 		{"bytes of another stream", "P1", "uploaded-bytes", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Stream = "other" }) }},
 		{"close-delimited body", "P1", "framed", func(r mutableRecord) { r.findExchange(viewer, segment).CloseDelimited = true }},
 		{"number reused", "P1", "one-body-per-number", func(r mutableRecord) { r.findExchange(viewer, segment).MSN-- }},
+		{"saved number reused after a split", "P3", "stable-entry", func(r mutableRecord) {
+			r.Faults = []history.Fault{{Kind: history.FaultSplit, Interval: history.Interval{End: r.IngestEnd}}}
+			r.replaceInPlaylist(".m4s", "-other.m4s")
+		}},
 		{"old initialization section", "P1", "matching-initialization", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Run++ }) }},
 		{"saved with one origin down", "P2", "saved-on-two", func(r mutableRecord) { r.addFault(history.FaultKill, "origin-2") }},
 		{"never saved", "P2", "becomes-saved", func(r mutableRecord) {

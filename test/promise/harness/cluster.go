@@ -48,10 +48,10 @@ type Cluster struct {
 	portLock  net.Listener
 }
 
-// Ports come in blocks below the ephemeral range, so that no outgoing connection
+// Ports come in blocks below the usual ephemeral ranges, so that no outgoing connection
 // takes the port of a killed process. The first port of a block is its lock.
 const (
-	firstPort      = 18000
+	firstPort      = 9000
 	portBlockSize  = 100
 	portBlockCount = 10
 )

@@ -78,7 +78,8 @@ func (x *index) addListing(exchange *history.Exchange, media *hls.Media) {
 		switch found := x.published[exchange.Track][entry.MSN]; {
 		case found == nil:
 			x.published[exchange.Track][entry.MSN] = &publication{entry: entry, hasSequence: !media.Delta, listing: exchange}
-		case entry.URI != found.entry.URI && x.mayFork(found.listing.End):
+		case found.isForked:
+		case entry.URI != found.entry.URI && x.mayFork(found.listing.End) && x.findSavedMSN(exchange.Track, exchange.Start) < int64(entry.MSN):
 			found.isForked, found.upload = true, nil
 		case !found.hasSequence && !media.Delta:
 			found.entry.DiscontinuitySequence, found.hasSequence = entry.DiscontinuitySequence, true

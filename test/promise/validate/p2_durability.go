@@ -22,8 +22,8 @@ func validateDurability(x *index, result *Result) {
 		if next := x.published[exchange.Track][exchange.MSN+history.WindowLength]; next != nil && next.listing.End <= exchange.End {
 			continue // The segment left the window during the request.
 		}
-		if found := x.published[exchange.Track][exchange.MSN]; found != nil && found.isForked {
-			continue // saved_msn refers to one of the two segments, and the record does not say which.
+		if found := x.published[exchange.Track][exchange.MSN]; found != nil && (found.isForked || x.hasSplit(found.listing.End, found.listing.End)) {
+			continue // saved_msn refers to the winning writer's segments, and the record does not say which those are.
 		}
 		if exchange.Role == history.RoleRecoveryAudit {
 			result.require("survives-loss", exchange.Succeeded(), exchange.End, "%v: the segment is saved and in the window", exchange)

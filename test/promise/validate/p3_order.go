@@ -80,11 +80,29 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 		if mayHaveRestarted && x.hasOutage(previous.Start, exchange.End) {
 			// An outage can destroy every reachable copy of a segment that is not saved.
 			lastMSN = min(lastMSN, x.findSavedMSN(exchange.Track, exchange.Start))
+			// It can also leave a relay with only a parent that is behind (docs/guarantees.md).
+			for _, parent := range x.nodes[exchange.Node].Parents {
+				if x.nodes[exchange.Node].Tier != history.TierOrigin && int64(media.LastMSN()) < lastMSN {
+					lastMSN = min(lastMSN, x.findListedMSN(parent, exchange.Track, exchange.Start))
+				}
+			}
 		}
 		// A restarted node may list more old segments than it did before.
 		result.require("append-only", int64(media.LastMSN()) >= lastMSN && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
 			"%v: lists MSN %d to %d, but at %.3fs it listed %d to %d", exchange, media.FirstMSN, media.LastMSN(), previous.End.Seconds(), earlier.FirstMSN, earlier.LastMSN())
 	}
+}
+
+// findListedMSN returns the highest MSN of track that node listed before the instant at, or -1.
+func (x *index) findListedMSN(node string, track history.Track, at time.Duration) int64 {
+	listedMSN := int64(-1)
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if media := x.getMedia(exchange); media != nil && exchange.Node == node && exchange.Track == track && exchange.End <= at {
+			listedMSN = max(listedMSN, int64(media.LastMSN()))
+		}
+	}
+	return listedMSN
 }
 
 // validateStableEntries checks that all playlists of all nodes agree on each entry.

@@ -93,8 +93,10 @@ func (r *Report) Print(output io.Writer) {
 	for _, fault := range slices.SortedStableFunc(slices.Values(x.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
 		fmt.Fprintf(output, "  %s; worst delay %.2fs\n", fault, x.findWorstDelay(fault.Interval).Seconds())
 	}
-	for _, stall := range x.RecorderStalls {
-		fmt.Fprintf(output, "  %7.2fs to %7.2fs the checker was not scheduled\n", stall.Start.Seconds(), stall.End.Seconds())
+	if len(x.RecorderStalls) > 0 {
+		longest := slices.MaxFunc(x.RecorderStalls, func(a, b history.Interval) int { return cmp.Compare(a.End-a.Start, b.End-b.Start) })
+		fmt.Fprintf(output, "  the machine was short of CPU: the checker was not scheduled %d times, longest from %.2fs to %.2fs\n",
+			len(x.RecorderStalls), longest.Start.Seconds(), longest.End.Seconds())
 	}
 	for _, result := range r.Results {
 		result.print(output)

@@ -23,8 +23,12 @@ import (
 // joinTimeout exceeds the 3 s for which an edge may hold a join.
 const joinTimeout = 5 * time.Second
 
-// timeouts limits the wait for a response's header and for the whole response.
-type timeouts struct{ playlistHeader, segmentHeader, total time.Duration }
+// slowReaderBytesPerSecond keeps the sender's socket full at the highest rendition.
+const slowReaderBytesPerSecond = 300_000
+
+// timeouts limits the wait for a response's header, for the next bytes of its
+// body, and for the whole response.
+type timeouts struct{ playlistHeader, segmentHeader, stall, total time.Duration }
 
 // client makes sequential requests on its own connections and records each one.
 type client struct {
@@ -41,10 +45,10 @@ type client struct {
 // newClient returns a client with a unique name. Over TLS, every second client
 // uses HTTP/2. The caller must call close.
 func (w *Workload) newClient(role history.Role) *client {
-	limits := timeouts{playlistHeader: 8 * time.Second, segmentHeader: 6 * time.Second, total: 10 * time.Second}
+	limits := timeouts{playlistHeader: 8 * time.Second, segmentHeader: 6 * time.Second, stall: 6 * time.Second, total: 10 * time.Second}
 	if role == history.RoleViewer {
-		// The player settings for edge failover in docs/players.md.
-		limits = timeouts{playlistHeader: 2 * time.Second, segmentHeader: 1500 * time.Millisecond, total: 4 * time.Second}
+		// Close to the settings for edge failover in docs/players.md.
+		limits = timeouts{playlistHeader: 2 * time.Second, segmentHeader: 1500 * time.Millisecond, stall: 2 * time.Second, total: 4 * time.Second}
 	}
 	number, transport := w.clientCount.Add(1), w.newTransport()
 	transport.ForceAttemptHTTP2 = number%2 == 0
@@ -91,7 +95,7 @@ func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exch
 	return result
 }
 
-func (c *client) transfer(ctx context.Context, target *url.URL, result *response) error {
+func (c *client) transfer(ctx context.Context, target *url.URL, result *response) (err error) {
 	isMedia := result.Resource == history.ResourceSegment || result.Resource == history.ResourceInitialization
 	headerTimeout := c.timeouts.playlistHeader
 	switch {
@@ -102,15 +106,15 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	}
 	ctx, cancelTotal := context.WithTimeoutCause(ctx, max(headerTimeout, c.timeouts.total), errors.New("response timeout"))
 	defer cancelTotal()
-	ctx, cancelHeader := context.WithCancelCause(ctx)
-	defer cancelHeader(nil)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	headerTimer := time.AfterFunc(headerTimeout, func() {
 		if !isConnected.Load() {
-			cancelHeader(errors.New("connect timeout"))
+			cancel(errors.New("connect timeout"))
 		}
-		cancelHeader(errors.New("header timeout"))
+		cancel(errors.New("header timeout"))
 	})
 	defer headerTimer.Stop()
 
@@ -118,6 +122,11 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx) // The HTTP/2 transport returns only ctx.Err().
+		}
+	}()
 	reply, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return err
@@ -135,10 +144,14 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	if !isMedia || reply.StatusCode != http.StatusOK {
 		destination = io.MultiWriter(digest, &body)
 	}
-	if isMedia && c.role == history.RoleSlowReader {
-		destination = slowWriter{destination}
-	}
-	result.Size, err = io.CopyBuffer(destination, reply.Body, c.buffer)
+	stallTimer := time.AfterFunc(c.timeouts.stall, func() { cancel(errors.New("stall timeout")) })
+	defer stallTimer.Stop()
+	result.Size, err = io.CopyBuffer(observedWriter{destination, func(length int) {
+		if isMedia && c.role == history.RoleSlowReader {
+			time.Sleep(time.Duration(length) * time.Second / slowReaderBytesPerSecond)
+		}
+		stallTimer.Reset(c.timeouts.stall)
+	}}, reply.Body, c.buffer)
 	result.Digest, result.body = digest.Sum64(), body.Bytes()
 	if reply.StatusCode != http.StatusOK {
 		result.Message = strings.TrimSpace(string(result.body[:min(len(result.body), 120)]))
@@ -146,11 +159,14 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	return err
 }
 
-// slowWriter accepts 300 kB/s, so that the sender's socket stays full.
-type slowWriter struct{ io.Writer }
+// observedWriter calls observe with the length of each write.
+type observedWriter struct {
+	io.Writer
+	observe func(length int)
+}
 
-func (w slowWriter) Write(data []byte) (int, error) {
-	time.Sleep(time.Duration(len(data)) * time.Second / 300_000)
+func (w observedWriter) Write(data []byte) (int, error) {
+	w.observe(len(data))
 	return w.Writer.Write(data)
 }
 

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"os"
 
 	"github.com/alecthomas/kong"
@@ -46,6 +49,28 @@ type configFlag struct {
 }
 
 func (f configFlag) loadCluster() (*config.Cluster, error) { return config.Load(f.Config) }
+
+// clientTLSFlags is embedded by the commands that connect to https URLs.
+type clientTLSFlags struct {
+	CACert   string `name:"ca-cert" placeholder:"FILE" help:"Trust the certificates in this PEM file instead of the system's."`
+	Insecure bool   `help:"Do not verify the server's certificate."`
+}
+
+func (f clientTLSFlags) buildTLSConfig() (*tls.Config, error) {
+	tlsConfig := &tls.Config{InsecureSkipVerify: f.Insecure}
+	if f.CACert == "" {
+		return tlsConfig, nil
+	}
+	certificates, err := os.ReadFile(f.CACert)
+	if err != nil {
+		return nil, fmt.Errorf("--ca-cert: %w", err)
+	}
+	tlsConfig.RootCAs = x509.NewCertPool()
+	if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("--ca-cert: expected a PEM certificate in %s", f.CACert)
+	}
+	return tlsConfig, nil
+}
 
 func printIndentedJSON(value any) error {
 	encoder := json.NewEncoder(os.Stdout)

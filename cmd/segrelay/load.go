@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -43,28 +41,6 @@ type loadCommand struct {
 	MaxDelay    time.Duration `placeholder:"TIME" help:"Delivery delay that breaks P5 (default: 6 target durations)."`
 	ClockOffset time.Duration `placeholder:"TIME" help:"This machine's clock minus the encoder's; subtracted from each delay."`
 	clientTLSFlags
-}
-
-// clientTLSFlags is embedded by the commands that connect to https URLs.
-type clientTLSFlags struct {
-	CACert   string `name:"ca-cert" placeholder:"FILE" help:"Trust the certificates in this PEM file instead of the system's."`
-	Insecure bool   `help:"Do not verify the server's certificate."`
-}
-
-func (f clientTLSFlags) buildTLSConfig() (*tls.Config, error) {
-	tlsConfig := &tls.Config{InsecureSkipVerify: f.Insecure}
-	if f.CACert == "" {
-		return tlsConfig, nil
-	}
-	certificates, err := os.ReadFile(f.CACert)
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig.RootCAs = x509.NewCertPool()
-	if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("%s: expected a PEM certificate", f.CACert)
-	}
-	return tlsConfig, nil
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {

@@ -3,13 +3,10 @@ package main
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
@@ -27,7 +24,7 @@ type streamFlags struct {
 	Name      string   `arg:"" help:"Stream name."`
 	Publisher *url.URL `required:"" placeholder:"URL" help:"Base URL of the publisher, such as http://127.0.0.1:8439."`
 	Token     string   `env:"SEGRELAY_INGEST_TOKEN" help:"The stream's ingest token. Prefer the environment variable, which ps does not show."`
-	CACert    string   `name:"ca-cert" placeholder:"FILE" help:"PEM certificates to trust instead of the system's."`
+	clientTLSFlags
 }
 
 type endCommand struct{ streamFlags }
@@ -46,7 +43,7 @@ func (f streamFlags) postAction(ctx context.Context, action, outcome string) err
 	if err := segment.ValidateName(f.Name); err != nil {
 		return err
 	}
-	client, err := f.newClient()
+	tlsConfig, err := f.buildTLSConfig()
 	if err != nil {
 		return err
 	}
@@ -57,6 +54,7 @@ func (f streamFlags) postAction(ctx context.Context, action, outcome string) err
 	if f.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+f.Token)
 	}
+	client := &http.Client{Timeout: streamActionTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 	response, err := client.Do(request)
 	if err != nil {
 		return err
@@ -68,18 +66,4 @@ func (f streamFlags) postAction(ctx context.Context, action, outcome string) err
 	}
 	fmt.Printf("Stream %s %s.\n", f.Name, outcome)
 	return nil
-}
-
-func (f streamFlags) newClient() (*http.Client, error) {
-	settings := &tls.Config{}
-	if f.CACert != "" {
-		content, err := os.ReadFile(f.CACert)
-		if err != nil {
-			return nil, fmt.Errorf("--ca-cert: %w", err)
-		}
-		if settings.RootCAs = x509.NewCertPool(); !settings.RootCAs.AppendCertsFromPEM(content) {
-			return nil, fmt.Errorf("--ca-cert: expected a PEM certificate in %s", f.CACert)
-		}
-	}
-	return &http.Client{Timeout: streamActionTimeout, Transport: &http.Transport{TLSClientConfig: settings}}, nil
 }

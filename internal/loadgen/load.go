@@ -36,17 +36,6 @@ type Load struct {
 	viewers     sync.WaitGroup
 }
 
-// Run plays viewers for duration, or until ctx is cancelled, and returns the
-// report. Its error concerns options; Report.Err judges the run.
-func Run(ctx context.Context, options Options, duration time.Duration) (*Report, error) {
-	load, err := Start(options)
-	if err != nil {
-		return nil, err
-	}
-	sleepUntil(ctx, time.Now().Add(duration))
-	return load.Stop(), nil
-}
-
 // Start starts the viewers in the background. The caller must call Stop.
 func Start(options Options) (*Load, error) {
 	options, err := options.applyDefaults()

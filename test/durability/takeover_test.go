@@ -2,7 +2,6 @@ package durability
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -12,14 +11,14 @@ import (
 
 const takeoverTimeout = 4 * time.Second
 
-// originFaults are the states of origin-2 in which epochs must still be granted.
+// originFaults are the failures of origin-2 during which epochs must still be granted.
+// Package ingest tests the same events with healthy origins.
 var originFaults = map[string]func(*localcluster.Process) error{
-	"healthy origins": func(*localcluster.Process) error { return nil },
-	"dead origin":     (*localcluster.Process).EraseData,
-	"hung origin":     (*localcluster.Process).Pause,
+	"dead origin": (*localcluster.Process).EraseData,
+	"hung origin": (*localcluster.Process).Pause,
 }
 
-func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
+func TestStandbyTakesOverWhileOneOriginIsDown(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range originFaults {
 		t.Run(name, func(t *testing.T) {
@@ -42,7 +41,7 @@ func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
 	}
 }
 
-func TestNewStreamAndPublisherRestart(t *testing.T) {
+func TestNewStreamAndPublisherRestartWhileOneOriginIsDown(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range originFaults {
 		t.Run(name, func(t *testing.T) {
@@ -68,21 +67,6 @@ func TestPausedPublisherIsFencedAndBecomesStandby(t *testing.T) {
 	b.waitForRole(paused, "standby")
 	b.publisher = standby
 	b.recordSaved(b.origin2)
-	b.waitForDiscontinuities(before, 1)
-}
-
-func TestOperatorSwitchesToStandby(t *testing.T) {
-	b := startBroadcast(t, 0)
-	standby, before := b.startStandby(), b.fetchPlaylists()
-	response, err := http.Post(standby.URL+"/v1/streams/"+streamName+"/takeover", "", nil)
-	clustertest.Must(t, err)
-	response.Body.Close()
-	if response.StatusCode >= 300 {
-		t.Fatalf("takeover returned status %d", response.StatusCode)
-	}
-	b.waitForRole(b.publisher, "standby")
-	b.publisher = standby
-	b.waitForPublished(3)
 	b.waitForDiscontinuities(before, 1)
 }
 

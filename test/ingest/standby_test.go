@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -77,43 +76,6 @@ func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
 			clustertest.Must(t, checkDiscontinuities(watcher.waitForSegments(1, len(histories["720p"].split()[1])+3), 1))
 		})
 	}
-}
-
-func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
-	f, encoder, standby, watcher := startPair(t)
-	if output, err := runCommand(t, "stream", "end", streamName, "--publisher", standby.URL); err == nil || !strings.Contains(output, "address the active publisher") {
-		t.Fatalf("ending the stream on the standby: expected a refusal, got %v: %s", err, output)
-	}
-	if output, err := runCommand(t, "stream", "takeover", streamName, "--publisher", standby.URL); err != nil {
-		t.Fatalf("takeover: %v: %s", err, output)
-	}
-	clustertest.Must(t, checkDiscontinuities(watcher.waitForSegments(1, 3), 1))
-	waitForRole(t, f.publisher, "standby")
-
-	if output, err := runCommand(t, "stream", "end", streamName, "--publisher", standby.URL); err != nil {
-		t.Fatalf("end: %v: %s", err, output)
-	}
-	isEnded := func(watched history) bool { return watched.versions[len(watched.versions)-1].EndList }
-	watcher.waitUntil("EXT-X-ENDLIST", isEnded)
-	// Both encoders still run. The other publisher obtains the epoch and must not resume the stream.
-	clustertest.WaitUntil(t, waitTimeout, func() error {
-		if stream := readStatus(t, f.publisher).Streams[streamName]; !stream.Ended {
-			return fmt.Errorf("expected an ended stream, got %+v", stream)
-		}
-		return nil
-	})
-	time.Sleep(2 * time.Second)
-	watcher.waitUntil("EXT-X-ENDLIST", isEnded)
-
-	watcher.stop()
-	encoder.Restart()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
-		text, err := fetch(watcher.histories["720p"].url.String())
-		if err == nil && strings.Contains(string(text), "#EXT-X-ENDLIST") {
-			return fmt.Errorf("the restarted encoder did not start the stream again:\n%s", text)
-		}
-		return err
-	})
 }
 
 func TestEncoderRestartLeavesOtherStreamsAlone(t *testing.T) {

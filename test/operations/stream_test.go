@@ -32,6 +32,7 @@ func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
 	load := b.startViewers(20)
 	playlistURL := joinStream(t, b.GetNode("edge-1").GetJoinURL(streamName))
 
+	requireFailure(t, "address the active publisher", "stream", "end", streamName, "--publisher", standby.URL)
 	mustRunCommand(t, "stream", "takeover", streamName, "--publisher", standby.URL)
 	waitForRole(t, standby, "active")
 	waitForRole(t, b.publisher, "standby")
@@ -47,4 +48,12 @@ func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
 	if _, playlist := sendRequest(http.MethodGet, playlistURL); !strings.HasSuffix(playlist, "#EXT-X-ENDLIST\n") || tree.Streams[0].State != status.StreamEnded {
 		t.Errorf("expected an ended stream, got %+v and:\n%s", tree.Streams[0], playlist)
 	}
+
+	b.encoder.Restart()
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		if code, playlist := sendRequest(http.MethodGet, playlistURL); code != http.StatusOK || strings.Contains(playlist, "#EXT-X-ENDLIST") {
+			return fmt.Errorf("expected the restarted encoder to start the stream again, got status %d:\n%s", code, playlist)
+		}
+		return nil
+	})
 }

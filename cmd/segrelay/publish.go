@@ -7,11 +7,16 @@ import (
 	"github.com/segrelay/segrelay/internal/publisher"
 )
 
+// ingestFlags describe a publisher's listener. publish and validate share them.
+type ingestFlags struct {
+	Listen       string `default:"127.0.0.1:8439" env:"SEGRELAY_LISTEN" placeholder:"HOST:PORT" help:"The publisher's address for HLS push, status and metrics. Any address but loopback needs TLS and ingest tokens."`
+	RequireToken bool   `env:"SEGRELAY_REQUIRE_TOKEN" help:"Require ingest tokens (and TLS, if ingest.tls_cert is set) on loopback too, such as behind a local reverse proxy."`
+}
+
 type publishCommand struct {
 	configFlag
-	Listen        string `default:"127.0.0.1:8439" env:"SEGRELAY_LISTEN" placeholder:"HOST:PORT" help:"Address for HLS push, status and metrics. Any address but loopback needs TLS and ingest tokens."`
+	ingestFlags
 	DataDirectory string `name:"data-dir" required:"" env:"SEGRELAY_DATA_DIR" placeholder:"DIR" help:"Directory for the publisher's identity and spool."`
-	RequireToken  bool   `env:"SEGRELAY_REQUIRE_TOKEN" help:"Require ingest tokens on loopback too, such as behind a local reverse proxy."`
 }
 
 func (c publishCommand) Run(ctx context.Context, logger *slog.Logger) error {

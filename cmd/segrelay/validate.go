@@ -6,11 +6,13 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/node"
+	"github.com/segrelay/segrelay/internal/publisher"
 )
 
 type validateCommand struct {
 	configFlag
-	Name string `help:"Also check the bundle, certificate and JWT keys that this node reads. Run it on the node's machine."`
+	Name string `help:"Also check the bundle, certificate and JWT keys that this node reads, or with 'publisher' a publisher's files. Run it on that machine."`
+	ingestFlags
 }
 
 func (c *validateCommand) Run() error {
@@ -18,10 +20,15 @@ func (c *validateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if c.Name != "" {
-		if err := node.CheckFiles(node.Options{ConfigPath: c.Config, Name: c.Name}); err != nil {
-			return err
-		}
+	switch c.Name {
+	case "":
+	case config.PublisherName:
+		err = publisher.CheckFiles(publisher.Options{ConfigPath: c.Config, ListenAddress: c.Listen, RequireToken: c.RequireToken})
+	default:
+		err = node.CheckFiles(node.Options{ConfigPath: c.Config, Name: c.Name})
+	}
+	if err != nil {
+		return err
 	}
 	fmt.Printf("%s is valid: %s\n", c.Config, formatTierSizes(cluster))
 	return nil

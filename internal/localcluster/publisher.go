@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // Publisher is a segrelay publish process on loopback.
@@ -14,15 +15,17 @@ type Publisher struct {
 }
 
 // AddPublisher adds a stopped publisher, named publisher-1, publisher-2 and so on.
-func (c *Cluster) AddPublisher() *Publisher {
+// flags are appended to its command line.
+func (c *Cluster) AddPublisher(flags ...string) *Publisher {
 	address := c.AllocateAddress()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	publisher := &Publisher{Name: fmt.Sprintf("publisher-%d", len(c.publishers)+1), URL: "http://" + address}
-	if c.config.Ingest.TLSCert != "" {
+	if c.config.Ingest.TLSCert != "" && slices.Contains(flags, "--require-token") {
 		publisher.URL = "https://" + address
 	}
 	publisher.Process = c.newProcess(publisher.Name, publisher.URL+"/v1/status", "publish", "--listen", address)
+	publisher.Arguments = append(publisher.Arguments, flags...)
 	c.publishers = append(c.publishers, publisher)
 	return publisher
 }

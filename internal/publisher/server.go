@@ -32,7 +32,8 @@ type Options struct {
 	ConfigPath    string
 	ListenAddress string
 	DataDirectory string
-	// RequireToken demands ingest tokens on loopback too. Any other address always does.
+	// RequireToken demands ingest tokens, and TLS if the cluster file names a certificate, on loopback too.
+	// Any other address always demands both.
 	RequireToken bool
 	Logger       *slog.Logger
 }
@@ -42,7 +43,7 @@ type Server struct {
 	options     Options
 	bundle      *credentials.Bundle
 	certificate atomic.Pointer[tls.Certificate] // nil without TLS
-	isPublic    bool
+	address     *net.TCPAddr
 	origins     *replication.Client
 	publisher   *Publisher
 	httpServer  *http.Server
@@ -50,29 +51,16 @@ type Server struct {
 }
 
 // Start loads the cluster file and the spool, and serves options.ListenAddress in the background.
-func Start(options Options) (_ *Server, err error) {
-	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("listen address: %w", err)
-	}
-	server := &Server{options: options, isPublic: !address.IP.IsLoopback()}
-	options.RequireToken = options.RequireToken || server.isPublic
-	cluster, certificate, err := server.loadSettings()
+func Start(options Options) (*Server, error) {
+	server, cluster, err := loadServer(options)
 	if err != nil {
 		return nil, err
 	}
-	if options.RequireToken && !slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return len(stream.IngestTokenSHA256) > 0 }) {
-		return nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", options.ListenAddress, options.ConfigPath)
-	}
-	server.certificate.Store(certificate)
-	if server.bundle, err = credentials.Load(cluster.CredentialsDirectory, config.PublisherName); err != nil {
-		return nil, err
-	}
-	listener, err := net.ListenTCP("tcp", address)
+	listener, err := net.ListenTCP("tcp", server.address)
 	if err != nil {
 		return nil, err
 	}
-	if err := server.openPublisher(options, cluster); err != nil {
+	if err := server.openPublisher(server.options, cluster); err != nil {
 		listener.Close()
 		return nil, err
 	}
@@ -80,16 +68,46 @@ func Start(options Options) (_ *Server, err error) {
 	return server, nil
 }
 
-// loadSettings reads the cluster file and the ingest certificate, which is nil if the file names none.
+// CheckFiles returns the error that Start would return for the cluster file, the ingest certificate
+// or the bundle. It binds no port.
+func CheckFiles(options Options) error {
+	_, _, err := loadServer(options)
+	return err
+}
+
+// loadServer returns a server that has read its files and is not yet listening.
+func loadServer(options Options) (*Server, *config.Cluster, error) {
+	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
+	if err != nil {
+		return nil, nil, fmt.Errorf("listen address: %w", err)
+	}
+	options.RequireToken = options.RequireToken || !address.IP.IsLoopback()
+	server := &Server{options: options, address: address}
+	cluster, certificate, err := server.loadSettings()
+	if err != nil {
+		return nil, nil, err
+	}
+	if options.RequireToken && !slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return len(stream.IngestTokenSHA256) > 0 }) {
+		return nil, nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", options.ListenAddress, options.ConfigPath)
+	}
+	server.certificate.Store(certificate)
+	if server.bundle, err = credentials.Load(cluster.CredentialsDirectory, config.PublisherName); err != nil {
+		return nil, nil, err
+	}
+	return server, cluster, nil
+}
+
+// loadSettings reads the cluster file and the ingest certificate. The certificate is nil if the file names none or
+// this publisher requires no token: all publishers share the file, and those on loopback serve plain HTTP.
 func (s *Server) loadSettings() (*config.Cluster, *tls.Certificate, error) {
 	cluster, err := config.Load(s.options.ConfigPath)
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case cluster.Ingest.TLSCert == "" && s.isPublic:
+	case cluster.Ingest.TLSCert == "" && !s.address.IP.IsLoopback():
 		return nil, nil, fmt.Errorf("%s is not a loopback address, so ingest needs TLS and a token per stream: set ingest.tls_cert, ingest.tls_key and the stream's ingest_token_sha256 in %s",
 			s.options.ListenAddress, s.options.ConfigPath)
-	case cluster.Ingest.TLSCert == "":
+	case cluster.Ingest.TLSCert == "" || !s.options.RequireToken:
 		return cluster, nil, nil
 	}
 	certificate, err := tls.LoadX509KeyPair(string(cluster.Ingest.TLSCert), string(cluster.Ingest.TLSKey))

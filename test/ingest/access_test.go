@@ -36,14 +36,42 @@ func TestPublicAddressNeedsTLSAndAToken(t *testing.T) {
 	}
 }
 
+func TestLoopbackPublisherIgnoresTheCertificateOfAnotherPublisher(t *testing.T) {
+	f := startFixture(t, nil)
+	clustertest.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
+		settings.Ingest.TLSCert, settings.Ingest.TLSKey = "absent.crt", "absent.key"
+		settings.Ingest.AllowedStreams = []string{"other"}
+	}))
+	waitForNewFile := func() {
+		t.Helper()
+		clustertest.WaitUntil(t, waitTimeout, func() error {
+			if actual := f.put("0.ts", "segment"); actual != http.StatusForbidden {
+				return fmt.Errorf("expected status 403 from ingest.allowed_streams, got %d", actual)
+			}
+			return nil
+		})
+	}
+	clustertest.Must(t, f.publisher.Reload())
+	waitForNewFile()
+	clustertest.Restart(t, f.publisher.Process)
+	waitForNewFile()
+
+	validate := []string{"validate", "--config", f.cluster.ConfigPath, "--name", config.PublisherName}
+	if output, err := runCommand(t, validate...); err != nil {
+		t.Errorf("validate on loopback: %v: %s", err, output)
+	}
+	if output, err := runCommand(t, append(validate, "--listen", "0.0.0.0:8439")...); err == nil || !strings.Contains(output, "absent.crt") {
+		t.Errorf("validate on a public address: expected a failure that names absent.crt, got %v: %s", err, output)
+	}
+}
+
 func TestFFmpegPushesOverTLSWhileCredentialsRotate(t *testing.T) {
 	oldCertificate, newCertificate := clustertest.WriteCertificate(t), clustertest.WriteCertificate(t)
 	f := startCluster(t, func(settings *config.Cluster) {
 		settings.Ingest.TLSCert, settings.Ingest.TLSKey = oldCertificate.CertPath, oldCertificate.KeyPath
 		setTokens(settings, "old-secret")
 	})
-	f.publisher = f.cluster.AddPublisher()
-	f.publisher.Arguments = append(f.publisher.Arguments, "--require-token")
+	f.publisher = f.cluster.AddPublisher("--require-token")
 	clustertest.Restart(t, f.publisher.Process)
 	ingestURL := f.publisher.GetIngestURL(streamName)
 	const arguments = liveInput + pushOutput + "-hls_time 1 -hls_segment_type fmp4"

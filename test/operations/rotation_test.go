@@ -120,8 +120,7 @@ func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
 		}
 	}
 	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: setDigests(digests[:1])})
-	publisher := cluster.AddPublisher()
-	publisher.Arguments = append(publisher.Arguments, "--require-token", "--log-level", "debug")
+	publisher := cluster.AddPublisher("--require-token", "--log-level", "debug")
 	must(t, publisher.Start())
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}}
 	waitForAcceptance := func(expected ...bool) {

@@ -24,7 +24,7 @@ type Metrics = admin.Metrics
 
 // ReadMetrics scrapes the node's /metrics.
 func (n *Node) ReadMetrics(ctx context.Context) (Metrics, error) {
-	body, err := fetch(ctx, n.AdminURL+"/metrics")
+	body, err := fetchBody(ctx, n.AdminURL+"/metrics")
 	if err != nil {
 		return nil, err
 	}
@@ -50,16 +50,16 @@ func (n *Node) GetJoinURL(stream string) string {
 }
 
 func fetchJSON(ctx context.Context, url string, value any) error {
-	body, err := fetch(ctx, url)
+	body, err := fetchBody(ctx, url)
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(body, value)
 }
 
-// fetch returns the body of a 200 response from a child process. It skips certificate
+// fetchBody returns the body of a 200 response from a child process. It skips certificate
 // verification because a publisher's certificate names its public host, not loopback.
-func fetch(ctx context.Context, url string) ([]byte, error) {
+func fetchBody(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err

@@ -113,7 +113,7 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 		return fmt.Errorf("wait for %s: not started", p.name)
 	}
 	for {
-		_, err := fetch(ctx, p.readyURL)
+		_, err := fetchBody(ctx, p.readyURL)
 		if err == nil && run.isAlive() {
 			return nil
 		}

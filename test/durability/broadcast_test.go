@@ -72,12 +72,12 @@ func (b *broadcast) readProgress() (publishedMSN, savedMSN uint64) {
 	}
 	publishedMSN, savedMSN = ^uint64(0), ^uint64(0)
 	for _, rendition := range status.Renditions {
-		publishedMSN, savedMSN = min(publishedMSN, dereference(rendition.PublishedMSN)), min(savedMSN, dereference(rendition.SavedMSN))
+		publishedMSN, savedMSN = min(publishedMSN, getMSNOrZero(rendition.PublishedMSN)), min(savedMSN, getMSNOrZero(rendition.SavedMSN))
 	}
 	return publishedMSN, savedMSN
 }
 
-func dereference(msn *uint64) uint64 {
+func getMSNOrZero(msn *uint64) uint64 {
 	if msn == nil {
 		return 0
 	}

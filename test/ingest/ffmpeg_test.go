@@ -31,7 +31,7 @@ func expectFrames(t *testing.T, segments []received, dimensions string) {
 	for _, current := range segments {
 		duration += current.Duration
 	}
-	frames := decode(t, segments)
+	frames := decodeSegments(t, segments)
 	if expected, actual := int(duration.Seconds()*10+0.5), strings.Count(frames, "\n0,"); actual < expected-1 || actual > expected+1 || !strings.Contains(frames, dimensions) {
 		t.Errorf("from MSN %d: expected %d frames of %s, got %d:\n%.400s", segments[0].MSN, expected, dimensions, actual, frames)
 	}
@@ -59,7 +59,7 @@ func TestSeparateAudioAndNewInitializationSectionAcrossARestart(t *testing.T) {
 	expectFrames(t, histories["high"].split()[0], "160x96")
 	expectFrames(t, histories["high"].split()[1], "128x72")
 	expectFrames(t, histories["low"].split()[1], "80x48")
-	if frames := decode(t, histories["audio"].split()[1]); !strings.Contains(frames, "audio") || !strings.Contains(watcher.multivariant, `TYPE=AUDIO,GROUP-ID="group_a"`) {
+	if frames := decodeSegments(t, histories["audio"].split()[1]); !strings.Contains(frames, "audio") || !strings.Contains(watcher.multivariant, `TYPE=AUDIO,GROUP-ID="group_a"`) {
 		t.Errorf("the audio rendition is missing:\n%s", watcher.multivariant)
 	}
 	expectNoProblem(t, f)
@@ -86,7 +86,7 @@ func TestEmbeddedAudioAndSubtitlesAcrossAKill(t *testing.T) {
 
 	clustertest.Must(t, checkDiscontinuities(histories, 1))
 	expectFrames(t, histories["out_0"].split()[1], "160x96")
-	if !strings.Contains(decode(t, histories["out_0"].split()[1]), "#media_type 1: audio") {
+	if !strings.Contains(decodeSegments(t, histories["out_0"].split()[1]), "#media_type 1: audio") {
 		t.Error("the segments have no audio")
 	}
 	for index, label := range []string{"before", "after"} {
@@ -100,8 +100,8 @@ func TestEmbeddedAudioAndSubtitlesAcrossAKill(t *testing.T) {
 	}
 }
 
-// decrypt returns segments with their bodies decrypted as a client would.
-func decrypt(t *testing.T, segments []received) []received {
+// decryptSegments returns segments with their bodies decrypted as a client would.
+func decryptSegments(t *testing.T, segments []received) []received {
 	t.Helper()
 	segments = slices.Clone(segments)
 	for index, current := range segments {
@@ -149,8 +149,8 @@ func TestKeyRotationAcrossARestart(t *testing.T) {
 	if string(parts[0][0].key) != "first key......." || string(parts[1][0].key) != "third key......." {
 		t.Errorf("unexpected keys %q and %q", parts[0][0].key, parts[1][0].key)
 	}
-	expectFrames(t, decrypt(t, parts[0]), "160x96")
-	expectFrames(t, decrypt(t, parts[1]), "160x96")
+	expectFrames(t, decryptSegments(t, parts[0]), "160x96")
+	expectFrames(t, decryptSegments(t, parts[1]), "160x96")
 	expectNoProblem(t, f)
 }
 

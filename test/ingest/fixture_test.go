@@ -113,8 +113,8 @@ func (f *ffmpeg) stop(signal syscall.Signal) {
 	_ = f.command.Wait()
 }
 
-// decode decodes segments as one file, fails the test on any error, and returns ffmpeg's frame list.
-func decode(t *testing.T, segments []received) string {
+// decodeSegments decodes segments as one file, fails the test on any error, and returns ffmpeg's frame list.
+func decodeSegments(t *testing.T, segments []received) string {
 	t.Helper()
 	input := bytes.NewBuffer(bytes.Clone(segments[0].init))
 	for _, current := range segments {

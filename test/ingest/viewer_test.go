@@ -46,7 +46,7 @@ type viewer struct {
 	err       error
 }
 
-func fetch(target string) ([]byte, error) {
+func fetchBody(target string) ([]byte, error) {
 	response, err := (&http.Client{Timeout: 10 * time.Second}).Get(target)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func startViewer(t *testing.T, joinURL string, renditionCount int) *viewer {
 }
 
 func (v *viewer) join(joinURL string, renditionCount int) error {
-	text, err := fetch(joinURL)
+	text, err := fetchBody(joinURL)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (v *viewer) join(joinURL string, renditionCount int) error {
 
 // poll loads one playlist. Only the poller of watched modifies it.
 func (v *viewer) poll(watched *history) error {
-	text, err := fetch(watched.url.String())
+	text, err := fetchBody(watched.url.String())
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func (r *received) fetchFiles(base *url.URL) (err error) {
 	}
 	for destination, uri := range uris {
 		if uri != "" && !r.Gap && err == nil {
-			*destination, err = fetch(base.ResolveReference(&url.URL{Path: uri}).String())
+			*destination, err = fetchBody(base.ResolveReference(&url.URL{Path: uri}).String())
 		}
 	}
 	return err

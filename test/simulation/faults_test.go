@@ -34,7 +34,7 @@ func (c *cluster) drawHostFault(target *host, mayLoseDisk bool) fault {
 	if mayLoseDisk {
 		faults = append(faults, c.newCrash(target, "empty disk", target.disk.erase), c.newOldDisk(target), c.newDamagedDisk(target))
 	}
-	return draw(c, faults)
+	return drawElement(c, faults)
 }
 
 // newCrash kills the process, changes the disk, and starts a new process at the end.
@@ -164,6 +164,6 @@ func listNames(hosts []*host) (names []string) {
 	return names
 }
 
-func draw[Element any](c *cluster, choices []Element) Element {
+func drawElement[Element any](c *cluster, choices []Element) Element {
 	return choices[c.random.IntN(len(choices))]
 }

@@ -89,7 +89,7 @@ func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(time
 	}
 	askPeer(timeout, done)
 	for _, shield := range o.cluster.shieldHosts {
-		call(o.process, shield, timeout, func(reply func(*policy.Inventory)) {
+		sendRequest(o.process, shield, timeout, func(reply func(*policy.Inventory)) {
 			var inventory policy.Inventory
 			for _, name := range renditionNames {
 				if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
@@ -111,7 +111,7 @@ func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(time
 }
 
 func (o *originProcess) askPeerInventory(timeout time.Duration, done func()) {
-	call(o.process, o.peer, timeout, func(reply func(*replication.InventoryUpdate)) {
+	sendRequest(o.process, o.peer, timeout, func(reply func(*replication.InventoryUpdate)) {
 		o.cluster.origins[o.peer].serveInventories(replication.InventoryUpdate{}, reply)
 	}, func(update *replication.InventoryUpdate) {
 		if update != nil {
@@ -134,7 +134,7 @@ func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
 	if o.needsCompleteUpdate {
 		previous, o.needsCompleteUpdate = replication.InventoryUpdate{}, false
 	}
-	call(o.process, o.peer, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
+	sendRequest(o.process, o.peer, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
 		o.cluster.origins[o.peer].serveInventories(previous, reply)
 	}, func(update *replication.InventoryUpdate) {
 		if update == nil {
@@ -150,7 +150,7 @@ func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
 
 func (o *originProcess) fetchRepair(repair policy.Repair) {
 	holder := o.cluster.hosts[repair.Neighbor.Name]
-	call(o.process, holder, policy.RepairTimeout, func(reply func(*segment.Segment)) {
+	sendRequest(o.process, holder, policy.RepairTimeout, func(reply func(*segment.Segment)) {
 		if repair.Neighbor.IsOrigin {
 			reply(o.cluster.origins[holder].replica.FindSegment(streamName, repair.Rendition, repair.Entry.FileName))
 		} else {
@@ -206,7 +206,7 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 	}
 	var peerResponses []policy.ClaimResponse
 	askConsent := func(timeout time.Duration, done func()) {
-		call(o.process, o.peer, timeout, func(reply func(*policy.ClaimResponse)) {
+		sendRequest(o.process, o.peer, timeout, func(reply func(*policy.ClaimResponse)) {
 			o.cluster.origins[o.peer].serveConsent(claim, reply)
 		}, func(consent *policy.ClaimResponse) {
 			if consent != nil {

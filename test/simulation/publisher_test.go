@@ -68,7 +68,7 @@ func (p *publisherProcess) dispatch() {
 	}
 	for _, upload := range p.writer.StartUploads(p.now()) {
 		origin := p.cluster.hosts[upload.Origin]
-		call(p.process, origin, connectionTimeout, func(reply func(*policy.UploadResponse)) {
+		sendRequest(p.process, origin, connectionTimeout, func(reply func(*policy.UploadResponse)) {
 			p.cluster.origins[origin].serveUpload(p, upload, reply)
 		}, func(response *policy.UploadResponse) {
 			p.writer.FinishUpload(upload, response, p.now())
@@ -77,7 +77,7 @@ func (p *publisherProcess) dispatch() {
 	}
 	for _, origin := range p.cluster.originHosts {
 		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
-			call(p.process, origin, policy.ClaimTimeout, func(reply func(*policy.ClaimResponse)) {
+			sendRequest(p.process, origin, policy.ClaimTimeout, func(reply func(*policy.ClaimResponse)) {
 				p.cluster.origins[origin].serveClaim(claim, reply)
 			}, func(response *policy.ClaimResponse) {
 				p.writer.FinishClaim(origin.name, claim, response, p.now())
@@ -154,7 +154,7 @@ func (p *publisherProcess) publishRecords(records []segment.Record) {
 }
 
 func (p *publisherProcess) watchInventory(origin *host, previous replication.InventoryUpdate) {
-	call(p.process, origin, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
+	sendRequest(p.process, origin, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
 		if serving := p.cluster.origins[origin]; serving.replica.IsRecovered() {
 			serving.serveInventories(previous, reply)
 		} else {

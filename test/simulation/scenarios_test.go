@@ -39,10 +39,10 @@ func scheduleOriginFaults(c *cluster) {
 	index := c.random.IntN(2)
 	origin, other, writer := c.originHosts[index], c.originHosts[1-index], c.findWriter().host
 	for start := faultsStart; start < faultsEnd-8*time.Second; start += c.drawDuration(9*time.Second, 12*time.Second) {
-		inject := draw(c, []fault{
+		inject := drawElement(c, []fault{
 			c.drawHostFault(origin, true), c.drawHostFault(origin, true),
 			c.drawLinkFault([]*host{origin}, c.listOtherHosts(origin)),
-			c.drawLinkFault([]*host{origin}, draw(c, [][]*host{{other}, {writer}, {other, writer}, c.shieldHosts})),
+			c.drawLinkFault([]*host{origin}, drawElement(c, [][]*host{{other}, {writer}, {other, writer}, c.shieldHosts})),
 			// Only the shields can tell this origin that the writer is alive.
 			c.newLinkFault(linkCut, []*host{origin, c.findOtherPublisher(writer)}, []*host{other, writer}),
 		})
@@ -54,8 +54,8 @@ func scheduleOriginFaults(c *cluster) {
 func scheduleWriterFaults(c *cluster) {
 	c.isEnabled[invariantNoFork] = true
 	c.requireFreshness(maxTakeoverAge)
-	origin := draw(c, c.originHosts)
-	if inject := draw(c, []fault{nil, c.newPause(origin), c.newPowerCut(origin), c.newSlowDisk(origin)}); inject != nil {
+	origin := drawElement(c, c.originHosts)
+	if inject := drawElement(c, []fault{nil, c.newPause(origin), c.newPowerCut(origin), c.newSlowDisk(origin)}); inject != nil {
 		c.scheduleFault(faultsStart, faultsEnd-faultsStart, inject, origin)
 	} else {
 		c.isEnabled[invariantNoFailover] = true
@@ -67,7 +67,7 @@ func scheduleWriterFaults(c *cluster) {
 			}
 			writer := c.findWriter().host
 			standby := c.findOtherPublisher(writer)
-			return draw(c, []fault{
+			return drawElement(c, []fault{
 				c.drawHostFault(writer, true), c.newEncoderPause(writer), c.newForcedTakeover(standby),
 				c.newLinkFault(linkCut, []*host{writer}, c.originHosts), c.newLinkFault(linkCutOutbound, []*host{writer}, c.originHosts),
 			})()
@@ -77,7 +77,7 @@ func scheduleWriterFaults(c *cluster) {
 
 // scheduleSplit gives each side an origin, a publisher and some shields, and may fail hosts meanwhile.
 func scheduleSplit(c *cluster) {
-	side := []*host{draw(c, c.originHosts), draw(c, c.publisherHosts)}
+	side := []*host{drawElement(c, c.originHosts), drawElement(c, c.publisherHosts)}
 	for _, shield := range c.shieldHosts {
 		if c.random.IntN(2) == 0 {
 			side = append(side, shield)
@@ -86,8 +86,8 @@ func scheduleSplit(c *cluster) {
 	start, duration := faultsStart+c.drawDuration(0, time.Second), c.drawDuration(2*time.Second, 25*time.Second)
 	c.scheduleFault(start, duration, c.newLinkFault(linkCut, side, c.listOtherHosts(side...)), c.listHosts()...)
 	for range c.random.IntN(4) {
-		publisher, origin := draw(c, c.publisherHosts), draw(c, c.originHosts)
-		inject := draw(c, []fault{c.newEncoderPause(publisher), c.drawHostFault(publisher, true), c.drawHostFault(origin, false)})
+		publisher, origin := drawElement(c, c.publisherHosts), drawElement(c, c.originHosts)
+		inject := drawElement(c, []fault{c.newEncoderPause(publisher), c.drawHostFault(publisher, true), c.drawHostFault(origin, false)})
 		c.scheduleFault(start+c.drawDuration(0, duration), c.drawDuration(100*time.Millisecond, 4*time.Second), inject, origin)
 	}
 }
@@ -95,19 +95,19 @@ func scheduleSplit(c *cluster) {
 func scheduleRandomFaults(c *cluster, mayLoseDisk bool) {
 	for range 2 + c.random.IntN(12) {
 		start := c.drawDuration(faultsStart, faultsEnd-time.Second)
-		duration := min(c.drawDuration(50*time.Millisecond, draw(c, []time.Duration{time.Second, 5 * time.Second, 20 * time.Second})), faultsEnd-start)
-		target, other := draw(c, slices.Concat(c.listHosts(), c.originHosts, c.publisherHosts)), draw(c, c.listHosts())
+		duration := min(c.drawDuration(50*time.Millisecond, drawElement(c, []time.Duration{time.Second, 5 * time.Second, 20 * time.Second})), faultsEnd-start)
+		target, other := drawElement(c, slices.Concat(c.listHosts(), c.originHosts, c.publisherHosts)), drawElement(c, c.listHosts())
 		switch c.random.IntN(10) {
 		case 0:
 			for _, origin := range c.originHosts {
 				c.scheduleFault(start, c.drawDuration(0, duration), c.newPowerCut(origin), origin)
 			}
 		case 1:
-			c.scheduleFault(start, duration, draw(c, []func(*host) fault{c.newEncoderPause, c.newForcedTakeover})(draw(c, c.publisherHosts)))
+			c.scheduleFault(start, duration, drawElement(c, []func(*host) fault{c.newEncoderPause, c.newForcedTakeover})(drawElement(c, c.publisherHosts)))
 		case 2, 3:
 			c.scheduleFault(start, duration, c.drawLinkFault([]*host{target}, []*host{other}), target, other)
 		case 4, 5:
-			side := []*host{target, other, draw(c, c.listHosts())}
+			side := []*host{target, other, drawElement(c, c.listHosts())}
 			c.scheduleFault(start, duration, c.drawLinkFault(side, c.listOtherHosts(side...)), c.listHosts()...)
 		default:
 			c.scheduleFault(start, duration, c.drawHostFault(target, mayLoseDisk), target)

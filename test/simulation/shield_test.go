@@ -58,7 +58,7 @@ func (s *shieldProcess) watchOrigin(origin *host, reportedAt time.Duration) {
 	if s.decision.Parent == origin.name && s.elapsed-reportedAt >= summaryInterval {
 		positions, reportedAt = peer.BuildPositions(s.store), s.elapsed
 	}
-	call(s.process, origin, connectionTimeout, func(reply func(*peer.Announcement)) {
+	sendRequest(s.process, origin, connectionTimeout, func(reply func(*peer.Announcement)) {
 		reply(s.cluster.origins[origin].serveWatch(positions))
 	}, func(announcement *peer.Announcement) {
 		observation := failover.Observation{Broken: true}
@@ -119,7 +119,7 @@ func (s *shieldProcess) planFetch(renditionName string, position failover.Head) 
 	}
 	s.fetches[renditionName] = fetch
 	origin := s.cluster.hosts[fetch.parent]
-	call(s.process, origin, connectionTimeout, func(reply func(*segment.Segment)) {
+	sendRequest(s.process, origin, connectionTimeout, func(reply func(*segment.Segment)) {
 		s.cluster.origins[origin].serveFetch(renditionName, fetch.msn, reply)
 	}, func(fetched *segment.Segment) {
 		if s.fetches[renditionName] != fetch {

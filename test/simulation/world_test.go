@@ -167,9 +167,9 @@ func (p *process) kill() {
 	}
 }
 
-// call is one request. serve runs on the server's present process, and calls reply at most once. finish
+// sendRequest is one request. serve runs on the server's present process, and calls reply at most once. finish
 // runs exactly once on a live client, with nil after a refused connection, a reset, a timeout or a nil reply.
-func call[Result any](client *process, server *host, timeout time.Duration, serve func(reply func(*Result)), finish func(*Result)) {
+func sendRequest[Result any](client *process, server *host, timeout time.Duration, serve func(reply func(*Result)), finish func(*Result)) {
 	isFinished := false
 	complete := func(result *Result) {
 		client.run(func() {

@@ -93,7 +93,7 @@ func placeViewers(p *plan, skew float64, generatorViewers int) {
 		edges := listTier(*host, config.TierEdge)
 		weights, totalWeight := make([]float64, len(edges)), 0.0
 		for index := range edges {
-			// The rotation gives a host's first edge, a possible victim, the median load.
+			// The rotation gives a host's first edge, a possible fault target, the median load.
 			weights[index] = math.Pow(skew, float64((index+len(edges)/2)%len(edges))/float64(max(len(edges)-1, 1)))
 			totalWeight += weights[index]
 		}

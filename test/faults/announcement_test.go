@@ -17,14 +17,14 @@ import (
 // TestListedURIIsDeliverableOnEveryTier polls every node over slow links. The moment one lists a
 // segment, it is requested from that node and from all others, most of which cannot hold it yet.
 func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	var uploaded sync.Map
 	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{OnUpload: func(info loadgen.SegmentInfo, body []byte) {
 		uploaded.Store([2]any{info.Rendition, info.Number}, bytes.Clone(body))
 	}})
 	var playlists [][]string // by node, then by rendition
 	for _, node := range b.cluster.ListNodes() {
-		b.network.setConditions(node.Name, condition{delay: 60 * time.Millisecond, bytesPerSecond: chooseByMode(2_000_000, 20_000_000)}, condition{})
+		b.network.setConditions(node.Name, condition{delay: 60 * time.Millisecond, bytesPerSecond: clustertest.SelectByMode(2_000_000, 20_000_000)}, condition{})
 		own, err := findMediaPlaylists(node)
 		clustertest.Must(t, err)
 		playlists = append(playlists, own)
@@ -34,7 +34,7 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 	var requested sync.Map
 	var checkedCount atomic.Int64
 	checkSegment := func(uri string) {
-		body, err := download(uri)
+		body, err := fetchResponse(uri)
 		info, _ := loadgen.VerifySegment(body)
 		expected, _ := uploaded.Load([2]any{path.Base(path.Dir(uri)), info.Number})
 		if err != nil || expected == nil || !bytes.Equal(body, expected.([]byte)) {
@@ -42,12 +42,12 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 		}
 		checkedCount.Add(1)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), chooseByMode(6*time.Second, time.Minute))
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.SelectByMode(6*time.Second, time.Minute))
 	defer cancel()
 	for _, own := range playlists {
 		for rendition, playlist := range own {
 			group.Go(func() {
-				for newest := ""; ctx.Err() == nil; time.Sleep(chooseByMode(40*time.Millisecond, 5*time.Millisecond)) {
+				for newest := ""; ctx.Err() == nil; time.Sleep(clustertest.SelectByMode(40*time.Millisecond, 5*time.Millisecond)) {
 					uris, err := listURIs(playlist)
 					if err != nil {
 						t.Error(err)

@@ -40,20 +40,6 @@ type broadcast struct {
 	uploads chan struct{}
 }
 
-func chooseByMode[T any](short, long T) T {
-	if clustertest.IsLongMode() {
-		return long
-	}
-	return short
-}
-
-// runInParallel lets short tests overlap. Long ones measure delay, so they run alone.
-func runInParallel(t *testing.T) {
-	if !clustertest.IsLongMode() {
-		t.Parallel()
-	}
-}
-
 func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.EncoderOptions, edits ...func(*config.Cluster)) *broadcast {
 	b := &broadcast{T: t, network: newNetwork(), uploads: make(chan struct{})}
 	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
@@ -71,7 +57,7 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.Encode
 	clustertest.Restart(t, publisher.Process)
 
 	options.URL, options.Streams, options.InitialSegments = publisher.URL+"/ingest", []string{streamName}, 3
-	options.BitrateScale, options.SizeVariation, options.Seed = chooseByMode(0.1, 1), 0.3, 1
+	options.BitrateScale, options.SizeVariation, options.Seed = clustertest.SelectByMode(0.1, 1), 0.3, 1
 	onUpload := options.OnUpload
 	options.OnUpload = func(info loadgen.SegmentInfo, body []byte) {
 		if onUpload != nil {
@@ -111,7 +97,7 @@ func (b *broadcast) waitUntilRanked() {
 
 // startViewers plays viewers that never change edge, so that only the tree can repair a fault.
 func (b *broadcast) startViewers() {
-	options := loadgen.Options{Viewers: chooseByMode(90, 2600), DisableFailover: true, Seed: 1}
+	options := loadgen.Options{Viewers: clustertest.SelectByMode(90, 2600), DisableFailover: true, Seed: 1}
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
 		options.URLs = append(options.URLs, edge.GetJoinURL(streamName))
 	}

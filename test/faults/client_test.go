@@ -13,8 +13,8 @@ import (
 
 var client = &http.Client{Timeout: 30 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
-// download returns the body of a 200 response.
-func download(address string) ([]byte, error) {
+// fetchResponse returns the body of a 200 response.
+func fetchResponse(address string) ([]byte, error) {
 	response, err := client.Get(address)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func download(address string) ([]byte, error) {
 
 // listURIs returns the absolute form of a playlist's URI lines.
 func listURIs(address string) ([]string, error) {
-	body, err := download(address)
+	body, err := fetchResponse(address)
 	if err != nil {
 		return nil, err
 	}

@@ -151,7 +151,7 @@ func TestConcurrentMissesFetchOnce(t *testing.T) {
 }
 
 func TestWrongSegmentFromAParentNeverReachesAViewer(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	encode := func(encoded *segment.Segment) []byte {
 		var frame bytes.Buffer
 		_, _ = encoded.WriteTo(&frame)

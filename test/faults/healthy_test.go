@@ -24,11 +24,11 @@ func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 		t.Cleanup(func() { _ = spinner.Wait() })
 	}
 	start := time.Now()
-	time.Sleep(chooseByMode(8*time.Second, 10*time.Minute))
+	time.Sleep(clustertest.SelectByMode(8*time.Second, 10*time.Minute))
 	t.Logf("worst delivery delay %v", b.stopViewers(start))
 
 	b.encoder.Pause()
-	time.Sleep(chooseByMode(5*time.Second, 30*time.Second))
+	time.Sleep(clustertest.SelectByMode(5*time.Second, 30*time.Second))
 	if _, err := findMediaPlaylists(b.cluster.GetNode("edge-1")); err != nil {
 		t.Errorf("join while the encoder is paused: %v", err)
 	}
@@ -51,7 +51,7 @@ func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 }
 
 func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
 	edge := b.cluster.GetNode("edge-1")
 	playlists, err := findMediaPlaylists(edge)
@@ -77,7 +77,7 @@ func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {
 }
 
 func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
 	edge := b.cluster.GetNode("edge-1")
 	playlists, err := findMediaPlaylists(edge)
@@ -98,7 +98,7 @@ func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
 		t.Errorf("an isolated edge answered a playlist with %d, expected 503", response.StatusCode)
 	}
 	for _, uri := range segments {
-		_, err := download(uri)
+		_, err := fetchResponse(uri)
 		clustertest.Must(t, err)
 	}
 }

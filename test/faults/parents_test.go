@@ -13,7 +13,7 @@ import (
 // TestOneParentPerTierFails fails the origin, shield and regional on one edge's path. Only the long
 // mode asserts the delay targets.
 func TestOneParentPerTierFails(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	setConditions := func(outgoing, incoming condition) func(*broadcast, *localcluster.Node) {
 		return func(b *broadcast, node *localcluster.Node) { b.network.setConditions(node.Name, outgoing, incoming) }
 	}
@@ -43,7 +43,7 @@ func TestOneParentPerTierFails(t *testing.T) {
 func enableCutThrough(file *config.Cluster) { file.CutThrough = true }
 
 func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), interval, target time.Duration, edits ...func(*config.Cluster)) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{}, edits...)
 	b.startViewers()
 	regional := b.getParent(b.cluster.GetNode("edge-1"))
@@ -56,7 +56,7 @@ func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), int
 		inject(b, node)
 		time.Sleep(interval)
 	}
-	time.Sleep(chooseByMode(5*time.Second, 15*time.Second))
+	time.Sleep(clustertest.SelectByMode(5*time.Second, 15*time.Second))
 	worst := b.stopViewers(start)
 	t.Logf("worst delivery delay %v, target %v", worst, target)
 	if clustertest.IsLongMode() && worst > target {
@@ -82,21 +82,21 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 	b := startBroadcast(t, config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 45}, loadgen.EncoderOptions{})
 	b.startViewers()
 	regionals := b.cluster.ListNodes(config.TierRegional)
-	victim, siblings := regionals[0], regionals[1:]
+	failedRegional, siblings := regionals[0], regionals[1:]
 	if restartsSiblings {
 		for _, sibling := range siblings {
 			sibling.Kill()
 		}
 		time.Sleep(2 * time.Second)
 	}
-	orphans := map[string]bool{}
+	affectedEdges := map[string]bool{}
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
-		if b.getParent(edge) == victim {
-			orphans[edge.Name] = true
+		if b.getParent(edge) == failedRegional {
+			affectedEdges[edge.Name] = true
 		}
 	}
-	if len(orphans) < 15 {
-		t.Fatalf("%s has %d edges, expected at least 15", victim.Name, len(orphans))
+	if len(affectedEdges) < 15 {
+		t.Fatalf("%s has %d edges, expected at least 15", failedRegional.Name, len(affectedEdges))
 	}
 	<-b.uploads
 	time.Sleep(500 * time.Millisecond) // No fetch is in flight halfway between two uploads.
@@ -109,8 +109,8 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 			clustertest.Must(t, sibling.Start())
 		}
 	}
-	time.Sleep(chooseByMode(6*time.Millisecond, 15*time.Millisecond))
-	victim.Kill()
+	time.Sleep(clustertest.SelectByMode(6*time.Millisecond, 15*time.Millisecond))
+	failedRegional.Kill()
 	time.Sleep(6 * time.Second)
 	t.Logf("worst delivery delay %v", b.stopViewers(start))
 
@@ -119,13 +119,13 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 	getIncrease := func(name, metric string) float64 { return after[name].Sum(metric) - before[name].Sum(metric) }
 	var sentByShields, storedBySiblings float64
 	for _, node := range b.cluster.ListNodes(relayTiers...) {
-		if node == victim {
+		if node == failedRegional {
 			continue
 		}
-		if failovers := getIncrease(node.Name, failoversMetric); orphans[node.Name] && failovers != 1 || !orphans[node.Name] && failovers != 0 {
-			t.Errorf("%s failed over %v times; child of %s: %v", node.Name, failovers, victim.Name, orphans[node.Name])
+		if failovers := getIncrease(node.Name, failoversMetric); affectedEdges[node.Name] && failovers != 1 || !affectedEdges[node.Name] && failovers != 0 {
+			t.Errorf("%s failed over %v times; child of %s: %v", node.Name, failovers, failedRegional.Name, affectedEdges[node.Name])
 		}
-		if fetches, stored := getIncrease(node.Name, fetchesMetric), getIncrease(node.Name, storedMetric); !orphans[node.Name] && fetches != stored {
+		if fetches, stored := getIncrease(node.Name, fetchesMetric), getIncrease(node.Name, storedMetric); !affectedEdges[node.Name] && fetches != stored {
 			t.Errorf("%s fetched %v bodies for %v segments", node.Name, fetches, stored)
 		}
 		switch node.Tier {
@@ -135,7 +135,7 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 			storedBySiblings += getIncrease(node.Name, storedMetric)
 		}
 	}
-	// The victim's last round of segments is the only one that no surviving node has counted.
+	// The failed regional's last round of segments is the only one that no surviving node has counted.
 	t.Logf("the shields sent %v bodies, and the siblings stored %v", sentByShields, storedBySiblings)
 	if excess := sentByShields - storedBySiblings; excess < 0 || excess > float64(len(loadgen.ReferenceRenditions())) {
 		t.Errorf("the shields sent %v bodies more than the siblings stored", excess)

@@ -13,9 +13,7 @@ import (
 )
 
 func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
-	if !clustertest.IsLongMode() {
-		t.Skip("compiles everything again without cgo; set SEGRELAY_LONG=1")
-	}
+	clustertest.RequireLongMode(t) // It compiles everything again without cgo.
 	unpack, directory := clustertest.RequireProgram(t, "dpkg-deb"), t.TempDir()
 	for _, arguments := range [][]string{
 		{"go", "install", "./cmd/segrelay"},

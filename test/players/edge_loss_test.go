@@ -81,7 +81,7 @@ func TestPlayersFailOverToBackupEdge(t *testing.T) {
 	} {
 		t.Run(testCase.name+"/"+testCase.fault.name, func(t *testing.T) {
 			if testCase.isLong {
-				requireLongMode(t)
+				clustertest.RequireLongMode(t)
 			}
 			runInParallel(t)
 			live := startBroadcast(t, testCase.options)
@@ -110,7 +110,7 @@ func TestPlayersFailOverToBackupEdge(t *testing.T) {
 }
 
 func TestPlayersReturnToHomeEdgeWhenBackupFailsLater(t *testing.T) {
-	requireLongMode(t)
+	clustertest.RequireLongMode(t)
 	t.Parallel()
 	for _, fault := range []edgeFault{killFault, pauseFault} {
 		t.Run(fault.name, func(t *testing.T) {
@@ -139,7 +139,7 @@ func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
 	for _, fault := range []edgeFault{pauseFault, killFault} {
 		t.Run(fault.name, func(t *testing.T) {
 			if fault.name == killFault.name {
-				requireLongMode(t)
+				clustertest.RequireLongMode(t)
 			}
 			runInParallel(t)
 			decoy := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}}).GetNode("origin-1")
@@ -170,7 +170,7 @@ func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
 	for _, fault := range []edgeFault{pauseFault, killFault} {
 		t.Run(fault.name, func(t *testing.T) {
 			if fault.name == killFault.name {
-				requireLongMode(t)
+				clustertest.RequireLongMode(t)
 			}
 			runInParallel(t)
 			port, releasePort, err := localcluster.ReservePorts(1)

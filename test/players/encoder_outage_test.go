@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 const (
@@ -43,7 +44,7 @@ func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {
-				requireLongMode(t)
+				clustertest.RequireLongMode(t)
 			}
 			runInParallel(t)
 			live := startBroadcast(t, broadcastOptions{format: testCase.format})
@@ -62,7 +63,7 @@ func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 // outage for each answer to a blocking reload that times out, and checks that all
 // return with the default answer. See journal/reload-timeout.md.
 func TestCompareAnswersToReloadTimeout(t *testing.T) {
-	requireLongMode(t)
+	clustertest.RequireLongMode(t)
 	t.Parallel()
 	for _, answer := range []struct {
 		status          int

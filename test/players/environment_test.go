@@ -16,13 +16,6 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
-func requireLongMode(t *testing.T) {
-	t.Helper()
-	if !clustertest.IsLongMode() {
-		t.Skip("set SEGRELAY_LONG=1 to run the full matrix")
-	}
-}
-
 // coresPerScenario is the CPU that one cluster with its encoder and players needs at start.
 const coresPerScenario = 2
 
@@ -34,15 +27,6 @@ func runInParallel(t *testing.T) {
 	t.Parallel()
 	scenarioSemaphore <- struct{}{}
 	t.Cleanup(func() { <-scenarioSemaphore })
-}
-
-// skipMissing skips the test, or fails it in CI, because dependency is missing.
-func skipMissing(t *testing.T, dependency string) {
-	t.Helper()
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("%s is required in CI", dependency)
-	}
-	t.Skipf("%s is required", dependency)
 }
 
 // lineWriter calls handleLine with each complete line written to it.

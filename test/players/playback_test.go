@@ -61,7 +61,7 @@ func TestStreamFormatsPlayInEveryPlayer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {
-				requireLongMode(t)
+				clustertest.RequireLongMode(t)
 			}
 			runInParallel(t)
 			live := startBroadcast(t, testCase.options)
@@ -83,7 +83,7 @@ func TestStreamFormatsPlayInEveryPlayer(t *testing.T) {
 }
 
 func TestDemoClipLoopsWithoutFreezeInEveryPlayer(t *testing.T) {
-	requireLongMode(t)
+	clustertest.RequireLongMode(t)
 	runInParallel(t)
 	live := startBroadcast(t, broadcastOptions{startSource: func(ingestURL string) {
 		pushErrors := make(chan error)

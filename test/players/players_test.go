@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/watchpage"
 )
 
@@ -109,7 +110,7 @@ func newPageHandler(t *testing.T, kind player, joinURL string) http.Handler {
 	page := `<!doctype html><link rel="icon" href="data:,"><body style="visibility: hidden"><video autoplay muted width="640" height="360"></video>`
 	if kind.library != "" {
 		if _, err := os.Stat(kind.library); err != nil {
-			skipMissing(t, kind.library+" (run npm ci --prefix test/players)")
+			clustertest.SkipMissing(t, kind.library)
 		}
 		mux.HandleFunc("/library.js", func(writer http.ResponseWriter, request *http.Request) { http.ServeFile(writer, request, kind.library) })
 		page += `<script src="library.js"></script>`

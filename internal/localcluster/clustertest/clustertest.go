@@ -4,8 +4,6 @@ package clustertest
 
 import (
 	"context"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -96,22 +94,6 @@ func Must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
-
-// RequireProgram returns the path of the executable called name. If there is none,
-// it skips the test, or fails it when the environment variable CI is true.
-func RequireProgram(t testing.TB, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatalf("%s is required in CI: %v", name, err)
-	} else if err != nil {
-		t.Skipf("%s is not installed", name)
-	}
-	return path
-}
-
-// IsLongMode reports whether the environment variable SEGRELAY_LONG selects full-size tests.
-func IsLongMode() bool { return os.Getenv("SEGRELAY_LONG") == "1" }
 
 func newStartContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)

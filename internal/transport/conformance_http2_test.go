@@ -180,3 +180,15 @@ func TestHTTP2ConnectionErrors(t *testing.T) {
 		}
 	}, tlsHTTP2)
 }
+
+func TestHTTP2AcceptsTheRecommendedStreamCount(t *testing.T) {
+	const recommendedStreamCount = 100 // RFC 9113, section 6.5.2.
+	runVariants(t, func(t *testing.T, v variant) {
+		f := v.start(t, Options{Handler: serveBodyAfter(make(chan struct{}), nil)})
+		client := dialHTTP2(f, 1<<30)
+		for index := range uint32(recommendedStreamCount) {
+			client.sendRequest(2*index+1, "/wait")
+		}
+		f.waitForWaiters(recommendedStreamCount)
+	}, tlsHTTP2)
+}

@@ -48,6 +48,19 @@ func TestRequestReachesHandler(t *testing.T) {
 	})
 }
 
+func TestTLSAcceptsHTTP10ApplicationProtocol(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		f := v.start(t, Options{Handler: serveBody([]byte("body"))})
+		connection := tls.Client(f.dialTCP(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.0"}})
+		requireNoError(t, connection.Handshake())
+		sendText(t, connection, "GET / HTTP/1.0\r\n\r\n")
+		response, err := io.ReadAll(connection)
+		if err != nil || !strings.HasSuffix(string(response), "\r\n\r\nbody") {
+			t.Errorf("expected a complete response, got %q and error %v", response, err)
+		}
+	}, tlsHTTP1)
+}
+
 func TestResponseHeaderAndFraming(t *testing.T) {
 	runVariants(t, func(t *testing.T, v variant) {
 		longValue := strings.Repeat("~", 40000) // More than two HTTP/2 frames and TLS records.

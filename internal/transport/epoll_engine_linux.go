@@ -43,7 +43,6 @@ func startEpollEngine(listener net.Listener, options *Options) (engine, error) {
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
 		e.tlsConfig = options.TLS.Clone()
-		e.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		e.tlsConfig.DynamicRecordSizingDisabled = true
 	}
 	listenerFD, err := duplicateListener(listener.(*net.TCPListener))

@@ -62,8 +62,9 @@ type Options struct {
 const (
 	// maxHeaderBytes bounds the request line and header fields. It leaves room for a JWT.
 	maxHeaderBytes = 16 << 10
-	// maxConcurrentStreams bounds the open streams of one HTTP/2 connection.
-	maxConcurrentStreams = 32
+	// maxConcurrentStreams bounds the open streams of one HTTP/2 connection. Clients assume 100
+	// until they receive SETTINGS (RFC 9113, section 6.5.2), and not all retry a refused stream.
+	maxConcurrentStreams = 100
 	// minimumSendRate, in bytes a second, is the slowest reader that receives any body completely.
 	minimumSendRate = 16 << 10
 	// reservedFileCount is the most file descriptors that viewers leave to the rest of the node.
@@ -81,6 +82,11 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.TLS != nil {
+		o.TLS = o.TLS.Clone()
+		// crypto/tls refuses a client whose ALPN list matches nothing, and curl --http1.0 offers only http/1.0.
+		o.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
 	}
 	if o.MaxConnections == 0 {
 		var limit syscall.Rlimit

@@ -34,6 +34,10 @@ Answer 200 with the unchanged playlist after 1.5 target durations. The specifica
 segment within that time, so a healthy stream does not reach the timeout. `viewer.reload_timeout: 3` with
 `viewer.fail_reload_on_timeout: true` gives the specification's answer.
 
+We first counted the timeout from the request alone. A reload for the last MSN plus 2, which the specification
+allows, then got 200 without that segment on a healthy stream. Each new window now restarts the timeout. An
+outage produces no new window, so the comparison above still applies.
+
 ## Players that do not block
 
 Chromium's native player, ffmpeg and GStreamer poll, so the answer does not concern them. Three defects

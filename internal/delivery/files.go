@@ -169,7 +169,9 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 		default:
 			return h.refuse(request, reasonNotFound, now)
 		}
-	case rendition != nil && rendition.Window() != nil && msn > rendition.Head().MSN+maxReloadAdvance:
+	case rendition == nil && h.isUndeclared(t),
+		rendition != nil && rendition.Get(msn) != nil, // The node holds msn under another file name.
+		rendition != nil && rendition.Window() != nil && msn > rendition.Head().MSN+maxReloadAdvance:
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 	}
 	return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)

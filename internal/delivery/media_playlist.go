@@ -122,7 +122,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		window = rendition.Window()
 	}
 	if window == nil {
-		if stream := h.options.Store.Stream(t.stream); rendition == nil && stream != nil && !isDeclared(stream, t.rendition) {
+		if rendition == nil && h.isUndeclared(t) {
 			return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 		}
 		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
@@ -149,6 +149,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	if directives.msn > prepared.media.MSN {
 		settings := h.settings.Load()
 		timeout := time.Duration(settings.ReloadTimeout * float64(prepared.targetDuration))
+		if !settings.FailsReloadOnTimeout {
+			// Each new window restarts the timeout, so that a reload for a later MSN is not answered without it.
+			timeout += max(prepared.listedAt.Sub(request.ReceivedAt), 0)
+		}
 		if settings.FailsReloadOnTimeout || now.Sub(request.ReceivedAt) < timeout {
 			return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now)
 		}
@@ -174,8 +178,8 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	return form.whole
 }
 
-// isDeclared reports whether the stream's multivariant playlist names rendition.
-func isDeclared(stream *cache.Stream, rendition string) bool {
-	multivariant := findMultivariant(stream)
-	return multivariant == nil || slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool { return entry.Rendition == rendition })
+// isUndeclared reports whether the node holds a multivariant playlist of t's stream that omits t's rendition.
+func (h *Handler) isUndeclared(t *target) bool {
+	multivariant := findMultivariant(h.options.Store.Stream(t.stream))
+	return multivariant != nil && !slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool { return entry.Rendition == t.rendition })
 }

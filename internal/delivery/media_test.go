@@ -42,6 +42,29 @@ func TestBlockingReload(t *testing.T) {
 	f.start(path+"?_HLS_msn=999&_HLS_part=x", transport.Request{}).finishAfter(0, 200)
 }
 
+func TestBlockingReloadWaitsForLaterMSNWhileWindowAdvances(t *testing.T) {
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8"
+	satisfied, unsatisfied := f.start(path+"?_HLS_msn=112", transport.Request{}), f.start(path+"?_HLS_msn=113", transport.Request{})
+	for msn := uint64(110); msn <= 112; msn++ {
+		satisfied.requireHeld()
+		f.now = f.now.Add(time.Second)
+		f.publish("low", msn)
+		satisfied.result, unsatisfied.result = f.handler.Handle(&satisfied.request, f.now), f.handler.Handle(&unsatisfied.request, f.now)
+	}
+	requireContains(t, satisfied.finishAfter(3*time.Second, 200), "\n112-")
+	unsatisfied.finishAfter(4500*time.Millisecond, 200)
+}
+
+func TestWrongSegmentNameIsNotAnUpstreamTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.source.mayArrive = true
+	session := f.join("")
+	for _, absent := range []string{"low/105-0000000000000000.m4s", "low/109-0000000000000000.m4s", "unknown/109-0000000000000000.m4s"} {
+		f.start(session+absent, transport.Request{}).finishAfter(speculativeTimeout, 404)
+	}
+}
+
 func TestPlaylistRepresentations(t *testing.T) {
 	f := newFixture(t)
 	path := f.join("") + "low/index.m3u8"

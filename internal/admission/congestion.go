@@ -13,6 +13,8 @@ const (
 	surgeRetention = 2 * time.Second
 	// minQueueingShare is the least added transfer time, in segment durations, that shows a queue.
 	minQueueingShare = 0.12
+	// localLinkFactor times the highest rendition's rate is a segment in 20 ms.
+	localLinkFactor = 50
 	// startupSampleCount is the number of sessions whose first transfers are compared with each other.
 	startupSampleCount = 16
 )
@@ -51,8 +53,11 @@ func (d *congestionDetector) update(now time.Time, isSurge bool, deliveries *del
 		d.slowdown = d.highestQuartile / fast
 		// New viewers who all get the same rate, far below an earlier one, are sharing a link. This
 		// holds behind a buffering proxy too, where the sockets show nothing.
-		hasFairShares = len(sorted) == startupSampleCount && sorted[len(sorted)-2] < 1.7*slow && 4*fast < d.highestRate &&
-			highestRenditionRate/fast > minQueueingShare
+		// Loss makes the shares unequal, but then the first viewers may have been too fast for their own
+		// links to explain the rest. Viewers who cannot keep up at all are crawling.
+		isEqual := sorted[len(sorted)-2] < 1.7*slow && 4*fast < d.highestRate
+		hasFairShares = len(sorted) == startupSampleCount && (isEqual || d.hasLocalViewers(highestRenditionRate) && d.slowdown > 5) &&
+			highestRenditionRate/fast > minQueueingShare && fast > highestRenditionRate/2
 	}
 	// Viewers who have been fast before and are slow now are waiting for this node.
 	// Packet loss slows some of them at any time, so it takes most of them. Few samples, or half and
@@ -67,6 +72,11 @@ func (d *congestionDetector) update(now time.Time, isSurge bool, deliveries *del
 		d.congestedUntil = now.Add(congestionRetention)
 	}
 	d.linkRate = max(d.linkRate, provenRate)
+}
+
+// hasLocalViewers reports whether a first transfer was faster than slow start allows across the internet.
+func (d *congestionDetector) hasLocalViewers(highestRenditionRate float64) bool {
+	return d.highestRate > localLinkFactor*highestRenditionRate
 }
 
 // getCapacity returns the link's rate in bytes a second, or infinity if it is unknown.

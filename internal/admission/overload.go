@@ -22,7 +22,9 @@ type overloadDetector struct {
 }
 
 func (d *overloadDetector) update(now time.Time, deliveries *deliveryStatistics, isEnabled bool) {
-	if !isEnabled || deliveries.lateCount < minLateCount || float64(deliveries.lateCount) < minLateShare*float64(deliveries.capableCount) {
+	// Viewers who stop reading are late too, but they leave the others as fast as before.
+	areOthersFast := deliveries.queueing.sampleCount >= minLateCount && deliveries.queueing.findQuantile(0.75) < minQueueingShare
+	if !isEnabled || areOthersFast || deliveries.lateCount < minLateCount || float64(deliveries.lateCount) < minLateShare*float64(deliveries.capableCount) {
 		d.keptUpAt = now
 	}
 	if lateTime := now.Sub(d.keptUpAt); lateTime > overloadDelay {

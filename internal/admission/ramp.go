@@ -164,8 +164,8 @@ func (c *Controller) isRampOpen(now time.Time) bool {
 	// Otherwise a few sessions at a time probe for more. Viewers whose own links are slow prove little
 	// each, so their number doubles as long as they are not slowed down.
 	startingCount := c.startingCount.Load()
-	isInWindow := startingCount < c.ramp.window && demand < 1.6*provenRate && c.congestion.slowdown < 3 &&
-		!(isCongested && 8*c.congestion.highestRate > provenRate) // A few fast viewers fill this link.
+	canFewFillLink := 8*c.congestion.highestRate > provenRate && (isCongested || c.congestion.hasLocalViewers(float64(c.highestRate.Load())))
+	isInWindow := startingCount < c.ramp.window && demand < 1.6*provenRate && c.congestion.slowdown < 3 && !canFewFillLink
 	if isInWindow || startingCount < minStartingCount+(c.viewerCount.Load()-startingCount)/16 {
 		return true
 	}

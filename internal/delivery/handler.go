@@ -70,8 +70,8 @@ type Handler struct {
 	metrics    *metrics
 	compressor compressor
 
-	// errorLimiter bounds the rate of errors that are answered without delay.
-	errorLimiter *rate.Limiter
+	// errorLimiter bounds the rate of errors that are answered without delay, and floodLimiter with a short one.
+	errorLimiter, floodLimiter *rate.Limiter
 	// retryLimiter bounds the rate of refused joins that are invited to retry soon.
 	retryLimiter *rate.Limiter
 	isDraining   atomic.Bool
@@ -87,6 +87,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 		prober:       newProber(ctx),
 		responses:    newFixedResponses(),
 		retryLimiter: rate.NewLimiter(shortRetryRate, shortRetryBurst),
+		floodLimiter: rate.NewLimiter(floodErrorRate, floodErrorBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}
 	h.metrics = newMetrics(h)

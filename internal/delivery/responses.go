@@ -12,12 +12,14 @@ import (
 )
 
 const (
-	// Errors beyond this rate and burst are held for errorDelay, or on a constrained node for
-	// constrainedErrorDelay. That bounds the cost of clients that retry without pause.
-	immediateErrorRate    = 200
-	immediateErrorBurst   = 1000
-	errorDelay            = 500 * time.Millisecond
-	constrainedErrorDelay = 3 * time.Second
+	// Errors beyond this rate and burst are held for errorDelay. On a constrained node, those beyond
+	// floodErrorRate are held for floodErrorDelay. That bounds the cost of clients that retry without pause.
+	immediateErrorRate  = 200
+	immediateErrorBurst = 1000
+	errorDelay          = 500 * time.Millisecond
+	floodErrorRate      = 400
+	floodErrorBurst     = 4000
+	floodErrorDelay     = 3 * time.Second
 
 	// Refused joins beyond this rate and burst get a longer Retry-After. Each retry costs a connection,
 	// and with TLS as much CPU as a viewer uses in a second or two.
@@ -71,7 +73,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonInvalidJWT:       {"invalid-jwt", http.StatusUnauthorized, "this stream requires a valid JWT in ?token= or in Authorization: Bearer", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
 		reasonInvalidSession:   {"invalid-session", http.StatusForbidden, "the session token is invalid or expired; join again", 0, 0, nil},
 		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 3, 12, nil},
-		reasonCrowded:          {"crowded", unavailable, "there is no room for a new viewer, and many are waiting", 15, 45, nil},
+		reasonCrowded:          {"crowded", unavailable, "there is no room for a new viewer, and many are waiting", 20, 60, nil},
 		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
 		// hls.js leaves a level at once on a 4xx status, but retries a 5xx while its buffer drains.
@@ -141,8 +143,8 @@ func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time
 	}
 	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull
 	delay := errorDelay
-	if h.controller.IsConstrained() {
-		delay = constrainedErrorDelay
+	if !h.floodLimiter.AllowN(now, 1) && h.controller.IsConstrained() {
+		delay = floodErrorDelay
 	}
 	if deadline := request.ReceivedAt.Add(delay); !isUrgent && now.Before(deadline) && !h.errorLimiter.AllowN(now, 1) {
 		request.State = response

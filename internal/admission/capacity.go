@@ -13,6 +13,8 @@ const (
 	lowestRatePeriod = 2 * time.Second
 	// startupDiscount reduces the CPU's capacity when all of the measured bytes belong to startups.
 	startupDiscount = 0.4
+	// From reliableCPULoad on, fixed costs no longer distort the CPU's estimate.
+	reliableCPULoad = 0.45
 	// smoothingTime is the time constant of the estimator's moving averages for 1 s segments.
 	smoothingTime = 1500 * time.Millisecond
 
@@ -155,17 +157,22 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 	}
 	e.usage, e.updatedAt = usage, now
 	e.rate, e.load = e.burst.extrapolate(), max(e.cpu.load, e.burst.load)
+	cpuRate := math.Inf(1)
 	if includesCPU {
 		// Downloads without pause cost less per byte than playback does, so a surge flatters the CPU.
 		startupShare := max(1-e.burst.rate/max(e.cpu.rate, 1), 0)
-		e.rate = min(e.rate, e.cpu.extrapolate()*(1-startupDiscount*startupShare))
+		cpuRate = e.cpu.extrapolate() * (1 - startupDiscount*startupShare)
 	}
+	e.rate = min(e.rate, cpuRate)
 	if now.Sub(e.periodStartedAt) >= lowestRatePeriod {
 		e.lowestRates, e.periodStartedAt = [2]float64{e.rate, e.lowestRates[0]}, now
 	}
 	if e.load < highLoad {
 		// Round trips and the viewers' own links add a load that does not grow with their number.
 		e.rate = max(e.rate, provenRate)
+		if e.cpu.load > reliableCPULoad {
+			e.rate = min(e.rate, cpuRate) // A CPU under a quota proves more in a moment than it sustains.
+		}
 		e.lowestRates = [2]float64{math.Inf(1), math.Inf(1)}
 	} else {
 		// An admission cannot be undone, so a crowd of waiting joins would fill every peak of the noise.

@@ -51,7 +51,10 @@ func newColdFixture(t testing.TB, name string) *fixture {
 			f.settings.OtherEdges = append(f.settings.OtherEdges, edge)
 		}
 	}
-	f.handler = NewHandler(t.Context(), Options{Store: f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys }}, f.settings, f.now)
+	f.handler = NewHandler(t.Context(), Options{
+		Store: f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys },
+		IsRenditionOffered: func(string, string) bool { return f.source.mayArrive },
+	}, f.settings, f.now)
 	return f
 }
 

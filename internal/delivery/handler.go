@@ -57,6 +57,8 @@ type Options struct {
 	Source cache.Source
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
+	// IsRenditionOffered reports whether the node or a parent holds any of a rendition. It must not block.
+	IsRenditionOffered func(stream, rendition string) bool
 }
 
 // Handler implements transport.Handler.

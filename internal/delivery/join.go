@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 
 // renditionTimeout is how long joins wait for the remaining renditions of a stream before they omit them.
 const renditionTimeout = 1500 * time.Millisecond
+
+// offeredRenditionTimeout replaces renditionTimeout for a rendition that a parent offers.
+const offeredRenditionTimeout = 15 * time.Second
 
 // authenticatedJoin is the Request.State of a join whose JWT has been verified.
 type authenticatedJoin struct{}
@@ -52,6 +56,10 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		since, _ := h.incompleteSince.LoadOrStore(stream, now)
 		if deadline := since.(time.Time).Add(renditionTimeout); now.Before(deadline) {
 			return transport.Result{Wait: changed, Deadline: deadline}
+		}
+		// A viewer never learns of a rendition that its join omitted, so a slow fetch is worth a retry.
+		if now.Sub(since.(time.Time)) < offeredRenditionTimeout && h.awaitsRendition(stream, multivariant) {
+			return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 		}
 	}
 
@@ -152,6 +160,13 @@ func (h *Handler) inspectRenditions(stream *cache.Stream, multivariant *segment.
 		}
 	}
 	return highest, isComplete
+}
+
+// awaitsRendition reports whether a rendition of multivariant is offered but not listed yet.
+func (h *Handler) awaitsRendition(stream *cache.Stream, multivariant *segment.Multivariant) bool {
+	return slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+		return findWindow(stream, entry.Rendition) == nil && h.options.IsRenditionOffered(stream.Name, entry.Rendition)
+	})
 }
 
 // canFailOver is false for the players that never use a backup variant and are hurt by a dead one:

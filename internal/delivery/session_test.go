@@ -52,6 +52,16 @@ func TestJoinWaitsBrieflyForAMissingRendition(t *testing.T) {
 	f.start(joinPath, transport.Request{}).finishAfter(0, 200)
 }
 
+func TestJoinDoesNotOmitARenditionThatIsBeingFetched(t *testing.T) {
+	f := newColdFixture(t, "edge-1")
+	f.source.mayArrive = true
+	f.publish("low", 100)
+	f.start(joinPath, transport.Request{}).finishAfter(missTimeout, 503)
+	retry := f.start(joinPath, transport.Request{}).requireHeld()
+	f.publish("high", 100)
+	requireContains(t, retry.finishAfter(0, 200), "/low/", "/high/")
+}
+
 func TestTokenIsBoundToItsBytesStreamAndLifetime(t *testing.T) {
 	home, other := newFixture(t), newFixture(t)
 	session := home.join("")

@@ -19,8 +19,8 @@ import (
 // TestMisbehavingClientsCostViewersNothing runs every kind of misbehaving client at once, beside
 // viewers who are watching and viewers who join later.
 func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
-	viewerCount, clientCount := selectSize(20, 1000), selectSize(30, 500)
-	edge := startEnvironment(t, environmentOptions{bitrateScale: selectSize(0.5, 1)}).edges[0]
+	viewerCount, clientCount := clustertest.SelectByMode(20, 1000), clustertest.SelectByMode(30, 500)
+	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.5, 1)}).edges[0]
 	joinURLs := []string{edge.GetJoinURL(streamName)}
 	watching := startPlaying(t, loadgen.Options{URLs: joinURLs, Viewers: viewerCount})
 	variants := listURIs(t, joinURLs[0])
@@ -45,7 +45,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	}
 	crawling := startLoad(t, loadgen.Options{URLs: joinURLs, Viewers: clientCount, SlowFraction: 1, SlowBitsPerSecond: 100_000})
 
-	duration := selectSize(6*time.Second, 30*time.Second)
+	duration := clustertest.SelectByMode(6*time.Second, 30*time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	var group sync.WaitGroup
@@ -66,7 +66,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	if forgers.byteCount.Load() != 0 || forgers.statusCounts[http.StatusForbidden].Load() == 0 {
 		t.Errorf("expected only 403 for a forged token, got %v", forgers)
 	}
-	if limit := selectSize(200e6, 400e6); residentBytes > limit {
+	if limit := clustertest.SelectByMode(200e6, 400e6); residentBytes > limit {
 		t.Errorf("expected at most %.0f resident bytes, got %.0f", limit, residentBytes)
 	}
 }

@@ -20,7 +20,7 @@ func countViewers(t *testing.T, edge *localcluster.Node) int {
 }
 
 func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	faults := []struct {
 		name     string
 		inject   func(*localcluster.Node) error
@@ -38,10 +38,10 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 	}
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
-			runInParallel(t)
-			maxViewers := selectSize(30, 600)
+			clustertest.RunInParallel(t)
+			maxViewers := clustertest.SelectByMode(30, 600)
 			e := startEnvironment(t, environmentOptions{
-				sizes: config.TierSizes{Origins: 1, Regionals: 3, Edges: 4}, bitrateScale: selectSize(0.02, 1),
+				sizes: config.TierSizes{Origins: 1, Regionals: 3, Edges: 4}, bitrateScale: clustertest.SelectByMode(0.02, 1),
 				configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
 			})
 			var joinURLs []string
@@ -55,7 +55,7 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 			}
 
 			clustertest.Must(t, fault.inject(e.edges[0]))
-			time.Sleep(selectSize(5*time.Second, 10*time.Second))
+			time.Sleep(clustertest.SelectByMode(5*time.Second, 10*time.Second))
 			for _, edge := range e.edges[1:] {
 				gained, share := countViewers(t, edge)-maxViewers, maxViewers/3
 				t.Logf("%s gained %d viewers", edge.Name, gained)
@@ -72,8 +72,8 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 }
 
 func TestLateViewersLeaveAnEdgeWhoseLinkDegrades(t *testing.T) {
-	runInParallel(t)
-	viewerCount, scale := selectSize(30, 100), selectSize(0.1, 1)
+	clustertest.RunInParallel(t)
+	viewerCount, scale := clustertest.SelectByMode(30, 100), clustertest.SelectByMode(0.1, 1)
 	demand := float64(viewerCount) * referenceBitsPerSecond * scale
 	e := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, bitrateScale: scale})
 	proxyURL, limiter := startShapingProxy(t, e.edges[0].Listen, 5*demand)
@@ -91,8 +91,8 @@ func TestLateViewersLeaveAnEdgeWhoseLinkDegrades(t *testing.T) {
 }
 
 func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
-	runInParallel(t)
-	maxViewers := selectSize(40, 400)
+	clustertest.RunInParallel(t)
+	maxViewers := clustertest.SelectByMode(40, 400)
 	e := startEnvironment(t, environmentOptions{
 		sizes: config.TierSizes{Origins: 1, Regionals: 2, Edges: 5}, bitrateScale: 0.02,
 		configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },

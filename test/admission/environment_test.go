@@ -23,27 +23,6 @@ const (
 	referenceBitsPerSecond = 3.7e6
 )
 
-// selectSize returns long in long mode, and otherwise short.
-func selectSize[T any](short, long T) T {
-	if clustertest.IsLongMode() {
-		return long
-	}
-	return short
-}
-
-// runInParallel lets a short test overlap with others. Full-size tests need the machine to themselves.
-func runInParallel(t *testing.T) {
-	if !clustertest.IsLongMode() {
-		t.Parallel()
-	}
-}
-
-func requireLongMode(t *testing.T) {
-	if !clustertest.IsLongMode() {
-		t.Skip("set SEGRELAY_LONG=1 to run this test")
-	}
-}
-
 type environmentOptions struct {
 	// sizes defaults to one origin and one edge.
 	sizes        config.TierSizes

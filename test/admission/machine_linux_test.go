@@ -60,7 +60,7 @@ func createShapedLink(t *testing.T, bitsPerSecond float64) (namespace, address s
 
 // TestOverloadOfLinkBandwidth limits the edge's own interface, so that TCP sees queueing and loss.
 func TestOverloadOfLinkBandwidth(t *testing.T) {
-	requireLongMode(t)
+	clustertest.RequireLongMode(t)
 	const viewerCapacity, linkRate = 200, 200 * referenceBitsPerSecond
 	for _, scenario := range listOverloadScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -87,7 +87,7 @@ func TestOverloadOfLinkBandwidth(t *testing.T) {
 // TestBusyEdgeRefusesNobodyWhoFits runs the edge and its viewers on one core, which the burst then
 // keeps busy for about half of each second.
 func TestBusyEdgeRefusesNobodyWhoFits(t *testing.T) {
-	requireLongMode(t)
+	clustertest.RequireLongMode(t)
 	var cores unix.CPUSet
 	clustertest.Must(t, unix.SchedGetaffinity(0, &cores))
 	core := 0

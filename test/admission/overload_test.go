@@ -33,7 +33,7 @@ func listOverloadScenarios() []overloadScenario {
 // runOverload plays the scenario and fails the test unless joins were refused and nobody stalled.
 // It returns the bits a second that the viewers received after the audience had settled.
 func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario) float64 {
-	settlingSeconds, measuredSeconds := selectSize(9, 15), selectSize(6, 25)
+	settlingSeconds, measuredSeconds := clustertest.SelectByMode(9, 15), clustertest.SelectByMode(6, 25)
 	load := startLoad(t, scenario.options)
 	var startedAt time.Time
 	var startBytes int64
@@ -68,14 +68,14 @@ func requireOnlyJoinsRefused(t *testing.T, report *loadgen.Report, scenario over
 }
 
 func TestOverloadOfProxyBandwidth(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	for _, scenario := range listOverloadScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
 			if scenario.isLongOnly {
-				requireLongMode(t)
+				clustertest.RequireLongMode(t)
 			}
-			runInParallel(t)
-			scale, viewerCapacity := selectSize(0.1, 1), selectSize(50, 100)
+			clustertest.RunInParallel(t)
+			scale, viewerCapacity := clustertest.SelectByMode(0.1, 1), clustertest.SelectByMode(50, 100)
 			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
 			edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
 			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
@@ -88,7 +88,7 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 
 // TestOverloadOfCPU gives the edge a fraction of one core, so that one machine can offer three times its capacity.
 func TestOverloadOfCPU(t *testing.T) {
-	requireLongMode(t)
+	clustertest.RequireLongMode(t)
 	const period = 50 * time.Millisecond
 	for _, protocol := range []struct {
 		name      string
@@ -137,9 +137,9 @@ func requireUsedShare(t *testing.T, share float64) {
 }
 
 func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
-	edge := startEnvironment(t, environmentOptions{bitrateScale: selectSize(0.02, 1)}).edges[0]
-	load := startPlaying(t, loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: selectSize(500, 3000), JoinRate: 1000})
-	time.Sleep(selectSize(2*time.Second, 10*time.Second))
+	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.02, 1)}).edges[0]
+	load := startPlaying(t, loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(500, 3000), JoinRate: 1000})
+	time.Sleep(clustertest.SelectByMode(2*time.Second, 10*time.Second))
 	report := requireUndisturbed(t, load)
 	if startup := report.Startup.Quantile(0.99); clustertest.IsLongMode() && startup > time.Second {
 		t.Errorf("expected a startup p99 of at most 1 s, got %v", startup)
@@ -147,18 +147,18 @@ func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
 }
 
 func TestViewersOnSlowLinksAreNotRefused(t *testing.T) {
-	runInParallel(t)
-	scale := selectSize(0.05, 1)
+	clustertest.RunInParallel(t)
+	scale := clustertest.SelectByMode(0.05, 1)
 	edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
 	load := startPlaying(t, loadgen.Options{
-		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: selectSize(100, 1000), JoinRate: 50,
+		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(100, 1000), JoinRate: 50,
 		SlowFraction: 1, SlowBitsPerSecond: int(15e6 * scale),
 	})
 	requireUndisturbed(t, load)
 }
 
 func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	const maxViewers = 20
 	edge := startEnvironment(t, environmentOptions{
 		bitrateScale: 0.02, configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },

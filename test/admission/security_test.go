@@ -27,7 +27,7 @@ func enableTLS(certificate clustertest.Certificate) func(*config.Cluster) {
 }
 
 func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
-	runInParallel(t)
+	clustertest.RunInParallel(t)
 	secret, secretPath := []byte(strings.Repeat("s3cret", 6)), filepath.Join(t.TempDir(), "jwt.key")
 	clustertest.Must(t, os.WriteFile(secretPath, append(secret, "\r\n"...), 0o600))
 	e := startEnvironment(t, environmentOptions{

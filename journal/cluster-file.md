@@ -30,3 +30,20 @@ now point at the first such character.
 
 50 forms of an inventory gave no misread. Semicolons, tabs and unknown columns are refused with the expected
 header. Ignoring unknown columns was rejected, because a misspelled `zone` would silently remove the zones.
+
+## One file, several publishers
+
+At first, `ingest.tls_cert` turned TLS on for every publisher. Every test passed, because each had one kind of publisher.
+A deployment from the manual, on 11 hosts in network namespaces, had two: one for a remote encoder, and a standby beside
+its encoder on loopback. The standby could not start without the other machine's key, and with the key it refused
+`http://`. One that was already running would have failed every later reload, including those of a credential rotation.
+
+| Option | Result |
+|---|---|
+| A list of publishers in the cluster file | Publishers would need names, and adding a standby would change every node's file. |
+| `--tls-cert` and `--tls-key` on `publish` | Works, but moves the paths into the unit's environment, apart from the tokens. |
+| **TLS only where tokens are required** | Chosen. The listen address already decides about tokens, so it decides both. |
+
+The same deployment found that `validate` could not check a publisher's files, and a step that copied a file which the
+package does not install. `test/reference` and a test in `cmd/segrelay` now compare the manual's keys, metrics, flags and links with the source
+code. Their first run found one metric and 13 flags undocumented.

@@ -60,7 +60,8 @@ type lag struct {
 	holders []*parent
 	// isBehind is true if a segment has been available for behindTimeout.
 	isBehind bool
-	// isCatchingUp is true if more than one segment of a rendition is available.
+	// isCatchingUp is true if more than one segment of a rendition is available, or if one is overdue
+	// and the parent is not ready.
 	isCatchingUp bool
 	isStalled    bool
 }
@@ -97,6 +98,7 @@ func (p *Policy) measureLag(heads map[Key]Head) lag {
 		}
 		if knownAge > p.options.LagTimeout {
 			p.lateAt = p.clock
+			result.isCatchingUp = result.isCatchingUp || p.current != nil && !p.current.isReady
 		}
 		if min(knownAge, p.clock-p.switchedAt) > timeout && transferAge > transferGrace {
 			for _, holder := range holders {

@@ -11,8 +11,8 @@ import (
 var testKey = Key{"s", "r"}
 
 type mockParent struct {
-	isBroken, isSilent, isDraining bool
-	last, newest, activityCount    uint64
+	isBroken, isSilent, isDraining, isIsolated bool
+	last, newest, activityCount                uint64
 }
 
 // harness runs a policy at depth 3 against the parents a, b, c and d on virtual time.
@@ -48,7 +48,7 @@ func (h *harness) run(duration time.Duration) {
 				parent.activityCount++
 			}
 			input.Watches[name] = Observation{Connected: !parent.isBroken, Broken: parent.isBroken, ActivityCount: parent.activityCount,
-				Announcement: peer.Announcement{Ready: true, Draining: parent.isDraining,
+				Announcement: peer.Announcement{Ready: !parent.isIsolated, Draining: parent.isDraining,
 					Streams: peer.Catalog{"s": {"r": {Last: parent.last, Newest: max(parent.last, parent.newest)}}}}}
 		}
 		if h.decision = h.policy.Update(h.now, input); h.decision.Switch != nil {
@@ -238,4 +238,18 @@ func TestNoFailbackToAParentThatLacksTheNewestSegment(t *testing.T) {
 	h.parents["b"].last = 11
 	h.run(time.Second)
 	h.expectSwitches(Switch{"a", "b", ReasonConnection})
+}
+
+func TestParentThatIsItselfIsolatedDoesNotEndIsolation(t *testing.T) {
+	h := startHarness(t)
+	for _, parent := range h.parents {
+		parent.last = 13
+	}
+	h.run(3 * time.Second)
+	for name, parent := range h.parents {
+		*parent = mockParent{isBroken: name != "a", isIsolated: true, last: 10}
+	}
+	if h.run(time.Second); !h.decision.Isolated {
+		t.Fatal("isolation ended although the overdue segments have not arrived")
+	}
 }

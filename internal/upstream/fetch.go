@@ -143,7 +143,7 @@ func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 	atParent, isAtParent := u.links[u.decision.Parent].state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
 	if isAtParent && msn < atParent.First {
 		for _, name := range u.decision.Healthy {
-			if announced, ok := u.getRange(name, followed); ok && announced.First <= msn {
+			if announced, ok := u.getRange(name, followed); ok && announced.First <= msn && msn <= announced.Newest {
 				return name
 			}
 		}

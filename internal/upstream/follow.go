@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ type rendition struct {
 	// held is nil until the first segment has arrived, at heldAt.
 	held   *cache.Rendition
 	heldAt time.Time
-	// offer is the union of the healthy watches' ranges, if isOffered.
+	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
 	offer     peer.Range
 	isOffered bool
 }
@@ -160,21 +161,26 @@ func (u *Upstream) getRange(name string, followed *rendition) (peer.Range, bool)
 	return announced, ok && (followed.held == nil || announced.Epoch.Compare(followed.held.Head().Epoch) >= 0)
 }
 
-// updateOffer sets followed.offer from the healthy watches.
+// updateOffer sets followed.offer from the healthy watches. It leaves out a range that a hole separates
+// from the newest one, so that a stalled watch does not make the hole look fetchable.
 func (u *Upstream) updateOffer(followed *rendition) {
-	followed.isOffered = false
+	ranges := make([]peer.Range, 0, 4)
 	for _, name := range u.decision.Healthy {
-		announced, ok := u.getRange(name, followed)
-		if !ok {
-			continue
+		if announced, ok := u.getRange(name, followed); ok {
+			ranges = append(ranges, announced)
 		}
-		if !followed.isOffered {
-			followed.offer, followed.isOffered = announced, true
-		}
-		followed.offer.First = min(followed.offer.First, announced.First)
-		followed.offer.Last = max(followed.offer.Last, announced.Last)
-		followed.offer.Newest = max(followed.offer.Newest, announced.Newest)
 	}
+	if followed.isOffered = len(ranges) > 0; !followed.isOffered {
+		return
+	}
+	slices.SortFunc(ranges, func(a, b peer.Range) int { return cmp.Compare(b.First, a.First) })
+	offer := ranges[0]
+	for _, announced := range ranges[1:] {
+		if announced.Newest+1 >= offer.First {
+			offer.First, offer.Last, offer.Newest = announced.First, max(offer.Last, announced.Last), max(offer.Newest, announced.Newest)
+		}
+	}
+	followed.offer = offer
 }
 
 // isCaughtUp reports whether the node holds everything that its healthy watches hold.

@@ -21,7 +21,7 @@ type view struct {
 	isWarm       bool
 	lastFailover failoverEvent
 	demands      map[string]*demand // one per stream in the catalog
-	// offers holds, for each followed rendition, the union of the healthy watches' ranges.
+	// offers holds rendition.offer for each followed rendition that is offered.
 	offers map[failover.Key]peer.Range
 	// absent holds the segments that a parent has just denied.
 	absent   map[fetchKey]struct{}

@@ -1,0 +1,111 @@
+package upstream
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/failover"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+func TestPlaylistRestartsAfterAHole(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.insertMedia(8, 10)
+	clustertest.Must(t, errors.Join(
+		compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 8),
+		compareValues("fetch count", f.fetches.count.Load(), 8)))
+}
+
+func TestStalledFallbackDoesNotHideAHole(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.origins[0].insertRecords(segment.KindMedia, 8, 10)
+	clustertest.Must(t, errors.Join(
+		compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 8),
+		compareValues("first announced MSN", f.upstream.BuildCatalog()[streamName][renditionName].First, 8)))
+}
+
+func TestHoleAtTheParentIsFilledFromTheFallback(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.origins[1].insertRecords(segment.KindMedia, 6, 7)
+	f.runUntil(func() error {
+		return compareValues("last offered MSN", f.upstream.view.Load().offers[failover.Key{Stream: streamName, Rendition: renditionName}].Last, 7)
+	})
+	f.origins[0].insertRecords(segment.KindMedia, 8, 10)
+	clustertest.Must(t, compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 1))
+}
+
+func TestNodeFarBehindRestartsNearTheLiveEdge(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.insertMedia(6, 50)
+	time.Sleep(time.Second) // No pass runs, as in a pause, until both announcements have arrived.
+	clustertest.Must(t, compareValues("listed segment count", len(f.followUntilListed(50).Segments), cache.MinListedSegments))
+}
+
+func TestColdNodeListsAnEndedStreamAndItsRestart(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	for _, origin := range f.origins {
+		origin.insertRecords(segment.KindEnd, 6, 6)
+	}
+	ended := f.followUntilListed(5)
+	f.insertMedia(7, 8)
+	restarted := f.followUntilListed(8)
+	clustertest.Must(t, errors.Join(
+		compareValues("Ended", ended.Ended, true), compareValues("first listed MSN", ended.First().MSN, 1),
+		compareValues("Ended after the restart", restarted.Ended, false), compareValues("first listed MSN after the restart", restarted.First().MSN, 7)))
+}
+
+func TestStreamWithoutDemandIsDroppedAndFollowedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.runUntil(func() error {
+		f.clockOffset += demandTimeout / 4
+		return compareValues("cached byte count", f.store.ByteCount(), 0)
+	})
+	f.insertMedia(6, 7)
+	clustertest.Must(t, compareValues("first listed MSN", f.followUntilListed(7).First().MSN, 1))
+}
+
+func TestWithdrawnStreamIsForgottenDespiteDemand(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	for _, origin := range f.origins {
+		origin.store.RemoveStream(streamName)
+	}
+	f.runUntil(func() error {
+		f.clockOffset += demandTimeout / 4
+		return errors.Join(
+			compareValues("result of Follow", f.upstream.Follow(streamName), false),
+			compareValues("cached byte count", f.store.ByteCount(), 0))
+	})
+}
+
+func TestReloadReplacesEveryParentWithoutASecondFetch(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.upstream.Reconfigure(Settings{Parents: []Parent{f.origins[2].Parent}, Depth: 1})
+	f.runUntil(func() error {
+		f.clockOffset += failover.UpdateInterval / 4 // Shortens the wait for a stable parent.
+		return compareValues("parent", f.upstream.Parent(), f.origins[2].Name)
+	})
+	f.insertMedia(6, 8)
+	window := f.followUntilListed(8)
+	reason, _ := f.upstream.LastFailover()
+	clustertest.Must(t, errors.Join(
+		compareValues("first listed MSN", window.First().MSN, 1), compareValues("fetch count", f.fetches.count.Load(), 8),
+		compareValues("failover reason", reason, ""), compareValues("open link count", len(f.upstream.links), 1)))
+}

@@ -88,6 +88,18 @@ func TestForkWaitsForADiscontinuity(t *testing.T) {
 	}
 }
 
+func TestHealedSplitListsNoLowerDiscontinuitySequence(t *testing.T) {
+	store := NewStore(Limits{ListedSegments: 8, RetainedSegments: 12})
+	store.Insert(sealSegment(10, 1, 5, segment.KindMedia))
+	rendition := store.Rendition("s", "r")
+	rendition.StartListing()
+	store.Insert(sealSegment(11, 2, 1, segment.KindMedia))
+	store.Insert(sealSegment(12, 2, 6, segment.KindMedia))
+	if first := rendition.Window().First(); first.MSN != 12 {
+		t.Fatalf("the playlist starts at MSN %d with discontinuity sequence %d, expected MSN 12", first.MSN, first.DiscontinuitySequence)
+	}
+}
+
 func TestWindowIsAppendOnlyDeliverableAndBounded(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		limits := Limits{ListedSegments: 8, RetainedSegments: 12, MaxBytes: rapid.SampledFrom([]int64{0, 10_000}).Draw(t, "maxBytes")}

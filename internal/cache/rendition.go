@@ -18,9 +18,11 @@ type Rendition struct {
 
 	// store.mu guards the remaining fields.
 	listingFloor uint64 // no lower MSN may be listed, which keeps the playlist append-only
-	isListing    bool
-	isRemoved    bool
-	byteCount    int64
+	// lastMSN and lastDiscontinuitySequence belong to the newest record that was ever listed.
+	lastMSN, lastDiscontinuitySequence uint64
+	isListing                          bool
+	isRemoved                          bool
+	byteCount                          int64
 }
 
 // snapshot is a rendition's immutable state.
@@ -110,6 +112,9 @@ func (r *Rendition) FindResource(fileName string) *segment.Resource {
 // StartListing makes Window return the contiguous run that ends at the head. From then on, the
 // playlist only slides forward: older segments that arrive later are fetchable but not listed.
 func (r *Rendition) StartListing() {
+	if r.Window() != nil {
+		return // A repeated call takes no lock and copies nothing.
+	}
 	r.update(func(*snapshot) bool {
 		wasListing := r.isListing
 		r.isListing = true
@@ -232,7 +237,9 @@ func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
 		run, window.Ended = run[:len(run)-1], true
 	}
 	for _, entry := range slices.Backward(run) {
-		if entry.Kind == segment.KindEnd || entry.MSN < r.listingFloor || len(window.Segments) == r.store.limits.ListedSegments {
+		// The head may have jumped over the other side of a fork, whose discontinuity sequence can be lower.
+		isRegression := entry.MSN > r.lastMSN && entry.DiscontinuitySequence < r.lastDiscontinuitySequence
+		if entry.Kind == segment.KindEnd || entry.MSN < r.listingFloor || isRegression || len(window.Segments) == r.store.limits.ListedSegments {
 			break
 		}
 		window.Segments = append(window.Segments, entry.Segment)
@@ -242,7 +249,7 @@ func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
 		next.window = nil // Only an end marker is held. Backfill brings the segments before it.
 		return
 	}
-	r.listingFloor = window.First().MSN
+	r.listingFloor, r.lastMSN, r.lastDiscontinuitySequence = window.First().MSN, window.Last().MSN, window.Last().DiscontinuitySequence
 	if previous := next.window; previous == nil || previous.Ended != window.Ended || !slices.Equal(previous.Segments, window.Segments) {
 		next.window = window
 	}

@@ -93,7 +93,12 @@ func (o *Origin) askRecoveryInventory(ctx context.Context, asked *neighbor) erro
 	if _, err := asked.connection.Connect(surveyCtx); err != nil {
 		return err
 	}
-	return o.askInventory(ctx, asked, "")
+	// One request times out sooner than ctx, so it is repeated for as long as the peer stays connected.
+	err := o.askInventory(ctx, asked, "")
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return o.askRecoveryInventory(ctx, asked)
+	}
+	return err
 }
 
 // askInventory schedules immediate repairs of what a neighbor holds of one stream, or of all if stream is empty.

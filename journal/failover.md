@@ -31,6 +31,7 @@ Ten minutes with 400 ms of encoder jitter and a spinning process on every core g
 | Promise check | An edge with blocked output left isolation when its connections timed out, because no watch showed it to be behind any more | Isolation ends only when caught up with a healthy parent |
 | Promise check | A cut-off edge left isolation after 4 ms, when its last connection led to a parent that was isolated too. Its viewers stayed 2 s longer | A parent that is not ready does not end isolation while a segment is overdue |
 | Promise check | An edge failed over and, in the same millisecond, failed back to a parent that had been cut off for 1.4 s. "Caught up" had meant "as far as this node", which was itself behind | The candidate must hold the newest MSN of any watch, and 3 s must pass after a switch |
+| Code review | With a hole at the parent and a stalled fallback, the union of their ranges hid the hole. The node waited at the fallback until it was 30 segments behind | A range counts only if no hole separates it from the newest one |
 | 196 nodes on 6 busy cores | Collapse: 3,608 `silent` switches in 25 s, and 38,649 bodies sent for 25,200 stored. Each silence opened another watch, whose handshake and repeated fetches starved the rest further | A parent that answers just after its timeout doubles the silence and connect timeouts, up to 8 times, halving every 15 s |
 
 The wrong guess behind the last row was that the node's own clock covered CPU starvation. It covers a starved

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -83,6 +84,9 @@ type Origin struct {
 	rejectedCount atomic.Uint64
 	// changed signals a change of an inventory or the end of a repair.
 	changed cache.Notifier
+	// streamChanged signals a change of one stream's inventory, by the hash of its name. A publisher holds
+	// one request open per stream, and each change would otherwise wake them all.
+	streamChanged [policy.MaxStreams]cache.Notifier
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -208,14 +212,28 @@ func (o *Origin) update(event func(replica *policy.Replica, now time.Time)) {
 	if o.replica.Version() != version || o.replica.CountPendingRepairs() != repairCount {
 		o.changed.Notify()
 	}
+	if o.replica.Version() != version {
+		for _, stream := range o.replica.ListChangedStreams(version) {
+			o.getNotifier(stream).Notify()
+		}
+	}
+}
+
+// getNotifier returns the notifier of one stream's inventory, or o.changed if stream is empty.
+func (o *Origin) getNotifier(stream string) *cache.Notifier {
+	if stream == "" {
+		return &o.changed
+	}
+	return &o.streamChanged[xxhash.Sum64String(stream)%policy.MaxStreams]
 }
 
 // waitUntil waits until isDone, which runs with o.mu held, is true, and reports whether it became so in time.
-func (o *Origin) waitUntil(ctx context.Context, timeout time.Duration, isDone func() bool) bool {
+// It calls isDone again after each signal of notifier.
+func (o *Origin) waitUntil(ctx context.Context, notifier *cache.Notifier, timeout time.Duration, isDone func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		changed := o.changed.Changed()
+		changed := notifier.Changed()
 		o.mu.Lock()
 		isFinished := isDone()
 		o.mu.Unlock()
@@ -239,7 +257,7 @@ func (o *Origin) recoverStreams() {
 	})
 	close(o.loaded)
 	unreachable := o.surveyNeighbors(o.ctx, peerLoadTimeout, o.askRecoveryInventory)
-	isComplete := o.waitUntil(o.ctx, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 })
+	isComplete := o.waitUntil(o.ctx, &o.changed, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 })
 	if o.ctx.Err() != nil {
 		return
 	}

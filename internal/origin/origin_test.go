@@ -312,18 +312,41 @@ func TestTakeoverFencesTheWriter(t *testing.T) {
 
 func TestRecoveryWaitsForAPeerThatIsStillReadingItsDisk(t *testing.T) {
 	f := newFixture(t)
-	const loadDuration = policy.RecoverySurveyTimeout + 500*time.Millisecond
+	const loadDuration = 4 * time.Second // exceeds the survey's timeout and that of one inventory request
+	loadedAt := time.Now().Add(loadDuration)
 	loading := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		time.Sleep(loadDuration)
+		time.Sleep(time.Until(loadedAt))
 		writeJSON(w, replication.InventoryUpdate{})
 	}))
 	loading.Config.TLSConfig = f.bundles["origin-2"].ServerTLS()
 	go func() { _ = loading.Config.ServeTLS(loading.Listener, "", "") }()
 	defer loading.Config.Close()
 
-	startedAt := time.Now()
 	f.startOrigin("origin-1", Neighbor{policy.Neighbor{Name: "origin-2", IsOrigin: true}, loading.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")})
-	if elapsed := time.Since(startedAt); elapsed < loadDuration {
-		t.Fatalf("recovered after %v, before the peer answered at %v", elapsed, loadDuration)
+	if remaining := time.Until(loadedAt); remaining > 0 {
+		t.Fatalf("recovered %v before the peer answered", remaining)
+	}
+}
+
+func TestInventoryChangeWakesOnlyTheRequestsForItsStream(t *testing.T) {
+	f := newFixture(t)
+	target := f.startOrigin("origin-1")
+	changes := map[string]<-chan struct{}{}
+	for _, stream := range []string{"final", "other", ""} {
+		changes[stream] = target.getNotifier(stream).Changed()
+	}
+	target.update(func(replica *policy.Replica, now time.Time) {
+		replica.ObservePosition("final", segment.Epoch{Counter: 1}, policy.Position{MSN: 1}, now)
+	})
+	for stream, changed := range changes {
+		isSignaled := false
+		select {
+		case <-changed:
+			isSignaled = true
+		default:
+		}
+		if expected := stream != "other"; isSignaled != expected {
+			t.Errorf("notifier of stream %q: signaled is %t, expected %t", stream, isSignaled, expected)
+		}
 	}
 }

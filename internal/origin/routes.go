@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -132,7 +131,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Cl
 		return response
 	}
 	o.disk.WaitForState(statePersistenceTimeout)
-	o.waitUntil(ctx, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
+	o.waitUntil(ctx, &o.changed, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
 	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BuildGrant(stream, claim, now) })
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()
@@ -168,9 +167,15 @@ func (o *Origin) serveInventories(w http.ResponseWriter, r *http.Request) {
 		after, update.IsComplete = 0, true
 	}
 	listChanged := func() []string {
-		return slices.DeleteFunc(o.replica.ListChangedStreams(after), func(name string) bool { return selected != "" && name != selected })
+		switch {
+		case selected == "":
+			return o.replica.ListChangedStreams(after)
+		case o.replica.HasChanged(selected, after):
+			return []string{selected}
+		}
+		return nil
 	}
-	if !update.IsComplete && o.waitUntil(r.Context(), replication.InventoryWaitTimeout, func() bool { return len(listChanged()) > 0 }) {
+	if !update.IsComplete && o.waitUntil(r.Context(), o.getNotifier(selected), replication.InventoryWaitTimeout, func() bool { return len(listChanged()) > 0 }) {
 		replication.Sleep(r.Context(), inventoryDelay)
 	}
 	o.mu.Lock()

@@ -21,9 +21,13 @@ import (
 const (
 	// announcementDelay lets the renditions of one segment share an announcement, after their bytes have left.
 	announcementDelay = 15 * time.Millisecond
-	siblingInterval   = 500 * time.Millisecond
-	siblingTimeout    = 1250 * time.Millisecond
-	summaryTimeout    = 3 * time.Second
+	// An announcement holds the whole catalog, so its size and its rate both grow with the streams. One
+	// above maxPromptAnnouncementBytes, about 35 streams of four renditions, waits for the heartbeat.
+	maxPromptAnnouncementBytes = 16 << 10
+
+	siblingInterval = 500 * time.Millisecond
+	siblingTimeout  = 1250 * time.Millisecond
+	summaryTimeout  = 3 * time.Second
 )
 
 // feed holds the two lines that every watcher receives, encoded once.
@@ -149,6 +153,7 @@ func (s *Server) runFeed(ctx context.Context) {
 	var siblings []Load
 	var siblingsAt time.Time
 	var advanced <-chan struct{}
+	refreshDue := s.refreshDue
 	heartbeat := time.NewTimer(HeartbeatInterval)
 	defer heartbeat.Stop()
 	for {
@@ -158,10 +163,10 @@ func (s *Server) runFeed(ctx context.Context) {
 		case <-heartbeat.C:
 		case <-advanced:
 			time.Sleep(announcementDelay)
-		case <-s.refreshDue:
+		case <-refreshDue:
 			time.Sleep(announcementDelay)
 		}
-		advanced = s.store.Advanced()
+		advanced, refreshDue = s.store.Advanced(), s.refreshDue
 		loads, watcherCount := s.collectLoads()
 		if watcherCount == 0 {
 			advanced = nil
@@ -170,6 +175,9 @@ func (s *Server) runFeed(ctx context.Context) {
 		current.announcement = encodeLine(watchMessage{Announcement: &Announcement{
 			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
 		}})
+		if len(current.announcement) > maxPromptAnnouncementBytes {
+			advanced, refreshDue = nil, nil
+		}
 		// Counts may wait for the interval. A change of membership or health may not.
 		hasSameHealth := func(a, b Load) bool { return a.Name == b.Name && a.Healthy == b.Healthy }
 		if time.Since(siblingsAt) >= siblingInterval-HeartbeatInterval/2 || !slices.EqualFunc(loads, siblings, hasSameHealth) {

@@ -185,6 +185,12 @@ func (r *Replica) ListChangedStreams(version uint64) []string {
 	return names
 }
 
+// HasChanged reports whether the stream's inventory changed after version.
+func (r *Replica) HasChanged(streamName string, version uint64) bool {
+	stream := r.streams[streamName]
+	return stream != nil && stream.version > version
+}
+
 // BuildInventory returns a stream's inventory, which is empty for an unknown stream.
 func (r *Replica) BuildInventory(streamName string) Inventory {
 	stream := r.streams[streamName]

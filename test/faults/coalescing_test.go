@@ -91,12 +91,16 @@ func startMockOrigins(t *testing.T, msn uint64, respond func(w http.ResponseWrit
 	return mock
 }
 
-// sendRequest opens a connection and writes a request for the segment, without reading the response.
-func (m *mockOrigins) sendRequest(t *testing.T, query string) net.Conn {
+func (m *mockOrigins) dialEdge(t *testing.T) net.Conn {
 	connection, err := net.Dial("tcp", m.segmentURL.Host)
 	clustertest.Must(t, err)
 	t.Cleanup(func() { connection.Close() })
-	_, err = fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: edge\r\n\r\n", m.segmentURL.Path, query)
+	return connection
+}
+
+// sendRequest writes a request for the segment, without reading the response, and returns connection.
+func (m *mockOrigins) sendRequest(t *testing.T, connection net.Conn, query string) net.Conn {
+	_, err := fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: edge\r\n\r\n", m.segmentURL.Path, query)
 	clustertest.Must(t, err)
 	return connection
 }
@@ -128,14 +132,18 @@ func TestConcurrentMissesFetchOnce(t *testing.T) {
 					}
 					_, _ = expected.WriteTo(w)
 				})
+				// Dialing comes first, because on a busy machine it takes longer than an edge holds a request.
+				connections := make([]net.Conn, 10_000)
+				for index := range connections {
+					connections[index] = mock.dialEdge(t)
+				}
 				if scenario.name == "first_requester_disconnects" {
-					first := mock.sendRequest(t, "")
+					first := mock.sendRequest(t, mock.dialEdge(t), "")
 					time.Sleep(100 * time.Millisecond)
 					first.Close()
 				}
-				connections := make([]net.Conn, 10_000)
-				for index := range connections {
-					connections[index] = mock.sendRequest(t, "unique="+strconv.Itoa(index))
+				for index, connection := range connections {
+					mock.sendRequest(t, connection, "unique="+strconv.Itoa(index))
 				}
 				time.Sleep(200 * time.Millisecond)
 				release()
@@ -176,7 +184,7 @@ func TestWrongSegmentFromAParentNeverReachesAViewer(t *testing.T) {
 					_, _ = w.Write(correct)
 				}
 			})
-			connection := mock.sendRequest(t, "")
+			connection := mock.sendRequest(t, mock.dialEdge(t), "")
 			close(released)
 			mock.expectSegment(t, connection)
 			if retries := clustertest.ReadMetric(t, mock.edge, retriesMetric, "reason", "corrupt"); retries != 1 || mock.attemptCount.Load() != 2 {

@@ -18,7 +18,7 @@ const (
 	EngineAuto Engine = "auto"
 	// EngineEpoll is event loops with zero-copy sending. Listen fails where it is unavailable.
 	EngineEpoll Engine = "epoll"
-	// EnginePortable is net/http. It is the fallback outside Linux and costs about twice the CPU
+	// EnginePortable is net/http. It is the fallback outside Linux and costs 2 to 3 times the CPU
 	// per viewer (journal/event-loop.md). Select it to rule out a fault in EngineEpoll.
 	EnginePortable Engine = "portable"
 )
@@ -52,7 +52,9 @@ type Options struct {
 	// By default EngineEpoll uses BBR, if it may, for peers more than 1 ms away, and an algorithm
 	// without pacing for the others. EnginePortable uses the system's.
 	CongestionControl string
-	// MaxPacingRate limits each connection to this many bytes a second on Linux. 0 is no limit.
+	// MaxPacingRate limits each connection to this many bytes a second on Linux. 0 is no limit, and the
+	// default: a limit only raised the delay (journal/congestion-control.md). Set it to protect a
+	// shallow queue on the path.
 	MaxPacingRate int
 	// MaxUnsentBytes bounds what one socket holds that TCP has not yet transmitted, on Linux.
 	// Default 128 KiB.

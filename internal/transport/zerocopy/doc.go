@@ -6,6 +6,6 @@
 // has released them. No memory that a slow reader is still being sent can therefore be reused.
 //
 // The copy goes through a Unix socket, because that yields 32 KiB pipe buffers where write(2),
-// vmsplice(2) and sendfile(2) yield 4 KiB ones, and the cost of a send is mostly per buffer. See
+// vmsplice(2) and sendfile(2) yield 4 KiB ones, which nearly halves the cost of a send. See
 // journal/send-path.md.
 package zerocopy

@@ -10,6 +10,7 @@ const (
 	minSignificantLoad = 0.15
 	// From highLoad on, the capacity is the lowest estimate of the last one or two lowestRatePeriods.
 	highLoad         = 0.6
+	highCPULoad      = 0.78
 	lowestRatePeriod = 2 * time.Second
 	// startupDiscount reduces the CPU's capacity when all of the measured bytes belong to startups.
 	startupDiscount = 0.4
@@ -173,6 +174,9 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 		if e.cpu.load > reliableCPULoad {
 			e.rate = min(e.rate, cpuRate) // A CPU under a quota proves more in a moment than it sustains.
 		}
+	}
+	// The CPU's estimate is steady, and in a surge already low. It is followed closely until the CPU is nearly full.
+	if isCPUBound := includesCPU && e.cpu.load > reliableCPULoad; e.load < highLoad || isCPUBound && e.cpu.load < highCPULoad {
 		e.lowestRates = [2]float64{math.Inf(1), math.Inf(1)}
 	} else {
 		// An admission cannot be undone, so a crowd of waiting joins would fill every peak of the noise.

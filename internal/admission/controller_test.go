@@ -163,6 +163,23 @@ func TestClientsThatOnlyJoinAreNotRamped(t *testing.T) {
 	}
 }
 
+func TestClientsThatLeaveBeforeTheLiveEdgeAreNotRamped(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	joinAndLeave := func() bool {
+		session := d.join(1e5)
+		for index := 0; session != nil && index < 2; index++ {
+			session.RequestSegment(d.describe(1e5), 1e3, false, d.now, d.now)
+			session.ResponseFinished(d.now, true)
+		}
+		return session != nil
+	}
+	countAdmissions(joinAndLeave)
+	d.advance(500 * time.Millisecond)
+	if count := countAdmissions(joinAndLeave); count < 1000 {
+		t.Errorf("expected a surge after 500 ms, got %d joins", count)
+	}
+}
+
 func TestTotalsReturnToZero(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		d := newDriver(Limits{MaxViewers: 5, MaxBitsPerSecond: 2e7, IsMeasured: rapid.Bool().Draw(t, "isMeasured")})

@@ -87,9 +87,11 @@ func (s *Session) tickStartup(now time.Time, recentThroughput float64, statistic
 		// A proxy may still be sending what the socket has accepted.
 		timeout = max(timeout, time.Duration(10*float64(s.transfer.byteCount)/recentThroughput*float64(time.Second)))
 	}
-	switch idleTime := now.Sub(s.lastActiveAt); {
-	case now.Sub(s.activatedAt) > maxStartupDurations*duration, idleTime > max(3*duration/2, time.Second),
-		idleTime > timeout && !s.startup.isConfirmed && s.transfer.responseCount == 0:
+	idleTime := now.Sub(s.lastActiveAt)
+	if s.startup.isRunning && idleTime > timeout && s.transfer.responseCount == 0 && !(s.startup.isConfirmed && s.transfer.isAtLiveEdge) {
+		s.startup.isConfirmed = false // The viewer left before the live edge.
+		s.finishStartup()
+	} else if now.Sub(s.activatedAt) > maxStartupDurations*duration || idleTime > max(3*duration/2, time.Second) {
 		s.finishStartup()
 	}
 	if s.startup.firstThroughput > 0 {

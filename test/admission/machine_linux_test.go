@@ -84,29 +84,57 @@ func TestOverloadOfLinkBandwidth(t *testing.T) {
 	}
 }
 
+// TestEdgeOnTwoCoresAdmitsTenThousandViewers needs about six more cores for the viewers.
+func TestEdgeOnTwoCoresAdmitsTenThousandViewers(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	cores := listCores(t)
+	if len(cores) < 8 {
+		t.Skipf("expected at least 8 cores, got %d", len(cores))
+	}
+	edge := startEnvironment(t, environmentOptions{
+		prepare: func(cluster *localcluster.Cluster) {
+			cluster.GetNode("edge-1").CommandPrefix = pinToCores(t, cores[:2])
+		},
+	}).edges[0]
+	requireNobodyRefused(t, edge, runLoadProcess(t, pinToCores(t, cores[2:]), edge.GetJoinURL(streamName), "--viewers=10000", "--duration=35s"))
+}
+
+func listCores(t *testing.T) []string {
+	var set unix.CPUSet
+	clustertest.Must(t, unix.SchedGetaffinity(0, &set))
+	var cores []string
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return cores
+}
+
+func pinToCores(t *testing.T, cores []string) (commandPrefix []string) {
+	return []string{clustertest.RequireProgram(t, "taskset"), "-c", strings.Join(cores, ",")}
+}
+
+func requireNobodyRefused(t *testing.T, edge *localcluster.Node, report *loadgen.Report) {
+	t.Logf("result: %d refusals, utilization %.2f, startup %v, delay %v", report.Refusals,
+		clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"), report.Startup, report.Delay)
+	if err := report.Err(); err != nil || report.Stalls != 0 || report.Refusals != 0 {
+		t.Errorf("expected no violation, stall or refusal, got %v\n%v", err, report)
+	}
+}
+
 // TestBusyEdgeRefusesNobodyWhoFits runs the edge and its viewers on one core, which the burst then
 // keeps busy for about half of each second.
 func TestBusyEdgeRefusesNobodyWhoFits(t *testing.T) {
 	clustertest.RequireLongMode(t)
-	var cores unix.CPUSet
-	clustertest.Must(t, unix.SchedGetaffinity(0, &cores))
-	core := 0
-	for !cores.IsSet(core) {
-		core++
-	}
-	commandPrefix := []string{clustertest.RequireProgram(t, "taskset"), "-c", strconv.Itoa(core)}
+	commandPrefix := pinToCores(t, listCores(t)[:1])
 	for _, joinRate := range []string{"40", "1000"} {
 		t.Run(joinRate+"JoinsPerSecond", func(t *testing.T) {
 			edge := startEnvironment(t, environmentOptions{
 				sizes:   config.TierSizes{Origins: 1, Edges: 8},
 				prepare: func(cluster *localcluster.Cluster) { cluster.GetNode("edge-1").CommandPrefix = commandPrefix },
 			}).edges[0]
-			report := runLoadProcess(t, commandPrefix, edge.GetJoinURL(streamName), "--viewers=1700", "--duration=55s", "--join-rate="+joinRate)
-			t.Logf("result: %d refusals, utilization %.2f, startup %v, delay %v", report.Refusals,
-				clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"), report.Startup, report.Delay)
-			if err := report.Err(); err != nil || report.Stalls != 0 || report.Refusals != 0 {
-				t.Errorf("expected no violation, stall or refusal, got %v\n%v", err, report)
-			}
+			requireNobodyRefused(t, edge, runLoadProcess(t, commandPrefix, edge.GetJoinURL(streamName), "--viewers=1700", "--duration=55s", "--join-rate="+joinRate))
 		})
 	}
 }

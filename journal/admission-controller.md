@@ -75,15 +75,32 @@ half of the viewers all the time: 55 to 616 of 1,300 polling viewers admitted. A
 the evidence is now the lower quartile, or the median together with slower startups. Requiring a plateau of the
 throughput instead did not help (89 admitted in one run). Over 12 seeds everyone is now admitted. In 11 of 36 runs 1 to
 295 joins are first refused, and 1 of 144 overload runs (30 polling viewers) still overshoots. These two pull in
-opposite directions, and I stopped there.
+opposite directions.
 
 **9. The CPU,** on a quiet 8-core machine, with the edge stopped for 80% of each 50 ms (60% with TLS):
 
 | Finding | Change |
 |---|---|
 | Polling viewers were admitted to 104%, with 4,389 stalls. Back-to-back startup downloads cost less per byte than playback. | Discount the estimate by up to 40% while startups dominate. |
-| 2,900 refused clients reconnected 390 times a second. With TLS, the viewers got only 45% of the capacity. | Above 30 refusals a second, `Retry-After` is 15 to 45 s. Errors above 200 a second are held for 500 ms. |
+| 2,900 refused clients reconnected 390 times a second. With TLS, the viewers got only 45% of the capacity. | Above 30 refusals a second, `Retry-After` is 15 to 45 s (now 20 to 60). Errors above 200 a second are held for 500 ms. |
 | On a busy machine, a node with 3 to 20 viewers that had just restarted refused viewers who were watching. Waits for backfill and preemption read as saturation. | No measured limit below 10 viewers, or 100 for the CPU. The reserve closes only after 3 s above 90% load. |
+
+**10. Repeated runs and quiet machines** found what single runs had not.
+
+| Finding | Change | Result |
+|---|---|---|
+| Link: 94 to 95% used, 21 to 226 stalls. The lower-quartile rule of step 8 made the burst look short, and the burst could override the proven throughput. | It overrides only for players that confirm late. A small segment's queueing is scaled up to the mean size. | 83 to 86% |
+| Proxy: 1 run in 12 stalled in its first 3 s. Slow transfers passed for silent clients and freed their ramp slots. | The silence timeout follows the recent startup throughput. | 48 of 48 clean |
+| Link, quiet machine: 55 and 867 stalls. The window doubled past the link before the startups' slowdown showed. | No doubling when a first transfer was faster than slow start allows across the internet. A fivefold slowdown is then congestion. | 0 stalls in 12 runs; one polling run used only 57% |
+| 4,500 clients retrying without pause, each held 500 ms, took the CPU: 17,746 stalls. | Above 400 errors a second, a loaded edge holds them for 3 s. | 0 stalls, 90% |
+| That hold, applied to every refusal, made TLS clients time out and repeat their handshakes: 11,529 timeouts, 30% used. | Only floods get it, and a loaded edge defers a TLS join for 750 ms. | 875 timeouts, 65%. Not solved: the handshake precedes any decision. |
+| 500 crawling and 500 stopped readers made an idle edge refuse 467 joins. | Equal shares count only above half the top rendition's rate, and late viewers only if the others are slow too. | 0 in 4 runs |
+| 2 cores: 457 of 10,000 refused at 70% load. The minimum of step 4 kept the surge's low estimate. | For the CPU it applies only from 78%. | 0 in 2 runs |
+
+Three variants of the window lost: growth in proportion to the transfer's speed (2 of 16 proxy runs stalled), a first
+viewer that downloads alone to set a baseline (11 of 144 simulated overloads stalled), and trusting only 60% of the burst's
+estimate (refused households). The thresholds in `congestion.go` were tuned on the 12 seeds that I also judged them by,
+so the simulation's failure rates are optimistic.
 
 ## Capacity that disappears
 
@@ -99,3 +116,10 @@ Visiting every session on each tick took 4.1% of an edge's CPU at 1,300 viewers,
 now samples an eighth of the sessions, and a direct-mapped array sits in front of the map. `BenchmarkPlaybackCycle`, one
 viewer's held reload, released reload and segment, takes 1.7 µs and allocates nothing.
 
+## What I would tell the next person
+
+The controller is a collection of heuristics, because one signal never separated a full link from slow viewers. The
+proven throughput was right in every trace in which the link was saturated. The difficulty is knowing that it was. The
+kernel knows more: `TCP_INFO` has each connection's delivery rate and whether the sender or the path limited it. I did
+not try it, because it costs a system call per viewer and second and sees nothing behind a proxy. Run any change against
+both the simulation and `test/admission`, many times: most changes that helped one hurt the other.

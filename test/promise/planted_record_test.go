@@ -48,14 +48,19 @@ func (r mutableRecord) changeUploads(change func(*history.Upload)) {
 	}
 }
 
-// changeEdgeSamples applies change to the edge's samples after 7 s. It zeroes all
-// counters first, since a busy machine leaves few consistent snapshots.
+// changeEdgeSamples replaces the node samples with regular ones whose counters are
+// 0, and applies change to the edge's after 7 s. The recorded samples of a busy
+// machine may hold no consistent snapshot.
 func (r mutableRecord) changeEdgeSamples(change func(*history.NodeSample)) {
-	for index := range r.NodeSamples {
-		sample := &r.NodeSamples[index]
-		sample.Counters = history.Counters{}
-		if sample.Node == "edge-1" && sample.Start > 7*time.Second {
-			change(sample)
+	r.NodeSamples = nil
+	for round := range 24 {
+		at := time.Duration(round+1) * history.SegmentDuration / 2
+		for _, node := range r.Nodes {
+			sample := history.NodeSample{Interval: history.Interval{Start: at, End: at}, Node: node.Name, Round: round}
+			if node.Tier == history.TierEdge && at > 7*time.Second {
+				change(&sample)
+			}
+			r.NodeSamples = append(r.NodeSamples, sample)
 		}
 	}
 }

@@ -98,7 +98,8 @@ func (x *index) isDisplaced(d delivery) bool {
 }
 
 // validateJoinLimit counts, for each edge and second, the viewers that have
-// played from that edge without a failed request ever since it admitted them.
+// played from that edge without a failed request ever since its present process
+// admitted them.
 func validateJoinLimit(x *index, result *Result) {
 	type edgeSecond struct {
 		edge   string
@@ -113,13 +114,18 @@ func validateJoinLimit(x *index, result *Result) {
 				break
 			}
 		}
+		// A session that outlives its edge's process returns as one that is already watching.
+		for _, fault := range x.Faults {
+			if (fault.Kind == history.FaultUnknown || fault.IsRestart() && fault.Target == session.Home) && fault.End > session.Start {
+				end = min(end, max(fault.Start, session.Start))
+			}
+		}
 		for second := session.Start.Truncate(time.Second) + time.Second; second < end; second += time.Second {
 			viewerCounts[edgeSecond{session.Home, second}]++
 		}
 	}
 	for key, viewerCount := range viewerCounts {
-		// A restarted edge learns of its earlier sessions only when they return.
-		if x.JoinLimit > 0 && !x.mayHaveFailed(key.edge, key.second-recoveryAllowance, key.second) {
+		if x.JoinLimit > 0 {
 			result.require("join-limit", viewerCount <= x.JoinLimit, key.second, "%s serves %d viewers that it admitted, limit %d", key.edge, viewerCount, x.JoinLimit)
 		}
 	}

@@ -1,0 +1,107 @@
+# The independent promise check
+
+## Problem
+
+Tests written beside the code share its assumptions. The promises are about what a viewer sees when faults combine,
+and nobody thinks of every combination. [test/promise](../test/promise/README.md) was therefore written from the
+requirements and the manual alone, without reading `internal/` or `cmd/`.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When to judge | Record first, then one pure validator per promise | Asserting inside the viewers: a doubtful rule could not be corrected and applied to the same run, and a history from real machines could not be checked again with its fault log. |
+| How to recognise bytes | Pseudorandom bodies, looked up by size and digest among the uploads | A header and checksum inside the body: a stale or misnumbered segment is consistent with itself. |
+| What delay is measured against | Each second that a publisher accepted from an encoder | Each published segment: a stream that freezes in the publisher has no late segment. The worst finding was such a freeze. |
+| How to partition | A TCP proxy per ordered pair of processes, through one cluster file per process | Packet filters need root. One proxy per node cannot tell the senders apart. The proxies also count bytes, which checks P7 without trusting a metric. |
+| How to compare counters | Two readings of every node per second, used only if both agree | A tolerance for fetches in flight would hide a single duplicate. |
+| What a stall is | Delivery delay above 2 s, the least buffer of a player that starts three segments back | A simulated buffer grows with each stall, so the check would weaken as the run goes on. |
+| How to show that a rule can fail | A misbehaving proxy in front of the real binary, and changed records | A mock relay with bug switches would be a second implementation to maintain. |
+
+"Increasing numbers" is true by construction for a viewer that always asks for its next number. The rule has force
+only because the checker maps each MSN back to the encoder's run and index, and compares playlists over time.
+
+## What it found
+
+The first short run passed, and so did two of the first three long ones. Nearly every finding needed two events in
+sequence, usually a restart and then something ordinary. Seeds are those of the schedule at the time; later episodes
+changed the draws.
+
+| Promise | Seed | Sequence | Effect | Fix |
+|---|---|---|---|---|
+| P5 | 13, 21 | A publisher is restarted; later its encoder restarts with the same names. | The stream froze in some or all renditions while every upload got 2xx. The frozen publisher kept the epoch, so the healthy standby could not take over: 24 s of nothing, until the run ended. | The publisher detects the restart also when the playlist arrives first. |
+| P3, P2 | 13, 21 | A new epoch follows that freeze. | Numbers jumped by 14, and a cold node answered 404 for saved segments below the jump. | Lagging renditions get gaps. |
+| P2 | 2742872666 | An origin recovers from an old disk and reports ready; the other is destroyed; the first is killed 230 ms later. | All 30 saved segments of every rendition were lost. The recovered window had been in memory only. | `/readyz` waits for the fsync. |
+| P2 | 13, 33, 61 | A takeover, or a healed split. | The status showed `saved_msn` above `published_msn`, or that above `sealed_msn`. | The status keeps the order. |
+| P5 | 21, 22, 31 | A viewer joins an edge that is cut off but does not know it yet. | The playlist had no backup, so the viewer was stuck for the whole fault, and for every later fault of that edge (8.5 s). | A backup is always listed. |
+| P5 | 22 | An edge cannot send to its parents. | It left the isolated state for 1.5 s while 5 s behind, and admitted joins. | Isolation lasts until the node has caught up. |
+| P5 | real machines | An edge's viewer link drops below its audience at the lowest rendition. | Each segment took 1 to 2.4 s, so no player timed out. Viewers drifted to 7 s behind at 20 Mbps and 9.7 s at 5 Mbps, beside two idle edges. | Late viewers are redirected to their backup. |
+| P3 | 21 | A shield restarts and its first parent is cut off. | Its playlist went back by one segment. | A cold node waits for the highest MSN of any watch. |
+| P3 | 71 | An edge restarts and its backfill is slow. | It listed the live edge alone, and a viewer who was one segment behind skipped one. | A cold node waits for the newest nine. |
+| P4, P2 | 21 to 23 | A node restarts and a session fetches one rendition's window. | 429 for listed URIs: waiting for the backfill was measured as a congested link. | The measurement ignores that wait, and the cap allows a window. |
+| P6, P4 | 32, 42, 43, 60 | An edge restarts. | Its own start was measured as saturation. It refused up to 52 watching viewers while serving fewer than 10, with a limit of 70. This was the most frequent finding. | Measurement has a floor, and refuses a watching viewer only after 3 s of overload. |
+| P6 | 21, 22 | A join on an isolated edge. | 503 without `Retry-After`. | Every refused join has it. |
+| 2 s target | 2742872666 | An edge fails over while its first choice is cut off from upstream. | It failed back to that parent in the same millisecond and became isolated: 2.9 s. | Failback needs the newest MSN and 3 s since the last switch. |
+| P3 | 120, 122 | As seed 71, on a machine so busy that the wait for the newest nine expired. | One or two segments were listed, and viewers skipped one. | The wait no longer ends in a short playlist. |
+| Variants | 120 | A join on a cold node that has fetched only some renditions. | The multivariant playlist lacked the others, for the whole session. | A join waits for the renditions, or gets 503. |
+| P2 | 120 | After a power cut one origin is empty and the other needs 4 to 8 s to read its disk. | The empty one gave up after 1.5 s, reported ready and answered 404 for the saved window, until it copied it later. | It waits for a peer that is reading its disk. |
+| 4 s target | 4211744022 | An isolated edge reaches a parent that is isolated too. | It left isolation and kept its viewers: 4.98 s. | Such a parent does not end isolation. |
+
+No run showed a byte that the encoder had not sent, a URL with two bodies, or an unexplained fetch (P7).
+
+Two findings stand as limits:
+
+- Seed 101: a regional restarted while one shield was dead and the other cut off, and listed two segments fewer than
+  before. A relay has no disk, and must serve a frozen window when the origins are down, so
+  [guarantees](../docs/guarantees.md) now states this. The rule requires what a parent last listed.
+- A slow viewer link keeps the 6 s of P5 but misses the 4 s target: 4.5 s at 5 Mbps and 5.7 s at 20 Mbps, one run each on
+  a busy machine. The edge's port was capped with `tc` for 25 s under `promisecheck run`, with 60 viewers on three edges.
+
+Starving every process at once is outside the promises, and it shows. Two clusters and their checkers on one core (seeds
+120 and 122) were paused for up to 1.6 s at a time. The origins lost sight of each other and of the shields, and granted
+epochs alone, as in a split network. 88 numbers got two segments, in some cases from different encoders in different
+renditions, and viewers skipped numbers. None of the 88 had been saved when its second segment was uploaded. Audits
+after a restart also got 404 for saved segments. In the case examined, an origin's bounded recovery had ended before it
+had copied the window; the others were not traced.
+
+Two observations are unexplained. In seed 132, on a disk shared with those runs, `saved_msn` needed 11 s to catch up with
+nine segments after a partition healed; the status was true throughout. And on real machines, one viewer's first request to its healthy backup got no answer in 2 s,
+while 290 other requests did, which made it 5.3 s late. The record now tells a connect timeout from a header timeout.
+
+## Where the checker was wrong
+
+Each of these was a rule that claimed more than the documents do, or a viewer unlike the documented players. No limit
+changed.
+
+- **A playlist went back by one segment after every process was killed.** The segment had been listed but not saved,
+  and only the stopped publisher had it. After an outage the rule now requires the saved MSN.
+- **An edge received 1.7 MB more than was published.** The standby took over after the encoders and probes had
+  stopped, so the record lacked those segments. Comparisons with the uploads now end with the probes.
+- **A join got 302.** A draining edge redirects joins, which is not a refusal.
+- **An edge served 121 viewers with a limit of 120.** It had restarted in 0.1 s and admitted 118 joins. Three viewers
+  of the old process noticed nothing and came back as already watching, which P6 requires. The rule now counts per
+  process, and no longer skips the 4 s after a restart.
+- **The audit asked for the losing side's segments after a split network.** `saved_msn` covers only the winner's.
+- **Over HTTP/2, a viewer's timeout was recorded as "context canceled"** and so counted as a broken connection.
+- **A probe timed out on a rate-limited edge.** A fault from outside also hits the checker's own connections, so a
+  logged fault now excuses transport errors on its target. A wrong status is still a violation.
+- **An edge was paused in the middle of a body,** and the viewer waited for its 4 s total timeout, which alone exceeds
+  the 4 s target. The documented settings of Shaka and video.js give up after 2 s, so the viewer now does too.
+- **A viewer left during its edge's fault** and was held to the 2 s of a healthy edge, because its last, abandoned
+  request is not recorded.
+- **Viewers did not switch down.** On real machines an edge with 120 Mbps of viewers was capped at 100 Mbps, and 27
+  deliveries took over 6 s. Real players would have chosen a lower rendition. With that added, the same shortage costs
+  1.3 s; a deeper one was a real finding.
+
+Three rules became stricter. A number may have two segments only if it was not yet saved. A failing edge was excused for any status, and is now excused only for 503 without
+`Retry-After`. `both-ends-agree` allowed one extra body per retry; on two busy cores that hid a planted duplicate, so
+it now demands equality between retries.
+
+## A wrong guess
+
+The runs shared 32 cores with other work, at load averages of 30 to 200. That looked like a source of false alarms,
+and the report lists when the checker itself was not scheduled for that reason. In fact CPU starvation widened
+windows that also exist on a quiet machine: the refusals after a restart and the lost recovery were seen on both.
+The limits on delay do need a quiet machine. With five runs on ten cores, seed 93 was 7 s behind during an overload,
+while the publisher alone took over a second to hand a segment to an origin. With three runs on
+eight cores the same seed broke no promise.

@@ -13,7 +13,7 @@ shield announces at 0.7 s, the healthy regional at 1.7 s, and the edge moves at 
 **Built:** each range also carries `Newest`, the highest MSN heard of from above. That news passes slow links ahead of
 the bytes, so all tiers' timeouts start together. Two conditions keep it from causing useless switches: a fallback
 must hold the segment, and whoever holds it must have had 300 ms to send it. Over the partition and trickle
-cases of `test/faults` at the reference load, the worst delay was 1.49 to 1.59 s where this rule decided.
+cases of `test/faults` at the reference load, the worst delay was 1.4 to 1.6 s where this rule decided.
 
 ## A node's own pauses
 

@@ -52,10 +52,11 @@ so that its parent's failure does not become theirs.
 | The same: cores per regional, per edge | 0.119, 0.029 | 0.129, 0.033 |
 | A 2-core regional with 15 edges, no added delay, one 14 s run: mean | 72 ms | 58 ms |
 | The chain above, same machines: mean | 125, 110 ms | 124, 106 ms |
+| Another such chain, three alternating 48 s runs: p99 | 207, 213, 209 ms | 194, 200, 197 ms |
 
 I expected about 80 ms at full scale, the sum of the two upper hops' transfers. But the four renditions already overlap, as the
 small ones are on their way down while the large one arrives, and the p99 belongs to the slowest machines and to the upload
-(an origin's own p99 was 99 to 120 ms). Cut-through stays as a switch that is off: it buys nothing at p99, costs a tenth more CPU, and hands
+(an origin's own p99 was 99 to 120 ms). Cut-through stays as a switch that is off: it buys nothing at p99 at full scale and 13 ms on long links, costs a tenth more CPU, and hands
 children unverified bytes. Its gain grows with the transfer time of a hop.
 
 ## Smaller changes

@@ -36,6 +36,10 @@ third (the last three rows). An edge now also starts a further loop only as its 
 At the density of 974 nodes on 32 cores, late heartbeats caused failovers, whose handshakes made more heartbeats late.
 See [when to leave a parent](failover.md#what-was-wrong).
 
+The backoff raises the load at which this begins, but does not create CPU time. Of three runs with all 974 nodes on one machine, each
+overlapping other work, the one with 24 cores had 15 failovers when one regional went silent, the one with 32 cores 55 to 68% busy had none, and
+the one in which the other work saturated the machine (87 to 97% busy) had 10,285 failovers and did not recover within its 100 s.
+
 ## The burst between machines
 
 In the rehearsal, upload to edge had a p99 of 250 ms with no viewers at all, so the links and not the viewers had used up

@@ -37,8 +37,8 @@ type Cluster struct {
 	CredentialsDirectory Path `yaml:"credentials_directory"`
 	// DrainTimeout bounds the time from SIGTERM to a node's exit.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
-	// CutThrough makes relays forward a segment while it arrives. It lowers the mean delay by 2 to 14 ms.
-	// It is off because it leaves the p99 unchanged, costs a tenth more CPU, and sends children bytes that
+	// CutThrough makes relays forward a segment while it arrives. It lowers the delay by 2 to 14 ms.
+	// It is off because it leaves the p99 at full scale unchanged, costs a tenth more CPU, and sends children bytes that
 	// are not yet verified. Turn it on where a hop's transfer takes 100 ms or more. See journal/hop-delay.md.
 	CutThrough bool   `yaml:"cut_through"`
 	Window     Window `yaml:"window"`

@@ -33,6 +33,9 @@ Without the `fq` queueing discipline, BBR arms a high-resolution timer for each 
 within 1 ms, such as a load balancer, gains nothing from it. The edge therefore reads the handshake's round trip when it accepts, and
 selects BBR only above 1 ms. Setting `congestion_control` turns the rule off.
 
+A larger `max_unsent_bytes` does not lower BBR's cost (251, 232, 238 µs with 1 MB against 236, 224, 218), so the path for distant viewers
+is still bound by those timers. The `fq` queueing discipline should remove them; the test kernel does not have it.
+
 **A mistake.** The first version started sockets with BBR and switched nearby ones to Reno. It saved nothing, and a whole round of
 comparisons was spent on it. The profile still showed timer interrupts under `tcp_write_xmit`: BBR turns pacing on for the socket, and
 leaving BBR does not turn it off. Sockets now start without it (2293263).

@@ -50,6 +50,8 @@ func TestMemoryInFlightToSlowReaderIsNotReused(t *testing.T) {
 	f.waitForStats("a blocked response whose body has expired", func(s Stats) bool {
 		return s.UnsentBytes > 0 && s.UnsentBytes < length && f.readLoadedBytes() == 0
 	})
+	// What the socket has accepted must not depend on the Go heap, which the collector may reuse.
+	clear(current.Load().Body()[:length-f.Stats().UnsentBytes])
 	for seed := range byte(20) {
 		loadBody(1 + seed)
 		runtime.GC()

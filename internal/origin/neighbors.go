@@ -90,8 +90,16 @@ func (o *Origin) askRecoveryInventory(ctx context.Context, asked *neighbor) erro
 	if !asked.IsOrigin {
 		return o.askInventory(surveyCtx, asked, "")
 	}
-	if _, err := asked.connection.Connect(surveyCtx); err != nil {
-		return err
+	// After a power cut both origins start together. One with an empty disk retries, instead of announcing
+	// that no stream exists because its peer started a moment later.
+	for {
+		_, err := asked.connection.Connect(surveyCtx)
+		if err == nil {
+			break
+		}
+		if replication.Sleep(surveyCtx, policy.RetryDelay); surveyCtx.Err() != nil || len(o.options.Store.Streams()) > 0 {
+			return err
+		}
 	}
 	// One request times out sooner than ctx, so it is repeated for as long as the peer stays connected.
 	err := o.askInventory(ctx, asked, "")

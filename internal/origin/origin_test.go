@@ -350,3 +350,13 @@ func TestInventoryChangeWakesOnlyTheRequestsForItsStream(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyOriginRetriesAPeerThatRefusesConnections(t *testing.T) {
+	f, startedAt := newFixture(t), time.Now()
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	f.startOrigin("origin-1", Neighbor{policy.Neighbor{Name: "origin-2", IsOrigin: true}, stopped.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")})
+	if elapsed := time.Since(startedAt); elapsed < policy.RecoverySurveyTimeout {
+		t.Fatalf("gave up on the peer after %v, expected %v", elapsed, policy.RecoverySurveyTimeout)
+	}
+}

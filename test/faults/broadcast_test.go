@@ -3,6 +3,8 @@ package faults
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +39,8 @@ type broadcast struct {
 	encoder *loadgen.Encoder
 	load    *loadgen.Load
 	// uploads receives a value at the start of an upload if somebody is waiting.
-	uploads chan struct{}
+	uploads     chan struct{}
+	uploadCount atomic.Int64
 }
 
 func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.EncoderOptions, edits ...func(*config.Cluster)) *broadcast {
@@ -60,6 +63,7 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.Encode
 	options.BitrateScale, options.SizeVariation, options.Seed = clustertest.SelectByMode(0.1, 1), 0.3, 1
 	onUpload := options.OnUpload
 	options.OnUpload = func(info loadgen.SegmentInfo, body []byte) {
+		b.uploadCount.Add(1)
 		if onUpload != nil {
 			onUpload(info, body)
 		}
@@ -135,15 +139,38 @@ func (b *broadcast) readCounters() map[string]localcluster.Metrics {
 	return b.scrapeNodes()
 }
 
-func (b *broadcast) scrapeNodes() map[string]localcluster.Metrics {
-	scrapes := map[string]localcluster.Metrics{}
-	for _, node := range b.cluster.ListNodes() {
-		if node.GetState() == localcluster.StateRunning {
-			metrics, err := node.ReadMetrics(b.Context())
-			clustertest.Must(b, err)
-			scrapes[node.Name] = metrics
+// scrapeBetweenUploads scrapes halfway between two rounds of uploads, when no fetch is in flight.
+func (b *broadcast) scrapeBetweenUploads() map[string]localcluster.Metrics {
+	for range 10 {
+		<-b.uploads
+		time.Sleep(500 * time.Millisecond)
+		uploadCount := b.uploadCount.Load()
+		if scrapes := b.scrapeNodes(); b.uploadCount.Load() == uploadCount {
+			return scrapes
 		}
 	}
+	b.Fatal("every scrape lasted until the next upload")
+	return nil
+}
+
+func (b *broadcast) scrapeNodes() map[string]localcluster.Metrics {
+	scrapes := map[string]localcluster.Metrics{}
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	for _, node := range b.cluster.ListNodes() {
+		if node.GetState() == localcluster.StateRunning {
+			group.Go(func() {
+				metrics, err := node.ReadMetrics(b.Context())
+				if err != nil {
+					b.Error(err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				scrapes[node.Name] = metrics
+			})
+		}
+	}
+	group.Wait()
 	return scrapes
 }
 

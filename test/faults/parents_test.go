@@ -98,9 +98,7 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 	if len(affectedEdges) < 15 {
 		t.Fatalf("%s has %d edges, expected at least 15", failedRegional.Name, len(affectedEdges))
 	}
-	<-b.uploads
-	time.Sleep(500 * time.Millisecond) // No fetch is in flight halfway between two uploads.
-	before := b.scrapeNodes()
+	before := b.scrapeBetweenUploads()
 
 	<-b.uploads
 	start := time.Now()

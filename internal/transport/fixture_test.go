@@ -21,7 +21,10 @@ import (
 	"go.uber.org/goleak"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	// After an error response or GOAWAY, net/http's goroutine outlives Close by up to a second.
+	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("net/http.(*conn).serve"))
+}
 
 // testTimeout bounds every wait for something that is expected to happen.
 const testTimeout = 20 * time.Second

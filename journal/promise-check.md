@@ -53,7 +53,7 @@ Two findings stand as limits:
 
 - Seed 101: a regional restarted while one shield was dead and the other cut off, and listed two segments fewer than
   before. A relay has no disk, and must serve a frozen window when the origins are down, so
-  [guarantees](../docs/guarantees.md) now states this. The rule requires what a parent last listed.
+  [guarantees](../docs/guarantees.md) now states this. The rule requires the highest MSN that a reachable parent listed.
 - A slow viewer link keeps the 6 s of P5 but misses the 4 s target: 4.5 s at 5 Mbps and 5.7 s at 20 Mbps, one run each on
   a busy machine. The edge's port was capped with `tc` for 25 s under `promisecheck run`, with 60 viewers on three edges.
 
@@ -96,6 +96,23 @@ changed.
 Three rules became stricter. A number may have two segments only if it was not yet saved. A failing edge was excused for any status, and is now excused only for 503 without
 `Retry-After`. `both-ends-agree` allowed one extra body per retry; on two busy cores that hid a planted duplicate, so
 it now demands equality between retries.
+
+An audit then found six corrections that were wider than the documented limits:
+
+| Rule | Exempted before | Exempts now |
+|---|---|---|
+| `both-ends-agree`, `bytes-on-the-wire` | Every node, in an interval with any retry | One body per retry in that interval, and the byte limit of the node that retried |
+| `stays-fetchable`, `survives-loss` | Every segment first listed during a split or 4 s after it | Those of the losing publisher, and those whose publisher the record does not show |
+| `append-only` | A regression to the lowest parent, even a dead or unobserved one | A regression to the highest reachable parent; to the lowest running, observed one only if every link is uncertain |
+| `viewer-sequence` | Skips throughout a split | Skips in the 4 s after it heals |
+| Two segments under one MSN | An origin's and a publisher's fault within the same 5 s | Only faults that overlap |
+| `refusal-form` | A 302 from a killed, paused or draining edge | A 302 from a draining edge |
+
+A viewer that changes sides during a split needs no exemption: it requests its next MSN, and waits if that side is behind.
+The narrower `viewer-sequence` first reported 52 skips in seed 62. The viewers' side had declared a gap under an MSN that
+the other side had already listed as a segment, so the rule now also reads the gaps in the viewer's own playlists.
+Of 29 recorded histories, only the two starved runs of seed 120, which had already failed, gained violations: 41 and 31
+more of P2, and in the second 32 more skips. They were not traced.
 
 ## A wrong guess
 

@@ -112,7 +112,16 @@ func listRecordBugs() []recordBug {
 			exchange := r.findExchange(history.RoleAudit, segment)
 			exchange.Role, exchange.Status = history.RoleRecoveryAudit, 404
 		}},
+		{"winner's segment lost after a split", "P2", "survives-loss", func(r mutableRecord) {
+			r.Faults = []history.Fault{{Kind: history.FaultSplit, Interval: history.Interval{End: r.IngestEnd}}}
+			exchange := r.findExchange(history.RoleAudit, segment)
+			exchange.Role, exchange.Status = history.RoleRecoveryAudit, 404
+		}},
 		{"viewer skips a number", "P3", "viewer-sequence", func(r mutableRecord) { r.findExchange(viewer, segment).MSN++ }},
+		{"viewer skips a number before a split heals", "P3", "viewer-sequence", func(r mutableRecord) {
+			r.Faults = []history.Fault{{Kind: history.FaultSplit, Interval: history.Interval{End: r.IngestEnd + time.Minute}}}
+			r.findExchange(viewer, segment).MSN++
+		}},
 		{"early end", "P3", "never-ends", func(r mutableRecord) { r.replaceInPlaylist("#EXTINF", "#EXT-X-ENDLIST\n#EXTINF") }},
 		{"entry changes", "P3", "stable-entry", func(r mutableRecord) { r.replaceInPlaylist("#EXTINF:", "#EXTINF:1") }},
 		{"segments replayed", "P3", "content-order", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Tick -= 2 }) }},
@@ -139,9 +148,17 @@ func listRecordBugs() []recordBug {
 			exchange := r.findExchange(viewer, segment)
 			exchange.Rendition, exchange.Status, exchange.SwitchHeld = "360p", 429, true
 		}},
+		{"join redirected by a paused edge", "P6", "refusal-form", func(r mutableRecord) {
+			exchange := r.findExchange(viewer, segment)
+			exchange.Resource, exchange.Status = history.ResourceJoin, 302
+			r.addFault(history.FaultPause, exchange.Node)
+		}},
 		{"limit ignored", "P6", "join-limit", func(r mutableRecord) { r.JoinLimit = 2 }},
 		{"one extra fetch", "P7", "fetched-once", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Fetches++ }) }},
 		{"fetch that only the parent counts", "P7", "both-ends-agree", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Sent++ }) }},
+		{"two extra bodies for one retry", "P7", "both-ends-agree", func(r mutableRecord) {
+			r.changeEdgeSamples(func(s *history.NodeSample) { s.Sent, s.Retries = 2, 1 })
+		}},
 		{"retry without a failure", "P7", "retry-has-cause", func(r mutableRecord) { r.changeEdgeSamples(func(s *history.NodeSample) { s.Retries++ }) }},
 		{"more fetches than segments", "P7", "no-more-than-published", func(r mutableRecord) {
 			r.Exclusive = true

@@ -122,16 +122,22 @@ func (x *index) hasSplit(start, end time.Duration) bool {
 	return x.hasFault(start-recoveryAllowance, end, func(fault history.Fault) bool { return fault.Kind == history.FaultSplit })
 }
 
+// hasSplitHealing reports whether [start, end] overlaps the recoveryAllowance that follows a split.
+func (x *index) hasSplitHealing(start, end time.Duration) bool {
+	return x.hasFault(start-recoveryAllowance, end, func(fault history.Fault) bool { return fault.Kind == history.FaultSplit && fault.End <= end })
+}
+
 // mayFork reports whether docs/storage.md allows a second segment under an MSN
-// that was first listed at the instant at: the network was split, or an origin
-// failed together with a publisher.
+// that was first listed at the instant at: the network was split, or a fault of
+// an origin overlapped a fault of a publisher.
 func (x *index) mayFork(at time.Duration) bool {
 	start, end := at-recoveryAllowance, at+history.SegmentDuration
-	return x.hasSplit(at, at) ||
-		x.hasFault(start, end, func(fault history.Fault) bool { return x.nodes[fault.Target].Tier == history.TierOrigin }) &&
-			x.hasFault(start, end, func(fault history.Fault) bool {
-				return fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault)
-			})
+	return x.hasSplit(at, at) || x.hasFault(start, end, func(originFault history.Fault) bool {
+		return x.nodes[originFault.Target].Tier == history.TierOrigin && x.hasFault(start, end, func(fault history.Fault) bool {
+			isPublisherFault := fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault)
+			return isPublisherFault && fault.Overlaps(originFault.Start, originFault.End)
+		})
+	})
 }
 
 // mayBeStopped reports whether process may have been killed, drained or paused in [start, end].
@@ -139,6 +145,13 @@ func (x *index) mayBeStopped(process string, start, end time.Duration) bool {
 	return x.hasFault(start, end, func(fault history.Fault) bool {
 		isStop := fault.IsRestart() || fault.Kind == history.FaultPause
 		return fault.Kind == history.FaultUnknown || isStop && fault.Target == process
+	})
+}
+
+// mayBeDraining reports whether node may have been draining in [start, end].
+func (x *index) mayBeDraining(node string, start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool {
+		return fault.Kind == history.FaultUnknown || fault.Kind == history.FaultDrain && fault.Target == node
 	})
 }
 

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -22,8 +23,8 @@ func validateDurability(x *index, result *Result) {
 		if next := x.published[exchange.Track][exchange.MSN+history.WindowLength]; next != nil && next.listing.End <= exchange.End {
 			continue // The segment left the window during the request.
 		}
-		if found := x.published[exchange.Track][exchange.MSN]; found != nil && (found.isForked || x.hasSplit(found.listing.End, found.listing.End)) {
-			continue // saved_msn refers to the winning writer's segments, and the record does not say which those are.
+		if found := x.published[exchange.Track][exchange.MSN]; found != nil && (found.isForked || x.mayHaveLostSplit(exchange.Track, found)) {
+			continue // saved_msn refers only to the winning writer's segments.
 		}
 		if exchange.Role == history.RoleRecoveryAudit {
 			result.require("survives-loss", exchange.Succeeded(), exchange.End, "%v: the segment is saved and in the window", exchange)
@@ -31,6 +32,27 @@ func validateDurability(x *index, result *Result) {
 			result.require("stays-fetchable", exchange.Succeeded(), exchange.End, "%v: the segment is saved and in the window", exchange)
 		}
 	}
+}
+
+// mayHaveLostSplit reports whether found was first listed during a split or its
+// healing, and either the losing publisher wrote it or its publisher is unknown.
+func (x *index) mayHaveLostSplit(track history.Track, found *publication) bool {
+	return x.hasFault(found.listing.End-recoveryAllowance, found.listing.End, func(fault history.Fault) bool {
+		return fault.Kind == history.FaultSplit &&
+			(found.upload == nil || found.upload.Publisher != x.findNewestPublisher(track, fault.End+recoveryAllowance))
+	})
+}
+
+// findNewestPublisher returns the publisher of the highest MSN of track that was
+// listed before the instant at, or "". After a split this is the winner, which
+// continues above both sides.
+func (x *index) findNewestPublisher(track history.Track, at time.Duration) string {
+	for _, msn := range slices.Backward(sortKeys(x.published[track])) {
+		if found := x.published[track][msn]; found.upload != nil && found.listing.End <= at {
+			return found.upload.Publisher
+		}
+	}
+	return ""
 }
 
 // isPathUncertain reports whether a failure of exchange could be due to a fault

@@ -1,9 +1,11 @@
 package validate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/hls"
 )
 
 // ingestMargin is how far the effect of an ingest fault may be from the fault:
@@ -26,17 +28,17 @@ func validateOrder(x *index, result *Result) {
 
 func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange) {
 	var previous *history.Exchange
-	for _, exchange := range exchanges {
+	for index, exchange := range exchanges {
 		if exchange.Role != history.RoleViewer || exchange.Resource != history.ResourceSegment || !exchange.Succeeded() {
 			continue
 		}
 		// A viewer that received nothing for almost a window has not kept up.
 		if previous != nil && exchange.End-previous.End < (history.WindowLength-5)*history.SegmentDuration {
 			expected := previous.MSN + 1
-			for expected < exchange.MSN && x.isGapInStream(exchange.Stream, expected) {
+			for expected < exchange.MSN && (x.isGapInStream(exchange.Stream, expected) || x.hasReceivedGap(exchanges[:index], expected)) {
 				expected++
 			}
-			result.require("viewer-sequence", exchange.MSN == expected || exchange.MSN > expected && x.hasSplit(previous.End, exchange.End), exchange.End,
+			result.require("viewer-sequence", exchange.MSN == expected || exchange.MSN > expected && x.hasSplitHealing(previous.End, exchange.End), exchange.End,
 				"%v: expected MSN %d after MSN %d from %s", exchange, expected, previous.MSN, previous.Node)
 		}
 		previous = exchange
@@ -50,6 +52,15 @@ func (x *index) isGapInStream(stream string, msn uint64) bool {
 		}
 	}
 	return false
+}
+
+// hasReceivedGap reports whether a playlist in exchanges declared msn as a gap. In
+// a split, one side can list a gap under an MSN that is a segment on the other.
+func (x *index) hasReceivedGap(exchanges []*history.Exchange, msn uint64) bool {
+	return slices.ContainsFunc(exchanges, func(exchange *history.Exchange) bool {
+		media := x.getMedia(exchange)
+		return media != nil && slices.ContainsFunc(media.Entries, func(entry hls.Entry) bool { return entry.MSN == msn && entry.Gap })
+	})
 }
 
 // validatePlaylistProgress compares the consecutive playlists that one client
@@ -80,10 +91,10 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 		if mayHaveRestarted && x.hasOutage(previous.Start, exchange.End) {
 			// An outage can destroy every reachable copy of a segment that is not saved.
 			lastMSN = min(lastMSN, x.findSavedMSN(exchange.Track, exchange.Start))
-			// It can also leave a relay with only a parent that is behind (docs/guarantees.md).
-			for _, parent := range x.nodes[exchange.Node].Parents {
-				if x.nodes[exchange.Node].Tier != history.TierOrigin && int64(media.LastMSN()) < lastMSN {
-					lastMSN = min(lastMSN, x.findListedMSN(parent, exchange.Track, exchange.Start))
+			// It can also leave a relay with only parents that are behind (docs/guarantees.md).
+			if x.nodes[exchange.Node].Tier != history.TierOrigin && int64(media.LastMSN()) < lastMSN {
+				if parentMSN, found := x.findParentMSN(exchange); found {
+					lastMSN = min(lastMSN, parentMSN)
 				}
 			}
 		}
@@ -91,6 +102,44 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 		result.require("append-only", int64(media.LastMSN()) >= lastMSN && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
 			"%v: lists MSN %d to %d, but at %.3fs it listed %d to %d", exchange, media.FirstMSN, media.LastMSN(), previous.End.Seconds(), earlier.FirstMSN, earlier.LastMSN())
 	}
+}
+
+// findParentMSN returns the MSN that the restarted relay of exchange could get
+// from its parents: the highest that a reachable parent listed. If a fault makes
+// every link uncertain, it returns the lowest that a parent listed. It ignores
+// parents that no client observed or that have not run since the restart, and
+// reports false if no parent remains.
+func (x *index) findParentMSN(exchange *history.Exchange) (int64, bool) {
+	var restartedAt time.Duration
+	for _, fault := range x.Faults {
+		if fault.Target == exchange.Node && fault.IsRestart() && fault.Start < exchange.End {
+			restartedAt = max(restartedAt, fault.Start, fault.Stopped.End)
+		}
+	}
+	start := exchange.Start - time.Second
+	isLinkImpaired := x.hasFault(start, exchange.End, func(fault history.Fault) bool {
+		return fault.Target == exchange.Node && (fault.Kind == history.FaultPartition || fault.Kind == history.FaultSlow)
+	})
+	var reachableMSNs, uncertainMSNs []int64
+	for _, parent := range x.nodes[exchange.Node].Parents {
+		isStopped := x.hasFault(restartedAt, exchange.End, func(fault history.Fault) bool {
+			return fault.Target == parent && fault.Stopped.Start <= restartedAt && exchange.End <= fault.Stopped.End
+		})
+		switch listedMSN := x.findListedMSN(parent, exchange.Track, exchange.Start); {
+		case listedMSN < 0 || isStopped:
+		case isLinkImpaired || x.mayHaveFailed(parent, start, exchange.End):
+			uncertainMSNs = append(uncertainMSNs, listedMSN)
+		default:
+			reachableMSNs = append(reachableMSNs, listedMSN)
+		}
+	}
+	switch {
+	case len(reachableMSNs) > 0:
+		return slices.Max(reachableMSNs), true
+	case len(uncertainMSNs) > 0:
+		return slices.Min(uncertainMSNs), true
+	}
+	return 0, false
 }
 
 // findListedMSN returns the highest MSN of track that node listed before the instant at, or -1.

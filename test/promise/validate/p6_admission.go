@@ -48,7 +48,7 @@ func validateAdmission(x *index, result *Result) {
 
 func validateJoin(x *index, result *Result, exchange *history.Exchange) {
 	// A draining edge redirects a join.
-	isRedirected := exchange.Status == http.StatusFound && (exchange.Resource == history.ResourceRedirect || x.mayBeStopped(exchange.Node, exchange.Start, exchange.End))
+	isRedirected := exchange.Status == http.StatusFound && (exchange.Resource == history.ResourceRedirect || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
 	if exchange.Status == http.StatusOK || isRedirected || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
 		return
 	}

@@ -42,10 +42,15 @@ func validateFetches(x *index, result *Result) {
 		for _, name := range sortKeys(current.samples) {
 			validateNodeCounters(x, result, current.samples[name])
 		}
-		if periodStart == nil || x.hasProcessFault(periodStart.Start-time.Second, current.End) || periodStart.countRetries() != current.countRetries() {
+		if periodStart == nil || x.hasProcessFault(periodStart.Start-time.Second, current.End) {
 			periodStart = &snapshots[index]
-		} else if len(current.samples) == len(x.Nodes) && len(periodStart.samples) == len(x.Nodes) {
+			continue
+		}
+		if len(current.samples) == len(x.Nodes) && len(periodStart.samples) == len(x.Nodes) {
 			validatePeriod(x, result, *periodStart, current)
+		}
+		if periodStart.countRetries() != current.countRetries() {
+			periodStart = &snapshots[index] // A retry must not excuse a duplicate in a later interval.
 		}
 	}
 }
@@ -124,7 +129,8 @@ func (p *publication) getStart() time.Duration {
 	return p.listing.End - history.SegmentDuration
 }
 
-// validatePeriod compares two snapshots between which nothing failed or was retried.
+// validatePeriod compares two snapshots between which nothing failed. Each
+// retry allows one extra body, and suspends the byte limit of its own node only.
 func validatePeriod(x *index, result *Result, first, last snapshot) {
 	var publishedBytes int64
 	for _, publications := range x.published {
@@ -140,13 +146,14 @@ func validatePeriod(x *index, result *Result, first, last snapshot) {
 		before, after := first.samples[name], last.samples[name]
 		sentCount += after.Sent - before.Sent
 		fetchCount += after.Fetches - before.Fetches
-		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.knowsAllSegments(last.End) && after.ReceivedBytes > 0 {
+		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.knowsAllSegments(last.End) && after.ReceivedBytes > 0 && after.Retries == before.Retries {
 			result.require("bytes-on-the-wire", receivedBytes <= byteLimit, last.End,
 				"%s received %d bytes since %.1fs, while %d bytes were published", name, receivedBytes, first.End.Seconds(), publishedBytes)
 		}
 	}
-	result.require("both-ends-agree", sentCount == fetchCount, last.End,
-		"since %.1fs, nodes began to send %d segments and to receive %d", first.End.Seconds(), sentCount, fetchCount)
+	retryCount := last.countRetries() - first.countRetries()
+	result.require("both-ends-agree", fetchCount <= sentCount && sentCount <= fetchCount+retryCount, last.End,
+		"since %.1fs, nodes began to send %d segments and to receive %d, with %d retries", first.End.Seconds(), sentCount, fetchCount, retryCount)
 }
 
 // listNodeSamples returns the samples of node in order.

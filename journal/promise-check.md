@@ -111,7 +111,7 @@ An audit then found six corrections that were wider than the documented limits:
 A viewer that changes sides during a split needs no exemption: it requests its next MSN, and waits if that side is behind.
 The narrower `viewer-sequence` first reported 52 skips in seed 62. The viewers' side had declared a gap under an MSN that
 the other side had already listed as a segment, so the rule now also reads the gaps in the viewer's own playlists.
-Of 29 recorded histories, only the two starved runs of seed 120, which had already failed, gained violations: 41 and 31
+Of 30 recorded histories, only the two starved runs of seed 120, which had already failed, gained violations: 41 and 31
 more of P2, and in the second 32 more skips. They were not traced.
 
 ## A wrong guess

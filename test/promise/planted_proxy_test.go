@@ -124,7 +124,8 @@ func listProxyBugs() []proxyBug {
 // cluster, and then plants the remaining bugs in the record of an unchanged stream.
 func TestValidatorsCatchPlantedBugs(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startCluster(t, harness.Options{ShieldCount: 1, EdgeCount: 1, JoinLimit: 500})
+	// Planted delays can look like a full link to the edge, and the control record needs all its viewers.
+	cluster, _ := startCluster(t, harness.Options{ShieldCount: 1, EdgeCount: 1, JoinLimit: 500, AdmitsByLimitOnly: true})
 	bugs := append(listProxyBugs(), proxyBug{name: "none", apply: func(*proxiedResponse) {}})
 	histories := make([]*history.History, len(bugs))
 	var workloads sync.WaitGroup

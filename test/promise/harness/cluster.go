@@ -32,6 +32,8 @@ type Options struct {
 	Seed                                  uint64
 	// UsesTLS makes the edges serve HTTPS.
 	UsesTLS bool
+	// AdmitsByLimitOnly turns the edges' measure_saturation off.
+	AdmitsByLimitOnly bool
 }
 
 // Cluster is a running cluster whose peer traffic passes through fault proxies.
@@ -165,6 +167,7 @@ func (c *Cluster) addProcess(configPath, name, readyURL string, arguments ...str
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return fmt.Errorf("parse %s: %w", configPath, err)
 	}
+	file.Rest["viewer"].(map[string]any)["measure_saturation"] = !c.options.AdmitsByLimitOnly
 	for _, node := range file.Nodes {
 		if node["name"] != name {
 			if node["peer_address"], err = c.network.addProxy(name, node["name"], node["peer_listen"]); err != nil {

@@ -137,11 +137,9 @@ func TestClosingTheChannelResumesEveryWaiter(t *testing.T) {
 		f := v.start(t, Options{Handler: serveBodyAfter(event, body)})
 		const waiterCount = 520 // Enough for several event loops.
 		var clients sync.WaitGroup
-		defer clients.Wait() // No client may report to t after a fatal failure.
 		for index := range int64(waiterCount) {
 			clients.Go(func() { f.checkBody("/wait", body) })
-			// Connect in batches: the clients share the server's processors, and HTTP/2 would dial redundantly.
-			if index%64 == 0 || v.protocol == tlsHTTP2 && index%16 == 0 {
+			if v.protocol == tlsHTTP2 && index%16 == 0 { // Avoids a burst of redundant dials.
 				f.waitForWaiters(index + 1)
 			}
 		}

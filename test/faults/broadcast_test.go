@@ -143,8 +143,9 @@ func (b *broadcast) readCounters() map[string]localcluster.Metrics {
 func (b *broadcast) scrapeBetweenUploads() map[string]localcluster.Metrics {
 	for range 10 {
 		<-b.uploads
-		time.Sleep(500 * time.Millisecond)
+		time.Sleep(250 * time.Millisecond) // The round's other uploads have started by now.
 		uploadCount := b.uploadCount.Load()
+		time.Sleep(250 * time.Millisecond)
 		if scrapes := b.scrapeNodes(); b.uploadCount.Load() == uploadCount {
 			return scrapes
 		}

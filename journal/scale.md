@@ -66,3 +66,9 @@ It used commit `233e4da` with cut-through on, and met every target for delay, st
 peak, upload to edge p99 208 ms, and a worst delay of 1.08 s for parent faults and 1.57 s for a hung edge. One edge failed over in
 the idle phase, because its connection was silent for 500 ms. No other edge of that regional did, which suggests a packet lost twice.
 The machine was cut off 7 s later than planned, and the report marks the real time.
+
+## The second full run
+
+Admission had been reworked and cut-through turned off since, so the run was repeated on commit `ce33904` with default settings. It is the one in
+the manual, and met every target. Its p99 at the peak was higher, 541 against 492 ms, and its maximum 1.77 against 0.97 s, on a few edges. The machines
+were different ones, so the two runs do not show whether the changes or the hosts caused that.

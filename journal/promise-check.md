@@ -122,3 +122,17 @@ windows that also exist on a quiet machine: the refusals after a restart and the
 The limits on delay do need a quiet machine. With five runs on ten cores, seed 93 was 7 s behind during an overload,
 while the publisher alone took over a second to hand a segment to an origin. With three runs on
 eight cores the same seed broke no promise.
+
+## The last repetition
+
+Long mode ran seven seeds on commit `712bf41` and five on `93481d2`, each alone on an 8-core machine. Nine passed.
+
+| Seed | Finding | State |
+|---|---|---|
+| 3127812561 | After a power cut, an origin with an empty disk started 20 ms before its peer, found the connection refused, and announced that no stream existed. Three joins got 404 | Fixed: it retries for 1.5 s. The seed then broke no promise, but missed the 4 s target for a failed edge by 0.4 s (not traced) |
+| 3759988942 | A publisher returned with an old disk under a running encoder, and sealed new segments with the initialization section of the encoder's first run | **Open.** The origins' newest record has the right section, and the grant already carries it. The publisher should prefer it when its own snapshot is older |
+| 3759988942 | One second after a 10 s outage in which nearly every node restarted, an edge answered 19 requests of watching viewers with "no room" | **Open,** not traced |
+
+`promisecheck run` on ten machines, with clocks skewed by +90 s and −3,600 s, broke no promise on either commit through partitions in one and both
+directions, power cuts in every tier and on both origins at once, pauses, and a 1 Mbit/s regional. It missed one speed target each time: 4.25 s
+for an edge whose link shrank (target 4 s), and 2.75 s for an edge that lost power within 3 s of a fault in every other tier (target 2 s).

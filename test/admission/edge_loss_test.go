@@ -102,6 +102,10 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 	skewed := startPlaying(t, loadgen.Options{
 		URLs: []string{full.GetJoinURL(streamName), halfFull.GetJoinURL(streamName)}, Weights: []float64{2, 1}, Viewers: maxViewers * 3 / 2,
 	})
+	// Nobody follows this redirect, but it reserves a slot for a little over 2 s. It must expire before the edges are filled exactly.
+	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.HasSuffix(location, "/master.m3u8?token=abc") {
+		t.Errorf("expected the redirect to keep the query, got %q", location)
+	}
 	clustertest.Must(t, paused.Pause())
 	time.Sleep(2 * time.Second)
 
@@ -111,9 +115,6 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 		if count, expected := countViewers(t, edge), maxViewers*3/4; count < expected*9/10 || count > expected*11/10 {
 			t.Errorf("expected about %d viewers on %s, got %d", expected, edge.Name, count)
 		}
-	}
-	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.HasSuffix(location, "/master.m3u8?token=abc") {
-		t.Errorf("expected the redirect to keep the query, got %q", location)
 	}
 	time.Sleep(2 * time.Second)
 	remaining := startPlaying(t, loadgen.Options{URLs: []string{entryURL}, Viewers: maxViewers * 3 / 4})

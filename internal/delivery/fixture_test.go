@@ -16,13 +16,16 @@ import (
 
 const joinPath = "/live/final/master.m3u8"
 
-// fakeSource knows the streams "final" and "other".
+// fakeSource knows the streams "final" and "other", unless hasEmptyCatalog.
 type fakeSource struct {
-	state     cache.State
-	mayArrive bool
+	state                      cache.State
+	mayArrive, hasEmptyCatalog bool
 }
 
-func (s *fakeSource) Follow(stream string) bool         { return stream == "final" || stream == "other" }
+func (s *fakeSource) Follow(stream string) bool {
+	return !s.hasEmptyCatalog && (stream == "final" || stream == "other")
+}
+
 func (s *fakeSource) Fetch(string, string, uint64) bool { return s.mayArrive }
 func (s *fakeSource) State() cache.State                { return s.state }
 

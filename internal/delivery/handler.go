@@ -192,7 +192,8 @@ func (h *Handler) followStream(request *transport.Request, stream string, change
 	case state == cache.StateIsolated:
 		return h.refuse(request, reasonIsolated, now), false
 	case !exists:
-		return h.refuse(request, reasonUnknownStream, now), false
+		// A new stream's announcement may still be between the tiers, and players do not retry a 404.
+		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonUnknownStream, now), false
 	}
 	return transport.Result{}, true
 }

@@ -43,6 +43,18 @@ func TestJoinListsBackupsForPlayersThatUseThem(t *testing.T) {
 	f.get("/join/%0d%0aSet-Cookie.m3u8", 404)
 }
 
+func TestJoinWaitsForTheAnnouncementOfANewStream(t *testing.T) {
+	f := newColdFixture(t, "edge-1")
+	f.source.hasEmptyCatalog = true
+	f.start(joinPath, transport.Request{}).finishAfter(speculativeTimeout, 404)
+
+	join := f.start(joinPath, transport.Request{}).requireHeld()
+	f.source.hasEmptyCatalog = false
+	f.publish("low", 100)
+	f.publish("high", 100)
+	join.finishAfter(0, 200)
+}
+
 func TestJoinWaitsBrieflyForAMissingRendition(t *testing.T) {
 	f := newColdFixture(t, "edge-1")
 	f.publish("low", 100)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/tick"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const minReconnectDelay = 25 * time.Millisecond
@@ -70,7 +71,7 @@ func (l *Link) State() LinkState {
 }
 
 // SendReport sends the next report now instead of at the end of its interval.
-func (l *Link) SendReport() { signal(l.reportDue) }
+func (l *Link) SendReport() { wakeup.Send(l.reportDue) }
 
 // Close ends the watch and aborts the requests on its connection. It does not block.
 func (l *Link) Close() { l.cancel() }
@@ -173,12 +174,4 @@ func readLines[Message any](reader io.Reader, handle func(Message)) error {
 		handle(message)
 	}
 	return cmp.Or(scanner.Err(), io.EOF)
-}
-
-// signal wakes the receiver of a channel with capacity 1 without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 // serveSegment waits for a segment at or below the head. A record above the head may still be superseded.
@@ -34,7 +35,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 		mayArrive := s.source.Follow(stream) && s.source.Fetch(stream, renditionName, msn)
-		if !mayArrive && s.source.State() != cache.StateCatchingUp && !isClosed(storeChanged) && !isClosed(renditionChanged) {
+		if !mayArrive && s.source.State() != cache.StateCatchingUp && !wakeup.IsClosed(storeChanged) && !wakeup.IsClosed(renditionChanged) {
 			if len(response.sent) == 0 {
 				http.NotFound(w, r)
 			}
@@ -101,13 +102,4 @@ func (t *transfer) write(data []byte) {
 // startsWith is bytes.HasPrefix, without the comparison when both slices share their memory.
 func startsWith(data, prefix []byte) bool {
 	return len(prefix) > 0 && len(data) >= len(prefix) && &data[0] == &prefix[0] || bytes.HasPrefix(data, prefix)
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

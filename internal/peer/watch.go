@@ -16,6 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/tick"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
@@ -45,7 +46,7 @@ type watcher struct {
 }
 
 // Refresh announces a change that did not come through the store.
-func (s *Server) Refresh() { signal(s.refreshDue) }
+func (s *Server) Refresh() { wakeup.Send(s.refreshDue) }
 
 // CountChildren returns the number of responsive nodes that use this one as their parent.
 func (s *Server) CountChildren() int {

@@ -20,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/failover"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/tick"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
@@ -139,12 +140,7 @@ func (u *Upstream) post(write func()) {
 	u.schedulePass()
 }
 
-func (u *Upstream) schedulePass() {
-	select {
-	case u.wake <- struct{}{}:
-	default:
-	}
-}
+func (u *Upstream) schedulePass() { wakeup.Send(u.wake) }
 
 func (u *Upstream) run(ctx context.Context) {
 	defer close(u.stopped)

@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/topology"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
@@ -67,10 +68,7 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.Encode
 		if onUpload != nil {
 			onUpload(info, body)
 		}
-		select {
-		case b.uploads <- struct{}{}:
-		default:
-		}
+		wakeup.Send(b.uploads)
 	}
 	var err error
 	b.encoder, err = loadgen.StartEncoder(options)

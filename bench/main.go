@@ -2,15 +2,7 @@
 // verified load on one Linux machine. bench/README.md describes the method.
 package main
 
-import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
-	"github.com/alecthomas/kong"
-)
+import "github.com/segrelay/segrelay/bench/internal/cli"
 
 type commandLine struct {
 	Edge    edgeCommand    `cmd:"" help:"CPU per viewer and delay of one pinned edge behind all tiers."`
@@ -18,13 +10,4 @@ type commandLine struct {
 	Compare compareCommand `cmd:"" help:"segrelay against nginx, Varnish and Traffic Server, alternately."`
 }
 
-func main() {
-	command := kong.Parse(&commandLine{}, kong.Name("bench"))
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "bench:", err)
-		os.Exit(1)
-	}
-}
+func main() { cli.Run("bench", &commandLine{}) }

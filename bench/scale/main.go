@@ -3,15 +3,7 @@
 // input, and "merge" joins the results. bench/README.md has the procedure.
 package main
 
-import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
-	"github.com/alecthomas/kong"
-)
+import "github.com/segrelay/segrelay/bench/internal/cli"
 
 type commandLine struct {
 	Plan  planCommand  `cmd:"" help:"Write the cluster file, the credentials, the placement and the schedule."`
@@ -19,13 +11,4 @@ type commandLine struct {
 	Merge mergeCommand `cmd:"" help:"Print the report of all hosts and draw the plot."`
 }
 
-func main() {
-	command := kong.Parse(&commandLine{}, kong.Name("scale"))
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "scale:", err)
-		os.Exit(1)
-	}
-}
+func main() { cli.Run("scale", &commandLine{}) }

@@ -74,7 +74,7 @@ func FuzzResolveURIMatchesNetURL(f *testing.F) {
 
 func FuzzEveryChangedByteFailsVerification(f *testing.F) {
 	info := SegmentInfo{Stream: "final", Rendition: "720p", Number: 7, UploadStart: time.Unix(1, 2).UTC()}
-	body, err := BuildSegment(info, 1000)
+	body, err := generatePayload(1000, 1).seal(info)
 	if actual, verifyErr := VerifySegment(body); err != nil || verifyErr != nil || actual != info {
 		f.Fatalf("expected %+v, got %+v, errors %v and %v", info, actual, err, verifyErr)
 	}

@@ -38,12 +38,6 @@ type SegmentInfo struct {
 	UploadStart time.Time `json:"upload_start"`
 }
 
-// BuildSegment returns a synthetic segment of size bytes (at least 544) that
-// carries info.
-func BuildSegment(info SegmentInfo, size int) ([]byte, error) {
-	return generatePayload(size, rand.Uint64()).seal(info)
-}
-
 // VerifySegment checks the checksum of body and returns its description.
 func VerifySegment(body []byte) (SegmentInfo, error) {
 	var info SegmentInfo

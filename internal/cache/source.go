@@ -8,7 +8,7 @@ const (
 	StateCatchingUp State = iota
 	// StateServing means that the node reaches a parent or is a recovered origin, even if no input arrives.
 	StateServing
-	// StateIsolated means that the node reaches no parent. Playlist requests get 503; segments are still served.
+	// StateIsolated means that the node cannot get what is new from a parent. Playlist requests get 503; segments are still served.
 	StateIsolated
 )
 

@@ -157,7 +157,7 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 	source := h.options.Source
 	source.Follow(t.stream)
 	mayArrive := source.Fetch(t.stream, t.rendition, msn)
-	switch state := source.State(); {
+	switch state := source.StreamState(t.stream); {
 	case state == cache.StateCatchingUp:
 		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now)
 	case state == cache.StateIsolated:

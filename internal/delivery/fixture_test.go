@@ -20,6 +20,7 @@ const joinPath = "/live/final/master.m3u8"
 type fakeSource struct {
 	state                      cache.State
 	mayArrive, hasEmptyCatalog bool
+	isolatedStream             string
 }
 
 func (s *fakeSource) Follow(stream string) bool {
@@ -28,6 +29,13 @@ func (s *fakeSource) Follow(stream string) bool {
 
 func (s *fakeSource) Fetch(string, string, uint64) bool { return s.mayArrive }
 func (s *fakeSource) State() cache.State                { return s.state }
+
+func (s *fakeSource) StreamState(stream string) cache.State {
+	if stream == s.isolatedStream {
+		return cache.StateIsolated
+	}
+	return s.state
+}
 
 // fixture is a handler on virtual time.
 type fixture struct {

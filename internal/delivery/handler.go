@@ -51,10 +51,18 @@ type Settings struct {
 	FailsReloadOnTimeout bool
 }
 
+// Source is a cache.Source that also has a state for each stream. State decides the health checks, and
+// StreamState the answers to viewers, so a stream that cannot be fetched does not affect the others.
+type Source interface {
+	cache.Source
+	// StreamState does not block and does not keep the string. The store's channel signals a change.
+	StreamState(stream string) cache.State
+}
+
 // Options are the fixed dependencies of a Handler.
 type Options struct {
 	Store  *cache.Store
-	Source cache.Source
+	Source Source
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
 	// IsRenditionOffered reports whether the node or a parent holds any of a rendition. It must not block.
@@ -186,7 +194,7 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 // returns false and the result for the request. changed is the store's channel from before the call.
 func (h *Handler) followStream(request *transport.Request, stream string, changed <-chan struct{}, now time.Time) (transport.Result, bool) {
 	exists := h.options.Source.Follow(stream)
-	switch state := h.options.Source.State(); {
+	switch state := h.options.Source.StreamState(stream); {
 	case state == cache.StateCatchingUp:
 		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now), false
 	case state == cache.StateIsolated:

@@ -81,7 +81,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonTokenRate:       {"token-rate", tooMany, "this session exceeds the byte rate of one viewer", 1, 3, nil},
 		reasonDraining:        {"draining", unavailable, "this node is shutting down", 0, 0, nil},
 		reasonCatchingUp:      {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},
-		reasonIsolated:        {"isolated", unavailable, "this node reaches no parent", 0, 0, nil},
+		reasonIsolated:        {"isolated", unavailable, "this node cannot get new segments from a parent", 0, 0, nil},
 		reasonUpstreamTimeout: {"upstream-timeout", unavailable, "the file did not arrive from upstream in time", 0, 0, nil},
 		reasonReloadTimeout:   {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
 	}

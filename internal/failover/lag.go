@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -48,76 +49,113 @@ func (t *timeline) advance(nextMSN uint64, clock time.Duration) time.Duration {
 type progress struct {
 	nextMSN    uint64
 	advancedAt time.Duration
+	idleAt     time.Duration // when no body of nextMSN was last arriving
 
 	known        timeline // announced anywhere above
 	heldByAny    timeline // held by a watched node
 	heldByParent timeline
 }
 
-// lag is the worst state among the followed renditions.
-type lag struct {
+// streamLag is the worst state among one stream's renditions.
+type streamLag struct {
 	// holders are the fallbacks that hold a segment which the parent should have delivered by now.
 	holders []*parent
 	// isBehind is true if a segment has been available for behindTimeout.
 	isBehind bool
 	// isCatchingUp is true if more than one segment of a rendition is available, or if one is overdue
 	// and the parent is not ready.
-	isCatchingUp bool
-	isStalled    bool
+	isCatchingUp      bool
+	isReceivingSlowly bool
+	// isStalled is true if a rendition has not advanced in time, and isAdvancing if one has.
+	isStalled, isAdvancing bool
 }
 
-// measureLag compares the node's heads with the announcements.
+// measureLag compares the node's heads with the announcements, and sets the lag of each stream.
+func (p *Policy) measureLag(heads map[Key]Head) {
+	maps.DeleteFunc(p.progress, func(key Key, _ *progress) bool {
+		_, isFollowed := heads[key]
+		return !isFollowed
+	})
+	previous := p.streams
+	p.streams = make(map[string]*stream, len(previous))
+	for key, head := range heads {
+		owner := p.streams[key.Stream]
+		if owner == nil {
+			if owner = previous[key.Stream]; owner == nil {
+				owner = &stream{}
+			}
+			owner.lag, p.streams[key.Stream] = streamLag{}, owner
+		}
+		p.measureRendition(key, head, owner)
+	}
+	for _, state := range p.streams {
+		if p.clock-state.lateAt > timelyDuration {
+			state.lagBackoff = 0
+		}
+	}
+}
+
+// measureRendition adds one rendition to owner.lag.
 //
 // The lag timeout runs from the first news of a segment, which travels ahead of its bytes, so the
 // timeouts of the tiers run together instead of adding up. It blames the parent only if a fallback
 // holds the segment, which tells a stalled parent from a stalled encoder.
-func (p *Policy) measureLag(heads map[Key]Head) lag {
-	for key := range p.progress {
-		if _, isFollowed := heads[key]; !isFollowed {
-			delete(p.progress, key)
-		}
+func (p *Policy) measureRendition(key Key, head Head, owner *stream) {
+	state := p.progress[key]
+	if state == nil {
+		state = &progress{advancedAt: p.clock, idleAt: p.clock}
+		p.progress[key] = state
 	}
-	var result lag
-	isOverdue := map[*parent]bool{}
-	timeout := p.options.LagTimeout << p.lagBackoff
-	for key, head := range heads {
-		state := p.progress[key]
-		if state == nil {
-			state = &progress{advancedAt: p.clock}
-			p.progress[key] = state
-		}
-		if state.nextMSN != head.NextMSN {
-			state.nextMSN, state.advancedAt = head.NextMSN, p.clock
-		}
-		holders := p.observeRanges(key, head, state)
-		knownAge := state.known.advance(head.NextMSN, p.clock)
-		heldAge := state.heldByAny.advance(head.NextMSN, p.clock)
-		transferAge := state.heldByParent.advance(head.NextMSN, p.clock)
-		if transferAge < 0 {
-			transferAge = heldAge
-		}
-		if knownAge > p.options.LagTimeout {
-			p.lateAt = p.clock
-			result.isCatchingUp = result.isCatchingUp || p.current != nil && !p.current.isReady
-		}
-		if min(knownAge, p.clock-p.switchedAt) > timeout && transferAge > transferGrace {
-			for _, holder := range holders {
-				isOverdue[holder] = true
+	if state.nextMSN != head.NextMSN {
+		state.nextMSN, state.advancedAt, state.idleAt = head.NextMSN, p.clock, p.clock
+	} else if !head.IsReceiving {
+		state.idleAt = p.clock
+	}
+	holders := p.observeRanges(key, head, state)
+	knownAge := state.known.advance(head.NextMSN, p.clock)
+	heldAge := state.heldByAny.advance(head.NextMSN, p.clock)
+	transferAge := state.heldByParent.advance(head.NextMSN, p.clock)
+	if transferAge < 0 {
+		transferAge = heldAge
+	}
+	lag := &owner.lag
+	if knownAge > p.options.LagTimeout {
+		owner.lateAt = p.clock
+		lag.isCatchingUp = lag.isCatchingUp || p.current != nil && !p.current.isReady
+	}
+	if min(knownAge, p.clock-p.switchedAt) > p.options.LagTimeout<<owner.lagBackoff && transferAge > transferGrace {
+		lag.holders = append(lag.holders, holders...)
+	}
+	isHeld, isRecent := head.NextMSN > 0, p.clock-state.advancedAt <= max(head.TargetDuration, time.Second)*3/2
+	lag.isBehind = lag.isBehind || isHeld && heldAge > behindTimeout
+	lag.isCatchingUp = lag.isCatchingUp || isHeld && state.heldByAny.getNewest() > head.NextMSN
+	lag.isReceivingSlowly = lag.isReceivingSlowly || p.clock-state.idleAt > slowTransferDuration
+	lag.isStalled = lag.isStalled || !head.Ended && !isRecent
+	lag.isAdvancing = lag.isAdvancing || isHeld && !head.Ended && isRecent
+}
+
+// findLagHolders returns the watched nodes, best first, that hold an overdue segment. It ignores a
+// stream that maxLagBackoff switches did not help while the parent delivers another stream in time.
+func (p *Policy) findLagHolders() []*parent {
+	hasTimelyStream := p.hasTimelyStream()
+	isHolder := map[*parent]bool{}
+	for _, state := range p.streams {
+		if state.lagBackoff < maxLagBackoff || !hasTimelyStream {
+			for _, holder := range state.lag.holders {
+				isHolder[holder] = true
 			}
 		}
-		result.isBehind = result.isBehind || head.NextMSN > 0 && heldAge > behindTimeout
-		result.isCatchingUp = result.isCatchingUp || head.NextMSN > 0 && state.heldByAny.getNewest() > head.NextMSN
-		result.isStalled = result.isStalled || !head.Ended && p.clock-state.advancedAt > max(head.TargetDuration, time.Second)*3/2
 	}
-	if p.clock-p.lateAt > timelyDuration {
-		p.lagBackoff = 0
-	}
-	for _, candidate := range p.watched {
-		if isOverdue[candidate] && candidate != p.current {
-			result.holders = append(result.holders, candidate)
+	return slices.DeleteFunc(slices.Clone(p.watched), func(watched *parent) bool { return !isHolder[watched] })
+}
+
+func (p *Policy) hasStalledStream() bool {
+	for _, state := range p.streams {
+		if state.lag.isStalled {
+			return true
 		}
 	}
-	return result
+	return false
 }
 
 // observeRanges records the healthy watches' ranges in state and returns the nodes that hold head.NextMSN.

@@ -18,12 +18,11 @@ type Policy struct {
 	resumeUntil time.Duration
 	switchedAt  time.Duration
 	healthyAt   time.Duration
-	lateAt      time.Duration
 
-	progress   map[Key]*progress
-	lagBackoff int
-	isIsolated bool
-	isCorrupt  bool // the current parent sent a wrong segment since the last Update
+	progress       map[Key]*progress
+	streams        map[string]*stream
+	isDisconnected bool
+	isCorrupt      bool // the current parent sent a wrong segment since the last Update
 
 	silenceBackoff   int
 	silenceBackoffAt time.Duration
@@ -55,8 +54,12 @@ func (p *Policy) SetRanking(names []string, lagTimeout time.Duration) {
 	}
 }
 
-// ReportCorruption records that the named node sent a wrong segment.
-func (p *Policy) ReportCorruption(name string) {
+// ReportCorruption records that the named node sent a wrong segment of streamName. The parents of a
+// stream that is already isolated are left to the lag rule, which backs off.
+func (p *Policy) ReportCorruption(name, streamName string) {
+	if state := p.streams[streamName]; state != nil && state.isIsolated {
+		return
+	}
 	for _, watched := range p.watched {
 		if watched.name == name {
 			watched.penalize(p.clock)
@@ -69,14 +72,14 @@ func (p *Policy) ReportCorruption(name string) {
 func (p *Policy) Update(now time.Time, input Input) Decision {
 	p.advanceClock(now)
 	p.observeWatches(input.Watches)
-	measured := p.measureLag(input.Heads)
+	p.measureLag(input.Heads)
 
 	var decision Decision
-	if next, reason := p.chooseParent(measured, input.Heads); next != nil {
+	if next, reason := p.chooseParent(input.Heads); next != nil {
 		decision.Switch = p.switchTo(next, reason)
 	}
 	p.isCorrupt = false
-	p.chooseWatches(measured.isStalled || p.current != nil && !p.current.isReady)
+	p.chooseWatches(p.hasStalledStream() || p.current != nil && !p.current.isReady)
 
 	if p.current != nil {
 		decision.Parent = p.current.name
@@ -89,10 +92,7 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 			decision.Healthy = append(decision.Healthy, watched.name)
 		}
 	}
-	// Isolation ends only when the node has a healthy parent and has caught up with it.
-	p.isIsolated = p.clock-p.healthyAt > isolationTimeout || measured.isBehind ||
-		p.isIsolated && (len(decision.Healthy) == 0 || measured.isCatchingUp)
-	decision.Isolated = p.isIsolated
+	p.updateIsolation(&decision)
 	return decision
 }
 
@@ -125,7 +125,7 @@ func (p *Policy) observeWatches(observations map[string]Observation) {
 }
 
 // chooseParent returns the parent to switch to and why, or nil.
-func (p *Policy) chooseParent(measured lag, heads map[Key]Head) (*parent, Reason) {
+func (p *Policy) chooseParent(heads map[Key]Head) (*parent, Reason) {
 	if p.current == nil {
 		// Wait for the best-ranked node that has not failed, so that a healthy tree starts as it is ranked.
 		for _, candidate := range p.watched {
@@ -147,7 +147,7 @@ func (p *Policy) chooseParent(measured lag, heads map[Key]Head) (*parent, Reason
 	case p.isCorrupt:
 		return fallback, ReasonCorrupt
 	}
-	if holder := p.findBest(measured.holders); holder != nil {
+	if holder := p.findBest(p.findLagHolders()); holder != nil {
 		return holder, ReasonLag
 	}
 	switch {
@@ -214,8 +214,15 @@ func (p *Policy) switchTo(next *parent, reason Reason) *Switch {
 	}
 	if reason == ReasonLag {
 		p.current.penalize(p.clock)
-		// If segments are still late after the switch, the slow link may be this node's own.
-		p.lagBackoff = min(p.lagBackoff+1, maxLagBackoff)
+	}
+	for _, state := range p.streams {
+		switch {
+		case reason == ReasonLag && len(state.lag.holders) > 0:
+			// If segments are still late after the switch, the cause may be the stream or this node's own link.
+			state.lagBackoff = min(state.lagBackoff+1, maxLagBackoff)
+		case reason != ReasonLag && reason != ReasonFailback:
+			state.lagBackoff = 0 // The parent that was left explains the lateness.
+		}
 	}
 	p.current, p.switchedAt = next, p.clock
 	for _, state := range p.progress {
@@ -262,7 +269,11 @@ func (p *Policy) chooseProbe(candidates []*parent, isStalled bool) *parent {
 	if p.clock >= p.probeUntil {
 		// The duration covers one lag timeout, so that a probed node with a newer MSN becomes the parent.
 		p.probeDuration = min(max(p.probeDuration*5/4, minProbeDuration), maxProbeDuration)
-		p.probeIndex, p.probeUntil = p.probeIndex+1, p.clock+max(p.probeDuration, p.options.LagTimeout<<p.lagBackoff+connectTimeout)
+		lagBackoff := 0
+		for _, state := range p.streams {
+			lagBackoff = max(lagBackoff, state.lagBackoff)
+		}
+		p.probeIndex, p.probeUntil = p.probeIndex+1, p.clock+max(p.probeDuration, p.options.LagTimeout<<lagBackoff+connectTimeout)
 	}
 	return candidates[p.probeIndex%len(candidates)]
 }

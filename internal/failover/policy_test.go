@@ -24,6 +24,8 @@ type harness struct {
 	nextMSN  uint64
 	decision Decision
 	switches []Switch
+	// editInput changes the input of each update. It may be nil.
+	editInput func(Input)
 }
 
 func startHarness(t *testing.T) *harness {
@@ -50,6 +52,9 @@ func (h *harness) run(duration time.Duration) {
 			input.Watches[name] = Observation{Connected: !parent.isBroken, Broken: parent.isBroken, ActivityCount: parent.activityCount,
 				Announcement: peer.Announcement{Ready: !parent.isIsolated, Draining: parent.isDraining,
 					Streams: peer.Catalog{"s": {"r": {Last: parent.last, Newest: max(parent.last, parent.newest)}}}}}
+		}
+		if h.editInput != nil {
+			h.editInput(input)
 		}
 		if h.decision = h.policy.Update(h.now, input); h.decision.Switch != nil {
 			h.switches = append(h.switches, *h.decision.Switch)
@@ -160,7 +165,7 @@ func TestSlowOwnLinkBacksOffAndIsolates(t *testing.T) {
 
 func TestCorruptParentIsLeftForItsPenalty(t *testing.T) {
 	h := startHarness(t)
-	h.policy.ReportCorruption("a")
+	h.policy.ReportCorruption("a", testKey.Stream)
 	h.run(minPenalty - time.Second)
 	h.expectSwitches(Switch{"a", "b", ReasonCorrupt})
 	h.run(2 * time.Second)
@@ -252,4 +257,17 @@ func TestParentThatIsItselfIsolatedDoesNotEndIsolation(t *testing.T) {
 	if h.run(time.Second); !h.decision.Isolated {
 		t.Fatal("isolation ended although the overdue segments have not arrived")
 	}
+}
+
+func TestSwitchForAnotherReasonResetsTheLagBackoff(t *testing.T) {
+	h := startHarness(t)
+	for _, parent := range h.parents {
+		parent.last = 11
+	}
+	h.run(GetLagTimeout(3) + 2*UpdateInterval)
+	h.parents["b"].isBroken = true
+	h.run(UpdateInterval)
+	h.expectSwitches(Switch{"a", "b", ReasonLag}, Switch{"b", "c", ReasonConnection})
+	h.run(GetLagTimeout(3) + UpdateInterval)
+	h.expectSwitches(Switch{"c", "d", ReasonLag})
 }

@@ -25,8 +25,10 @@ const (
 	transferGrace = 300 * time.Millisecond
 	// isolationTimeout is how long a node serves playlists with no healthy parent.
 	isolationTimeout = 1500 * time.Millisecond
-	// behindTimeout is how long a node serves playlists that lack a segment which a parent holds.
+	// behindTimeout is how long a node serves the playlists of a stream that lacks a segment which a parent holds.
 	behindTimeout = 2500 * time.Millisecond
+	// slowTransferDuration is how long one body may be arriving before an isolation is blamed on the link.
+	slowTransferDuration = time.Second
 	// readinessTimeout is how long a parent may be not ready while a fallback is ready.
 	readinessTimeout = time.Second
 	// stableDuration is how long a parent must be healthy and ready before failback.
@@ -90,6 +92,8 @@ type Head struct {
 	Epoch          segment.Epoch
 	TargetDuration time.Duration
 	Ended          bool
+	// IsReceiving is true while the body of NextMSN is arriving.
+	IsReceiving bool
 }
 
 // Observation is the state of one watch. Its zero value means that the first connection attempt is running.
@@ -126,7 +130,12 @@ type Decision struct {
 	Watches []string
 	// Healthy are the watched nodes that are connected and not silent, Parent first.
 	Healthy []string
-	// Isolated is true if the node reaches no parent, or cannot get what its parents hold.
+	// Disconnected is true if the node reaches no parent. It can then serve no stream.
+	Disconnected bool
+	// IsolatedStreams are the followed streams whose playlists the node cannot keep current.
+	IsolatedStreams map[string]bool
+	// Isolated is true if the fault is the node's and not a stream's: it is Disconnected, or it has an
+	// isolated stream and either a slow link or no other stream that advances.
 	Isolated bool
 }
 

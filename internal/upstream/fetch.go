@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/failover"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	// retryDelay separates two attempts for one segment at the same parent.
-	retryDelay = 100 * time.Millisecond
+	// A delay separates two attempts for one segment at the same parent. It doubles with each failure.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = time.Second
 	// denialDuration is how long a parent's 404 for a segment below the head answers all requests for it.
 	denialDuration   = time.Second
 	failureRetention = 10 * time.Second
@@ -45,6 +47,7 @@ type fetch struct {
 	purpose     purpose
 	cancel      context.CancelFunc
 	abortReason failover.Reason
+	hasBegun    atomic.Bool // the body began to arrive
 }
 
 func (f *fetch) abort(reason failover.Reason) {
@@ -55,16 +58,16 @@ func (f *fetch) abort(reason failover.Reason) {
 }
 
 type fetchResult struct {
-	key      fetchKey
-	hasBegun bool // the body began to arrive
-	err      error
+	key fetchKey
+	err error
 }
 
 // failure is the last failed attempt for a segment.
 type failure struct {
-	parent   string
-	retryAt  time.Time
-	isAbsent bool
+	parent     string
+	retryDelay time.Duration
+	retryAt    time.Time
+	isAbsent   bool
 }
 
 func (f failure) isDenied(now time.Time) bool { return f.isAbsent && now.Before(f.retryAt) }
@@ -91,7 +94,8 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn uint
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, peer.FetchTimeout)
-	u.fetches[key] = &fetch{parent: parent, purpose: purpose, cancel: cancel}
+	started := &fetch{parent: parent, purpose: purpose, cancel: cancel}
+	u.fetches[key] = started
 	conn := u.links[parent].state.Conn
 	onProgress := func([]byte) {}
 	if u.settings.CutThrough && purpose == purposeLive && msn == held.Head().MSN+1 {
@@ -102,7 +106,7 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn uint
 		defer cancel()
 		result := fetchResult{key: key}
 		fetched, err := conn.Fetch(ctx, key.Stream, key.Rendition, msn, func() {
-			result.hasBegun = true
+			started.hasBegun.Store(true)
 			u.options.Fetches.Inc()
 		}, onProgress)
 		if result.err = err; err == nil {
@@ -135,33 +139,38 @@ func (u *Upstream) insert(fetched *segment.Segment, purpose purpose) error {
 	return nil
 }
 
-// chooseSource returns the parent, unless its range starts above msn and a fallback's contains it.
+// chooseSource returns the parent, unless its range starts above msn and a fallback's contains it. It
+// returns "" while the parent does not announce the rendition, as after the encoder has dropped it.
 func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 	if !slices.Contains(u.decision.Healthy, u.decision.Parent) {
 		return ""
 	}
 	atParent, isAtParent := u.links[u.decision.Parent].state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
-	if isAtParent && msn < atParent.First {
+	if !isAtParent {
+		return ""
+	}
+	if msn < atParent.First {
 		for _, name := range u.decision.Healthy {
 			if announced, ok := u.getRange(name, followed); ok && announced.First <= msn && msn <= announced.Newest {
 				return name
 			}
 		}
 	}
-	if _, isCurrent := u.getRange(u.decision.Parent, followed); isAtParent && !isCurrent && msn <= atParent.Last {
+	if _, isCurrent := u.getRange(u.decision.Parent, followed); !isCurrent && msn <= atParent.Last {
 		return "" // The parent's record would be from a superseded epoch.
 	}
 	return u.decision.Parent
 }
 
 func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
-	finished := u.fetches[result.key]
+	finished, previous := u.fetches[result.key], u.failures[result.key]
 	delete(u.fetches, result.key)
 	delete(u.failures, result.key)
 	if result.err == nil || errors.Is(result.err, peer.ErrNotYet) {
 		return
 	}
-	failed := failure{parent: finished.parent, retryAt: now.Add(retryDelay)}
+	retryDelay := min(max(2*previous.retryDelay, minRetryDelay), maxRetryDelay)
+	failed := failure{parent: finished.parent, retryDelay: retryDelay, retryAt: now.Add(retryDelay)}
 	reason := failover.ReasonConnection
 	switch {
 	case errors.Is(result.err, peer.ErrNotFound):
@@ -178,11 +187,11 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 		reason = failover.ReasonLag
 	case errors.Is(result.err, segment.ErrCorrupt):
 		reason = failover.ReasonCorrupt
-		u.policy.ReportCorruption(finished.parent)
+		u.policy.ReportCorruption(finished.parent, result.key.Stream)
 	}
 	u.failures[result.key] = failed
 	u.metrics.retries.WithLabelValues(string(reason)).Inc()
-	if result.hasBegun || reason == reasonTimeout {
+	if finished.hasBegun.Load() || reason == reasonTimeout {
 		u.options.Logger.Warn("fetch failed and will be retried", "stream", result.key.Stream, "rendition", result.key.Rendition,
 			"msn", result.key.msn, "parent", finished.parent, "reason", reason, "error", result.err)
 	}

@@ -150,7 +150,11 @@ func (u *Upstream) iterateRenditions() iter.Seq[*rendition] {
 func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 	heads := map[failover.Key]failover.Head{}
 	for followed := range u.iterateRenditions() {
-		heads[followed.key] = followed.getHead()
+		head := followed.getHead()
+		if running := u.fetches[fetchKey{followed.key, head.NextMSN}]; running != nil {
+			head.IsReceiving = running.hasBegun.Load()
+		}
+		heads[followed.key] = head
 	}
 	return heads
 }
@@ -183,10 +187,11 @@ func (u *Upstream) updateOffer(followed *rendition) {
 	followed.offer = offer
 }
 
-// isCaughtUp reports whether the node holds everything that its healthy watches hold.
+// isCaughtUp reports whether the node holds everything that its healthy watches hold, apart from
+// the isolated streams.
 func (u *Upstream) isCaughtUp() bool {
 	for followed := range u.iterateRenditions() {
-		if !followed.isCaughtUp() {
+		if !followed.isCaughtUp() && !u.decision.IsolatedStreams[followed.key.Stream] {
 			return false
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	liveEdgeTimeout = 2 * time.Second
 	// liveEdgeSegments before the head are awaited without a timeout, so that no viewer skips a number.
 	liveEdgeSegments = 8
-	// maxBackfillFetches bounds the node's fetches that nobody is waiting for.
+	// maxBackfillFetches bounds one stream's fetches that nobody is waiting for.
 	maxBackfillFetches = 4
 	// maxForwardFetches is the number of consecutive segments that a rendition which is behind fetches at once.
 	maxForwardFetches = 3
@@ -28,10 +28,12 @@ const (
 func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 	maps.DeleteFunc(u.failures, func(_ fetchKey, failed failure) bool { return now.Sub(failed.retryAt) > failureRetention })
 	var backfill []backfillCandidate
-	isLiveEdgeInFlight := false
+	isLiveEdgeInFlight := map[string]bool{}
 	for followed := range u.iterateRenditions() {
 		u.updateOffer(followed)
-		isLiveEdgeInFlight = u.planLiveEdge(ctx, followed, now) || isLiveEdgeInFlight
+		if u.planLiveEdge(ctx, followed, now) {
+			isLiveEdgeInFlight[followed.key.Stream] = true
+		}
 		if followed.held == nil {
 			continue
 		}
@@ -44,18 +46,19 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 	}
 	u.planRequested(ctx, now)
 	slices.SortFunc(backfill, func(a, b backfillCandidate) int { return cmp.Compare(a.distance, b.distance) })
-	runningCount := 0
-	for _, running := range u.fetches {
+	runningCounts := map[string]int{}
+	for key, running := range u.fetches {
 		if running.purpose == purposeBackfill {
-			runningCount++
+			runningCounts[key.Stream]++
 		}
 	}
 	for _, candidate := range backfill {
-		if runningCount == maxBackfillFetches || isLiveEdgeInFlight && candidate.distance > liveEdgeSegments {
-			return
+		name := candidate.rendition.key.Stream
+		if runningCounts[name] == maxBackfillFetches || isLiveEdgeInFlight[name] && candidate.distance > liveEdgeSegments {
+			continue
 		}
 		if u.startFetch(ctx, candidate.rendition, candidate.msn, purposeBackfill, now) {
-			runningCount++
+			runningCounts[name]++
 		}
 	}
 }

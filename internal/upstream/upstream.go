@@ -202,7 +202,7 @@ func (u *Upstream) updateState(now time.Time) {
 	switch {
 	case u.decision.Isolated:
 		state = cache.StateIsolated
-	case !u.hasServed || !u.resumedAt.IsZero():
+	case u.isCatchingUp():
 		state = cache.StateCatchingUp
 	}
 	if state != u.state {
@@ -210,3 +210,5 @@ func (u *Upstream) updateState(now time.Time) {
 		u.state = state
 	}
 }
+
+func (u *Upstream) isCatchingUp() bool { return !u.hasServed || !u.resumedAt.IsZero() }

@@ -109,3 +109,25 @@ func TestReloadReplacesEveryParentWithoutASecondFetch(t *testing.T) {
 		compareValues("first listed MSN", window.First().MSN, 1), compareValues("fetch count", f.fetches.count.Load(), 8),
 		compareValues("failover reason", reason, ""), compareValues("open link count", len(f.upstream.links), 1)))
 }
+
+func TestDroppedRenditionIsNotRequestedUntilItReturns(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	for _, origin := range f.origins {
+		origin.store.RemoveRendition(streamName, renditionName)
+	}
+	f.runUntil(func() error {
+		return errors.Join(
+			compareValues("offered rendition count", len(f.upstream.view.Load().offers), 0),
+			compareValues("running fetch count", len(f.upstream.fetches), 0))
+	})
+	for range 20 {
+		f.clockOffset += failover.UpdateInterval
+		time.Sleep(time.Millisecond)
+		f.runUntil(func() error { return nil })
+		clustertest.Must(t, compareValues("running fetch count", len(f.upstream.fetches), 0))
+	}
+	f.insertMedia(1, 6)
+	f.followUntilListed(6)
+}

@@ -14,13 +14,15 @@ import (
 
 // view is the goroutine's state as requests see it. It is immutable.
 type view struct {
-	state        cache.State
-	parent       string
-	watches      []string
-	followed     []string
-	isWarm       bool
-	lastFailover failoverEvent
-	demands      map[string]*demand // one per stream in the catalog
+	state                        cache.State
+	isCatchingUp, isDisconnected bool
+	isolatedStreams              map[string]bool
+	parent                       string
+	watches                      []string
+	followed                     []string
+	isWarm                       bool
+	lastFailover                 failoverEvent
+	demands                      map[string]*demand // one per stream in the catalog
 	// offers holds rendition.offer for each followed rendition that is offered.
 	offers map[failover.Key]peer.Range
 	// absent holds the segments that a parent has just denied.
@@ -69,6 +71,20 @@ func (u *Upstream) State() cache.State {
 	return u.view.Load().state
 }
 
+// StreamState is like State, but for the playlists of one stream. Only the lack of any parent isolates all streams.
+func (u *Upstream) StreamState(stream string) cache.State {
+	hasMissedPasses := u.hasMissedPasses(time.Now())
+	switch current := u.view.Load(); {
+	case hasMissedPasses:
+		return cache.StateCatchingUp
+	case current.isDisconnected || current.isolatedStreams[stream]:
+		return cache.StateIsolated
+	case current.isCatchingUp:
+		return cache.StateCatchingUp
+	}
+	return cache.StateServing
+}
+
 // BuildCatalog implements peer.Source. It extends the held ranges by what the parents offer.
 func (u *Upstream) BuildCatalog() peer.Catalog {
 	current, catalog := u.view.Load(), peer.BuildCatalog(u.options.Store)
@@ -115,6 +131,7 @@ func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, offer peer.Rang
 func (u *Upstream) publishView(now time.Time) {
 	next := &view{
 		state: u.state, parent: u.decision.Parent, watches: u.decision.Healthy, isWarm: true, lastFailover: u.lastFailover,
+		isCatchingUp: u.isCatchingUp(), isDisconnected: u.decision.Disconnected, isolatedStreams: u.decision.IsolatedStreams,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 	}
 	for name, known := range u.streams {
@@ -145,7 +162,10 @@ func (u *Upstream) publishView(now time.Time) {
 	hadMissedPasses := u.hasMissedPasses(time.Now())
 	u.passedAt.Store(int64(now.Sub(u.startedAt)))
 	isCatalogChanged := previous.state != next.state || hadMissedPasses || !maps.Equal(previous.demands, next.demands)
-	if isCatalogChanged || !maps.Equal(previous.absent, next.absent) {
+	u.logIsolation(previous, next)
+	isStreamStateChanged := previous.isCatchingUp != next.isCatchingUp || previous.isDisconnected != next.isDisconnected ||
+		!maps.Equal(previous.isolatedStreams, next.isolatedStreams)
+	if isCatalogChanged || isStreamStateChanged || !maps.Equal(previous.absent, next.absent) {
 		u.options.Store.Notify()
 	}
 	if isCatalogChanged || !maps.Equal(previous.offers, next.offers) {
@@ -154,6 +174,15 @@ func (u *Upstream) publishView(now time.Time) {
 	if previous.parent != next.parent || previous.state != next.state || !slices.Equal(previous.followed, next.followed) {
 		for _, open := range u.links {
 			open.SendReport()
+		}
+	}
+}
+
+// logIsolation logs the streams whose isolation began or ended while the node had a parent.
+func (u *Upstream) logIsolation(previous, next *view) {
+	for name := range next.demands {
+		if isIsolated := next.isolatedStreams[name]; isIsolated != previous.isolatedStreams[name] && !next.isDisconnected && !previous.isDisconnected {
+			u.options.Logger.Warn("stream state changed", "stream", name, "is_isolated", isIsolated)
 		}
 	}
 }

@@ -33,7 +33,7 @@ const (
 
 func sealMockSegment(stream, rendition string, msn uint64) *segment.Segment {
 	sealed, err := segment.Seal(segment.Record{
-		Stream: stream, Rendition: rendition, MSN: msn, Kind: segment.KindMedia, Epoch: segment.Epoch{Counter: 1, Publisher: "p"},
+		Stream: stream, Rendition: rendition, MSN: msn, Kind: segment.KindMedia, Epoch: mockEpoch,
 		Duration: time.Second, TargetDuration: 1, Extension: "ts", Multivariant: mockMultivariant,
 	}, bytes.Repeat(fmt.Appendf(nil, "%s/%s/%d\n", stream, rendition, msn), 200))
 	if err != nil {
@@ -41,6 +41,8 @@ func sealMockSegment(stream, rendition string, msn uint64) *segment.Segment {
 	}
 	return sealed
 }
+
+var mockEpoch = segment.Epoch{Counter: 1, Publisher: "p"}
 
 var mockMultivariant = &segment.Multivariant{Entries: []segment.MultivariantEntry{{Tag: "EXT-X-STREAM-INF", Attributes: "BANDWIDTH=30000", Rendition: "720p"}}}
 
@@ -55,7 +57,7 @@ type mockOrigins struct {
 
 func startMockOrigins(t *testing.T, msn uint64, respond func(w http.ResponseWriter, attempt int64, expected *segment.Segment)) *mockOrigins {
 	cluster := clustertest.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}})
-	mock := &mockOrigins{edge: cluster.GetNode("edge-1"), expected: sealMockSegment(streamName, "720p", msn)}
+	mock := &mockOrigins{expected: sealMockSegment(streamName, "720p", msn)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/watch", func(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]any{"announcement": peer.Announcement{
@@ -74,21 +76,28 @@ func startMockOrigins(t *testing.T, msn uint64, respond func(w http.ResponseWrit
 			<-r.Context().Done()
 		}
 	})
-	for _, origin := range cluster.ListNodes(config.TierOrigin) {
-		bundle, err := credentials.Load(cluster.Config().CredentialsDirectory, origin.Name)
-		clustertest.Must(t, err)
-		listener, err := net.Listen("tcp", origin.PeerListen)
-		clustertest.Must(t, err)
-		server := &http.Server{Handler: mux, TLSConfig: bundle.ServerTLS()}
-		go func() { _ = server.ServeTLS(listener, "", "") }()
-		t.Cleanup(func() { server.Close() })
-	}
-	clustertest.Restart(t, mock.edge.Process)
+	mock.edge = startEdgeBelowMocks(t, cluster, mux)
 	playlists, err := findMediaPlaylists(mock.edge)
 	clustertest.Must(t, err)
 	playlist, _ := url.Parse(playlists[0])
 	mock.segmentURL, _ = playlist.Parse(mock.expected.FileName())
 	return mock
+}
+
+// startEdgeBelowMocks serves handler on the peer address of each origin, and starts edge-1.
+func startEdgeBelowMocks(t *testing.T, cluster *localcluster.Cluster, handler http.Handler) *localcluster.Node {
+	for _, origin := range cluster.ListNodes(config.TierOrigin) {
+		bundle, err := credentials.Load(cluster.Config().CredentialsDirectory, origin.Name)
+		clustertest.Must(t, err)
+		listener, err := net.Listen("tcp", origin.PeerListen)
+		clustertest.Must(t, err)
+		server := &http.Server{Handler: handler, TLSConfig: bundle.ServerTLS()}
+		go func() { _ = server.ServeTLS(listener, "", "") }()
+		t.Cleanup(func() { server.Close() })
+	}
+	edge := cluster.GetNode("edge-1")
+	clustertest.Restart(t, edge.Process)
+	return edge
 }
 
 func (m *mockOrigins) dialEdge(t *testing.T) net.Conn {

@@ -1,0 +1,74 @@
+package failover
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+// addLiveStream adds the stream "live", which has a new segment every second. The node receives each
+// at once, unless its parent is *laggingParent.
+func (h *harness) addLiveStream(laggingParent *string) {
+	var nextMSN uint64
+	h.editInput = func(input Input) {
+		last := uint64(h.now.Unix())
+		for _, observation := range input.Watches {
+			observation.Announcement.Streams["live"] = map[string]peer.Range{"r": {Last: last, Newest: last}}
+		}
+		if h.decision.Parent != *laggingParent {
+			nextMSN = last + 1
+		}
+		input.Heads[Key{"live", "r"}] = Head{NextMSN: nextMSN, TargetDuration: time.Second}
+	}
+}
+
+func (h *harness) announce(last uint64) {
+	for _, parent := range h.parents {
+		parent.last = last
+	}
+}
+
+func (h *harness) expectIsolation(isNodeIsolated bool, streams map[string]bool) {
+	h.Helper()
+	if h.decision.Isolated != isNodeIsolated || !maps.Equal(h.decision.IsolatedStreams, streams) || h.decision.Disconnected {
+		h.Fatalf("decision %+v, expected Isolated %v and IsolatedStreams %v", h.decision, isNodeIsolated, streams)
+	}
+}
+
+func TestUnfetchableStreamLeavesTheOthersTheirParentAndTimeout(t *testing.T) {
+	h := startHarness(t)
+	laggingParent := ""
+	h.addLiveStream(&laggingParent)
+	h.announce(11)
+	h.run(10 * time.Second)
+	h.expectIsolation(false, map[string]bool{testKey.Stream: true})
+	if len(h.switches) != maxLagBackoff {
+		t.Fatalf("switches %v, expected %d", h.switches, maxLagBackoff)
+	}
+
+	h.switches, laggingParent = nil, h.decision.Parent
+	h.policy.ReportCorruption(laggingParent, testKey.Stream)
+	h.run(time.Second + GetLagTimeout(3) + UpdateInterval)
+	if len(h.switches) != 1 || h.switches[0].Reason != ReasonLag {
+		t.Fatalf("switches %v, expected one for lag within the base timeout", h.switches)
+	}
+
+	h.nextMSN = 12
+	h.run(UpdateInterval)
+	h.expectIsolation(false, nil)
+}
+
+func TestSlowLinkIsolatesTheNodeButNotAStreamThatKeepsUp(t *testing.T) {
+	h := startHarness(t)
+	h.addLiveStream(new(""))
+	addLiveStream := h.editInput
+	h.editInput = func(input Input) {
+		addLiveStream(input)
+		input.Heads[testKey] = Head{NextMSN: 11, IsReceiving: true}
+	}
+	h.announce(11)
+	h.run(behindTimeout + 2*UpdateInterval)
+	h.expectIsolation(true, map[string]bool{testKey.Stream: true})
+}

@@ -103,6 +103,8 @@ func startEdgeBelowMocks(t *testing.T, cluster *localcluster.Cluster, handler ht
 func (m *mockOrigins) dialEdge(t *testing.T) net.Conn {
 	connection, err := net.Dial("tcp", m.segmentURL.Host)
 	clustertest.Must(t, err)
+	// A reset leaves no socket in TIME_WAIT, where 60,000 would exhaust the ephemeral ports.
+	clustertest.Must(t, connection.(*net.TCPConn).SetLinger(0))
 	t.Cleanup(func() { connection.Close() })
 	return connection
 }
@@ -149,6 +151,7 @@ func TestConcurrentMissesFetchOnce(t *testing.T) {
 				if scenario.name == "first_requester_disconnects" {
 					first := mock.sendRequest(t, mock.dialEdge(t), "")
 					time.Sleep(100 * time.Millisecond)
+					clustertest.Must(t, first.(*net.TCPConn).SetLinger(-1)) // An orderly close, as a player's.
 					first.Close()
 				}
 				for index, connection := range connections {

@@ -2,13 +2,12 @@
 // and a publisher's spool. Callers declare what the set holds; a background writer makes the directory
 // match and retries after errors, so a slow or full device never blocks them.
 //
-// Format 1 is the subdirectory "v1" with one frame per file and "state.json". Frames carry their digest,
-// so a torn or damaged file is detected and deleted when it is loaded.
+// Format 1 is the subdirectory "v1" with one frame per file and "state.json". Both carry their digest,
+// so a torn or damaged file is detected when it is loaded.
 package diskstore
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
@@ -119,7 +119,7 @@ func (s *Store) Close() {
 func (s *Store) LoadState(value any) bool {
 	encoded, err := os.ReadFile(filepath.Join(s.directory, stateFileName))
 	if err == nil {
-		err = json.Unmarshal(encoded, value)
+		err = DecodeChecksummed(encoded, value)
 	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -216,7 +216,7 @@ func (s *Store) IsDurable(target *segment.Segment) bool {
 
 // SaveState replaces the state with the JSON encoding of value, which must be encodable.
 func (s *Store) SaveState(value any) {
-	encoded, err := json.Marshal(value)
+	encoded, err := EncodeChecksummed(value)
 	if err != nil {
 		panic(fmt.Sprintf("diskstore: encode state of type %T: %v", value, err))
 	}
@@ -274,10 +274,7 @@ func (s *Store) wakeWriter() {
 	if s.busySince.IsZero() {
 		s.busySince = time.Now()
 	}
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Send(s.wake)
 }
 
 // formatFileName shortens the names so that the result fits the 255 bytes of common file systems. The

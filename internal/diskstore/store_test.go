@@ -84,6 +84,22 @@ func TestReopenLoadsIntactSegmentsAndState(t *testing.T) {
 	}
 }
 
+func TestStateWithAChangedDigitIsIgnored(t *testing.T) {
+	directory := t.TempDir()
+	store, _ := openStore(t, directory, nil)
+	store.SaveState(map[string]int{"floor": 1000})
+	store.Close()
+	path := filepath.Join(directory, formatDirectory, stateFileName)
+	intact, err := os.ReadFile(path)
+	if err = errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(intact), ":1000", ":9000", 1)), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	var actual map[string]int
+	if store, _ = openStore(t, directory, nil); store.LoadState(&actual) {
+		t.Fatalf("loaded the damaged state %v", actual)
+	}
+}
+
 func TestSegmentIsDurableOnlyAfterFileAndDirectoryAreSynced(t *testing.T) {
 	directory, added := t.TempDir(), sealSegment(t, 1)
 	formatPath := filepath.Join(directory, formatDirectory)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/publisher/sealing"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -270,6 +272,25 @@ func TestDamagedSnapshotIsReportedAndReplaced(t *testing.T) {
 			t.Fatalf("expected one problem, a segment and a valid snapshot, got %v, %q and %v", f.getStatus().Problems, f.origins.describe(), err)
 		}
 	})
+}
+
+func TestNoFlippedBitChangesARestoredResource(t *testing.T) {
+	store := snapshotStore{t.TempDir()}
+	const expected = "section"
+	if err := store.save("final", sealing.Snapshot{Resources: map[string][]byte{"init.mp4": []byte(expected)}}); err != nil {
+		t.Fatal(err)
+	}
+	intact, _ := os.ReadFile(store.getPath("final"))
+	for offset := range intact {
+		damaged := slices.Clone(intact)
+		damaged[offset] ^= 1
+		if err := os.WriteFile(store.getPath("final"), damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if restored, err := store.load("final", time.Now()); err == nil && string(restored.TakeSnapshot().Resources["init.mp4"]) != expected {
+			t.Fatalf("loaded the damaged snapshot %s", damaged)
+		}
+	}
 }
 
 func TestStreamsAreLimitedAndExpire(t *testing.T) {

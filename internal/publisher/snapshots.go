@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/publisher/sealing"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -76,7 +76,7 @@ func (s snapshotStore) load(stream string, now time.Time) (*sealing.Stream, erro
 	}
 	var snapshot sealing.Snapshot
 	if err == nil {
-		err = json.Unmarshal(content, &snapshot)
+		err = diskstore.DecodeChecksummed(content, &snapshot)
 	}
 	var restored *sealing.Stream
 	if err == nil {
@@ -89,7 +89,7 @@ func (s snapshotStore) load(stream string, now time.Time) (*sealing.Stream, erro
 }
 
 func (s snapshotStore) save(stream string, snapshot sealing.Snapshot) error {
-	content, err := json.Marshal(snapshot)
+	content, err := diskstore.EncodeChecksummed(snapshot)
 	if err == nil {
 		err = renameio.WriteFile(s.getPath(stream), content, 0o600, renameio.WithTempDir(s.directory))
 	}

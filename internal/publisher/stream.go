@@ -9,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/publisher/sealing"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
@@ -66,23 +67,7 @@ func (s *stream) update(apply func(policy *sealing.Stream, now time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	apply(s.policy, time.Now())
-	notify(s.changed)
-}
-
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
+	wakeup.Send(s.changed)
 }
 
 func (s *stream) addHeldBytes(byteCount int) {
@@ -132,7 +117,7 @@ func (s *stream) sealAndPublish() {
 		s.update(func(policy *sealing.Stream, _ time.Time) { policy.Reset() })
 	}
 	drafts, problems := s.advancePolicy()
-	maps.DeleteFunc(s.lastPublication, func(_ string, finished chan struct{}) bool { return isClosed(finished) })
+	maps.DeleteFunc(s.lastPublication, func(_ string, finished chan struct{}) bool { return wakeup.IsClosed(finished) })
 	for _, draft := range drafts {
 		s.startPublication(draft)
 	}
@@ -163,7 +148,7 @@ func (s *stream) advancePolicy() (drafts []sealing.Draft, problems []string) {
 	s.bufferedBytes = bufferedBytes
 	if revision := s.policy.Revision(); revision != s.revision {
 		s.revision = revision
-		notify(s.snapshotChanged)
+		wakeup.Send(s.snapshotChanged)
 	}
 	return drafts, s.policy.TakeProblems()
 }

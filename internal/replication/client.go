@@ -137,7 +137,7 @@ func Open(options Options) (*Client, error) {
 	}
 	c := &Client{
 		options: options, spool: spool, streams: map[string]*stream{},
-		publisher: policy.FormatPublisher(state.PublisherID, generateID()),
+		publisher: segment.FormatPublisher(state.PublisherID, generateID()),
 		uploads: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "segrelay_publisher_origin_uploads_total", Help: "Uploads to each origin, by outcome: stored, obsolete, conflict, fenced, unavailable or error.",
 		}, []string{"origin", "outcome"}),

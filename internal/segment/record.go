@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -18,6 +19,16 @@ type Epoch struct {
 // Compare orders epochs by Counter, then by Publisher.
 func (e Epoch) Compare(other Epoch) int {
 	return cmp.Or(cmp.Compare(e.Counter, other.Counter), cmp.Compare(e.Publisher, other.Publisher))
+}
+
+// FormatPublisher returns the Epoch.Publisher of one process. publisherID survives restarts and processID
+// does not, so no two processes ever write in the same epoch, even after a disk is restored or copied.
+func FormatPublisher(publisherID, processID string) string { return publisherID + "." + processID }
+
+// GetPublisherID returns the part of e.Publisher that survives restarts.
+func (e Epoch) GetPublisherID() string {
+	publisherID, _, _ := strings.Cut(e.Publisher, ".")
+	return publisherID
 }
 
 func (e Epoch) String() string { return fmt.Sprintf("%d/%s", e.Counter, e.Publisher) }
@@ -77,6 +88,8 @@ type Record struct {
 type Resource struct {
 	Extension string `json:"extension"`
 	Data      []byte `json:"data"`
+	// Path is where the encoder uploaded the file. It lets a publisher restore the file from its own records.
+	Path string `json:"path,omitempty"`
 }
 
 // Key is one EXT-X-KEY or EXT-X-SESSION-KEY tag.

@@ -34,7 +34,7 @@ func (c *cluster) startPublisher(self *host) {
 	}
 	p.disk = newDiskWriter(p.process, func() { p.waiters.wake(p.process) })
 	p.writer = policy.NewWriter(policy.WriterOptions{
-		Publisher: policy.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32())), Disk: p.disk,
+		Publisher: segment.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32())), Disk: p.disk,
 		ListedSegments: listedSegments, RetainedSegments: retainedSegments,
 	})
 	for _, restored := range self.disk.listFiles() {

@@ -78,7 +78,7 @@ func (s *Stream) sealEndIfDue(now time.Time) {
 	s.endListAt, s.endRequestedAt = time.Time{}, time.Time{}
 	s.files.revision++
 	// An encoder's EXT-X-ENDLIST does not end what another publisher continued.
-	if newest := s.findNewestHead(); !isRequested && (newest == nil || newest.Epoch.Publisher != s.grant.Epoch.Publisher) {
+	if newest := s.findNewestHead(); !isRequested && (newest == nil || newest.Epoch.GetPublisherID() != s.grant.Epoch.GetPublisherID()) {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.tracks)) {

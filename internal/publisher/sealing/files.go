@@ -31,6 +31,8 @@ type file struct {
 	usedAt     time.Time
 	// confirmedOrder is the first upload order of the newest run that used the resource.
 	confirmedOrder uint64
+	// knownAt is the last time at which a restored file was known to be current. It is zero for an upload.
+	knownAt time.Time
 }
 
 // fileStore holds the newest unconsumed body of each path.
@@ -73,9 +75,18 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 	if stored.isResource && (!wasResource || previous.checksum != stored.checksum) {
 		s.revision++
 	}
-	s.remove(upload.path)
-	s.files[upload.path] = stored
-	s.byteCount += len(data)
+	s.put(stored)
+}
+
+// restore stores a resource that an earlier process of the publisher received.
+func (s *fileStore) restore(path string, data []byte, knownAt, now time.Time) {
+	s.put(&file{Upload: Upload{path: path}, data: data, checksum: crc32.ChecksumIEEE(data), isResource: true, usedAt: now, knownAt: knownAt})
+}
+
+func (s *fileStore) put(stored *file) {
+	s.remove(stored.path)
+	s.files[stored.path] = stored
+	s.byteCount += len(stored.data)
 }
 
 func (s *fileStore) remove(path string) {

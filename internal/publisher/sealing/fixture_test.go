@@ -31,6 +31,9 @@ type fixture struct {
 	// published holds every segment by rendition. Fixtures that model two publishers share it.
 	published map[string][]*segment.Segment
 	problems  []string
+	// savedSnapshot was taken at the last change of the stream's revision, which was to savedRevision.
+	savedSnapshot Snapshot
+	savedRevision uint64
 }
 
 func newFixture(t failer) *fixture {
@@ -39,8 +42,9 @@ func newFixture(t failer) *fixture {
 	return f
 }
 
-// grantEpoch grants the next epoch to publisher, above everything that was published.
-func (f *fixture) grantEpoch(publisher string) {
+// grantEpoch grants the next epoch to a new process of publisherID, above everything that was published.
+func (f *fixture) grantEpoch(publisherID string) {
+	publisher := segment.FormatPublisher(publisherID, fmt.Sprint(f.grant.Epoch.Counter))
 	f.grant = Grant{Epoch: segment.Epoch{Counter: f.grant.Epoch.Counter + 1, Publisher: publisher}, Heads: map[string]segment.Record{}, MinimumMSN: firstMSN}
 	for name, segments := range f.published {
 		head := segments[len(segments)-1].Record
@@ -53,13 +57,15 @@ func (f *fixture) grantEpoch(publisher string) {
 }
 
 // restartPublisher keeps only the snapshot.
-func (f *fixture) restartPublisher() {
-	restored, err := RestoreStream("final", f.stream.TakeSnapshot(), f.now)
+func (f *fixture) restartPublisher() { f.restoreSnapshot(f.stream.TakeSnapshot()) }
+
+func (f *fixture) restoreSnapshot(snapshot Snapshot) {
+	restored, err := RestoreStream("final", snapshot, f.now)
 	if err != nil {
 		f.t.Fatalf("restore: %v", err)
 	}
-	f.stream = restored
-	f.grantEpoch(f.grant.Epoch.Publisher)
+	f.stream, f.savedSnapshot, f.savedRevision = restored, snapshot, restored.Revision()
+	f.grantEpoch(f.grant.Epoch.GetPublisherID())
 }
 
 func (f *fixture) step() {
@@ -80,6 +86,9 @@ func (f *fixture) step() {
 		}
 	}
 	f.problems = append(f.problems, f.stream.TakeProblems()...)
+	if revision := f.stream.Revision(); revision != f.savedRevision {
+		f.savedSnapshot, f.savedRevision = f.stream.TakeSnapshot(), revision
+	}
 }
 
 func (f *fixture) advance(duration time.Duration) {

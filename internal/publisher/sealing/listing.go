@@ -51,6 +51,10 @@ type listedKey struct {
 	path       string
 }
 
+func (e *listedEntry) usesKey(path string) bool {
+	return slices.ContainsFunc(slices.Concat(e.initKeys, e.keys), func(key listedKey) bool { return key.path == path })
+}
+
 func (l *listing) getFirstNumber() uint64 { return l.entries[0].number }
 func (l *listing) getLastNumber() uint64  { return l.entries[len(l.entries)-1].number }
 

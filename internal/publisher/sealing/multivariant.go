@@ -72,7 +72,17 @@ func (m *uploadedMultivariant) lists(path string) bool {
 	return m != nil && slices.Contains(m.paths, path)
 }
 
+// describe returns the playlist for a record. names maps its media playlist paths to rendition names.
+func (m *uploadedMultivariant) describe(names map[string]string) *segment.Multivariant {
+	result := &segment.Multivariant{Tags: m.tags, Entries: slices.Clone(m.entries)}
+	for index := range result.Entries {
+		result.Entries[index].Rendition = names[result.Entries[index].Rendition]
+	}
+	return result
+}
+
 func (s *Stream) setUploadedMultivariant(uploaded *uploadedMultivariant) {
+	s.adopted, s.multivariantKnownAt = nil, time.Time{}
 	if s.uploaded == nil || s.uploaded.path != uploaded.path || s.uploaded.text != uploaded.text {
 		s.uploaded, s.multivariant = uploaded, nil
 		s.files.revision++
@@ -83,7 +93,7 @@ func (s *Stream) setUploadedMultivariant(uploaded *uploadedMultivariant) {
 // if there is none or the encoder pushes none of its media playlists any more.
 func (s *Stream) getApplicableMultivariant(now time.Time) *uploadedMultivariant {
 	for path, current := range s.sources {
-		if s.uploaded.lists(path) && (!s.isSilent(current, now) || current.hasReady()) {
+		if s.uploaded.lists(path) && s.isActive(current, now) {
 			return s.uploaded
 		}
 	}
@@ -92,6 +102,12 @@ func (s *Stream) getApplicableMultivariant(now time.Time) *uploadedMultivariant 
 
 // getMultivariant returns the multivariant playlist for the next record. Callers must not modify it.
 func (s *Stream) getMultivariant(now time.Time) *segment.Multivariant {
+	if s.adopted != nil && slices.ContainsFunc(s.adopted.Entries, func(listed segment.MultivariantEntry) bool {
+		owner := s.sources[s.findNameHolder(listed.Rendition)]
+		return owner != nil && s.isActive(owner, now)
+	}) {
+		return s.adopted
+	}
 	uploaded := s.getApplicableMultivariant(now)
 	if s.multivariant != nil && (uploaded != nil) == s.isMultivariantUploaded {
 		return s.multivariant
@@ -101,12 +117,8 @@ func (s *Stream) getMultivariant(now time.Time) *segment.Multivariant {
 		return s.multivariant
 	}
 	s.assignNames(false)
-	result := &segment.Multivariant{Tags: uploaded.tags, Entries: slices.Clone(uploaded.entries)}
-	for index := range result.Entries {
-		result.Entries[index].Rendition = s.names[result.Entries[index].Rendition]
-	}
-	s.multivariant = result
-	return result
+	s.multivariant = s.uploaded.describe(s.names)
+	return s.multivariant
 }
 
 // synthesiseMultivariant lists each source as a variant with its measured peak

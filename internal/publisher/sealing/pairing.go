@@ -5,8 +5,6 @@ import (
 	"math"
 	"strings"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
@@ -109,50 +107,6 @@ func (s *Stream) reportPending(pending *entry, problem error, now time.Time) {
 		pending.isReported = true
 		s.reportProblem("%v", problem)
 	}
-}
-
-// collectResources returns the initialization section and the keys of pending.
-func (s *Stream) collectResources(current *run, pending *entry, body *file, now time.Time) (entryResources, error) {
-	findResource := func(kind, path string) (*segment.Resource, error) {
-		if path == "" {
-			return nil, nil
-		}
-		stored := s.files.files[path]
-		switch {
-		case stored == nil:
-			return nil, fmt.Errorf("its %s %s was not uploaded; restart the encoder or have it resend the file", kind, path)
-		case len(stored.data) > maxResourceSize:
-			return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
-		case s.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)):
-			return nil, fmt.Errorf("the upload of its %s %s has not finished", kind, path)
-		case current.restart != nil && max(stored.order, stored.confirmedOrder) < current.restart.lastOrder && now.Sub(pending.listedAt) < s.getReorderTimeout():
-			return nil, fmt.Errorf("the restarted encoder may still replace its %s %s", kind, path)
-		}
-		s.files.useAsResource(stored, now)
-		stored.confirmedOrder = max(stored.confirmedOrder, current.firstOrder)
-		return &segment.Resource{Extension: getExtension(path), Data: stored.data}, nil
-	}
-	findKeys := func(listedKeys []listedKey) (keys []segment.Key, err error) {
-		for _, listed := range listedKeys {
-			resource, err := findResource("key", listed.path)
-			if err != nil {
-				return nil, err
-			}
-			keys = append(keys, segment.Key{Attributes: listed.attributes, Resource: resource})
-		}
-		return keys, nil
-	}
-
-	var resources entryResources
-	var err error
-	if resources.init, err = findResource("initialization section", pending.initPath); err != nil {
-		return resources, err
-	}
-	if resources.initKeys, err = findKeys(pending.initKeys); err != nil {
-		return resources, err
-	}
-	resources.keys, err = findKeys(pending.keys)
-	return resources, err
 }
 
 // measureSource updates what a synthesised multivariant playlist says about owner.

@@ -201,7 +201,9 @@ func TestMissingInitializationSectionIsReported(t *testing.T) {
 	f.expect("", "a")
 	f.expectProblem("initialization section init.mp4 was not uploaded")
 	f.put("init.mp4", "init")
-	f.expect("a0 a1 a2 a3 a4", "a")
+	f.expect("", "a") // A restarted encoder would send the same upload.
+	e.run(1)
+	f.expect("a0 a1 a2 a3 a4 a5", "a")
 }
 
 func TestBufferedBytesAreBounded(t *testing.T) {

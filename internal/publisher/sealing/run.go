@@ -30,6 +30,8 @@ type entry struct {
 	// followingDuration is the duration of the entries after this one in that listing.
 	followingDuration time.Duration
 	isReported        bool
+	// resourceMissingAt is when pairing first found the body but not a resource, or zero.
+	resourceMissingAt time.Time
 
 	// Pairing sets the remaining fields.
 	isPaired   bool

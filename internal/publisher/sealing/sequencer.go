@@ -41,7 +41,7 @@ type sequencer struct {
 // NeedsEpoch reports whether the caller should claim the stream and call Seal.
 // A standby whose encoder stopped does not claim it.
 func (s *Stream) NeedsEpoch(now time.Time) bool {
-	return s.isEndDue(now) || (s.isWriter || s.IsSupplied(now)) && s.countReadyBytes() > 0
+	return s.isEndDue(now) || s.needsHeads(now) || (s.isWriter || s.IsSupplied(now)) && s.countReadyBytes() > 0
 }
 
 // Suspend records that the claim was refused. Paired segments stay available for a takeover.
@@ -54,6 +54,9 @@ func (s *Stream) Reset() { s.sequencer = sequencer{} }
 // Seal numbers everything that can be numbered now. The drafts of one
 // rendition are in MSN order, and the caller publishes all or calls Reset.
 func (s *Stream) Seal(grant Grant, now time.Time) []Draft {
+	if s.awaitsHeads {
+		s.adoptHeads(grant, now)
+	}
 	s.applyGrant(grant, now)
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
@@ -82,7 +85,7 @@ func (s *Stream) applyGrant(grant Grant, now time.Time) {
 			s.tracks[name].dateRanges.restore(&head)
 			s.timeline.add(&head)
 		}
-		if newest := s.findNewestHead(); newest != nil && newest.Epoch.Publisher != grant.Epoch.Publisher {
+		if newest := s.findNewestHead(); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
 			s.prepareTakeover(newest, now)
 		}
 	case grant.MinimumMSN > s.grant.MinimumMSN, grant.MinimumDiscontinuitySequence > s.grant.MinimumDiscontinuitySequence:
@@ -221,6 +224,11 @@ func (s *Stream) isSilent(owner *source, now time.Time) bool {
 	return now.Sub(owner.listedAt) > 3*s.getTargetDuration()
 }
 
+// isActive reports whether owner lists segments or has some left to seal.
+func (s *Stream) isActive(owner *source, now time.Time) bool {
+	return !s.isSilent(owner, now) || owner.hasReady()
+}
+
 // fillSilentTracks adds gaps to the renditions that stopped while others continue,
 // so that their viewers switch instead of waiting on a frozen playlist. A rendition
 // that the multivariant playlist no longer lists is forgotten after timelineLength gaps.
@@ -230,7 +238,7 @@ func (s *Stream) fillSilentTracks(now time.Time) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.tracks)) {
 		silent, path := s.tracks[name], s.findNameHolder(name)
-		if owner := s.sources[path]; owner != nil && (!s.isSilent(owner, now) || owner.hasReady()) {
+		if owner := s.sources[path]; owner != nil && s.isActive(owner, now) {
 			continue
 		}
 		if !s.uploaded.lists(path) && (silent.gapCount >= timelineLength || silent.head.MSN+timelineLength < s.nextMSN) {

@@ -2,7 +2,6 @@ package sealing
 
 import (
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"time"
 
@@ -13,6 +12,12 @@ import (
 type Snapshot struct {
 	MultivariantPath string `json:"multivariant_path,omitempty"`
 	MultivariantText string `json:"multivariant_text,omitempty"`
+	// AdoptedMultivariant replaces the two fields above if the playlist came from a record.
+	AdoptedMultivariant *segment.Multivariant `json:"adopted_multivariant,omitempty"`
+	// ObservedAt is the time of an upload at which the multivariant playlist and Resources were current.
+	ObservedAt time.Time `json:"observed_at,omitzero"`
+	// ListedCounts maps media playlist paths to the length of their newest listing.
+	ListedCounts map[string]int `json:"listed_counts,omitempty"`
 	// Resources maps upload paths to initialization sections and keys.
 	Resources map[string][]byte `json:"resources,omitempty"`
 	// Names maps media playlist paths to rendition names.
@@ -23,12 +28,23 @@ type Snapshot struct {
 	IsEndedByOperator bool `json:"ended_by_operator,omitempty"`
 }
 
-// Revision returns a number that changes whenever TakeSnapshot would return something new.
+// Revision returns a number that changes whenever the result of TakeSnapshot should be persisted.
 func (s *Stream) Revision() uint64 { return s.files.revision }
 
 // TakeSnapshot returns the persistent state. It shares only immutable data with s.
 func (s *Stream) TakeSnapshot() Snapshot {
-	snapshot := Snapshot{Resources: map[string][]byte{}, Names: maps.Clone(s.names), EndListAt: s.endListAt, IsEndedByOperator: s.isEndedByOperator}
+	snapshot := Snapshot{
+		AdoptedMultivariant: s.adopted, ObservedAt: s.observedAt, ListedCounts: map[string]int{}, Resources: map[string][]byte{},
+		Names: maps.Clone(s.names), EndListAt: s.endListAt, IsEndedByOperator: s.isEndedByOperator,
+	}
+	for path := range s.names {
+		snapshot.ListedCounts[path] = s.restoredListedCounts[path]
+	}
+	for path, owner := range s.sources {
+		if current := owner.getCurrentRun(); current != nil {
+			snapshot.ListedCounts[path] = current.listedCount
+		}
+	}
 	if s.uploaded != nil {
 		snapshot.MultivariantPath, snapshot.MultivariantText = s.uploaded.path, s.uploaded.text
 	}
@@ -46,6 +62,13 @@ func (s *Stream) TakeSnapshot() Snapshot {
 func RestoreStream(name string, snapshot Snapshot, now time.Time) (*Stream, error) {
 	restored := NewStream(name)
 	restored.isRestored, restored.isEndedByOperator = true, snapshot.IsEndedByOperator
+	restored.restoration = restoration{
+		observedAt: snapshot.ObservedAt, restoredObservedAt: snapshot.ObservedAt, restoredListedCounts: snapshot.ListedCounts,
+		isUnverified: true, awaitsHeads: true,
+	}
+	if restored.adopted = snapshot.AdoptedMultivariant; restored.adopted != nil || snapshot.MultivariantText != "" {
+		restored.multivariantKnownAt = snapshot.ObservedAt
+	}
 	if snapshot.MultivariantText != "" {
 		parsed, err := ParsePlaylist(name, snapshot.MultivariantPath, []byte(snapshot.MultivariantText))
 		if err != nil {
@@ -60,8 +83,7 @@ func RestoreStream(name string, snapshot Snapshot, now time.Time) (*Stream, erro
 		restored.names[path] = renditionName
 	}
 	for path, data := range snapshot.Resources {
-		restored.files.files[path] = &file{Upload: Upload{path: path}, data: data, checksum: crc32.ChecksumIEEE(data), isResource: true, usedAt: now}
-		restored.files.byteCount += len(data)
+		restored.files.restore(path, data, snapshot.ObservedAt, now)
 	}
 	if !snapshot.EndListAt.IsZero() {
 		restored.endListAt = now

@@ -23,6 +23,9 @@ type source struct {
 	listedAt       time.Time
 	targetDuration time.Duration
 	hasPaired      bool
+	// encoderStartedAt is estimated from the first listing. hasMissedStart is true if that was not the encoder's first.
+	encoderStartedAt time.Time
+	hasMissedStart   bool
 	// peakBitrate, in bits a second, and isSubtitles describe the source in a synthesised multivariant playlist.
 	peakBitrate int
 	isSubtitles bool

@@ -49,6 +49,8 @@ type Stream struct {
 	names map[string]string
 	// uploaded is the encoder's multivariant playlist, or nil.
 	uploaded *uploadedMultivariant
+	// adopted replaces uploaded after adoptHeads found a newer playlist in a record. It is otherwise nil.
+	adopted *segment.Multivariant
 	// multivariant caches the result of getMultivariant.
 	multivariant *segment.Multivariant
 
@@ -61,6 +63,7 @@ type Stream struct {
 
 	sequencer
 	ending
+	restoration
 }
 
 // NewStream returns the state of a stream that has received nothing.
@@ -90,6 +93,7 @@ func (s *Stream) FailUpload(upload Upload, now time.Time) { s.files.fail(upload,
 // CompleteFile stores a segment, initialization section or key. The stream keeps data.
 func (s *Stream) CompleteFile(upload Upload, data []byte, now time.Time) {
 	s.files.complete(upload, data, now)
+	s.recordObservation(now)
 	s.pairEntries(now)
 }
 
@@ -142,7 +146,11 @@ func (s *Stream) CompletePlaylist(upload Upload, parsed Playlist, now time.Time)
 	if isFirstListing && s.isRestored {
 		current.dropOutageSegment(&received)
 	}
+	if isFirstListing && len(received.entries) > 0 {
+		s.verifyRestoredFiles(current, &received)
+	}
 	current.updateTargetDuration(&received)
+	s.recordObservation(now)
 	s.pairEntries(now)
 	s.updateEndListTime(now)
 	return nil
@@ -165,6 +173,7 @@ func (s *Stream) Tick(now time.Time) {
 			s.removeSource(path)
 		}
 	}
+	s.reportOutdatedMultivariant(now)
 	s.files.evict(now, MaxBufferedBytes/2)
 	s.limitReadyBytes(MaxBufferedBytes / 2)
 }

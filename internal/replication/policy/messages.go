@@ -9,7 +9,6 @@ package policy
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
@@ -115,15 +114,6 @@ type UploadResponse struct {
 	Incarnation string `json:"incarnation"`
 	// Epoch is the highest that the origin knows.
 	Epoch segment.Epoch `json:"epoch"`
-}
-
-// FormatPublisher returns the Epoch.Publisher of one process. publisherID survives restarts and processID
-// does not, so no two processes ever write in the same epoch, even after a disk is restored or copied.
-func FormatPublisher(publisherID, processID string) string { return publisherID + "." + processID }
-
-func getPublisherID(epoch segment.Epoch) string {
-	publisherID, _, _ := strings.Cut(epoch.Publisher, ".")
-	return publisherID
 }
 
 // compareSegments orders by ascending MSN, then by descending epoch.

@@ -42,7 +42,7 @@ type Grant struct {
 
 // WriterOptions configure a Writer.
 type WriterOptions struct {
-	// Publisher is the result of FormatPublisher.
+	// Publisher is the result of segment.FormatPublisher.
 	Publisher string
 	// Disk is the spool. The Writer only removes from it.
 	Disk Disk

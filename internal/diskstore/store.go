@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +31,8 @@ const (
 	formatDirectory = "v1"
 	stateFileName   = "state.json"
 	segmentSuffix   = ".segment"
+	// temporarySuffix follows the name of a file that is renamed once it is fsynced.
+	temporarySuffix = ".new"
 )
 
 // Options configure a Store.
@@ -144,6 +148,9 @@ func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)
 		if ctx.Err() != nil {
 			return
 		}
+		if strings.HasSuffix(entry.Name(), segmentSuffix+temporarySuffix) {
+			_ = os.Remove(filepath.Join(s.directory, entry.Name())) // It was never durable, and a later write truncates it.
+		}
 		if !strings.HasSuffix(entry.Name(), segmentSuffix) {
 			continue
 		}
@@ -230,6 +237,31 @@ func (s *Store) SaveState(value any) {
 // is failing, or that has been busy for longer than timeout already.
 func (s *Store) WaitForSegment(target *segment.Segment, timeout time.Duration) {
 	s.waitUntil(timeout, func() bool { return s.files[target.Digest] == nil || s.files[target.Digest].isDurable })
+}
+
+// Flush waits until the present segments are durable, however long a working device needs. It does not wait
+// for a device that is failing, or that completes no batch within stallTimeout.
+func (s *Store) Flush(ctx context.Context, stallTimeout time.Duration) {
+	s.mu.Lock()
+	pending := slices.Collect(maps.Values(s.files))
+	s.mu.Unlock()
+	for {
+		changed := s.changed.Changed()
+		s.mu.Lock()
+		pending = slices.DeleteFunc(pending, func(member *file) bool { return member.isDurable || s.files[member.segment.Digest] != member })
+		isFinished := len(pending) == 0 || s.writeError != nil
+		s.mu.Unlock()
+		if isFinished {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		case <-time.After(stallTimeout):
+			return
+		}
+	}
 }
 
 // WaitForState waits until the state is durable, within the same bounds as WaitForSegment.

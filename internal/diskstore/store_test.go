@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -127,25 +128,79 @@ func TestSegmentIsDurableOnlyAfterFileAndDirectoryAreSynced(t *testing.T) {
 	}
 }
 
-func TestBacklogIsWrittenInOrder(t *testing.T) {
-	release := make(chan struct{})
-	var backlog []*segment.Segment
-	var store *Store
-	store, _ = openStore(t, t.TempDir(), func(file *os.File) error {
-		<-release
-		for index, queued := range backlog[1:] {
-			if filepath.Base(file.Name()) == formatFileName(queued) && !store.IsDurable(backlog[index]) {
-				t.Errorf("MSN %d was written before its predecessor was durable", queued.MSN)
-			}
-		}
-		return nil
-	})
-	for msn := range uint64(10) {
+// putBacklog returns a store that received count segments of one rendition before its first write.
+func putBacklog(t *testing.T, directory string, count uint64, syncFile func(*os.File) error) (store *Store, backlog []*segment.Segment) {
+	t.Helper()
+	store, err := Open(Options{Directory: directory, Logger: slog.New(slog.DiscardHandler), SyncFile: syncFile})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(store.Close)
+	for msn := range count {
 		backlog = append(backlog, sealSegment(t, msn))
 		store.Put(backlog[msn])
 	}
-	close(release)
-	putDurably(t, store, backlog[len(backlog)-1])
+	store.LoadSegments(t.Context(), nil)
+	return store, backlog
+}
+
+func TestBacklogIsWrittenInOrder(t *testing.T) {
+	const count, failingMSN = 20, 3
+	directory := t.TempDir()
+	var names []string
+	for msn := range uint64(count) {
+		names = append(names, formatFileName(sealSegment(t, msn)))
+	}
+	var mu sync.Mutex
+	isSynced, hasFailed := map[string]bool{}, false
+	store, backlog := putBacklog(t, directory, count, func(file *os.File) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for index, name := range names[1:] {
+			if _, err := os.Stat(filepath.Join(directory, formatDirectory, name)); err == nil && !isSynced[names[index]] {
+				t.Errorf("MSN %d has its name before its predecessor is fsynced", index+1)
+			}
+		}
+		name := strings.TrimSuffix(filepath.Base(file.Name()), temporarySuffix)
+		if name == names[failingMSN] && !hasFailed {
+			hasFailed = true
+			return unix.EIO
+		}
+		isSynced[name] = true
+		return nil
+	})
+	putDurably(t, store, backlog[count-1])
+	store.Close()
+	if _, actual := openStore(t, directory, nil); len(actual) != count {
+		t.Errorf("loaded %v, expected %d segments", actual, count)
+	}
+}
+
+// A round of fsyncs takes about as long for one file as for eight, so the rounds decide how fast a slow disk catches up.
+func TestBacklogSharesItsRoundsOfFsyncs(t *testing.T) {
+	var roundCount atomic.Int64
+	store, backlog := putBacklog(t, t.TempDir(), 16, func(file *os.File) error {
+		if filepath.Base(file.Name()) == formatDirectory {
+			roundCount.Add(1)
+		}
+		return nil
+	})
+	store.Flush(t.Context(), testTimeout)
+	if actual := roundCount.Load(); actual != 2 || !store.IsDurable(backlog[15]) {
+		t.Errorf("expected 16 durable segments after 2 rounds, got %d rounds", actual)
+	}
+}
+
+func TestFlushWaitsForASlowDeviceButNotForAHungOne(t *testing.T) {
+	for syncDuration, expected := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			store, backlog := putBacklog(t, t.TempDir(), 60, func(*os.File) error { time.Sleep(syncDuration); return nil })
+			store.Flush(t.Context(), 10*time.Second)
+			if actual := store.IsDurable(backlog[59]); actual != expected {
+				t.Errorf("fsync of %v: the last segment is durable: %t, expected %t", syncDuration, actual, expected)
+			}
+		})
+	}
 }
 
 func TestFailedSyncIsReportedAndRetried(t *testing.T) {

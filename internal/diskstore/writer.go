@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,9 @@ import (
 const (
 	// maxBatchSize bounds the files that are written in parallel and share one fsync of the directory.
 	maxBatchSize = 64
-	retryDelay   = 250 * time.Millisecond
+	// maxNewFilesPerRendition keeps one rendition's backlog from filling a batch.
+	maxNewFilesPerRendition = 8
+	retryDelay              = 250 * time.Millisecond
 	// auditInterval is the period at which files that were deleted or truncated by someone else are noticed.
 	auditInterval = time.Second
 )
@@ -25,9 +28,19 @@ const (
 // batch is one pass of the writer.
 type batch struct {
 	removals []string
-	files    []file // copies, so that the writer needs no lock
+	files    []batchFile // in MSN order
 	state    *[]byte
 }
+
+// batchFile is a copy of a member, so that the writer needs no lock.
+type batchFile struct {
+	file
+	// isDeferred is true if the batch writes an earlier segment of the rendition. The file then gets its name
+	// only after that one is fsynced, so that a power cut cannot keep a segment and lose its predecessor.
+	isDeferred bool
+}
+
+func (f batchFile) getRendition() [2]string { return [2]string{f.segment.Stream, f.segment.Rendition} }
 
 func (s *Store) runWriter(ctx context.Context) {
 	defer close(s.stopped)
@@ -51,8 +64,7 @@ func (s *Store) runWriter(ctx context.Context) {
 	}
 }
 
-// takeBatch returns the pending removals and state, and the oldest files that are not durable. It takes
-// one new file per rendition, so that a power cut cannot keep a segment and lose its predecessor.
+// takeBatch returns the pending removals and state, and the oldest files that are not durable.
 func (s *Store) takeBatch() batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -64,22 +76,20 @@ func (s *Store) takeBatch() batch {
 		next.removals = append(next.removals, name)
 	}
 	clear(s.removals)
-	for _, member := range s.files {
-		if !member.isDurable {
-			next.files = append(next.files, *member)
+	pending := slices.DeleteFunc(slices.Collect(maps.Values(s.files)), func(member *file) bool { return member.isDurable })
+	slices.SortFunc(pending, func(a, b *file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
+	newFileCounts := map[[2]string]int{}
+	for _, member := range pending {
+		taken := batchFile{file: *member}
+		newFileCount := newFileCounts[taken.getRendition()]
+		if len(next.files) == maxBatchSize || newFileCount == maxNewFilesPerRendition {
+			continue
 		}
-	}
-	slices.SortFunc(next.files, func(a, b file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
-	isTaken := map[[2]string]bool{}
-	next.files = slices.DeleteFunc(next.files, func(member file) bool {
-		rendition := [2]string{member.segment.Stream, member.segment.Rendition}
-		isPostponed := isTaken[rendition]
-		isTaken[rendition] = isPostponed || !member.isWritten
-		return isPostponed
-	})
-	next.files = next.files[:min(len(next.files), maxBatchSize)]
-	for _, member := range next.files {
-		s.files[member.segment.Digest].mayExist = true
+		if !member.isWritten {
+			taken.isDeferred = newFileCount > 0
+			newFileCounts[taken.getRendition()]++
+		}
+		member.mayExist, next.files = true, append(next.files, taken)
 	}
 	return next
 }
@@ -103,12 +113,30 @@ func (s *Store) writeBatch(next batch) error {
 			stateError = s.writeState(*next.state)
 		}
 		group.Wait()
+		s.renameDeferred(next.files, fileErrors)
 		directoryError = cmp.Or(directoryError, s.syncPath(s.directory))
 	}
 	for index := range fileErrors {
 		fileErrors[index] = cmp.Or(fileErrors[index], directoryError)
 	}
 	return s.finishBatch(next, fileErrors, cmp.Or(stateError, directoryError))
+}
+
+// renameDeferred gives the deferred files their names in MSN order, which a journaling file system preserves.
+// A file whose predecessor has an element in fileErrors is deleted and gets that error.
+func (s *Store) renameDeferred(files []batchFile, fileErrors []error) {
+	renditionErrors := map[[2]string]error{}
+	for index, member := range files {
+		if path := filepath.Join(s.directory, member.name); member.isDeferred {
+			if fileErrors[index] = cmp.Or(renditionErrors[member.getRendition()], fileErrors[index]); fileErrors[index] == nil {
+				fileErrors[index] = os.Rename(path+temporarySuffix, path)
+			}
+			if fileErrors[index] != nil {
+				os.Remove(path + temporarySuffix)
+			}
+		}
+		renditionErrors[member.getRendition()] = cmp.Or(renditionErrors[member.getRendition()], fileErrors[index])
+	}
 }
 
 // finishBatch records the results of a batch, reports them, and returns the first error.
@@ -170,20 +198,23 @@ func (s *Store) createDirectory() error {
 	return nil
 }
 
-func (s *Store) writeSegment(member file) error {
+func (s *Store) writeSegment(member batchFile) error {
 	path := filepath.Join(s.directory, member.name)
 	if member.isWritten {
 		return s.syncPath(path)
+	}
+	if member.isDeferred {
+		path += temporarySuffix
 	}
 	return s.writeFile(path, member.segment)
 }
 
 func (s *Store) writeState(encoded []byte) error {
 	path := filepath.Join(s.directory, stateFileName)
-	if err := s.writeFile(path+".new", bytes.NewReader(encoded)); err != nil {
+	if err := s.writeFile(path+temporarySuffix, bytes.NewReader(encoded)); err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	return os.Rename(path+temporarySuffix, path)
 }
 
 // writeFile deletes the file after an error. A failed fsync may have discarded the dirty pages, so a

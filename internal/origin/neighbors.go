@@ -43,7 +43,7 @@ func (o *Origin) SetNeighbors(configured []Neighbor) {
 		if !slices.ContainsFunc(configured, func(n Neighbor) bool { return n.Neighbor == present.Neighbor.Neighbor && n.Address == present.Address }) {
 			present.cancel()
 			delete(o.neighbors, name)
-			o.replica.ForgetPeerInventories(name)
+			o.replica.RemoveNeighbor(name)
 		}
 	}
 	for _, added := range configured {
@@ -82,38 +82,11 @@ func (o *Origin) surveyNeighbors(ctx context.Context, timeout time.Duration, ask
 	return unreachable
 }
 
-// askRecoveryInventory gives a neighbor policy.RecoverySurveyTimeout. An origin only has to connect in that
-// time: it answers when it has read its disk, which may hold the only copy of the saved segments.
-func (o *Origin) askRecoveryInventory(ctx context.Context, asked *neighbor) error {
-	surveyCtx, cancel := context.WithTimeout(ctx, policy.RecoverySurveyTimeout)
-	defer cancel()
-	if !asked.IsOrigin {
-		return o.askInventory(surveyCtx, asked, "")
-	}
-	// After a power cut both origins start together. One with an empty disk retries, instead of announcing
-	// that no stream exists because its peer started a moment later.
-	for {
-		_, err := asked.connection.Connect(surveyCtx)
-		if err == nil {
-			break
-		}
-		if replication.Sleep(surveyCtx, policy.RetryDelay); surveyCtx.Err() != nil || len(o.options.Store.Streams()) > 0 {
-			return err
-		}
-	}
-	// One request times out sooner than ctx, so it is repeated for as long as the peer stays connected.
-	err := o.askInventory(ctx, asked, "")
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return o.askRecoveryInventory(ctx, asked)
-	}
-	return err
-}
-
 // askInventory schedules immediate repairs of what a neighbor holds of one stream, or of all if stream is empty.
 func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream string) error {
 	if asked.IsOrigin {
 		update, err := asked.connection.GetInventories(ctx, peerInventoriesPath, stream, replication.InventoryUpdate{})
-		o.observeInventories(asked, update.Streams, 0)
+		o.observeInventories(asked, update.Streams)
 		return err
 	}
 	conn, err := asked.connection.Connect(ctx)
@@ -127,17 +100,14 @@ func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream strin
 		inventory.AddEntry(entry.Rendition, policy.Entry{MSN: entry.MSN, Epoch: entry.Epoch, FileName: entry.FileName, DiscontinuitySequence: entry.DiscontinuitySequence})
 		inventories[entry.Stream] = inventory
 	}
-	o.observeInventories(asked, inventories, 0)
+	o.observeInventories(asked, inventories)
 	return err
 }
 
-func (o *Origin) observeInventories(holder *neighbor, inventories map[string]policy.Inventory, repairDelay time.Duration) {
+func (o *Origin) observeInventories(holder *neighbor, inventories map[string]policy.Inventory) {
 	o.update(func(replica *policy.Replica, now time.Time) {
-		if !replica.IsRecovered() {
-			repairDelay = 0
-		}
 		for stream, inventory := range inventories {
-			replica.ObserveInventory(holder.Neighbor.Neighbor, stream, inventory, repairDelay, now)
+			replica.ObserveInventory(holder.Neighbor.Neighbor, stream, inventory, 0, now)
 		}
 	})
 }
@@ -156,7 +126,7 @@ func (o *Origin) watchPeer(watched *neighbor) {
 			update = replication.InventoryUpdate{}
 		}
 		var err error
-		update, err = watched.connection.GetInventories(watched.ctx, peerInventoriesPath, "", update)
+		update, err = o.getPeerUpdate(watched, update)
 		if err != nil {
 			if !isFailing && watched.ctx.Err() == nil {
 				o.options.Logger.Warn("peer origin is unreachable; new segments are not saved", "peer", watched.Name, "error", err)
@@ -169,11 +139,25 @@ func (o *Origin) watchPeer(watched *neighbor) {
 			o.options.Logger.Info("peer origin is reachable", "peer", watched.Name)
 		}
 		isFailing = false
-		if update.IsComplete {
-			o.update(func(replica *policy.Replica, _ time.Time) { replica.ForgetPeerInventories(watched.Name) })
-		}
-		o.observeInventories(watched, update.Streams, policy.RepairDelay)
+		o.update(func(replica *policy.Replica, now time.Time) {
+			replica.ObservePeerUpdate(watched.Name, update.Streams, update.IsComplete, now)
+		})
 	}
+}
+
+// getPeerUpdate returns the update that follows previous, and tells the recovery whether the peer is running.
+func (o *Origin) getPeerUpdate(watched *neighbor, previous replication.InventoryUpdate) (replication.InventoryUpdate, error) {
+	if previous.Incarnation == "" {
+		_, err := watched.connection.Connect(watched.ctx)
+		if o.observeContact(watched, classifyResult(err, policy.ContactConnected)); err != nil {
+			return replication.InventoryUpdate{}, err
+		}
+	}
+	update, err := watched.connection.GetInventories(watched.ctx, peerInventoriesPath, "", previous)
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		o.observeContact(watched, policy.ContactSilent)
+	}
+	return update, err
 }
 
 // fetchRepair copies one segment. holder is nil if it has left the configuration.
@@ -182,6 +166,10 @@ func (o *Origin) fetchRepair(holder *neighbor, repair policy.Repair) {
 	err := errors.New("the node has left the configuration")
 	if holder != nil {
 		fetched, err = o.fetchSegment(holder, repair)
+	}
+	if errors.Is(err, errSlowHolder) {
+		o.update(func(replica *policy.Replica, _ time.Time) { replica.PostponeRepair(repair) })
+		return
 	}
 	var isRepaired bool
 	o.update(func(replica *policy.Replica, now time.Time) { isRepaired = replica.FinishRepair(repair, fetched, now) })
@@ -195,14 +183,25 @@ func (o *Origin) fetchRepair(holder *neighbor, repair policy.Repair) {
 	}
 }
 
+// errSlowHolder means that a fetch exceeded its timeout on a working connection.
+var errSlowHolder = errors.New("the neighbor is connected but slow")
+
 func (o *Origin) fetchSegment(holder *neighbor, repair policy.Repair) (*segment.Segment, error) {
-	ctx, cancel := context.WithTimeout(holder.ctx, policy.RepairTimeout)
+	ctx, cancel := context.WithTimeout(holder.ctx, repair.Timeout)
 	defer cancel()
 	conn, err := holder.connection.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if entry := repair.Entry; !holder.IsOrigin {
+	fetched, err := o.readSegment(ctx, conn, repair)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && conn.Err() == nil {
+		return nil, errSlowHolder
+	}
+	return fetched, err
+}
+
+func (o *Origin) readSegment(ctx context.Context, conn *peer.Conn, repair policy.Repair) (*segment.Segment, error) {
+	if entry := repair.Entry; !repair.Neighbor.IsOrigin {
 		return conn.FetchHeld(ctx, peer.InventoryEntry{
 			Stream: repair.Stream, Rendition: repair.Rendition, MSN: entry.MSN, Epoch: entry.Epoch,
 			DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName,

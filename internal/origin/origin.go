@@ -30,10 +30,6 @@ const (
 	DefaultIdleTimeout = time.Hour
 
 	summaryInterval = 200 * time.Millisecond
-	// recoverySyncTimeout bounds how long a slow disk keeps a recovered origin from reporting ready.
-	recoverySyncTimeout = 10 * time.Second
-	// peerLoadTimeout bounds the wait for a peer that is connected but still reading its disk.
-	peerLoadTimeout = 15 * time.Second
 	reportExpiry    = 10 * time.Second
 )
 
@@ -69,17 +65,21 @@ type Status struct {
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// DiskError is why the disk cannot be written, or empty.
 	DiskError string `json:"disk_error,omitempty"`
+	// PublisherReloadError is the error of a connected publisher's last reload, if it failed.
+	PublisherReloadError string `json:"publisher_reload_error,omitempty"`
 }
 
 // Origin implements peer.Source. It is safe for concurrent use.
 type Origin struct {
 	options     Options
 	incarnation string
+	startedAt   time.Time
 	disk        *diskstore.Store
 	metrics     metrics
 	// loaded closes when the disk has been read.
-	loaded        chan struct{}
-	isRecovered   atomic.Bool
+	loaded chan struct{}
+	// stage is the replica's policy.Stage, for readers that take no lock.
+	stage         atomic.Int32
 	isSynced      atomic.Bool
 	rejectedCount atomic.Uint64
 	// changed signals a change of an inventory or the end of a repair.
@@ -96,6 +96,8 @@ type Origin struct {
 	replica   *policy.Replica
 	neighbors map[string]*neighbor
 	reports   map[string]receivedReport // by publisher
+	// restoredCount is the number of segments that were read from the disk.
+	restoredCount int
 }
 
 type receivedReport struct {
@@ -106,7 +108,7 @@ type receivedReport struct {
 // Open locks the directory, mounts the routes and starts the recovery, which continues in the background.
 func Open(options Options) (*Origin, error) {
 	o := &Origin{
-		options: options, incarnation: rand.Text(), loaded: make(chan struct{}),
+		options: options, incarnation: rand.Text(), startedAt: time.Now(), loaded: make(chan struct{}),
 		neighbors: map[string]*neighbor{}, reports: map[string]receivedReport{},
 	}
 	var err error
@@ -133,8 +135,7 @@ func Open(options Options) (*Origin, error) {
 	o.mountRoutes()
 	o.SetNeighbors(options.Neighbors)
 	o.group.Go(func() {
-		o.recoverStreams()
-		o.group.Go(o.waitForRecoveredWindow)
+		o.startRecovery()
 		o.runTimers()
 	})
 	return o, nil
@@ -150,31 +151,6 @@ func (o *Origin) Close() {
 	o.disk.Close()
 }
 
-// State implements cache.Source.
-func (o *Origin) State() cache.State {
-	if o.isRecovered.Load() {
-		return cache.StateServing
-	}
-	return cache.StateCatchingUp
-}
-
-// Follow implements cache.Source. An origin holds every stream, so demand changes nothing.
-func (o *Origin) Follow(stream string) bool {
-	return !o.isRecovered.Load() || o.options.Store.Stream(stream) != nil
-}
-
-// Fetch implements cache.Source. An origin never forwards a miss.
-func (o *Origin) Fetch(stream, rendition string, msn uint64) bool {
-	if !o.isRecovered.Load() {
-		return true
-	}
-	held := o.options.Store.Rendition(stream, rendition)
-	return held != nil && msn > held.Head().MSN
-}
-
-// BuildCatalog implements peer.Source.
-func (o *Origin) BuildCatalog() peer.Catalog { return peer.BuildCatalog(o.options.Store) }
-
 // GetStatus returns the origin's present status.
 func (o *Origin) GetStatus() Status {
 	status := Status{RejectedUploads: o.rejectedCount.Load()}
@@ -186,6 +162,7 @@ func (o *Origin) GetStatus() Status {
 	for _, report := range o.reports {
 		if time.Since(report.receivedAt) < reportExpiry {
 			status.RejectedUploads += report.RejectedUploads
+			status.PublisherReloadError = max(status.PublisherReloadError, report.ReloadError)
 		}
 	}
 	for _, candidate := range o.neighbors {
@@ -204,6 +181,7 @@ func (o *Origin) update(event func(replica *policy.Replica, now time.Time)) {
 	now, version, repairCount := time.Now(), o.replica.Version(), o.replica.CountPendingRepairs()
 	event(o.replica, now)
 	if o.ctx.Err() == nil {
+		o.advanceRecovery(now)
 		for _, repair := range o.replica.StartRepairs(now) {
 			holder := o.neighbors[repair.Neighbor.Name]
 			o.group.Go(func() { o.fetchRepair(holder, repair) })
@@ -247,42 +225,6 @@ func (o *Origin) waitUntil(ctx context.Context, notifier *cache.Notifier, timeou
 		}
 	}
 }
-
-// recoverStreams reads the disk, copies what the neighbors hold beyond it, and then lets the origin serve.
-func (o *Origin) recoverStreams() {
-	startedAt, restoredCount := time.Now(), 0
-	o.disk.LoadSegments(o.ctx, func(restored *segment.Segment) {
-		restoredCount++
-		o.update(func(replica *policy.Replica, now time.Time) { replica.RestoreSegment(restored, now) })
-	})
-	close(o.loaded)
-	unreachable := o.surveyNeighbors(o.ctx, peerLoadTimeout, o.askRecoveryInventory)
-	isComplete := o.waitUntil(o.ctx, &o.changed, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 })
-	if o.ctx.Err() != nil {
-		return
-	}
-	o.update((*policy.Replica).FinishRecovery)
-	o.isRecovered.Store(true)
-	o.options.Store.Notify()
-	o.options.Logger.Info("recovery finished", "duration", time.Since(startedAt).Round(time.Millisecond), "segments_from_disk", restoredCount,
-		"damaged_files", o.disk.CountDamaged(), "unreachable_neighbors", unreachable, "copied_everything_offered", isComplete)
-}
-
-// waitForRecoveredWindow sets isSynced when the segments held now are durable, or the disk is failing or slow.
-func (o *Origin) waitForRecoveredWindow() {
-	for _, stream := range o.options.Store.Streams() {
-		for _, rendition := range stream.Renditions {
-			for _, entry := range rendition.Entries() {
-				o.disk.WaitForSegment(entry.Segment, recoverySyncTimeout)
-			}
-		}
-	}
-	o.isSynced.Store(true)
-}
-
-// IsSynced reports whether what the recovery copied has reached the disk. The origin serves before that,
-// but must not report ready, because an operator then stops the other origin.
-func (o *Origin) IsSynced() bool { return o.isSynced.Load() }
 
 func (o *Origin) runTimers() {
 	ticker, summaries := time.NewTicker(policy.TickInterval), time.NewTicker(summaryInterval)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -81,10 +80,11 @@ func (f *fixture) listTargets(origins ...testOrigin) (targets []replication.Orig
 	return targets
 }
 
-// openClient returns a client that has reported 7 rejected uploads.
+// openClient returns a client that reports 7 rejected uploads and a failed reload.
 func (f *fixture) openClient(directory string, origins ...testOrigin) *replication.Client {
 	client, err := replication.Open(replication.Options{
-		Directory: directory, Origins: f.listTargets(origins...), Logger: discardLogger, CountRejectedUploads: func() uint64 { return 7 },
+		Directory: directory, Origins: f.listTargets(origins...), Logger: discardLogger,
+		BuildReport: func() replication.Report { return replication.Report{RejectedUploads: 7, ReloadError: "line 3"} },
 	})
 	clustertest.Must(f.t, err)
 	f.t.Cleanup(client.Close)
@@ -235,7 +235,7 @@ func TestSingleOriginPublishesButSavesNothing(t *testing.T) {
 	f.waitUntil("the segment is published and durable", func() bool {
 		return client.Status()["final"].Renditions["720p"].PublishedMSN != nil && target.disk.IsDurable(sealed)
 	})
-	f.waitUntil("the origin has the publisher's report", func() bool { return target.GetStatus() == Status{RejectedUploads: 7} })
+	f.waitUntil("the origin has the publisher's report", func() bool { return target.GetStatus() == Status{RejectedUploads: 7, PublisherReloadError: "line 3"} })
 	if savedMSN := client.Status()["final"].Renditions["720p"].SavedMSN; savedMSN != nil {
 		t.Errorf("saved MSN is %d, expected null", *savedMSN)
 	}
@@ -310,24 +310,6 @@ func TestTakeoverFencesTheWriter(t *testing.T) {
 	}
 }
 
-func TestRecoveryWaitsForAPeerThatIsStillReadingItsDisk(t *testing.T) {
-	f := newFixture(t)
-	const loadDuration = 4 * time.Second // exceeds the survey's timeout and that of one inventory request
-	loadedAt := time.Now().Add(loadDuration)
-	loading := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		time.Sleep(time.Until(loadedAt))
-		writeJSON(w, replication.InventoryUpdate{})
-	}))
-	loading.Config.TLSConfig = f.bundles["origin-2"].ServerTLS()
-	go func() { _ = loading.Config.ServeTLS(loading.Listener, "", "") }()
-	defer loading.Config.Close()
-
-	f.startOrigin("origin-1", Neighbor{policy.Neighbor{Name: "origin-2", IsOrigin: true}, loading.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")})
-	if remaining := time.Until(loadedAt); remaining > 0 {
-		t.Fatalf("recovered %v before the peer answered", remaining)
-	}
-}
-
 func TestInventoryChangeWakesOnlyTheRequestsForItsStream(t *testing.T) {
 	f := newFixture(t)
 	target := f.startOrigin("origin-1")
@@ -348,15 +330,5 @@ func TestInventoryChangeWakesOnlyTheRequestsForItsStream(t *testing.T) {
 		if expected := stream != "other"; isSignaled != expected {
 			t.Errorf("notifier of stream %q: signaled is %t, expected %t", stream, isSignaled, expected)
 		}
-	}
-}
-
-func TestEmptyOriginRetriesAPeerThatRefusesConnections(t *testing.T) {
-	f, startedAt := newFixture(t), time.Now()
-	stopped := httptest.NewServer(nil)
-	stopped.Close()
-	f.startOrigin("origin-1", Neighbor{policy.Neighbor{Name: "origin-2", IsOrigin: true}, stopped.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")})
-	if elapsed := time.Since(startedAt); elapsed < policy.RecoverySurveyTimeout {
-		t.Fatalf("gave up on the peer after %v, expected %v", elapsed, policy.RecoverySurveyTimeout)
 	}
 }

@@ -51,7 +51,7 @@ func (o *Origin) mountRoutes() {
 
 func (o *Origin) requireRecovery(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !o.isRecovered.Load() {
+		if o.getStage() < policy.StageCatchingUp {
 			http.Error(w, "the origin is recovering", http.StatusServiceUnavailable)
 			return
 		}

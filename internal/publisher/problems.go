@@ -2,11 +2,15 @@ package publisher
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
 )
 
 // reason classifies a rejected upload. It is a metric label.
@@ -63,6 +67,8 @@ type problemLog struct {
 
 	mu       sync.Mutex
 	byReason map[reason]*problemHistory
+	// reloadError is empty unless the last reload failed.
+	reloadError string
 }
 
 type problemHistory struct {
@@ -109,17 +115,27 @@ func (l *problemLog) add(problem Problem) bool {
 	return history.loggedCount <= maxLoggedPerSecond
 }
 
-// countRejections returns the number of rejected uploads since the start.
-func (l *problemLog) countRejections() uint64 {
+// recordReload keeps the first line of err, which is nil after a successful reload.
+func (l *problemLog) recordReload(err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var count uint64
+	if l.reloadError = ""; err != nil {
+		// The bound keeps a report below the origins' limit on requests.
+		l.reloadError, _, _ = strings.Cut(fmt.Sprintf("%.400s", err), "\n")
+	}
+}
+
+// buildReport returns the number of rejected uploads since the start, and the error of the last reload.
+func (l *problemLog) buildReport() replication.Report {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	report := replication.Report{ReloadError: l.reloadError}
 	for kind, history := range l.byReason {
 		if kind != reasonUnusable {
-			count += history.totalCount
+			report.RejectedUploads += history.totalCount
 		}
 	}
-	return count
+	return report
 }
 
 // listProblems returns the kept problems, newest first.

@@ -124,7 +124,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	s.origins, err = replication.Open(replication.Options{
 		Directory: options.DataDirectory, Origins: s.listOrigins(cluster),
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments,
-		CountRejectedUploads: problems.countRejections, Logger: options.Logger, Registerer: registry,
+		BuildReport: problems.buildReport, Logger: options.Logger, Registerer: registry,
 	})
 	if err != nil {
 		return err
@@ -168,8 +168,15 @@ func (s *Server) serve(listener net.Listener) {
 func (s *Server) URL() string { return s.url }
 
 // Reload applies the cluster file's ingest settings, tokens and origins, the ingest certificate
-// and the publisher's credential bundle. After an error, the previous ones stay in use.
+// and the publisher's credential bundle. After an error, the previous ones stay in use,
+// and the status shows the error until a reload succeeds.
 func (s *Server) Reload() error {
+	err := s.applySettings()
+	s.publisher.problems.recordReload(err)
+	return err
+}
+
+func (s *Server) applySettings() error {
 	cluster, certificate, err := s.loadSettings()
 	if err != nil {
 		return err

@@ -15,6 +15,8 @@ type Status struct {
 	SpoolError string                     `json:"spool_error,omitempty"`
 	// RejectedUploads counts the uploads that were refused since the process started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
+	// ReloadError is the error of the last reload, if it failed.
+	ReloadError string `json:"reload_error,omitempty"`
 	// Problems holds the newest problems of each kind, newest first.
 	Problems []Problem `json:"problems"`
 }
@@ -31,9 +33,10 @@ type StreamStatus struct {
 }
 
 func (p *Publisher) getStatus() Status {
+	report := p.problems.buildReport()
 	status := Status{
 		Streams: map[string]StreamStatus{}, Origins: p.replicator.Origins(),
-		RejectedUploads: p.problems.countRejections(), Problems: p.problems.listProblems(),
+		RejectedUploads: report.RejectedUploads, ReloadError: report.ReloadError, Problems: p.problems.listProblems(),
 	}
 	if err := p.replicator.SpoolError(); err != nil {
 		status.SpoolError = err.Error()

@@ -64,9 +64,9 @@ type Options struct {
 	// ListedSegments and RetainedSegments are the cluster's window limits. The defaults are 30 and 61.
 	ListedSegments   int
 	RetainedSegments int
-	// CountRejectedUploads, if set, returns the number of encoder uploads that the publisher has refused.
-	CountRejectedUploads func() uint64
-	Logger               *slog.Logger
+	// BuildReport, if set, returns the monitoring data for the origins. The client sets its Publisher.
+	BuildReport func() Report
+	Logger      *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }

@@ -36,8 +36,9 @@ const (
 	InventoryWaitTimeout = 500 * time.Millisecond
 	// UploadTimeout bounds one upload. A connection that stops altogether is closed sooner, by its pings.
 	UploadTimeout = 30 * time.Second
+	// InventoryTimeout bounds a request for the inventories that changed.
+	InventoryTimeout = InventoryWaitTimeout + 2*time.Second
 
-	inventoryTimeout = InventoryWaitTimeout + 2*time.Second
 	maxResponseBytes = 256 << 20
 )
 
@@ -55,6 +56,8 @@ type Report struct {
 	Publisher string `json:"publisher"`
 	// RejectedUploads counts the encoder uploads that the publisher has refused since it started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
+	// ReloadError is the first line of the error of the publisher's last reload, if it failed.
+	ReloadError string `json:"reload_error,omitempty"`
 }
 
 // Connection reaches one node's peer server. It dials on first use and again after a failure.
@@ -123,7 +126,11 @@ func (c *Connection) PostJSON(ctx context.Context, path string, request, result 
 // GetInventories returns the update that follows previous, or a complete one if previous is the zero value.
 // An empty stream selects all streams.
 func (c *Connection) GetInventories(ctx context.Context, path, stream string, previous InventoryUpdate) (InventoryUpdate, error) {
-	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	timeout := InventoryTimeout
+	if previous.Incarnation == "" {
+		timeout = policy.PeerLoadTimeout // A complete update is large, and waits until the origin has read its disk.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	query := url.Values{"stream": {stream}, "incarnation": {previous.Incarnation}, "after": {strconv.FormatUint(previous.Version, 10)}}
 	var update InventoryUpdate

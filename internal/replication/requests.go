@@ -131,10 +131,11 @@ func (c *Client) watchInventory(s *stream, origin *originLink) {
 // sendReports also opens the connection before the first stream needs it, and tracks the origin's status.
 func (c *Client) sendReports(origin *originLink) {
 	for origin.ctx.Err() == nil {
-		report := Report{Publisher: c.publisher}
-		if c.options.CountRejectedUploads != nil {
-			report.RejectedUploads = c.options.CountRejectedUploads()
+		var report Report
+		if c.options.BuildReport != nil {
+			report = c.options.BuildReport()
 		}
+		report.Publisher = c.publisher
 		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
 		err := origin.PostJSON(ctx, ReportPath, report, &struct{}{})
 		cancel()

@@ -47,6 +47,13 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	if hasRecentRejections {
 		addProblem(HealthWarning, nil, "a publisher is rejecting uploads (%d so far); its /v1/status has the reasons", t.RejectedUploads)
 	}
+	var reloadErrors []string // Both origins hear from the same publishers.
+	for _, node := range t.Nodes {
+		if node.Reporting && node.Ingest != nil && node.Ingest.PublisherReloadError != "" && !slices.Contains(reloadErrors, node.Ingest.PublisherReloadError) {
+			reloadErrors = append(reloadErrors, node.Ingest.PublisherReloadError)
+			addProblem(HealthWarning, nil, "a publisher's reload failed: %s", node.Ingest.PublisherReloadError)
+		}
+	}
 
 	commonGenerations := findMostCommon(reports, func(report *Report) string { return report.Generations })
 	commonVersion := findMostCommon(reports, func(report *Report) string { return report.Version })

@@ -51,6 +51,8 @@ type Ingest struct {
 	UnsavedSegments int `json:"unsaved_segments"`
 	// DiskError is the error of the last write to the data directory, if it failed.
 	DiskError string `json:"disk_error,omitempty"`
+	// PublisherReloadError is the error of a connected publisher's last reload, if it failed.
+	PublisherReloadError string `json:"publisher_reload_error,omitempty"`
 	// RejectedUploads is the number of uploads that the connected publishers have refused since they started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// HasRecentRejections is true if RejectedUploads rose recently.

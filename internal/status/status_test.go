@@ -66,6 +66,9 @@ func TestEachFaultIsOneProblem(t *testing.T) {
 		"critical stream a: no new segment for 9 s": func(r map[string]*Report) {
 			r["origin-1"].Ingest.Streams[0] = Stream{Name: "a", State: StreamStalled, IdleSeconds: 9}
 		},
+		"warning a publisher's reload failed: line 3": func(r map[string]*Report) {
+			r["origin-1"].Ingest.PublisherReloadError, r["origin-2"].Ingest.PublisherReloadError = "line 3", "line 3"
+		},
 		"warning a publisher is rejecting uploads (3 so far)":                 func(r map[string]*Report) { r["origin-1"].Ingest.HasRecentRejections = true },
 		"warning edge-3: draining":                                            func(r map[string]*Report) { r["edge-3"].Draining, r["edge-3"].NotReady = true, "draining" },
 		"warning edge-3: segments arrive more than 1 s":                       func(r map[string]*Report) { r["edge-3"].DelayMilliseconds = new(int64(1500)) },

@@ -31,6 +31,7 @@ const (
 	invariantNoFork     invariant = "all shields list the same record for each MSN, and skip none"
 	invariantNoTakeover invariant = "a healthy writer keeps its epoch"
 	invariantNoFailover invariant = "no shield leaves a healthy origin"
+	invariantNoDenial   invariant = "a recovering origin denies no saved segment that its peer holds"
 	invariantFreshness  invariant = "every shield lists a recent segment"
 )
 

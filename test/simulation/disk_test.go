@@ -19,6 +19,8 @@ type disk struct {
 	// extraDelay and fullCount sum over the faults in force.
 	extraDelay time.Duration
 	fullCount  int
+	// loadDuration is how long a starting origin reads the disk.
+	loadDuration time.Duration
 	// everDurable holds every segment that was ever durable here, for the checks.
 	everDurable map[*segment.Segment]bool
 	// highestMSNs holds, for each rendition, the highest MSN that any process of the host has held.

@@ -14,7 +14,7 @@ import (
 // The timing of package origin's handlers.
 const (
 	inventoryDelay          = 25 * time.Millisecond
-	inventoryTimeout        = replication.InventoryWaitTimeout + 2*time.Second
+	dialTimeout             = 3 * time.Second
 	statePersistenceTimeout = 200 * time.Millisecond
 )
 
@@ -29,6 +29,8 @@ type originProcess struct {
 	peer        *host
 	waiters     waiters
 	playlists   playlistChecker
+	// checkRecovery runs when the replica starts to serve.
+	checkRecovery func()
 	// needsCompleteUpdate is set after a failed repair.
 	needsCompleteUpdate bool
 }
@@ -40,30 +42,61 @@ func (c *cluster) startOrigin(self, peerOrigin *host) {
 	o.disk.isLying = c.plantedFault == plantNoFsync
 	o.replica = policy.NewReplica(policy.ReplicaOptions{Cache: o.store, Disk: o.disk, SaveState: o.disk.saveState, Incarnation: o.incarnation, IdleTimeout: time.Hour})
 	o.replica.RestoreState(self.disk.state, o.now())
-	if c.plantedFault != plantDiskNotRead {
-		for _, restored := range self.disk.listFiles() {
+	o.checkRecovery = c.expectRecovery(o)
+	if self.disk.loadDuration == 0 {
+		o.startRecovery()
+	} else {
+		o.runAfter(self.disk.loadDuration, o.startRecovery)
+	}
+}
+
+func (o *originProcess) startRecovery() {
+	if o.cluster.plantedFault != plantDiskNotRead {
+		for _, restored := range o.host.disk.listFiles() {
 			o.replica.RestoreSegment(restored, o.now())
 		}
 	}
-	checkRecovery := c.expectRecovery(o)
-	finishRecovery := func() {
-		o.update(func() { o.replica.FinishRecovery(o.now()) })
-		o.log("%s is ready", self.name)
-		checkRecovery()
-		o.runEvery(policy.TickInterval, o.tick)
+	neighbors := []policy.Neighbor{{Name: o.peer.name, IsOrigin: true}}
+	for _, shield := range o.cluster.shieldHosts {
+		neighbors = append(neighbors, policy.Neighbor{Name: shield.name})
 	}
+	if o.cluster.plantedFault == plantNoRecovery {
+		neighbors = nil
+	}
+	o.update(func() { o.replica.StartSurvey(neighbors, o.now()) })
 	o.watchPeer(replication.InventoryUpdate{})
-	if c.plantedFault == plantNoRecovery {
-		finishRecovery()
-		return
+	for _, shield := range o.cluster.shieldHosts {
+		o.askShield(shield, policy.PeerLoadTimeout, func(contact policy.Contact) { o.observeContact(shield, contact) })
 	}
-	o.surveyNeighbors(policy.RecoverySurveyTimeout, o.askPeerInventory, func() {
-		o.waiters.waitUntil(o.process, policy.RecoveryRepairTimeout, func() bool { return o.replica.CountPendingRepairs() == 0 }, finishRecovery)
-	})
+	o.runEvery(policy.TickInterval, o.tick)
+}
+
+func (o *originProcess) observeContact(neighbor *host, contact policy.Contact) {
+	o.update(func() { o.replica.ObserveContact(neighbor.name, contact, o.now()) })
+}
+
+// classifyFailure returns the contact that a request shows which began at sentAt and has failed.
+func (o *originProcess) classifyFailure(sentAt, timeout time.Duration) policy.Contact {
+	if o.elapsed-sentAt < timeout {
+		return policy.ContactRefused
+	}
+	return policy.ContactSilent
+}
+
+// isConnected reports whether the pings of a connection to other would succeed.
+func (o *originProcess) isConnected(other *host) bool {
+	return !other.process.isDead && !other.process.isPaused && o.getLink(o.host, other).cutCount+o.getLink(other, o.host).cutCount == 0
 }
 
 func (o *originProcess) update(event func()) {
 	event()
+	previous := o.replica.GetStage()
+	if o.replica.AdvanceRecovery(o.now()); o.replica.GetStage() != previous {
+		o.log("%s reaches stage %d of its recovery", o.host.name, o.replica.GetStage())
+		if previous < policy.StageCatchingUp && o.replica.IsRecovered() {
+			o.checkRecovery()
+		}
+	}
 	for _, repair := range o.replica.StartRepairs(o.now()) {
 		o.fetchRepair(repair)
 	}
@@ -89,25 +122,34 @@ func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(time
 	}
 	askPeer(timeout, done)
 	for _, shield := range o.cluster.shieldHosts {
-		sendRequest(o.process, shield, timeout, func(reply func(*policy.Inventory)) {
-			var inventory policy.Inventory
-			for _, name := range renditionNames {
-				if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
-					for _, entry := range held.Entries() {
-						inventory.AddEntry(name, policy.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
-					}
+		o.askShield(shield, timeout, func(policy.Contact) { done() })
+	}
+}
+
+func (o *originProcess) askShield(shield *host, timeout time.Duration, finish func(policy.Contact)) {
+	sentAt := o.elapsed
+	sendRequest(o.process, shield, timeout, func(reply func(*policy.Inventory)) {
+		var inventory policy.Inventory
+		for _, name := range renditionNames {
+			if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
+				for _, entry := range held.Entries() {
+					inventory.AddEntry(name, policy.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
 				}
 			}
-			reply(&inventory)
-		}, func(inventory *policy.Inventory) {
-			if inventory != nil && o.cluster.plantedFault != plantTierBelowIgnored {
-				o.update(func() {
-					o.replica.ObserveInventory(policy.Neighbor{Name: shield.name}, streamName, *inventory, 0, o.now())
-				})
-			}
-			done()
-		})
-	}
+		}
+		reply(&inventory)
+	}, func(inventory *policy.Inventory) {
+		if inventory == nil {
+			finish(o.classifyFailure(sentAt, timeout))
+			return
+		}
+		if o.cluster.plantedFault != plantTierBelowIgnored {
+			o.update(func() {
+				o.replica.ObserveInventory(policy.Neighbor{Name: shield.name}, streamName, *inventory, 0, o.now())
+			})
+		}
+		finish(policy.ContactAnswered)
+	})
 }
 
 func (o *originProcess) askPeerInventory(timeout time.Duration, done func()) {
@@ -115,18 +157,15 @@ func (o *originProcess) askPeerInventory(timeout time.Duration, done func()) {
 		o.cluster.origins[o.peer].serveInventories(replication.InventoryUpdate{}, reply)
 	}, func(update *replication.InventoryUpdate) {
 		if update != nil {
-			o.observePeer(update.Streams[streamName], 0)
+			o.observePeer(update.Streams[streamName])
 		}
 		done()
 	})
 }
 
-func (o *originProcess) observePeer(inventory policy.Inventory, repairDelay time.Duration) {
-	if !o.replica.IsRecovered() {
-		repairDelay = 0
-	}
+func (o *originProcess) observePeer(inventory policy.Inventory) {
 	o.update(func() {
-		o.replica.ObserveInventory(policy.Neighbor{Name: o.peer.name, IsOrigin: true}, streamName, inventory, repairDelay, o.now())
+		o.replica.ObserveInventory(policy.Neighbor{Name: o.peer.name, IsOrigin: true}, streamName, inventory, 0, o.now())
 	})
 }
 
@@ -134,23 +173,62 @@ func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
 	if o.needsCompleteUpdate {
 		previous, o.needsCompleteUpdate = replication.InventoryUpdate{}, false
 	}
-	sendRequest(o.process, o.peer, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
-		o.cluster.origins[o.peer].serveInventories(previous, reply)
-	}, func(update *replication.InventoryUpdate) {
-		if update == nil {
-			o.runAfter(policy.RetryDelay, func() { o.watchPeer(replication.InventoryUpdate{}) })
+	retry := func(contact policy.Contact) {
+		o.observeContact(o.peer, contact)
+		o.runAfter(policy.RetryDelay, func() { o.watchPeer(replication.InventoryUpdate{}) })
+	}
+	requestUpdate := func() {
+		requestInventories(o.process, o.cluster, o.peer, previous, func(update *replication.InventoryUpdate) {
+			if update == nil {
+				retry(policy.ContactSilent)
+				return
+			}
+			o.update(func() { o.replica.ObservePeerUpdate(o.peer.name, update.Streams, update.IsComplete, o.now()) })
+			o.watchPeer(*update)
+		})
+	}
+	if previous.Incarnation != "" {
+		requestUpdate()
+		return
+	}
+	sentAt := o.elapsed
+	sendRequest(o.process, o.peer, dialTimeout, func(reply func(*struct{})) { reply(&struct{}{}) }, func(connection *struct{}) {
+		if connection == nil {
+			retry(o.classifyFailure(sentAt, dialTimeout))
 			return
 		}
-		if inventory, hasChanged := update.Streams[streamName]; hasChanged {
-			o.observePeer(inventory, policy.RepairDelay)
+		if o.cluster.plantedFault != plantLoadingPeerIgnored {
+			o.observeContact(o.peer, policy.ContactConnected)
 		}
-		o.watchPeer(*update)
+		requestUpdate()
 	})
+}
+
+// requestInventories asks an origin for the update that follows previous. A complete update has a long timeout
+// if the origin is reading its disk, and otherwise fails with its connection.
+func requestInventories(client *process, c *cluster, origin *host, previous replication.InventoryUpdate, finish func(*replication.InventoryUpdate)) {
+	timeout := replication.InventoryTimeout
+	if previous.Incarnation == "" {
+		if timeout = connectionTimeout; origin.disk.loadDuration > 0 {
+			timeout = policy.PeerLoadTimeout
+		}
+	}
+	sendRequest(client, origin, timeout, func(reply func(*replication.InventoryUpdate)) {
+		if serving := c.origins[origin]; c.origins[client.host] != nil || serving.replica.IsRecovered() {
+			serving.serveInventories(previous, reply)
+		} else {
+			reply(nil)
+		}
+	}, finish)
 }
 
 func (o *originProcess) fetchRepair(repair policy.Repair) {
 	holder := o.cluster.hosts[repair.Neighbor.Name]
-	sendRequest(o.process, holder, policy.RepairTimeout, func(reply func(*segment.Segment)) {
+	sentAt := o.elapsed
+	sendRequest(o.process, holder, repair.Timeout, func(reply func(*segment.Segment)) {
+		if sendNow := reply; o.host.repairDuration > 0 {
+			reply = func(held *segment.Segment) { holder.process.runAfter(o.host.repairDuration, func() { sendNow(held) }) }
+		}
 		if repair.Neighbor.IsOrigin {
 			reply(o.cluster.origins[holder].replica.FindSegment(streamName, repair.Rendition, repair.Entry.FileName))
 		} else {
@@ -158,7 +236,9 @@ func (o *originProcess) fetchRepair(repair policy.Repair) {
 		}
 	}, func(fetched *segment.Segment) {
 		o.update(func() {
-			if !o.replica.FinishRepair(repair, fetched, o.now()) {
+			if fetched == nil && o.elapsed-sentAt >= repair.Timeout && o.isConnected(holder) {
+				o.replica.PostponeRepair(repair)
+			} else if !o.replica.FinishRepair(repair, fetched, o.now()) {
 				o.needsCompleteUpdate = true
 			}
 		})
@@ -166,6 +246,10 @@ func (o *originProcess) fetchRepair(repair policy.Repair) {
 }
 
 func (o *originProcess) serveInventories(previous replication.InventoryUpdate, reply func(*replication.InventoryUpdate)) {
+	if isLoaded := func() bool { return o.replica.GetStage() > policy.StageLoading }; !isLoaded() {
+		o.waiters.waitUntil(o.process, time.Hour, isLoaded, func() { o.serveInventories(previous, reply) })
+		return
+	}
 	update := &replication.InventoryUpdate{Incarnation: o.incarnation, IsComplete: previous.Incarnation != o.incarnation}
 	hasChanged := func() bool { return update.IsComplete || o.replica.Version() > previous.Version }
 	o.waiters.waitUntil(o.process, replication.InventoryWaitTimeout, hasChanged, func() {
@@ -210,7 +294,7 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 			o.cluster.origins[o.peer].serveConsent(claim, reply)
 		}, func(consent *policy.ClaimResponse) {
 			if consent != nil {
-				o.observePeer(consent.Inventory, 0)
+				o.observePeer(consent.Inventory)
 				peerResponses = append(peerResponses, *consent)
 			}
 			done()
@@ -250,7 +334,7 @@ func (o *originProcess) serveWatch(positions map[string]peer.Position) *peer.Ann
 			o.replica.ObservePosition(streamName, position.Epoch, policy.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, o.now())
 		})
 	}
-	return &peer.Announcement{Ready: o.replica.IsRecovered(), Streams: peer.BuildCatalog(o.store)}
+	return &peer.Announcement{Ready: o.replica.GetStage().GetState(o.store) == cache.StateServing, Streams: o.buildCatalog()}
 }
 
 // serveFetch blocks until the head has reached msn.

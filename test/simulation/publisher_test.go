@@ -154,13 +154,7 @@ func (p *publisherProcess) publishRecords(records []segment.Record) {
 }
 
 func (p *publisherProcess) watchInventory(origin *host, previous replication.InventoryUpdate) {
-	sendRequest(p.process, origin, inventoryTimeout, func(reply func(*replication.InventoryUpdate)) {
-		if serving := p.cluster.origins[origin]; serving.replica.IsRecovered() {
-			serving.serveInventories(previous, reply)
-		} else {
-			reply(nil)
-		}
-	}, func(update *replication.InventoryUpdate) {
+	requestInventories(p.process, p.cluster, origin, previous, func(update *replication.InventoryUpdate) {
 		if update == nil {
 			p.writer.MarkUnreachable(origin.name)
 			p.runAfter(policy.RetryDelay, func() { p.watchInventory(origin, replication.InventoryUpdate{}) })

@@ -125,15 +125,15 @@ func (c *cluster) requireFreshness(maxAge time.Duration) {
 	})
 }
 
-// runScenario runs the scenario that seed selects. The cluster's violation is the result.
-func (c *cluster) runScenario(seed uint64) {
+// runScenario runs selected. The cluster's violation is the result.
+func (c *cluster) runScenario(selected scenario) {
 	c.startHosts()
 	c.runUntil(faultsStart - 100*time.Millisecond)
 	if c.findWriter() == nil {
 		c.reportViolation(invariantConvergence, "no publisher holds the new stream")
 		return
 	}
-	selectScenario(seed).schedule(c)
+	selected.schedule(c)
 	for end := faultsStart; end <= faultsEnd+settlingTime; end += time.Second {
 		c.runUntil(end)
 		for _, origin := range c.originHosts {

@@ -15,7 +15,7 @@ import (
 
 var (
 	replaySeed = flag.Uint64("seed", 0, "replay one schedule and print its trace")
-	seedCount  = flag.Uint64("seeds", 0, "number of schedules (default 2,000, or 100,000 with SEGRELAY_LONG=1)")
+	seedCount  = flag.Uint64("seeds", 0, "number of schedules (default 2,000 and 400, or 50 times as many with SEGRELAY_LONG=1)")
 )
 
 // plantedFault is a deliberate bug in the code around the policies.
@@ -37,6 +37,10 @@ const (
 	plantSkippedMSN       plantedFault = "a new writer skips MSNs"
 	plantRareHeartbeats   plantedFault = "an origin sends too few heartbeats"
 	plantCacheReset       plantedFault = "a shield starts its playlist again after a failover"
+
+	plantEarlyReadiness     plantedFault = "an origin is ready as soon as it serves"
+	plantHeldRangeOnly      plantedFault = "an origin offers only what it has copied"
+	plantLoadingPeerIgnored plantedFault = "an origin does not wait for a peer that reads its disk"
 )
 
 // TestMain trades memory for speed: a run allocates much and keeps little.
@@ -47,18 +51,27 @@ func TestMain(m *testing.M) {
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
+	if forkCount := runSchedules(t, selectScenario, 2_000); forkCount == 0 && *replaySeed == 0 {
+		t.Error("expected the schedules to include forks")
+	}
+}
+
+func TestSlowRecoverySchedules(t *testing.T) { runSchedules(t, selectSlowRecovery, 400) }
+
+// runSchedules runs defaultCount schedules, or 50 times as many in the long mode, and returns how many had a fork.
+func runSchedules(t *testing.T, selectScenario func(seed uint64) scenario, defaultCount uint64) uint64 {
 	if *replaySeed != 0 {
 		c := newCluster(*replaySeed, plantNothing)
 		c.trace = t.Logf
-		if c.runScenario(*replaySeed); c.violation != nil {
+		if c.runScenario(selectScenario(*replaySeed)); c.violation != nil {
 			t.Fatalf("%s: %s", c.violation.invariant, c.violation.detail)
 		}
-		return
+		return 0
 	}
 	lastSeed := *seedCount
 	if lastSeed == 0 {
-		if lastSeed = 2_000; clustertest.IsLongMode() {
-			lastSeed = 100_000
+		if lastSeed = defaultCount; clustertest.IsLongMode() {
+			lastSeed *= 50
 		}
 	}
 	var seeds, failureCount, epochCount, forkCount, savedCount atomic.Uint64
@@ -67,10 +80,10 @@ func TestRandomFaultSchedules(t *testing.T) {
 		group.Go(func() {
 			for seed := seeds.Add(1); seed <= lastSeed && failureCount.Load() < 20; seed = seeds.Add(1) {
 				c := newCluster(seed, plantNothing)
-				if c.runScenario(seed); c.violation != nil {
+				if c.runScenario(selectScenario(seed)); c.violation != nil {
 					failureCount.Add(1)
-					t.Errorf("seed %d (%s) breaks %q %s\nreplay: go test ./test/simulation -run Random -seed %d",
-						seed, selectScenario(seed).name, c.violation.invariant, c.violation.detail, seed)
+					t.Errorf("seed %d (%s) breaks %q %s\nreplay: go test ./test/simulation -run %s -seed %d",
+						seed, selectScenario(seed).name, c.violation.invariant, c.violation.detail, t.Name(), seed)
 				}
 				epochCount.Add(uint64(len(c.writers)))
 				savedCount.Add(uint64(len(c.saved)))
@@ -82,14 +95,19 @@ func TestRandomFaultSchedules(t *testing.T) {
 	}
 	group.Wait()
 	t.Logf("%d schedules: %d epochs, %d saved segments, %d schedules with a fork", lastSeed, epochCount.Load(), savedCount.Load(), forkCount.Load())
-	if forkCount.Load() == 0 || savedCount.Load() == 0 {
-		t.Error("expected the schedules to include forks and saved segments")
+	if savedCount.Load() == 0 {
+		t.Error("expected the schedules to include saved segments")
 	}
+	return forkCount.Load()
 }
 
 func TestPlantedFaultsAreDetected(t *testing.T) {
-	const lastSeed = 500
-	for planted, expected := range map[plantedFault]invariant{
+	requireDetection(t, selectSlowRecovery, map[plantedFault]invariant{
+		plantEarlyReadiness:     invariantCatchUp,
+		plantHeldRangeOnly:      invariantNoDenial,
+		plantLoadingPeerIgnored: invariantCatchUp,
+	})
+	requireDetection(t, selectScenario, map[plantedFault]invariant{
 		plantNoFsync:          invariantSavedIsTrue,
 		plantDiskNotRead:      invariantSavedSurvives,
 		plantNoRecovery:       invariantCatchUp,
@@ -104,13 +122,18 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantSkippedMSN:       invariantNoFork,
 		plantRareHeartbeats:   invariantNoFailover,
 		plantCacheReset:       invariantAppendOnly,
-	} {
+	})
+}
+
+func requireDetection(t *testing.T, selectScenario func(seed uint64) scenario, expectations map[plantedFault]invariant) {
+	const lastSeed = 500
+	for planted, expected := range expectations {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed <= lastSeed; seed++ {
 				c := newCluster(seed, planted)
 				c.onlyInvariant = expected
-				if c.runScenario(seed); c.violation != nil {
+				if c.runScenario(selectScenario(seed)); c.violation != nil {
 					t.Logf("seed %d: %s", seed, c.violation.detail)
 					return
 				}
@@ -126,7 +149,7 @@ func TestSeedDeterminesTheRun(t *testing.T) {
 		for index := range traces {
 			c := newCluster(seed, plantNothing)
 			c.trace = func(format string, arguments ...any) { fmt.Fprintf(&traces[index], format, arguments...) }
-			c.runScenario(seed)
+			c.runScenario(selectScenario(seed))
 		}
 		if traces[0].String() != traces[1].String() {
 			t.Errorf("two runs of seed %d have different traces", seed)

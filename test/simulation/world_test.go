@@ -46,6 +46,8 @@ type host struct {
 	// disturbedAt is the last time at which a fault on this host or one of its links began or ended.
 	disturbedAt time.Duration
 	faultCount  int
+	// repairDuration is the transfer time of each segment that this origin copies.
+	repairDuration time.Duration
 }
 
 // process runs events until it dies, and defers them while it is paused.

@@ -43,7 +43,8 @@ func newTestReplica(maxBytes int64, state ReplicaState) *testReplica {
 		SaveState: func(saved ReplicaState) { r.state = saved }, IdleTimeout: idleTimeout,
 	})
 	r.RestoreState(state, r.now)
-	r.FinishRecovery(r.now)
+	r.StartSurvey(nil, r.now)
+	r.AdvanceRecovery(r.now)
 	return r
 }
 
@@ -51,6 +52,7 @@ func (r *testReplica) advanceTime(duration time.Duration) {
 	for end := r.now.Add(duration); r.now.Before(end); {
 		r.now = r.now.Add(TickInterval)
 		r.Tick(r.now)
+		r.AdvanceRecovery(r.now)
 	}
 }
 

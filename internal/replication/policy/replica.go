@@ -40,7 +40,7 @@ type StreamState struct {
 }
 
 // Replica is one origin's state. It starts in recovery: it collects segments from its disk and its
-// neighbors, and lists, accepts and grants nothing until FinishRecovery.
+// neighbors, and lists, accepts and grants nothing until IsRecovered.
 type Replica struct {
 	options ReplicaOptions
 	streams map[string]*replicaStream
@@ -48,9 +48,9 @@ type Replica struct {
 	// fetchCounts holds the number of repairs in flight from each neighbor.
 	fetchCounts map[string]int
 
-	version     uint64
-	isRecovered bool
-	tickedAt    time.Time
+	version  uint64
+	tickedAt time.Time
+	recovery
 }
 
 type replicaStream struct {
@@ -106,33 +106,12 @@ func (r *Replica) RestoreSegment(restored *segment.Segment, now time.Time) {
 	}
 }
 
-// FinishRecovery fills the cache and lists every rendition up to its newest record that is not superseded.
-func (r *Replica) FinishRecovery(now time.Time) {
-	r.isRecovered, r.tickedAt = true, now
-	for name, stream := range iterateSorted(r.streams) {
-		// The writer's silence during the downtime is unknown, so it gets a full timeout to reconnect.
-		stream.activeAt = now
-		for renditionName, rendition := range iterateSorted(stream.renditions) {
-			current := slices.Collect(rendition.segments.iterateCurrent())
-			slices.Reverse(current) // The first insertion becomes the head.
-			for _, held := range slices.Concat(current, rendition.segments) {
-				r.options.Cache.Insert(held)
-			}
-			r.dropEvicted(name, renditionName, rendition)
-			r.startListing(name, renditionName, rendition)
-		}
-	}
-}
-
-// IsRecovered reports whether FinishRecovery has been called.
-func (r *Replica) IsRecovered() bool { return r.isRecovered }
-
 // AcceptUpload stores a publisher's segment unless requestEpoch is fenced. The record itself may be of a
 // lower epoch, because a restarted publisher flushes its spool.
 func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Segment, now time.Time) UploadResponse {
 	response := UploadResponse{Outcome: OutcomeUnavailable, Incarnation: r.options.Incarnation}
 	stream := r.ensureStream(uploaded.Stream, now)
-	if stream == nil || !r.isRecovered {
+	if stream == nil || !r.IsRecovered() {
 		return response
 	}
 	r.mergeProgress(uploaded.Stream, stream, Progress{Epoch: requestEpoch}, now)
@@ -237,12 +216,12 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) Outcome {
 	rendition.segments, rendition.storedAt = rendition.segments.insert(added), now
 	position := getPosition(&added.Record)
 	r.mergeProgress(added.Stream, stream, Progress{Epoch: added.Epoch, Current: &position}, now)
-	if rendition.segments.getNewest() == added && (added.Epoch == stream.progress.Epoch || !r.isRecovered || stream.targetDuration == 0) {
+	if rendition.segments.getNewest() == added && (added.Epoch == stream.progress.Epoch || !r.IsRecovered() || stream.targetDuration == 0) {
 		stream.targetDuration = time.Duration(added.TargetDuration) * time.Second
 	}
 	r.options.Disk.Put(added)
 	r.MarkChanged(added.Stream)
-	if r.isRecovered {
+	if r.IsRecovered() {
 		r.options.Cache.Insert(added)
 		r.dropEvicted(added.Stream, added.Rendition, rendition)
 		if !rendition.isListed && !r.isRepairing(added.Stream, added.Rendition, segment.MaxMSN) {

@@ -41,7 +41,7 @@ func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) Clai
 		response.Refusal = fmt.Sprintf("epoch %s is lower than the present epoch %s", claim.Epoch, present)
 	case claim.Epoch == present, present == segment.Epoch{}, claim.IsForced:
 	case claim.IsFirstOfProcess && claim.Epoch.GetPublisherID() == present.GetPublisherID():
-	case !r.isRecovered:
+	case !r.IsRecovered():
 		// A recovering origin accepts no upload, so it has no evidence of a live writer. It still adopts
 		// the epoch, or it could accept the previous writer's uploads a moment later.
 	case remainingSilence > 0:

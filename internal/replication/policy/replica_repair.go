@@ -5,18 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
 	// RepairDelay is how long an origin waits for the publisher's upload of a record that its peer announced.
 	RepairDelay = 200 * time.Millisecond
-	// RepairTimeout bounds one fetch from a neighbor.
-	RepairTimeout = 5 * time.Second
-	// RecoverySurveyTimeout is the time after which a neighbor counts as unreachable during recovery.
-	RecoverySurveyTimeout = 1500 * time.Millisecond
-	// RecoveryRepairTimeout bounds the fetches of recovery. The rest continue after it.
-	RecoveryRepairTimeout = 5 * time.Second
+	// RepairTimeout bounds one fetch from a neighbor. slowRepairTimeout applies once every holder has exceeded it.
+	RepairTimeout     = 5 * time.Second
+	slowRepairTimeout = peer.FetchTimeout
 
 	maxFetchesPerNeighbor = 4
 )
@@ -28,12 +26,13 @@ type Neighbor struct {
 	IsOrigin bool
 }
 
-// Repair is one fetch from a neighbor. The owner performs it and calls FinishRepair.
+// Repair is one fetch from a neighbor. The owner performs it and calls FinishRepair or PostponeRepair.
 type Repair struct {
 	Neighbor  Neighbor
 	Stream    string
 	Rendition string
 	Entry     Entry
+	Timeout   time.Duration
 }
 
 type repairKey struct{ stream, rendition, fileName string }
@@ -41,9 +40,13 @@ type repairKey struct{ stream, rendition, fileName string }
 // pendingRepair is a record that neighbors hold and this origin lacks.
 type pendingRepair struct {
 	Repair
-	holders    []Neighbor
-	dueAt      time.Time
-	isFetching bool
+	holders []Neighbor
+	// slowHolders have not delivered the record within a timeout, although they were connected.
+	slowHolders []Neighbor
+	dueAt       time.Time
+	isFetching  bool
+	// isRecovery is true if the first inventory of a surveyed neighbor offered the record.
+	isRecovery bool
 }
 
 // ObservePosition records that some node holds a record of epoch at position.
@@ -63,6 +66,11 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 	if neighbor.IsOrigin && inventory.Renditions != nil {
 		stream.peerInventories[neighbor.Name] = inventory
 	}
+	// A node of the tier below that is first heard much later holds nothing that was saved and is missing here.
+	isRecovery := r.isUnanswered(neighbor.Name) && (neighbor.IsOrigin || r.stage < StageCaughtUp)
+	if isRecovery || !r.IsRecovered() {
+		delay = 0
+	}
 	for renditionName, offered := range inventory.Renditions {
 		for _, entry := range offered.Entries {
 			if !stream.renditions[renditionName].needs(entry) {
@@ -74,13 +82,24 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 				repair = &pendingRepair{Repair: Repair{Stream: streamName, Rendition: renditionName, Entry: entry}, dueAt: now.Add(delay)}
 				r.repairs[key] = repair
 			}
-			if dueAt := now.Add(delay); dueAt.Before(repair.dueAt) {
-				repair.dueAt = dueAt
-			}
+			repair.dueAt, repair.isRecovery = getEarlierTime(repair.dueAt, now.Add(delay)), repair.isRecovery || isRecovery
 			if !slices.Contains(repair.holders, neighbor) {
 				repair.holders = append(repair.holders, neighbor)
 			}
 		}
+	}
+}
+
+// ObservePeerUpdate applies an answer to the watch on another origin. If isComplete, inventories has all its streams.
+func (r *Replica) ObservePeerUpdate(peerName string, inventories map[string]Inventory, isComplete bool, now time.Time) {
+	if isComplete {
+		r.forgetPeerInventories(peerName)
+	}
+	for name, inventory := range iterateSorted(inventories) {
+		r.ObserveInventory(Neighbor{Name: peerName, IsOrigin: true}, name, inventory, RepairDelay, now)
+	}
+	if isComplete {
+		r.ObserveContact(peerName, ContactAnswered, now)
 	}
 }
 
@@ -102,7 +121,11 @@ func (r *Replica) StartRepairs(now time.Time) []Repair {
 	})
 	var started []Repair
 	for _, repair := range due {
-		holder := slices.MinFunc(repair.holders, func(a, b Neighbor) int { return cmp.Compare(r.fetchCounts[a.Name], r.fetchCounts[b.Name]) })
+		candidates := slices.DeleteFunc(slices.Clone(repair.holders), func(holder Neighbor) bool { return slices.Contains(repair.slowHolders, holder) })
+		if repair.Timeout = RepairTimeout; len(candidates) == 0 {
+			candidates, repair.Timeout = repair.holders, slowRepairTimeout
+		}
+		holder := slices.MinFunc(candidates, func(a, b Neighbor) int { return cmp.Compare(r.fetchCounts[a.Name], r.fetchCounts[b.Name]) })
 		if r.fetchCounts[holder.Name] < maxFetchesPerNeighbor {
 			r.fetchCounts[holder.Name]++
 			repair.Neighbor, repair.isFetching = holder, true
@@ -132,6 +155,10 @@ func (r *Replica) FinishRepair(finished Repair, fetched *segment.Segment, now ti
 		return true
 	}
 	if repair := r.repairs[key]; repair != nil {
+		// The recovery is incomplete until the peer offers the record again, or turns out to have failed.
+		if neighbor := r.surveyed[finished.Neighbor.Name]; neighbor != nil && neighbor.IsOrigin && neighbor.contact == ContactAnswered && repair.isRecovery {
+			neighbor.contact, neighbor.changedAt = ContactSilent, now
+		}
 		repair.isFetching = false
 		repair.holders = slices.DeleteFunc(repair.holders, func(holder Neighbor) bool { return holder == finished.Neighbor })
 		if len(repair.holders) == 0 {
@@ -139,6 +166,17 @@ func (r *Replica) FinishRepair(finished Repair, fetched *segment.Segment, now ti
 		}
 	}
 	return false
+}
+
+// PostponeRepair ends a fetch that exceeded its Timeout on a working connection. The record stays pending.
+func (r *Replica) PostponeRepair(postponed Repair) {
+	r.fetchCounts[postponed.Neighbor.Name]--
+	if repair := r.repairs[repairKey{postponed.Stream, postponed.Rendition, postponed.Entry.FileName}]; repair != nil {
+		repair.isFetching = false
+		if !slices.Contains(repair.slowHolders, postponed.Neighbor) {
+			repair.slowHolders = append(repair.slowHolders, postponed.Neighbor)
+		}
+	}
 }
 
 // CountPendingRepairs returns the number of records that neighbors hold and this origin lacks.
@@ -163,8 +201,15 @@ func (r *Replica) HasNewestRecords(streamName string) bool {
 
 // isRepairing reports whether a record of the rendition with an MSN below limit is about to be fetched.
 func (r *Replica) isRepairing(streamName, renditionName string, limit uint64) bool {
+	return r.hasRepair(func(repair *pendingRepair) bool {
+		return repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN < limit
+	})
+}
+
+// hasRepair reports whether isSelected is true for a repair whose record is still needed.
+func (r *Replica) hasRepair(isSelected func(*pendingRepair) bool) bool {
 	for _, repair := range r.repairs {
-		if repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN < limit {
+		if isSelected(repair) && r.getRendition(repair.Stream, repair.Rendition).needs(repair.Entry) {
 			return true
 		}
 	}
@@ -177,9 +222,15 @@ func (h *replicaRendition) needs(entry Entry) bool {
 }
 
 // CountUnsaved returns the number of listed segments that are not known to be durable on two origins.
-// It leaves out each rendition's newest segment while that one's confirmation may still be on its way.
+// It includes what the recovery has yet to copy, and leaves out each rendition's newest segment while that
+// one's confirmation may still be on its way.
 func (r *Replica) CountUnsaved(now time.Time) int {
 	unsavedCount := 0
+	for _, repair := range r.repairs {
+		if repair.isRecovery {
+			unsavedCount++
+		}
+	}
 	for _, stream := range r.streams {
 		for name, rendition := range stream.renditions {
 			newest := rendition.segments.getNewest()
@@ -206,8 +257,8 @@ func (r *Replica) CountUnsaved(now time.Time) int {
 	return unsavedCount
 }
 
-// ForgetPeerInventories discards what an origin announced, because its process has been replaced.
-func (r *Replica) ForgetPeerInventories(peerName string) {
+// forgetPeerInventories discards what an origin announced, because its process has been replaced.
+func (r *Replica) forgetPeerInventories(peerName string) {
 	for _, stream := range r.streams {
 		delete(stream.peerInventories, peerName)
 	}

@@ -32,7 +32,7 @@ type hole struct {
 // Tick expires idle renditions and skips holes that nobody can fill. It returns the streams with a new
 // hole, for which the owner should ask every neighbor's inventory.
 func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
-	if !r.isRecovered {
+	if !r.IsRecovered() {
 		return nil
 	}
 	r.detectPause(now)
@@ -71,7 +71,7 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 
 // detectPause restarts every silence timer after a pause, during which this origin could not hear the writer.
 func (r *Replica) detectPause(now time.Time) {
-	if r.isRecovered && now.Sub(r.tickedAt) > pauseThreshold {
+	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
 		for _, stream := range r.streams {
 			if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
 				stream.activeAt = now
@@ -122,7 +122,7 @@ func (h *replicaRendition) findSkipTarget(head *segment.Segment) *segment.Segmen
 }
 
 func (r *Replica) startListing(streamName, renditionName string, rendition *replicaRendition) {
-	if cached := r.options.Cache.Rendition(streamName, renditionName); cached != nil {
+	if cached := r.options.Cache.Rendition(streamName, renditionName); cached != nil && r.isListable(streamName, renditionName) {
 		cached.StartListing()
 		rendition.isListed = true
 	}

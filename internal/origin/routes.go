@@ -101,7 +101,7 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 
 // decideClaim performs the steps that package policy describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Claim) (response policy.ClaimResponse) {
-	o.update(func(replica *policy.Replica, now time.Time) { response = replica.CheckClaim(stream, claim, now) })
+	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BeginClaim(stream, claim, now) })
 	if response.Refusal != "" {
 		return response
 	}

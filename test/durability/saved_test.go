@@ -163,12 +163,15 @@ func TestVerifyDetectsLostSegment(t *testing.T) {
 	b.stopPublisher()
 	b.origin1.Kill()
 	b.origin2.Kill()
+	var expected string
 	for name, rendition := range b.recording.Renditions {
+		expected = fmt.Sprintf("%s MSN %d: GET", name, rendition.SavedMSN-5)
 		clustertest.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, rendition.SavedMSN-5))[0]))
 		break
 	}
 	clustertest.Restart(t, b.origin1.Process)
-	if _, err := b.recording.Verify(t.Context(), b.origin1.URL); err == nil || !strings.Contains(err.Error(), "status 4") {
+	// The status is not 404, because the stopped peer may hold the segment.
+	if _, err := b.recording.Verify(t.Context(), b.origin1.URL); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "status 503") {
 		t.Fatalf("expected a failed fetch of the deleted segment, got %v", err)
 	}
 }

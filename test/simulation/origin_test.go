@@ -283,7 +283,7 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 		return
 	}
 	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
-	response := o.replica.CheckClaim(streamName, claim, o.now())
+	response := o.replica.BeginClaim(streamName, claim, o.now())
 	if response.Refusal != "" {
 		reply(&response)
 		return

@@ -305,3 +305,24 @@ func TestSpoolIsBoundedAndExpires(t *testing.T) {
 		t.Error("expected the spool to expire only after the cutoff has passed its last segment")
 	}
 }
+
+func TestRestartedOriginGrantsNothingWhileItsPeerMayAnswer(t *testing.T) {
+	for contact, expected := range map[Contact]time.Duration{
+		ContactRefused: RecoverySurveyTimeout, ContactSilent: silentPeerTimeout, ContactConnected: connectedPeerTimeout,
+	} {
+		r := newTestReplica(0, nil)
+		r.StartSurvey([]Neighbor{{Name: "peer", IsOrigin: true}}, r.now)
+		r.ObserveContact("peer", contact, r.now)
+		// A pause of this process does not count as the peer's silence.
+		r.now = r.now.Add(time.Hour)
+		r.AdvanceRecovery(r.now)
+		r.advanceTime(expected - TickInterval)
+		if r.GetStage() == StageCaughtUp || r.IsRecovered() && r.BeginClaim("final", Claim{Epoch: epochA}, r.now).Refusal == "" {
+			t.Errorf("contact %d: ready or granting before %v", contact, expected)
+		}
+		r.advanceTime(TickInterval)
+		if refusal := r.BeginClaim("final", Claim{Epoch: epochA}, r.now).Refusal; r.GetStage() != StageCaughtUp || refusal != "" {
+			t.Errorf("contact %d: stage %d and refusal %q after %v", contact, r.GetStage(), refusal, expected)
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
-//  1. CheckClaim.
+//  1. BeginClaim.
 //  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
 //     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
@@ -25,6 +25,14 @@ const (
 	silentTargetDurations = 2
 	minTargetDuration     = time.Second
 )
+
+// BeginClaim returns a refusal if CheckClaim does, or if only a peer that has yet to answer may know the saved MSNs.
+func (r *Replica) BeginClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+	if r.isAwaitingPeer(now) {
+		return ClaimResponse{Refusal: "the origin has restarted and waits for its peer's inventory"}
+	}
+	return r.CheckClaim(streamName, claim, now)
+}
 
 // CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
 func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) ClaimResponse {

@@ -16,8 +16,8 @@ const (
 	PeerLoadTimeout = 15 * time.Second
 	// RecoveryRepairTimeout bounds StageCopying.
 	RecoveryRepairTimeout = 5 * time.Second
-	// SilentPeerTimeout and connectedPeerTimeout bound how long a peer in that state delays StageCaughtUp.
-	SilentPeerTimeout    = 10 * time.Second
+	// silentPeerTimeout and connectedPeerTimeout bound how long a peer in that state delays grants and StageCaughtUp.
+	silentPeerTimeout    = 10 * time.Second
 	connectedPeerTimeout = time.Minute
 )
 
@@ -32,8 +32,8 @@ const (
 	StageSurveying
 	// StageCopying waits for the records that they offer.
 	StageCopying
-	// StageCatchingUp accepts uploads, grants epochs and serves what is held. The origin is not ready, and does
-	// not deny that a record exists.
+	// StageCatchingUp accepts uploads and serves what is held. The origin is not ready, does not deny that a
+	// record exists, and grants epochs only if it awaits no peer's inventory.
 	StageCatchingUp
 	// StageCaughtUp holds everything that the reachable neighbors offered.
 	StageCaughtUp
@@ -79,7 +79,7 @@ type surveyedNeighbor struct {
 // GetStage returns the stage that the latest AdvanceRecovery reached.
 func (r *Replica) GetStage() Stage { return r.stage }
 
-// IsRecovered reports whether the replica serves, accepts uploads and grants epochs.
+// IsRecovered reports whether the replica serves and accepts uploads.
 func (r *Replica) IsRecovered() bool { return r.stage >= StageCatchingUp }
 
 // StartSurvey ends StageLoading. The owner then asks each of neighbors for its inventory, and a peer origin
@@ -159,14 +159,18 @@ func (r *Replica) isStageFinished(now time.Time) bool {
 	case StageCopying:
 		return !r.hasRepair(func(*pendingRepair) bool { return true }) || age >= RecoveryRepairTimeout
 	case StageCatchingUp:
-		return !r.hasRepair(func(repair *pendingRepair) bool { return repair.isRecovery }) &&
-			!r.hasUnanswered(func(neighbor *surveyedNeighbor) bool {
-				contactAge := now.Sub(neighbor.changedAt)
-				return neighbor.IsOrigin && (neighbor.contact == ContactSilent && contactAge < SilentPeerTimeout ||
-					neighbor.contact == ContactConnected && contactAge < connectedPeerTimeout)
-			})
+		return !r.isAwaitingPeer(now) && !r.hasRepair(func(repair *pendingRepair) bool { return repair.isRecovery })
 	}
 	return false
+}
+
+// isAwaitingPeer reports whether the recovery lacks the inventory of a peer that may be running.
+func (r *Replica) isAwaitingPeer(now time.Time) bool {
+	return r.stage < StageCaughtUp && r.hasUnanswered(func(neighbor *surveyedNeighbor) bool {
+		age := now.Sub(neighbor.changedAt)
+		return neighbor.IsOrigin && (neighbor.contact == ContactSilent && age < silentPeerTimeout ||
+			neighbor.contact == ContactConnected && age < connectedPeerTimeout)
+	})
 }
 
 func (r *Replica) hasUnanswered(isSelected func(*surveyedNeighbor) bool) bool {

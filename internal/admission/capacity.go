@@ -16,11 +16,20 @@ const (
 	startupDiscount = 0.4
 	// From reliableCPULoad on, fixed costs no longer distort the CPU's estimate.
 	reliableCPULoad = 0.45
+	// maxSessionlessLoad is the most CPU that is kept for clients who have not been admitted. The
+	// transport serves them last, so viewers may take whatever they use beyond it.
+	maxSessionlessLoad = 0.15
 	// smoothingTime is the time constant of the estimator's moving averages for 1 s segments.
 	smoothingTime = 1500 * time.Millisecond
 
 	// fastLinkFactor times the highest rendition's rate is a fast link.
 	fastLinkFactor = 6
+	// minEvidenceCount is the least number of fast viewers whose transfer times show a load. Fewer may
+	// have slowed down by themselves, and while the encoder is down they are the only samples.
+	minEvidenceCount = 4
+	// maxWaitFactor times the CPU's load is the longest burst that waiting for the CPU can explain.
+	// The rest of the waits' spread is that of the viewers' round trips.
+	maxWaitFactor = 2
 	// maxSizeFactor bounds the extrapolation from a small segment's transfer to the burst.
 	maxSizeFactor = 4
 
@@ -69,16 +78,22 @@ type deliveryStatistics struct {
 	longestDuration         time.Duration
 }
 
-func (s *deliveryStatistics) add(sample *delivery, bestThroughput float64, duration time.Duration) {
+func (s *deliveryStatistics) add(t *transfer, duration time.Duration) {
+	sample := &t.latest
 	rate := float64(sample.byteCount) / duration.Seconds()
 	s.servedRate += rate
 	if sample.wasAwaited && !sample.isConfirmed {
 		s.parallelRate += rate
 	}
-	s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
-	if bestThroughput >= max(s.fastThroughput, 1) {
+	if sample.wasAwaited {
+		s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
+	}
+	if t.bestThroughput >= max(s.fastThroughput, 1) {
+		bestShare := rate / t.bestThroughput
+		if sample.isConfirmed { // Its time includes a round trip, whatever its size.
+			bestShare = max(bestShare, t.shortestConfirmedTime.Seconds()/duration.Seconds())
+		}
 		// On a shared link a small segment finishes early in the burst, in proportion to its size.
-		bestShare := rate / bestThroughput
 		queueingShare := sample.transferTime.Seconds()/duration.Seconds() - bestShare
 		s.transfers.add(bestShare+queueingShare*min(max(s.meanRate/rate, 1), maxSizeFactor), rate)
 		s.queueing.add(queueingShare, rate)
@@ -93,10 +108,10 @@ func (s *deliveryStatistics) isParallel() bool { return 2*s.parallelRate > s.ser
 // Viewers that share a link finish together just before the end of the burst, or with packet loss
 // some of them at its end. Viewers that wait for a CPU are served in turn, so their waits are
 // spread evenly over the burst, on top of a round trip.
-func (s *deliveryStatistics) estimateBurstShare(includesCPU bool) float64 {
-	var waitShare float64
-	if includesCPU {
-		waitShare = (s.waits.findQuantile(0.5) - s.waits.findQuantile(0.1)) / 0.4
+func (s *deliveryStatistics) estimateBurstShare(maxWaitShare float64) float64 {
+	waitShare := min((s.waits.findQuantile(0.5)-s.waits.findQuantile(0.1))/0.4, maxWaitShare)
+	if s.queueing.sampleCount < minEvidenceCount {
+		return waitShare
 	}
 	if queueingShare := s.queueing.findQuantile(0.85); queueingShare < minQueueingShare {
 		return waitShare + queueingShare // The rest of the transfer time does not depend on the load.
@@ -131,7 +146,9 @@ type capacityEstimator struct {
 	// load is the greater of the two loads.
 	load float64
 
-	cpu, burst resourceAverage
+	// cpu is busy without the part of sessionlessLoad above maxSessionlessLoad.
+	cpu, busy, burst resourceAverage
+	sessionlessLoad  float64
 	// lowestRates holds the lowest estimate of the present and of the previous lowestRatePeriod.
 	lowestRates     [2]float64
 	periodStartedAt time.Time
@@ -149,8 +166,14 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 		timeConstant := smoothingTime.Seconds() * max(deliveries.longestDuration.Seconds(), 1)
 		weight := 1 - math.Exp(-elapsed/timeConstant)
 		// The CPU's load comes in bursts, so it needs the longer average.
-		e.cpu.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, weight/2)
-		burstShare := deliveries.estimateBurstShare(includesCPU)
+		e.busy.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, weight/2)
+		e.sessionlessLoad += weight / 2 * ((usage.SessionlessTime-e.usage.SessionlessTime).Seconds()/elapsed - e.sessionlessLoad)
+		e.cpu = resourceAverage{e.busy.rate, e.busy.load - max(e.sessionlessLoad-maxSessionlessLoad, 0)}
+		var maxWaitShare float64
+		if includesCPU {
+			maxWaitShare = maxWaitFactor * e.busy.load
+		}
+		burstShare := deliveries.estimateBurstShare(maxWaitShare)
 		if e.burst.load < minSignificantLoad && burstShare >= minSignificantLoad {
 			weight = 1 // Joins are not limited until this average is significant, so it must not lag.
 		}

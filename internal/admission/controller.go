@@ -86,9 +86,10 @@ type Controller struct {
 	// Totals over the sessions. Rates are in bytes a second.
 	viewerCount, demand, startingCount, startingDemand atomic.Int64
 	downloadingCount                                   atomic.Int64 // starting sessions that have requested a segment
+	unusedDemand                                       atomic.Int64 // the part of demand of sessions that have joined and requested no rendition
 
-	// highestRate is the rate of the highest rendition at the latest join, and highestThroughput a copy
-	// of congestion.highestRate.
+	// highestRate is the highest rate of a rendition at an activation since the node was empty, and
+	// highestThroughput a copy of congestion.highestRate. They change only under mu.
 	highestRate, highestThroughput atomic.Int64
 
 	throughput     throughputMeter
@@ -127,7 +128,6 @@ func (c *Controller) Join(stream string, media *Media, now time.Time, issueToken
 	defer c.mu.Unlock()
 	limits := c.limits.Load()
 	c.joinRate = media.Rate
-	c.highestRate.Store(media.Rate)
 	if viewerCount := c.viewerCount.Load(); viewerCount > minStartingCount {
 		c.joinRate = min(media.Rate, c.demand.Load()/viewerCount)
 	}
@@ -143,7 +143,7 @@ func (c *Controller) Join(stream string, media *Media, now time.Time, issueToken
 		return Defer
 	}
 	session := &Session{controller: c, token: issueToken(), stream: stream, rate: c.joinRate}
-	session.activate(now)
+	session.activate(media, now)
 	c.sessions.add(session)
 	return Admit
 }
@@ -196,10 +196,11 @@ func (c *Controller) hasReserve(rate int64, now time.Time) bool {
 	return c.countConfiguredRoom(rate, c.limits.Load().computeReserveFactor()) >= 1 && !isSaturated
 }
 
-// hasRoomForSwitch reports whether an active session may add extraRate. The caller holds c.mu.
+// hasRoomForSwitch reports whether an active session may add extraRate. It may take the measured
+// capacity of joins that have fetched nothing, since those cost a flood nothing. The caller holds c.mu.
 func (c *Controller) hasRoomForSwitch(extraRate int64) bool {
 	return c.computeSpareBandwidth(c.limits.Load().computeReserveFactor()) >= float64(extraRate) &&
-		c.countMeasuredRoom(extraRate, switchUtilization) >= 1
+		c.countMeasuredRoom(1, switchUtilization) >= float64(extraRate-c.unusedDemand.Load())
 }
 
 // IsConstrained reports whether more than half of the measured capacity or of the bandwidth limit is in use.
@@ -243,6 +244,10 @@ type Usage struct {
 	BytesSent int64
 	// BusyTime grows by one second per second when every worker is busy.
 	BusyTime time.Duration
+	// SessionlessTime is the part of BusyTime for clients that have not been admitted.
+	SessionlessTime time.Duration
+	// HandshakeDelay is the present wait of the oldest queued TLS handshake.
+	HandshakeDelay time.Duration
 }
 
 // Tick expires sessions and updates the measured limit. It calls observeDelay for a sample of the
@@ -259,9 +264,10 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	if c.viewerCount.Load() == 0 { // The next audience may come through another link.
 		c.throughput.forget()
 		c.congestion = congestionDetector{}
+		c.highestRate.Store(0)
 	}
 	limits, highestRate, provenRate := c.limits.Load(), float64(c.highestRate.Load()), c.throughput.measurePeak(now)
-	c.ramp.update(now, &startups)
+	c.ramp.update(now, &startups, usage.HandshakeDelay)
 	c.overload.update(now, &deliveries, limits.IsMeasured)
 	c.congestion.update(now, now.Sub(c.ramp.deferredAt) < surgeRetention, &deliveries, startups.throughputs, highestRate, provenRate)
 	c.highestThroughput.Store(int64(c.congestion.highestRate))

@@ -207,7 +207,7 @@ func TestTotalsReturnToZero(t *testing.T) {
 			},
 		})
 		d.advance(time.Minute)
-		totals := [...]int64{d.viewerCount.Load(), d.demand.Load(), d.startingCount.Load(), d.startingDemand.Load(), d.downloadingCount.Load(), d.sessions.count.Load()}
+		totals := [...]int64{d.viewerCount.Load(), d.demand.Load(), d.startingCount.Load(), d.startingDemand.Load(), d.downloadingCount.Load(), d.unusedDemand.Load(), d.sessions.count.Load()}
 		if totals != [len(totals)]int64{} {
 			t.Fatalf("expected zero totals, got %v", totals)
 		}

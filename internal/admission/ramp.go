@@ -21,6 +21,11 @@ const (
 	windowRetention   = time.Second
 	// outcomeRetention is the time constant with which the ramp forgets how startups ended.
 	outcomeRetention = 2 * time.Second
+	// No session starts while TLS handshakes wait longer than maxHandshakeDelay: it would take the CPU
+	// from them for good, and they would time out without an answer. A queue that lasts longer than
+	// maxHandshakeSurge is a flood, which must not keep the node empty.
+	maxHandshakeDelay = 250 * time.Millisecond
+	maxHandshakeSurge = 10 * time.Second
 )
 
 // startup is the period in which a new session downloads segments as fast as it can.
@@ -124,6 +129,8 @@ type ramp struct {
 	// window is the number of sessions that may start at once until windowExpiresAt.
 	window          int64
 	windowExpiresAt time.Time
+	// handshakesKeptUpAt is the latest tick with a short handshake queue.
+	handshakesKeptUpAt time.Time
 }
 
 // tickStartups visits every starting session. The caller does not hold c.mu.
@@ -136,7 +143,10 @@ func (c *Controller) tickStartups(now time.Time) (statistics startupStatistics) 
 	return statistics
 }
 
-func (r *ramp) update(now time.Time, latest *startupStatistics) {
+func (r *ramp) update(now time.Time, latest *startupStatistics, handshakeDelay time.Duration) {
+	if handshakeDelay <= maxHandshakeDelay {
+		r.handshakesKeptUpAt = now
+	}
 	decay := math.Exp(-max(now.Sub(r.updatedAt), 0).Seconds() / outcomeRetention.Seconds())
 	r.confirmedCount, r.silentCount = r.confirmedCount*decay+latest.confirmedCount, r.silentCount*decay+latest.silentCount
 	r.updatedAt = now
@@ -148,6 +158,9 @@ func (r *ramp) update(now time.Time, latest *startupStatistics) {
 
 // isRampOpen reports whether one more session may start now. The caller holds c.mu.
 func (c *Controller) isRampOpen(now time.Time) bool {
+	if surgeTime := c.ramp.updatedAt.Sub(c.ramp.handshakesKeptUpAt); surgeTime > 0 && surgeTime < maxHandshakeSurge {
+		return false
+	}
 	// A starting session counts three times, because it downloads three segments at once.
 	demand, provenRate := float64(c.demand.Load()), c.throughput.measurePeak(now)
 	if demand+float64(2*c.startingDemand.Load()+3*c.joinRate) <= provenShare*provenRate {

@@ -119,7 +119,7 @@ func (s *Session) enterReserve(media *Media, now time.Time) bool {
 		return false
 	}
 	s.rate, s.rendition = media.Rate, ""
-	s.activate(now)
+	s.activate(media, now)
 	return true
 }
 
@@ -137,6 +137,7 @@ func (s *Session) selectRendition(media *Media, now time.Time) Verdict {
 			return RefuseSwitch
 		}
 	}
+	s.releaseUnusedDemand()
 	// Small changes are ignored, so that most requests write nothing that other sessions share.
 	if change := media.Rate - s.rate; max(change, -change) > s.rate/64 {
 		s.controller.demand.Add(change)
@@ -149,8 +150,17 @@ func (s *Session) selectRendition(media *Media, now time.Time) Verdict {
 	return Admit
 }
 
-// activate counts the session. The caller holds controller.mu.
-func (s *Session) activate(now time.Time) {
+// releaseUnusedDemand is called before an active session selects a rendition or expires.
+func (s *Session) releaseUnusedDemand() {
+	if s.rendition == "" {
+		s.controller.unusedDemand.Add(-s.rate)
+	}
+}
+
+// activate counts a session that has no rendition. The caller holds controller.mu.
+func (s *Session) activate(media *Media, now time.Time) {
+	s.controller.highestRate.Store(max(s.controller.highestRate.Load(), media.Rate))
+	s.controller.unusedDemand.Add(s.rate)
 	s.isActive, s.activatedAt, s.lastActiveAt = true, now, now
 	s.controller.viewerCount.Add(1)
 	s.controller.demand.Add(s.rate)
@@ -180,6 +190,7 @@ func (s *Session) tick(now time.Time, deliveries *deliveryStatistics, observeDel
 	}
 	if idleTime > idleTimeout {
 		s.finishStartup()
+		s.releaseUnusedDemand()
 		s.isActive = false
 		s.controller.viewerCount.Add(-1)
 		s.controller.demand.Add(-s.rate)

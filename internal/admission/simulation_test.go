@@ -34,12 +34,23 @@ type scenario struct {
 	viewerCount  int
 	joinRate     float64
 	roundTrip    time.Duration
+	// jitter is the greatest random addition to roundTrip.
+	jitter time.Duration
+	// switchProbability is the chance that a viewer draws a new rendition after a segment.
+	switchProbability float64
 	// drawAccessRate returns a viewer's own link rate in bytes a second.
 	drawAccessRate func(*rand.Rand) float64
 	// rateVariation is the standard deviation of the logarithm of each transfer's rate, as packet loss causes it.
 	rateVariation float64
 	duration      time.Duration
 	limits        Limits
+}
+
+func (s *scenario) drawRoundTrip(random *rand.Rand) time.Duration {
+	if s.jitter == 0 {
+		return s.roundTrip
+	}
+	return s.roundTrip + time.Duration(random.Int64N(int64(s.jitter)))
 }
 
 type simulatedViewer struct {
@@ -120,8 +131,14 @@ func simulate(s scenario, seed uint64) outcome {
 			if elapsed >= s.duration*2/3 {
 				result.usedShare += sent / (s.linkCapacity * referenceByteRate * s.duration.Seconds() / 3)
 			}
-			if v.remainingBytes <= 0 && v.finishSegment(s, now) {
+			if v.remainingBytes > 0 {
+				continue
+			}
+			if v.finishSegment(now, s.drawRoundTrip(random)) {
 				result.stalls++
+			}
+			if s.switchProbability > 0 && random.Float64() < s.switchProbability {
+				v.rendition = random.IntN(len(rates))
 			}
 		}
 	}
@@ -146,18 +163,18 @@ func (v *simulatedViewer) reloadPlaylist(s scenario, newest *Media, now time.Tim
 	if v.isAwaiting {
 		v.session.ReleaseReload(newest.MSN, now)
 	}
-	v.isAwaiting, v.listedMSN, v.wakeAt = false, newest.MSN, now.Add(s.roundTrip)
+	v.isAwaiting, v.listedMSN, v.wakeAt = false, newest.MSN, now.Add(s.drawRoundTrip(random))
 }
 
 // finishSegment reports whether the player, which buffers two segments before it plays, had stalled.
-func (v *simulatedViewer) finishSegment(s scenario, now time.Time) (hasStalled bool) {
+func (v *simulatedViewer) finishSegment(now time.Time, roundTrip time.Duration) (hasStalled bool) {
 	v.session.ResponseFinished(now, true)
 	if v.bufferEndsAt.IsZero() {
 		v.bufferEndsAt = now.Add(time.Second)
 	} else if hasStalled = now.After(v.bufferEndsAt); hasStalled {
 		v.bufferEndsAt = now
 	}
-	v.bufferEndsAt, v.nextMSN, v.wakeAt = v.bufferEndsAt.Add(time.Second), v.nextMSN+1, now.Add(s.roundTrip)
+	v.bufferEndsAt, v.nextMSN, v.wakeAt = v.bufferEndsAt.Add(time.Second), v.nextMSN+1, now.Add(roundTrip)
 	return hasStalled
 }
 
@@ -230,6 +247,26 @@ func TestSimulatedHouseholdsAreNotRefused(t *testing.T) {
 					// joins, as docs/admission.md says.
 					if actual.admitted != s.viewerCount || actual.refused != 0 && s.rateVariation <= 0.5 || actual.stalls != 0 && s.rateVariation == 0 {
 						t.Errorf("seed %d: expected no refusal or stall, got %+v", seed, actual)
+					}
+				}
+			})
+		}
+	}
+}
+
+// A round trip lengthens every wait and every confirmed transfer, whatever the load.
+func TestSimulatedRoundTripsAreNoLoad(t *testing.T) {
+	for _, kind := range []playerKind{sequential, parallel, polling} {
+		for _, roundTrip := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s/%v", kind, roundTrip), func(t *testing.T) {
+				t.Parallel()
+				s := scenario{
+					kind: kind, linkCapacity: 2700, viewerCount: 300, joinRate: 20, roundTrip: roundTrip, jitter: roundTrip / 4, switchProbability: 0.1,
+					drawAccessRate: func(*rand.Rand) float64 { return 1e8 }, duration: 23 * time.Second, limits: Limits{IsMeasured: true, OtherEdgeCount: 2},
+				}
+				for seed := range uint64(3) {
+					if actual := simulate(s, seed); actual.refused != 0 {
+						t.Errorf("seed %d: expected no refusal, got %+v", seed, actual)
 					}
 				}
 			})

@@ -27,6 +27,8 @@ type transfer struct {
 	isSequential bool
 	// bestThroughput is a lower bound of the viewer's own link, in bytes a second.
 	bestThroughput float64
+	// shortestConfirmedTime is an upper bound of the viewer's round trip, or 0 before the first confirmation.
+	shortestConfirmedTime time.Duration
 
 	// finished is the last transfer. It becomes latest at once, or for a sequential viewer when it is confirmed.
 	finished, latest delivery
@@ -102,6 +104,9 @@ func (s *Session) confirmTransfer(now time.Time) bool {
 	s.controller.throughput.add(t.startedAt, now, t.byteCount)
 	throughput := computeThroughput(t.byteCount, now.Sub(t.startedAt))
 	t.bestThroughput = max(t.bestThroughput, throughput)
+	if elapsed := now.Sub(t.startedAt); t.shortestConfirmedTime == 0 || elapsed < t.shortestConfirmedTime {
+		t.shortestConfirmedTime = max(elapsed, 1)
+	}
 	if s.startup.isRunning && (!t.isAtLiveEdge || t.isSequential) {
 		s.confirmStartupTransfer(throughput)
 	}
@@ -121,6 +126,6 @@ func (t *transfer) report(now time.Time, duration time.Duration, statistics *del
 	}
 	t.isUnreported = false
 	if now.Sub(t.latest.finishedAt) < 2*duration && t.latest.transferTime < maxDurationShare*duration {
-		statistics.add(&t.latest, t.bestThroughput, duration)
+		statistics.add(t, duration)
 	}
 }

@@ -181,13 +181,17 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	}
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
+	var result transport.Result
 	switch {
 	case fileName == playlist.MediaPlaylistName:
-		return h.serveMediaPlaylist(request, &parsed, now)
+		result = h.serveMediaPlaylist(request, &parsed, now)
 	case segment.IsResourceFileName(fileName):
-		return h.serveResource(request, &parsed, now)
+		result = h.serveResource(request, &parsed, now)
+	default:
+		result = h.serveSegment(request, &parsed, now)
 	}
-	return h.serveSegment(request, &parsed, now)
+	result.HasSession = true
+	return result
 }
 
 // followStream records demand for stream. Unless the node can serve the stream's playlists, it

@@ -73,15 +73,10 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		token = signToken(claims, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
-	maxDelay := admission.MaxJoinDelay
-	if request.TLS && h.controller.IsConstrained() {
-		// The handshake may have queued for seconds. A client that times out repeats it, and the queue grows.
-		maxDelay /= 4
-	}
-	if waitTime := now.Sub(request.ReceivedAt); verdict == admission.Defer && waitTime < maxDelay {
+	if waitTime := now.Sub(request.ReceivedAt); verdict == admission.Defer && waitTime < admission.MaxJoinDelay {
 		// The growing interval bounds the work of a surge that does not fit.
 		interval := 5*time.Millisecond + waitTime/8
-		return transport.Result{Deadline: now.Add(min(interval+rand.N(interval), maxDelay-waitTime))}
+		return transport.Result{Deadline: now.Add(min(interval+rand.N(interval), admission.MaxJoinDelay-waitTime))}
 	}
 	if verdict != admission.Admit {
 		return h.refuseJoin(request, reasonFull, now)

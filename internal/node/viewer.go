@@ -86,7 +86,11 @@ func (v *viewerRole) runTicks(ctx context.Context, listSiblings func() []admissi
 		case <-tick.After(admission.TickInterval):
 		}
 		stats := v.server.Stats()
-		usage := admission.Usage{BytesSent: stats.BytesSent, BusyTime: stats.BusyTime / time.Duration(stats.WorkerCount)}
+		workerCount := time.Duration(stats.WorkerCount)
+		usage := admission.Usage{
+			BytesSent: stats.BytesSent, BusyTime: stats.BusyTime / workerCount,
+			SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
+		}
 		v.handler.Tick(time.Now(), usage, listSiblings())
 	}
 }

@@ -145,7 +145,7 @@ func TestStoppedReaderIsDisconnectedAndDelaysNobody(t *testing.T) {
 		t.Skip("MaxUnsentBytes requires Linux")
 	}
 	runVariants(t, func(t *testing.T, v variant) {
-		body := createBody(1, LargeBodyBytes) // Its write deadline is 2 s after WriteTimeout.
+		body := createBody(1, largeBodyBytes) // Its write deadline is 2 s after WriteTimeout.
 		var observer countingObserver
 		f := v.start(t, Options{Handler: observer.observe(serveBody(body)), WriteTimeout: 500 * time.Millisecond, MaxUnsentBytes: 16 << 10})
 		if v.protocol == tlsHTTP2 {

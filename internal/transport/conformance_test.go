@@ -100,7 +100,7 @@ func TestResponseHeaderAndFraming(t *testing.T) {
 
 func TestBodiesOfAllSizesArriveIntact(t *testing.T) {
 	runVariants(t, func(t *testing.T, v variant) {
-		lengths := []int{0, 1, 16300, 16375, 16384, 16385, LargeBodyBytes - 1, LargeBodyBytes, 750_001, 1 << 20, 1<<20 + 1, 5_000_003}
+		lengths := []int{0, 1, 16300, 16375, 16384, 16385, largeBodyBytes - 1, largeBodyBytes, 750_001, 1 << 20, 1<<20 + 1, 5_000_003}
 		responses := make(map[string]*Response)
 		for index, length := range lengths {
 			responses["/"+strconv.Itoa(length)] = NewResponse(http.StatusOK, nil, createBody(byte(index), length))
@@ -120,12 +120,8 @@ func TestBodiesOfAllSizesArriveIntact(t *testing.T) {
 		}
 		clients.Wait()
 		f.waitForStats("every response counted once", func(s Stats) bool {
-			var largeCount int64
-			for _, count := range s.SendDurations {
-				largeCount += count
-			}
 			return s.Responses == int64(clientCount*len(lengths)) && observer.completeCount.Load() == s.Responses &&
-				largeCount == clientCount*5 && s.BytesSent > clientCount*7_800_000 && s.BusyTime > 0 &&
+				s.BytesSent > clientCount*7_800_000 && s.BusyTime > 0 &&
 				s.ResponsesInFlight == 0 && s.UnsentBytes == 0
 		})
 	})

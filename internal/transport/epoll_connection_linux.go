@@ -56,9 +56,17 @@ type connection struct {
 	unblockedBytes int
 
 	// idleDeadline applies while idleElement is set.
-	idleDeadline   time.Time
-	idleElement    *list.Element
-	backlogElement *list.Element
+	idleDeadline time.Time
+	idleElement  *list.Element
+
+	// queue holds queueElement while the connection waits for a turn.
+	queue        *list.List
+	queueElement *list.Element
+
+	// wasRefused is set while the latest response has an error status.
+	hasSession, wasRefused bool
+	// sessionlessTime is what the connection has added to Stats.SessionlessTime.
+	sessionlessTime time.Duration
 }
 
 const (
@@ -85,15 +93,27 @@ func (c *connection) handleEvents(events uint32) {
 	c.hasPeerClosed = c.hasPeerClosed || events&(unix.EPOLLRDHUP|unix.EPOLLHUP) != 0
 	c.isReadable = c.isReadable || events&unix.EPOLLIN != 0
 	c.isWritable = c.isWritable || events&unix.EPOLLOUT != 0
-	if _, isHandshaking := c.protocol.(*handshakeProtocol); isHandshaking {
-		c.scheduleTurn() // Viewers who are watching come before new connections.
-	} else if c.backlogElement == nil {
+	if handshake, isHandshaking := c.protocol.(*handshakeProtocol); isHandshaking {
+		handshake.scheduleStep() // Viewers who are watching come before new connections.
+	} else if c.wasRefused && !c.hasSession {
+		c.scheduleTurn() // They also come before clients that retry without pause.
+	} else if c.queue == nil {
 		c.serve()
+	}
+}
+
+// startTiming makes c the connection that the loop's time is charged to.
+func (c *connection) startTiming() {
+	if !c.hasSession {
+		c.loop.sessionless = c
+	} else if c.loop.sessionless != nil {
+		c.loop.sessionless = nil
 	}
 }
 
 // serve gives the connection one turn.
 func (c *connection) serve() {
+	c.startTiming()
 	c.remainingReadBytes, c.remainingWriteBytes = readBytesPerTurn, writeBytesPerTurn
 	err := c.sendPendingOutput()
 	if err == nil {
@@ -113,9 +133,19 @@ func (c *connection) serve() {
 }
 
 // scheduleTurn adds the connection to the backlog.
-func (c *connection) scheduleTurn() {
-	if c.backlogElement == nil {
-		c.backlogElement = c.loop.backlog.PushBack(c)
+func (c *connection) scheduleTurn() { c.enqueue(&c.loop.backlog) }
+
+// enqueue adds the connection to queue, unless it already waits for a turn.
+func (c *connection) enqueue(queue *list.List) {
+	if c.queue == nil {
+		c.queue, c.queueElement = queue, queue.PushBack(c)
+	}
+}
+
+func (c *connection) cancelTurn() {
+	if c.queue != nil {
+		c.queue.Remove(c.queueElement)
+		c.queue, c.queueElement = nil, nil
 	}
 }
 
@@ -168,10 +198,7 @@ func (c *connection) close() {
 	c.protocol.release()
 	c.loop.outputBuffer = c.loop.outputBuffer[:0]
 	c.markActive()
-	if c.backlogElement != nil {
-		c.loop.backlog.Remove(c.backlogElement)
-		c.backlogElement = nil
-	}
+	c.cancelTurn()
 	if c.hasUndeliveredBytes() {
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}

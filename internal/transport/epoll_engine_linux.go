@@ -145,6 +145,8 @@ func (e *epollEngine) readStats() Stats {
 	for _, loop := range e.listLoops() {
 		loop.counters.addTo(&stats)
 		stats.BusyTime += time.Duration(loop.busyNanoseconds.Load())
+		stats.SessionlessTime += time.Duration(loop.sessionlessNanoseconds.Load())
+		stats.HandshakeDelay = max(stats.HandshakeDelay, time.Duration(loop.handshakeDelay.Load()))
 	}
 	return stats
 }

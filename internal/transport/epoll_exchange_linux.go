@@ -29,6 +29,7 @@ func (e *exchange) startResponse(result Result) {
 		e.unsentBody = e.response.body
 	}
 	e.closesConnection = e.closesConnection || result.Close
+	e.connection.wasRefused = e.response.status >= http.StatusBadRequest
 	e.startedAt = loop.now
 	loop.counters.responses.Add(1)
 	loop.counters.responsesInFlight.Add(1)
@@ -53,14 +54,9 @@ func (e *exchange) finish() {
 	loop.waiters.remove(e)
 	if e.response != nil {
 		loop.counters.responsesInFlight.Add(-1)
-		now, isComplete := time.Now(), e.isHeaderSent && len(e.unsentBody) == 0
+		loop.counters.unsentBytes.Add(-int64(len(e.unsentBody)))
 		if e.observer != nil {
-			e.observer.ResponseFinished(now, isComplete)
-		}
-		if !isComplete {
-			loop.counters.unsentBytes.Add(-int64(len(e.unsentBody)))
-		} else if e.request.Method != http.MethodHead {
-			loop.counters.recordSendDuration(len(e.response.body), now.Sub(e.startedAt))
+			e.observer.ResponseFinished(time.Now(), e.isHeaderSent && len(e.unsentBody) == 0)
 		}
 	}
 	*e = exchange{connection: e.connection}

@@ -127,7 +127,7 @@ func (p *http1Protocol) queueHeader() error {
 	count := len(e.unsentBody)
 	if c.tls != nil {
 		count = min(count, max(recordBytes-len(record), 0))
-	} else if count >= LargeBodyBytes {
+	} else if count >= largeBodyBytes {
 		count = 0
 		loop.bodies.countUse(e.response, loop.now)
 	}

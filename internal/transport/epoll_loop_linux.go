@@ -14,16 +14,16 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/poller"
 )
 
-// A turn of the loop serves socket events, then waiters, then the backlog. These bounds set the
+// A turn of the loop serves socket events, then waiters, the backlog and new TLS handshakes. These bounds set the
 // share of each; journal/event-loop.md has the measurements.
 const (
 	eventsPerTurn = 64
 	// waitersPerTurn is large: playlists are cheap, and sending them first overlaps the viewers'
 	// round trips with the segments of the others.
 	waitersPerTurn = 1024
-	// backlogTimePerTurn bounds the time for TLS handshakes and for connections that used up their
-	// turn. Floods end up there, so they get a small share of a busy loop.
-	backlogTimePerTurn = 200 * time.Microsecond
+	// queueTimePerTurn bounds the time for the backlog, and that for new handshakes. Floods end up
+	// there, so they get a small share of a busy loop.
+	queueTimePerTurn = 200 * time.Microsecond
 	// yieldInterval bounds how long busy loops keep the node's other goroutines from running.
 	yieldInterval = time.Millisecond
 	// drainSweepInterval replaces the sweep interval during Shutdown.
@@ -33,7 +33,7 @@ const (
 // listenerID identifies the listener's events. A connection's ID is its index in connections.
 const listenerID = -2
 
-// eventLoop owns a set of connections. Only post, counters, busyNanoseconds, core and stopped may
+// eventLoop owns a set of connections. Only post, stopped and the atomic fields may
 // be used from other goroutines.
 type eventLoop struct {
 	engine   *epollEngine
@@ -46,10 +46,14 @@ type eventLoop struct {
 	freeIDs     []int32
 	// idle lists the connections without a request in progress, the longest idle first.
 	idle list.List
-	// backlog lists the connections that have work left but will get no event for it.
+	// backlog lists the connections that have work left but will get no event for it, and those
+	// whose requests have a low priority.
 	backlog list.List
-	waiters waiterSet
-	bodies  hotBodies
+	// handshakes lists the connections whose ClientHello has not been read, the oldest first. Their
+	// later steps are cheap and use the backlog, so that a handshake that has begun ends soon.
+	handshakes list.List
+	waiters    waiterSet
+	bodies     hotBodies
 
 	// Buffers that the connection being served borrows.
 	inputBuffer  []byte
@@ -64,10 +68,14 @@ type eventLoop struct {
 	sweepAt    time.Time
 	isDraining bool
 
-	counters        counters
-	busyNanoseconds atomic.Int64
-	core            atomic.Int32
-	stopped         chan struct{}
+	// sessionless is the connection that was served last, unless it has a session. The time until
+	// the next one is served counts as its own.
+	sessionless *connection
+
+	counters                                                counters
+	busyNanoseconds, sessionlessNanoseconds, handshakeDelay atomic.Int64
+	core                                                    atomic.Int32
+	stopped                                                 chan struct{}
 
 	mu    sync.Mutex
 	tasks []func()
@@ -138,12 +146,13 @@ func (l *eventLoop) run() {
 				l.park()
 				events = l.poller.Poll(0)
 			}
-			busySince = time.Now()
+			l.now = time.Now()
+			busySince = l.now
 		}
 		responseCount := l.counters.responses.Load()
 		hasWork = l.runTurn(events)
 		wasInBurst = l.counters.responses.Load() != responseCount
-		l.now = time.Now()
+		l.readClock()
 		l.busyNanoseconds.Add(int64(l.now.Sub(busySince)))
 	}
 }
@@ -173,15 +182,26 @@ func (l *eventLoop) park() {
 	l.yieldedAt = time.Now()
 }
 
+// readClock sets now, and charges the time since the last call to l.sessionless.
+func (l *eventLoop) readClock() {
+	now := time.Now()
+	if l.sessionless != nil {
+		elapsed := now.Sub(l.now)
+		l.sessionless.sessionlessTime += elapsed
+		l.sessionlessNanoseconds.Add(int64(elapsed))
+	}
+	l.now = now
+}
+
 // updateClock sets now, after yielding if that is due. It is called between any two connections.
 func (l *eventLoop) updateClock() {
-	if l.now = time.Now(); l.now.Sub(l.yieldedAt) < yieldInterval {
+	if l.readClock(); l.now.Sub(l.yieldedAt) < yieldInterval {
 		return
 	}
 	// While a loop is parked or not started, its processor is free for the other goroutines.
 	if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
 		l.poller.Yield()
-		l.now = time.Now()
+		l.readClock()
 	}
 	l.yieldedAt = l.now
 	l.separateFromOtherLoops()
@@ -208,11 +228,13 @@ func (l *eventLoop) runTurn(events []unix.EpollEvent) bool {
 	}
 	hasWork := l.acceptor != nil && l.acceptor.acceptConnections()
 	hasWork = l.resumeWaiters() || hasWork
-	l.serveBacklog()
+	l.serveQueue(&l.backlog, (*list.List).Front)
+	l.serveQueue(&l.handshakes, l.selectHandshake)
+	l.handshakeDelay.Store(int64(l.measureHandshakeDelay()))
 	if !l.now.Before(l.sweepAt) {
 		l.sweepConnections()
 	}
-	return hasWork || l.backlog.Len() > 0
+	return hasWork || l.backlog.Len() > 0 || l.handshakes.Len() > 0
 }
 
 // resumeWaiters calls the handler for due requests and reports whether more may be due.
@@ -233,10 +255,11 @@ func (l *eventLoop) resumeWaiters() bool {
 	return true
 }
 
-func (l *eventLoop) serveBacklog() {
-	for end := l.now.Add(backlogTimePerTurn); l.backlog.Len() > 0 && l.now.Before(end); l.updateClock() {
-		c := l.backlog.Remove(l.backlog.Front()).(*connection)
-		c.backlogElement = nil
+// serveQueue serves the connections of queue that selectNext returns, for queueTimePerTurn.
+func (l *eventLoop) serveQueue(queue *list.List, selectNext func(*list.List) *list.Element) {
+	for end := l.now.Add(queueTimePerTurn); queue.Len() > 0 && l.now.Before(end); l.updateClock() {
+		c := selectNext(queue).Value.(*connection)
+		c.cancelTurn()
 		c.serve()
 	}
 }
@@ -251,6 +274,11 @@ func (l *eventLoop) callHandler(exchange *exchange) (err error) {
 		}
 	}()
 	result := l.options.Handler.Handle(&exchange.request, l.now)
+	if c := exchange.connection; result.HasSession && !c.hasSession {
+		c.hasSession = true
+		l.sessionlessNanoseconds.Add(-int64(c.sessionlessTime))
+	}
+	exchange.connection.startTiming()
 	if result.Response == nil {
 		l.waiters.add(exchange, result.Wait, result.Deadline)
 	} else {
@@ -284,6 +312,7 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	l.freeIDs = l.freeIDs[:len(l.freeIDs)-1]
 	c := newConnection(l, fd, id)
 	l.connections[id] = c
+	c.startTiming()
 	if err := l.poller.Add(fd, id); err != nil {
 		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)
 		c.close()
@@ -312,6 +341,7 @@ func (l *eventLoop) startDraining() {
 	l.sweepAt = l.now
 	for _, c := range l.connections {
 		if c != nil {
+			c.cancelTurn()
 			c.scheduleTurn()
 		}
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"container/list"
 	"crypto/tls"
 	"iter"
 	"net"
@@ -15,6 +16,38 @@ type handshakeProtocol struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	err    error
+	// queuedAt is when the connection entered the loop's handshakes.
+	queuedAt time.Time
+}
+
+// scheduleStep queues the work that an event has made possible.
+func (p *handshakeProtocol) scheduleStep() {
+	switch c := p.connection; {
+	case p.resume != nil:
+		c.scheduleTurn()
+	case c.hasPeerClosed || c.loop.isDraining:
+		c.close() // The handshake cannot finish, so it is not worth a key exchange.
+	case c.isReadable && c.queue == nil:
+		p.queuedAt = c.loop.now
+		c.enqueue(&c.loop.handshakes)
+	}
+}
+
+// measureHandshakeDelay returns how long the oldest of l.handshakes has waited.
+func (l *eventLoop) measureHandshakeDelay() time.Duration {
+	if l.handshakes.Len() == 0 {
+		return 0
+	}
+	return l.now.Sub(l.handshakes.Front().Value.(*connection).protocol.(*handshakeProtocol).queuedAt)
+}
+
+// selectHandshake returns the oldest of handshakes, which lets the largest surge finish in time. In
+// a lasting overload that would delay every client until its timeout, so then it returns the newest.
+func (l *eventLoop) selectHandshake(handshakes *list.List) *list.Element {
+	if l.measureHandshakeDelay() > l.options.HeaderTimeout/2 {
+		return handshakes.Back()
+	}
+	return handshakes.Front()
 }
 
 func (p *handshakeProtocol) advance() error {

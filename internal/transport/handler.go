@@ -45,6 +45,8 @@ type Result struct {
 	Response *Response
 	// Close closes the connection after Response (HTTP/2: after its open streams).
 	Close bool
+	// HasSession marks the connection as that of an admitted viewer. See Stats.SessionlessTime.
+	HasSession bool
 	// Observer, if not nil, is told once how the sending of Response ended.
 	Observer ResponseObserver
 

@@ -67,6 +67,8 @@ const (
 	// maxConcurrentStreams bounds the open streams of one HTTP/2 connection. Clients assume 100
 	// until they receive SETTINGS (RFC 9113, section 6.5.2), and not all retry a refused stream.
 	maxConcurrentStreams = 100
+	// largeBodyBytes is the body size from which the epoll engine sends a body apart from its header.
+	largeBodyBytes = 32 << 10
 	// minimumSendRate, in bytes a second, is the slowest reader that receives any body completely.
 	minimumSendRate = 16 << 10
 	// reservedFileCount is the most file descriptors that viewers leave to the rest of the node.

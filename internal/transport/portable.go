@@ -153,9 +153,7 @@ func (e *portableEngine) sendResponse(writer http.ResponseWriter, response *Resp
 	e.counters.responsesInFlight.Add(-1)
 	e.counters.unsentBytes.Add(-int64(len(body)))
 	e.counters.bytesSent.Add(int64(writtenCount))
-	if err == nil {
-		e.counters.recordSendDuration(len(body), time.Since(now))
-	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		e.counters.slowConsumers.Add(1)
 	}
 	return err

@@ -5,16 +5,6 @@ import (
 	"time"
 )
 
-// LargeBodyBytes is the body size from which a response counts in Stats.SendDurations.
-const LargeBodyBytes = 32 << 10
-
-// SendDurationBucketCount is the length of Stats.SendDurations.
-const SendDurationBucketCount = 12
-
-// SendDurationBound returns the inclusive upper bound of Stats.SendDurations[index]: 7.8 ms,
-// doubling to 250 ms at index 5, 1 s at index 7 and 8 s at index 10. The last bucket is unbounded.
-func SendDurationBound(index int) time.Duration { return time.Second << index / 128 }
-
 // Stats is a snapshot of a server's measurements. Subtract two snapshots for rates.
 type Stats struct {
 	// Connections is the number of open connections.
@@ -25,6 +15,8 @@ type Stats struct {
 	ResponsesInFlight int64
 	// UnsentBytes is what remains to be written of those responses.
 	UnsentBytes int64
+	// HandshakeDelay is how long the oldest queued TLS handshake has waited. The portable engine reports 0.
+	HandshakeDelay time.Duration
 
 	// The remaining counters are totals since Listen.
 
@@ -32,10 +24,6 @@ type Stats struct {
 	Responses int64
 	// BytesSent counts the response bytes that the kernel accepted.
 	BytesSent int64
-	// SendDurations is a histogram, not cumulative over buckets, of the responses with a body of
-	// at least LargeBodyBytes: the time from the handler's answer until the kernel accepted the
-	// last byte. At most Options.MaxUnsentBytes are then still untransmitted.
-	SendDurations [SendDurationBucketCount]int64
 	// SlowConsumers counts the responses that were aborted by their write deadline.
 	SlowConsumers int64
 	// EvictedConnections counts the connections that were closed because of MaxConnections.
@@ -44,8 +32,11 @@ type Stats struct {
 	// BusyTime is the time for which the workers had work. Its increase, divided by WorkerCount
 	// and the elapsed time, is the utilization. The portable engine reports the process's CPU
 	// time and GOMAXPROCS.
-	BusyTime    time.Duration
-	WorkerCount int
+	BusyTime time.Duration
+	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession. It
+	// decreases when one of them gets its first. The portable engine reports 0.
+	SessionlessTime time.Duration
+	WorkerCount     int
 }
 
 // counters holds the live values of Stats.
@@ -56,21 +47,8 @@ type counters struct {
 	unsentBytes        atomic.Int64
 	responses          atomic.Int64
 	bytesSent          atomic.Int64
-	sendDurations      [SendDurationBucketCount]atomic.Int64
 	slowConsumers      atomic.Int64
 	evictedConnections atomic.Int64
-}
-
-// recordSendDuration counts a completed response with a body of bodyLength bytes.
-func (c *counters) recordSendDuration(bodyLength int, duration time.Duration) {
-	if bodyLength < LargeBodyBytes {
-		return
-	}
-	index := 0
-	for index < SendDurationBucketCount-1 && duration > SendDurationBound(index) {
-		index++
-	}
-	c.sendDurations[index].Add(1)
 }
 
 // addTo adds the counters to stats.
@@ -83,7 +61,4 @@ func (c *counters) addTo(stats *Stats) {
 	stats.BytesSent += c.bytesSent.Load()
 	stats.SlowConsumers += c.slowConsumers.Load()
 	stats.EvictedConnections += c.evictedConnections.Load()
-	for index := range c.sendDurations {
-		stats.SendDurations[index] += c.sendDurations[index].Load()
-	}
 }

@@ -1,0 +1,114 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// download fetches the newest segment of rate in duration, while the controller ticks.
+func (d *driver) download(sessions []*Session, rate int64, duration time.Duration) {
+	for _, session := range sessions {
+		session.RequestSegment(d.describe(rate), int(rate), true, d.now, d.now)
+	}
+	d.advance(duration)
+	for _, session := range sessions {
+		session.ResponseFinished(d.now, true)
+	}
+}
+
+func (d *driver) adoptMany(count int) []*Session {
+	sessions := make([]*Session, count)
+	for index := range sessions {
+		sessions[index] = d.adopt()
+	}
+	return sessions
+}
+
+func (d *driver) requireRoom(t *testing.T) {
+	t.Helper()
+	verdict := d.adopt().RequestPlaylist(d.describe(75e4), 0, d.now)
+	if status := d.GetStatus(d.now); verdict != Admit || status.IsFull {
+		t.Fatalf("expected room for a returning viewer and for joins, got verdict %d and %+v", verdict, status)
+	}
+}
+
+func TestOneSlowViewerDuringAnEncoderOutageIsNoSaturation(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	slow, waiting, frozen := d.join(75e4), d.adoptMany(12), d.describe(75e4)
+	for range 2 {
+		d.download(append(waiting, slow), 75e4, 0)
+	}
+	for range 8 {
+		for _, session := range waiting {
+			session.RequestPlaylist(frozen, 0, d.now)
+		}
+		d.download([]*Session{slow}, 75e4, 1500*time.Millisecond)
+		d.requireRoom(t)
+	}
+}
+
+// No join tells a restarted edge the stream's rates, from which it derives what a fast link is.
+func TestReturningViewersOnSlowLinksAreNoSaturation(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	sessions := d.adoptMany(40)
+	for range 2 {
+		for _, session := range sessions {
+			session.RequestSegment(d.describe(75e4), 75e4, true, d.now, d.now)
+		}
+		d.advance(time.Second)
+		d.now = d.now.Add(100 * time.Millisecond)
+		for _, session := range sessions {
+			session.ResponseFinished(d.now, true)
+		}
+	}
+	for range 12 {
+		d.download(sessions, 75e4, 1500*time.Millisecond)
+		d.requireRoom(t)
+	}
+}
+
+func TestJoinFloodDoesNotHoldBackSwitches(t *testing.T) {
+	const viewerCount, viewerLoad, floodLoad = 200, 0.2, 0.75
+	d := newDriver(Limits{IsMeasured: true})
+	sessions := d.adoptMany(viewerCount)
+	for tickIndex := range 20 * 8 {
+		for index := tickIndex % 8; index < viewerCount; index += 8 {
+			d.fetch(sessions[index], 1e5)
+		}
+		countAdmissions(func() bool { return d.join(1e5) != nil })
+		d.usage.BusyTime += time.Duration((viewerLoad + floodLoad) * float64(TickInterval))
+		d.usage.SessionlessTime += time.Duration(floodLoad * float64(TickInterval))
+		d.advance(TickInterval)
+	}
+	countAdmissions(func() bool { return d.join(1e5) != nil })
+	switchCount := 0
+	for _, session := range sessions {
+		if d.fetch(session, 3e5) == Admit {
+			switchCount++
+		}
+	}
+	// Each switch adds 0.002 to the load, so 350 would fit beside no flood, and 157 beside its share.
+	if switchCount < 140 || switchCount > 170 {
+		t.Errorf("expected 140 to 170 of %d switches, got %d", viewerCount, switchCount)
+	}
+}
+
+func TestQueuedHandshakesDeferJoinsDuringASurgeOnly(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	for index, step := range []struct {
+		handshakeDelay, duration time.Duration
+		expected                 Verdict
+	}{
+		{maxHandshakeDelay, time.Second, Admit},
+		{time.Second, TickInterval, Defer},
+		{0, TickInterval, Admit},
+		{time.Second, maxHandshakeSurge - TickInterval, Defer},
+		{time.Second, TickInterval, Admit},
+	} {
+		d.usage.HandshakeDelay = step.handshakeDelay
+		d.advance(step.duration)
+		if actual := d.Join("final", d.describe(1e5), d.now, d.issueToken); actual != step.expected {
+			t.Errorf("step %d: expected verdict %d, got %d", index, step.expected, actual)
+		}
+	}
+}

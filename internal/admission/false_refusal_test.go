@@ -112,3 +112,33 @@ func TestQueuedHandshakesDeferJoinsDuringASurgeOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioFetchedFirstAfterAnOutageDoesNotMakeVideoASwitch(t *testing.T) {
+	const videoRate, audioRate = 5e5, 1e4
+	d := newDriver(Limits{MaxBitsPerSecond: 8e6})
+	session := d.join(videoRate)
+	fetchNext := func(rate int64, msn uint64) Verdict {
+		media := d.describe(rate)
+		media.MSN = msn
+		verdict, _ := session.RequestSegment(media, 0, true, d.now, d.now)
+		session.ResponseFinished(d.now, true)
+		return verdict
+	}
+	fetchNext(videoRate, 1)
+	fetchNext(audioRate, 1)
+	d.SetLimits(Limits{MaxBitsPerSecond: 1e6}) // No switch up fits any more.
+	d.advance(3 * time.Second)
+	for msn := range uint64(4) {
+		fetchNext(audioRate, 2+msn)
+	}
+	if verdict := fetchNext(videoRate, 2); verdict != Admit {
+		t.Fatalf("expected the present rendition to be served, got verdict %d", verdict)
+	}
+	for msn := range uint64(3) {
+		d.advance(time.Second)
+		fetchNext(audioRate, 6+msn)
+	}
+	if actual := d.demand.Load(); actual != audioRate {
+		t.Errorf("expected a demand of %d after 3 s of the lower rendition alone, got %d", int(audioRate), actual)
+	}
+}

@@ -38,12 +38,14 @@ type Session struct {
 	isActive                  bool // counted as a viewer
 	activatedAt, lastActiveAt time.Time
 
-	// rendition is the highest one that the session fetched recently, at renditionAt. rate is its Media.Rate.
-	rendition   string
-	renditionAt time.Time
-	rate        int64
-	duration    time.Duration
-	fetchedMSN  uint64
+	// rendition is the highest one that the session fetched recently, last for renditionMSN. rate is its
+	// Media.Rate. Since replacedAt, unless that is zero, only lower renditions have advanced.
+	rendition    string
+	renditionMSN uint64
+	replacedAt   time.Time
+	rate         int64
+	duration     time.Duration
+	fetchedMSN   uint64
 
 	debt     debt
 	startup  startup
@@ -75,7 +77,9 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 	if s.fetchedMSN >= media.MSN {
 		s.lastActiveAt = now // The encoder is late or down, so the viewer has nothing to fetch.
 	}
-	if media.Rendition != s.rendition && media.Rate > s.rate && s.rendition != "" {
+	if media.Rendition == s.rendition {
+		s.replacedAt = time.Time{}
+	} else if media.Rate > s.rate && s.rendition != "" {
 		return s.selectRendition(media, now)
 	}
 	return Admit
@@ -123,12 +127,17 @@ func (s *Session) enterReserve(media *Media, now time.Time) bool {
 	return true
 }
 
-// selectRendition updates the session's demand. A lower rendition replaces the present one only when
-// that has not been fetched for a while, because audio and subtitles are fetched beside the video.
+// selectRendition updates the session's demand. Audio and subtitles are fetched beside the video, and
+// after a pause before it. So a lower rendition replaces the present one only when it has advanced alone for a while.
 func (s *Session) selectRendition(media *Media, now time.Time) Verdict {
 	isOther := media.Rendition != s.rendition && s.rendition != ""
-	if isOther && media.Rate <= s.rate && now.Sub(s.renditionAt) < 5*media.Duration/2 {
-		return Admit
+	if isOther && media.Rate <= s.rate {
+		if s.replacedAt.IsZero() && media.MSN > s.renditionMSN {
+			s.replacedAt = now
+		}
+		if s.replacedAt.IsZero() || now.Sub(s.replacedAt) < 3*media.Duration/2 {
+			return Admit
+		}
 	}
 	if isOther && media.Rate > s.rate && now.Sub(s.activatedAt) > renditionChoicePeriod {
 		s.controller.mu.Lock()
@@ -146,7 +155,7 @@ func (s *Session) selectRendition(media *Media, now time.Time) Verdict {
 		}
 		s.rate = media.Rate
 	}
-	s.rendition, s.renditionAt, s.duration = media.Rendition, now, media.Duration
+	s.rendition, s.renditionMSN, s.replacedAt, s.duration = media.Rendition, media.MSN, time.Time{}, media.Duration
 	return Admit
 }
 

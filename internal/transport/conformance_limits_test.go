@@ -69,6 +69,18 @@ func TestUnusualHTTP1Requests(t *testing.T) {
 	}, plainHTTP1, tlsHTTP1)
 }
 
+func TestOversizedHeaderIsRefusedWithCORS(t *testing.T) {
+	runVariants(t, func(t *testing.T, v variant) {
+		connection := v.start(t, Options{Handler: serveBody(nil)}).dial()
+		sendText(t, connection, "GET / HTTP/1.1\r\nHost: a\r\nCookie: "+strings.Repeat("x", 3*maxHeaderBytes/2)+"\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		requireNoError(t, err)
+		if response.StatusCode != http.StatusRequestHeaderFieldsTooLarge || response.Header.Get("Access-Control-Allow-Origin") != "*" {
+			t.Errorf("expected 431 with CORS, got %d and %v", response.StatusCode, response.Header)
+		}
+	}, plainHTTP1, tlsHTTP1)
+}
+
 func TestPipelinedAndFragmentedRequestsAreAnsweredInOrder(t *testing.T) {
 	runVariants(t, func(t *testing.T, v variant) {
 		padding := strings.Repeat(" ", 3000)

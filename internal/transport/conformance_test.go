@@ -27,7 +27,7 @@ func TestRequestReachesHandler(t *testing.T) {
 		requireNoError(t, err)
 		request.Host = "edge.example"
 		request.Header = http.Header{
-			"Range": {"bytes=1-2", "bytes=3-4"}, "If-Range": {"a"}, "If-None-Match": {"b"}, "If-Modified-Since": {"c"},
+			"Range": {"bytes=1-2", "bytes=3-4"}, "If-Range": {"a"}, "If-None-Match": {"b"},
 			"Accept-Encoding": {"gzip"}, "Authorization": {"Bearer " + strings.Repeat("t", 8000)}, "User-Agent": {"player"},
 		}
 		response, err := f.client.Do(request)
@@ -36,8 +36,8 @@ func TestRequestReachesHandler(t *testing.T) {
 		actual := <-requests
 		expected := Request{
 			Method: "OPTIONS", Path: "/a%20b//../c", Query: "d=%2F&e", Host: "edge.example", Range: "bytes=1-2",
-			IfRange: "a", IfNoneMatch: "b", IfModifiedSince: "c", AcceptEncoding: "gzip", UserAgent: "player",
-			Authorization: request.Header.Get("Authorization"), TLS: v.protocol != plainHTTP1, ReceivedAt: actual.ReceivedAt,
+			IfRange: "a", IfNoneMatch: "b", AcceptEncoding: "gzip", UserAgent: "player",
+			Authorization: request.Header.Get("Authorization"), ReceivedAt: actual.ReceivedAt,
 		}
 		if actual != expected || actual.ReceivedAt.IsZero() {
 			t.Errorf("expected %+v, got %+v", expected, actual)

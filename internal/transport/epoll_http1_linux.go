@@ -81,7 +81,7 @@ func (p *http1Protocol) readRequest() error {
 		p.exchange.startResponse(Result{Response: newErrorResponse(status), Close: true})
 		return nil
 	}
-	request.TLS, request.ReceivedAt = c.tls != nil, c.loop.now
+	request.ReceivedAt = c.loop.now
 	return c.loop.callHandler(&p.exchange)
 }
 
@@ -174,10 +174,4 @@ func (r *Response) encodeHTTP1Header() []byte {
 		r.http1Header = append(header, "Date: "...)
 	})
 	return r.http1Header
-}
-
-// newErrorResponse returns the answer to a request that does not reach the handler.
-func newErrorResponse(status int) *Response {
-	header := []HeaderField{{"Content-Type", "text/plain; charset=utf-8"}, {"Access-Control-Allow-Origin", "*"}}
-	return NewResponse(status, header, []byte(strconv.Itoa(status)+" "+http.StatusText(status)+"\n"))
 }

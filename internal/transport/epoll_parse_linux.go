@@ -139,7 +139,6 @@ func (r *Request) setField(name, value string, seen *fieldSet) {
 	}{
 		{"accept-encoding", &r.AcceptEncoding},
 		{"authorization", &r.Authorization},
-		{"if-modified-since", &r.IfModifiedSince},
 		{"if-none-match", &r.IfNoneMatch},
 		{"if-range", &r.IfRange},
 		{"range", &r.Range},

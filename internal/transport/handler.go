@@ -19,16 +19,13 @@ type Request struct {
 	Host  string
 
 	// Each header field holds its first value, or "" when it is absent.
-	Range           string
-	IfRange         string
-	IfNoneMatch     string
-	IfModifiedSince string
-	AcceptEncoding  string
-	Authorization   string
-	UserAgent       string
+	Range          string
+	IfRange        string
+	IfNoneMatch    string
+	AcceptEncoding string
+	Authorization  string
+	UserAgent      string
 
-	// TLS reports whether the connection is encrypted.
-	TLS bool
 	// ReceivedAt is the time at which the header was read. It is the same in every call of Handle.
 	ReceivedAt time.Time
 	// WaitCount is the number of earlier calls of Handle for this request. Work that must happen

@@ -29,7 +29,7 @@ func startPortableEngine(listener net.Listener, options *Options) *portableEngin
 		TLSConfig:         options.TLS.Clone(),
 		ReadHeaderTimeout: options.HeaderTimeout,
 		IdleTimeout:       options.IdleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
+		MaxHeaderBytes:    2 * maxHeaderBytes, // ServeHTTP applies the limit, because net/http's 431 lacks CORS.
 		ConnState:         newConnectionLimiter(options.MaxConnections, &e.counters).trackState,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
@@ -78,17 +78,15 @@ func (e *portableEngine) readStats() Stats {
 func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 	now := time.Now()
 	request := Request{
-		Method:          source.Method,
-		Host:            source.Host,
-		Range:           source.Header.Get("Range"),
-		IfRange:         source.Header.Get("If-Range"),
-		IfNoneMatch:     source.Header.Get("If-None-Match"),
-		IfModifiedSince: source.Header.Get("If-Modified-Since"),
-		AcceptEncoding:  source.Header.Get("Accept-Encoding"),
-		Authorization:   source.Header.Get("Authorization"),
-		UserAgent:       source.Header.Get("User-Agent"),
-		TLS:             source.TLS != nil,
-		ReceivedAt:      now,
+		Method:         source.Method,
+		Host:           source.Host,
+		Range:          source.Header.Get("Range"),
+		IfRange:        source.Header.Get("If-Range"),
+		IfNoneMatch:    source.Header.Get("If-None-Match"),
+		AcceptEncoding: source.Header.Get("Accept-Encoding"),
+		Authorization:  source.Header.Get("Authorization"),
+		UserAgent:      source.Header.Get("User-Agent"),
+		ReceivedAt:     now,
 	}
 	target := source.RequestURI
 	if source.URL.IsAbs() {
@@ -96,7 +94,12 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 	}
 	request.Path, request.Query, _ = strings.Cut(target, "?")
 
-	result := e.options.Handler.Handle(&request, now)
+	result := Result{Close: source.ProtoMajor == 1}
+	if countHeaderBytes(source) > maxHeaderBytes {
+		result.Response = newErrorResponse(http.StatusRequestHeaderFieldsTooLarge)
+	} else {
+		result = e.options.Handler.Handle(&request, now)
+	}
 	for result.Response == nil {
 		if !e.waitForResult(source.Context(), result) {
 			panic(http.ErrAbortHandler)
@@ -114,6 +117,17 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 	if result.Observer != nil {
 		result.Observer.ResponseFinished(time.Now(), err == nil)
 	}
+}
+
+// countHeaderBytes returns about the size of request's header in HTTP/1.1.
+func countHeaderBytes(request *http.Request) int {
+	byteCount := len(request.RequestURI) + len(request.Host)
+	for name, values := range request.Header {
+		for _, value := range values {
+			byteCount += len(name) + len(": \r\n") + len(value)
+		}
+	}
+	return byteCount
 }
 
 // waitForResult blocks until the handler is due again. It returns false if the client has gone.

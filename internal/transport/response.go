@@ -69,3 +69,9 @@ func (r *Response) HeaderValue(name string) string {
 
 // Body returns the body. The caller must not modify it.
 func (r *Response) Body() []byte { return r.body }
+
+// newErrorResponse returns the answer to a request that does not reach the handler.
+func newErrorResponse(status int) *Response {
+	header := []HeaderField{{"Content-Type", "text/plain; charset=utf-8"}, {"Access-Control-Allow-Origin", "*"}}
+	return NewResponse(status, header, []byte(strconv.Itoa(status)+" "+http.StatusText(status)+"\n"))
+}

@@ -71,7 +71,8 @@ type deliveryStatistics struct {
 	// queueing is the part of each transfer time above that viewer's best.
 	waits, transfers, queueing shareHistogram
 	// parallelRate is the part of servedRate that goes to players that block on a reload beside their downloads.
-	parallelRate, servedRate float64
+	// pollingRate is the part that goes to players that do not block.
+	parallelRate, pollingRate, servedRate float64
 	// capableCount is the number of viewers whose links have carried their renditions with ease.
 	// lateCount is the number of those who now receive slower than they play.
 	capableCount, lateCount int
@@ -84,6 +85,8 @@ func (s *deliveryStatistics) add(t *transfer, duration time.Duration) {
 	s.servedRate += rate
 	if sample.wasAwaited && !sample.isConfirmed {
 		s.parallelRate += rate
+	} else if !sample.isConfirmed && t.releasedAt.IsZero() {
+		s.pollingRate += rate
 	}
 	if sample.wasAwaited {
 		s.waits.add(sample.waitTime.Seconds()/duration.Seconds(), rate)
@@ -103,6 +106,9 @@ func (s *deliveryStatistics) add(t *transfer, duration time.Duration) {
 
 // isParallel reports whether most bytes go to players that cause a burst but confirm it late.
 func (s *deliveryStatistics) isParallel() bool { return 2*s.parallelRate > s.servedRate }
+
+// isPolling reports whether most bytes go to players that do not block.
+func (s *deliveryStatistics) isPolling() bool { return 2*s.pollingRate > s.servedRate }
 
 // estimateBurstShare returns the share of each segment duration that it takes to serve every viewer.
 // Viewers that share a link finish together just before the end of the burst, or with packet loss

@@ -30,6 +30,9 @@ const (
 
 	// trustedBurstShare of the capacity that the burst implies is safe even on a link that drops packets.
 	trustedBurstShare = 0.75
+	// Polling viewers confirm a transfer only with their next poll, so they prove about a quarter less than
+	// the link carried. Up to pollingFactor times their proof is trusted, if the sockets accepted as much.
+	pollingFactor = 1.12
 	// switchUtilization is the share of the measured capacity up to which viewers may switch up.
 	switchUtilization = 0.9
 )
@@ -102,6 +105,7 @@ type Controller struct {
 	mu         sync.Mutex
 	capacity   capacityEstimator
 	congestion congestionDetector
+	sent       sendMeter
 	ramp       ramp
 	joinRate   int64 // the rate that the latest join was expected to need
 	// The measured limit has left no room from fullSince to fullUntil, apart from short interruptions.
@@ -257,13 +261,13 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	startups := c.tickStartups(now)
 	deliveries := deliveryStatistics{fastThroughput: c.fastThroughput, meanRate: float64(c.demand.Load() / max(c.viewerCount.Load(), 1))}
 	stride := c.sessions.visitSome(func(session *Session) { session.tick(now, &deliveries, observeDelay) })
-	deliveries.servedRate, deliveries.parallelRate = deliveries.servedRate*stride, deliveries.parallelRate*stride
+	deliveries.servedRate, deliveries.parallelRate, deliveries.pollingRate = deliveries.servedRate*stride, deliveries.parallelRate*stride, deliveries.pollingRate*stride
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.viewerCount.Load() == 0 { // The next audience may come through another link.
 		c.throughput.forget()
-		c.congestion = congestionDetector{}
+		c.congestion, c.sent = congestionDetector{}, sendMeter{}
 		c.highestRate.Store(0)
 	}
 	limits, highestRate, provenRate := c.limits.Load(), float64(c.highestRate.Load()), c.throughput.measurePeak(now)
@@ -272,10 +276,13 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	c.congestion.update(now, now.Sub(c.ramp.deferredAt) < surgeRetention, &deliveries, startups.throughputs, highestRate, provenRate)
 	c.highestThroughput.Store(int64(c.congestion.highestRate))
 	c.capacity.update(now, usage, &deliveries, provenRate, c.viewerCount.Load() >= minCPULimit)
+	c.sent.update(now, usage.BytesSent)
 	linkRate := c.congestion.getCapacity(now)
 	if burstRate := c.capacity.burst.extrapolate(); deliveries.isParallel() && !math.IsInf(burstRate, 1) {
 		// Players that reload beside their downloads confirm late, so their burst proves too little.
 		linkRate = max(linkRate, trustedBurstShare*burstRate)
+	} else if deliveries.isPolling() {
+		linkRate = max(linkRate, min(pollingFactor*linkRate, c.sent.peak))
 	}
 	c.capacity.rate = min(c.capacity.rate, linkRate)
 	// On a link that is itself slow, the fastest viewers are the best evidence that there is.

@@ -21,6 +21,8 @@ const (
 	parallel playerKind = "parallel"
 	// polling players reload once per segment duration.
 	polling playerKind = "polling"
+	// timed players poll exactly once per segment duration, and not as soon as they have a segment.
+	timed playerKind = "timed"
 
 	simulationStep    = 5 * time.Millisecond
 	referenceByteRate = 3.7e6 / 8
@@ -54,14 +56,14 @@ func (s *scenario) drawRoundTrip(random *rand.Rand) time.Duration {
 }
 
 type simulatedViewer struct {
-	session              *Session
-	rendition            int
-	meanRate, accessRate float64
-	arrivedAt, wakeAt    time.Time
-	nextMSN, listedMSN   uint64
-	isAwaiting           bool
-	remainingBytes       float64
-	bufferEndsAt         time.Time
+	session                   *Session
+	rendition                 int
+	meanRate, accessRate      float64
+	arrivedAt, wakeAt, pollAt time.Time
+	nextMSN, listedMSN        uint64
+	isAwaiting                bool
+	remainingBytes            float64
+	bufferEndsAt              time.Time
 }
 
 type outcome struct {
@@ -107,6 +109,7 @@ func simulate(s scenario, seed uint64) outcome {
 				verdict := controller.Join("final", describe(3, head), now, func() string { return token })
 				if waitTime := now.Sub(v.arrivedAt); verdict == Admit {
 					v.session, v.nextMSN, v.listedMSN, v.wakeAt = controller.Find(token), head-2, head, now.Add(2*s.roundTrip)
+					v.pollAt = v.wakeAt.Add(time.Second)
 					result.admitted, result.longestWait = result.admitted+1, max(result.longestWait, waitTime)
 				} else if verdict == Defer && waitTime < MaxJoinDelay {
 					v.wakeAt = now.Add(waitTime / 6)
@@ -147,6 +150,13 @@ func simulate(s scenario, seed uint64) outcome {
 
 func (v *simulatedViewer) reloadPlaylist(s scenario, newest *Media, now time.Time, random *rand.Rand) {
 	switch {
+	case s.kind == timed && now.Before(v.pollAt):
+		v.wakeAt = v.pollAt
+		return
+	case s.kind == timed:
+		v.session.RequestPlaylist(newest, 0, now)
+		v.listedMSN, v.wakeAt, v.pollAt = newest.MSN, now.Add(s.roundTrip), now.Add(time.Second)
+		return
 	case s.kind == polling:
 		v.session.RequestPlaylist(newest, 0, now)
 		if v.listedMSN, v.wakeAt = newest.MSN, now.Add(s.roundTrip); v.nextMSN > v.listedMSN {
@@ -270,6 +280,20 @@ func TestSimulatedRoundTripsAreNoLoad(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// Viewers who poll on a timer confirm their transfers up to a segment duration late.
+func TestSimulatedTimedPollingFillsTheLink(t *testing.T) {
+	t.Parallel()
+	s := scenario{
+		kind: timed, linkCapacity: 300, viewerCount: 900, joinRate: 1000, drawAccessRate: drawUnlimitedRate,
+		duration: 45 * time.Second, limits: Limits{IsMeasured: true},
+	}
+	for seed := range uint64(3) {
+		if actual := simulate(s, seed); actual.stalls != 0 || actual.usedShare < 0.73 {
+			t.Errorf("seed %d: expected no stall and 73%% of the link in use, got %+v", seed, actual)
 		}
 	}
 }

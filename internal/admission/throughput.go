@@ -12,6 +12,7 @@ const (
 	minMeasuredInterval = 250 * time.Millisecond
 	// peakRetention is the least time for which a peak counts, and half of the longest.
 	peakRetention = 30 * time.Second
+	sendTickCount = 24
 )
 
 // throughputMeter finds the highest rate that viewers have provably received: the bytes of the
@@ -62,4 +63,23 @@ func (m *throughputMeter) measurePeak(now time.Time) float64 {
 		m.peak = max(m.peak, float64(byteCount)/interval.Seconds())
 	}
 	return max(m.peak, m.previousPeak)
+}
+
+// sendMeter finds the highest rate that the sockets have accepted over sendTickCount ticks. Buffers
+// make that an upper bound of what viewers received.
+type sendMeter struct {
+	// samples holds the latest ticks, the oldest first.
+	samples []sendSample
+	peak    float64
+}
+
+type sendSample struct {
+	bytesSent int64
+	takenAt   time.Time
+}
+
+func (m *sendMeter) update(now time.Time, bytesSent int64) {
+	m.samples = append(m.samples[max(len(m.samples)-sendTickCount, 0):], sendSample{bytesSent, now})
+	oldest := m.samples[0]
+	m.peak = max(m.peak, float64(bytesSent-oldest.bytesSent)/max(now.Sub(oldest.takenAt), sendTickCount*TickInterval).Seconds())
 }

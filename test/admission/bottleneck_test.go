@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -15,14 +16,11 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
-// startShapingProxy forwards connections to target and returns its own URL and limiter. All responses share
-// bitsPerSecond. The proxy's socket buffers hide the bottleneck from the edge's own sockets.
-func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) (string, *rate.Limiter) {
+// startProxy forwards connections to target and returns its own URL. copyResponses runs until either side fails.
+func startProxy(t *testing.T, target string, copyResponses func(client, server net.Conn)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	clustertest.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
-	chunkSize := min(int(bitsPerSecond/8/1000), 32<<10)
-	limiter := rate.NewLimiter(rate.Limit(bitsPerSecond/8), 20*chunkSize)
 	forward := func(client net.Conn) {
 		defer client.Close()
 		server, err := net.Dial("tcp", target)
@@ -33,15 +31,7 @@ func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) (stri
 			_, _ = io.Copy(server, client) // Any error ends the connection.
 			server.Close()
 		}()
-		for chunk := make([]byte, chunkSize); ; {
-			count, err := server.Read(chunk)
-			if err != nil || limiter.WaitN(t.Context(), count) != nil {
-				return
-			}
-			if _, err := client.Write(chunk[:count]); err != nil {
-				return
-			}
-		}
+		copyResponses(client, server)
 	}
 	go func() {
 		for {
@@ -52,7 +42,50 @@ func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) (stri
 			go forward(client)
 		}
 	}()
-	return "http://" + listener.Addr().String(), limiter
+	return "http://" + listener.Addr().String()
+}
+
+// startShapingProxy returns the URL and the limiter of a proxy whose responses share bitsPerSecond.
+// Its socket buffers hide the bottleneck from the edge's own sockets.
+func startShapingProxy(t *testing.T, target string, bitsPerSecond float64) (string, *rate.Limiter) {
+	chunkSize := min(int(bitsPerSecond/8/1000), 32<<10)
+	limiter := rate.NewLimiter(rate.Limit(bitsPerSecond/8), 20*chunkSize)
+	return startProxy(t, target, func(client, server net.Conn) {
+		for chunk := make([]byte, chunkSize); ; {
+			count, err := server.Read(chunk)
+			if err != nil || limiter.WaitN(t.Context(), count) != nil {
+				return
+			}
+			if _, err := client.Write(chunk[:count]); err != nil {
+				return
+			}
+		}
+	}), limiter
+}
+
+// startDelayingProxy returns the URL of a proxy that adds roundTrip to every response and limits no rate.
+func startDelayingProxy(t *testing.T, target string, roundTrip time.Duration) string {
+	type chunk struct {
+		data  []byte
+		dueAt time.Time
+	}
+	return startProxy(t, target, func(client, server net.Conn) {
+		chunks := make(chan chunk, 1024)
+		go func() {
+			defer close(chunks)
+			for buffer := make([]byte, 64<<10); ; {
+				count, err := server.Read(buffer)
+				if err != nil {
+					return
+				}
+				chunks <- chunk{bytes.Clone(buffer[:count]), time.Now().Add(roundTrip)}
+			}
+		}()
+		for delayed := range chunks {
+			time.Sleep(time.Until(delayed.dueAt))
+			_, _ = client.Write(delayed.data) // A client that has left also closes server.
+		}
+	})
 }
 
 // throttleProcess lets node run for only runTime of every period until the test ends, as a CPU quota does.

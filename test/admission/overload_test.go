@@ -157,6 +157,19 @@ func TestViewersOnSlowLinksAreNotRefused(t *testing.T) {
 	requireUndisturbed(t, load)
 }
 
+func TestDistantViewersAreNotRefused(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	for _, roundTrip := range []time.Duration{80 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			edge := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}}).edges[0]
+			joinURL := startDelayingProxy(t, edge.Listen, roundTrip) + "/live/" + streamName + "/master.m3u8"
+			load := startLoad(t, loadgen.Options{URLs: []string{joinURL}, Viewers: 300, JoinRate: 20, PollingFraction: 0.2})
+			time.Sleep(20 * time.Second)
+			requireUndisturbed(t, load)
+		})
+	}
+}
+
 func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 	clustertest.RunInParallel(t)
 	const maxViewers = 20

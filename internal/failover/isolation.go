@@ -20,7 +20,7 @@ func (s *stream) isTimely() bool { return s.lag.isAdvancing && !s.isIsolated }
 // updateIsolation sets the three fields of decision that describe isolation. It reads decision.Healthy.
 func (p *Policy) updateIsolation(decision *Decision) {
 	hasHealthyParent := len(decision.Healthy) > 0
-	p.isDisconnected = p.clock-p.healthyAt > isolationTimeout || p.isDisconnected && !hasHealthyParent
+	p.isDisconnected = p.clock-p.healthyAt > isolationTimeout+p.overloadMargin || p.isDisconnected && !hasHealthyParent
 	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.

@@ -72,3 +72,17 @@ func TestSlowLinkIsolatesTheNodeButNotAStreamThatKeepsUp(t *testing.T) {
 	h.run(behindTimeout + 2*UpdateInterval)
 	h.expectIsolation(true, map[string]bool{testKey.Stream: true})
 }
+
+func TestIsolationCountsFromTheStartOfABodyThatDelaysItsAnnouncement(t *testing.T) {
+	for _, isAnnounced := range []bool{true, false} {
+		h := startHarness(t)
+		h.editInput = func(input Input) { input.Heads[testKey] = Head{NextMSN: 11, IsReceiving: h.decision.Parent == "a"} }
+		h.run(1500 * time.Millisecond)
+		if isAnnounced {
+			h.parents["b"].last = 11
+		}
+		if h.run(behindTimeout - time.Second); h.decision.Isolated != isAnnounced {
+			t.Errorf("Isolated is %v, expected %v", h.decision.Isolated, isAnnounced)
+		}
+	}
+}

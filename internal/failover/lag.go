@@ -54,6 +54,7 @@ type progress struct {
 	known        timeline // announced anywhere above
 	heldByAny    timeline // held by a watched node
 	heldByParent timeline
+	begun        timeline // the body began to arrive
 }
 
 // streamLag is the worst state among one stream's renditions.
@@ -112,6 +113,14 @@ func (p *Policy) measureRendition(key Key, head Head, owner *stream) {
 		state.idleAt = p.clock
 	}
 	holders := p.observeRanges(key, head, state)
+	// On a slow link, the announcement of a segment is queued behind its body.
+	if head.IsReceiving {
+		state.known.observe(head.NextMSN, p.clock)
+		state.begun.observe(head.NextMSN, p.clock)
+	} else if len(holders) == 0 {
+		state.begun = nil
+	}
+	begunAge := state.begun.advance(head.NextMSN, p.clock)
 	knownAge := state.known.advance(head.NextMSN, p.clock)
 	heldAge := state.heldByAny.advance(head.NextMSN, p.clock)
 	transferAge := state.heldByParent.advance(head.NextMSN, p.clock)
@@ -123,11 +132,16 @@ func (p *Policy) measureRendition(key Key, head Head, owner *stream) {
 		owner.lateAt = p.clock
 		lag.isCatchingUp = lag.isCatchingUp || p.current != nil && !p.current.isReady
 	}
-	if min(knownAge, p.clock-p.switchedAt) > p.options.LagTimeout<<owner.lagBackoff && transferAge > transferGrace {
+	timeout := p.options.LagTimeout
+	if head.NextMSN == 0 {
+		// The window exists already, so a cold node need not leave time for a repair in the tiers above.
+		timeout = GetLagTimeout(1)
+	}
+	if min(knownAge, p.clock-p.switchedAt) > timeout<<owner.lagBackoff+p.overloadMargin && transferAge > transferGrace {
 		lag.holders = append(lag.holders, holders...)
 	}
-	isHeld, isRecent := head.NextMSN > 0, p.clock-state.advancedAt <= max(head.TargetDuration, time.Second)*3/2
-	lag.isBehind = lag.isBehind || isHeld && heldAge > behindTimeout
+	isHeld, isRecent := head.NextMSN > 0, p.clock-state.advancedAt <= max(head.TargetDuration, time.Second)*3/2+p.overloadMargin
+	lag.isBehind = lag.isBehind || isHeld && len(holders) > 0 && max(heldAge, begunAge) > behindTimeout+p.overloadMargin
 	lag.isCatchingUp = lag.isCatchingUp || isHeld && state.heldByAny.getNewest() > head.NextMSN
 	lag.isReceivingSlowly = lag.isReceivingSlowly || p.clock-state.idleAt > slowTransferDuration
 	lag.isStalled = lag.isStalled || !head.Ended && !isRecent

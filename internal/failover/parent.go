@@ -25,7 +25,7 @@ func (p *parent) startWatch(clock time.Duration) {
 // observe derives the parent's health, with the timeouts doubled backoff times. isResuming excuses a
 // broken connection, because a parent closes the connection of a child that was paused. It reports
 // whether the parent answered soon after a timeout.
-func (p *parent) observe(observation Observation, clock time.Duration, backoff int, isResuming bool) (wasSlow bool) {
+func (p *parent) observe(observation Observation, clock time.Duration, backoff int, margin time.Duration, isResuming bool) (wasSlow bool) {
 	if observation.Connected && (observation.ActivityCount != p.observation.ActivityCount || !p.observation.Connected) {
 		wasSlow = p.failure != "" && !p.observation.Broken && clock-p.timedOutAt < 2*SilenceTimeout<<backoff
 		p.activeAt = clock
@@ -36,12 +36,12 @@ func (p *parent) observe(observation Observation, clock time.Duration, backoff i
 	p.observation = observation
 	p.isHealthy, p.failure = false, ""
 	switch {
-	case observation.Connected && clock-p.activeAt >= SilenceTimeout<<backoff:
+	case observation.Connected && clock-p.activeAt >= SilenceTimeout<<backoff+margin:
 		p.failure = ReasonSilent
 	case observation.Connected:
 		p.isHealthy = true
 	case isResuming:
-	case observation.Broken || clock-p.activeAt >= connectTimeout<<backoff:
+	case observation.Broken || clock-p.activeAt >= connectTimeout<<backoff+margin:
 		p.failure = ReasonConnection
 	}
 	if isReady := p.isHealthy && observation.Announcement.Ready && !observation.Announcement.Draining; isReady != p.isReady {

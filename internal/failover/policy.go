@@ -24,6 +24,8 @@ type Policy struct {
 	isDisconnected bool
 	isCorrupt      bool // the current parent sent a wrong segment since the last Update
 
+	// overloadMargin is added to the timeouts for leaving a parent, for probing another and for isolation.
+	overloadMargin   time.Duration
 	silenceBackoff   int
 	silenceBackoffAt time.Duration
 
@@ -79,7 +81,7 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 		decision.Switch = p.switchTo(next, reason)
 	}
 	p.isCorrupt = false
-	p.chooseWatches(p.hasStalledStream() || p.current != nil && !p.current.isReady)
+	p.chooseWatches(p.hasStalledStream() || p.current != nil && !p.current.isReady && p.clock-p.current.readinessAt >= p.overloadMargin)
 
 	if p.current != nil {
 		decision.Parent = p.current.name
@@ -109,9 +111,10 @@ func (p *Policy) advanceClock(now time.Time) {
 }
 
 func (p *Policy) observeWatches(observations map[string]Observation) {
+	p.overloadMargin = p.computeOverloadMargin(observations)
 	isAnySlow := false
 	for _, watched := range p.watched {
-		isAnySlow = watched.observe(observations[watched.name], p.clock, p.silenceBackoff, p.clock < p.resumeUntil) || isAnySlow
+		isAnySlow = watched.observe(observations[watched.name], p.clock, p.silenceBackoff, p.overloadMargin, p.clock < p.resumeUntil) || isAnySlow
 		if watched.isHealthy {
 			p.healthyAt = p.clock
 		}
@@ -122,6 +125,18 @@ func (p *Policy) observeWatches(observations map[string]Observation) {
 	case p.clock-p.silenceBackoffAt > silenceBackoffDuration:
 		p.silenceBackoff, p.silenceBackoffAt = max(p.silenceBackoff-1, 0), p.clock
 	}
+}
+
+// computeOverloadMargin returns a multiple of the second largest scheduling delay among the watched nodes.
+// One node that lacks CPU time has failed, and its children leave it. If two do, a switch gains nothing,
+// and its handshake and repeated fetches take more of their time.
+func (p *Policy) computeOverloadMargin(observations map[string]Observation) time.Duration {
+	var largest, second time.Duration
+	for _, observation := range observations {
+		delay := observation.Announcement.SchedulingDelay
+		largest, second = max(largest, delay), max(second, min(largest, delay))
+	}
+	return min(second*overloadFactor, maxOverloadMargin)
 }
 
 // chooseParent returns the parent to switch to and why, or nil.
@@ -155,7 +170,7 @@ func (p *Policy) chooseParent(heads map[Key]Head) (*parent, Reason) {
 		return nil, ""
 	case p.current.observation.Announcement.Draining:
 		return fallback, ReasonDraining
-	case !p.current.isReady && p.clock-max(p.current.readinessAt, fallback.readinessAt, p.resumeUntil) > readinessTimeout:
+	case !p.current.isReady && p.clock-max(p.current.readinessAt, fallback.readinessAt, p.resumeUntil) > readinessTimeout+p.overloadMargin:
 		return fallback, ReasonNotReady
 	case !p.mayFailBack(fallback, heads):
 		return nil, ""

@@ -13,6 +13,7 @@ var testKey = Key{"s", "r"}
 type mockParent struct {
 	isBroken, isSilent, isDraining, isIsolated bool
 	last, newest, activityCount                uint64
+	schedulingDelay                            time.Duration
 }
 
 // harness runs a policy at depth 3 against the parents a, b, c and d on virtual time.
@@ -50,7 +51,7 @@ func (h *harness) run(duration time.Duration) {
 				parent.activityCount++
 			}
 			input.Watches[name] = Observation{Connected: !parent.isBroken, Broken: parent.isBroken, ActivityCount: parent.activityCount,
-				Announcement: peer.Announcement{Ready: !parent.isIsolated, Draining: parent.isDraining,
+				Announcement: peer.Announcement{Ready: !parent.isIsolated, Draining: parent.isDraining, SchedulingDelay: parent.schedulingDelay,
 					Streams: peer.Catalog{"s": {"r": {Last: parent.last, Newest: max(parent.last, parent.newest)}}}}}
 		}
 		if h.editInput != nil {
@@ -270,4 +271,41 @@ func TestSwitchForAnotherReasonResetsTheLagBackoff(t *testing.T) {
 	h.expectSwitches(Switch{"a", "b", ReasonLag}, Switch{"b", "c", ReasonConnection})
 	h.run(GetLagTimeout(3) + UpdateInterval)
 	h.expectSwitches(Switch{"c", "d", ReasonLag})
+}
+
+func TestOverloadedParentsCauseNoFailoverWatchOrIsolation(t *testing.T) {
+	h := startHarness(t)
+	for _, parent := range h.parents {
+		parent.schedulingDelay = 250 * time.Millisecond
+	}
+	for range 5 {
+		h.announce(h.nextMSN)
+		for _, isSilent := range []bool{true, false} {
+			h.parents["a"].isSilent = isSilent
+			if h.run(2 * time.Second); h.decision.Isolated || len(h.decision.Watches) != 2 {
+				t.Fatalf("decision %+v, expected two watches and no isolation", h.decision)
+			}
+		}
+		h.nextMSN++
+	}
+	h.expectSwitches()
+	h.parents["a"].isBroken = true
+	h.run(UpdateInterval)
+	h.expectSwitches(Switch{"a", "b", ReasonConnection})
+}
+
+func TestOneOverloadedNodeDoesNotDelayAFailover(t *testing.T) {
+	for _, name := range []string{"a", "b"} {
+		h := startHarness(t)
+		h.parents[name].schedulingDelay, h.parents["a"].isSilent = time.Second, true
+		h.run(SilenceTimeout)
+		h.expectSwitches(Switch{"a", "b", ReasonSilent})
+	}
+}
+
+func TestColdNodeLeavesASlowParentAfterTheShortestLagTimeout(t *testing.T) {
+	h := startHarness(t)
+	h.nextMSN = 0
+	h.run(GetLagTimeout(1) + 2*UpdateInterval)
+	h.expectSwitches(Switch{"a", "b", ReasonLag})
 }

@@ -43,6 +43,11 @@ const (
 	maxSilenceBackoff      = 3
 	silenceBackoffDuration = 15 * time.Second
 
+	// overloadFactor turns a scheduling delay into a margin. A segment waits for the CPU several times on each
+	// tier. See journal/overload.md.
+	overloadFactor    = 16
+	maxOverloadMargin = 8 * time.Second
+
 	// A parent that lagged or corrupted a segment looks healthy on its watch, so failback waits for a penalty.
 	minPenalty = 10 * time.Second
 	maxPenalty = 5 * time.Minute

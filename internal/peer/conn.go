@@ -18,7 +18,16 @@ import (
 )
 
 const (
-	dialTimeout       = 3 * time.Second
+	// connectTimeout bounds the TCP handshake, and unacknowledgedTimeout the wait for a TCP acknowledgement.
+	// The other end's kernel answers both, however busy its process is, so they detect a dead host or link.
+	connectTimeout        = 3 * time.Second
+	unacknowledgedTimeout = 4 * time.Second
+	// processTimeout bounds the wait for the other end's process, in a TLS handshake or for a ping. A shorter one
+	// would make all children of a node that lacks CPU time repeat their handshakes. See journal/overload.md.
+	processTimeout = 20 * time.Second
+	// pingInterval is the silence after which either end sends a ping.
+	pingInterval = 2 * time.Second
+
 	maxInventoryBytes = 256 << 20
 )
 
@@ -29,16 +38,15 @@ var (
 	ErrNotYet = errors.New("segment does not exist yet")
 )
 
-// newHTTP2Config lets a whole burst of segments flow without waiting for a window update, and closes
-// a connection whose other end has been silent for 4 s.
-func newHTTP2Config() *http.HTTP2Config {
+// newHTTP2Config lets a whole burst of segments flow without waiting for a window update.
+func newHTTP2Config(pingTimeout time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          10_000,
 		MaxReadFrameSize:              64 << 10,
 		MaxReceiveBufferPerConnection: 64 << 20,
 		MaxReceiveBufferPerStream:     16 << 20,
-		SendPingTimeout:               2 * time.Second,
-		PingTimeout:                   2 * time.Second,
+		SendPingTimeout:               pingInterval,
+		PingTimeout:                   pingTimeout,
 		WriteByteTimeout:              5 * time.Second,
 	}
 }
@@ -50,18 +58,23 @@ type Conn struct {
 	byteCount  atomic.Uint64
 }
 
-// Dial connects to the node at address.
+// Dial connects to the node at address, for a caller that has no other way to detect a hung node: the
+// handshakes may take connectTimeout, and the connection closes after twice pingInterval of silence.
 func Dial(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	return dialWithTimeouts(ctx, address, tlsConfig, connectTimeout, pingInterval)
+}
+
+func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config, handshakeTimeout, pingTimeout time.Duration) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn := &Conn{address: address}
 	transport := &http.Transport{
 		TLSClientConfig:    tlsConfig.Clone(),
 		Protocols:          new(http.Protocols),
-		HTTP2:              newHTTP2Config(),
+		HTTP2:              newHTTP2Config(pingTimeout),
 		DisableCompression: true,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			socket, err := (&net.Dialer{Control: configureSocket}).DialContext(ctx, network, address)
+			socket, err := (&net.Dialer{Timeout: connectTimeout, Control: configureSocket}).DialContext(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}

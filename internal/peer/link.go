@@ -96,7 +96,8 @@ func (l *Link) run(ctx context.Context) {
 
 // watch runs one connection and returns the reason for its end.
 func (l *Link) watch(ctx context.Context) error {
-	conn, err := Dial(ctx, l.options.Address, l.options.TLS)
+	// The missing heartbeats reveal a hung node, so the connection can wait for it.
+	conn, err := dialWithTimeouts(ctx, l.options.Address, l.options.TLS, processTimeout, processTimeout)
 	if err != nil {
 		return err
 	}

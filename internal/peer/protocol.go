@@ -46,8 +46,10 @@ type Announcement struct {
 	// Ready is true if the node is caught up and reaches a parent, or is a recovered origin.
 	Ready bool `json:"ready"`
 	// Draining asks the children to move to another parent.
-	Draining bool    `json:"draining,omitempty"`
-	Streams  Catalog `json:"streams,omitempty"`
+	Draining bool `json:"draining,omitempty"`
+	// SchedulingDelay is how late the node's own heartbeats have been in the last seconds, for lack of CPU time.
+	SchedulingDelay time.Duration `json:"scheduling_delay,omitempty"`
+	Streams         Catalog       `json:"streams,omitempty"`
 }
 
 // BuildCatalog returns the ranges that store holds.

@@ -90,8 +90,8 @@ func Listen(options ServerOptions) (*Server, error) {
 			Name: "segrelay_peer_watch_bytes_total", Help: "Bytes of the watches that other nodes hold on this node, in both directions."}),
 	}
 	s.server = &http.Server{
-		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(processTimeout),
+		ReadHeaderTimeout: processTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)

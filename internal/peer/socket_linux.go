@@ -8,9 +8,12 @@ import (
 )
 
 // configureSocket selects BBR, which keeps its congestion window across idle time and random loss.
-// A kernel that refuses BBR keeps its default.
+// A kernel that refuses BBR keeps its default. It also sets unacknowledgedTimeout. Accepted sockets inherit both.
 func configureSocket(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) { _ = selectCongestionControl(fd, "bbr") })
+	return socket.Control(func(fd uintptr) {
+		_ = selectCongestionControl(fd, "bbr")
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+	})
 }
 
 // checkCongestionControl returns an error if the kernel refused BBR for listener.

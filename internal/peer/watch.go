@@ -155,7 +155,8 @@ func (s *Server) runFeed(ctx context.Context) {
 	var siblingsAt time.Time
 	var advanced <-chan struct{}
 	refreshDue := s.refreshDue
-	heartbeat := time.NewTimer(HeartbeatInterval)
+	var meter schedulingMeter
+	heartbeat, dueAt := time.NewTimer(HeartbeatInterval), time.Now().Add(HeartbeatInterval)
 	defer heartbeat.Stop()
 	for {
 		select {
@@ -170,11 +171,13 @@ func (s *Server) runFeed(ctx context.Context) {
 		advanced, refreshDue = s.store.Advanced(), s.refreshDue
 		loads, watcherCount := s.collectLoads()
 		if watcherCount == 0 {
-			advanced = nil
+			advanced, dueAt = nil, time.Time{}
 			continue
 		}
+		now := time.Now()
 		current.announcement = encodeLine(watchMessage{Announcement: &Announcement{
 			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
+			SchedulingDelay: meter.observe(cmp.Or(dueAt, now), now),
 		}})
 		if len(current.announcement) > maxPromptAnnouncementBytes {
 			advanced, refreshDue = nil, nil
@@ -187,7 +190,8 @@ func (s *Server) runFeed(ctx context.Context) {
 		}
 		s.feed.Store(new(current))
 		s.feedChanged.Notify()
-		heartbeat.Reset(tick.Until(HeartbeatInterval))
+		dueAt = time.Now().Add(tick.Until(HeartbeatInterval))
+		heartbeat.Reset(time.Until(dueAt))
 	}
 }
 

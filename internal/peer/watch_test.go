@@ -47,3 +47,20 @@ func TestLargeCatalogIsAnnouncedOnlyAtHeartbeats(t *testing.T) {
 		})
 	}
 }
+
+func TestSchedulingDelayNeedsTwoLateHeartbeatsAndExpires(t *testing.T) {
+	var meter schedulingMeter
+	now := time.Unix(0, 0)
+	for index, step := range []struct{ interval, delay, expected time.Duration }{
+		{time.Minute, time.Minute, 0},
+		{time.Second, schedulingStep - 1, 0},
+		{time.Second, 230 * time.Millisecond, 200 * time.Millisecond},
+		{time.Second, -time.Millisecond, 200 * time.Millisecond},
+		{schedulingWindow, 0, 0},
+	} {
+		now = now.Add(step.interval)
+		if actual := meter.observe(now.Add(-step.delay), now); actual != step.expected {
+			t.Errorf("step %d: delay %v, expected %v", index, actual, step.expected)
+		}
+	}
+}

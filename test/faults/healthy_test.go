@@ -60,7 +60,7 @@ func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {
 	clustertest.Must(t, err)
 
 	clustertest.Must(t, edge.Pause())
-	time.Sleep(6 * time.Second) // The parent closes the connection after 4 s.
+	time.Sleep(6 * time.Second)
 	expected, err := listURIs(reference[0])
 	clustertest.Must(t, err)
 	clustertest.Must(t, edge.Resume())
@@ -100,5 +100,21 @@ func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
 	for _, uri := range segments {
 		_, err := fetchResponse(uri)
 		clustertest.Must(t, err)
+	}
+}
+
+// TestPausedParentKeepsItsConnections checks that children wait for a process whose host still answers,
+// and so do not all repeat their handshakes when it has least time for them.
+func TestPausedParentKeepsItsConnections(t *testing.T) {
+	clustertest.RunInParallel(t)
+	cluster := clustertest.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})
+	clustertest.Must(t, cluster.StartNodes(t.Context()))
+	origin, edge := cluster.GetNode("origin-1"), cluster.GetNode("edge-1")
+	earlierLog := edge.ReadLog()
+	clustertest.Must(t, origin.Pause())
+	time.Sleep(6 * time.Second)
+	clustertest.Must(t, origin.Resume())
+	if log := strings.TrimPrefix(edge.ReadLog(), earlierLog); strings.Contains(log, "watch failed") {
+		t.Errorf("the edge closed its connection:\n%s", log)
 	}
 }

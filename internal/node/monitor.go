@@ -134,5 +134,6 @@ func (m *monitor) sampleIngest(now time.Time) *status.Ingest {
 	defer m.mu.Unlock()
 	ingest := m.ingest.Observe(now, status.ListHeads(m.node.store), origin.RejectedUploads)
 	ingest.UnsavedSegments, ingest.DiskError = origin.UnsavedSegments, origin.DiskError
+	ingest.PublisherReloadError = origin.PublisherReloadError
 	return ingest
 }

@@ -184,9 +184,9 @@ func (n *Node) CheckReady() error {
 		return errors.New("draining")
 	case state != cache.StateServing:
 		return errors.New(state.String())
-	case n.origin != nil && !n.origin.IsSynced():
-		return errors.New("writing the recovered segments to disk")
-	case n.upstream != nil && !n.upstream.IsWarm():
+	case n.origin != nil:
+		return n.origin.CheckReady()
+	case !n.upstream.IsWarm():
 		return errors.New("loading prewarmed streams")
 	}
 	return nil

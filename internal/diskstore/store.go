@@ -154,7 +154,13 @@ func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)
 		if !strings.HasSuffix(entry.Name(), segmentSuffix) {
 			continue
 		}
-		loaded, err := s.readSegment(entry.Name())
+		opened, err := os.Open(filepath.Join(s.directory, entry.Name()))
+		if err != nil {
+			// Wrong permissions or a lack of descriptors say nothing about the content.
+			s.options.Logger.Error("cannot open a segment file; it stays on the disk", "error", err)
+			continue
+		}
+		loaded, err := readSegment(opened)
 		s.mu.Lock()
 		if err != nil {
 			s.damagedCount++
@@ -175,14 +181,11 @@ func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)
 	s.wakeWriter()
 }
 
-func (s *Store) readSegment(name string) (*segment.Segment, error) {
-	opened, err := os.Open(filepath.Join(s.directory, name))
-	if err != nil {
-		return nil, err
-	}
+// readSegment verifies the content and the name of opened, and closes it.
+func readSegment(opened *os.File) (*segment.Segment, error) {
 	defer opened.Close()
 	loaded, err := segment.Read(opened)
-	if err == nil && formatFileName(loaded) != name {
+	if err == nil && formatFileName(loaded) != filepath.Base(opened.Name()) {
 		err = fmt.Errorf("the file holds the segment of %s", formatFileName(loaded))
 	}
 	return loaded, err

@@ -85,6 +85,20 @@ func TestReopenLoadsIntactSegmentsAndState(t *testing.T) {
 	}
 }
 
+func TestFileThatCannotBeOpenedIsNotDeleted(t *testing.T) {
+	directory := t.TempDir()
+	// A link to itself fails to open for root too.
+	path := filepath.Join(directory, formatDirectory, formatFileName(sealSegment(t, 1)))
+	if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.Symlink(path, path)); err != nil {
+		t.Fatal(err)
+	}
+	store, _ := openStore(t, directory, nil)
+	store.Close()
+	if _, err := os.Lstat(path); err != nil {
+		t.Fatalf("expected the file to stay: %v", err)
+	}
+}
+
 func TestStateWithAChangedDigitIsIgnored(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openStore(t, directory, nil)

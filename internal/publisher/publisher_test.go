@@ -275,7 +275,7 @@ func TestDamagedSnapshotIsReportedAndReplaced(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesARestoredResource(t *testing.T) {
-	store := snapshotStore{t.TempDir()}
+	store := snapshotStore{directory: t.TempDir()}
 	const expected = "section"
 	if err := store.save("final", sealing.Snapshot{Resources: map[string][]byte{"init.mp4": []byte(expected)}}); err != nil {
 		t.Fatal(err)

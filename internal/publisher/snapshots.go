@@ -27,6 +27,8 @@ const (
 // The files hold keys, so only their owner may read them.
 type snapshotStore struct {
 	directory string
+	// startedAt is the start of this process.
+	startedAt time.Time
 }
 
 func (s snapshotStore) getPath(stream string) string {
@@ -80,7 +82,7 @@ func (s snapshotStore) load(stream string, now time.Time) (*sealing.Stream, erro
 	}
 	var restored *sealing.Stream
 	if err == nil {
-		restored, err = sealing.RestoreStream(stream, snapshot, now)
+		restored, err = sealing.RestoreStream(stream, snapshot, s.startedAt, now)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w; the encoder must resend its multivariant playlist, initialization sections and keys", s.getPath(stream), err)

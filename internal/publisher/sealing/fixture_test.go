@@ -60,7 +60,7 @@ func (f *fixture) grantEpoch(publisherID string) {
 func (f *fixture) restartPublisher() { f.restoreSnapshot(f.stream.TakeSnapshot()) }
 
 func (f *fixture) restoreSnapshot(snapshot Snapshot) {
-	restored, err := RestoreStream("final", snapshot, f.now)
+	restored, err := RestoreStream("final", snapshot, f.now, f.now)
 	if err != nil {
 		f.t.Fatalf("restore: %v", err)
 	}

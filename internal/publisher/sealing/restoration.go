@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
@@ -28,6 +29,8 @@ type restoration struct {
 	// restoredObservedAt and restoredListedCounts are the values of the restored snapshot.
 	restoredObservedAt   time.Time
 	restoredListedCounts map[string]int
+	// wasIdle is true if this process took the snapshot, and so has missed no upload since.
+	wasIdle bool
 	// isUnverified is true from the restoration until verifyRestoredFiles.
 	isUnverified bool
 	// awaitsHeads is true from the restoration until the first grant.
@@ -70,6 +73,9 @@ func estimateEncoderStart(first *listing, previousCount int) time.Time {
 // verifyRestoredFiles applies first, the first listing of owner, to the restored files.
 func (s *Stream) verifyRestoredFiles(owner *source, first *listing) {
 	owner.encoderStartedAt, owner.hasMissedStart = estimateEncoderStart(first, s.restoredListedCounts[owner.path]), len(first.entries) > 1
+	if s.wasIdle && owner.hasMissedStart {
+		owner.encoderStartedAt = time.Time{} // The encoder was paused.
+	}
 	s.isUnverified = false
 	s.discardOutdatedFiles(owner)
 }
@@ -146,6 +152,20 @@ func (s *Stream) adoptResource(adopted *segment.Resource, knownAt, now time.Time
 				}
 			}
 		}
+	}
+}
+
+// reportMissedMultivariant reports a multivariant playlist that newest has and that a publisher with an empty
+// data directory cannot synthesise.
+func (s *Stream) reportMissedMultivariant(newest *segment.Record) {
+	if s.uploaded != nil || s.adopted != nil || newest.Multivariant == nil ||
+		!slices.ContainsFunc(s.listSources(), func(owner *source) bool { return owner.hasMissedStart }) {
+		return
+	}
+	if slices.ContainsFunc(newest.Multivariant.Entries, func(listed segment.MultivariantEntry) bool {
+		return strings.Contains(listed.Attributes, "CODECS=") || strings.Contains(listed.Attributes, "AUDIO=")
+	}) {
+		s.reportProblem("the encoder started before the publisher, which has no multivariant playlist and synthesises one; restart the encoder")
 	}
 }
 

@@ -173,6 +173,30 @@ func TestKeyThatWasPushedOnceSurvivesARestartOfBoth(t *testing.T) {
 	f.expect("x%0 x%1 | y%0 y%1", "a")
 }
 
+func TestEncoderResumesAfterItsIdleStreamWasUnloaded(t *testing.T) {
+	f := newFixture(t)
+	startedAt := f.now
+	e := f.startProtectedEncoder("x", 0)
+	e.run(3)
+	f.now = f.now.Add(time.Hour)
+	f.stream, _ = RestoreStream("final", f.stream.TakeSnapshot(), startedAt, f.now)
+	f.grantEpoch("primary")
+	e.run(2)
+	f.expect("x%0 x%1 x%2 | x%3 x%4", "a", "b")
+}
+
+func TestEmptyDiskReportsTheMissedMultivariantPlaylist(t *testing.T) {
+	f := newFixture(t)
+	e := f.startEncoder("", 0, "a")
+	e.run(1)
+	f.put("master.m3u8", strings.Replace(e.formatMultivariant(), "1000", `1000,CODECS="avc1.64001f"`, 1))
+	e.run(1)
+	f.stream = NewStream("final")
+	f.grantEpoch("new")
+	e.run(3)
+	f.expectProblem("has no multivariant playlist")
+}
+
 // TestRandomDisksNeverGiveASegmentAWrongResource restarts the publisher with any earlier snapshot, and the
 // encoder at any time. With its last snapshot and the same encoder process, the publisher must continue.
 func TestRandomDisksNeverGiveASegmentAWrongResource(t *testing.T) {

@@ -87,6 +87,7 @@ func (s *Stream) applyGrant(grant Grant, now time.Time) {
 		}
 		if newest := s.findNewestHead(); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
 			s.prepareTakeover(newest, now)
+			s.reportMissedMultivariant(newest)
 		}
 	case grant.MinimumMSN > s.grant.MinimumMSN, grant.MinimumDiscontinuitySequence > s.grant.MinimumDiscontinuitySequence:
 		s.period = nil // A split network healed.

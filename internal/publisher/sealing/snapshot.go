@@ -58,13 +58,13 @@ func (s *Stream) TakeSnapshot() Snapshot {
 
 // RestoreStream returns a stream that continues from snapshot. A withheld
 // EXT-X-ENDLIST gets a whole new grace period, because the encoder could not
-// restart while the publisher was down.
-func RestoreStream(name string, snapshot Snapshot, now time.Time) (*Stream, error) {
+// restart while the publisher was down. startedAt is the start of this process.
+func RestoreStream(name string, snapshot Snapshot, startedAt, now time.Time) (*Stream, error) {
 	restored := NewStream(name)
 	restored.isRestored, restored.isEndedByOperator = true, snapshot.IsEndedByOperator
 	restored.restoration = restoration{
 		observedAt: snapshot.ObservedAt, restoredObservedAt: snapshot.ObservedAt, restoredListedCounts: snapshot.ListedCounts,
-		isUnverified: true, awaitsHeads: true,
+		wasIdle: snapshot.ObservedAt.After(startedAt), isUnverified: true, awaitsHeads: true,
 	}
 	if restored.adopted = snapshot.AdoptedMultivariant; restored.adopted != nil || snapshot.MultivariantText != "" {
 		restored.multivariantKnownAt = snapshot.ObservedAt

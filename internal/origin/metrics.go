@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	uploads *prometheus.CounterVec
+	retries *prometheus.CounterVec
 	repairs prometheus.Counter
 	grants  prometheus.Counter
 }
@@ -31,6 +32,9 @@ func registerMetrics(o *Origin) metrics {
 		uploads: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "segrelay_origin_uploads_total", Help: "Uploads from publishers, by outcome: stored, obsolete, conflict, fenced, unavailable or invalid.",
 		}, []string{"outcome"}),
+		retries: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "segrelay_upstream_retries_total", Help: "Copies from a neighbor that began and failed, by the neighbor's failure.",
+		}, []string{"reason"}),
 		repairs: factory.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_origin_repairs_total", Help: "Segments copied from the other origin or the tier below."}),
 		grants: factory.NewCounter(prometheus.CounterOpts{

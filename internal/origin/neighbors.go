@@ -5,16 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/policy"
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // Neighbor locates another origin or a node of the tier below.
@@ -158,63 +155,4 @@ func (o *Origin) getPeerUpdate(watched *neighbor, previous replication.Inventory
 		o.observeContact(watched, policy.ContactSilent)
 	}
 	return update, err
-}
-
-// fetchRepair copies one segment. holder is nil if it has left the configuration.
-func (o *Origin) fetchRepair(holder *neighbor, repair policy.Repair) {
-	var fetched *segment.Segment
-	err := errors.New("the node has left the configuration")
-	if holder != nil {
-		fetched, err = o.fetchSegment(holder, repair)
-	}
-	if errors.Is(err, errSlowHolder) {
-		o.update(func(replica *policy.Replica, _ time.Time) { replica.PostponeRepair(repair) })
-		return
-	}
-	var isRepaired bool
-	o.update(func(replica *policy.Replica, now time.Time) { isRepaired = replica.FinishRepair(repair, fetched, now) })
-	if isRepaired {
-		o.metrics.repairs.Inc()
-		return
-	}
-	o.options.Logger.Debug("repair failed", "neighbor", repair.Neighbor.Name, "stream", repair.Stream, "rendition", repair.Rendition, "msn", repair.Entry.MSN, "error", err)
-	if holder != nil {
-		holder.needsCompleteUpdate.Store(true)
-	}
-}
-
-// errSlowHolder means that a fetch exceeded its timeout on a working connection.
-var errSlowHolder = errors.New("the neighbor is connected but slow")
-
-func (o *Origin) fetchSegment(holder *neighbor, repair policy.Repair) (*segment.Segment, error) {
-	ctx, cancel := context.WithTimeout(holder.ctx, repair.Timeout)
-	defer cancel()
-	conn, err := holder.connection.Connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	fetched, err := o.readSegment(ctx, conn, repair)
-	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && conn.Err() == nil {
-		return nil, errSlowHolder
-	}
-	return fetched, err
-}
-
-func (o *Origin) readSegment(ctx context.Context, conn *peer.Conn, repair policy.Repair) (*segment.Segment, error) {
-	if entry := repair.Entry; !repair.Neighbor.IsOrigin {
-		return conn.FetchHeld(ctx, peer.InventoryEntry{
-			Stream: repair.Stream, Rendition: repair.Rendition, MSN: entry.MSN, Epoch: entry.Epoch,
-			DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName,
-		}, o.options.Fetches.Inc)
-	}
-	response, err := conn.Do(ctx, http.MethodGet, peerSegmentsPath+repair.Stream+"/"+repair.Rendition+"/"+repair.Entry.FileName, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, peer.NewStatusError(response)
-	}
-	o.options.Fetches.Inc()
-	return segment.Read(response.Body)
 }

@@ -82,9 +82,6 @@ func (o *Origin) advanceRecovery(now time.Time) {
 
 func (o *Origin) getStage() policy.Stage { return policy.Stage(o.stage.Load()) }
 
-// IsSynced reports whether the recovery has finished and what it copied has reached the disk.
-func (o *Origin) IsSynced() bool { return o.CheckReady() == nil }
-
 // CheckReady returns nil once the recovery has finished and what it copied has reached the disk. The origin
 // serves before that, but must not report ready, because an operator then stops the other origin.
 func (o *Origin) CheckReady() error {

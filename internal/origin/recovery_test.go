@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/policy"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -75,6 +77,7 @@ func TestSlowCopyDelaysReadinessAndDeniesNothing(t *testing.T) {
 		case requested.MSN == lastMSN:
 			_, _ = requested.WriteTo(w)
 		default:
+			_ = http.NewResponseController(w).Flush()
 			select {
 			case <-release:
 				_, _ = requested.WriteTo(w)
@@ -84,7 +87,7 @@ func TestSlowCopyDelaysReadinessAndDeniesNothing(t *testing.T) {
 		}
 	}))
 	f.waitUntil("both fetches have timed out", func() bool { return timeoutCount.Load() >= lastMSN-firstMSN })
-	if target.IsSynced() {
+	if target.CheckReady() == nil {
 		t.Error("the origin is ready without the saved window")
 	}
 	if !target.Fetch("final", "720p", firstMSN) || target.Fetch("final", "720p", firstMSN-1) {
@@ -98,7 +101,11 @@ func TestSlowCopyDelaysReadinessAndDeniesNothing(t *testing.T) {
 	}
 
 	close(release)
-	f.waitUntil("the origin is ready", target.IsSynced)
+	f.waitUntil("the origin is ready", func() bool { return target.CheckReady() == nil })
+	f.waitUntil("the timeouts are counted as retries", func() bool {
+		var retries dto.Metric
+		return target.metrics.retries.WithLabelValues("lag").Write(&retries) == nil && retries.GetCounter().GetValue() >= lastMSN-firstMSN
+	})
 	if window := target.options.Store.Rendition("final", "720p").Window(); window.First().MSN != firstMSN {
 		t.Errorf("the playlist starts at MSN %d, expected %d", window.First().MSN, firstMSN)
 	}

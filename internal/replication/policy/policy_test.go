@@ -326,3 +326,28 @@ func TestRestartedOriginGrantsNothingWhileItsPeerMayAnswer(t *testing.T) {
 		}
 	}
 }
+
+// The node's count of stored segments must cover its count of fetches.
+func TestRecoveryStoresEveryCopyBeforeItEvicts(t *testing.T) {
+	const offeredCount = 25
+	r := newTestReplica(0, nil)
+	neighbor, held := Neighbor{Name: "peer", IsOrigin: true}, map[string]*segment.Segment{}
+	r.StartSurvey([]Neighbor{neighbor}, r.now)
+	var offered Inventory
+	for msn := range uint64(offeredCount) {
+		sealed := sealSegment(epochA, msn)
+		held[sealed.FileName()] = sealed
+		offered.AddEntry("720p", describeSegment(sealed))
+	}
+	r.ObservePeerUpdate(neighbor.Name, map[string]Inventory{"final": offered}, true, r.now)
+	for r.CountPendingRepairs() > 0 {
+		for _, repair := range r.StartRepairs(r.now) {
+			r.FinishRepair(repair, held[repair.Entry.FileName], r.now)
+		}
+	}
+	r.AdvanceRecovery(r.now)
+	cached := r.options.Cache
+	if first, head := cached.Rendition("final", "720p").Range(); cached.StoredCount() != offeredCount || first != 5 || head.MSN != 24 {
+		t.Errorf("stored %d and retains MSNs %d to %d, expected %d and 5 to 24", cached.StoredCount(), first, head.MSN, offeredCount)
+	}
+}

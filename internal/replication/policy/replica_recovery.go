@@ -189,9 +189,12 @@ func (r *Replica) fillCache(now time.Time) {
 		// The writer's silence during the downtime is unknown, so it gets a full timeout to reconnect.
 		stream.activeAt = now
 		for renditionName, rendition := range iterateSorted(stream.renditions) {
-			current := slices.Collect(rendition.segments.iterateCurrent())
-			slices.Reverse(current) // The first insertion becomes the head.
-			for _, held := range slices.Concat(current, rendition.segments) {
+			if len(rendition.segments) == 0 {
+				continue
+			}
+			// The first insertion becomes the head. The others ascend, so each is accepted before it can be evicted.
+			r.options.Cache.Insert(rendition.segments.getNewest())
+			for _, held := range rendition.segments {
 				r.options.Cache.Insert(held)
 			}
 			r.dropEvicted(name, renditionName, rendition)

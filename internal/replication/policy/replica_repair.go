@@ -144,15 +144,14 @@ func (r *Replica) rankRepair(repair *pendingRepair) uint64 {
 	return 2*segment.MaxMSN - msn
 }
 
-// FinishRepair ends a fetch and reports whether it delivered the requested record. fetched is nil after
+// FinishRepair ends a fetch and reports whether it delivered the requested record in time. fetched is nil after
 // a failure. The record is then requested from its other holders, or when it is next announced.
 func (r *Replica) FinishRepair(finished Repair, fetched *segment.Segment, now time.Time) bool {
 	r.fetchCounts[finished.Neighbor.Name]--
 	key := repairKey{finished.Stream, finished.Rendition, finished.Entry.FileName}
 	if fetched != nil && (repairKey{fetched.Stream, fetched.Rendition, fetched.FileName()}) == key {
-		r.storeSegment(fetched, now)
 		delete(r.repairs, key)
-		return true
+		return r.storeSegment(fetched, now) == OutcomeStored
 	}
 	if repair := r.repairs[key]; repair != nil {
 		// The recovery is incomplete until the peer offers the record again, or turns out to have failed.

@@ -47,9 +47,10 @@ func (t *timeline) advance(nextMSN uint64, clock time.Duration) time.Duration {
 
 // progress tracks one followed rendition.
 type progress struct {
-	nextMSN    uint64
-	advancedAt time.Duration
-	idleAt     time.Duration // when no body of nextMSN was last arriving
+	nextMSN     uint64
+	advancedAt  time.Duration
+	abandonedAt time.Duration // when a fetch at a former parent was last overdue
+	idleAt      time.Duration // when no body of nextMSN was last arriving
 
 	known        timeline // announced anywhere above
 	heldByAny    timeline // held by a watched node
@@ -71,8 +72,10 @@ type streamLag struct {
 	isStalled, isAdvancing bool
 }
 
-// measureLag compares the node's heads with the announcements, and sets the lag of each stream.
-func (p *Policy) measureLag(heads map[Key]Head) {
+// measureLag compares the node's heads with the announcements, and sets the lag of each stream. It
+// returns Decision.Abandoned.
+func (p *Policy) measureLag(heads map[Key]Head) (abandoned map[Key]bool) {
+	abandoned = map[Key]bool{}
 	maps.DeleteFunc(p.progress, func(key Key, _ *progress) bool {
 		_, isFollowed := heads[key]
 		return !isFollowed
@@ -87,21 +90,24 @@ func (p *Policy) measureLag(heads map[Key]Head) {
 			}
 			owner.lag, p.streams[key.Stream] = streamLag{}, owner
 		}
-		p.measureRendition(key, head, owner)
+		if p.measureRendition(key, head, owner) {
+			abandoned[key] = true
+		}
 	}
 	for _, state := range p.streams {
 		if p.clock-state.lateAt > timelyDuration {
 			state.lagBackoff = 0
 		}
 	}
+	return abandoned
 }
 
-// measureRendition adds one rendition to owner.lag.
+// measureRendition adds one rendition to owner.lag, and reports whether its fetch at a former parent is overdue.
 //
 // The lag timeout runs from the first news of a segment, which travels ahead of its bytes, so the
 // timeouts of the tiers run together instead of adding up. It blames the parent only if a fallback
 // holds the segment, which tells a stalled parent from a stalled encoder.
-func (p *Policy) measureRendition(key Key, head Head, owner *stream) {
+func (p *Policy) measureRendition(key Key, head Head, owner *stream) (isAbandoned bool) {
 	state := p.progress[key]
 	if state == nil {
 		state = &progress{advancedAt: p.clock, idleAt: p.clock}
@@ -137,7 +143,15 @@ func (p *Policy) measureRendition(key Key, head Head, owner *stream) {
 		// The window exists already, so a cold node need not leave time for a repair in the tiers above.
 		timeout = GetLagTimeout(1)
 	}
-	if min(knownAge, p.clock-p.switchedAt) > timeout<<owner.lagBackoff+p.overloadMargin && transferAge > transferGrace {
+	timeout = timeout<<owner.lagBackoff + p.overloadMargin
+	switch {
+	case transferAge <= transferGrace:
+	case head.IsAtFormerParent:
+		// The present parent has not been asked, so it is not to blame.
+		if isAbandoned = knownAge > timeout && len(holders) > 0; isAbandoned {
+			state.abandonedAt = p.clock
+		}
+	case min(knownAge, p.clock-max(p.switchedAt, state.abandonedAt)) > timeout:
 		lag.holders = append(lag.holders, holders...)
 	}
 	isHeld, isRecent := head.NextMSN > 0, p.clock-state.advancedAt <= max(head.TargetDuration, time.Second)*3/2+p.overloadMargin
@@ -146,6 +160,7 @@ func (p *Policy) measureRendition(key Key, head Head, owner *stream) {
 	lag.isReceivingSlowly = lag.isReceivingSlowly || p.clock-state.idleAt > slowTransferDuration
 	lag.isStalled = lag.isStalled || !head.Ended && !isRecent
 	lag.isAdvancing = lag.isAdvancing || isHeld && !head.Ended && isRecent
+	return isAbandoned
 }
 
 // findLagHolders returns the watched nodes, best first, that hold an overdue segment. It ignores a

@@ -74,9 +74,7 @@ func (p *Policy) ReportCorruption(name, streamName string) {
 func (p *Policy) Update(now time.Time, input Input) Decision {
 	p.advanceClock(now)
 	p.observeWatches(input.Watches)
-	p.measureLag(input.Heads)
-
-	var decision Decision
+	decision := Decision{Abandoned: p.measureLag(input.Heads)}
 	if next, reason := p.chooseParent(input.Heads); next != nil {
 		decision.Switch = p.switchTo(next, reason)
 	}

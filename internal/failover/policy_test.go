@@ -309,3 +309,22 @@ func TestColdNodeLeavesASlowParentAfterTheShortestLagTimeout(t *testing.T) {
 	h.run(GetLagTimeout(1) + 2*UpdateInterval)
 	h.expectSwitches(Switch{"a", "b", ReasonLag})
 }
+
+func TestOverdueFetchAtAFormerParentIsAbandonedWithoutAFailover(t *testing.T) {
+	h := startHarness(t)
+	isAtFormerParent := true
+	h.editInput = func(input Input) {
+		isAtFormerParent = isAtFormerParent && !h.decision.Abandoned[testKey]
+		input.Heads[testKey] = Head{NextMSN: 11, IsAtFormerParent: isAtFormerParent}
+	}
+	h.announce(11)
+	if h.run(GetLagTimeout(3)); !isAtFormerParent {
+		t.Fatal("the fetch was abandoned before the lag timeout")
+	}
+	if h.run(time.Second); isAtFormerParent {
+		t.Fatal("the fetch was not abandoned")
+	}
+	h.expectSwitches()
+	h.run(time.Second)
+	h.expectSwitches(Switch{"a", "b", ReasonLag})
+}

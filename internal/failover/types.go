@@ -99,6 +99,8 @@ type Head struct {
 	Ended          bool
 	// IsReceiving is true while the body of NextMSN is arriving.
 	IsReceiving bool
+	// IsAtFormerParent is true if the fetch of NextMSN began before a planned switch.
+	IsAtFormerParent bool
 }
 
 // Observation is the state of one watch. Its zero value means that the first connection attempt is running.
@@ -131,6 +133,8 @@ type Decision struct {
 	Parent string
 	// Switch is set if Parent has just changed. After a failover the caller aborts every fetch from another node.
 	Switch *Switch
+	// Abandoned are the renditions whose overdue fetches at a former parent the caller aborts.
+	Abandoned map[Key]bool
 	// Watches are the nodes to watch, best first. They include Parent.
 	Watches []string
 	// Healthy are the watched nodes that are connected and not silent, Parent first.

@@ -16,7 +16,6 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
-	"github.com/segrelay/segrelay/internal/delivery"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
@@ -55,15 +54,6 @@ type Node struct {
 	isDraining atomic.Bool
 	closers    []func()
 }
-
-// source is what fills the store: an Upstream or an origin.
-type source interface {
-	peer.Source
-	delivery.Source
-}
-
-// StreamState implements delivery.Source. An origin recovers all its streams together.
-func (o *originRole) StreamState(string) cache.State { return o.State() }
 
 // Start binds the node's listeners and starts it. It returns before the node is ready.
 func Start(options Options) (*Node, error) {

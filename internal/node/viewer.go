@@ -42,10 +42,7 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	v.certificate.Store(certificate)
 	v.handler = delivery.NewHandler(ctx, delivery.Options{
 		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys,
-		IsRenditionOffered: func(stream, rendition string) bool {
-			_, isOffered := n.source.BuildCatalog()[stream][rendition]
-			return isOffered
-		},
+		IsRenditionOffered: n.source.IsOffered,
 	}, settings, time.Now())
 
 	viewer := cluster.GetViewer(n.self)

@@ -25,17 +25,16 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 	defer timeout.Stop()
 	response := transfer{server: s, writer: w}
 	for {
-		storeChanged := s.store.Changed()
-		var renditionChanged <-chan struct{}
+		changed := s.store.Changed()
 		if rendition := s.store.Rendition(stream, renditionName); rendition != nil {
-			renditionChanged = rendition.Changed()
+			changed = rendition.Changed()
 			if head, entry := rendition.Head(), rendition.GetHighestEpoch(msn); entry != nil && msn <= head.MSN {
 				response.finish(entry.Segment)
 				return
 			}
 		}
 		mayArrive := s.source.Follow(stream) && s.source.Fetch(stream, renditionName, msn)
-		if !mayArrive && s.source.State() != cache.StateCatchingUp && !wakeup.IsClosed(storeChanged) && !wakeup.IsClosed(renditionChanged) {
+		if !mayArrive && s.source.State() != cache.StateCatchingUp && !wakeup.IsClosed(changed) {
 			if len(response.sent) == 0 {
 				http.NotFound(w, r)
 			}
@@ -46,8 +45,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 			timeout.Stop() // If this node's fetch fails, the transfer resumes from its retry.
 		}
 		select {
-		case <-storeChanged:
-		case <-renditionChanged:
+		case <-changed:
 		case <-prefixChanged:
 		case <-r.Context().Done():
 			return

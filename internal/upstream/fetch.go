@@ -39,15 +39,19 @@ const (
 	purposeStart                    // the first segment, or the one after a hole
 	purposeRequested                // below the head, with a waiter
 	purposeBackfill                 // below the head, without a waiter
+	purposeCount
 )
 
 // fetch is one running upstream request.
 type fetch struct {
+	rendition   *rendition
 	parent      string
 	purpose     purpose
 	cancel      context.CancelFunc
 	abortReason failover.Reason
 	hasBegun    atomic.Bool // the body began to arrive
+	// isAtFormerParent is true if a planned switch away from parent let the fetch continue.
+	isAtFormerParent bool
 }
 
 func (f *fetch) abort(reason failover.Reason) {
@@ -62,6 +66,8 @@ type fetchResult struct {
 	err error
 }
 
+func (r fetchResult) hasFailed() bool { return r.err != nil && !errors.Is(r.err, peer.ErrNotYet) }
+
 // failure is the last failed attempt for a segment.
 type failure struct {
 	parent     string
@@ -71,15 +77,6 @@ type failure struct {
 }
 
 func (f failure) isDenied(now time.Time) bool { return f.isAbsent && now.Before(f.retryAt) }
-
-func (u *Upstream) isFetching(followed *rendition, purpose purpose) bool {
-	for key, running := range u.fetches {
-		if key.Key == followed.key && running.purpose == purpose {
-			return true
-		}
-	}
-	return false
-}
 
 // startFetch starts the only fetch of a segment, and reports whether it did. u.fetches keeps the key
 // until a later pass, which is after the insertion, so there is no instant at which the segment is
@@ -94,8 +91,9 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn uint
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, peer.FetchTimeout)
-	started := &fetch{parent: parent, purpose: purpose, cancel: cancel}
+	started := &fetch{rendition: followed, parent: parent, purpose: purpose, cancel: cancel}
 	u.fetches[key] = started
+	followed.runningCounts[purpose]++
 	conn := u.links[parent].state.Conn
 	onProgress := func([]byte) {}
 	if u.settings.CutThrough && purpose == purposeLive && msn == held.Head().MSN+1 {
@@ -164,9 +162,10 @@ func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 
 func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 	finished, previous := u.fetches[result.key], u.failures[result.key]
+	finished.rendition.runningCounts[finished.purpose]--
 	delete(u.fetches, result.key)
 	delete(u.failures, result.key)
-	if result.err == nil || errors.Is(result.err, peer.ErrNotYet) {
+	if !result.hasFailed() {
 		return
 	}
 	retryDelay := min(max(2*previous.retryDelay, minRetryDelay), maxRetryDelay)

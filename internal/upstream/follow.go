@@ -26,6 +26,7 @@ type stream struct {
 	announcedAt time.Time
 	isFollowed  bool
 	renditions  map[string]*rendition // empty unless isFollowed
+	requested   map[fetchKey]struct{} // the segments below a head that requests wait for
 }
 
 // rendition is one followed rendition.
@@ -36,8 +37,16 @@ type rendition struct {
 	held   *cache.Rendition
 	heldAt time.Time
 	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
-	offer     peer.Range
-	isOffered bool
+	offer         peer.Range
+	isOffered     bool
+	runningCounts [purposeCount]int // of fetches
+}
+
+// findHeld sets r.held once the first segment is in store.
+func (r *rendition) findHeld(store *cache.Store, now time.Time) {
+	if r.held == nil {
+		r.held, r.heldAt = store.Rendition(r.key.Stream, r.key.Rendition), now
+	}
 }
 
 func (s *stream) isListed() bool {
@@ -100,8 +109,8 @@ func (u *Upstream) updateStreams(now time.Time) {
 				u.options.Arrivals.Remove(name, renditionName)
 				delete(known.renditions, renditionName)
 				u.options.Store.RemoveRendition(name, renditionName)
-			} else if followed.held == nil {
-				followed.held, followed.heldAt = u.options.Store.Rendition(name, renditionName), now
+			} else {
+				followed.findHeld(u.options.Store, now)
 			}
 		}
 		if !known.isFollowed {
@@ -118,7 +127,7 @@ func (u *Upstream) mergeCatalog(catalog peer.Catalog, now time.Time) {
 	for name, ranges := range catalog {
 		known := u.streams[name]
 		if known == nil {
-			known = &stream{demand: &demand{}, renditions: map[string]*rendition{}}
+			known = &stream{demand: &demand{}, renditions: map[string]*rendition{}, requested: map[fetchKey]struct{}{}}
 			u.streams[name] = known
 			u.schedulePass()
 		}
@@ -152,7 +161,7 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 	for followed := range u.iterateRenditions() {
 		head := followed.getHead()
 		if running := u.fetches[fetchKey{followed.key, head.NextMSN}]; running != nil {
-			head.IsReceiving = running.hasBegun.Load()
+			head.IsReceiving, head.IsAtFormerParent = running.hasBegun.Load(), running.isAtFormerParent
 		}
 		heads[followed.key] = head
 	}

@@ -62,14 +62,19 @@ func (u *Upstream) applyDecision() {
 		}
 	}
 	isFetchingFrom := map[string]bool{}
-	for _, running := range u.fetches {
+	for key, running := range u.fetches {
 		isFetchingFrom[running.parent] = true
+		if change != nil {
+			running.isAtFormerParent = running.parent != change.To
+		}
 		switch {
 		case running.parent == u.decision.Parent:
 		case change != nil && change.Reason.IsFailure():
 			running.abort(change.Reason)
 		case slices.Contains(u.decision.Watches, running.parent) && !slices.Contains(u.decision.Healthy, running.parent):
 			running.abort(failover.ReasonSilent)
+		case running.isAtFormerParent && u.decision.Abandoned[key.Key]:
+			running.abort(failover.ReasonLag)
 		}
 	}
 	for name, open := range u.links {

@@ -24,16 +24,22 @@ const (
 	maxForwardFetches = 3
 )
 
-// planFetches starts the missing fetches: the live edge, then what requests wait for, then backfill.
+// planFetches starts the missing fetches of every stream.
 func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 	maps.DeleteFunc(u.failures, func(_ fetchKey, failed failure) bool { return now.Sub(failed.retryAt) > failureRetention })
+	for _, known := range u.streams {
+		u.planStream(ctx, known, now)
+	}
+}
+
+// planStream starts one stream's missing fetches: the live edge, then what requests wait for, then backfill.
+func (u *Upstream) planStream(ctx context.Context, known *stream, now time.Time) {
 	var backfill []backfillCandidate
-	isLiveEdgeInFlight := map[string]bool{}
-	for followed := range u.iterateRenditions() {
+	isLiveEdgeInFlight, runningCount := false, 0
+	for _, followed := range known.renditions {
+		followed.findHeld(u.options.Store, now)
 		u.updateOffer(followed)
-		if u.planLiveEdge(ctx, followed, now) {
-			isLiveEdgeInFlight[followed.key.Stream] = true
-		}
+		isLiveEdgeInFlight = u.planLiveEdge(ctx, followed, now) || isLiveEdgeInFlight
 		if followed.held == nil {
 			continue
 		}
@@ -42,23 +48,16 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 		if followed.isOffered && isBackfilled && (followed.isCaughtUp() || age >= liveEdgeTimeout) {
 			followed.held.StartListing()
 		}
-		backfill = append(backfill, missing...)
+		backfill, runningCount = append(backfill, missing...), runningCount+followed.runningCounts[purposeBackfill]
 	}
-	u.planRequested(ctx, now)
+	u.planRequested(ctx, known, now)
 	slices.SortFunc(backfill, func(a, b backfillCandidate) int { return cmp.Compare(a.distance, b.distance) })
-	runningCounts := map[string]int{}
-	for key, running := range u.fetches {
-		if running.purpose == purposeBackfill {
-			runningCounts[key.Stream]++
-		}
-	}
 	for _, candidate := range backfill {
-		name := candidate.rendition.key.Stream
-		if runningCounts[name] == maxBackfillFetches || isLiveEdgeInFlight[name] && candidate.distance > liveEdgeSegments {
-			continue
+		if runningCount == maxBackfillFetches || isLiveEdgeInFlight && candidate.distance > liveEdgeSegments {
+			return
 		}
 		if u.startFetch(ctx, candidate.rendition, candidate.msn, purposeBackfill, now) {
-			runningCounts[name]++
+			runningCount++
 		}
 	}
 }
@@ -75,11 +74,11 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 	isTooFarBehind := isAtParent && atParent.Last >= next+uint64(u.options.Store.Limits().ListedSegments)
 	switch {
 	case followed.held == nil:
-		if isAtParent && !u.isFetching(followed, purposeStart) {
+		if isAtParent && followed.runningCounts[purposeStart] == 0 {
 			u.startFetch(ctx, followed, atParent.Last, purposeStart, now)
 		}
 	case isTooFarBehind || isAtParent && next < followed.offer.First:
-		if !u.isFetching(followed, purposeStart) {
+		if followed.runningCounts[purposeStart] == 0 {
 			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
 			if followed.held.Get(target) == nil {
 				u.startFetch(ctx, followed, target, purposeStart, now)
@@ -98,17 +97,12 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 
 // planRequested starts the fetches that requests wait for. A request stays until its segment is held,
 // denied or out of range, so one retry serves all its waiters.
-func (u *Upstream) planRequested(ctx context.Context, now time.Time) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for key := range u.requested {
-		var followed *rendition
-		if known := u.streams[key.Stream]; known != nil {
-			followed = known.renditions[key.Rendition]
-		}
+func (u *Upstream) planRequested(ctx context.Context, known *stream, now time.Time) {
+	for key := range known.requested {
+		followed := known.renditions[key.Rendition]
 		if followed == nil || followed.held == nil || followed.held.Get(key.msn) != nil || u.failures[key].isDenied(now) ||
 			key.msn < u.getFirstFetchable(followed.held, followed.offer) {
-			delete(u.requested, key)
+			delete(known.requested, key)
 			continue
 		}
 		u.startFetch(ctx, followed, key.msn, purposeRequested, now)

@@ -1,8 +1,9 @@
 // Package upstream fills a relay's cache from its parents.
 //
-// One goroutine owns all decisions. After every event it compares what the node should hold with what
-// it holds, and starts the fetches that are missing. Requests only leave a note for that goroutine, so
-// no number of waiters, and no waiter's timeout, can start a second fetch.
+// One goroutine owns all decisions. In a pass it compares what the node should hold with what it holds,
+// and starts the fetches that are missing. After a request or a successful fetch it does so for that
+// stream alone, so the cost of a segment does not grow with the streams. Requests only leave a note for
+// that goroutine, so no number of waiters, and no waiter's timeout, can start a second fetch.
 package upstream
 
 import (
@@ -75,11 +76,11 @@ type Upstream struct {
 	metrics   *metrics
 	startedAt time.Time
 
-	view     atomic.Pointer[view]
-	passedAt atomic.Int64 // the time from startedAt to the last pass
-	wake     chan struct{}
-	stop     context.CancelFunc
-	stopped  chan struct{}
+	view                 atomic.Pointer[view]
+	passedAt             atomic.Int64 // the time from startedAt to the last pass
+	passDue, messagesDue chan struct{}
+	stop                 context.CancelFunc
+	stopped              chan struct{}
 
 	mu          sync.Mutex // guards the messages to the goroutine
 	requested   map[fetchKey]struct{}
@@ -104,7 +105,7 @@ type Upstream struct {
 func New(options Options) *Upstream {
 	u := &Upstream{
 		options: options, metrics: newMetrics(options.Registerer, options.Failovers), startedAt: time.Now(),
-		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		passDue: make(chan struct{}, 1), messagesDue: make(chan struct{}, 1), stopped: make(chan struct{}),
 		requested: map[fetchKey]struct{}{}, newSettings: &options.Settings,
 		policy: failover.New(failover.Options{FailbackJitter: rand.N(maxFailbackJitter)}),
 		links:  map[string]*link{}, streams: map[string]*stream{},
@@ -132,15 +133,15 @@ func (u *Upstream) Close() {
 	<-u.stopped
 }
 
-// post runs write under u.mu and schedules a pass.
+// post runs write under u.mu and wakes the goroutine.
 func (u *Upstream) post(write func()) {
 	u.mu.Lock()
 	write()
 	u.mu.Unlock()
-	u.schedulePass()
+	wakeup.Send(u.messagesDue)
 }
 
-func (u *Upstream) schedulePass() { wakeup.Send(u.wake) }
+func (u *Upstream) schedulePass() { wakeup.Send(u.passDue) }
 
 func (u *Upstream) run(ctx context.Context) {
 	defer close(u.stopped)
@@ -153,7 +154,11 @@ func (u *Upstream) run(ctx context.Context) {
 				open.Close()
 			}
 			return
-		case <-u.wake:
+		case <-u.messagesDue:
+			if u.continueStreams(ctx, time.Now()) {
+				continue
+			}
+		case <-u.passDue:
 		case <-timer.C:
 		}
 		u.runPass(ctx, time.Now())
@@ -161,20 +166,50 @@ func (u *Upstream) run(ctx context.Context) {
 	}
 }
 
-func (u *Upstream) runPass(ctx context.Context, now time.Time) {
+// takeMessages applies what post has written. It returns the streams that this concerns, and whether
+// anything but their fetches may have to change.
+func (u *Upstream) takeMessages(now time.Time) (concerned map[*stream]struct{}, needsPass bool) {
 	u.mu.Lock()
-	results, settings := u.results, u.newSettings
-	u.results, u.newSettings = nil, nil
+	results, requested, settings := u.results, u.requested, u.newSettings
+	u.results, u.requested, u.newSettings = nil, map[fetchKey]struct{}{}, nil
 	u.mu.Unlock()
 
 	if settings != nil {
 		u.applySettings(*settings)
+		needsPass = true
 	}
-	if u.hasMissedPasses(now) {
-		u.resumedAt = now
-	}
+	concerned = map[*stream]struct{}{}
 	for _, result := range results {
 		u.finishFetch(result, now)
+		needsPass = needsPass || result.hasFailed()
+		if known := u.streams[result.key.Stream]; known != nil {
+			concerned[known] = struct{}{}
+		}
+	}
+	for key := range requested {
+		if known := u.streams[key.Stream]; known != nil {
+			known.requested[key], concerned[known] = struct{}{}, struct{}{}
+		}
+	}
+	return concerned, needsPass
+}
+
+// continueStreams plans only the streams that the messages concern. It returns false if a pass is needed instead.
+func (u *Upstream) continueStreams(ctx context.Context, now time.Time) bool {
+	concerned, needsPass := u.takeMessages(now)
+	if needsPass || u.isCatchingUp() || u.hasMissedPasses(now) {
+		return false
+	}
+	for known := range concerned {
+		u.planStream(ctx, known, now)
+	}
+	return true
+}
+
+func (u *Upstream) runPass(ctx context.Context, now time.Time) {
+	u.takeMessages(now)
+	if u.hasMissedPasses(now) {
+		u.resumedAt = now
 	}
 	input := failover.Input{Watches: u.observeLinks()}
 	u.updateStreams(now)

@@ -131,3 +131,32 @@ func TestDroppedRenditionIsNotRequestedUntilItReturns(t *testing.T) {
 	f.insertMedia(1, 6)
 	f.followUntilListed(6)
 }
+
+func TestSuccessfulFetchesContinueWithoutAPass(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.followUntilListed(5)
+	f.runUntil(func() error { return compareValues("result of isCatchingUp", f.upstream.isCatchingUp(), false) })
+	published, now := f.upstream.view.Load(), time.Now()
+	f.upstream.passedAt.Store(int64(now.Sub(f.upstream.startedAt)))
+	f.insertMedia(6, 20)
+	clustertest.WaitUntil(t, 10*time.Second, func() error {
+		clustertest.Must(t, compareValues("result of continueStreams", f.upstream.continueStreams(t.Context(), now), true))
+		return compareValues("last listed MSN", f.store.Rendition(streamName, renditionName).Window().Last().MSN, 20)
+	})
+	clustertest.Must(t, errors.Join(
+		compareValues("view", f.upstream.view.Load(), published), compareValues("fetch count", f.fetches.count.Load(), 20)))
+}
+
+func TestRenditionIsOfferedBeforeItsFirstSegmentArrives(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.runUntil(func() error {
+		f.upstream.Follow(streamName)
+		return compareValues("any fetch is running", len(f.upstream.fetches) > 0, true)
+	})
+	f.store.RemoveStream(streamName)
+	clustertest.Must(t, errors.Join(
+		compareValues("result of IsOffered", f.upstream.IsOffered(streamName, renditionName), true),
+		compareValues("result of IsOffered for an unknown rendition", f.upstream.IsOffered(streamName, "other"), false)))
+}

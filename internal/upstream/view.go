@@ -35,10 +35,13 @@ type demand struct{ isSet atomic.Bool }
 
 // Follow implements cache.Source.
 func (u *Upstream) Follow(stream string) bool {
-	found := u.view.Load().demands[stream]
+	current := u.view.Load()
+	found := current.demands[stream]
 	if found != nil && !found.isSet.Load() {
 		found.isSet.Store(true)
-		u.schedulePass()
+		if _, isFollowed := slices.BinarySearch(current.followed, stream); !isFollowed {
+			u.schedulePass()
+		}
 	}
 	return found != nil
 }
@@ -83,6 +86,12 @@ func (u *Upstream) StreamState(stream string) cache.State {
 		return cache.StateCatchingUp
 	}
 	return cache.StateServing
+}
+
+// IsOffered reports whether the node or a healthy watched node holds any of a followed rendition.
+func (u *Upstream) IsOffered(stream, rendition string) bool {
+	_, isOffered := u.view.Load().offers[failover.Key{Stream: stream, Rendition: rendition}]
+	return isOffered || u.options.Store.Rendition(stream, rendition) != nil
 }
 
 // BuildCatalog implements peer.Source. It extends the held ranges by what the parents offer.

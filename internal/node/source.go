@@ -1,0 +1,23 @@
+package node
+
+import (
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/delivery"
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+// source fills the store. It is an Upstream or an origin.
+type source interface {
+	peer.Source
+	delivery.Source
+	// IsOffered reports whether the node or a parent holds any of a rendition.
+	IsOffered(stream, rendition string) bool
+}
+
+// StreamState implements source. An origin recovers all its streams together.
+func (o *originRole) StreamState(string) cache.State { return o.State() }
+
+// IsOffered implements source.
+func (o *originRole) IsOffered(stream, rendition string) bool {
+	return o.node.store.Rendition(stream, rendition) != nil
+}

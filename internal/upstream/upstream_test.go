@@ -160,3 +160,20 @@ func TestRenditionIsOfferedBeforeItsFirstSegmentArrives(t *testing.T) {
 		compareValues("result of IsOffered", f.upstream.IsOffered(streamName, renditionName), true),
 		compareValues("result of IsOffered for an unknown rendition", f.upstream.IsOffered(streamName, "other"), false)))
 }
+
+func TestSegmentIsNotDeniedWhileNoParentCanBeAsked(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 50)
+	f.followUntilListed(50)
+	// Time passes for the policy faster than heartbeats arrive, so both parents seem silent.
+	now := time.Now()
+	for len(f.upstream.Watches()) > 0 {
+		now = now.Add(failover.UpdateInterval)
+		f.upstream.runPass(t.Context(), now)
+	}
+	f.clockOffset = time.Until(now)
+	clustertest.Must(t, compareValues("result of Fetch", f.upstream.Fetch(streamName, renditionName, 5), true))
+	f.runUntil(func() error {
+		return compareValues("MSN 5 is held", f.store.Rendition(streamName, renditionName).Get(5) != nil, true)
+	})
+}

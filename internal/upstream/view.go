@@ -14,15 +14,15 @@ import (
 
 // view is the goroutine's state as requests see it. It is immutable.
 type view struct {
-	state                        cache.State
-	isCatchingUp, isDisconnected bool
-	isolatedStreams              map[string]bool
-	parent                       string
-	watches                      []string
-	followed                     []string
-	isWarm                       bool
-	lastFailover                 failoverEvent
-	demands                      map[string]*demand // one per stream in the catalog
+	state                                        cache.State
+	isCatchingUp, isDisconnected, hasReadyParent bool
+	isolatedStreams                              map[string]bool
+	parent                                       string
+	watches                                      []string
+	followed                                     []string
+	isWarm                                       bool
+	lastFailover                                 failoverEvent
+	demands                                      map[string]*demand // one per stream in the catalog
 	// offers holds rendition.offer for each followed rendition that is offered.
 	offers map[failover.Key]peer.Range
 	// absent holds the segments that a parent has just denied.
@@ -59,7 +59,9 @@ func (u *Upstream) Fetch(stream, renditionName string, msn uint64) bool {
 	}
 	key := fetchKey{failover.Key{Stream: head.Stream, Rendition: head.Rendition}, msn}
 	offer, isOffered := current.offers[key.Key]
-	if _, isAbsent := current.absent[key]; isAbsent || !isOffered || msn < u.getFirstFetchable(rendition, offer) {
+	// Until a parent is ready to say what exists, or the node gives up on all of them, the request waits.
+	isWithdrawn := !isOffered && (current.hasReadyParent || current.isDisconnected)
+	if _, isAbsent := current.absent[key]; isAbsent || isWithdrawn || msn < u.getFirstFetchable(rendition, offer) {
 		return false
 	}
 	u.post(func() { u.requested[key] = struct{}{} })
@@ -164,6 +166,7 @@ func (u *Upstream) publishView(now time.Time) {
 		}
 	}
 	for _, name := range u.decision.Healthy {
+		next.hasReadyParent = next.hasReadyParent || u.links[name].state.Announcement.Ready
 		next.siblings = append(next.siblings, u.links[name].state.Siblings)
 	}
 

@@ -93,7 +93,7 @@ opposite directions.
 | Proxy: 1 run in 12 stalled in its first 3 s. Slow transfers passed for silent clients and freed their ramp slots. | The silence timeout follows the recent startup throughput. | 48 of 48 clean |
 | Link, quiet machine: 55 and 867 stalls. The window doubled past the link before the startups' slowdown showed. | No doubling when a first transfer was faster than slow start allows across the internet. A fivefold slowdown is then congestion. | 0 stalls in 12 runs; one polling run used only 57% |
 | 4,500 clients retrying without pause, each held 500 ms, took the CPU: 17,746 stalls. | Above 400 errors a second, a loaded edge holds them for 3 s. | 0 stalls, 90% |
-| That hold, applied to every refusal, made TLS clients time out and repeat their handshakes: 11,529 timeouts, 30% used. | Only floods get it, and a loaded edge defers a TLS join for 750 ms. | 875 timeouts, 65%. Not solved: the handshake precedes any decision. |
+| That hold, applied to every refusal, made TLS clients time out and repeat their handshakes: 11,529 timeouts, 30% used. | Only floods get it, and a loaded edge defers a TLS join for 750 ms. | 875 timeouts, 65%. [tls-overload.md](tls-overload.md) has the solution. |
 | 500 crawling and 500 stopped readers made an idle edge refuse 467 joins. | Equal shares count only above half the top rendition's rate, and late viewers only if the others are slow too. | 0 in 4 runs |
 | 2 cores: 457 of 10,000 refused at 70% load. The minimum of step 4 kept the surge's low estimate. | For the CPU it applies only from 78%. | 0 in 2 runs |
 
@@ -102,6 +102,33 @@ viewer that downloads alone to set a baseline (11 of 144 simulated overloads sta
 estimate (refused households). The thresholds in `congestion.go` were tuned on the 12 seeds that I also judged them by,
 so the simulation's failure rates are optimistic.
 
+**11. False refusals.** Each was a measurement that held something other than load.
+
+| Finding | Cause | Change |
+|---|---|---|
+| The promise check: an edge with 15 viewers refused 19 requests of watching viewers after an outage (seed 3759988942; one in seed 4246989852). | While no segment appeared, the only timed transfer was that of a slow reader, which shared its token with a fast client. One viewer who "was fast and is slow" gave a load of 2. Replaying the record into the controller refused 17 requests, and none after the change. | A load needs four fast viewers. |
+| A restarted edge took 40 returning viewers on slow lines for saturation. | "Fast" was derived from the latest join's stream, and was 0 until a join came. | It follows the highest rate of any session's start. |
+| Behind a proxy that adds 200 ms, an idle edge refused 181 joins of 300 viewers. | Viewers who did not block counted as waits of 0 and the others as one round trip, and the spread read as a burst. A confirmed transfer, which includes a round trip, was compared with a socket's time, which does not. | Only awaited deliveries have a wait, and waits count for at most twice the CPU's load. A transfer is compared with its viewer's shortest confirmed one. |
+| Found by reading: a full edge could answer a viewer's video with 429. | After 2.5 s without a segment, an audio request replaced the session's rendition, which made the video a switch up. | A lower rendition must advance alone for 1.5 segments. |
+
+I first suspected the restart, the sessions that return at once, and `max_viewers`. None of them took part.
+
+A sweep of the simulation at light load (three player kinds, round trips of 20 to 300 ms, 40 to 300 viewers, 720 runs) had 9,234
+refusals before and 1,214 after. Nine tenths of the rest are the ramp's, at 1,000 joins a second from households 100 ms away. Overloads
+that stalled viewers were 23 of 432 before and 24 after, nearly all at 150 ms. Two attempts to move that trade-off failed:
+
+| Variant | Light load | Overload |
+|---|---|---|
+| The window doubles from 2.5 times the top rendition's rate, not 4 | 165 refusals | 16 of 324 runs stalled, not 12 |
+| Demand may reach 1.3 times the proven throughput, not 1.6 | 1,354 refusals | 20 of 432 runs stalled, and two more used less than 60% |
+
+**12. Polling viewers used 57 to 65% of the link.** In one trace the sockets accepted 662 Mbps of a 740 Mbps link for 3 s, and the
+viewers proved 522, because a player on a timer confirms up to a second late. The simulation had missed it: its pollers
+reloaded as soon as they had a segment. Counting transfers by the time of their confirmation gained nothing reliable (61, 68, 59 and 81%). Raising the
+limit while viewers see no queue would never stop behind a buffering proxy. A polling audience's limit is now up to 1.12 times its proof, if
+the sockets accepted as much. The proof is at most the link's rate and joins fill 88% of the limit, so they cannot exceed the link.
+That gave 67, 74, 73 and 69%, and behind the proxy 77 to 80% instead of 69 to 70%.
+
 ## Capacity that disappears
 
 Refusing joins does nothing for an edge whose link shrinks. With a link cut to 20 Mbps under 33 viewers, every request
@@ -109,6 +136,10 @@ still succeeded, no player timed out, and viewers fell 7 s behind and more. The 
 fifth of the formerly fast ones have been late for a second: worst delay 4.1 s at 20 Mbps and 4.3 s at 5 Mbps.
 Redirecting segments too gained nothing (4.2 s) and broke "a listed URI returns 200 from this node". Without a hold on
 the overloaded state, the edge took new joins as soon as the evidence had moved away, and one of them fell 10 s behind.
+
+The remaining 4.3 to 5.7 s is spent in a segment that is already in flight: 33 of them need 6 s at 20 Mbps, and only the player's
+timeout ends one sooner. Two ways around that were rejected on paper. Resetting late transfers would break the present rendition of
+every player that cannot fail over. Redirecting without the second of delay would make any 1 s pause of the process move its whole audience.
 
 ## Cost
 

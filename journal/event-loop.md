@@ -69,11 +69,7 @@ each 512 plain or 128 TLS connections.
 
 ## TLS handshakes
 
-They run on the loop as coroutines, from a low-priority queue. **Open weakness:** under the race detector, with hundreds of busy
-goroutines in the same process, 520 simultaneous handshakes did not all finish within 10 s, where `net/http` finished them. A loop
-gets 1 ms and then waits for every runnable goroutine, and a handshake's last step queues behind all first steps. A node has few
-other goroutines. The test keeps all 520 at once, and can fail under `-race` on a busy machine. Serving last steps at once did not suffice by itself (345 and 442 of 520).
-Nor did it help `TestOverloadOfCPU/HTTPS`: in two runs each way joins still timed out, and the capacity used was 49 to 70% with it and 63 to 72% without.
+They run on the loop as coroutines, from a low-priority queue. [tls-overload.md](tls-overload.md) has its order.
 
 ## Correctness
 

@@ -153,13 +153,16 @@ func TestBusyTimeLimitsJoins(t *testing.T) {
 	}
 }
 
-func TestClientsThatOnlyJoinAreNotRamped(t *testing.T) {
+// The first viewers may be silent only because their machine paused, so the ramp must not open at once.
+func TestClientsThatOnlyJoinOpenTheRampInSteps(t *testing.T) {
 	d := newDriver(Limits{IsMeasured: true})
-	isAdmitted := func() bool { return d.join(1e5) != nil }
-	first := countAdmissions(isAdmitted)
-	d.advance(500 * time.Millisecond)
-	if later := countAdmissions(isAdmitted); first != minStartingCount || later < 1000 {
-		t.Errorf("expected %d joins at once and a surge after 500 ms, got %d and %d", minStartingCount, first, later)
+	var counts [5]int
+	for index := range counts {
+		counts[index] = countAdmissions(func() bool { return d.join(1e5) != nil })
+		d.advance(3 * TickInterval)
+	}
+	if counts[0] != minStartingCount || counts[1] > 16 || counts[4] < 1500 {
+		t.Errorf("expected %d joins at once, at most 16 after 375 ms and 1500 after 1.5 s, got %v", minStartingCount, counts)
 	}
 }
 
@@ -212,4 +215,26 @@ func TestTotalsReturnToZero(t *testing.T) {
 			t.Fatalf("expected zero totals, got %v", totals)
 		}
 	})
+}
+
+func TestOneFastTransferDoesNotOpenTheRamp(t *testing.T) {
+	const highestRate, lowestRate = 75e4, 1e5
+	d := newDriver(Limits{IsMeasured: true})
+	d.advance(TickInterval)
+	var sessions []*Session
+	startTransfer := func(session *Session) { session.RequestSegment(d.describe(lowestRate), 6e5, false, d.now, d.now) }
+	for range 8 {
+		for session := d.join(highestRate); session != nil; session = d.join(highestRate) {
+			sessions = append(sessions, session)
+			startTransfer(session)
+		}
+		// Only the first viewer makes progress, at 6.4 times the highest rate.
+		d.advance(TickInterval)
+		sessions[0].ResponseFinished(d.now, true)
+		startTransfer(sessions[0])
+	}
+	// Twelve startups, each counted three times, fill provenShare of that throughput.
+	if len(sessions) > 12 {
+		t.Errorf("expected at most 12 sessions, got %d", len(sessions))
+	}
 }

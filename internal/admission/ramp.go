@@ -14,11 +14,18 @@ const (
 	provenShare = 0.75
 	// silenceTimeout ends the startup of a session that has nothing in flight and makes no request.
 	silenceTimeout = 350 * time.Millisecond
+	// silentGrowthFactor sessions may start for each one that has recently been silent.
+	silentGrowthFactor = 4
 	// maxStartupDurations, in segment durations, ends the startup of a session that does not reach the live edge.
 	maxStartupDurations = 4
 	// A startup transfer is fast from this multiple of the highest rendition's rate.
 	fastStartupFactor = 4
 	windowRetention   = time.Second
+	// The window is at most the number of sessions that the proven throughput gives minStartupFactor times
+	// the highest rendition's rate. Distant viewers spend their startup in round trips and prove less,
+	// so that number is added once more for each nearbyStartDelay from their join to their first segment.
+	minStartupFactor = 2.5
+	nearbyStartDelay = 60 * time.Millisecond
 	// outcomeRetention is the time constant with which the ramp forgets how startups ended.
 	outcomeRetention = 2 * time.Second
 	// No session starts while TLS handshakes wait longer than maxHandshakeDelay: it would take the CPU
@@ -37,6 +44,8 @@ type startup struct {
 	isConfirmed bool
 	// firstThroughput is that of the first confirmed transfer, in bytes a second, until Tick collects it.
 	firstThroughput float64
+	// startDelay is the time from the activation to the first segment's request, until Tick collects it.
+	startDelay time.Duration
 	// concurrency is the number of downloading startups when the present transfer began. fastConcurrency
 	// is the highest concurrency of a fast transfer that Tick has not collected.
 	concurrency, fastConcurrency int64
@@ -61,9 +70,9 @@ func (s *Session) finishStartup() {
 	}
 }
 
-func (s *Session) beginStartupTransfer() {
+func (s *Session) beginStartupTransfer(now time.Time) {
 	if !s.startup.isDownloading {
-		s.startup.isDownloading = true
+		s.startup.isDownloading, s.startup.startDelay = true, now.Sub(s.activatedAt)
 		s.controller.downloadingCount.Add(1)
 	}
 	s.startup.concurrency = s.controller.downloadingCount.Load()
@@ -102,33 +111,44 @@ func (s *Session) tickStartup(now time.Time, recentThroughput float64, statistic
 	if s.startup.firstThroughput > 0 {
 		statistics.throughputs = append(statistics.throughputs, s.startup.firstThroughput)
 	}
+	if s.startup.startDelay > 0 {
+		statistics.startDelays = append(statistics.startDelays, s.startup.startDelay)
+	}
 	statistics.fastConcurrency = max(statistics.fastConcurrency, s.startup.fastConcurrency)
-	s.startup.firstThroughput, s.startup.fastConcurrency = 0, 0
+	s.startup.firstThroughput, s.startup.startDelay, s.startup.fastConcurrency = 0, 0, 0
 	if !s.startup.isRunning && s.startup.isConfirmed {
 		statistics.confirmedCount++
 	} else if !s.startup.isRunning {
 		statistics.silentCount++
+		if s.startup.isDownloading {
+			statistics.departedCount++
+		}
 	}
 	return !s.startup.isRunning
 }
 
 // startupStatistics sums one tick's startup events.
 type startupStatistics struct {
-	confirmedCount, silentCount float64
-	throughputs                 []float64
-	fastConcurrency             int64
+	confirmedCount, silentCount, departedCount float64
+	throughputs                                []float64
+	startDelays                                []time.Duration
+	fastConcurrency                            int64
 }
 
 // ramp limits the sessions that start at once. Controller.mu guards it, except for running.
 type ramp struct {
 	// started holds the sessions that Tick has not yet moved to running.
 	started, running []*Session
-	// confirmedCount and silentCount are the recent startups, exponentially decayed.
-	confirmedCount, silentCount float64
-	updatedAt, deferredAt       time.Time
+	// confirmedCount and silentCount are the recent startups, exponentially decayed. departedCount is
+	// the part of silentCount that had fetched a segment.
+	confirmedCount, silentCount, departedCount float64
+	updatedAt, deferredAt                      time.Time
 	// window is the number of sessions that may start at once until windowExpiresAt.
 	window          int64
 	windowExpiresAt time.Time
+	// startDelays holds those of the latest sessions, and startDelay is their median.
+	startDelays []time.Duration
+	startDelay  time.Duration
 	// handshakesKeptUpAt is the latest tick with a short handshake queue.
 	handshakesKeptUpAt time.Time
 }
@@ -149,7 +169,12 @@ func (r *ramp) update(now time.Time, latest *startupStatistics, handshakeDelay t
 	}
 	decay := math.Exp(-max(now.Sub(r.updatedAt), 0).Seconds() / outcomeRetention.Seconds())
 	r.confirmedCount, r.silentCount = r.confirmedCount*decay+latest.confirmedCount, r.silentCount*decay+latest.silentCount
-	r.updatedAt = now
+	r.departedCount, r.updatedAt = r.departedCount*decay+latest.departedCount, now
+	if len(latest.startDelays) > 0 {
+		r.startDelays = append(r.startDelays, latest.startDelays...)
+		r.startDelays = r.startDelays[max(len(r.startDelays)-startupSampleCount, 0):]
+		r.startDelay = slices.Sorted(slices.Values(r.startDelays))[len(r.startDelays)/2]
+	}
 	// A transfer that was fast beside n other startups shows that twice as many would still keep up.
 	if window := 2 * latest.fastConcurrency; window >= r.window || now.After(r.windowExpiresAt) {
 		r.window, r.windowExpiresAt = window, now.Add(windowRetention)
@@ -172,15 +197,20 @@ func (c *Controller) isRampOpen(now time.Time) bool {
 		demand+2*startingDemand > c.capacity.rate {
 		return false
 	}
-	// Clients that only join, or fetch one segment, can never prove a throughput.
-	if c.ramp.silentCount > 2*c.ramp.confirmedCount+minStartingCount/2 && !isCongested {
+	// Clients that only join, or fetch one segment, can never prove a throughput. Those that have fetched
+	// nothing may merely be late, so they open the ramp step by step.
+	startingCount, minSilentCount := c.startingCount.Load(), 2*c.ramp.confirmedCount+minStartingCount/2
+	if !isCongested && (c.ramp.departedCount > minSilentCount ||
+		c.ramp.silentCount > minSilentCount && float64(startingCount) < silentGrowthFactor*c.ramp.silentCount) {
 		return true
 	}
 	// Otherwise a few sessions at a time probe for more. Viewers whose own links are slow prove little
 	// each, so their number doubles as long as they are not slowed down.
-	startingCount := c.startingCount.Load()
 	canFewFillLink := 8*c.congestion.highestRate > provenRate && (isCongested || c.congestion.hasLocalViewers(float64(c.highestRate.Load())))
-	isInWindow := startingCount < c.ramp.window && demand < 1.6*provenRate && c.congestion.slowdown < 3 && !canFewFillLink
+	// One transfer can be fast by chance, so the window must agree with what all of them have proven.
+	startupRate := min(minStartupFactor*float64(c.highestRate.Load()), c.congestion.highestRate/3) // Their own links may be slow.
+	provenCount := provenRate / startupRate * (1 + c.ramp.startDelay.Seconds()/nearbyStartDelay.Seconds())
+	isInWindow := startingCount < c.ramp.window && float64(startingCount) < provenCount && demand < 1.6*provenRate && c.congestion.slowdown < 3 && !canFewFillLink
 	if isInWindow || startingCount < minStartingCount+(c.viewerCount.Load()-startingCount)/16 {
 		return true
 	}

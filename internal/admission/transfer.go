@@ -58,7 +58,7 @@ func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, rece
 	t.byteCount += int64(byteCount)
 	t.media, t.isAtLiveEdge = media, isNewest
 	if s.startup.isRunning {
-		s.beginStartupTransfer()
+		s.beginStartupTransfer(now)
 	}
 }
 

@@ -188,6 +188,9 @@ func (h *Handler) serveResource(request *transport.Request, t *target, now time.
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
 		return result
 	}
+	if (rendition == nil || rendition.Window() == nil) && h.options.IsRenditionOffered(t.stream, t.rendition) {
+		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+	}
 	return h.waitOrRefuse(request, changed, missTimeout, reasonNotFound, now)
 }
 

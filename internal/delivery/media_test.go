@@ -234,3 +234,14 @@ func FuzzHandle(fuzzer *testing.F) {
 		}
 	})
 }
+
+func TestResourceOfARenditionThatIsStillBeingFetchedIsNotMissing(t *testing.T) {
+	session := newFixture(t).join("")
+	cold := newColdFixture(t, "edge-2")
+	cold.source.mayArrive = true
+	path := session + "low/" + cold.seal("low", 100, segment.KindMedia).Init.FileName()
+	cold.start(path, transport.Request{}).finishAfter(missTimeout, 503)
+	cold.publish("low", 100)
+	cold.get(path, 200)
+	cold.get(session+"low/r-0123456789abcdef.mp4", 404)
+}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -17,6 +18,24 @@ import (
 
 func countViewers(t *testing.T, edge *localcluster.Node) int {
 	return int(clustertest.ReadMetric(t, edge, "segrelay_viewers"))
+}
+
+// waitForSiblings waits until the first of edges has a healthy report of each. Until then it rightly
+// leaves those that are still starting out of its backups.
+func waitForSiblings(t *testing.T, edges []*localcluster.Node) {
+	t.Helper()
+	locations := map[string]bool{}
+	clustertest.WaitUntil(t, 30*time.Second, func() error {
+		for range edges {
+			if location := fetchURL(t, edges[0].URL+"/join/"+streamName+".m3u8").Header.Get("Location"); location != "" {
+				locations[location] = true
+			}
+		}
+		if len(locations) < len(edges) {
+			return fmt.Errorf("expected /join to select %d edges, got %v", len(edges), locations)
+		}
+		return nil
+	})
 }
 
 func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
@@ -44,6 +63,7 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 				sizes: config.TierSizes{Origins: 1, Regionals: 3, Edges: 4}, bitrateScale: clustertest.SelectByMode(0.02, 1),
 				configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
 			})
+			waitForSiblings(t, e.edges)
 			var joinURLs []string
 			for _, edge := range e.edges {
 				joinURLs = append(joinURLs, edge.GetJoinURL(streamName))

@@ -49,7 +49,6 @@ func TestUnfetchableStreamLeavesTheOthersTheirParentAndTimeout(t *testing.T) {
 	}
 
 	h.switches, laggingParent = nil, h.decision.Parent
-	h.policy.ReportCorruption(laggingParent, testKey.Stream)
 	h.run(time.Second + GetLagTimeout(3) + UpdateInterval)
 	if len(h.switches) != 1 || h.switches[0].Reason != ReasonLag {
 		t.Fatalf("switches %v, expected one for lag within the base timeout", h.switches)

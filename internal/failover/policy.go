@@ -56,12 +56,8 @@ func (p *Policy) SetRanking(names []string, lagTimeout time.Duration) {
 	}
 }
 
-// ReportCorruption records that the named node sent a wrong segment of streamName. The parents of a
-// stream that is already isolated are left to the lag rule, which backs off.
-func (p *Policy) ReportCorruption(name, streamName string) {
-	if state := p.streams[streamName]; state != nil && state.isIsolated {
-		return
-	}
+// ReportCorruption records that the named node sent a wrong segment.
+func (p *Policy) ReportCorruption(name string) {
 	for _, watched := range p.watched {
 		if watched.name == name {
 			watched.penalize(p.clock)
@@ -74,7 +70,7 @@ func (p *Policy) ReportCorruption(name, streamName string) {
 func (p *Policy) Update(now time.Time, input Input) Decision {
 	p.advanceClock(now)
 	p.observeWatches(input.Watches)
-	decision := Decision{Abandoned: p.measureLag(input.Heads)}
+	decision := Decision{Abandoned: p.measureLag(input.Heads), OverloadMargin: p.overloadMargin}
 	if next, reason := p.chooseParent(input.Heads); next != nil {
 		decision.Switch = p.switchTo(next, reason)
 	}

@@ -166,7 +166,7 @@ func TestSlowOwnLinkBacksOffAndIsolates(t *testing.T) {
 
 func TestCorruptParentIsLeftForItsPenalty(t *testing.T) {
 	h := startHarness(t)
-	h.policy.ReportCorruption("a", testKey.Stream)
+	h.policy.ReportCorruption("a")
 	h.run(minPenalty - time.Second)
 	h.expectSwitches(Switch{"a", "b", ReasonCorrupt})
 	h.run(2 * time.Second)

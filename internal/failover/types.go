@@ -139,6 +139,8 @@ type Decision struct {
 	Watches []string
 	// Healthy are the watched nodes that are connected and not silent, Parent first.
 	Healthy []string
+	// OverloadMargin is what the timeouts have gained because several watched nodes lack CPU time.
+	OverloadMargin time.Duration
 	// Disconnected is true if the node reaches no parent. It can then serve no stream.
 	Disconnected bool
 	// IsolatedStreams are the followed streams whose playlists the node cannot keep current.

@@ -165,6 +165,9 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 	finished.rendition.runningCounts[finished.purpose]--
 	delete(u.fetches, result.key)
 	delete(u.failures, result.key)
+	if result.err == nil {
+		finished.rendition.isCorrupt = false
+	}
 	if !result.hasFailed() {
 		return
 	}
@@ -186,7 +189,11 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 		reason = failover.ReasonLag
 	case errors.Is(result.err, segment.ErrCorrupt):
 		reason = failover.ReasonCorrupt
-		u.policy.ReportCorruption(finished.parent, result.key.Stream)
+		// If the next parent sends wrong bytes too, the fault is the stream's. The lag rule then decides, and backs off.
+		if !finished.rendition.isCorrupt {
+			u.policy.ReportCorruption(finished.parent)
+		}
+		finished.rendition.isCorrupt = true
 	}
 	u.failures[result.key] = failed
 	u.metrics.retries.WithLabelValues(string(reason)).Inc()

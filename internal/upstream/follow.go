@@ -40,6 +40,7 @@ type rendition struct {
 	offer         peer.Range
 	isOffered     bool
 	runningCounts [purposeCount]int // of fetches
+	isCorrupt     bool              // a wrong segment has arrived since the last right one
 }
 
 // findHeld sets r.held once the first segment is in store.

@@ -214,7 +214,11 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 	input := failover.Input{Watches: u.observeLinks()}
 	u.updateStreams(now)
 	input.Heads = u.collectHeads()
+	wasOverloaded := u.decision.OverloadMargin > 0
 	u.decision = u.policy.Update(now, input)
+	if isOverloaded := u.decision.OverloadMargin > 0; isOverloaded != wasOverloaded {
+		u.options.Logger.Warn("overload of the parents changed", "is_overloaded", isOverloaded, "timeout_margin", u.decision.OverloadMargin)
+	}
 	u.applyDecision()
 	u.planFetches(ctx, now)
 	u.updateState(now)

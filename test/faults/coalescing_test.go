@@ -208,3 +208,21 @@ func TestWrongSegmentFromAParentNeverReachesAViewer(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentThatEveryParentCorruptsIsRetriedWithBackoff(t *testing.T) {
+	clustertest.RunInParallel(t)
+	released := make(chan struct{})
+	mock := startMockOrigins(t, nextMSN, func(w http.ResponseWriter, attempt int64, expected *segment.Segment) {
+		if <-released; attempt > 5 {
+			_, _ = expected.WriteTo(w)
+		}
+	})
+	close(released)
+	clustertest.WaitUntil(t, 30*time.Second, func() error {
+		_, err := fetchResponse(mock.segmentURL.String())
+		return err
+	})
+	if switches := clustertest.ReadMetric(t, mock.edge, "segrelay_parent_switches_total", "reason", "corrupt"); switches > 1 {
+		t.Errorf("%v failovers for one corrupt segment, expected at most 1", switches)
+	}
+}

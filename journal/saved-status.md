@@ -55,7 +55,7 @@ origin has listed, and reuse its MSN. That was not worth 7 ms.
   before a disk loss, and on the other origin afterwards, would count as being on two.
 - A backlog was first written 16 files at a time. A power cut during such a batch can keep a segment and lose the one
   before it. The restarted origin would then list and announce only what follows the hole, and the saved window
-  before it could not be fetched through a relay. A batch now has one new file per rendition.
+  before it could not be fetched through a relay. A batch then had one new file per rendition, which was [too slow](#a-backlog-caught-up-too-slowly).
 - With a hung disk, the list of files to delete grew without bound although none had been written. Only files
   whose write has begun are queued for deletion now.
 
@@ -67,8 +67,25 @@ copies were still only in memory. The test with real processes had missed it, be
 `segrelay_origin_unsaved_segments` to reach 0, and the simulation excuses any origin that has lost a disk.
 
 Serving and readiness are separate now. Delaying both would put the disk back on the delivery path. The origin serves
-as soon as it has the segments, and `/readyz` waits for their fsync, for at most 10 s. The test now kills the origin the
+as soon as it has the segments, and `/readyz` waits for their fsync ([recovery](recovery.md) has the later changes). The test now kills the origin the
 moment it is ready. Before the fix that left 38 to 80 of 120 saved segments on an empty or damaged disk.
+
+## A backlog caught up too slowly
+
+In seed 132 of the promise check, `saved_msn` needed 11 s to catch up with nine segments after a partition healed. Uploads were
+not the cause: the origin was reachable again at 209.7 s. From then on `saved_msn` rose one MSN at a time, 20 times in 10.9 s. That
+is one round of fsyncs (the files, then the directory) every 0.55 s on a disk shared with other runs, with one new file per rendition
+in each round. The stream added one per second, so the backlog shrank by 0.8 per second. At 1 s per round it would never have shrunk.
+
+| Option | Verdict |
+|---|---|
+| Write the whole backlog under its final names | The original design. A power cut can leave a hole. |
+| One file per rendition with several fsyncs in flight | The same hole. |
+| A log file per rendition | One fsync and a natural order, but a new format with compaction. |
+| Temporary names, parallel fsyncs, then renames in MSN order | Chosen, with up to eight files per rendition. The first file keeps its final name, so the steady state has no rename. |
+
+A backlog of 16 now takes 2 rounds instead of 16 (`TestBacklogSharesItsRoundsOfFsyncs`). The order of the renames survives a power
+cut on a journaling file system; POSIX does not promise it, and it was not tested with a real cut.
 
 ## A real power cut
 

@@ -47,3 +47,12 @@ has ever held, which is also simpler than both earlier versions.
 With that check, 60,000 schedules pass (`go test ./test/simulation -run Random -seeds 60000`, 7 minutes on 12 busy
 cores): 122,629 epochs, 5,391,022 saved segments, and 10,658 schedules with a fork. Each of the 13 invariants is broken
 by at least one of the 14 planted faults.
+
+## Slow recoveries
+
+The model had its own copy of the recovery's sequence, and that copy never learned the 15 s wait for a peer that reads its disk. The
+stages are now in the policy, and the model only reports contacts and timeouts. A sixth scenario has its own test, so that the seeds of
+the other five keep their scenarios. It takes data from one origin, makes each copy last up to 8 s, and lets the peer read its disk for
+up to 20 s. It adds one invariant and three planted faults.
+
+400 schedules passed at once, but 4 of 10,000 failed, and all three that were replayed showed one [product defect](recovery.md#a-grant-below-the-saved-msn).

@@ -101,12 +101,15 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 
 // decideClaim performs the steps that package policy describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Claim) (response policy.ClaimResponse) {
-	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BeginClaim(stream, claim, now) })
+	var surveyTimeout time.Duration
+	o.update(func(replica *policy.Replica, now time.Time) {
+		response, surveyTimeout = replica.BeginClaim(stream, claim, now), replica.GetClaimSurveyTimeout(stream, now)
+	})
 	if response.Refusal != "" {
 		return response
 	}
 	var peerResponses []policy.ClaimResponse // guarded by o.mu
-	unreachable := o.surveyNeighbors(ctx, policy.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	unreachable := o.surveyNeighbors(ctx, surveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
 			return o.askInventory(ctx, asked, stream)
 		}

@@ -351,3 +351,51 @@ func TestRecoveryStoresEveryCopyBeforeItEvicts(t *testing.T) {
 		t.Errorf("stored %d and retains MSNs %d to %d, expected %d and 5 to 24", cached.StoredCount(), first, head.MSN, offeredCount)
 	}
 }
+
+// A writer fills the MSNs between a head and its minimum with gaps, which would supersede the records.
+func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.StartSurvey([]Neighbor{{Name: "peer", IsOrigin: true}}, r.now)
+	r.RestoreSegment(sealSegment(epochA, 100), r.now)
+	newest := sealSegment(epochA, 102)
+	var offered Inventory
+	for _, saved := range []*segment.Segment{sealSegment(epochA, 101), newest} {
+		entry := describeSegment(saved)
+		entry.IsDurable = true
+		offered.AddEntry("720p", entry)
+	}
+	r.ObservePeerUpdate("peer", map[string]Inventory{"final": offered}, true, r.now)
+	repairs := r.StartRepairs(r.now)
+	r.advanceTime(20 * time.Second)
+	if r.BeginClaim("final", Claim{Epoch: epochB}, r.now).Refusal == "" {
+		t.Fatal("the claim may proceed with the head at MSN 100")
+	}
+	r.FinishRepair(repairs[0], newest, r.now)
+	if refusal := r.BeginClaim("final", Claim{Epoch: epochB}, r.now).Refusal; refusal != "" {
+		t.Fatalf("refused with the head at MSN 102: %s", refusal)
+	}
+}
+
+func TestRepeatedTakeoversRaiseTheTimeoutsUntilAWriterLasts(t *testing.T) {
+	r := newTestReplica(0, nil)
+	var counter uint64
+	// takeOver returns the silence that the next claim would need, in seconds.
+	takeOver := func() int {
+		counter++
+		r.AcceptClaim("final", Claim{Epoch: segment.Epoch{Counter: counter, Publisher: fmt.Sprint(counter % 2)}, IsForced: true}, r.now)
+		return int(r.CheckClaim("final", Claim{Epoch: segment.Epoch{Counter: counter + 1, Publisher: "other"}}, r.now).RetryAfter / time.Second)
+	}
+	for index, expected := range []int{2, 2, 2, 4, 8, 16, 16} {
+		if actual := takeOver(); actual != expected {
+			t.Fatalf("epoch %d: the silence timeout is %d s, expected %d s", index+1, actual, expected)
+		}
+		r.advanceTime(time.Duration(expected+1) * time.Second)
+	}
+	if actual := r.GetClaimSurveyTimeout("final", r.now); actual != maxClaimSurveyTimeout {
+		t.Errorf("the survey's timeout is %v, expected %v", actual, maxClaimSurveyTimeout)
+	}
+	r.advanceTime(stableSilenceTimeouts * 16 * time.Second)
+	if actual := takeOver(); actual != 2 || r.GetClaimSurveyTimeout("final", r.now) != ClaimSurveyTimeout {
+		t.Errorf("the silence timeout after a stable writer is %d s, expected 2 s", actual)
+	}
+}

@@ -82,6 +82,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 				repair = &pendingRepair{Repair: Repair{Stream: streamName, Rendition: renditionName, Entry: entry}, dueAt: now.Add(delay)}
 				r.repairs[key] = repair
 			}
+			repair.Entry.IsDurable = repair.Entry.IsDurable || entry.IsDurable
 			repair.dueAt, repair.isRecovery = getEarlierTime(repair.dueAt, now.Add(delay)), repair.isRecovery || isRecovery
 			if !slices.Contains(repair.holders, neighbor) {
 				repair.holders = append(repair.holders, neighbor)
@@ -183,19 +184,16 @@ func (r *Replica) CountPendingRepairs() int { return len(r.repairs) }
 
 // HasNewestRecords reports whether no neighbor is known to hold a record beyond this origin's newest.
 func (r *Replica) HasNewestRecords(streamName string) bool {
-	for _, repair := range r.repairs {
-		if repair.Stream != streamName {
-			continue
-		}
-		rendition := r.getRendition(streamName, repair.Rendition)
-		if rendition == nil || len(rendition.segments) == 0 {
-			return false
-		}
-		if newest := rendition.segments.getNewest(); repair.Entry.MSN > newest.MSN || repair.Entry.Epoch.Compare(newest.Epoch) > 0 {
-			return false
-		}
+	return !r.hasRepair(func(repair *pendingRepair) bool { return repair.Stream == streamName && r.isBeyondNewest(repair) })
+}
+
+func (r *Replica) isBeyondNewest(repair *pendingRepair) bool {
+	rendition := r.getRendition(repair.Stream, repair.Rendition)
+	if rendition == nil || len(rendition.segments) == 0 {
+		return true
 	}
-	return true
+	newest := rendition.segments.getNewest()
+	return repair.Entry.MSN > newest.MSN || repair.Entry.Epoch.Compare(newest.Epoch) > 0
 }
 
 // isRepairing reports whether a record of the rendition with an MSN below limit is about to be fetched.

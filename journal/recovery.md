@@ -1,0 +1,47 @@
+# A recovery that is slow
+
+## Problem
+
+Every step of an origin's recovery had a timeout, and after the last one the origin behaved as if it had finished. With two clusters on one
+core (seeds 120 and 122 of the promise check), 7 of 30 recoveries ended with copies outstanding. The records show four separate causes.
+
+| Observation | Cause |
+|---|---|
+| An empty origin answered 404 for the stream, and then for 142 and 155 saved segments | It gave up on a peer that needed 4 to 8 s for its disk. A later 15 s wait only moved that limit. After the peer answered, a segment that was queued for a copy still got 404, and relays denied it because the origin did not offer it. |
+| Ready with copies outstanding | Readiness waited only for the fsync of what had arrived, and `unsaved_segments` counted only that. An operator would have stopped the only complete origin. A copy that exceeded 5 s was dropped, so on a link below 600 kB/s, four parallel copies of 750 kB never finished. |
+| Two URLs under one number | The publishers replaced each other every 3 s; see below. |
+| Relays answered 404 for 47 segments that the intact origin served | After those forks the segments were outside the contiguous range that an origin offers. |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts | Any value is wrong for some link, and delays every start beside a hung neighbor. |
+| Serve nothing until the copy is complete | A slow shield that alone holds one segment would stop the broadcast. |
+| Report the origin as catching up to its children | They would leave it, but if it is their only parent they still deny what it does not offer. |
+| Serve after the bounded time; delay only readiness, grants and denials | Chosen. |
+
+The stages moved from the origin's goroutine into the policy, where the simulation runs them. Time during which the process itself did not
+run counts towards no timeout.
+
+A timeout by progress was considered for single copies. It would leave four segments on a shield that trickles while the peer is idle. So the first
+attempt keeps its 5 s, the segment then moves to another holder, and only when all are slow does it get 30 s.
+
+Only the copies of a recovery extend the offered range. A hole in a running origin's window is still skipped after 5 s, and offering it would make
+the children wait where the origin does not.
+
+## A grant below the saved MSN
+
+The first version granted epochs as soon as it served. In 4 of 10,000 simulated slow recoveries, the peer read its disk for over 15 s. The empty origin
+received the oldest segment of a spool, and granted the standby the next number. The peer consented, as a recovering origin always does. The new
+records superseded about ten saved segments. An origin now refuses claims until its peer has answered or counts as failed, and 8,000 schedules pass.
+
+A starved run suggested a second path. A grant waits 600 ms for the newest records, and the writer fills the MSNs between an older head and its
+minimum with gaps. After an old disk and a slow copy, those gaps would supersede saved segments. The origin now also refuses while it lacks the
+newest record that its peer has fsynced.
+
+## Counting copies
+
+Seed 3173305145 showed an origin with 404 fetches, 384 stored segments and no retry. Origins had no retry counter. And while a slow shield
+stretched the recovery to 5 s, the window moved on, and the cache, which was filled newest first, refused the oldest copies. It is now filled oldest
+first, and a copy that begins and is not stored counts as a retry.

@@ -32,3 +32,7 @@ Not built, because each changes the protocol or the relay's loop for a load that
 
 - **Passes over changed renditions only.** A pass visits every followed rendition. Events coalesce, so passes use at most one core.
 - **Incremental inventories and catalogs.** Each update repeats all 61 entries of every rendition of the stream.
+
+Two scans were removed later: the disk writer keeps a set of pending files instead of visiting all, and a publisher searches its spool for an upload
+only after the spool or an inventory has changed. With 25 streams, in three alternating runs on three shared cores, the CPU time of an origin fell from
+1.72–1.79 to 1.50–1.54 times that of a shield, and that of the publisher from 1.80–1.95 to 1.63–1.74. They were measured together.

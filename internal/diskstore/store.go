@@ -58,8 +58,10 @@ type Store struct {
 	// isPathDurable belongs to the writer goroutine.
 	isPathDurable bool
 
-	mu       sync.Mutex
-	files    map[segment.Digest]*file
+	mu    sync.Mutex
+	files map[segment.Digest]*file
+	// pending holds the members of files that are not durable.
+	pending  map[segment.Digest]*file
 	removals map[string]struct{} // file names
 	// pendingState is the encoded state until it is durable. state is the latest, durable or not.
 	state, pendingState *[]byte
@@ -75,7 +77,6 @@ type file struct {
 	name      string
 	mayExist  bool // a write has begun
 	isWritten bool // the content is in the file, but perhaps only in the page cache
-	isDurable bool
 }
 
 // Open locks the directory and starts the background writer. It succeeds on a full device.
@@ -106,6 +107,7 @@ func Open(options Options) (*Store, error) {
 		stop:      stop,
 		stopped:   make(chan struct{}),
 		files:     map[segment.Digest]*file{},
+		pending:   map[segment.Digest]*file{},
 		removals:  map[string]struct{}{},
 	}
 	go store.runWriter(ctx)
@@ -166,7 +168,7 @@ func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)
 			s.damagedCount++
 			s.removals[entry.Name()] = struct{}{}
 		} else if s.files[loaded.Digest] == nil {
-			s.files[loaded.Digest] = &file{segment: loaded, name: entry.Name(), mayExist: true, isWritten: true}
+			s.addFile(&file{segment: loaded, name: entry.Name(), mayExist: true, isWritten: true})
 		}
 		s.mu.Unlock()
 		if err != nil {
@@ -198,10 +200,15 @@ func (s *Store) Put(added *segment.Segment) {
 	if s.files[added.Digest] == nil {
 		name := formatFileName(added)
 		_, mayExist := s.removals[name]
-		s.files[added.Digest] = &file{segment: added, name: name, mayExist: mayExist}
+		s.addFile(&file{segment: added, name: name, mayExist: mayExist})
 		delete(s.removals, name)
 		s.wakeWriter()
 	}
+}
+
+// addFile adds a member that is not durable. The caller holds s.mu.
+func (s *Store) addFile(added *file) {
+	s.files[added.segment.Digest], s.pending[added.segment.Digest] = added, added
 }
 
 // Remove takes a segment out of the set. Its file is deleted with the next write, or within auditInterval.
@@ -210,6 +217,7 @@ func (s *Store) Remove(removed *segment.Segment) {
 	defer s.mu.Unlock()
 	if member := s.files[removed.Digest]; member != nil {
 		delete(s.files, removed.Digest)
+		delete(s.pending, removed.Digest)
 		if member.mayExist { // This bounds the removals while the device hangs.
 			s.removals[member.name] = struct{}{}
 		}
@@ -220,8 +228,7 @@ func (s *Store) Remove(removed *segment.Segment) {
 func (s *Store) IsDurable(target *segment.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	member := s.files[target.Digest]
-	return member != nil && member.isDurable
+	return s.files[target.Digest] != nil && s.pending[target.Digest] == nil
 }
 
 // SaveState replaces the state with the JSON encoding of value, which must be encodable.
@@ -239,19 +246,19 @@ func (s *Store) SaveState(value any) {
 // WaitForSegment waits until target is durable, for at most timeout. It does not wait for a device that
 // is failing, or that has been busy for longer than timeout already.
 func (s *Store) WaitForSegment(target *segment.Segment, timeout time.Duration) {
-	s.waitUntil(timeout, func() bool { return s.files[target.Digest] == nil || s.files[target.Digest].isDurable })
+	s.waitUntil(timeout, func() bool { return s.pending[target.Digest] == nil })
 }
 
 // Flush waits until the present segments are durable, however long a working device needs. It does not wait
 // for a device that is failing, or that completes no batch within stallTimeout.
 func (s *Store) Flush(ctx context.Context, stallTimeout time.Duration) {
 	s.mu.Lock()
-	pending := slices.Collect(maps.Values(s.files))
+	pending := slices.Collect(maps.Values(s.pending))
 	s.mu.Unlock()
 	for {
 		changed := s.changed.Changed()
 		s.mu.Lock()
-		pending = slices.DeleteFunc(pending, func(member *file) bool { return member.isDurable || s.files[member.segment.Digest] != member })
+		pending = slices.DeleteFunc(pending, func(member *file) bool { return s.pending[member.segment.Digest] != member })
 		isFinished := len(pending) == 0 || s.writeError != nil
 		s.mu.Unlock()
 		if isFinished {

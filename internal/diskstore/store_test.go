@@ -253,7 +253,7 @@ func TestHungDeviceBlocksNobodyAndQueuesNothing(t *testing.T) {
 	}
 	store.mu.Lock()
 	defer store.mu.Unlock()
-	if pendingCount := len(store.files) + len(store.removals); pendingCount > 1 {
+	if pendingCount := len(store.files) + len(store.pending) + len(store.removals); pendingCount > 1 {
 		t.Errorf("%d operations are pending, expected at most 1", pendingCount)
 	}
 }

@@ -76,8 +76,7 @@ func (s *Store) takeBatch() batch {
 		next.removals = append(next.removals, name)
 	}
 	clear(s.removals)
-	pending := slices.DeleteFunc(slices.Collect(maps.Values(s.files)), func(member *file) bool { return member.isDurable })
-	slices.SortFunc(pending, func(a, b *file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
+	pending := slices.SortedFunc(maps.Values(s.pending), func(a, b *file) int { return cmp.Compare(a.segment.MSN, b.segment.MSN) })
 	newFileCounts := map[[2]string]int{}
 	for _, member := range pending {
 		taken := batchFile{file: *member}
@@ -145,7 +144,9 @@ func (s *Store) finishBatch(written batch, fileErrors []error, stateError error)
 	s.mu.Lock()
 	for index, result := range written.files {
 		if member := s.files[result.segment.Digest]; member != nil {
-			member.isWritten, member.isDurable = fileErrors[index] == nil, fileErrors[index] == nil
+			if member.isWritten = fileErrors[index] == nil; member.isWritten {
+				delete(s.pending, result.segment.Digest)
+			}
 		}
 	}
 	if stateError == nil && s.pendingState == written.state {
@@ -153,11 +154,7 @@ func (s *Store) finishBatch(written batch, fileErrors []error, stateError error)
 	}
 	previousError := s.writeError
 	s.writeError = err
-	isPending := s.pendingState != nil
-	for _, member := range s.files {
-		isPending = isPending || s.isLoaded && !member.isDurable
-	}
-	if isPending {
+	if s.pendingState != nil || s.isLoaded && len(s.pending) > 0 {
 		s.wakeWriter()
 	} else {
 		s.busySince = time.Time{}
@@ -247,8 +244,8 @@ func (s *Store) syncPath(path string) error {
 func (s *Store) auditFiles() {
 	s.mu.Lock()
 	var durable []*file
-	for _, member := range s.files {
-		if member.isDurable {
+	for digest, member := range s.files {
+		if s.pending[digest] == nil {
 			durable = append(durable, member)
 		}
 	}
@@ -263,7 +260,10 @@ func (s *Store) auditFiles() {
 	s.options.Logger.Error("stored segments are missing or truncated; writing them again", "directory", s.directory, "file_count", len(lost))
 	s.mu.Lock()
 	for _, member := range lost {
-		member.isWritten, member.isDurable = false, false
+		if s.files[member.segment.Digest] == member {
+			member.isWritten = false
+			s.addFile(member)
+		}
 	}
 	s.pendingState = s.state
 	s.wakeWriter()

@@ -80,6 +80,7 @@ type Origin struct {
 	loaded chan struct{}
 	// stage is the replica's policy.Stage, for readers that take no lock.
 	stage         atomic.Int32
+	hasRepairs    atomic.Bool
 	isSynced      atomic.Bool
 	rejectedCount atomic.Uint64
 	// changed signals a change of an inventory or the end of a repair.
@@ -187,6 +188,7 @@ func (o *Origin) update(event func(replica *policy.Replica, now time.Time)) {
 			o.group.Go(func() { o.fetchRepair(holder, repair) })
 		}
 	}
+	o.hasRepairs.Store(o.replica.CountPendingRepairs() > 0)
 	if o.replica.Version() != version || o.replica.CountPendingRepairs() != repairCount {
 		o.changed.Notify()
 	}

@@ -119,6 +119,10 @@ func (o *Origin) Fetch(stream, rendition string, msn uint64) bool {
 
 // BuildCatalog implements peer.Source.
 func (o *Origin) BuildCatalog() peer.Catalog {
+	// The lock keeps a copy from ending between the two steps. Without copies, it would only delay uploads.
+	if !o.hasRepairs.Load() && o.getStage() == policy.StageCaughtUp {
+		return peer.BuildCatalog(o.options.Store)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	catalog := peer.BuildCatalog(o.options.Store)

@@ -22,6 +22,8 @@ type spooledRendition struct {
 type uploadQueue struct {
 	isUploading bool
 	retryAt     time.Time
+	// isEmpty is true from a search that found no upload until the spool or the inventory changes.
+	isEmpty bool
 	// answeredBy holds the incarnation that gave a final answer for a digest. It bridges the time until
 	// the inventory lists the record, and stops the retries of a refused one.
 	answeredBy map[segment.Digest]string
@@ -67,6 +69,11 @@ func (w *Writer) spoolSegment(added *segment.Segment, now time.Time) {
 		w.renditions[added.Rendition] = rendition
 	}
 	rendition.segments, rendition.appendedAt = rendition.segments.insert(added), now
+	for _, origin := range w.origins {
+		if queue := origin.queues[added.Rendition]; queue != nil {
+			queue.isEmpty = false
+		}
+	}
 	if len(rendition.segments) > w.options.RetainedSegments {
 		w.dropOldest(rendition)
 	}
@@ -120,6 +127,9 @@ func (w *Writer) ExpireSpool(cutoff time.Time) (isIdle bool) {
 func (w *Writer) ObserveInventory(originName, incarnation string, inventory Inventory) {
 	origin := w.getOrigin(originName)
 	origin.isReachable, origin.incarnation, origin.inventory = true, incarnation, inventory
+	for _, queue := range origin.queues {
+		queue.isEmpty = false
+	}
 	w.mergeProgress(inventory.Progress)
 	w.updateStatus()
 }
@@ -141,10 +151,11 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 				queue = &uploadQueue{answeredBy: map[segment.Digest]string{}}
 				origin.queues[name] = queue
 			}
-			if !origin.isReachable || queue.isUploading || now.Before(queue.retryAt) {
+			if !origin.isReachable || queue.isUploading || queue.isEmpty || now.Before(queue.retryAt) {
 				continue
 			}
-			if next := origin.findNextUpload(name, rendition); next != nil {
+			next := origin.findNextUpload(name, rendition)
+			if queue.isEmpty = next == nil; !queue.isEmpty {
 				queue.isUploading = true
 				uploads = append(uploads, Upload{Origin: origin.name, Epoch: w.epoch, Segment: next})
 			}

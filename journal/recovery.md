@@ -45,3 +45,32 @@ newest record that its peer has fsynced.
 Seed 3173305145 showed an origin with 404 fetches, 384 stored segments and no retry. Origins had no retry counter. And while a slow shield
 stretched the recovery to 5 s, the window moved on, and the cache, which was filled newest first, refused the oldest copies. It is now filled oldest
 first, and a copy that begins and is not stored counts as a retry.
+
+## What remains on a starved cluster
+
+With one core for a whole cluster and its checker (seed 120, 12 episodes), no saved segment was denied and no number was skipped or used twice.
+The delay limits and the 3 s until `saved_msn` were missed.
+
+With half a core the cluster cannot carry the stream, and about 700 audits in two runs still got 404. Each was classified from the record:
+
+| Class | Share | Cause |
+|---|---|---|
+| The number has two records | 54% | The audit asked for the superseded one, after a split or a takeover without consent. |
+| Below the start of the node's playlist | 45% | Nearly all on relays, which get only the contiguous range that an origin offers. The origins had skipped holes, probably because the spool dropped segments before their upload. |
+| Outside the window, or never reported as saved by its writer | 1% | |
+
+## A wrong guess: backing off takeovers
+
+In those runs the publishers replaced each other every 3 s for minutes. Every upload took longer than the 2 s of silence, and the peer's consent
+longer than 600 ms. The guess was that fewer takeovers would mean fewer forks. Commit `a3b939e` doubles both timeouts from the third quick takeover on.
+
+| Six runs each, two clusters per core | Grants | Listed records | Numbers with two records, per rendition |
+|---|---|---|---|
+| Fixed timeouts | 298 | 7,846 | 288 |
+| Backoff | 120 | 8,458 | 395 |
+
+The seeds were 120 and 122 twice, 123 and 124, on a shared machine, and the counts include the schedules' own splits. The takeovers fell, but the forks did not,
+presumably because a writer that lasts longer is further ahead on one origin. The backoff would also delay a real takeover, so the next commits removed it.
+
+Refusing a grant without consent while the writer's upload is in flight would prevent many of these forks, and the one of seed 3173305145, where one origin could not
+send and the other received 250 kB/s. It was not built: a slow publisher beside a failed origin looks the same, and its standby must take over.

@@ -101,15 +101,12 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 
 // decideClaim performs the steps that package policy describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Claim) (response policy.ClaimResponse) {
-	var surveyTimeout time.Duration
-	o.update(func(replica *policy.Replica, now time.Time) {
-		response, surveyTimeout = replica.BeginClaim(stream, claim, now), replica.GetClaimSurveyTimeout(stream, now)
-	})
+	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BeginClaim(stream, claim, now) })
 	if response.Refusal != "" {
 		return response
 	}
 	var peerResponses []policy.ClaimResponse // guarded by o.mu
-	unreachable := o.surveyNeighbors(ctx, surveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	unreachable := o.surveyNeighbors(ctx, policy.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
 			return o.askInventory(ctx, asked, stream)
 		}

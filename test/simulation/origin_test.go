@@ -300,7 +300,7 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 			done()
 		})
 	}
-	o.surveyNeighbors(o.replica.GetClaimSurveyTimeout(streamName, o.now()), askConsent, func() {
+	o.surveyNeighbors(policy.ClaimSurveyTimeout, askConsent, func() {
 		o.update(func() { response = o.replica.ConcludeClaim(streamName, claim, peerResponses, o.now()) })
 		if response.Refusal != "" {
 			reply(&response)

@@ -375,27 +375,3 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 		t.Fatalf("refused with the head at MSN 102: %s", refusal)
 	}
 }
-
-func TestRepeatedTakeoversRaiseTheTimeoutsUntilAWriterLasts(t *testing.T) {
-	r := newTestReplica(0, nil)
-	var counter uint64
-	// takeOver returns the silence that the next claim would need, in seconds.
-	takeOver := func() int {
-		counter++
-		r.AcceptClaim("final", Claim{Epoch: segment.Epoch{Counter: counter, Publisher: fmt.Sprint(counter % 2)}, IsForced: true}, r.now)
-		return int(r.CheckClaim("final", Claim{Epoch: segment.Epoch{Counter: counter + 1, Publisher: "other"}}, r.now).RetryAfter / time.Second)
-	}
-	for index, expected := range []int{2, 2, 2, 4, 8, 16, 16} {
-		if actual := takeOver(); actual != expected {
-			t.Fatalf("epoch %d: the silence timeout is %d s, expected %d s", index+1, actual, expected)
-		}
-		r.advanceTime(time.Duration(expected+1) * time.Second)
-	}
-	if actual := r.GetClaimSurveyTimeout("final", r.now); actual != maxClaimSurveyTimeout {
-		t.Errorf("the survey's timeout is %v, expected %v", actual, maxClaimSurveyTimeout)
-	}
-	r.advanceTime(stableSilenceTimeouts * 16 * time.Second)
-	if actual := takeOver(); actual != 2 || r.GetClaimSurveyTimeout("final", r.now) != ClaimSurveyTimeout {
-		t.Errorf("the silence timeout after a stable writer is %d s, expected 2 s", actual)
-	}
-}

@@ -62,7 +62,6 @@ type replicaStream struct {
 	activeAt       time.Time
 	targetDuration time.Duration
 	version        uint64
-	takeovers      takeoverHistory
 	// isConfirmed is true once a writer or a neighbor has shown this process a record of the stream.
 	isConfirmed bool
 }
@@ -245,9 +244,6 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed Pro
 		stream.activeAt = now
 	}
 	if stream.progress.Epoch != previous.Epoch {
-		if previous.Epoch.Counter != 0 && previous.Epoch.GetPublisherID() != stream.progress.Epoch.GetPublisherID() && r.IsRecovered() {
-			stream.recordTakeover(now)
-		}
 		r.saveState()
 	}
 }

@@ -10,7 +10,7 @@ import (
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
 //  1. BeginClaim.
-//  2. For at most GetClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
+//  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
 //     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
 //  4. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
@@ -24,56 +24,7 @@ const (
 	// silentTargetDurations is how many target durations a writer may be silent before it can be replaced.
 	silentTargetDurations = 2
 	minTargetDuration     = time.Second
-
-	// A writer that lasts fewer than stableSilenceTimeouts has probably not failed, but is slow, as its successor
-	// will be. From the second such writer in a row, each doubles a claim's timeouts, at most maxDoublingCount times.
-	stableSilenceTimeouts = 4
-	maxDoublingCount      = 3
-	maxClaimSurveyTimeout = 3 * ClaimSurveyTimeout
 )
-
-// takeoverHistory describes the latest change of a stream's publisher.
-type takeoverHistory struct {
-	at time.Time
-	// unstableCount is the number of consecutive writers before it that did not last.
-	unstableCount int
-}
-
-func (s *replicaStream) recordTakeover(now time.Time) {
-	count := 0
-	if !s.isWriterStable(now) {
-		count = s.takeovers.unstableCount + 1
-	}
-	s.takeovers = takeoverHistory{at: now, unstableCount: count}
-}
-
-func (s *replicaStream) isWriterStable(now time.Time) bool {
-	return now.Sub(s.takeovers.at) >= stableSilenceTimeouts*s.getBaseSilenceTimeout()<<s.takeovers.countDoublings()
-}
-
-func (h takeoverHistory) countDoublings() int {
-	return min(max(h.unstableCount-1, 0), maxDoublingCount)
-}
-
-func (s *replicaStream) getBaseSilenceTimeout() time.Duration {
-	return silentTargetDurations * max(s.targetDuration, minTargetDuration)
-}
-
-// applyBackoff returns timeout, which is longer while the publishers replace each other repeatedly.
-func (s *replicaStream) applyBackoff(timeout time.Duration, now time.Time) time.Duration {
-	if s.isWriterStable(now) {
-		return timeout
-	}
-	return timeout << s.takeovers.countDoublings()
-}
-
-// GetClaimSurveyTimeout returns the time after which a neighbor counts as unreachable during a claim for the stream.
-func (r *Replica) GetClaimSurveyTimeout(streamName string, now time.Time) time.Duration {
-	if stream := r.streams[streamName]; stream != nil {
-		return min(stream.applyBackoff(ClaimSurveyTimeout, now), maxClaimSurveyTimeout)
-	}
-	return ClaimSurveyTimeout
-}
 
 // BeginClaim returns a refusal if CheckClaim does, or if the grant's heads could be below a saved record. The
 // writer would supersede that record.
@@ -98,7 +49,7 @@ func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) Clai
 	}
 	response := ClaimResponse{Inventory: Inventory{Progress: stream.progress}}
 	present := stream.progress.Epoch
-	remainingSilence := stream.applyBackoff(stream.getBaseSilenceTimeout(), now) - now.Sub(stream.activeAt)
+	remainingSilence := silentTargetDurations*max(stream.targetDuration, minTargetDuration) - now.Sub(stream.activeAt)
 	switch {
 	case claim.Epoch.Compare(present) < 0:
 		response.Refusal = fmt.Sprintf("epoch %s is lower than the present epoch %s", claim.Epoch, present)

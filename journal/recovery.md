@@ -72,5 +72,12 @@ longer than 600 ms. The guess was that fewer takeovers would mean fewer forks. C
 The seeds were 120 and 122 twice, 123 and 124, on a shared machine, and the counts include the schedules' own splits. The takeovers fell, but the forks did not,
 presumably because a writer that lasts longer is further ahead on one origin. The backoff would also delay a real takeover, so the next commits removed it.
 
-Refusing a grant without consent while the writer's upload is in flight would prevent many of these forks, and the one of seed 3173305145, where one origin could not
-send and the other received 250 kB/s. It was not built: a slow publisher beside a failed origin looks the same, and its standby must take over.
+## A writer that was not silent
+
+In seed 3173305145 one origin could not send, and the other received 250 kB/s. The slow one granted the standby's claim without consent, and the new
+writer's gaps superseded segments that the first had listed. This was first judged unavoidable. The record showed otherwise: the origin had stored a segment
+of the old writer 72 ms and 273 ms before the grant, in two runs. Only a higher MSN counted as activity, and these were further renditions of a known MSN.
+
+Counting every upload would let a slow publisher keep its epoch while viewers fall behind. With the peer's consent nothing can fork, so that case keeps
+the old rule. Without it, any new segment now restarts the silence, which is evaluated after the survey. An upload that is still in flight does not count,
+because a publisher that trickles beside a failed origin must be replaced. The table above was measured before this change.

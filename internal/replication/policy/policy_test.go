@@ -375,3 +375,30 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 		t.Fatalf("refused with the head at MSN 102: %s", refusal)
 	}
 }
+
+func TestSlowWriterIsReplacedOnlyWithThePeersConsent(t *testing.T) {
+	claim := Claim{Epoch: epochB}
+	startSlowWriter := func() *testReplica {
+		r := newTestReplica(0, nil)
+		r.uploadSegment(sealSegment(epochA, 100))
+		r.advanceTime(12 * time.Second)
+		if refusal := r.BeginClaim("final", claim, r.now).Refusal; refusal != "" {
+			t.Fatalf("refused although the highest MSN stands still: %s", refusal)
+		}
+		// Another rendition of the same MSN arrives during the survey.
+		r.uploadSegment(sealRecord(segment.Record{Stream: "final", Rendition: "1080p", Epoch: epochA, MSN: 100, TargetDuration: 6}))
+		return r
+	}
+	r := startSlowWriter()
+	if refusal := r.ConcludeClaim("final", claim, []ClaimResponse{{}}, r.now).Refusal; refusal != "" {
+		t.Errorf("refused with the peer's consent: %s", refusal)
+	}
+	r = startSlowWriter()
+	if r.ConcludeClaim("final", claim, nil, r.now).Refusal == "" {
+		t.Fatal("granted without consent, directly after the writer's upload")
+	}
+	r.advanceTime(12 * time.Second)
+	if refusal := r.ConcludeClaim("final", claim, nil, r.now).Refusal; refusal != "" {
+		t.Errorf("refused after two target durations without an upload: %s", refusal)
+	}
+}

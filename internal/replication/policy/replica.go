@@ -59,7 +59,9 @@ type replicaStream struct {
 	// peerInventories holds the latest inventory of each other origin.
 	peerInventories map[string]Inventory
 	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
-	activeAt       time.Time
+	activeAt time.Time
+	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
+	uploadedAt     time.Time
 	targetDuration time.Duration
 	version        uint64
 	// isConfirmed is true once a writer or a neighbor has shown this process a record of the stream.
@@ -124,6 +126,9 @@ func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Seg
 		response.Outcome = OutcomeObsolete
 	default:
 		stream.isConfirmed = true
+		if rendition.needs(describeSegment(uploaded)) {
+			stream.uploadedAt = now
+		}
 		response.Outcome = r.storeSegment(uploaded, now)
 	}
 	return response

@@ -41,7 +41,13 @@ func (r *Replica) BeginClaim(streamName string, claim Claim, now time.Time) Clai
 }
 
 // CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
+// A writer whose highest MSN stands still can be replaced although it uploads, because it is too slow.
 func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+	return r.checkSilence(streamName, claim, false, now)
+}
+
+// checkSilence implements CheckClaim. If countsEveryUpload, any new segment also shows an active writer.
+func (r *Replica) checkSilence(streamName string, claim Claim, countsEveryUpload bool, now time.Time) ClaimResponse {
 	r.detectPause(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
@@ -49,7 +55,11 @@ func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) Clai
 	}
 	response := ClaimResponse{Inventory: Inventory{Progress: stream.progress}}
 	present := stream.progress.Epoch
-	remainingSilence := silentTargetDurations*max(stream.targetDuration, minTargetDuration) - now.Sub(stream.activeAt)
+	activeAt := stream.activeAt
+	if countsEveryUpload && stream.uploadedAt.After(activeAt) {
+		activeAt = stream.uploadedAt
+	}
+	remainingSilence := silentTargetDurations*max(stream.targetDuration, minTargetDuration) - now.Sub(activeAt)
 	switch {
 	case claim.Epoch.Compare(present) < 0:
 		response.Refusal = fmt.Sprintf("epoch %s is lower than the present epoch %s", claim.Epoch, present)
@@ -84,6 +94,10 @@ func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []
 	}
 	if claim.IsContested && len(peerResponses) == 0 {
 		return ClaimResponse{Refusal: "the publisher reaches an origin that sees an active writer, and this origin does not reach it"}
+	}
+	// Without consent, the slow link may be this origin's, and the writer may be further ahead on the peer.
+	if response := r.checkSilence(streamName, claim, len(peerResponses) == 0, now); response.Refusal != "" {
+		return response
 	}
 	return r.AcceptClaim(streamName, claim, now)
 }

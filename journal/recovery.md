@@ -81,3 +81,5 @@ of the old writer 72 ms and 273 ms before the grant, in two runs. Only a higher 
 Counting every upload would let a slow publisher keep its epoch while viewers fall behind. With the peer's consent nothing can fork, so that case keeps
 the old rule. Without it, any new segment now restarts the silence, which is evaluated after the survey. An upload that is still in flight does not count,
 because a publisher that trickles beside a failed origin must be replaced. The table above was measured before this change.
+
+The seed still forked in three of four runs afterwards, each time 2.5 to 2.6 s after the last complete segment: at 250 kB/s, a 750 kB segment takes 3 s.

@@ -129,6 +129,17 @@ limit while viewers see no queue would never stop behind a buffering proxy. A po
 the sockets accepted as much. The proof is at most the link's rate and joins fill 88% of the limit, so they cannot exceed the link.
 That gave 67, 74, 73 and 69%, and behind the proxy 77 to 80% instead of 69 to 70%.
 
+**13. A flaky test was a real overshoot.** The default overload test has a link for 50 viewers, only 31 times the top rendition's rate, so
+its viewers do not count as local. With twelve copies on three cores, 8 of 72 runs stalled.
+
+| Trace | Change |
+|---|---|
+| The window doubled to 16 or 26 on one lucky transfer, while the proven throughput stood still. Each viewer then got less than the top rate. | The window is also bounded by the proven throughput per starting session. Distant viewers prove as little on an idle link, so the bound grows with the delay from join to first segment. |
+| The load generator paused for 350 ms. Three silent sessions switched the ramp off, and 150 of 150 were admitted. | Sessions that fetched nothing open the ramp only fourfold per step. |
+
+Then 0 of 72 runs stalled. A fixed 2.5 times the top rate per session refused 41 to 119 of 1,300 viewers on 12 Mbps lines, so it is at most a third
+of the fastest first transfer. The price is in surges of simulated households: 3,206 refusals in 144 runs instead of 2,712 (3,288 before step 11).
+
 ## Capacity that disappears
 
 Refusing joins does nothing for an edge whose link shrinks. With a link cut to 20 Mbps under 33 viewers, every request

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // loopBlocker stops an event loop inside a callback, so that a test can order the events that it finds next.
@@ -135,6 +137,20 @@ func TestLastingHandshakeOverloadServesTheNewestFirst(t *testing.T) {
 	}
 	if loop.now = start.Add(6 * time.Second); loop.selectHandshake(&loop.handshakes) != loop.handshakes.Back() {
 		t.Error("expected the newest handshake after 6 s")
+	}
+}
+
+func TestWaitForAHandshakeDoesNotUseUpHeaderTimeout(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	loop := &eventLoop{now: start, options: &Options{HeaderTimeout: 10 * time.Second}, engine: &epollEngine{tlsConfig: &tls.Config{}}}
+	c := newConnection(loop, -1, 0)
+	c.handleEvents(unix.EPOLLIN)
+	queuedTimeout := c.idleDeadline.Sub(start)
+	loop.now = start.Add(25 * time.Second)
+	err := c.protocol.advance() // The connection has no turn, so it reads nothing.
+	defer c.protocol.release()
+	if startedTimeout := c.idleDeadline.Sub(loop.now); err != errWouldBlock || queuedTimeout != 30*time.Second || startedTimeout != 10*time.Second {
+		t.Errorf("expected timeouts of 30 s in the queue and 10 s after it, got %v, %v and error %v", queuedTimeout, startedTimeout, err)
 	}
 }
 

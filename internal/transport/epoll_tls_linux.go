@@ -8,6 +8,10 @@ import (
 	"time"
 )
 
+// handshakeQueueFactor times HeaderTimeout bounds the wait for the first step of a handshake. That wait
+// is the server's, so HeaderTimeout starts again after it.
+const handshakeQueueFactor = 3
+
 // handshakeProtocol runs the handshake of crypto/tls, which expects to block, as a coroutine of the
 // loop. Afterwards tls.Conn is used directly, since its reads can be retried after errWouldBlock.
 type handshakeProtocol struct {
@@ -29,6 +33,7 @@ func (p *handshakeProtocol) scheduleStep() {
 		c.close() // The handshake cannot finish, so it is not worth a key exchange.
 	case c.isReadable && c.queue == nil:
 		p.queuedAt = c.loop.now
+		c.markIdle(handshakeQueueFactor * c.loop.options.HeaderTimeout)
 		c.enqueue(&c.loop.handshakes)
 	}
 }
@@ -59,6 +64,7 @@ func (p *handshakeProtocol) advance() error {
 		return errWouldBlock
 	}
 	if p.resume == nil {
+		c.markIdle(c.loop.options.HeaderTimeout)
 		socket := &tlsSocket{connection: c}
 		c.tls = tls.Server(socket, c.loop.engine.tlsConfig)
 		p.resume, p.stop = iter.Pull(func(yield func(struct{}) bool) {

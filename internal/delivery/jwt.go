@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -34,10 +35,11 @@ type JWTVerifier struct {
 
 // ParseJWTKey parses a key file: a PEM public key (RSA, ECDSA or Ed25519), or else an HMAC secret.
 func ParseJWTKey(content []byte) (jwt.VerificationKey, error) {
+	isDER := isDERKey(content) // Its last bytes may look like white space.
 	content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff")))
 	if !bytes.Contains(content, []byte("-----BEGIN")) {
 		// A public key in another format must not become a secret, with which anyone could sign.
-		if _, err := x509.ParsePKIXPublicKey(content); err == nil || bytes.HasPrefix(content, []byte("{")) || bytes.HasPrefix(content, []byte("ssh-")) {
+		if isDER || bytes.HasPrefix(content, []byte("{")) || bytes.HasPrefix(content, []byte("ssh-")) {
 			return nil, errors.New("expected a PEM public key or an HMAC secret, got a DER, JWK or SSH key")
 		}
 		if len(content) < minSecretSize {
@@ -58,6 +60,18 @@ func ParseJWTKey(content []byte) (jwt.VerificationKey, error) {
 		return key, nil
 	}
 	return nil, fmt.Errorf("expected an RSA, ECDSA or Ed25519 key, got %T", key)
+}
+
+// isDERKey reports whether content starts with a public key or a certificate in DER.
+func isDERKey(content []byte) bool {
+	var value asn1.RawValue
+	if _, err := asn1.Unmarshal(content, &value); err != nil {
+		return false
+	}
+	_, pkixError := x509.ParsePKIXPublicKey(value.FullBytes)
+	_, pkcs1Error := x509.ParsePKCS1PublicKey(value.FullBytes)
+	_, certificateError := x509.ParseCertificate(value.FullBytes)
+	return pkixError == nil || pkcs1Error == nil || certificateError == nil
 }
 
 // jwtClaims adds the optional claim that restricts a JWT to one stream.

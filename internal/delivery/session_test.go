@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
@@ -141,6 +142,19 @@ func TestJWTGuardsTheJoin(t *testing.T) {
 	for _, invalid := range []string{"short", string(encoded), `{"kty":"EC","crv":"P-256","x":"0123456789"}`, strings.ReplaceAll(string(keyFile), "PUBLIC", "PRIVATE")} {
 		if _, err := ParseJWTKey([]byte(invalid)); err == nil {
 			t.Errorf("expected an error for the key file %q", invalid)
+		}
+	}
+}
+
+func TestDERKeyIsNoSecretWhateverItsLastByte(t *testing.T) {
+	for lastByte := range 256 {
+		publicKey := make(ed25519.PublicKey, ed25519.PublicKeySize)
+		publicKey[len(publicKey)-1] = byte(lastByte)
+		encoded, _ := x509.MarshalPKIXPublicKey(publicKey)
+		for _, suffix := range []string{"", "\r\n"} {
+			if _, err := ParseJWTKey(append(encoded, suffix...)); err == nil {
+				t.Errorf("expected an error for a DER key that ends in byte %d and %q", lastByte, suffix)
+			}
 		}
 	}
 }

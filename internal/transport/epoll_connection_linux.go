@@ -65,6 +65,8 @@ type connection struct {
 
 	// wasRefused is set while the latest response has an error status.
 	hasSession, wasRefused bool
+	// deferredAt, unless it is zero, is when the input that waits for a turn arrived.
+	deferredAt time.Time
 	// sessionlessTime is what the connection has added to Stats.SessionlessTime.
 	sessionlessTime time.Duration
 }
@@ -96,10 +98,21 @@ func (c *connection) handleEvents(events uint32) {
 	if handshake, isHandshaking := c.protocol.(*handshakeProtocol); isHandshaking {
 		handshake.scheduleStep() // Viewers who are watching come before new connections.
 	} else if c.wasRefused && !c.hasSession {
+		if c.queue == nil && c.isReadable {
+			c.deferredAt = c.loop.now
+		}
 		c.scheduleTurn() // They also come before clients that retry without pause.
 	} else if c.queue == nil {
 		c.serve()
 	}
+}
+
+// getArrivalTime returns the Request.ReceivedAt of a header that is read in this turn.
+func (c *connection) getArrivalTime() time.Time {
+	if c.deferredAt.IsZero() {
+		return c.loop.now
+	}
+	return c.deferredAt
 }
 
 // startTiming makes c the connection that the loop's time is charged to.
@@ -119,6 +132,7 @@ func (c *connection) serve() {
 	if err == nil {
 		err = c.protocol.advance()
 	}
+	c.deferredAt = time.Time{}
 	// The loop's buffers must be free for the next connection.
 	c.retainInput()
 	if flushError := c.flushOutput(false); flushError != nil && flushError != errWouldBlock {

@@ -81,7 +81,7 @@ func (p *http1Protocol) readRequest() error {
 		p.exchange.startResponse(Result{Response: newErrorResponse(status), Close: true})
 		return nil
 	}
-	request.ReceivedAt = c.loop.now
+	request.ReceivedAt = c.getArrivalTime()
 	return c.loop.callHandler(&p.exchange)
 }
 

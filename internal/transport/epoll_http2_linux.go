@@ -271,7 +271,7 @@ func (p *http2Protocol) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		stream.startResponse(Result{Response: newErrorResponse(http.StatusRequestHeaderFieldsTooLarge)})
 		return p.chargeOverhead()
 	}
-	stream.request.ReceivedAt = c.loop.now
+	stream.request.ReceivedAt = c.getArrivalTime()
 	if c.loop.callHandler(&stream.exchange) != nil {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeInternal}
 	}

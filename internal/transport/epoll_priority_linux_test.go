@@ -183,6 +183,24 @@ func TestRefusedClientIsServedAfterViewers(t *testing.T) {
 	}
 }
 
+// The handler holds a refusal for a time from ReceivedAt, which must not add to the wait for a turn.
+func TestReceivedAtIncludesTheWaitOfARefusedClient(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	var receivedAt time.Time
+	loop := &eventLoop{now: start, engine: &epollEngine{}, options: &Options{Handler: HandlerFunc(func(request *Request, now time.Time) Result {
+		receivedAt = request.ReceivedAt
+		return serveBody(nil)(request, now)
+	})}}
+	c := newConnection(loop, -1, 0)
+	c.wasRefused, c.input = true, []byte(minimalRequest)
+	c.handleEvents(unix.EPOLLIN)
+	loop.now = start.Add(2 * time.Second)
+	requireNoError(t, c.protocol.(*http1Protocol).readRequest())
+	if !receivedAt.Equal(start) {
+		t.Errorf("expected ReceivedAt %v, got %v", start, receivedAt)
+	}
+}
+
 func TestSessionlessTimeExcludesConnectionsThatGetASession(t *testing.T) {
 	t.Parallel()
 	const handlerTime = 20 * time.Millisecond

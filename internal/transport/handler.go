@@ -26,7 +26,7 @@ type Request struct {
 	Authorization  string
 	UserAgent      string
 
-	// ReceivedAt is the time at which the header was read. It is the same in every call of Handle.
+	// ReceivedAt is the time at which the header arrived. It is the same in every call of Handle.
 	ReceivedAt time.Time
 	// WaitCount is the number of earlier calls of Handle for this request. Work that must happen
 	// once per request, such as counting it, belongs to the call with WaitCount 0.

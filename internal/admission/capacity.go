@@ -155,6 +155,8 @@ type capacityEstimator struct {
 	// cpu is busy without the part of sessionlessLoad above maxSessionlessLoad.
 	cpu, busy, burst resourceAverage
 	sessionlessLoad  float64
+	// recentViewerLoad is the CPU's load without sessionlessLoad. It rises at once and falls slowly.
+	recentViewerLoad float64
 	// lowestRates holds the lowest estimate of the present and of the previous lowestRatePeriod.
 	lowestRates     [2]float64
 	periodStartedAt time.Time
@@ -172,8 +174,10 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 		timeConstant := smoothingTime.Seconds() * max(deliveries.longestDuration.Seconds(), 1)
 		weight := 1 - math.Exp(-elapsed/timeConstant)
 		// The CPU's load comes in bursts, so it needs the longer average.
-		e.busy.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, weight/2)
-		e.sessionlessLoad += weight / 2 * ((usage.SessionlessTime-e.usage.SessionlessTime).Seconds()/elapsed - e.sessionlessLoad)
+		busyLoad, sessionlessLoad := (usage.BusyTime-e.usage.BusyTime).Seconds()/elapsed, (usage.SessionlessTime-e.usage.SessionlessTime).Seconds()/elapsed
+		e.busy.add(float64(usage.BytesSent-e.usage.BytesSent)/elapsed, busyLoad, weight/2)
+		e.sessionlessLoad += weight / 2 * (sessionlessLoad - e.sessionlessLoad)
+		e.recentViewerLoad = max(min(busyLoad-sessionlessLoad, 1), e.recentViewerLoad*(1-weight))
 		e.cpu = resourceAverage{e.busy.rate, e.busy.load - max(e.sessionlessLoad-maxSessionlessLoad, 0)}
 		var maxWaitShare float64
 		if includesCPU {

@@ -33,6 +33,9 @@ const (
 	// Polling viewers confirm a transfer only with their next poll, so they prove about a quarter less than
 	// the link carried. Up to pollingFactor times their proof is trusted, if the sockets accepted as much.
 	pollingFactor = 1.12
+	// maxLinkBoundLoad is the CPU load of viewers up to which a slow surge is blamed on the link. With
+	// fewer than minCPUBoundCount viewers, such a load only shows that the process was preempted.
+	maxLinkBoundLoad, minCPUBoundCount = 0.5, 50
 	// switchUtilization is the share of the measured capacity up to which viewers may switch up.
 	switchUtilization = 0.9
 )
@@ -273,9 +276,12 @@ func (c *Controller) Tick(now time.Time, usage Usage, observeDelay func(time.Dur
 	limits, highestRate, provenRate := c.limits.Load(), float64(c.highestRate.Load()), c.throughput.measurePeak(now)
 	c.ramp.update(now, &startups, usage.HandshakeDelay)
 	c.overload.update(now, &deliveries, limits.IsMeasured)
-	c.congestion.update(now, now.Sub(c.ramp.deferredAt) < surgeRetention, &deliveries, startups.throughputs, highestRate, provenRate)
-	c.highestThroughput.Store(int64(c.congestion.highestRate))
 	c.capacity.update(now, usage, &deliveries, provenRate, c.viewerCount.Load() >= minCPULimit)
+	// A surge that a busy CPU slows down says nothing about the link.
+	isCPUBound := c.viewerCount.Load() >= minCPUBoundCount && c.capacity.recentViewerLoad > maxLinkBoundLoad
+	isSurge := now.Sub(c.ramp.deferredAt) < surgeRetention && !isCPUBound
+	c.congestion.update(now, isSurge, &deliveries, startups.throughputs, highestRate, provenRate)
+	c.highestThroughput.Store(int64(c.congestion.highestRate))
 	c.sent.update(now, usage.BytesSent)
 	linkRate := c.congestion.getCapacity(now)
 	if burstRate := c.capacity.burst.extrapolate(); deliveries.isParallel() && !math.IsInf(burstRate, 1) {

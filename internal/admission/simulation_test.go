@@ -44,6 +44,8 @@ type scenario struct {
 	drawAccessRate func(*rand.Rand) float64
 	// rateVariation is the standard deviation of the logarithm of each transfer's rate, as packet loss causes it.
 	rateVariation float64
+	// Until floodDuration, TLS handshakes and startups keep the CPU busy, which then sends a third of linkCapacity.
+	floodDuration time.Duration
 	duration      time.Duration
 	limits        Limits
 }
@@ -95,6 +97,10 @@ func simulate(s scenario, seed uint64) outcome {
 	var usage Usage
 	for elapsed := time.Duration(0); elapsed < s.duration; elapsed += simulationStep {
 		now, head := start.Add(elapsed), uint64(100+elapsed/time.Second)
+		budget := s.linkCapacity * referenceByteRate * simulationStep.Seconds()
+		if elapsed < s.floodDuration {
+			budget, usage.BusyTime, usage.SessionlessTime = budget/3, elapsed, elapsed/4
+		}
 		if elapsed%TickInterval == 0 {
 			controller.Tick(now, usage, func(time.Duration) {})
 		}
@@ -127,7 +133,6 @@ func simulate(s scenario, seed uint64) outcome {
 			}
 		}
 		slices.SortFunc(receivers, func(a, b *simulatedViewer) int { return cmp.Compare(a.accessRate, b.accessRate) })
-		budget := s.linkCapacity * referenceByteRate * simulationStep.Seconds()
 		for index, v := range receivers {
 			sent := min(v.remainingBytes, v.accessRate*simulationStep.Seconds(), budget/float64(len(receivers)-index))
 			budget, v.remainingBytes, usage.BytesSent = budget-sent, v.remainingBytes-sent, usage.BytesSent+int64(sent)
@@ -294,6 +299,19 @@ func TestSimulatedTimedPollingFillsTheLink(t *testing.T) {
 	for seed := range uint64(3) {
 		if actual := simulate(s, seed); actual.stalls != 0 || actual.usedShare < 0.73 {
 			t.Errorf("seed %d: expected no stall and 73%% of the link in use, got %+v", seed, actual)
+		}
+	}
+}
+
+func TestSimulatedBusyCPUIsNotRememberedAsASlowLink(t *testing.T) {
+	t.Parallel()
+	s := scenario{
+		kind: timed, linkCapacity: 1800, viewerCount: 3600, joinRate: 1000, drawAccessRate: drawUnlimitedRate,
+		floodDuration: 7 * time.Second, duration: 45 * time.Second, limits: Limits{IsMeasured: true},
+	}
+	for seed := range uint64(3) {
+		if actual := simulate(s, seed); actual.stalls != 0 || actual.usedShare < 0.6 {
+			t.Errorf("seed %d: expected no stall and 60%% of the link in use, got %+v", seed, actual)
 		}
 	}
 }

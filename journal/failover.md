@@ -35,7 +35,35 @@ Ten minutes with 400 ms of encoder jitter and a spinning process on every core g
 | 196 nodes on 6 busy cores | Collapse: 3,608 `silent` switches in 25 s, and 38,649 bodies sent for 25,200 stored. Each silence opened another watch, whose handshake and repeated fetches starved the rest further | A parent that answers just after its timeout doubles the silence and connect timeouts, up to 8 times, halving every 15 s |
 
 The wrong guess behind the last row was that the node's own clock covered CPU starvation. It covers a starved
-child, not a starved parent. Raising the silence timeout is safe because the lag rule still bounds the delay.
+child, not a starved parent. Raising the silence timeout is safe because the lag rule still bounds the delay. It was not
+enough: see [failover under overload](overload.md).
+
+Later findings:
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Promise check | On a 4 kB/s link, the announcement of a segment was queued behind its body. The edge became isolated only 2.5 s after a new watch had connected, and its viewers were 4.8 s late | A body that begins to arrive counts as news of its segment |
+| Promise check | A restarted edge waited 1.3 s for a parent that sent at 1 MB/s | A rendition's first segment has the shields' timeout of 0.7 s, since no tier above has anything to repair |
+| Promise check | A failback left a blocking fetch at the former parent, which then became slow. The lag rule blamed the new parent, the node moved back to the slow one, and an edge below it failed over too | An overdue fetch at a former parent is repeated at the present one |
+| A flaky test | With both watches silent for a moment, nothing was on offer, and a segment inside the parents' range got 404 | The request waits until a parent is ready or the node is isolated |
+| Code review | A rendition that the encoder had dropped was requested 8 times a second for 5 minutes | Only announced renditions are requested, and retries back off |
+| Code review | The lag backoff outlived a switch for another reason | That switch resets it. A first version included failback, and a node with a slow link of its own made 13 switches a minute instead of 9 |
+| Code review | A segment that every parent sent wrongly caused a failover per attempt, without a delay | One `corrupt` failover per rendition until a right segment arrives |
+
+## One stream's fault
+
+Isolation, the lag backoff and the four backfill fetches belonged to the node. One stream that could not be fetched therefore gave all streams 503,
+raised their lag timeout to 10 s, and kept cold streams from being listed. All three now belong to the stream.
+
+The health check cannot be per stream, and a load balancer needs it to leave an edge with a slow link:
+
+| It fails when | Problem |
+|---|---|
+| any stream is isolated | One broken stream takes every edge out of the load balancer |
+| every advancing stream is isolated | On a slow link a small stream gets through, so the large one's viewers stay on an edge that answers 503 |
+| **that, or a body of an isolated stream has been arriving for over 1 s** | A stream too large for every edge's link fails all health checks. The other streams' playlists are still served |
+
+With backfill limited per stream, 50 cold streams run 200 backfill fetches at once, and no longer yield to another stream's live edge.
 
 ## Failback to a slow parent
 

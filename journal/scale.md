@@ -39,6 +39,7 @@ See [when to leave a parent](failover.md#what-was-wrong).
 The backoff raises the load at which this begins, but does not create CPU time. Of three runs with all 974 nodes on one machine, each
 overlapping other work, the one with 24 cores had 15 failovers when one regional went silent, the one with 32 cores 55 to 68% busy had none, and
 the one in which the other work saturated the machine (87 to 97% busy) had 10,285 failovers and did not recover within its 100 s.
+[Failover under overload](overload.md) removed that feedback at a quarter of the size. The run with 974 nodes was not repeated.
 
 ## The burst between machines
 

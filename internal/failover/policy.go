@@ -16,6 +16,7 @@ type Policy struct {
 	clock       time.Duration
 	updatedAt   time.Time
 	resumeUntil time.Duration
+	settleUntil time.Duration
 	switchedAt  time.Duration
 	healthyAt   time.Duration
 
@@ -108,7 +109,11 @@ func (p *Policy) observeWatches(observations map[string]Observation) {
 	p.overloadMargin = p.computeOverloadMargin(observations)
 	isAnySlow := false
 	for _, watched := range p.watched {
-		isAnySlow = watched.observe(observations[watched.name], p.clock, p.silenceBackoff, p.overloadMargin, p.clock < p.resumeUntil) || isAnySlow
+		margin := p.overloadMargin
+		if watched == p.current && p.clock < p.settleUntil {
+			margin = max(margin, SilenceTimeout)
+		}
+		isAnySlow = watched.observe(observations[watched.name], p.clock, p.silenceBackoff, margin, p.clock < p.resumeUntil) || isAnySlow
 		if watched.isHealthy {
 			p.healthyAt = p.clock
 		}
@@ -220,6 +225,9 @@ func (p *Policy) switchTo(next *parent, reason Reason) *Switch {
 	change := &Switch{To: next.name, Reason: reason}
 	if p.current != nil {
 		change.From = p.current.name
+	}
+	if reason.IsFailure() {
+		p.settleUntil = p.clock + settleDuration
 	}
 	if reason == ReasonLag {
 		p.current.penalize(p.clock)

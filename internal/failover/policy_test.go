@@ -328,3 +328,14 @@ func TestOverdueFetchAtAFormerParentIsAbandonedWithoutAFailover(t *testing.T) {
 	h.run(time.Second)
 	h.expectSwitches(Switch{"a", "b", ReasonLag})
 }
+
+func TestNewParentMayBeSilentLongerJustAfterAFailover(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].isBroken = true
+	h.run(UpdateInterval)
+	h.parents["b"].isSilent = true
+	h.run(2*SilenceTimeout - UpdateInterval)
+	h.expectSwitches(Switch{"a", "b", ReasonConnection})
+	h.run(UpdateInterval)
+	h.expectSwitches(Switch{"b", "c", ReasonSilent})
+}

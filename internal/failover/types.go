@@ -31,6 +31,9 @@ const (
 	slowTransferDuration = time.Second
 	// readinessTimeout is how long a parent may be not ready while a fallback is ready.
 	readinessTimeout = time.Second
+	// settleDuration is how long the silence timeout of the new parent is doubled after a failover. The
+	// failed node's other children arrive there at the same time, and it may have to load the stream.
+	settleDuration = 2 * time.Second
 	// stableDuration is how long a parent must be healthy and ready before failback.
 	stableDuration = 3 * time.Second
 	// timelyDuration is how long every segment must be on time before the lag timeout returns to its base.

@@ -114,6 +114,42 @@ the other side had already listed as a segment, so the rule now also reads the g
 Of 30 recorded histories, only the two starved runs of seed 120, which had already failed, gained violations: 41 and 31
 more of P2, and in the second 32 more skips. They were not traced.
 
+### A fork while both origins fail
+
+In seed 3173305145 origin-1 could not send, and origin-2 received 250 kB/s of a 1.6 MB/s stream. Both publishers were healthy.
+One MSN was a segment on origin-1 and a gap on all ten other nodes, which broke `stable-entry` in two runs and `stays-fetchable` in one.
+The first explanation was that the writer had been silent, so only the rule was wrong. The records showed a fault on each side.
+
+| Question | Record |
+|---|---|
+| Was the segment saved? | No. Its publisher's `saved_msn` stayed one below it until it was fenced. In one run that publisher regained the epoch, and `saved_msn` then passed the MSN, meaning the gap. |
+| Could a reachable node have held it? | No node but origin-1 ever listed or served it. |
+| Was the writer silent? | **No.** origin-2 listed a new segment of another rendition 72 ms and 273 ms before it granted the epoch. |
+
+The product counted only a higher MSN as activity. Without the peer's consent it now counts every new upload. The seed then still
+forked in three of four runs, after real silence, because one 1080p upload takes 3 s at that rate. No promise forbids that, and the takeover
+rule implies it, so the exemption had been too narrow.
+
+| Exemption for overlapping faults of both origins | The two runs before the fix | The three after it |
+|---|---|---|
+| None | Fail | Fail |
+| Unconditional (rejected: it would have hidden the early grant) | Pass | Pass |
+| Only if the writer was silent at the second origin (chosen) | Fail | Pass |
+
+A second guess, that the rule overlooked a gap against a segment, was wrong: a gap has its own URI. The audit was meant to skip forked
+numbers, but stored its marker under MSN 0. The marker is gone, and the validator alone decides.
+
+### Exemptions that hid wrong answers
+
+| Rule | Not checked before | Found in earlier histories |
+|---|---|---|
+| `file-found` (new) | A 404 in an outage, or from a node whose playlist gets 503 | Seed 32: a restarted shield that reached no origin denied a saved segment. Seed 122: so did an origin with an old disk. |
+| `stream-found` (new) | A 404 for a media playlist, for a probe's join, or in a stream's first second | Seed 63: an edge answered a join with 404 after 5 ms, when the stream was already listed. |
+| `six-seconds`, `nothing-dropped`, the targets | The stream without a standby, during any fault of the other stream's standby | 1 to 5% more deliveries are checked. Only runs that had already failed gained violations. |
+
+Of 45 earlier histories, checked before and after these changes, none lost a violation, apart from late deliveries that moved
+from `takeover-delay` to a stricter rule.
+
 ## A wrong guess
 
 The runs shared 32 cores with other work, at load averages of 30 to 200. That looked like a source of false alarms,

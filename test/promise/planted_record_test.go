@@ -85,6 +85,12 @@ func (r mutableRecord) addFault(kind history.FaultKind, target string) {
 	r.Faults = append(r.Faults, history.Fault{Interval: interval, Stopped: interval, Kind: kind, Target: target})
 }
 
+// addOtherStreamFault claims that a publisher that carries only another stream failed throughout the run.
+func (r mutableRecord) addOtherStreamFault() {
+	r.Uploads = append(r.Uploads, history.Upload{Track: history.Track{Stream: "other"}, Publisher: "publisher-2"})
+	r.Faults = append(r.Faults, history.Fault{Interval: history.Interval{End: r.IngestEnd}, Kind: history.FaultKill, Target: "publisher-2"})
+}
+
 // recordBug is a defect that is planted in a recorded history.
 type recordBug struct {
 	name, promise, rule string
@@ -116,6 +122,19 @@ func listRecordBugs() []recordBug {
 			r.Faults = []history.Fault{{Kind: history.FaultSplit, Interval: history.Interval{End: r.IngestEnd}}}
 			exchange := r.findExchange(history.RoleAudit, segment)
 			exchange.Role, exchange.Status = history.RoleRecoveryAudit, 404
+		}},
+		{"saved segment gets 404 in an outage", "P2", "file-found", func(r mutableRecord) {
+			r.Faults = []history.Fault{{Kind: history.FaultOutage, Interval: history.Interval{End: r.IngestEnd}}}
+			r.findExchange(history.RoleAudit, segment).Status = 404
+		}},
+		{"playlist gets 404", "P4", "stream-found", func(r mutableRecord) { r.findExchange(viewer, history.ResourcePlaylist).Status = 404 }},
+		{"segment dropped by another stream's fault", "P3", "nothing-dropped", func(r mutableRecord) {
+			r.changeUploads(func(u *history.Upload) { u.Index++ })
+			r.addOtherStreamFault()
+		}},
+		{"delayed by another stream's fault", "P5", "six-seconds", func(r mutableRecord) {
+			r.delayViewers(6 * time.Second)
+			r.addOtherStreamFault()
 		}},
 		{"viewer skips a number", "P3", "viewer-sequence", func(r mutableRecord) { r.findExchange(viewer, segment).MSN++ }},
 		{"viewer skips a number before a split heals", "P3", "viewer-sequence", func(r mutableRecord) {

@@ -124,6 +124,8 @@ const (
 	RoleSlowReader Role = "slow-reader"
 	// RoleAudit fetches a saved segment from a node whose playlist has reached it.
 	RoleAudit Role = "audit"
+	// RoleUnreadyAudit fetches a saved segment from a node that has just answered its playlist with 503.
+	RoleUnreadyAudit Role = "unready-audit"
 	// RoleRecoveryAudit fetches the whole saved window after a loss of data.
 	RoleRecoveryAudit Role = "recovery-audit"
 )

@@ -19,6 +19,8 @@ type index struct {
 	*history.History
 	nodes            map[string]history.Node
 	uploadsByContent map[history.Content]*history.Upload
+	// streamsByPublisher holds the streams that each publisher's encoders sent.
+	streamsByPublisher map[string]map[string]bool
 	// playlists parallels History.Playlists. A malformed one is nil.
 	playlists []*hls.Media
 	// exchangesByClient is in the order in which each client made its requests.
@@ -35,8 +37,10 @@ type publication struct {
 	// hasSequence is false if entry comes from a delta update.
 	hasSequence bool
 	listing     *history.Exchange
-	// isForked is true if two writers gave the MSN different entries.
-	isForked bool
+	// listedAt holds when each node first listed the MSN.
+	listedAt map[string]time.Duration
+	// hasConflict is true if the MSN was listed with two URIs, and isForked if mayFork allows that.
+	hasConflict, isForked bool
 	// upload is nil for a gap, a forked MSN and a segment that no client received.
 	upload *history.Upload
 }
@@ -45,12 +49,17 @@ func buildIndex(h *history.History) *index {
 	x := &index{
 		History: h, nodes: map[string]history.Node{}, uploadsByContent: map[history.Content]*history.Upload{},
 		exchangesByClient: map[string][]*history.Exchange{}, published: map[history.Track]map[uint64]*publication{},
+		streamsByPublisher: map[string]map[string]bool{},
 	}
 	for _, node := range h.Nodes {
 		x.nodes[node.Name] = node
 	}
-	for i := range h.Uploads {
-		x.uploadsByContent[h.Uploads[i].Content] = &h.Uploads[i]
+	for i, upload := range h.Uploads {
+		x.uploadsByContent[upload.Content] = &h.Uploads[i]
+		if x.streamsByPublisher[upload.Publisher] == nil {
+			x.streamsByPublisher[upload.Publisher] = map[string]bool{}
+		}
+		x.streamsByPublisher[upload.Publisher][upload.Stream] = true
 	}
 	for _, text := range h.Playlists {
 		media, _ := hls.ParseMedia(text) // validateListings reports the error.
@@ -77,12 +86,17 @@ func (x *index) addListing(exchange *history.Exchange, media *hls.Media) {
 	for _, entry := range media.Entries {
 		switch found := x.published[exchange.Track][entry.MSN]; {
 		case found == nil:
-			x.published[exchange.Track][entry.MSN] = &publication{entry: entry, hasSequence: !media.Delta, listing: exchange}
+			x.published[exchange.Track][entry.MSN] = &publication{entry: entry, hasSequence: !media.Delta, listing: exchange, listedAt: map[string]time.Duration{}}
 		case found.isForked:
-		case entry.URI != found.entry.URI && x.mayFork(found.listing.End) && x.findSavedMSN(exchange.Track, exchange.Start) < int64(entry.MSN):
-			found.isForked, found.upload = true, nil
+		case entry.URI != found.entry.URI && !found.hasConflict:
+			if found.hasConflict, found.isForked = true, x.mayFork(found, exchange); found.isForked {
+				found.upload = nil
+			}
 		case !found.hasSequence && !media.Delta:
 			found.entry.DiscontinuitySequence, found.hasSequence = entry.DiscontinuitySequence, true
+		}
+		if listedAt := x.published[exchange.Track][entry.MSN].listedAt; listedAt[exchange.Node] == 0 {
+			listedAt[exchange.Node] = exchange.End
 		}
 	}
 }
@@ -127,19 +141,6 @@ func (x *index) hasSplitHealing(start, end time.Duration) bool {
 	return x.hasFault(start-recoveryAllowance, end, func(fault history.Fault) bool { return fault.Kind == history.FaultSplit && fault.End <= end })
 }
 
-// mayFork reports whether docs/storage.md allows a second segment under an MSN
-// that was first listed at the instant at: the network was split, or a fault of
-// an origin overlapped a fault of a publisher.
-func (x *index) mayFork(at time.Duration) bool {
-	start, end := at-recoveryAllowance, at+history.SegmentDuration
-	return x.hasSplit(at, at) || x.hasFault(start, end, func(originFault history.Fault) bool {
-		return x.nodes[originFault.Target].Tier == history.TierOrigin && x.hasFault(start, end, func(fault history.Fault) bool {
-			isPublisherFault := fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault)
-			return isPublisherFault && fault.Overlaps(originFault.Start, originFault.End)
-		})
-	})
-}
-
 // mayBeStopped reports whether process may have been killed, drained or paused in [start, end].
 func (x *index) mayBeStopped(process string, start, end time.Duration) bool {
 	return x.hasFault(start, end, func(fault history.Fault) bool {
@@ -160,10 +161,17 @@ func (x *index) mayHaveFailed(process string, start, end time.Duration) bool {
 	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown || fault.Target == process })
 }
 
-// isIngestFault reports whether fault may interrupt an encoder or a publisher.
-func (x *index) isIngestFault(fault history.Fault) bool {
+// isIngestFault reports whether fault may interrupt an encoder or a publisher of
+// stream. The fault of a publisher that carries only other streams does not.
+func (x *index) isIngestFault(fault history.Fault, stream string) bool {
 	_, isNode := x.nodes[fault.Target]
-	return !isNode && fault.Kind != history.FaultOverload
+	streams, isPublisher := x.streamsByPublisher[fault.Target]
+	return !isNode && fault.Kind != history.FaultOverload && (!isPublisher || streams[stream])
+}
+
+// hasIngestFault reports whether an encoder or a publisher of stream may have failed in [start, end].
+func (x *index) hasIngestFault(stream string, start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool { return x.isIngestFault(fault, stream) })
 }
 
 // listTracks returns the published tracks in a fixed order.

@@ -15,13 +15,14 @@ const saveTimeout = 3 * time.Second
 func validateDurability(x *index, result *Result) {
 	validateSavedStatus(x, result)
 	validateSaveProgress(x, result)
+	validateFilesFound(x, result)
 	for i := range x.Exchanges {
 		exchange := &x.Exchanges[i]
 		if exchange.Role != history.RoleAudit && exchange.Role != history.RoleRecoveryAudit || exchange.Resource != history.ResourceSegment {
 			continue
 		}
-		if next := x.published[exchange.Track][exchange.MSN+history.WindowLength]; next != nil && next.listing.End <= exchange.End {
-			continue // The segment left the window during the request.
+		if x.hasLeftWindow(exchange) {
+			continue
 		}
 		if found := x.published[exchange.Track][exchange.MSN]; found != nil && (found.isForked || x.mayHaveLostSplit(exchange.Track, found)) {
 			continue // saved_msn refers only to the winning writer's segments.
@@ -32,6 +33,12 @@ func validateDurability(x *index, result *Result) {
 			result.require("stays-fetchable", exchange.Succeeded(), exchange.End, "%v: the segment is saved and in the window", exchange)
 		}
 	}
+}
+
+// hasLeftWindow reports whether the segment of exchange left the window before the response ended.
+func (x *index) hasLeftWindow(exchange *history.Exchange) bool {
+	next := x.published[exchange.Track][exchange.MSN+history.WindowLength]
+	return next != nil && next.listing.End <= exchange.End
 }
 
 // mayHaveLostSplit reports whether found was first listed during a split or its
@@ -75,7 +82,7 @@ func validateSavedStatus(x *index, result *Result) {
 			continue
 		}
 		for _, fault := range x.Faults {
-			if x.nodes[fault.Target].Tier == history.TierOrigin && fault.Stopped.Start < sample.Start && sample.End < fault.Stopped.End {
+			if x.isOriginFault(fault) && fault.Stopped.Start < sample.Start && sample.End < fault.Stopped.End {
 				// SIGSTOP takes effect asynchronously.
 				result.require("saved-on-two", found.upload.Start < fault.Stopped.Start+50*time.Millisecond, sample.End,
 					"%s reports %s MSN %d as saved, but it was uploaded at %.3fs and %s has not run since %.3fs",

@@ -189,7 +189,7 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 		found := x.published[track][msn]
 		at, upload := found.listing.End, found.upload
 		if found.entry.Gap {
-			result.require("nothing-dropped", x.hasFault(at-ingestMargin, at, x.isIngestFault), at, "%s MSN %d is a gap, but no encoder or publisher failed", track, msn)
+			result.require("nothing-dropped", x.hasIngestFault(track.Stream, at-ingestMargin, at), at, "%s MSN %d is a gap, but no encoder or publisher failed", track, msn)
 		}
 		if upload == nil {
 			continue
@@ -203,7 +203,7 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 			increase := int64(found.entry.DiscontinuitySequence - previous.entry.DiscontinuitySequence)
 			result.require("one-discontinuity", increase == 1 || increase == 0 && isContinuous, at,
 				"%s MSN %d is %v after %v, and the discontinuity sequence rises by %d", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
-			result.require("nothing-dropped", isContinuous && increase == 0 || x.hasFault(previous.upload.Start-ingestMargin, at, x.isIngestFault), at,
+			result.require("nothing-dropped", isContinuous && increase == 0 || x.hasIngestFault(track.Stream, previous.upload.Start-ingestMargin, at), at,
 				"%s MSN %d is %v after %v with %d discontinuities, but no encoder or publisher failed", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
 		}
 		previous = found

@@ -8,6 +8,7 @@ import (
 // validateListings checks P4: playlists are well-formed, and every URI that a
 // probe or viewer takes from one returns 200 from the node that listed it.
 func validateListings(x *index, result *Result) {
+	validateStreamsFound(x, result)
 	for _, client := range sortKeys(x.exchangesByClient) {
 		var listing *history.Exchange
 		for _, exchange := range x.exchangesByClient[client] {

@@ -105,7 +105,7 @@ func (x *index) indexIngest() map[string]*streamIngest {
 // stream has a standby, its only encoder and publisher work.
 func (x *index) isTolerated(d delivery) bool {
 	return !x.hasFault(d.ingestedAt-recoveryAllowance, d.ingestedAt+min(d.delay, maximumDelay), func(fault history.Fault) bool {
-		return fault.IsOutage() || !d.hasStandby && fault.Kind != history.FaultUnknown && x.isIngestFault(fault)
+		return fault.IsOutage() || !d.hasStandby && fault.Kind != history.FaultUnknown && x.isIngestFault(fault, d.session.Stream)
 	})
 }
 

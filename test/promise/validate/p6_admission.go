@@ -57,18 +57,6 @@ func validateJoin(x *index, result *Result, exchange *history.Exchange) {
 		"%v: expected 503 with a positive Retry-After, got Retry-After %q", exchange, exchange.RetryAfter)
 }
 
-// hasStarted reports whether any node had listed a segment of stream at the instant at.
-func (x *index) hasStarted(stream string, at time.Duration) bool {
-	for track, publications := range x.published {
-		for _, found := range publications {
-			if track.Stream == stream && found.listing.End <= at {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // mayBeUnavailable reports whether the edge of exchange may be answering 503
 // because it has failed or reaches no parent, which is not a matter of admission.
 func (x *index) mayBeUnavailable(exchange *history.Exchange) bool {

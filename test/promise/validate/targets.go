@@ -28,7 +28,7 @@ func validateTargets(x *index, result *Result) {
 			rule = "healthy-delay"
 		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown }):
 			rule, limit = "unknown-fault-delay", max(edgeHangDelay, takeoverDelay)
-		case x.hasFault(start-time.Second, d.getEnd(), x.isIngestFault):
+		case x.hasIngestFault(d.session.Stream, start-time.Second, d.getEnd()):
 			rule, limit = "takeover-delay", takeoverDelay
 		case !x.hasFault(start, d.getEnd(), x.isEdgeFault) || !x.isDisplaced(d):
 		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return x.isEdgeFault(fault) && fault.Kind != history.FaultKill }):

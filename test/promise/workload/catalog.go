@@ -69,10 +69,10 @@ func (c *catalog) addPlaylist(key playlistKey, body []byte) parsedPlaylist {
 			c.entries[key.Track] = map[uint64]hls.Entry{}
 		}
 		for _, entry := range parsed.media.Entries {
-			if earlier, found := c.entries[key.Track][entry.MSN]; found && earlier.URI != entry.URI {
-				entry = hls.Entry{Gap: true} // Audits skip a number that two writers used.
+			// Audits request the first entry of an MSN. Package validate decides whether it may be superseded.
+			if _, found := c.entries[key.Track][entry.MSN]; !found {
+				c.entries[key.Track][entry.MSN] = entry
 			}
-			c.entries[key.Track][entry.MSN] = entry
 		}
 		c.newestMSN[key.Track] = max(c.newestMSN[key.Track], parsed.media.LastMSN())
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func (w *Workload) readSlowly(ctx context.Context, edge history.Node, track hist
 }
 
 // auditContinuously fetches a random saved segment of the window from a random
-// node whose playlist has reached it, ten times a second.
+// node whose playlist has reached it or gets 503, ten times a second.
 func (w *Workload) auditContinuously(ctx context.Context) {
 	random, tracks := w.newRandom("audit"), w.listTracks()
 	var audits sync.WaitGroup
@@ -82,9 +83,13 @@ func (w *Workload) auditContinuously(ctx context.Context) {
 		audits.Go(func() {
 			c := w.newClient(history.RoleAudit)
 			defer c.close()
-			if media := c.loadPlaylist(ctx, playlistURL, track, "").media; media != nil && media.LastMSN() >= entry.MSN {
-				c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, "")
+			result := c.loadPlaylist(ctx, playlistURL, track, "")
+			if result.Status == http.StatusServiceUnavailable {
+				c.role = history.RoleUnreadyAudit
+			} else if result.media == nil || result.media.LastMSN() < entry.MSN {
+				return
 			}
+			c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, "")
 		})
 	}
 }

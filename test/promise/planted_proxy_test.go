@@ -56,7 +56,7 @@ type proxyBug struct {
 
 func listProxyBugs() []proxyBug {
 	savedField := regexp.MustCompile(`"saved_msn":\s*\d+`)
-	fetchesLine := regexp.MustCompile(`(?m)^segrelay_upstream_fetches_total.* \d+$`)
+	fetchesLine := regexp.MustCompile(`(?m)^segrelay_upstream_fetches_total.* [1-9]\d*$`)
 	return []proxyBug{
 		{"flipped bit", "P1", "uploaded-bytes", func(r *proxiedResponse) {
 			if r.isSegment() && r.elapsed > 5*time.Second {
@@ -115,7 +115,12 @@ func listProxyBugs() []proxyBug {
 			}
 		}},
 		{"tenfold fetches", "P7", "fetched-once", func(r *proxiedResponse) {
-			r.body = fetchesLine.ReplaceAll(r.body, []byte("${0}0"))
+			// P7 needs two equal readings. The other streams of the edge can prevent
+			// that in every tick, so the proxy repeats the first reading with a fetch.
+			if fetchesLine.Match(r.body) {
+				first, _ := r.recall(r.getPath())
+				r.body = fetchesLine.ReplaceAll(first, []byte("${0}0"))
+			}
 		}},
 	}
 }

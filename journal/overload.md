@@ -61,3 +61,7 @@ In three runs of `test/faults` on 2 cores, a margin appeared only in the test wi
 That test failed in 3 of 13 runs on 2 busy cores because edges failed over twice. Their new parent had just restarted, and was silent for over 500 ms
 while it answered 45 handshakes and loaded the window. Its scheduling delay was announced 100 to 300 ms too late. The silence timeout of the new
 parent is now doubled for 2 s after a failover, and none of 20 runs had a second failover. A second hang in one tier within 2 s costs 500 ms more.
+
+In about 1 of 10 such runs, before and after these changes, viewers got errors instead. In the runs that were traced, the last edges needed 1.6 s to
+reconnect to the restarted regionals, and were isolated for 0.3 to 0.5 s with their handshake already queued. A running reconnect now defers
+isolation to 2.5 s. An edge that is cut off is not affected, because its watches are silent and not broken.

@@ -1,6 +1,9 @@
 package failover
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // stream holds what the policy decides for each followed stream by itself, so that a stream which
 // cannot be fetched changes neither the timeouts nor the playlists of the others.
@@ -20,7 +23,12 @@ func (s *stream) isTimely() bool { return s.lag.isAdvancing && !s.isIsolated }
 // updateIsolation sets the three fields of decision that describe isolation. It reads decision.Healthy.
 func (p *Policy) updateIsolation(decision *Decision) {
 	hasHealthyParent := len(decision.Healthy) > 0
-	p.isDisconnected = p.clock-p.healthyAt > isolationTimeout+p.overloadMargin || p.isDisconnected && !hasHealthyParent
+	timeout := isolationTimeout
+	if slices.ContainsFunc(p.watched, func(watched *parent) bool { return watched.observation.Reconnecting }) {
+		// A host without the process refuses at once. One that has just restarted it has a queue of handshakes.
+		timeout = behindTimeout
+	}
+	p.isDisconnected = p.clock-p.healthyAt > timeout+p.overloadMargin || p.isDisconnected && !hasHealthyParent
 	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.

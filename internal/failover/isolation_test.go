@@ -85,3 +85,16 @@ func TestIsolationCountsFromTheStartOfABodyThatDelaysItsAnnouncement(t *testing.
 		}
 	}
 }
+
+func TestRunningReconnectDefersIsolationForABoundedTime(t *testing.T) {
+	h := startHarness(t)
+	for _, parent := range h.parents {
+		parent.isBroken = true
+	}
+	h.editInput = func(input Input) { input.Watches["b"] = Observation{Broken: true, Reconnecting: true} }
+	h.run(behindTimeout)
+	h.expectIsolation(false, nil)
+	if h.run(UpdateInterval); !h.decision.Disconnected {
+		t.Fatalf("decision %+v, expected Disconnected", h.decision)
+	}
+}

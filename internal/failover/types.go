@@ -111,6 +111,8 @@ type Observation struct {
 	Connected bool
 	// Broken is true from a failed connection or attempt until the next successful one.
 	Broken bool
+	// Reconnecting is true while the watch is Broken and another attempt is running.
+	Reconnecting bool
 	// ActivityCount changes whenever bytes arrive.
 	ActivityCount uint64
 	Announcement  peer.Announcement

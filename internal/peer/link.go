@@ -36,8 +36,10 @@ type LinkState struct {
 	// Conn is set from the first announcement on a connection until that connection breaks.
 	Conn *Conn
 	// Err is why the last connection or attempt failed. It is nil while Conn is set.
-	Err          error
-	Announcement Announcement
+	Err error
+	// IsReconnecting is true while Err is set and another attempt is running.
+	IsReconnecting bool
+	Announcement   Announcement
 	// Siblings are the loads of the edges that watch the same node, this one included.
 	Siblings []Load
 	// ActivityCount changes whenever bytes arrive.
@@ -90,6 +92,7 @@ func (l *Link) run(ctx context.Context) {
 			return
 		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
+		l.state.Store(&LinkState{Err: err, IsReconnecting: true})
 		delay = min(2*delay, cmp.Or(l.options.MaxReconnectDelay, 500*time.Millisecond))
 	}
 }

@@ -41,7 +41,7 @@ func (u *Upstream) observeLinks() map[string]failover.Observation {
 			u.options.Logger.Warn("watch failed", "parent", name, "error", open.state.Err)
 		}
 		observations[name] = failover.Observation{
-			Connected: open.state.Conn != nil, Broken: open.state.Err != nil,
+			Connected: open.state.Conn != nil, Broken: open.state.Err != nil, Reconnecting: open.state.IsReconnecting,
 			ActivityCount: open.state.ActivityCount, Announcement: open.state.Announcement,
 		}
 	}

@@ -137,8 +137,21 @@ its viewers do not count as local. With twelve copies on three cores, 8 of 72 ru
 | The window doubled to 16 or 26 on one lucky transfer, while the proven throughput stood still. Each viewer then got less than the top rate. | The window is also bounded by the proven throughput per starting session. Distant viewers prove as little on an idle link, so the bound grows with the delay from join to first segment. |
 | The load generator paused for 350 ms. Three silent sessions switched the ramp off, and 150 of 150 were admitted. | Sessions that fetched nothing open the ramp only fourfold per step. |
 
-Then 0 of 72 runs stalled. A fixed 2.5 times the top rate per session refused 41 to 119 of 1,300 viewers on 12 Mbps lines, so it is at most a third
-of the fastest first transfer. The price is in surges of simulated households: 3,206 refusals in 144 runs instead of 2,712 (3,288 before step 11).
+The first bound gave 0 of 72, which I took for a fix. Eight copies on two cores then stalled in 7 of 96 runs. Every stricter bound
+refuses simulated households, of whose joins 3,288 were refused in 144 runs before step 11:
+
+| Throughput per session; delay that doubles the bound | Applies | Stalled | Households refused |
+|---|---|---|---|
+| No bound | | 8 of 72 | 2,712 |
+| 2.5 times the top rate; 60 ms | Always | 1 of 72 | 6,489 |
+| At most a third of the fastest first transfer; 60 ms | Always | 0 of 72, 7 of 96 | 3,206 |
+| At most half; 90 ms | Always | 0 of 96 | 8,746 |
+| The same | Below 50 times the top rate | | 4,775 |
+| At most half; 75 ms (**chosen**) | Below 32 times the top rate | 0 of 96 | 2,912 |
+
+These thresholds were fitted to that one test and the simulation. One of the seven runs had another cause, which remains: three of the first four
+viewers paused for 350 ms after a segment, passed for clients that had left, and opened the ramp. Opening it later would make such clients
+wait more than a second on an idle edge.
 
 ## Capacity that disappears
 

@@ -21,11 +21,13 @@ const (
 	// A startup transfer is fast from this multiple of the highest rendition's rate.
 	fastStartupFactor = 4
 	windowRetention   = time.Second
-	// The window is at most the number of sessions that the proven throughput gives minStartupFactor times
-	// the highest rendition's rate. Distant viewers spend their startup in round trips and prove less,
+	// Up to a proven throughput of smallLinkFactor times the highest rendition's rate, one doubling can
+	// overrun the link. The window is then at most the number of sessions that this throughput gives
+	// minStartupFactor times that rate. Distant viewers spend their startup in round trips and prove less,
 	// so that number is added once more for each nearbyStartDelay from their join to their first segment.
+	smallLinkFactor  = 32
 	minStartupFactor = 2.5
-	nearbyStartDelay = 60 * time.Millisecond
+	nearbyStartDelay = 75 * time.Millisecond
 	// outcomeRetention is the time constant with which the ramp forgets how startups ended.
 	outcomeRetention = 2 * time.Second
 	// No session starts while TLS handshakes wait longer than maxHandshakeDelay: it would take the CPU
@@ -208,9 +210,10 @@ func (c *Controller) isRampOpen(now time.Time) bool {
 	// each, so their number doubles as long as they are not slowed down.
 	canFewFillLink := 8*c.congestion.highestRate > provenRate && (isCongested || c.congestion.hasLocalViewers(float64(c.highestRate.Load())))
 	// One transfer can be fast by chance, so the window must agree with what all of them have proven.
-	startupRate := min(minStartupFactor*float64(c.highestRate.Load()), c.congestion.highestRate/3) // Their own links may be slow.
+	startupRate := min(minStartupFactor*float64(c.highestRate.Load()), c.congestion.highestRate/2) // Their own links may be slow.
 	provenCount := provenRate / startupRate * (1 + c.ramp.startDelay.Seconds()/nearbyStartDelay.Seconds())
-	isInWindow := startingCount < c.ramp.window && float64(startingCount) < provenCount && demand < 1.6*provenRate && c.congestion.slowdown < 3 && !canFewFillLink
+	mayBeSmallLink := provenRate < smallLinkFactor*float64(c.highestRate.Load())
+	isInWindow := startingCount < c.ramp.window && (!mayBeSmallLink || float64(startingCount) < provenCount) && demand < 1.6*provenRate && c.congestion.slowdown < 3 && !canFewFillLink
 	if isInWindow || startingCount < minStartingCount+(c.viewerCount.Load()-startingCount)/16 {
 		return true
 	}

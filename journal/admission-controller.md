@@ -107,6 +107,7 @@ so the simulation's failure rates are optimistic.
 | Finding | Cause | Change |
 |---|---|---|
 | The promise check: an edge with 15 viewers refused 19 requests of watching viewers after an outage (seed 3759988942; one in seed 4246989852). | While no segment appeared, the only timed transfer was that of a slow reader, which shared its token with a fast client. One viewer who "was fast and is slow" gave a load of 2. Replaying the record into the controller refused 17 requests, and none after the change. | A load needs four fast viewers. |
+| With that change, seed 1903890361 still refused 35 viewers as an outage ended. | Six tokens were each shared by a client that held a reload and one that read the window, with pauses of 1 s. The next request after a pause timed the transfer. The replay refused 73 requests, and none after the change. | Only a request for the next segment times a transfer, and a repeated reload does not. One viewer weighs at most twice the mean. The reserve closes only on the CPU's load or the evidence of ten viewers. |
 | A restarted edge took 40 returning viewers on slow lines for saturation. | "Fast" was derived from the latest join's stream, and was 0 until a join came. | It follows the highest rate of any session's start. |
 | Behind a proxy that adds 200 ms, an idle edge refused 181 joins of 300 viewers. | Viewers who did not block counted as waits of 0 and the others as one round trip, and the spread read as a burst. A confirmed transfer, which includes a round trip, was compared with a socket's time, which does not. | Only awaited deliveries have a wait, and waits count for at most twice the CPU's load. A transfer is compared with its viewer's shortest confirmed one. |
 | Found by reading: a full edge could answer a viewer's video with 429. | After 2.5 s without a segment, an audio request replaced the session's rendition, which made the video a switch up. | A lower rendition must advance alone for 1.5 segments. |

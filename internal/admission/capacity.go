@@ -12,6 +12,7 @@ const (
 	highLoad         = 0.6
 	highCPULoad      = 0.78
 	lowestRatePeriod = 2 * time.Second
+	saturatedLoad    = 0.9
 	// startupDiscount reduces the CPU's capacity when all of the measured bytes belong to startups.
 	startupDiscount = 0.4
 	// From reliableCPULoad on, fixed costs no longer distort the CPU's estimate.
@@ -30,6 +31,8 @@ const (
 	// maxWaitFactor times the CPU's load is the longest burst that waiting for the CPU can explain.
 	// The rest of the waits' spread is that of the viewers' round trips.
 	maxWaitFactor = 2
+	// maxWeightFactor times the mean rate bounds one viewer's weight, so that no single transfer decides.
+	maxWeightFactor = 2
 	// maxSizeFactor bounds the extrapolation from a small segment's transfer to the burst.
 	maxSizeFactor = 4
 
@@ -98,8 +101,9 @@ func (s *deliveryStatistics) add(t *transfer, duration time.Duration) {
 		}
 		// On a shared link a small segment finishes early in the burst, in proportion to its size.
 		queueingShare := sample.transferTime.Seconds()/duration.Seconds() - bestShare
-		s.transfers.add(bestShare+queueingShare*min(max(s.meanRate/rate, 1), maxSizeFactor), rate)
-		s.queueing.add(queueingShare, rate)
+		weight := min(rate, maxWeightFactor*s.meanRate)
+		s.transfers.add(bestShare+queueingShare*min(max(s.meanRate/rate, 1), maxSizeFactor), weight)
+		s.queueing.add(queueingShare, weight)
 	}
 	s.longestDuration = max(s.longestDuration, duration)
 }
@@ -151,6 +155,8 @@ type capacityEstimator struct {
 	rate float64
 	// load is the greater of the two loads.
 	load float64
+	// isSaturated is true if the CPU, or the transfers of at least minLinkLimit viewers, show saturatedLoad.
+	isSaturated bool
 
 	// cpu is busy without the part of sessionlessLoad above maxSessionlessLoad.
 	cpu, busy, burst resourceAverage
@@ -191,6 +197,7 @@ func (e *capacityEstimator) update(now time.Time, usage Usage, deliveries *deliv
 	}
 	e.usage, e.updatedAt = usage, now
 	e.rate, e.load = e.burst.extrapolate(), max(e.cpu.load, e.burst.load)
+	e.isSaturated = e.cpu.load > saturatedLoad || e.burst.load > saturatedLoad && deliveries.queueing.sampleCount >= minLinkLimit
 	cpuRate := math.Inf(1)
 	if includesCPU {
 		// Downloads without pause cost less per byte than playback does, so a surge flatters the CPU.

@@ -199,7 +199,7 @@ func (c *Controller) isMeasuredFull(now time.Time) bool {
 // hasReserve reports whether a session that is not active here fits. The caller holds c.mu.
 func (c *Controller) hasReserve(rate int64, now time.Time) bool {
 	// The estimate is noisy, and pessimistic at low load, so it alone never refuses a viewer who is watching.
-	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.load > 0.9 && c.isMeasuredFull(now)
+	isSaturated := c.countMeasuredRoom(rate, 1) < 1 && c.capacity.isSaturated && c.isMeasuredFull(now)
 	return c.countConfiguredRoom(rate, c.limits.Load().computeReserveFactor()) >= 1 && !isSaturated
 }
 

@@ -27,8 +27,8 @@ func (d *driver) adoptMany(count int) []*Session {
 func (d *driver) requireRoom(t *testing.T) {
 	t.Helper()
 	verdict := d.adopt().RequestPlaylist(d.describe(75e4), 0, d.now)
-	if status := d.GetStatus(d.now); verdict != Admit || status.IsFull {
-		t.Fatalf("expected room for a returning viewer and for joins, got verdict %d and %+v", verdict, status)
+	if status := d.GetStatus(d.now); verdict != Admit || status.IsFull || status.Utilization > minSignificantLoad {
+		t.Fatalf("expected no load, and room for a returning viewer and for joins, got verdict %d and %+v", verdict, status)
 	}
 }
 
@@ -44,6 +44,85 @@ func TestOneSlowViewerDuringAnEncoderOutageIsNoSaturation(t *testing.T) {
 		}
 		d.download([]*Session{slow}, 75e4, 1500*time.Millisecond)
 		d.requireRoom(t)
+	}
+}
+
+// During an outage, recorders read the window and wait for the segments that are missing.
+func TestPausesBetweenUnrelatedSegmentsAreNoTransferTime(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	recorders, frozen := d.adoptMany(12), d.describe(75e4)
+	fetchSegment := func(session *Session, msn uint64) {
+		media := *frozen
+		media.MSN = msn
+		session.RequestSegment(&media, 75e4, msn == frozen.MSN, d.now, d.now)
+		session.ResponseFinished(d.now, true)
+	}
+	for _, session := range recorders {
+		fetchSegment(session, frozen.MSN-1)
+		fetchSegment(session, frozen.MSN)
+	}
+	for index := range uint64(12) {
+		for _, session := range recorders {
+			if index%3 == 0 {
+				session.RequestPlaylist(frozen, frozen.MSN+1, d.now)
+			}
+			fetchSegment(session, frozen.MSN-30+2*index)
+		}
+		d.advance(time.Second)
+		d.requireRoom(t)
+	}
+}
+
+// A reload that repeats one that timed out was not sent on receipt of a segment.
+func TestRepeatedReloadIsNoTransferTime(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	sessions, frozen := d.adoptMany(12), d.describe(75e4)
+	for index := range 8 {
+		for _, session := range sessions {
+			for range 2 {
+				session.RequestSegment(frozen, 75e4, true, d.now, d.now)
+				session.ResponseFinished(d.now, true)
+			}
+		}
+		d.advance(time.Duration(min(index, 1)) * time.Second)
+		for _, session := range sessions {
+			session.RequestPlaylist(frozen, frozen.MSN+1, d.now)
+		}
+		d.advance(500 * time.Millisecond)
+		d.requireRoom(t)
+	}
+}
+
+func TestOneLargeTransferDoesNotOutweighTheOthers(t *testing.T) {
+	d := newDriver(Limits{IsMeasured: true})
+	sessions := d.adoptMany(12)
+	for range 2 {
+		d.download(sessions, 1e5, 0)
+	}
+	sessions[0].RequestSegment(d.describe(1e5), 5e6, true, d.now, d.now)
+	d.advance(1500 * time.Millisecond)
+	sessions[0].ResponseFinished(d.now, true)
+	d.download(sessions[1:], 1e5, 0)
+	d.advance(TickInterval)
+	d.requireRoom(t)
+}
+
+func TestAFewSlowViewersDoNotCloseTheReserve(t *testing.T) {
+	for slowCount, expected := range map[int]Verdict{minLinkLimit - 1: Admit, minLinkLimit: RefuseFull} {
+		d := newDriver(Limits{IsMeasured: true})
+		slow, waiting, frozen := d.adoptMany(slowCount), d.adoptMany(12), d.describe(75e4)
+		for range 2 {
+			d.download(append(waiting, slow...), 75e4, 0)
+		}
+		for range 6 {
+			for _, session := range waiting {
+				session.RequestPlaylist(frozen, 0, d.now)
+			}
+			d.download(slow, 75e4, 1500*time.Millisecond)
+		}
+		if actual := d.adopt().RequestPlaylist(frozen, 0, d.now); actual != expected {
+			t.Errorf("%d slow viewers: expected verdict %d, got %d", slowCount, expected, actual)
+		}
 	}
 }
 

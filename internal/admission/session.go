@@ -70,7 +70,9 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 		}
 		return Admit
 	}
-	s.transfer.isSequential = awaitedMSN == s.fetchedMSN+1 && s.transfer.responseCount == 0
+	t := &s.transfer
+	t.isSequential = awaitedMSN == s.fetchedMSN+1 && awaitedMSN != t.awaitedMSN && t.isFollowedBy(awaitedMSN) && t.responseCount == 0
+	t.awaitedMSN = awaitedMSN
 	if s.confirmTransfer(now) && s.transfer.isAtLiveEdge {
 		s.finishStartup()
 	}

@@ -23,6 +23,8 @@ type transfer struct {
 	// releasedAt is when releasedMSN, which a blocking reload waited for, was listed.
 	releasedMSN uint64
 	releasedAt  time.Time
+	// awaitedMSN is that of the latest reload. One that repeats it follows a timeout, not a transfer.
+	awaitedMSN uint64
 	// isSequential is true for a viewer that asks for the next segment as soon as it has one.
 	isSequential bool
 	// bestThroughput is a lower bound of the viewer's own link, in bytes a second.
@@ -44,6 +46,12 @@ type delivery struct {
 	finishedAt, ingestedAt  time.Time
 }
 
+// isFollowedBy reports whether a request for msn continues playback from the last transfer, in the
+// same rendition or in one beside it. Any other request may come after a pause.
+func (t *transfer) isFollowedBy(msn uint64) bool {
+	return t.media != nil && (msn == t.media.MSN || msn == t.media.MSN+1)
+}
+
 func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, receivedAt, now time.Time) {
 	t := &s.transfer
 	if t.responseCount == 0 {
@@ -51,6 +59,7 @@ func (s *Session) beginTransfer(media *Media, byteCount int, isNewest bool, rece
 		if receivedAt.Before(s.transfer.finishedAt) {
 			receivedAt = now
 		}
+		t.isSequential = t.isSequential && t.isFollowedBy(media.MSN)
 		s.confirmTransfer(receivedAt)
 		t.startedAt, t.byteCount, t.isSteady, t.isAborted = now, 0, !s.startup.isRunning, false
 	}

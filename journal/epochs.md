@@ -45,6 +45,45 @@ one. The standby, however, knows better: the other origin is refusing it at that
 fact (`IsContested`), and a contested claim needs the peer's consent. Putting the flag in the claim matters. Merely
 not sending would still let a delayed claim through.
 
+## A writer that is late but never silent
+
+In seed 3728677188 of the promise check, the writer's links carried 1 MB/s of a 1.43 MB/s stream for 8 s. A higher MSN arrived every 1.4 s,
+so the standby was refused, and the delay reached 4.26 s. It had no bound.
+
+| Who detects it | Verdict |
+|---|---|
+| The origin, from the record's ingest time | Needs synchronized clocks. |
+| The origin, from the rate at which MSNs rise | Cannot tell a slow link from a slow encoder or from its own slow link, and the smallest rendition may keep up. |
+| The writer, which then stops uploading | Costs another 2 s of silence, and harms a stream without a standby. |
+| The writer, which reports; the standby acts on it | Chosen. Without a standby nothing acts. |
+
+These were judged on paper, as were the following choices.
+
+**The measure.** The age of the oldest undelivered segment is high during every flush of the spool, after a restart, an outage or an encoder's
+burst. The lag is therefore a leaky bucket: it grows while a rendition has a backlog and falls by the duration of each delivered segment. Two
+target durations without any delivery reset it, because that is silence or an outage of the origins. A report also needs a delivery within the
+last target duration, or it would be sent into a beginning outage and arrive afterwards.
+
+**The channel.** The uploads' connection has seconds of data in its socket buffer, so reports use a second one, dialed on first use. The
+standby learns of them from the inventories that it already watches. Its claims are 500 ms apart, which would have used half the margin.
+
+**No new fork.** A late writer always has uploads in flight, and the origins may hold different segments. The claim is marked, and a marked claim
+needs the peer's consent even when the origin has already adopted the epoch, and is refused until the peer's newest records are copied. Treating
+it as a forced claim instead forks in the simulation, where it is a planted fault. The mark lapses after 3 s, because an adopted epoch has fenced
+the writer and the stream must continue. The price is that a late writer is not replaced while an origin is down. Lifting that would need a lease
+in which the writer promises not to upload to the other origin.
+
+**No flapping.** If the origins' own links are slow, both publishers are late. A fixed minute in which the replaced one claims only on silence
+would leave a second, unrelated slow link unanswered for that long. So its backoff ends when the successor has been on time for 10 s, and
+after 60 s otherwise. Two publishers that stay slow exchange the epoch once a minute.
+
+| The writer's links, in that seed | 100 kB/s | 250 kB/s | 500 kB/s | 750 kB/s | 1 MB/s |
+|---|---|---|---|---|---|
+| Worst delivery delay, one run each | 1.27 s | 2.64 s | 2.36 s | 2.39 s | 2.25 s |
+
+The first version of the simulated scenarios required that no MSN is skipped even when nobody can replace the writer. Its spool overflows then,
+as it always did, so those two scenarios check only for forks.
+
 ## Forks
 
 A record is superseded if a higher epoch has a record at the same or a lower MSN. That one comparison decides what

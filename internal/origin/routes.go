@@ -43,6 +43,7 @@ func (o *Origin) mountRoutes() {
 	server.Handle("PUT "+replication.UploadPath, publishers, o.requireRecovery(o.serveUpload))
 	server.Handle("POST "+replication.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
 	server.Handle("GET "+replication.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
+	server.Handle("POST "+replication.LatenessPath+"{stream}", publishers, o.requireRecovery(o.serveLatenessReport))
 	server.Handle("POST "+replication.ReportPath, publishers, o.serveReport)
 	server.Handle("GET "+peerInventoriesPath, origins, o.serveInventories)
 	server.Handle("POST "+peerConsentPath+"{stream}", origins, o.serveConsent)
@@ -135,7 +136,8 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Cl
 	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BuildGrant(stream, claim, now) })
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()
-		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced, "unreachable_neighbors", unreachable)
+		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced,
+			"replaces_late_writer", claim.LateEpoch != segment.Epoch{}, "unreachable_neighbors", unreachable)
 	}
 	return response
 }
@@ -196,6 +198,16 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o.options.Server.SendSegment(w, held)
+}
+
+func (o *Origin) serveLatenessReport(w http.ResponseWriter, r *http.Request) {
+	var report policy.LatenessReport
+	if readJSON(w, r, &report) {
+		o.update(func(replica *policy.Replica, now time.Time) {
+			replica.AcceptLatenessReport(r.PathValue("stream"), report, now)
+		})
+		writeJSON(w, struct{}{})
+	}
 }
 
 func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {

@@ -99,7 +99,9 @@ type Client struct {
 type originLink struct {
 	*Connection
 	Origin
-	status OriginStatus
+	// latenessConnection is separate, because a report would otherwise wait behind the uploads that are late.
+	latenessConnection *Connection
+	status             OriginStatus
 	// ctx ends when the origin leaves the configuration.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -112,7 +114,8 @@ type stream struct {
 	// isDiscarded ends the stream's inventory requests.
 	isDiscarded bool
 	// notified is the grant of which the waiters on Client.Changed were last told, without its heads.
-	notified Grant
+	notified         Grant
+	latenessLoggedAt time.Time
 }
 
 // spoolState is what a publisher persists besides segments.
@@ -172,7 +175,9 @@ func (c *Client) SetOrigins(configured []Origin) {
 		}
 		added := &originLink{Connection: NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
 		added.ctx, added.cancel = context.WithCancel(c.ctx)
+		added.latenessConnection = NewConnection(origin.Address, origin.TLS)
 		context.AfterFunc(added.ctx, added.Close)
+		context.AfterFunc(added.ctx, added.latenessConnection.Close)
 		c.origins = append(c.origins, added)
 		c.group.Go(func() { c.sendReports(added) })
 		for _, s := range c.streams {

@@ -27,6 +27,8 @@ const (
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	InventoriesPath = "/v1/publish/inventories"
+	// LatenessPath is followed by the stream name, and takes a policy.LatenessReport by POST.
+	LatenessPath = "/v1/publish/lateness/"
 	// ReportPath takes a Report by POST.
 	ReportPath = "/v1/publish/reports"
 )

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	reportInterval = time.Second
-	reportTimeout  = 2 * time.Second
+	reportInterval      = time.Second
+	reportTimeout       = 2 * time.Second
+	latenessLogInterval = 10 * time.Second
 )
 
 // dispatch starts the requests that a stream's writer wants and reports a change of its grant. It follows
@@ -26,6 +27,15 @@ func (c *Client) dispatch(s *stream) {
 	for _, upload := range s.writer.StartUploads(now) {
 		origin := c.findOrigin(upload.Origin)
 		c.group.Go(func() { c.sendUpload(s, origin, upload) })
+	}
+	report, originNames := s.writer.StartLatenessReports(now)
+	for _, name := range originNames {
+		origin := c.findOrigin(name)
+		c.group.Go(func() { c.sendLatenessReport(s, origin, report) })
+	}
+	if len(originNames) > 0 && now.Sub(s.latenessLoggedAt) > latenessLogInterval {
+		s.latenessLoggedAt = now
+		c.options.Logger.Warn("uploads to every origin are slower than the stream; a standby may take over", "stream", s.name)
 	}
 	for _, origin := range c.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
@@ -89,6 +99,15 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim policy.Claim) {
 		response = nil
 	}
 	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishClaim(origin.Name, claim, response, time.Now()) })
+}
+
+func (c *Client) sendLatenessReport(s *stream, origin *originLink, report policy.LatenessReport) {
+	ctx, cancel := context.WithTimeout(origin.ctx, policy.LatenessReportTimeout)
+	defer cancel()
+	if err := origin.latenessConnection.PostJSON(ctx, LatenessPath+url.PathEscape(s.name), report, &struct{}{}); err != nil {
+		c.options.Logger.Debug("lateness report failed", "stream", s.name, "origin", origin.Name, "error", err)
+	}
+	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishLatenessReport(origin.Name) })
 }
 
 func (c *Client) sendUpload(s *stream, origin *originLink, upload policy.Upload) {

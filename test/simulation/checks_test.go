@@ -33,6 +33,7 @@ const (
 	invariantNoFailover invariant = "no shield leaves a healthy origin"
 	invariantNoDenial   invariant = "a recovering origin denies no saved segment that its peer holds"
 	invariantFreshness  invariant = "every shield lists a recent segment"
+	invariantNoFlapping invariant = "two slow publishers replace each other at most once"
 )
 
 type violation struct {
@@ -60,6 +61,10 @@ type checks struct {
 	writers      map[segment.Epoch]*publisherProcess
 	storedEpochs map[*originProcess]segment.Epoch
 	hasFork      bool
+	// takeoverCount counts the grants while invariantNoFlapping is enabled.
+	takeoverCount int
+	// maySpoolOverflow permits skipped MSNs, in scenarios in which no standby can replace a late writer.
+	maySpoolOverflow bool
 }
 
 func newChecks() checks {
@@ -91,6 +96,11 @@ func (c *cluster) checkGrant(p *publisherProcess, grant policy.Grant) {
 		c.reportViolation(invariantWriteOnce, "epoch %s was granted twice", grant.Epoch)
 	}
 	c.writers[grant.Epoch] = p
+	if c.isEnabled[invariantNoFlapping] {
+		if c.takeoverCount++; c.takeoverCount > 1 {
+			c.reportViolation(invariantNoFlapping, "%s received epoch %s", p.host.name, grant.Epoch)
+		}
+	}
 	if c.isEnabled[invariantNoTakeover] {
 		c.reportViolation(invariantNoTakeover, "%s received epoch %s", p.host.name, grant.Epoch)
 	}
@@ -289,7 +299,7 @@ func (c *cluster) checkSuccession(owner *host, previous, window *cache.Window) {
 			c.reportViolation(invariantAppendOnly, "%s replaced %s with %s", owner.name, describeSegment(expected), describeSegment(actual))
 		}
 	}
-	if c.isEnabled[invariantNoFork] && c.shields[owner] != nil && first.MSN > previous.Last().MSN+1 {
+	if c.isEnabled[invariantNoFork] && !c.maySpoolOverflow && c.shields[owner] != nil && first.MSN > previous.Last().MSN+1 {
 		c.reportViolation(invariantNoFork, "%s skipped from MSN %d to %d", owner.name, previous.Last().MSN, first.MSN)
 	}
 }

@@ -283,6 +283,9 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 		return
 	}
 	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
+	if o.cluster.plantedFault == plantLateClaimForced && claim.LateEpoch != (segment.Epoch{}) {
+		claim = policy.Claim{Epoch: claim.Epoch, IsForced: true}
+	}
 	response := o.replica.BeginClaim(streamName, claim, o.now())
 	if response.Refusal != "" {
 		reply(&response)

@@ -68,13 +68,19 @@ func (p *publisherProcess) dispatch() {
 	}
 	for _, upload := range p.writer.StartUploads(p.now()) {
 		origin := p.cluster.hosts[upload.Origin]
-		sendRequest(p.process, origin, connectionTimeout, func(reply func(*policy.UploadResponse)) {
-			p.cluster.origins[origin].serveUpload(p, upload, reply)
+		transferDuration := p.getLink(p.host, origin).uploadDurations[upload.Segment.Rendition]
+		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*policy.UploadResponse)) {
+			if serving := p.cluster.origins[origin]; transferDuration == 0 {
+				serving.serveUpload(p, upload, reply)
+			} else {
+				serving.runAfter(transferDuration, func() { serving.serveUpload(p, upload, reply) })
+			}
 		}, func(response *policy.UploadResponse) {
 			p.writer.FinishUpload(upload, response, p.now())
 			p.dispatch()
 		})
 	}
+	p.sendLatenessReports()
 	for _, origin := range p.cluster.originHosts {
 		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
 			sendRequest(p.process, origin, policy.ClaimTimeout, func(reply func(*policy.ClaimResponse)) {
@@ -115,7 +121,7 @@ func (p *publisherProcess) sealSegments(grant policy.Grant) {
 	}
 	msn, discontinuitySequence = max(msn, grant.MinimumMSN), max(discontinuitySequence, grant.MinimumDiscontinuitySequence)
 	for _, name := range renditionNames {
-		record := segment.Record{Stream: streamName, Rendition: name, Epoch: grant.Epoch, Kind: segment.KindGap, TargetDuration: 1}
+		record := segment.Record{Stream: streamName, Rendition: name, Epoch: grant.Epoch, Kind: segment.KindGap, TargetDuration: 1, Duration: time.Second}
 		var records []segment.Record
 		if head, hasHead := grant.Heads[name]; hasHead && msn-head.MSN <= listedSegments {
 			for record.MSN, record.DiscontinuitySequence = head.MSN+1, head.DiscontinuitySequence; record.MSN < msn; record.MSN++ {

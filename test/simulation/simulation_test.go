@@ -41,6 +41,11 @@ const (
 	plantEarlyReadiness     plantedFault = "an origin is ready as soon as it serves"
 	plantHeldRangeOnly      plantedFault = "an origin offers only what it has copied"
 	plantLoadingPeerIgnored plantedFault = "an origin does not wait for a peer that reads its disk"
+
+	plantNoLatenessReports plantedFault = "a late writer does not report"
+	plantFalseLateness     plantedFault = "a writer reports lateness although one origin keeps up"
+	plantLateClaimForced   plantedFault = "an origin replaces a late writer without consent and copies"
+	plantNoBackoff         plantedFault = "a publisher that was late replaces its late successor at once"
 )
 
 // TestMain trades memory for speed: a run allocates much and keeps little.
@@ -57,6 +62,8 @@ func TestRandomFaultSchedules(t *testing.T) {
 }
 
 func TestSlowRecoverySchedules(t *testing.T) { runSchedules(t, selectSlowRecovery, 400) }
+
+func TestSlowPublisherSchedules(t *testing.T) { runSchedules(t, selectSlowPublisher, 400) }
 
 // runSchedules runs defaultCount schedules, or 50 times as many in the long mode, and returns how many had a fork.
 func runSchedules(t *testing.T, selectScenario func(seed uint64) scenario, defaultCount uint64) uint64 {
@@ -106,6 +113,12 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantEarlyReadiness:     invariantCatchUp,
 		plantHeldRangeOnly:      invariantNoDenial,
 		plantLoadingPeerIgnored: invariantCatchUp,
+	})
+	requireDetection(t, selectSlowPublisher, map[plantedFault]invariant{
+		plantNoLatenessReports: invariantFreshness,
+		plantFalseLateness:     invariantNoTakeover,
+		plantLateClaimForced:   invariantNoFork,
+		plantNoBackoff:         invariantNoFlapping,
 	})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{
 		plantNoFsync:          invariantSavedIsTrue,

@@ -33,6 +33,8 @@ type link struct {
 	// cutCount and extraDelay sum over the faults in force.
 	cutCount   int
 	extraDelay time.Duration
+	// uploadDurations holds the transfer time of one segment of each rendition.
+	uploadDurations map[string]time.Duration
 }
 
 // host is a machine. It outlives its processes.

@@ -43,7 +43,9 @@ type RenditionInventory struct {
 // Inventory is what one node knows and holds of one stream.
 type Inventory struct {
 	Progress
-	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
+	// IsWriterLate is true while the writer of Epoch sends LatenessReports to this origin.
+	IsWriterLate bool                          `json:"writer_late,omitempty"`
+	Renditions   map[string]RenditionInventory `json:"renditions,omitempty"`
 }
 
 // AddEntry builds the inventory of a node of the tier below, which reports only its records.
@@ -67,7 +69,12 @@ type Claim struct {
 	IsContested bool `json:"contested,omitempty"`
 	// IsForced is an operator's order to take over from a live writer.
 	IsForced bool `json:"forced,omitempty"`
+	// LateEpoch, unless zero, is an epoch whose writer is late according to every origin. The claim replaces that
+	// writer although it is active, and needs the peer's consent.
+	LateEpoch segment.Epoch `json:"late_epoch,omitzero"`
 }
+
+func (c Claim) replacesLateWriter() bool { return c.LateEpoch != segment.Epoch{} }
 
 // Validate returns an error if the claimed epoch is one that no origin adopts.
 func (c Claim) Validate() error {

@@ -61,7 +61,9 @@ type replicaStream struct {
 	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
 	activeAt time.Time
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
-	uploadedAt     time.Time
+	uploadedAt time.Time
+	// lateUntil is when the present writer's LatenessReport expires. It is zero without one.
+	lateUntil      time.Time
 	targetDuration time.Duration
 	version        uint64
 	// isConfirmed is true once a writer or a neighbor has shown this process a record of the stream.
@@ -181,7 +183,7 @@ func (r *Replica) BuildInventory(streamName string) Inventory {
 	if stream == nil {
 		return Inventory{}
 	}
-	inventory := Inventory{Progress: stream.progress, Renditions: map[string]RenditionInventory{}}
+	inventory := Inventory{Progress: stream.progress, IsWriterLate: !stream.lateUntil.IsZero(), Renditions: map[string]RenditionInventory{}}
 	for name, rendition := range stream.renditions {
 		entries := make([]Entry, 0, len(rendition.segments))
 		for held := range rendition.segments.iterateCurrent() {
@@ -249,6 +251,7 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed Pro
 		stream.activeAt = now
 	}
 	if stream.progress.Epoch != previous.Epoch {
+		stream.lateUntil = time.Time{}
 		r.saveState()
 	}
 }

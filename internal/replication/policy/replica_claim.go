@@ -63,7 +63,7 @@ func (r *Replica) checkSilence(streamName string, claim Claim, countsEveryUpload
 	switch {
 	case claim.Epoch.Compare(present) < 0:
 		response.Refusal = fmt.Sprintf("epoch %s is lower than the present epoch %s", claim.Epoch, present)
-	case claim.Epoch == present, present == segment.Epoch{}, claim.IsForced:
+	case claim.Epoch == present, present == segment.Epoch{}, claim.IsForced, claim.LateEpoch == present:
 	case claim.IsFirstOfProcess && claim.Epoch.GetPublisherID() == present.GetPublisherID():
 	case !r.IsRecovered():
 		// A recovering origin accepts no upload, so it has no evidence of a live writer. It still adopts
@@ -92,6 +92,9 @@ func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []
 			return response
 		}
 	}
+	if claim.replacesLateWriter() && len(peerResponses) == 0 && r.hasPeer(streamName) {
+		return ClaimResponse{Refusal: "replacing a late writer needs the peer's consent, and this origin does not reach it"}
+	}
 	if claim.IsContested && len(peerResponses) == 0 {
 		return ClaimResponse{Refusal: "the publisher reaches an origin that sees an active writer, and this origin does not reach it"}
 	}
@@ -103,10 +106,14 @@ func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []
 }
 
 // BuildGrant returns the final answer to a concluded claim, or a refusal if a higher epoch has appeared since.
+// It also refuses to replace a late writer before HasNewestRecords: the new writer would supersede those records.
 func (r *Replica) BuildGrant(streamName string, claim Claim, now time.Time) ClaimResponse {
 	response := r.AcceptClaim(streamName, claim, now)
 	if response.Refusal != "" {
 		return response
+	}
+	if claim.replacesLateWriter() && !r.HasNewestRecords(streamName) {
+		return ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: Inventory{Progress: response.Inventory.Progress}}
 	}
 	stream := r.streams[streamName]
 	response.IsUnconfirmed = !stream.isConfirmed

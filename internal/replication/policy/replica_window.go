@@ -38,6 +38,7 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 	r.detectPause(now)
 	hasExpired := false
 	for name, stream := range iterateSorted(r.streams) {
+		r.expireLatenessReport(name, stream, now)
 		for renditionName, rendition := range iterateSorted(stream.renditions) {
 			if len(rendition.segments) == 0 {
 				continue

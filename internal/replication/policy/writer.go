@@ -72,6 +72,7 @@ type Writer struct {
 	demandUntil   time.Time
 	forcedUntil   time.Time
 	standbyReason string
+	lateness
 }
 
 // originView is what a Writer knows about one origin.
@@ -85,6 +86,9 @@ type originView struct {
 	// refusedUntil is when the origin's latest refusal can end.
 	refusedUntil time.Time
 	queues       map[string]*uploadQueue
+	// isReporting and reportAt limit the lateness reports.
+	isReporting bool
+	reportAt    time.Time
 }
 
 // NewWriter returns a standby writer without origins.
@@ -135,19 +139,31 @@ func (w *Writer) GetGrant() (Grant, bool) {
 
 // StartClaim returns the claim to send to an origin now, if any. The owner calls FinishClaim afterwards.
 func (w *Writer) StartClaim(originName string, now time.Time) (Claim, bool) {
-	origin, isForced := w.getOrigin(originName), now.Before(w.forcedUntil)
-	if w.IsActive() || origin.isClaiming || now.Before(origin.claimAt) || !now.Before(w.demandUntil) && !isForced {
+	if w.IsActive() {
+		return Claim{}, false
+	}
+	origin, isForced, lateEpoch := w.getOrigin(originName), now.Before(w.forcedUntil), w.updateLateEpoch(now)
+	if origin.isClaiming || now.Before(origin.claimAt) || !now.Before(w.demandUntil) && !isForced {
 		return Claim{}, false
 	}
 	if w.proposal.Counter == 0 || w.proposal.Compare(w.progress.Epoch) < 0 {
-		// The clock only orders epochs whose origins could not see each other. A wrong clock costs a retry.
-		w.proposal = segment.Epoch{Counter: max(w.progress.Epoch.Counter+1, uint64(max(now.UnixMilli(), 0))), Publisher: w.options.Publisher}
+		w.raiseProposal(now)
+	}
+	if isForced {
+		lateEpoch = segment.Epoch{} // An operator's order needs no consent.
 	}
 	origin.isClaiming = true
 	isContested := !isForced && slices.ContainsFunc(w.origins, func(other *originView) bool {
 		return other != origin && other.refusedUntil.Sub(now) > contestMargin
 	})
-	return Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsContested: isContested, IsForced: isForced}, true
+	return Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsContested: isContested, IsForced: isForced, LateEpoch: lateEpoch}, true
+}
+
+// raiseProposal proposes an epoch above the previous proposal and every known epoch. The clock only orders epochs
+// whose origins could not see each other. A wrong clock costs a retry.
+func (w *Writer) raiseProposal(now time.Time) {
+	counter := max(w.proposal.Counter+1, w.progress.Epoch.Counter+1, uint64(max(now.UnixMilli(), 0)))
+	w.proposal = segment.Epoch{Counter: counter, Publisher: w.options.Publisher}
 }
 
 // FinishClaim applies an origin's answer to claim. response is nil if the request failed.
@@ -192,7 +208,7 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 		}
 	}
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = epoch, true, time.Time{}, ""
-	w.sealed, w.minimums = Position{}, Position{}
+	w.sealed, w.minimums, w.lateEpoch = Position{}, Position{}, segment.Epoch{}
 	if w.progress.Earlier == nil || !isConfirmed {
 		w.minimums.MSN = uint64(max(now.Unix(), 0))
 	}

@@ -15,6 +15,7 @@ type spooledRendition struct {
 	appendedAt   time.Time
 	publishedMSN *uint64
 	savedMSN     *uint64
+	lagMeter     lagMeter
 }
 
 // uploadQueue is the state of one rendition's uploads to one origin. The queue itself is derived: it is

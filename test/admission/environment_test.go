@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -13,12 +12,15 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 const (
-	streamName = "final"
+	streamName      = "final"
+	metricTimeout   = 30 * time.Second
+	playbackTimeout = time.Minute
 	// referenceBitsPerSecond is the mean rate of a viewer at the reference load.
 	referenceBitsPerSecond = 3.7e6
 )
@@ -56,45 +58,15 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	clustertest.Must(t, cluster.StartNodes(ctx))
-	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
+	encoder := loadtest.StartEncoder(t, loadgen.EncoderOptions{
 		URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{streamName},
 		BitrateScale: options.bitrateScale, SizeVariation: 0.2, InitialSegments: 4,
 	})
-	clustertest.Must(t, err)
-	t.Cleanup(encoder.Stop)
 	e := &environment{Cluster: cluster, edges: cluster.ListNodes(config.TierEdge), encoder: encoder}
 	for _, edge := range e.edges {
-		waitForMetric(t, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
+		clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
 	}
 	return e
-}
-
-func waitForMetric(t *testing.T, node *localcluster.Node, name string, isExpected func(float64) bool) {
-	t.Helper()
-	clustertest.WaitUntil(t, 30*time.Second, func() error {
-		if value := clustertest.ReadMetric(t, node, name); !isExpected(value) {
-			return fmt.Errorf("%s of %s is %g", name, node.Name, value)
-		}
-		return nil
-	})
-}
-
-func startLoad(t *testing.T, options loadgen.Options) *loadgen.Load {
-	t.Helper()
-	load, err := loadgen.Start(options)
-	clustertest.Must(t, err)
-	t.Cleanup(func() { load.Stop() })
-	return load
-}
-
-// startPlaying starts the viewers and waits until all of them play.
-func startPlaying(t *testing.T, options loadgen.Options) *loadgen.Load {
-	t.Helper()
-	load := startLoad(t, options)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	clustertest.Must(t, load.WaitUntilPlaying(ctx, options.Viewers))
-	return load
 }
 
 // requireUndisturbed stops load and fails the test if a viewer was refused, stalled or saw a broken promise.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -34,7 +35,7 @@ func listOverloadScenarios() []overloadScenario {
 // It returns the bits a second that the viewers received after the audience had settled.
 func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario) float64 {
 	settlingSeconds, measuredSeconds := clustertest.SelectByMode(9, 15), clustertest.SelectByMode(6, 25)
-	load := startLoad(t, scenario.options)
+	load := loadtest.StartLoad(t, scenario.options)
 	var startedAt time.Time
 	var startBytes int64
 	for second := 1; second <= settlingSeconds+measuredSeconds; second++ {
@@ -119,13 +120,13 @@ func TestOverloadOfCPU(t *testing.T) {
 func measureCoresPerViewer(t *testing.T, edge *localcluster.Node, options loadgen.Options) float64 {
 	const duration = 4 * time.Second
 	options.Viewers = 500
-	load := startPlaying(t, options)
+	load := loadtest.StartPlaying(t, playbackTimeout, options)
 	time.Sleep(time.Second)
 	startSeconds := clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")
 	time.Sleep(duration)
 	cpuSeconds := clustertest.ReadMetric(t, edge, "process_cpu_seconds_total") - startSeconds
 	load.Stop()
-	waitForMetric(t, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
+	clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
 	return cpuSeconds / duration.Seconds() / float64(options.Viewers)
 }
 
@@ -138,7 +139,7 @@ func requireUsedShare(t *testing.T, share float64) {
 
 func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
 	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.02, 1)}).edges[0]
-	load := startPlaying(t, loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(500, 3000), JoinRate: 1000})
+	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(500, 3000), JoinRate: 1000})
 	time.Sleep(clustertest.SelectByMode(2*time.Second, 10*time.Second))
 	report := requireUndisturbed(t, load)
 	if startup := report.Startup.Quantile(0.99); clustertest.IsLongMode() && startup > time.Second {
@@ -150,7 +151,7 @@ func TestViewersOnSlowLinksAreNotRefused(t *testing.T) {
 	clustertest.RunInParallel(t)
 	scale := clustertest.SelectByMode(0.05, 1)
 	edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
-	load := startPlaying(t, loadgen.Options{
+	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{
 		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(100, 1000), JoinRate: 50,
 		SlowFraction: 1, SlowBitsPerSecond: int(15e6 * scale),
 	})
@@ -163,7 +164,7 @@ func TestDistantViewersAreNotRefused(t *testing.T) {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			edge := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}}).edges[0]
 			joinURL := startDelayingProxy(t, edge.Listen, roundTrip) + "/live/" + streamName + "/master.m3u8"
-			load := startLoad(t, loadgen.Options{URLs: []string{joinURL}, Viewers: 300, JoinRate: 20, PollingFraction: 0.2})
+			load := loadtest.StartLoad(t, loadgen.Options{URLs: []string{joinURL}, Viewers: 300, JoinRate: 20, PollingFraction: 0.2})
 			time.Sleep(20 * time.Second)
 			requireUndisturbed(t, load)
 		})
@@ -178,7 +179,7 @@ func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 	}).edges[0]
 	joinURL := edge.GetJoinURL(streamName)
 	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
-	load := startPlaying(t, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers})
+	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers})
 
 	retryValues := map[string]bool{}
 	for range 30 {
@@ -194,7 +195,7 @@ func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 	requireStatus(t, edge.URL+"/livez", http.StatusOK)
 	requireUndisturbed(t, load)
 
-	waitForMetric(t, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
+	clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
 	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
-	requireUndisturbed(t, startPlaying(t, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers}))
+	requireUndisturbed(t, loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers}))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -57,10 +58,7 @@ func (b *broadcast) startEncoder(publisher *localcluster.Publisher, initialSegme
 	if clustertest.IsLongMode() {
 		options.BitrateScale = 1
 	}
-	encoder, err := loadgen.StartEncoder(options)
-	clustertest.Must(b.t, err)
-	b.t.Cleanup(encoder.Stop)
-	return encoder
+	return loadtest.StartEncoder(b.t, options)
 }
 
 // readProgress returns the lowest published and saved MSN among the renditions. Either is 0 while null.
@@ -151,25 +149,13 @@ func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
 	if clustertest.IsLongMode() {
 		viewerCount = 200
 	}
-	load, err := loadgen.Start(loadgen.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
-	clustertest.Must(b.t, err)
-	clustertest.Must(b.t, load.WaitUntilPlaying(b.t.Context(), viewerCount))
+	load := loadtest.StartPlaying(b.t, waitTimeout, loadgen.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
 	action()
 	report := load.Stop()
 	b.t.Logf("worst delivery delay from %s: %v", node.Name, report.Delay.Max())
 	if err := report.Err(); err != nil || report.Stalls > 0 {
 		b.t.Fatalf("expected no stall and no broken promise, got:\n%v", report)
 	}
-}
-
-func (b *broadcast) waitForMetric(node *localcluster.Node, name string, isExpected func(float64) bool) {
-	b.t.Helper()
-	clustertest.WaitUntil(b.t, waitTimeout, func() error {
-		if value := clustertest.ReadMetric(b.t, node, name); !isExpected(value) {
-			return fmt.Errorf("%s of %s is %v", name, node.Name, value)
-		}
-		return nil
-	})
 }
 
 func isZero(value float64) bool     { return value == 0 }

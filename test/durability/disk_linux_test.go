@@ -17,11 +17,11 @@ func TestFullDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
 	b := startBroadcast(t, 0)
 	setFileSizeLimit(t, b.origin2.Process, 0)
 	b.watchWithoutStall(b.origin2, b.requireUnsavedProgress)
-	b.waitForMetric(b.origin2, "segrelay_origin_disk_failing", isPositive)
+	clustertest.WaitForMetric(t, waitTimeout, b.origin2, "segrelay_origin_disk_failing", isPositive)
 
 	setFileSizeLimit(t, b.origin2.Process, unix.RLIM_INFINITY)
 	b.recordSaved(b.origin1)
-	b.waitForMetric(b.origin2, "segrelay_origin_disk_failing", isZero)
+	clustertest.WaitForMetric(t, waitTimeout, b.origin2, "segrelay_origin_disk_failing", isZero)
 	b.stopPublisher()
 	b.verifyDiskAlone(b.origin2)
 }

@@ -145,7 +145,7 @@ func TestNothingIsReportedSavedWhileOneOriginIsDown(t *testing.T) {
 func TestDiskEmptiedUnderRunningOriginIsWrittenAgain(t *testing.T) {
 	b := startBroadcast(t, 0)
 	b.stopPublisher()
-	b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isZero)
+	clustertest.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
 	expected := len(listFiles(t, b.origin1, "*.segment"))
 	clustertest.Must(t, os.Rename(filepath.Join(b.origin1.DataDirectory, "origin"), filepath.Join(t.TempDir(), "removed")))
 	clustertest.WaitUntil(t, waitTimeout, func() error {
@@ -154,7 +154,7 @@ func TestDiskEmptiedUnderRunningOriginIsWrittenAgain(t *testing.T) {
 		}
 		return nil
 	})
-	b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isZero)
+	clustertest.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
 	b.verifyDiskAlone(b.origin1)
 }
 
@@ -186,7 +186,7 @@ func (b *broadcast) requireUnsavedProgress() {
 	if _, savedMSN := b.readProgress(); savedMSN >= firstUnsavedMSN {
 		b.t.Fatalf("saved MSN is %d, expected less than %d", savedMSN, firstUnsavedMSN)
 	}
-	b.waitForMetric(b.origin1, "segrelay_origin_unsaved_segments", isPositive)
+	clustertest.WaitForMetric(b.t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isPositive)
 }
 
 func listFiles(t *testing.T, origin *localcluster.Node, pattern string) []string {

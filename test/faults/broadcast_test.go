@@ -10,6 +10,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/topology"
@@ -70,10 +71,7 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.Encode
 		}
 		wakeup.Send(b.uploads)
 	}
-	var err error
-	b.encoder, err = loadgen.StartEncoder(options)
-	clustertest.Must(t, err)
-	t.Cleanup(b.encoder.Stop)
+	b.encoder = loadtest.StartEncoder(t, options)
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
 		clustertest.WaitUntil(t, 20*time.Second, func() error {
 			_, err := findMediaPlaylists(edge)
@@ -103,13 +101,7 @@ func (b *broadcast) startViewers() {
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
 		options.URLs = append(options.URLs, edge.GetJoinURL(streamName))
 	}
-	var err error
-	b.load, err = loadgen.Start(options)
-	clustertest.Must(b, err)
-	b.Cleanup(func() { b.load.Stop() })
-	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
-	defer cancel()
-	clustertest.Must(b, b.load.WaitUntilPlaying(ctx, options.Viewers))
+	b.load = loadtest.StartPlaying(b, time.Minute, options)
 	time.Sleep(2 * time.Second)
 }
 

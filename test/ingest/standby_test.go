@@ -6,16 +6,14 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 // startEncoder pushes four small synthetic renditions to target.
 func startEncoder(t *testing.T, target *localcluster.Publisher, streams ...string) *loadgen.Encoder {
-	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{URL: target.URL + "/ingest", Streams: streams, BitrateScale: 0.02})
-	clustertest.Must(t, err)
-	t.Cleanup(encoder.Stop)
-	return encoder
+	return loadtest.StartEncoder(t, loadgen.EncoderOptions{URL: target.URL + "/ingest", Streams: streams, BitrateScale: 0.02})
 }
 
 func waitForRole(t *testing.T, target *localcluster.Publisher, role string) {

@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
@@ -139,10 +139,7 @@ func (b *broadcast) startEncoder() (*localcluster.Publisher, *loadgen.Encoder) {
 	if clustertest.IsLongMode() {
 		options.BitrateScale = 1
 	}
-	encoder, err := loadgen.StartEncoder(options)
-	must(b.t, err)
-	b.t.Cleanup(encoder.Stop)
-	return publisher, encoder
+	return publisher, loadtest.StartEncoder(b.t, options)
 }
 
 // startViewers returns once viewerCount viewers play on nodes, or on every edge if nodes is empty.
@@ -155,13 +152,7 @@ func (b *broadcast) startViewers(viewerCount int, nodes ...*localcluster.Node) *
 	for _, node := range nodes {
 		options.URLs = append(options.URLs, node.GetJoinURL(streamName))
 	}
-	load, err := loadgen.Start(options)
-	must(b.t, err)
-	b.t.Cleanup(func() { load.Stop() })
-	ctx, cancel := context.WithTimeout(b.t.Context(), waitTimeout)
-	defer cancel()
-	must(b.t, load.WaitUntilPlaying(ctx, viewerCount))
-	return load
+	return loadtest.StartPlaying(b.t, waitTimeout, options)
 }
 
 func (b *broadcast) reloadAll() {

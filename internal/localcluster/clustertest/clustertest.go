@@ -4,6 +4,7 @@ package clustertest
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -73,6 +74,17 @@ func ReadMetric(t testing.TB, node *localcluster.Node, name string, labelPairs .
 	metrics, err := node.ReadMetrics(t.Context())
 	Must(t, err)
 	return metrics.Sum(name, labelPairs...)
+}
+
+// WaitForMetric fails the test unless isExpected accepts the sum of node's metric called name within timeout.
+func WaitForMetric(t testing.TB, timeout time.Duration, node *localcluster.Node, name string, isExpected func(float64) bool) {
+	t.Helper()
+	WaitUntil(t, timeout, func() error {
+		if value := ReadMetric(t, node, name); !isExpected(value) {
+			return fmt.Errorf("%s of %s is %g", name, node.Name, value)
+		}
+		return nil
+	})
 }
 
 // WaitUntil polls check until it returns nil, and fails the test with its last error after timeout.

@@ -1,0 +1,39 @@
+// Package loadtest adapts package loadgen to tests: it stops what it starts at the end of the test.
+package loadtest
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// StartEncoder starts a synthetic encoder.
+func StartEncoder(t testing.TB, options loadgen.EncoderOptions) *loadgen.Encoder {
+	t.Helper()
+	encoder, err := loadgen.StartEncoder(options)
+	clustertest.Must(t, err)
+	t.Cleanup(encoder.Stop)
+	return encoder
+}
+
+// StartLoad starts the viewers and does not wait for them.
+func StartLoad(t testing.TB, options loadgen.Options) *loadgen.Load {
+	t.Helper()
+	load, err := loadgen.Start(options)
+	clustertest.Must(t, err)
+	t.Cleanup(func() { load.Stop() })
+	return load
+}
+
+// StartPlaying starts the viewers, and fails the test unless all of them play within timeout.
+func StartPlaying(t testing.TB, timeout time.Duration, options loadgen.Options) *loadgen.Load {
+	t.Helper()
+	load := StartLoad(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	clustertest.Must(t, load.WaitUntilPlaying(ctx, options.Viewers))
+	return load
+}

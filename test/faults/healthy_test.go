@@ -51,6 +51,16 @@ func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 }
 
 func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {
+	checkPausedEdge(t, 6*time.Second)
+}
+
+// The parent closes the connection of a process that has been silent for 22 s.
+func TestPausedEdgeReconnectsAndKeepsItsParent(t *testing.T) {
+	checkPausedEdge(t, 24*time.Second)
+}
+
+// checkPausedEdge requires a current first playlist and no failover after an edge was paused for pauseDuration.
+func checkPausedEdge(t *testing.T, pauseDuration time.Duration) {
 	clustertest.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
 	edge := b.cluster.GetNode("edge-1")
@@ -60,7 +70,7 @@ func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {
 	clustertest.Must(t, err)
 
 	clustertest.Must(t, edge.Pause())
-	time.Sleep(6 * time.Second)
+	time.Sleep(pauseDuration)
 	expected, err := listURIs(reference[0])
 	clustertest.Must(t, err)
 	clustertest.Must(t, edge.Resume())

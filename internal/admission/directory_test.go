@@ -56,3 +56,17 @@ func TestJoinsFillTheEmptiestEdgesBetweenReports(t *testing.T) {
 		t.Errorf("expected %v, got %v", expected, actual)
 	}
 }
+
+func TestUnusedRedirectReservesItsSlotForAtMostTwoSeconds(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	var directory Directory
+	directory.SetEdges(Edge{Name: "self"}, []Edge{{Name: "other"}}, now)
+	siblings, own := []EdgeLoad{{"other", 9, 1, true}}, EdgeLoad{"self", 10, 0, true}
+	directory.Update(siblings, now)
+	for elapsedSeconds, expected := range []bool{true, false, true} {
+		directory.Update(siblings, now.Add(time.Duration(elapsedSeconds)*time.Second))
+		if _, actual := directory.ChooseForJoin(own); actual != expected {
+			t.Errorf("after %d s: a slot is free: %t, expected %t", elapsedSeconds, actual, expected)
+		}
+	}
+}

@@ -52,6 +52,13 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) startOrigin(name string, neighbors ...Neighbor) testOrigin {
+	opened := f.openOrigin(name, neighbors...)
+	f.waitUntil(name+" has recovered", func() bool { return opened.State() == cache.StateServing })
+	return opened
+}
+
+// openOrigin returns as soon as the origin accepts uploads. An empty one reports cache.StateServing only later.
+func (f *fixture) openOrigin(name string, neighbors ...Neighbor) testOrigin {
 	store := cache.NewStore(cache.Limits{ListedSegments: 30, RetainedSegments: 61})
 	server, err := peer.Listen(peer.ServerOptions{Address: "127.0.0.1:0", TLS: f.bundles[name].ServerTLS(), Store: store, Logger: discardLogger})
 	clustertest.Must(f.t, err)
@@ -63,7 +70,7 @@ func (f *fixture) startOrigin(name string, neighbors ...Neighbor) testOrigin {
 	clustertest.Must(f.t, err)
 	f.t.Cleanup(opened.Close)
 	server.Start(opened)
-	f.waitUntil(name+" has recovered", func() bool { return opened.State() == cache.StateServing })
+	f.waitUntil(name+" accepts uploads", func() bool { return opened.getStage() >= policy.StageCatchingUp })
 	return testOrigin{opened, name, server.Addr().String()}
 }
 

@@ -33,7 +33,7 @@ func TestRecoveryWaitsForAPeerThatIsStillReadingItsDisk(t *testing.T) {
 	f := newFixture(t)
 	const loadDuration = 4 * time.Second // exceeds the survey's timeout and that of one inventory request
 	loadedAt := time.Now().Add(loadDuration)
-	f.startOrigin("origin-1", f.startPeer(func(w http.ResponseWriter, _ *http.Request) {
+	f.openOrigin("origin-1", f.startPeer(func(w http.ResponseWriter, _ *http.Request) {
 		time.Sleep(time.Until(loadedAt))
 		writeJSON(w, replication.InventoryUpdate{IsComplete: true})
 	}))
@@ -47,7 +47,7 @@ func TestEmptyOriginRetriesAPeerThatRefusesConnections(t *testing.T) {
 	f, startedAt := newFixture(t), time.Now()
 	stopped := httptest.NewServer(nil)
 	stopped.Close()
-	f.startOrigin("origin-1", f.describePeer(stopped))
+	f.openOrigin("origin-1", f.describePeer(stopped))
 	if elapsed := time.Since(startedAt); elapsed < policy.RecoverySurveyTimeout {
 		t.Fatalf("gave up on the peer after %v, expected %v", elapsed, policy.RecoverySurveyTimeout)
 	}

@@ -112,6 +112,9 @@ so the simulation's failure rates are optimistic.
 | Behind a proxy that adds 200 ms, an idle edge refused 181 joins of 300 viewers. | Viewers who did not block counted as waits of 0 and the others as one round trip, and the spread read as a burst. A confirmed transfer, which includes a round trip, was compared with a socket's time, which does not. | Only awaited deliveries have a wait, and waits count for at most twice the CPU's load. A transfer is compared with its viewer's shortest confirmed one. |
 | Found by reading: a full edge could answer a viewer's video with 429. | After 2.5 s without a segment, an audio request replaced the session's rendition, which made the video a switch up. | A lower rendition must advance alone for 1.5 segments. |
 
+The replay of a later record refused 86 returning viewers before the second of these changes and none after it, but still shows a load of 2,
+which can refuse joins. Its samples were not traced.
+
 I first suspected the restart, the sessions that return at once, and `max_viewers`. None of them took part.
 
 A sweep of the simulation at light load (three player kinds, round trips of 20 to 300 ms, 40 to 300 viewers, 720 runs) had 9,234

@@ -71,5 +71,8 @@ Wrong guess: that this was safe by itself. Clients that retry without pause on o
 so their time was not idle time. With it also left out of the thresholds that select the estimate, 292 stalls followed over HTTPS and 25 over HTTP.
 A connection whose last answer was an error now waits in the backlog, and the capped share counts everywhere.
 
+**Open:** over HTTP with 0.2 cores, 2 of 12 runs with clients that retry without pause still had one or two stalls. Both were at a measured
+load of 0.97, and one followed the admission of 280 viewers within a second. They were not traced.
+
 Joins that never fetch anything also reserved their bandwidth for 4 s, up to the join limit, which left 2% for switches. A
 switch now ignores them. In `TestJoinFloodDoesNotHoldBackSwitches`, 0 of 200 switches were admitted before these two changes.

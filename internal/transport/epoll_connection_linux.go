@@ -12,7 +12,7 @@ import (
 var (
 	// errWouldBlock means that a connection can continue only after an event.
 	errWouldBlock error = unix.EAGAIN
-	// errTurnEnded means that a connection has more work, which must wait in the backlog.
+	// errTurnEnded means that a connection has more work, which must wait in a backlog.
 	errTurnEnded = errors.New("connection used up its turn")
 )
 
@@ -146,8 +146,14 @@ func (c *connection) serve() {
 	}
 }
 
-// scheduleTurn adds the connection to the backlog.
-func (c *connection) scheduleTurn() { c.enqueue(&c.loop.backlog) }
+// scheduleTurn adds the connection to its backlog.
+func (c *connection) scheduleTurn() {
+	if c.hasSession {
+		c.enqueue(&c.loop.viewerBacklog)
+	} else {
+		c.enqueue(&c.loop.sessionlessBacklog)
+	}
+}
 
 // enqueue adds the connection to queue, unless it already waits for a turn.
 func (c *connection) enqueue(queue *list.List) {

@@ -14,14 +14,14 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/poller"
 )
 
-// A turn of the loop serves socket events, then waiters, the backlog and new TLS handshakes. These bounds set the
+// A turn of the loop serves socket events, then waiters, the backlogs and new TLS handshakes. These bounds set the
 // share of each; journal/event-loop.md has the measurements.
 const (
 	eventsPerTurn = 64
 	// waitersPerTurn is large: playlists are cheap, and sending them first overlaps the viewers'
 	// round trips with the segments of the others.
 	waitersPerTurn = 1024
-	// queueTimePerTurn bounds the time for the backlog, and that for new handshakes. Floods end up
+	// queueTimePerTurn bounds the time for each backlog, and that for new handshakes. Floods end up
 	// there, so they get a small share of a busy loop.
 	queueTimePerTurn = 200 * time.Microsecond
 	// yieldInterval bounds how long busy loops keep the node's other goroutines from running.
@@ -46,11 +46,11 @@ type eventLoop struct {
 	freeIDs     []int32
 	// idle lists the connections without a request in progress, the longest idle first.
 	idle list.List
-	// backlog lists the connections that have work left but will get no event for it, and those
-	// whose requests have a low priority.
-	backlog list.List
+	// The backlogs list the connections that have work left but will get no event for it, and those
+	// whose requests have a low priority. Viewers have their own, so that they never wait behind a flood.
+	viewerBacklog, sessionlessBacklog list.List
 	// handshakes lists the connections whose ClientHello has not been read, the oldest first. Their
-	// later steps are cheap and use the backlog, so that a handshake that has begun ends soon.
+	// later steps are cheap and use sessionlessBacklog, so that a handshake that has begun ends soon.
 	handshakes list.List
 	waiters    waiterSet
 	bodies     hotBodies
@@ -228,13 +228,14 @@ func (l *eventLoop) runTurn(events []unix.EpollEvent) bool {
 	}
 	hasWork := l.acceptor != nil && l.acceptor.acceptConnections()
 	hasWork = l.resumeWaiters() || hasWork
-	l.serveQueue(&l.backlog, (*list.List).Front)
+	l.serveQueue(&l.viewerBacklog, (*list.List).Front)
+	l.serveQueue(&l.sessionlessBacklog, (*list.List).Front)
 	l.serveQueue(&l.handshakes, l.selectHandshake)
 	l.handshakeDelay.Store(int64(l.measureHandshakeDelay()))
 	if !l.now.Before(l.sweepAt) {
 		l.sweepConnections()
 	}
-	return hasWork || l.backlog.Len() > 0 || l.handshakes.Len() > 0
+	return hasWork || l.viewerBacklog.Len() > 0 || l.sessionlessBacklog.Len() > 0 || l.handshakes.Len() > 0
 }
 
 // resumeWaiters calls the handler for due requests and reports whether more may be due.

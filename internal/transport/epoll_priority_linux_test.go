@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -180,6 +181,44 @@ func TestRefusedClientIsServedAfterViewers(t *testing.T) {
 	expected := []string{"/join", "/viewer", "/block", "/viewer", "/join"}
 	if actual := []string{<-paths, <-paths, <-paths, <-paths, <-paths}; !slices.Equal(actual, expected) {
 		t.Errorf("expected the order %v, got %v", expected, actual)
+	}
+}
+
+func TestViewerWhoseTurnEndedDoesNotWaitForRefusedClients(t *testing.T) {
+	t.Parallel()
+	const refusedCount, viewerRequestCount = 20, 2 * requestsPerTurn
+	blocker, paths := newLoopBlocker(), make(chan string, 2*refusedCount+viewerRequestCount+1)
+	f := variant{EngineEpoll, plainHTTP1}.start(t, Options{Handler: HandlerFunc(func(request *Request, _ time.Time) Result {
+		switch paths <- request.Path; request.Path {
+		case "/block":
+			blocker.blockLoop()
+		case "/join":
+			time.Sleep(queueTimePerTurn) // Each turn then answers one refused client.
+		}
+		return Result{Response: NewResponse(http.StatusServiceUnavailable, nil, nil), HasSession: request.Path == "/viewer"}
+	})})
+	formatRequest := func(path string) string { return "GET " + path + " HTTP/1.1\r\nHost: a\r\n\r\n" }
+	viewer, refused := f.dial(), make([]net.Conn, refusedCount)
+	for index := range refused {
+		refused[index] = f.dial()
+		sendText(t, refused[index], formatRequest("/join"))
+		readResponse(t, bufio.NewReader(refused[index]))
+		<-paths
+	}
+	sendText(t, f.dial(), formatRequest("/block"))
+	<-blocker.entered
+	for _, connection := range refused {
+		sendText(t, connection, formatRequest("/join"))
+	}
+	sendText(t, viewer, strings.Repeat(formatRequest("/viewer"), viewerRequestCount))
+	f.dialTCP() // A round trip through the kernel, after the last request.
+	close(blocker.released)
+	counts := map[string]int{}
+	for counts["/viewer"] < viewerRequestCount {
+		counts[<-paths]++
+	}
+	if actual := counts["/join"]; actual > refusedCount/2 {
+		t.Errorf("expected at most %d refused clients before the viewer's last request, got %d", refusedCount/2, actual)
 	}
 }
 

@@ -42,7 +42,7 @@ type Result struct {
 	Response *Response
 	// Close closes the connection after Response (HTTP/2: after its open streams).
 	Close bool
-	// HasSession marks the connection as that of an admitted viewer. See Stats.SessionlessTime.
+	// HasSession marks the connection as that of an admitted viewer. It is then served first. See also Stats.SessionlessTime.
 	HasSession bool
 	// Observer, if not nil, is told once how the sending of Response ended.
 	Observer ResponseObserver

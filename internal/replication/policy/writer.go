@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -21,6 +20,8 @@ const (
 	RetryDelay = 100 * time.Millisecond
 
 	maxClaimRetryDelay = 500 * time.Millisecond
+	// maxGrantDeferral bounds the wait for a grant that has the newest records. It covers one silence and one claim.
+	maxGrantDeferral = 3 * time.Second
 	// contestMargin covers the difference between two origins' timers for the same silence.
 	contestMargin = 250 * time.Millisecond
 )
@@ -72,6 +73,9 @@ type Writer struct {
 	demandUntil   time.Time
 	forcedUntil   time.Time
 	standbyReason string
+	// A grant of deferredEpoch was first declined at deferredAt.
+	deferredEpoch segment.Epoch
+	deferredAt    time.Time
 	lateness
 }
 
@@ -135,88 +139,6 @@ func (w *Writer) GetGrant() (Grant, bool) {
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
 	}, true
-}
-
-// StartClaim returns the claim to send to an origin now, if any. The owner calls FinishClaim afterwards.
-func (w *Writer) StartClaim(originName string, now time.Time) (Claim, bool) {
-	if w.IsActive() {
-		return Claim{}, false
-	}
-	origin, isForced, lateEpoch := w.getOrigin(originName), now.Before(w.forcedUntil), w.updateLateEpoch(now)
-	if origin.isClaiming || now.Before(origin.claimAt) || !now.Before(w.demandUntil) && !isForced {
-		return Claim{}, false
-	}
-	if w.proposal.Counter == 0 || w.proposal.Compare(w.progress.Epoch) < 0 {
-		w.raiseProposal(now)
-	}
-	if isForced {
-		lateEpoch = segment.Epoch{} // An operator's order needs no consent.
-	}
-	origin.isClaiming = true
-	isContested := !isForced && slices.ContainsFunc(w.origins, func(other *originView) bool {
-		return other != origin && other.refusedUntil.Sub(now) > contestMargin
-	})
-	return Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsContested: isContested, IsForced: isForced, LateEpoch: lateEpoch}, true
-}
-
-// raiseProposal proposes an epoch above the previous proposal and every known epoch. The clock only orders epochs
-// whose origins could not see each other. A wrong clock costs a retry.
-func (w *Writer) raiseProposal(now time.Time) {
-	counter := max(w.proposal.Counter+1, w.progress.Epoch.Counter+1, uint64(max(now.UnixMilli(), 0)))
-	w.proposal = segment.Epoch{Counter: counter, Publisher: w.options.Publisher}
-}
-
-// FinishClaim applies an origin's answer to claim. response is nil if the request failed.
-func (w *Writer) FinishClaim(originName string, claim Claim, response *ClaimResponse, now time.Time) {
-	origin := w.getOrigin(originName)
-	origin.isClaiming, origin.claimAt = false, now.Add(RetryDelay)
-	if response == nil {
-		w.standbyReason = cmp.Or(w.standbyReason, "no origin has answered the claim")
-		return
-	}
-	w.mergeProgress(response.Inventory.Progress)
-	origin.refusedUntil = now.Add(response.RetryAfter)
-	switch {
-	case response.Refusal != "":
-		w.standbyReason = response.Refusal
-		origin.claimAt = now.Add(min(max(response.RetryAfter, RetryDelay), maxClaimRetryDelay))
-	case claim.Epoch == w.progress.Epoch && claim.Epoch != w.epoch:
-		w.acceptGrant(claim.Epoch, response, now)
-	}
-}
-
-func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now time.Time) {
-	w.heads = map[string]segment.Record{}
-	maps.Copy(w.heads, response.Heads)
-	// The spool confirms an origin's old disk only if this publisher was the last to write.
-	isConfirmed := !response.IsUnconfirmed
-	for name, rendition := range iterateSorted(w.renditions) {
-		rendition.segments = rendition.segments.remove(w.options.Disk, func(spooled *segment.Segment) bool {
-			return response.Inventory.Renditions[name].supersedes(describeSegment(spooled))
-		})
-		newest := rendition.segments.getNewest()
-		if newest == nil {
-			delete(w.renditions, name)
-			continue
-		}
-		if rendition.publishedMSN != nil && *rendition.publishedMSN > newest.MSN {
-			rendition.publishedMSN, rendition.savedMSN = nil, nil // They covered superseded records.
-		}
-		w.progress.observePosition(newest.Epoch, getPosition(&newest.Record))
-		if head, hasHead := w.heads[name]; !hasHead || cmp.Or(newest.Epoch.Compare(head.Epoch), cmp.Compare(newest.MSN, head.MSN)) >= 0 {
-			w.heads[name], isConfirmed = newest.Record, true
-		}
-	}
-	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = epoch, true, time.Time{}, ""
-	w.sealed, w.minimums, w.lateEpoch = Position{}, Position{}, segment.Epoch{}
-	if w.progress.Earlier == nil || !isConfirmed {
-		w.minimums.MSN = uint64(max(now.Unix(), 0))
-	}
-	if w.progress.Earlier != nil {
-		w.sealed = *w.progress.Earlier
-	}
-	w.raiseMinimums()
-	w.updateStatus()
 }
 
 func (w *Writer) mergeProgress(observed Progress) {

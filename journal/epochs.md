@@ -101,3 +101,17 @@ restarted answers too, and knows nothing, so confirmation now needs a neighbor t
 
 Epochs and positions from summaries are believed, within a bound that prevents overflow. Ignoring them would leave
 edges that remember a higher epoch frozen for good after both origins lose their disks.
+
+## A grant with stale heads
+
+Seed 1759280550 of the promise check forked three numbers in every run. One origin was slowed to 20 kB/s and reached neither its peer nor a
+shield. The standby took over on the healthy origin. The fenced writer claimed at once, the slow origin granted it alone, and the writer
+filled the three numbers above that grant's heads with gaps. It could see the real segments in the healthy origin's inventory.
+
+| Option | Result |
+|---|---|
+| After a fence, claim only with consent for two target durations | Not built. By the logs it ends 130 ms before the other grant, so it only moves the race |
+| **Decline a grant while a reachable origin has newer records, for at most 3 s** | Chosen. The seed's first four episodes failed on 12 of 12 machines before and on none after |
+
+The bound covers two origins that each hold something newer and cannot copy it. The simulation hardly reaches this case: 1,031 of 6,000
+random schedules had a permitted fork before, and 1,025 after.

@@ -62,10 +62,10 @@ Starving every process at once is outside the promises, and it shows. Two cluste
 epochs alone, as in a split network. 88 numbers got two segments, in some cases from different encoders in different
 renditions, and viewers skipped numbers. None of the 88 had been saved when its second segment was uploaded. Audits
 after a restart also got 404 for saved segments. In the case examined, an origin's bounded recovery had ended before it
-had copied the window; the others were not traced.
+had copied the window. [recovery.md](recovery.md) has the causes and fixes.
 
-Two observations are unexplained. In seed 132, on a disk shared with those runs, `saved_msn` needed 11 s to catch up with
-nine segments after a partition healed; the status was true throughout. And on real machines, one viewer's first request to its healthy backup got no answer in 2 s,
+In seed 132, on a disk shared with those runs, `saved_msn` needed 11 s to catch up with nine segments after a partition healed,
+because each took its own round of fsyncs ([saved-status.md](saved-status.md)). One observation is unexplained: on real machines, one viewer's first request to its healthy backup got no answer in 2 s,
 while 290 other requests did, which made it 5.3 s late. The record now tells a connect timeout from a header timeout.
 
 ## Where the checker was wrong
@@ -159,15 +159,15 @@ The limits on delay do need a quiet machine. With five runs on ten cores, seed 9
 while the publisher alone took over a second to hand a segment to an origin. With three runs on
 eight cores the same seed broke no promise.
 
-## The last repetition
+## Repetitions of the long mode
 
 Long mode ran seven seeds on commit `712bf41` and five on `93481d2`, each alone on an 8-core machine. Nine passed.
 
 | Seed | Finding | State |
 |---|---|---|
-| 3127812561 | After a power cut, an origin with an empty disk started 20 ms before its peer, found the connection refused, and announced that no stream existed. Three joins got 404 | Fixed: it retries for 1.5 s. The seed then broke no promise, but missed the 4 s target for a failed edge by 0.4 s (not traced) |
-| 3759988942 | A publisher returned with an old disk under a running encoder, and sealed new segments with the initialization section of the encoder's first run | **Open.** The origins' newest record has the right section, and the grant already carries it. The publisher should prefer it when its own snapshot is older |
-| 3759988942 | One second after a 10 s outage in which nearly every node restarted, an edge answered 19 requests of watching viewers with "no room" | **Open,** not traced |
+| 3127812561 | After a power cut, an origin with an empty disk started 20 ms before its peer, found the connection refused, and announced that no stream existed. Three joins got 404 | Fixed: it retries for 1.5 s. The seed then broke no promise, but missed the 4 s target for a failed edge by 0.4 s, which [failover.md](failover.md) explains |
+| 3759988942 | A publisher returned with an old disk under a running encoder, and sealed new segments with the initialization section of the encoder's first run | Fixed: [restored-resources.md](restored-resources.md) |
+| 3759988942 | One second after a 10 s outage in which nearly every node restarted, an edge answered 19 requests of watching viewers with "no room" | Fixed: [admission-controller.md](admission-controller.md) |
 
 `promisecheck run` on ten machines, with clocks skewed by +90 s and −3,600 s, broke no promise on either commit through partitions in one and both
 directions, power cuts in every tier and on both origins at once, pauses, and a 1 Mbit/s regional. It missed one speed target each time: 4.25 s

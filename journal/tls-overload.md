@@ -71,8 +71,21 @@ Wrong guess: that this was safe by itself. Clients that retry without pause on o
 so their time was not idle time. With it also left out of the thresholds that select the estimate, 292 stalls followed over HTTPS and 25 over HTTP.
 A connection whose last answer was an error now waits in the backlog, and the capped share counts everywhere.
 
-**Open:** over HTTP with 0.2 cores, 2 of 12 runs with clients that retry without pause still had one or two stalls. Both were at a measured
-load of 0.97, and one followed the admission of 280 viewers within a second. They were not traced.
+Over HTTP with 0.2 cores, some runs with clients that retry without pause still had stalls. Each option below ran
+`TestOverloadOfCPU/HTTP/RetryingWithoutPause` on nine to twelve 8-core machines. The last three were each added to the second alone.
+
+| Option | Runs with a stall | Verdict |
+|---|---|---|
+| One backlog for viewers and refused clients | 2 of 24 (21 and 13 stalls) | A viewer whose turn ended waited behind up to 3,400 refused clients |
+| **A separate backlog for viewers** | 1 of 24 (2 stalls) | Kept for the order of service, which a unit test shows. The counts alone prove nothing |
+| Admit a waiting crowd in steps, counting each startup three times | 7 of 36 | No gain. Applied to links too, it let the estimate creep, and a simulated link overflowed |
+| Send held refusals from the low-priority backlog | 3 of 48 | In 12 of 48 runs, joins timed out instead of getting 503 |
+| Admit up to 9% fewer joins while refused clients use CPU | 3 of 36 | No clear gain, and HTTPS fell to 59% of its capacity |
+
+The first guess was that the shared backlog explained everything. The traces show two other patterns. Short stalls follow an
+admission by a second or two. As we read it, a new viewer has one segment, and its next request waits a whole burst of nearly 1 s.
+Long stalls follow a fall in the machine's speed: the same viewers took a load of 0.76 and then 1.2, and a lone edge can only keep them.
+**Open:** serving viewers in the order of their buffers would address the first. It needs every ready request to be read before any is answered.
 
 Joins that never fetch anything also reserved their bandwidth for 4 s, up to the join limit, which left 2% for switches. A
 switch now ignores them. In `TestJoinFloodDoesNotHoldBackSwitches`, 0 of 200 switches were admitted before these two changes.

@@ -94,6 +94,18 @@ func (w *Writer) hasNewerRecord(inventory Inventory, heads map[string]segment.Re
 	return false
 }
 
+// supersedes reports whether a higher epoch has replaced spooled, a record of rendition. Above that rendition's
+// head, a record of any rendition counts: an epoch begins at the same MSN in all, and may have delivered only some.
+func (r *ClaimResponse) supersedes(rendition string, spooled Entry) bool {
+	isAboveHead := spooled.MSN > r.Heads[rendition].MSN
+	for name, inventory := range r.Inventory.Renditions {
+		if (name == rendition || isAboveHead) && inventory.supersedes(spooled) {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now time.Time) {
 	w.heads = map[string]segment.Record{}
 	maps.Copy(w.heads, response.Heads)
@@ -101,7 +113,7 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 	isConfirmed := !response.IsUnconfirmed
 	for name, rendition := range iterateSorted(w.renditions) {
 		rendition.segments = rendition.segments.remove(w.options.Disk, func(spooled *segment.Segment) bool {
-			return response.Inventory.Renditions[name].supersedes(describeSegment(spooled))
+			return response.supersedes(name, describeSegment(spooled))
 		})
 		newest := rendition.segments.getNewest()
 		if newest == nil {

@@ -43,3 +43,17 @@ func TestGrantThatLacksAnotherOriginsRecordsIsDeferred(t *testing.T) {
 		}
 	}
 }
+
+func TestSpoolIsSupersededByAnEpochThatDeliveredOnlyAnotherRendition(t *testing.T) {
+	head := sealSegment(epochA, 100)
+	response := ClaimResponse{Heads: map[string]segment.Record{"720p": head.Record}}
+	response.Inventory.AddEntry("720p", describeSegment(head))
+	// The other epoch evened out 1080p with a gap at 100, and began at 101.
+	response.Inventory.AddEntry("1080p", Entry{MSN: 100, Epoch: epochB})
+	response.Inventory.AddEntry("1080p", Entry{MSN: 101, Epoch: epochB})
+	disk := memoryDisk{head: true}
+	_, grant := newGrantedWriter(response, disk, head, sealSegment(epochA, 101), sealSegment(epochA, 102))
+	if actual := grant.Heads["720p"].MSN; actual != 100 || !disk[head] {
+		t.Errorf("expected the head 100, still in the spool, got %d and %v", actual, disk[head])
+	}
+}

@@ -92,6 +92,11 @@ func TestForkExemption(t *testing.T) {
 		{"one origin has two faults", func(h testHistory) { h.addFault(history.FaultSlow, "origin-1", 10*second, 19*second) }, true},
 		{"an origin and a shield fail", func(h testHistory) { h.addFault(history.FaultKill, "shield-1", 10*second, 19*second) }, true},
 		{"the origins fail in turn", func(h testHistory) { h.addFault(history.FaultSlow, "origin-2", 8*second, 9*second) }, true},
+		{"the other origin fails between the entries", func(h testHistory) { h.addFault(history.FaultSlow, "origin-2", 13*second, 19*second) }, false},
+		{"both origins fail only between the entries", func(h testHistory) {
+			h.Faults[0].Start = 13 * second
+			h.addFault(history.FaultSlow, "origin-2", 13*second, 19*second)
+		}, true},
 		{"the segment is saved", func(h testHistory) { slowSecondOrigin(h); h.markSaved(12 * second) }, true},
 		{"the writer last delivered 2 s earlier", func(h testHistory) { slowSecondOrigin(h); h.addSegment("origin-2", otherTrack, 12*second) }, false},
 		{"the writer last delivered 1 s earlier", func(h testHistory) { slowSecondOrigin(h); h.addSegment("origin-2", otherTrack, 13*second) }, true},

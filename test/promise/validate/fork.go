@@ -13,7 +13,7 @@ const minimumWriterSilence = 2*history.SegmentDuration - 500*time.Millisecond
 // mayFork reports whether docs/storage.md allows conflict, a playlist request, to
 // list a second URI under the MSN of found. The MSN must not have been saved, and
 // when it was first listed the network was split, an origin and a publisher
-// failed together; or both origins failed before conflict and the writer fell silent.
+// failed together; or one origin had failed, the other failed before conflict, and the writer fell silent.
 func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 	if x.findSavedMSN(conflict.Track, conflict.Start) >= int64(found.entry.MSN) {
 		return false
@@ -22,8 +22,9 @@ func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 		return fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault, conflict.Stream)
 	}
 	at := found.listing.End
+	hadOriginFault := x.hasFault(at, at+history.SegmentDuration, x.isOriginFault)
 	return x.hasSplit(at, at) || x.hasFaultDuringOriginFault(at, at+history.SegmentDuration, isPublisherFault) ||
-		x.hasFaultDuringOriginFault(at, conflict.End, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
+		hadOriginFault && x.hasFaultDuringOriginFault(at, conflict.End, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
 }
 
 func (x *index) isOriginFault(fault history.Fault) bool {

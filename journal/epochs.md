@@ -115,3 +115,10 @@ filled the three numbers above that grant's heads with gaps. It could see the re
 
 The bound covers two origins that each hold something newer and cannot copy it. The simulation hardly reaches this case: 1,031 of 6,000
 random schedules had a permitted fork before, and 1,025 after.
+
+## A spool from before another epoch
+
+In seed 349476672 one origin was dead and the other slow. The standby took over and delivered one rendition's first segment. The first
+writer then regained the epoch and flushed its spool, which was compared with the origin one rendition at a time. One number held
+different encoders' segments in different renditions. A spooled record above its rendition's head is now superseded by a higher epoch's record in
+any rendition. Records up to the head stay, because a new writer's gaps in a lagging rendition also lie below its first number.

@@ -114,7 +114,8 @@ filled the three numbers above that grant's heads with gaps. It could see the re
 | **Decline a grant while a reachable origin has newer records, for at most 3 s** | Chosen. The seed's first four episodes failed on 12 of 12 machines before and on none after |
 
 The bound covers two origins that each hold something newer and cannot copy it. The simulation hardly reaches this case: 1,031 of 6,000
-random schedules had a permitted fork before, and 1,025 after.
+random schedules had a permitted fork before, and 1,025 after. The rule also hid a planted fault, a late writer's replacement without consent,
+in all 500 schedules. That plant now defeats both defences.
 
 ## A spool from before another epoch
 

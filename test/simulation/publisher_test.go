@@ -86,6 +86,10 @@ func (p *publisherProcess) dispatch() {
 			sendRequest(p.process, origin, policy.ClaimTimeout, func(reply func(*policy.ClaimResponse)) {
 				p.cluster.origins[origin].serveClaim(claim, reply)
 			}, func(response *policy.ClaimResponse) {
+				if p.cluster.plantedFault == plantLateClaimForced && response != nil && response.Refusal == "" {
+					// The writer would defer a grant that lacks the other origin's records, and so hide the fault.
+					p.writer.MarkUnreachable(p.cluster.origins[origin].peer.name)
+				}
 				p.writer.FinishClaim(origin.name, claim, response, p.now())
 				p.dispatch()
 			})

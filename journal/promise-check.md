@@ -172,3 +172,22 @@ Long mode ran seven seeds on commit `712bf41` and five on `93481d2`, each alone 
 `promisecheck run` on ten machines, with clocks skewed by +90 s and −3,600 s, broke no promise on either commit through partitions in one and both
 directions, power cuts in every tier and on both origins at once, pauses, and a 1 Mbit/s regional. It missed one speed target each time: 4.25 s
 for an edge whose link shrank (target 4 s), and 2.75 s for an edge that lost power within 3 s of a fault in every other tier (target 2 s).
+
+Twelve runs were too few: later rounds kept finding faults that show once in ten to twenty runs. Each run had an 8-core machine to itself.
+
+| Commit | Passed | Findings, by seed | Entry with the fix |
+|---|---|---|---|
+| `1ebf2bd` | 7 of 14 | The three above again; 3173305145, a takeover from a writer that was not silent, and uncounted copies; 815628985, a cascade after a failback; 2367971925, a cold edge behind a slow parent | [recovery](recovery.md), [failover](failover.md) |
+| `c63b350` | 17 of 18 | 3173305145 again | [recovery](recovery.md) |
+| `023bdaa` | 8 of 10 | 3728677188, a slow publisher that was never replaced; 1903890361, viewers refused after an outage | [epochs](epochs.md), [admission](admission-controller.md) |
+| `df78d58` | 9 of 11 | The same two, in seeds 3009266690 and 2769669231 | |
+| `2472513`, `ba752a3` | 12 of 13 | 1759280550, a grant with stale heads | [epochs](epochs.md) |
+| `3a7c16c` | 10 of 12 | 349476672, a spool from before another epoch; 3331393743, a permitted fork whose second origin failed 1.3 s after the first listing | [epochs](epochs.md); the exemption now covers that order |
+| `2f9df37` | 11 of 11 | None, in the last three seeds and eight new ones | |
+
+The last three findings all needed both origins to be faulty or cut off from each other, and concerned only unsaved segments. That is where
+another fault is most likely to remain.
+
+On ten machines, with the skewed clocks and faults above, `ba752a3` and `2f9df37` broke no promise. The first met every speed target. The second missed two:
+4.84 s for an edge whose link shrank, and 2.16 s for an edge that lost power. A power loss closes no connection, so a viewer with a request
+in progress waits for its 2 s timeout, as in a hang.

@@ -18,31 +18,14 @@ import (
 
 // startProxy forwards connections to target and returns its own URL. copyResponses runs until either side fails.
 func startProxy(t *testing.T, target string, copyResponses func(client, server net.Conn)) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	clustertest.Must(t, err)
-	t.Cleanup(func() { listener.Close() })
-	forward := func(client net.Conn) {
+	return "http://" + clustertest.StartProxy(t, target, func(client, server net.Conn) {
 		defer client.Close()
-		server, err := net.Dial("tcp", target)
-		if err != nil {
-			return
-		}
 		go func() {
 			_, _ = io.Copy(server, client) // Any error ends the connection.
 			server.Close()
 		}()
 		copyResponses(client, server)
-	}
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go forward(client)
-		}
-	}()
-	return "http://" + listener.Addr().String()
+	})
 }
 
 // startShapingProxy returns the URL and the limiter of a proxy whose responses share bitsPerSecond.

@@ -51,15 +51,8 @@ func TestStandbyReplacesAWriterWhoseLinkIsSlow(t *testing.T) {
 // startThrottlingProxy returns an address that forwards to target. bytesPerSecond, unless 0, limits what each
 // connection sends to target.
 func startThrottlingProxy(t *testing.T, target string, bytesPerSecond *atomic.Int64) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	clustertest.Must(t, err)
-	t.Cleanup(func() { listener.Close() })
-	forward := func(client net.Conn) {
+	return clustertest.StartProxy(t, target, func(client, server net.Conn) {
 		defer client.Close()
-		server, err := net.Dial("tcp", target)
-		if err != nil {
-			return
-		}
 		defer server.Close()
 		go func() {
 			defer client.Close()
@@ -75,15 +68,5 @@ func startThrottlingProxy(t *testing.T, target string, bytesPerSecond *atomic.In
 				return
 			}
 		}
-	}
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go forward(client)
-		}
-	}()
-	return listener.Addr().String()
+	})
 }

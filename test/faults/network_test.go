@@ -54,25 +54,10 @@ func (n *network) getCondition(sender, receiver string) condition {
 }
 
 func (n *network) startProxy(t *testing.T, source string, target config.Node) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	clustertest.Must(t, err)
-	t.Cleanup(func() { listener.Close() })
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			server, err := net.Dial("tcp", target.PeerListen)
-			if err != nil {
-				client.Close()
-				continue
-			}
-			go n.forward(t, client, server, source, target.Name)
-			go n.forward(t, server, client, target.Name, source)
-		}
-	}()
-	return listener.Addr().String()
+	return clustertest.StartProxy(t, target.PeerListen, func(client, server net.Conn) {
+		go n.forward(t, client, server, source, target.Name)
+		n.forward(t, server, client, target.Name, source)
+	})
 }
 
 // forward copies one direction. A blocked direction also withholds the end of the connection.

@@ -42,6 +42,8 @@ type LinkState struct {
 	Announcement   Announcement
 	// Siblings are the loads of the edges that watch the same node, this one included.
 	Siblings []Load
+	// Topics are what the node has published.
+	Topics Topics
 	// ActivityCount changes whenever bytes arrive.
 	ActivityCount uint64
 }
@@ -128,6 +130,7 @@ func (l *Link) watch(ctx context.Context) error {
 		if message.Siblings != nil {
 			state.Siblings = *message.Siblings
 		}
+		state.Topics = state.Topics.apply(message.Topics)
 		l.publish(state)
 	})
 	return fmt.Errorf("watch: %w", err)
@@ -139,11 +142,13 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 	}
 	encoder := json.NewEncoder(writer)
 	var summariesSentAt time.Time
+	var sentTopics Topics
 	for {
 		report := l.options.BuildReport(time.Since(summariesSentAt) > summaryInterval-reportInterval/2)
 		if len(report.Summaries) > 0 {
 			summariesSentAt = time.Now()
 		}
+		report.Topics, sentTopics = report.Topics.diff(sentTopics), report.Topics
 		if encoder.Encode(report) != nil {
 			return
 		}

@@ -73,6 +73,8 @@ type Report struct {
 	Follow []string `json:"follow,omitempty"`
 	// Load is set by edges. The watched node passes it on to its other watchers.
 	Load *Load `json:"load,omitempty"`
+	// Topics are all of the watcher's topics. The link sends only their changes.
+	Topics Topics `json:"topics,omitempty"`
 	// Summaries describe the watcher and its subtree. Empty means unchanged.
 	Summaries []Summary `json:"summaries,omitempty"`
 }
@@ -81,6 +83,7 @@ type Report struct {
 type watchMessage struct {
 	Announcement *Announcement `json:"announcement,omitempty"`
 	Siblings     *[]Load       `json:"siblings,omitempty"`
+	Topics       Topics        `json:"topics,omitempty"`
 }
 
 // InventoryEntry describes one held record.

@@ -66,6 +66,7 @@ type Server struct {
 
 	mu       sync.Mutex
 	watchers map[*watcher]struct{}
+	topics   Topics
 }
 
 // Listen binds the address. Connections wait until Start.

@@ -34,6 +34,7 @@ const (
 // feed holds the two lines that every watcher receives, encoded once.
 type feed struct {
 	announcement, siblings []byte
+	topics                 Topics
 }
 
 // watcher is one open watch. Server.mu guards its fields.
@@ -124,6 +125,9 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		if !bytes.Equal(current.siblings, sent.siblings) {
 			lines = append(lines, current.siblings...)
 		}
+		if changes := current.topics.diff(sent.topics); changes != nil {
+			lines = append(lines, encodeLine(watchMessage{Topics: changes})...)
+		}
 		sent = current
 		count, err := w.Write(append(lines, '\n'))
 		if err != nil || controller.Flush() != nil {
@@ -142,6 +146,7 @@ func (s *Server) recordReport(w *watcher, report Report) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	report.Topics = w.report.Topics.apply(report.Topics)
 	w.report, w.reportedAt = report, time.Now()
 	if len(report.Summaries) > 0 {
 		w.summaries, w.summariesAt = report.Summaries, w.reportedAt
@@ -188,6 +193,9 @@ func (s *Server) runFeed(ctx context.Context) {
 			siblings, siblingsAt = loads, time.Now()
 			current.siblings = encodeLine(watchMessage{Siblings: &loads})
 		}
+		s.mu.Lock()
+		current.topics = s.topics
+		s.mu.Unlock()
 		s.feed.Store(new(current))
 		s.feedChanged.Notify()
 		dueAt = time.Now().Add(tick.Until(HeartbeatInterval))

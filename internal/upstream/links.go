@@ -97,6 +97,9 @@ func (u *Upstream) openLink(name string) {
 		BuildReport: func(withSummaries bool) peer.Report {
 			current := u.view.Load()
 			report := peer.Report{IsParent: current.parent == name, Follow: current.followed, Load: u.options.GetLoad()}
+			if u.options.GetTopics != nil {
+				report.Topics = u.options.GetTopics()
+			}
 			if report.IsParent && withSummaries {
 				report.Summaries = u.options.GetSummaries()
 			}

@@ -63,6 +63,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// GetLoad returns the load to report to every watched node, or nil.
 	GetLoad func() *peer.Load
+	// GetTopics returns the topics to report to every watched node. It is called concurrently, and may be nil.
+	GetTopics func() peer.Topics
 	// GetSummaries returns the summaries to report to the parent.
 	GetSummaries func() []peer.Summary
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than

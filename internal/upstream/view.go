@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -28,6 +29,7 @@ type view struct {
 	// absent holds the segments that a parent has just denied.
 	absent   map[fetchKey]struct{}
 	siblings [][]peer.Load
+	topics   []peer.Topics // of the healthy watches, the parent first
 }
 
 // demand is set by requests for a stream and cleared by the goroutine.
@@ -132,6 +134,16 @@ func (u *Upstream) Siblings() []peer.Load {
 	return slices.CompactFunc(loads, func(a, b peer.Load) bool { return a.Name == b.Name })
 }
 
+// GetPublished returns the value of topic at each healthy watched node that publishes it, the parent first.
+func (u *Upstream) GetPublished(topic string) (values []json.RawMessage) {
+	for _, topics := range u.view.Load().topics {
+		if value := topics[topic]; value != nil {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
 // getFirstFetchable returns the lowest MSN that offer contains and rendition would retain.
 func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, offer peer.Range) uint64 {
 	retained := uint64(u.options.Store.Limits().RetainedSegments)
@@ -167,6 +179,7 @@ func (u *Upstream) publishView(now time.Time) {
 	}
 	for _, name := range u.decision.Healthy {
 		next.hasReadyParent = next.hasReadyParent || u.links[name].state.Announcement.Ready
+		next.topics = append(next.topics, u.links[name].state.Topics)
 		next.siblings = append(next.siblings, u.links[name].state.Siblings)
 	}
 

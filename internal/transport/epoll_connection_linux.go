@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,9 @@ type connection struct {
 	id       int32
 	protocol protocol
 	tls      *tls.Conn // Nil without TLS.
+
+	peerAddress netip.Addr
+	path        pathState
 
 	// isReadable and isWritable are set by events and cleared when the socket would block.
 	isReadable    bool
@@ -219,6 +223,7 @@ func (c *connection) close() {
 	c.loop.outputBuffer = c.loop.outputBuffer[:0]
 	c.markActive()
 	c.cancelTurn()
+	c.endDeliveries()
 	if c.hasUndeliveredBytes() {
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}

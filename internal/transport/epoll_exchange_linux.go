@@ -14,6 +14,7 @@ type exchange struct {
 	// response is nil until the handler has answered.
 	response *Response
 	observer ResponseObserver
+	delivery pendingDelivery
 	// unsentBody is the suffix of the body that remains to be sent.
 	unsentBody   []byte
 	isHeaderSent bool
@@ -31,6 +32,7 @@ func (e *exchange) startResponse(result Result) {
 	e.closesConnection = e.closesConnection || result.Close
 	e.connection.wasRefused = e.response.status >= http.StatusBadRequest
 	e.startedAt = loop.now
+	e.delivery = pendingDelivery{observer: result.DeliveryObserver, Delivery: Delivery{BodyBytes: len(e.unsentBody), DueAt: result.DueAt, ReadyAt: loop.now, StartedAt: loop.now}}
 	loop.counters.responses.Add(1)
 	loop.counters.responsesInFlight.Add(1)
 	loop.counters.unsentBytes.Add(int64(len(e.unsentBody)))
@@ -55,6 +57,7 @@ func (e *exchange) finish() {
 	if e.response != nil {
 		loop.counters.responsesInFlight.Add(-1)
 		loop.counters.unsentBytes.Add(-int64(len(e.unsentBody)))
+		e.connection.trackDelivery(e.delivery, e.isHeaderSent && len(e.unsentBody) == 0)
 		if e.observer != nil {
 			e.observer.ResponseFinished(time.Now(), e.isHeaderSent && len(e.unsentBody) == 0)
 		}

@@ -19,7 +19,7 @@ import (
 // describeRequest answers with every field of the request in a header field.
 func describeRequest(request *Request, _ time.Time) Result {
 	fields := *request
-	fields.ReceivedAt = time.Time{}
+	fields.ReceivedAt, fields.RoundTripTime = time.Time{}, 0
 	return Result{Response: NewResponse(http.StatusOK, []HeaderField{{"Request", fmt.Sprintf("%#v", fields)}}, nil)}
 }
 

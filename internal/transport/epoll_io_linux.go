@@ -151,6 +151,7 @@ func (c *connection) sendPendingOutput() error {
 func (c *connection) recordSend(count int, err error) error {
 	c.loop.counters.bytesSent.Add(int64(count))
 	c.remainingWriteBytes -= count
+	c.countWrittenBytes(count)
 	c.unblockedBytes = min(c.unblockedBytes+count, unblockedThresholdBytes)
 	if err == errWouldBlock {
 		c.isWritable, c.unblockedBytes = false, 0

@@ -54,6 +54,9 @@ type eventLoop struct {
 	handshakes list.List
 	waiters    waiterSet
 	bodies     hotBodies
+	// unacknowledged lists the connections that samplePaths reads at sampleAt.
+	unacknowledged []*connection
+	sampleAt       time.Time
 
 	// Buffers that the connection being served borrows.
 	inputBuffer  []byte
@@ -168,6 +171,9 @@ func (l *eventLoop) park() {
 	if l.counters.connections.Load() > 0 || len(l.bodies.bodies) > 0 {
 		considerDeadline(l.sweepAt)
 	}
+	if len(l.unacknowledged) > 0 {
+		considerDeadline(l.sampleAt)
+	}
 	if l.acceptor != nil && l.acceptor.isReadable {
 		considerDeadline(l.acceptor.retryAt)
 	}
@@ -232,6 +238,7 @@ func (l *eventLoop) runTurn(events []unix.EpollEvent) bool {
 	l.serveQueue(&l.sessionlessBacklog, (*list.List).Front)
 	l.serveQueue(&l.handshakes, l.selectHandshake)
 	l.handshakeDelay.Store(int64(l.measureHandshakeDelay()))
+	l.samplePaths()
 	if !l.now.Before(l.sweepAt) {
 		l.sweepConnections()
 	}
@@ -274,6 +281,7 @@ func (l *eventLoop) callHandler(exchange *exchange) (err error) {
 			err = http.ErrAbortHandler
 		}
 	}()
+	exchange.request.PeerAddress, exchange.request.RoundTripTime = exchange.connection.peerAddress, exchange.connection.path.MinRoundTripTime
 	result := l.options.Handler.Handle(&exchange.request, l.now)
 	if c := exchange.connection; result.HasSession && !c.hasSession {
 		c.hasSession = true
@@ -314,6 +322,8 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	c := newConnection(l, fd, id)
 	l.connections[id] = c
 	c.startTiming()
+	c.peerAddress = readPeerAddress(fd)
+	c.samplePath()
 	if err := l.poller.Add(fd, id); err != nil {
 		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)
 		c.close()

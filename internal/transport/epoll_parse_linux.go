@@ -143,9 +143,15 @@ func (r *Request) setField(name, value string, seen *fieldSet) {
 		{"if-range", &r.IfRange},
 		{"range", &r.Range},
 		{"user-agent", &r.UserAgent},
+		{"x-forwarded-for", &r.ForwardedFor},
+		{"forwarded", &r.Forwarded},
 	} {
-		if bit := fieldSet(1) << index; *seen&bit == 0 && isField(name, field.name) {
-			*field.value = value
+		if bit := fieldSet(1) << index; isField(name, field.name) {
+			if *seen&bit == 0 {
+				*field.value = value
+			} else if field.value == &r.ForwardedFor || field.value == &r.Forwarded {
+				*field.value += ", " + value
+			}
 			*seen |= bit
 			return
 		}

@@ -4,7 +4,10 @@
 // responses. The same handler therefore runs on event loops and on net/http.
 package transport
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Request is the part of an HTTP request that a Handler can see. Request bodies are discarded.
 //
@@ -25,6 +28,15 @@ type Request struct {
 	AcceptEncoding string
 	Authorization  string
 	UserAgent      string
+	// ForwardedFor (X-Forwarded-For) and Forwarded hold all of their values, joined with ", ". Only
+	// the last elements, which trusted proxies appended, are reliable.
+	ForwardedFor string
+	Forwarded    string
+
+	// PeerAddress is the remote address of the connection. An IPv4 address is never IPv4-mapped.
+	PeerAddress netip.Addr
+	// RoundTripTime is the lowest that TCP has measured on the connection, or 0 if it is unknown.
+	RoundTripTime time.Duration
 
 	// ReceivedAt is the time at which the header arrived. It is the same in every call of Handle.
 	ReceivedAt time.Time
@@ -44,6 +56,15 @@ type Result struct {
 	Close bool
 	// HasSession marks the connection as that of an admitted viewer. It is then served first. See also Stats.SessionlessTime.
 	HasSession bool
+	// DueAt is when the viewer's buffer empties unless it has received Response. Responses with
+	// HasSession are sent in order of slack: DueAt, less the time that the connection's path needs. The
+	// zero value is due at once, which suits playlists and other small responses.
+	DueAt time.Time
+	// IsStartup marks a response to a session that is not playing yet. It is sent after the responses
+	// to playing viewers, whatever its DueAt, and before the work of connections without a session.
+	IsStartup bool
+	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
+	DeliveryObserver DeliveryObserver
 	// Observer, if not nil, is told once how the sending of Response ended.
 	Observer ResponseObserver
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"runtime"
 	"strings"
@@ -86,7 +87,12 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 		AcceptEncoding: source.Header.Get("Accept-Encoding"),
 		Authorization:  source.Header.Get("Authorization"),
 		UserAgent:      source.Header.Get("User-Agent"),
+		ForwardedFor:   strings.Join(source.Header.Values("X-Forwarded-For"), ", "),
+		Forwarded:      strings.Join(source.Header.Values("Forwarded"), ", "),
 		ReceivedAt:     now,
+	}
+	if peer, err := netip.ParseAddrPort(source.RemoteAddr); err == nil {
+		request.PeerAddress = peer.Addr().Unmap().WithZone("")
 	}
 	target := source.RequestURI
 	if source.URL.IsAbs() {
@@ -114,6 +120,14 @@ func (e *portableEngine) ServeHTTP(writer http.ResponseWriter, source *http.Requ
 		_ = http.NewResponseController(writer).SetReadDeadline(now.Add(e.options.HeaderTimeout))
 	}
 	err := e.sendResponse(writer, result.Response, source.Method == http.MethodHead, now)
+	if result.DeliveryObserver != nil {
+		end := time.Now()
+		delivery := Delivery{IsComplete: err == nil, DueAt: result.DueAt, ReadyAt: now, StartedAt: now, WrittenAt: end, EndedAt: end}
+		if source.Method != http.MethodHead {
+			delivery.BodyBytes = len(result.Response.body)
+		}
+		result.DeliveryObserver.ObserveDelivery(delivery)
+	}
 	if result.Observer != nil {
 		result.Observer.ResponseFinished(time.Now(), err == nil)
 	}
@@ -167,6 +181,7 @@ func (e *portableEngine) sendResponse(writer http.ResponseWriter, response *Resp
 	e.counters.responsesInFlight.Add(-1)
 	e.counters.unsentBytes.Add(-int64(len(body)))
 	e.counters.bytesSent.Add(int64(writtenCount))
+	e.counters.bytesAcknowledged.Add(int64(writtenCount))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		e.counters.slowConsumers.Add(1)
 	}

@@ -15,6 +15,8 @@ type Stats struct {
 	ResponsesInFlight int64
 	// UnsentBytes is what remains to be written of those responses.
 	UnsentBytes int64
+	// UnacknowledgedBytes is what the sockets hold: the bytes written that no peer has acknowledged.
+	UnacknowledgedBytes int64
 	// HandshakeDelay is how long the oldest queued TLS handshake has waited. The portable engine reports 0.
 	HandshakeDelay time.Duration
 
@@ -24,6 +26,9 @@ type Stats struct {
 	Responses int64
 	// BytesSent counts the response bytes that the kernel accepted.
 	BytesSent int64
+	// BytesAcknowledged and BytesRetransmitted are TCP's counts. Each connection that has unacknowledged
+	// bytes is sampled every PathSampleInterval. The portable engine reports BytesSent and 0.
+	BytesAcknowledged, BytesRetransmitted int64
 	// SlowConsumers counts the responses that were aborted by their write deadline.
 	SlowConsumers int64
 	// EvictedConnections counts the connections that were closed because of MaxConnections.
@@ -41,14 +46,17 @@ type Stats struct {
 
 // counters holds the live values of Stats.
 type counters struct {
-	connections        atomic.Int64
-	waitingRequests    atomic.Int64
-	responsesInFlight  atomic.Int64
-	unsentBytes        atomic.Int64
-	responses          atomic.Int64
-	bytesSent          atomic.Int64
-	slowConsumers      atomic.Int64
-	evictedConnections atomic.Int64
+	connections         atomic.Int64
+	waitingRequests     atomic.Int64
+	responsesInFlight   atomic.Int64
+	unsentBytes         atomic.Int64
+	responses           atomic.Int64
+	bytesSent           atomic.Int64
+	bytesAcknowledged   atomic.Int64
+	bytesRetransmitted  atomic.Int64
+	unacknowledgedBytes atomic.Int64
+	slowConsumers       atomic.Int64
+	evictedConnections  atomic.Int64
 }
 
 // addTo adds the counters to stats.
@@ -59,6 +67,9 @@ func (c *counters) addTo(stats *Stats) {
 	stats.UnsentBytes += c.unsentBytes.Load()
 	stats.Responses += c.responses.Load()
 	stats.BytesSent += c.bytesSent.Load()
+	stats.BytesAcknowledged += c.bytesAcknowledged.Load()
+	stats.BytesRetransmitted += c.bytesRetransmitted.Load()
+	stats.UnacknowledgedBytes += c.unacknowledgedBytes.Load()
 	stats.SlowConsumers += c.slowConsumers.Load()
 	stats.EvictedConnections += c.evictedConnections.Load()
 }

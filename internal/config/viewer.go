@@ -43,9 +43,10 @@ type ViewerOverrides struct {
 
 // JWT describes the token that a stream requires at join.
 type JWT struct {
-	// KeyFiles lists the verification keys. Several keys allow rotation.
-	KeyFiles []Path `yaml:"key_files"`
-	// Issuer and Audience, when set, must equal the token's iss and aud claims.
+	// KeyFiles lists files of PEM public keys, and SecretFiles files of one HMAC secret. Several keys allow rotation.
+	KeyFiles    []Path `yaml:"key_files"`
+	SecretFiles []Path `yaml:"secret_files"`
+	// Issuer, when set, must equal the token's iss claim. Audience must be in its aud claim, if either is set.
 	Issuer   string `yaml:"issuer"`
 	Audience string `yaml:"audience"`
 }
@@ -115,7 +116,7 @@ func (v Viewer) validate(report *errorReport, key keyPath) {
 }
 
 func (j JWT) validate(report *errorReport, key keyPath) {
-	if len(j.KeyFiles) == 0 {
-		report.add(key.join("key_files"), "expected at least one key file")
+	if len(j.KeyFiles)+len(j.SecretFiles) == 0 {
+		report.add(key.join("key_files"), "expected at least one file here or in secret_files")
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -39,7 +40,7 @@ type Settings struct {
 	Limits     admission.Limits
 
 	// Verifiers holds the verifier of each stream that requires a JWT.
-	Verifiers map[string]*JWTVerifier
+	Verifiers map[string]*jwtauth.Verifier
 	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
 	SessionLifetime time.Duration
 

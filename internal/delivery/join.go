@@ -31,8 +31,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	}
 	settings := h.settings.Load()
 	if verifier := settings.Verifiers[streamName]; verifier != nil && request.State == nil {
-		if !verifier.accepts(request, streamName, now) {
-			return h.refuse(request, reasonInvalidJWT, now)
+		if _, err := verifier.Verify(findJWT(request), streamName, now); err != nil {
+			return h.refuseJWT(request, err, now)
 		}
 		request.State = authenticatedJoin{}
 	}

@@ -136,11 +136,16 @@ func (r errorResponses) choose() *transport.Response { return r[rand.IntN(len(r)
 // refuse counts an error and returns its response, after a delay if errors are frequent. Errors
 // that make a viewer who is watching try something else are never delayed.
 func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time) transport.Result {
-	h.metrics.refusals[cause].Inc()
 	response := h.responses.errors[cause].choose()
 	if strings.HasSuffix(request.Path, multivariantName) {
 		response = h.responses.joinErrors[cause].choose()
 	}
+	return h.refuseWith(request, cause, response, now)
+}
+
+// refuseWith is refuse with a response that the caller has built.
+func (h *Handler) refuseWith(request *transport.Request, cause reason, response *transport.Response, now time.Time) transport.Result {
+	h.metrics.refusals[cause].Inc()
 	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull
 	delay := errorDelay
 	if !h.floodLimiter.AllowN(now, 1) && h.controller.IsConstrained() {

@@ -2,13 +2,14 @@ package delivery
 
 import (
 	"crypto/ecdsa"
-	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -106,14 +109,18 @@ func TestJWTGuardsTheJoin(t *testing.T) {
 	otherKey, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	encoded, _ := x509.MarshalPKIXPublicKey(&privateKey.PublicKey)
 	keyFile := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: encoded})
-	key, err := ParseJWTKey([]byte("\ufeff" + strings.ReplaceAll(string(keyFile), "\n", "\r\n")))
+	keyPath := filepath.Join(t.TempDir(), "backend.pem")
+	if err := os.WriteFile(keyPath, keyFile, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	verifier, err := jwtauth.LoadVerifier(config.JWT{KeyFiles: []config.Path{config.Path(keyPath)}, Issuer: "backend", Audience: "viewers"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	f := newFixture(t)
 	unauthenticated := newFixture(t).join("")
 	f.configure(func(s *Settings) {
-		s.Verifiers = map[string]*JWTVerifier{"final": {Keys: []jwt.VerificationKey{key}, Issuer: "backend", Audience: "viewers"}}
+		s.Verifiers = map[string]*jwtauth.Verifier{"final": verifier}
 	})
 	sign := func(method jwt.SigningMethod, key any, name string, value any) string {
 		claims := jwt.MapClaims{"exp": f.now.Unix() + 60, "iss": "backend", "aud": "viewers", name: value}
@@ -135,28 +142,11 @@ func TestJWTGuardsTheJoin(t *testing.T) {
 	f.start(joinPath, transport.Request{Authorization: "bearer " + valid}).finish(200)
 	session := f.join("?token=" + valid)
 	f.now = f.now.Add(10 * time.Minute)
-	f.get(joinPath+"?token="+valid, 401)
+	if body := string(f.get(joinPath+"?token="+valid, 401).Body()); body != "the JWT has expired\n" {
+		t.Errorf("expected the refusal to name the expiry, got %q", body)
+	}
 	f.get(session+"low/index.m3u8", 200)
 	f.get(unauthenticated+"low/index.m3u8", 403)
-
-	for _, invalid := range []string{"short", string(encoded), `{"kty":"EC","crv":"P-256","x":"0123456789"}`, strings.ReplaceAll(string(keyFile), "PUBLIC", "PRIVATE")} {
-		if _, err := ParseJWTKey([]byte(invalid)); err == nil {
-			t.Errorf("expected an error for the key file %q", invalid)
-		}
-	}
-}
-
-func TestDERKeyIsNoSecretWhateverItsLastByte(t *testing.T) {
-	for lastByte := range 256 {
-		publicKey := make(ed25519.PublicKey, ed25519.PublicKeySize)
-		publicKey[len(publicKey)-1] = byte(lastByte)
-		encoded, _ := x509.MarshalPKIXPublicKey(publicKey)
-		for _, suffix := range []string{"", "\r\n"} {
-			if _, err := ParseJWTKey(append(encoded, suffix...)); err == nil {
-				t.Errorf("expected an error for a DER key that ends in byte %d and %q", lastByte, suffix)
-			}
-		}
-	}
 }
 
 func TestFrequentErrorsAreDelayedAndRetriesSpread(t *testing.T) {

@@ -4,13 +4,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
+	"github.com/segrelay/segrelay/internal/session/jwtauth"
 )
 
 // loadViewerSettings maps the cluster file onto the handler's settings, and reads the files that it
@@ -22,7 +22,7 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		Limits: admission.Limits{
 			MaxViewers: viewer.MaxViewers, MaxBitsPerSecond: int64(viewer.MaxBandwidth), IsMeasured: viewer.MeasureSaturation,
 		},
-		Verifiers:            map[string]*delivery.JWTVerifier{},
+		Verifiers:            map[string]*jwtauth.Verifier{},
 		SessionLifetime:      viewer.SessionLifetime,
 		HasBackupVariants:    viewer.BackupVariants,
 		HasContentSteering:   viewer.ContentSteering,
@@ -36,7 +36,7 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		if stream.JWT == nil {
 			continue
 		}
-		verifier, err := loadJWTVerifier(stream.JWT)
+		verifier, err := jwtauth.LoadVerifier(*stream.JWT)
 		if err != nil {
 			return delivery.Settings{}, nil, fmt.Errorf("jwt of stream %s: %w", stream.Name, err)
 		}
@@ -50,22 +50,6 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		return delivery.Settings{}, nil, fmt.Errorf("viewer certificate %s with key %s: %w", viewer.TLSCert, viewer.TLSKey, err)
 	}
 	return settings, &certificate, nil
-}
-
-func loadJWTVerifier(settings *config.JWT) (*delivery.JWTVerifier, error) {
-	verifier := &delivery.JWTVerifier{Issuer: settings.Issuer, Audience: settings.Audience}
-	for _, path := range settings.KeyFiles {
-		content, err := os.ReadFile(string(path))
-		if err != nil {
-			return nil, err
-		}
-		key, err := delivery.ParseJWTKey(content)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		verifier.Keys = append(verifier.Keys, key)
-	}
-	return verifier, nil
 }
 
 func describeEdge(node config.Node) admission.Edge {

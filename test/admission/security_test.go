@@ -34,7 +34,7 @@ func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
 	e := startEnvironment(t, environmentOptions{
 		sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: 1, Edges: 2}, bitrateScale: 0.02,
 		configure: func(settings *config.Cluster) {
-			settings.Streams[0].JWT = &config.JWT{KeyFiles: []config.Path{config.Path(secretPath)}}
+			settings.Streams[0].JWT = &config.JWT{SecretFiles: []config.Path{config.Path(secretPath)}}
 		},
 	})
 	// The nodes tolerate 30 s of clock difference, so this JWT is valid for about 4 s.

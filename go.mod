@@ -20,7 +20,7 @@ require (
 	golang.org/x/term v0.48.0
 )
 
-require golang.org/x/text v0.44.0 // indirect
+require golang.org/x/text v0.44.0
 
 require (
 	github.com/golang-jwt/jwt/v5 v5.3.1

@@ -19,7 +19,8 @@ contents:
   - {src: LICENSE, dst: /usr/share/doc/segrelay/copyright}
   - {src: internal/watchpage/assets/hls.js-LICENSE.txt, dst: /usr/share/doc/segrelay/hls.js-LICENSE.txt}
   - {dst: /etc/segrelay/credentials, type: dir}
-depends: [passwd]
+# procps has the /bin/kill of the units' ExecReload.
+depends: [passwd, procps]
 scripts:
   postinstall: deploy/debian/postinstall.sh
   preremove: deploy/debian/preremove.sh

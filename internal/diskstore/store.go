@@ -8,15 +8,13 @@ package diskstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -44,6 +42,8 @@ type Options struct {
 	OnChange func(*segment.Segment)
 	// SyncFile replaces (*os.File).Sync, so that tests can simulate a slow or failing device.
 	SyncFile func(*os.File) error
+	// openFile replaces os.Open for loading, so that tests can simulate read errors.
+	openFile func(path string) (io.ReadCloser, error)
 }
 
 // Store is safe for concurrent use.
@@ -65,10 +65,14 @@ type Store struct {
 	removals map[string]struct{} // file names
 	// pendingState is the encoded state until it is durable. state is the latest, durable or not.
 	state, pendingState *[]byte
-	isLoaded            bool
-	busySince           time.Time // zero while nothing is waiting to be written
-	writeError          error
-	damagedCount        int
+	// stateVersion counts the calls of SaveState, and durableStateVersion those that an fsync has covered.
+	stateVersion, durableStateVersion uint64
+
+	isLoaded bool
+	// busySince is when the writer last finished a batch or became busy. It is zero while nothing is pending.
+	busySince    time.Time
+	writeError   error
+	damagedCount int
 }
 
 // file is a member of the set. Store.mu guards its flags.
@@ -95,6 +99,9 @@ func Open(options Options) (*Store, error) {
 	if options.SyncFile == nil {
 		options.SyncFile = (*os.File).Sync
 	}
+	if options.openFile == nil {
+		options.openFile = func(path string) (io.ReadCloser, error) { return os.Open(path) }
+	}
 	if options.OnChange == nil {
 		options.OnChange = func(*segment.Segment) {}
 	}
@@ -119,78 +126,6 @@ func (s *Store) Close() {
 	s.stop()
 	<-s.stopped
 	s.lock.Close()
-}
-
-// LoadState decodes the saved state into value and reports whether there was an intact one.
-func (s *Store) LoadState(value any) bool {
-	encoded, err := os.ReadFile(filepath.Join(s.directory, stateFileName))
-	if err == nil {
-		err = DecodeChecksummed(encoded, value)
-	}
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.options.Logger.Warn("ignoring a damaged state file", "directory", s.directory, "error", err)
-		}
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.state = &encoded
-	return true
-}
-
-// LoadSegments passes every intact segment to restore and deletes every damaged file. A loaded segment
-// counts as durable only after a new fsync, because the previous process may have died before its own.
-func (s *Store) LoadSegments(ctx context.Context, restore func(*segment.Segment)) {
-	entries, err := os.ReadDir(s.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.options.Logger.Error("cannot list the stored segments", "directory", s.directory, "error", err)
-	}
-	for _, entry := range entries {
-		if ctx.Err() != nil {
-			return
-		}
-		if strings.HasSuffix(entry.Name(), segmentSuffix+temporarySuffix) {
-			_ = os.Remove(filepath.Join(s.directory, entry.Name())) // It was never durable, and a later write truncates it.
-		}
-		if !strings.HasSuffix(entry.Name(), segmentSuffix) {
-			continue
-		}
-		opened, err := os.Open(filepath.Join(s.directory, entry.Name()))
-		if err != nil {
-			// Wrong permissions or a lack of descriptors say nothing about the content.
-			s.options.Logger.Error("cannot open a segment file; it stays on the disk", "error", err)
-			continue
-		}
-		loaded, err := readSegment(opened)
-		s.mu.Lock()
-		if err != nil {
-			s.damagedCount++
-			s.removals[entry.Name()] = struct{}{}
-		} else if s.files[loaded.Digest] == nil {
-			s.addFile(&file{segment: loaded, name: entry.Name(), mayExist: true, isWritten: true})
-		}
-		s.mu.Unlock()
-		if err != nil {
-			s.options.Logger.Warn("deleting a damaged segment file", "file", filepath.Join(s.directory, entry.Name()), "error", err)
-			continue
-		}
-		restore(loaded)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.isLoaded = true
-	s.wakeWriter()
-}
-
-// readSegment verifies the content and the name of opened, and closes it.
-func readSegment(opened *os.File) (*segment.Segment, error) {
-	defer opened.Close()
-	loaded, err := segment.Read(opened)
-	if err == nil && formatFileName(loaded) != filepath.Base(opened.Name()) {
-		err = fmt.Errorf("the file holds the segment of %s", formatFileName(loaded))
-	}
-	return loaded, err
 }
 
 // Put adds a segment to the set. Segments are written once LoadSegments has returned.
@@ -240,13 +175,16 @@ func (s *Store) SaveState(value any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.state, s.pendingState = &encoded, &encoded
+	s.stateVersion++
 	s.wakeWriter()
 }
 
 // WaitForSegment waits until target is durable, for at most timeout. It does not wait for a device that
-// is failing, or that has been busy for longer than timeout already.
+// is failing, or that has completed no batch for timeout already.
 func (s *Store) WaitForSegment(target *segment.Segment, timeout time.Duration) {
-	s.waitUntil(timeout, func() bool { return s.pending[target.Digest] == nil })
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	s.waitUntil(ctx, timeout, func() bool { return s.pending[target.Digest] == nil })
 }
 
 // Flush waits until the present segments are durable, however long a working device needs. It does not wait
@@ -274,23 +212,29 @@ func (s *Store) Flush(ctx context.Context, stallTimeout time.Duration) {
 	}
 }
 
-// WaitForState waits until the state is durable, within the same bounds as WaitForSegment.
-func (s *Store) WaitForState(timeout time.Duration) {
-	s.waitUntil(timeout, func() bool { return s.pendingState == nil })
+// WaitForState waits until the present state or a later one is durable, which takes at most two batches.
+// It does not wait for a device that is failing, or that completes no batch within stallTimeout.
+func (s *Store) WaitForState(stallTimeout time.Duration) {
+	s.mu.Lock()
+	version := s.stateVersion
+	s.mu.Unlock()
+	s.waitUntil(context.Background(), stallTimeout, func() bool { return s.durableStateVersion >= version })
 }
 
-// waitUntil calls isDone with s.mu held.
-func (s *Store) waitUntil(timeout time.Duration, isDone func() bool) {
+// waitUntil returns when isDone, which it calls with s.mu held, is true, or when the device fails or stalls.
+func (s *Store) waitUntil(ctx context.Context, stallTimeout time.Duration, isDone func() bool) {
 	for {
 		changed := s.changed.Changed()
 		s.mu.Lock()
-		isFinished, remaining := isDone() || s.writeError != nil, timeout-time.Since(s.busySince)
+		isFinished, remaining := isDone() || s.writeError != nil, stallTimeout-time.Since(s.busySince)
 		s.mu.Unlock()
 		if isFinished || remaining <= 0 {
 			return
 		}
 		select {
 		case <-changed:
+		case <-ctx.Done():
+			return
 		case <-time.After(remaining):
 			return
 		}

@@ -265,3 +265,22 @@ func TestSecondOpenOfDirectoryFails(t *testing.T) {
 		t.Errorf("expected a lock error, got %v", err)
 	}
 }
+
+func TestWaitForStateWaitsOnABusyHealthyDevice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		store, _ := openStore(t, directory, func(*os.File) error { time.Sleep(60 * time.Millisecond); return nil })
+		for round := range 20 {
+			for index := range 25 { // The queue never empties.
+				store.Put(sealSegment(t, uint64(25*round+index)))
+				time.Sleep(20 * time.Millisecond)
+			}
+			store.SaveState(round)
+			store.WaitForState(200 * time.Millisecond)
+			encoded, _ := os.ReadFile(filepath.Join(directory, formatDirectory, stateFileName))
+			if actual := -1; DecodeChecksummed(encoded, &actual) != nil || actual != round {
+				t.Errorf("expected state %d on the disk, got %d", round, actual)
+			}
+		}
+	})
+}

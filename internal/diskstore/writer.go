@@ -27,9 +27,10 @@ const (
 
 // batch is one pass of the writer.
 type batch struct {
-	removals []string
-	files    []batchFile // in MSN order
-	state    *[]byte
+	removals     []string
+	files        []batchFile // in MSN order
+	state        *[]byte
+	stateVersion uint64
 }
 
 // batchFile is a copy of a member, so that the writer needs no lock.
@@ -68,7 +69,7 @@ func (s *Store) runWriter(ctx context.Context) {
 func (s *Store) takeBatch() batch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := batch{state: s.pendingState}
+	next := batch{state: s.pendingState, stateVersion: s.stateVersion}
 	if !s.isLoaded {
 		return next
 	}
@@ -149,15 +150,16 @@ func (s *Store) finishBatch(written batch, fileErrors []error, stateError error)
 			}
 		}
 	}
-	if stateError == nil && s.pendingState == written.state {
-		s.pendingState = nil
+	if stateError == nil {
+		s.durableStateVersion = written.stateVersion
+		if s.pendingState == written.state {
+			s.pendingState = nil
+		}
 	}
 	previousError := s.writeError
-	s.writeError = err
+	s.writeError, s.busySince = err, time.Time{}
 	if s.pendingState != nil || s.isLoaded && len(s.pending) > 0 {
 		s.wakeWriter()
-	} else {
-		s.busySince = time.Time{}
 	}
 	s.mu.Unlock()
 

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/segrelay/segrelay/internal/config"
 )
 
@@ -36,7 +39,7 @@ func (r *inventoryRow) findCell(column string) *string {
 	}[column]
 }
 
-// ReadInventory reads a comma-separated file whose first row names the columns.
+// ReadInventory reads a CSV file whose first row names the columns, separated by commas, semicolons or tabs.
 // It skips empty rows and lines that start with '#'.
 func ReadInventory(path string) (*Inventory, error) {
 	content, err := os.ReadFile(path)
@@ -47,8 +50,13 @@ func ReadInventory(path string) (*Inventory, error) {
 }
 
 func parseInventory(path string, content []byte) (*Inventory, error) {
-	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
-	reader.Comment, reader.FieldsPerRecord, reader.TrimLeadingSpace = '#', -1, true
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	reader := csv.NewReader(bytes.NewReader(content))
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = findDelimiter(content), '#', -1
+	reader.TrimLeadingSpace = reader.Comma != '\t' // It would otherwise remove empty cells.
 	inventory := &Inventory{path: path}
 	var header []string
 	for {
@@ -82,12 +90,23 @@ func parseInventory(path string, content []byte) (*Inventory, error) {
 	return inventory, nil
 }
 
+// findDelimiter returns the first comma, semicolon or tab outside comments and indentation. No column name contains one.
+func findDelimiter(content []byte) rune {
+	for line := range bytes.Lines(content) {
+		line = bytes.TrimSpace(line)
+		if index := bytes.IndexAny(line, ",;\t"); index >= 0 && line[0] != '#' {
+			return rune(line[index])
+		}
+	}
+	return ','
+}
+
 func parseHeader(cells []string) ([]string, error) {
 	var header []string
 	for _, cell := range cells {
 		column := strings.ToLower(cell)
 		if column != "" && new(inventoryRow).findCell(column) == nil {
-			return nil, fmt.Errorf("unknown column %q; expected a UTF-8, comma-separated header row with columns from %s", cell, inventoryColumns)
+			return nil, fmt.Errorf("unknown column %q; expected a header row with columns from %s", cell, inventoryColumns)
 		}
 		if column != "" && slices.Contains(header, column) {
 			return nil, fmt.Errorf("duplicate column %q", cell)

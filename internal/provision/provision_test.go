@@ -68,6 +68,8 @@ func TestSpreadsheetFormsOfAnInventoryGiveTheSameNodes(t *testing.T) {
 	for name, variant := range map[string]string{
 		"BOM and CRLF":  "\ufeff" + strings.ReplaceAll(sampleInventory, "\n", "\r\n"),
 		"empty rows":    "# hosts\n" + strings.ReplaceAll(sampleInventory, "\n", ",,\n,,,\n\n"),
+		"semicolons":    "# tier, host\n" + strings.ReplaceAll(sampleInventory, ",", ";"),
+		"tabs":          strings.ReplaceAll(sampleInventory, ",", "\t"),
 		"spaces":        strings.ReplaceAll(sampleInventory, ",", " , "),
 		"capital words": strings.NewReplacer("tier,host", "Tier,HOST", "edge,", "Edge,").Replace(sampleInventory),
 	} {
@@ -80,7 +82,7 @@ func TestSpreadsheetFormsOfAnInventoryGiveTheSameNodes(t *testing.T) {
 func TestInvalidInventoryNamesItsLineAndWritesNothing(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                                       "hosts.csv: expected a header row",
-		"tier;host\norigin;a\n":                  `hosts.csv:1: unknown column "tier;host"`,
+		"tier|host\norigin|a\n":                  `hosts.csv:1: unknown column "tier|host"`,
 		"tier,zone\norigin,a\n":                  "hosts.csv:1: expected the columns tier and host",
 		"tier,host\nedge,a\n":                    "hosts.csv: expected 1 or 2 enabled nodes with tier origin",
 		"tier,host\norigin,a,b\n":                `hosts.csv:2: cell 3 ("b") has no column`,

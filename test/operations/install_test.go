@@ -35,6 +35,10 @@ func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
 	}
 	_, err = os.Stat(filepath.Join(directory, "root/lib/systemd/system/segrelay@.service"))
 	must(t, err)
+	dependencies, err := exec.Command(unpack, "--field", filepath.Join(directory, "segrelay_1.2.3_"+runtime.GOARCH+".deb"), "Depends").Output()
+	if !strings.Contains(string(dependencies), "procps") {
+		t.Errorf("expected a dependency on procps for the units' ExecReload, got %s, %v", dependencies, err)
+	}
 	for name, binary := range map[string]string{
 		"go install": filepath.Join(directory, "segrelay"), "static binary": staticBinary, "package": filepath.Join(directory, "root/usr/bin/segrelay"),
 	} {

@@ -7,7 +7,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/peer"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
@@ -87,7 +87,7 @@ func (n *Node) listOriginNeighbors(cluster *config.Cluster) []origin.Neighbor {
 	for _, node := range nodes {
 		if node.Name != n.self.Name {
 			neighbors = append(neighbors, origin.Neighbor{
-				Neighbor: policy.Neighbor{Name: node.Name, IsOrigin: node.Tier == config.TierOrigin},
+				Neighbor: replica.Neighbor{Name: node.Name, IsOrigin: node.Tier == config.TierOrigin},
 				Address:  node.PeerAddress, TLS: n.bundle.ClientTLS(node.Name),
 			})
 		}

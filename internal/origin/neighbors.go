@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
 // Neighbor locates another origin or a node of the tier below.
 type Neighbor struct {
-	policy.Neighbor
+	replica.Neighbor
 	// Address is the host:port of the node's peer server.
 	Address string
 	TLS     *tls.Config
@@ -24,7 +25,7 @@ type Neighbor struct {
 
 type neighbor struct {
 	Neighbor
-	connection *replication.Connection
+	connection *protocol.Connection
 	// ctx ends when the neighbor leaves the configuration.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,7 +48,7 @@ func (o *Origin) SetNeighbors(configured []Neighbor) {
 		if o.neighbors[added.Name] != nil || o.ctx.Err() != nil {
 			continue
 		}
-		created := &neighbor{Neighbor: added, connection: replication.NewConnection(added.Address, added.TLS)}
+		created := &neighbor{Neighbor: added, connection: protocol.NewConnection(added.Address, added.TLS)}
 		created.ctx, created.cancel = context.WithCancel(o.ctx)
 		context.AfterFunc(created.ctx, created.connection.Close)
 		o.neighbors[added.Name] = created
@@ -82,7 +83,7 @@ func (o *Origin) surveyNeighbors(ctx context.Context, timeout time.Duration, ask
 // askInventory schedules immediate repairs of what a neighbor holds of one stream, or of all if stream is empty.
 func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream string) error {
 	if asked.IsOrigin {
-		update, err := asked.connection.GetInventories(ctx, peerInventoriesPath, stream, replication.InventoryUpdate{})
+		update, err := asked.connection.GetInventories(ctx, peerInventoriesPath, stream, protocol.InventoryUpdate{})
 		o.observeInventories(asked, update.Streams)
 		return err
 	}
@@ -91,20 +92,20 @@ func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream strin
 		return err
 	}
 	entries, err := conn.GetInventory(ctx, stream)
-	inventories := map[string]policy.Inventory{}
+	inventories := map[string]replication.Inventory{}
 	for _, entry := range entries {
 		inventory := inventories[entry.Stream]
-		inventory.AddEntry(entry.Rendition, policy.Entry{MSN: entry.MSN, Epoch: entry.Epoch, FileName: entry.FileName, DiscontinuitySequence: entry.DiscontinuitySequence})
+		inventory.AddEntry(entry.Rendition, replication.Entry{MSN: entry.MSN, Epoch: entry.Epoch, FileName: entry.FileName, DiscontinuitySequence: entry.DiscontinuitySequence})
 		inventories[entry.Stream] = inventory
 	}
 	o.observeInventories(asked, inventories)
 	return err
 }
 
-func (o *Origin) observeInventories(holder *neighbor, inventories map[string]policy.Inventory) {
-	o.update(func(replica *policy.Replica, now time.Time) {
+func (o *Origin) observeInventories(holder *neighbor, inventories map[string]replication.Inventory) {
+	o.update(func(now time.Time) {
 		for stream, inventory := range inventories {
-			replica.ObserveInventory(holder.Neighbor.Neighbor, stream, inventory, 0, now)
+			o.replica.ObserveInventory(holder.Neighbor.Neighbor, stream, inventory, 0, now)
 		}
 	})
 }
@@ -115,12 +116,12 @@ func (o *Origin) watchPeer(watched *neighbor) {
 	case <-o.loaded:
 	case <-watched.ctx.Done():
 	}
-	var update replication.InventoryUpdate
+	var update protocol.InventoryUpdate
 	isFailing := false
 	for watched.ctx.Err() == nil {
 		if watched.needsCompleteUpdate.Swap(false) {
-			replication.Sleep(watched.ctx, policy.RetryDelay)
-			update = replication.InventoryUpdate{}
+			protocol.Sleep(watched.ctx, replication.RetryDelay)
+			update = protocol.InventoryUpdate{}
 		}
 		var err error
 		update, err = o.getPeerUpdate(watched, update)
@@ -129,30 +130,30 @@ func (o *Origin) watchPeer(watched *neighbor) {
 				o.options.Logger.Warn("peer origin is unreachable; new segments are not saved", "peer", watched.Name, "error", err)
 			}
 			isFailing = true
-			replication.Sleep(watched.ctx, policy.RetryDelay)
+			protocol.Sleep(watched.ctx, replication.RetryDelay)
 			continue
 		}
 		if isFailing {
 			o.options.Logger.Info("peer origin is reachable", "peer", watched.Name)
 		}
 		isFailing = false
-		o.update(func(replica *policy.Replica, now time.Time) {
-			replica.ObservePeerUpdate(watched.Name, update.Streams, update.IsComplete, now)
+		o.update(func(now time.Time) {
+			o.replica.ObservePeerUpdate(watched.Name, update.Streams, update.IsComplete, now)
 		})
 	}
 }
 
 // getPeerUpdate returns the update that follows previous, and tells the recovery whether the peer is running.
-func (o *Origin) getPeerUpdate(watched *neighbor, previous replication.InventoryUpdate) (replication.InventoryUpdate, error) {
+func (o *Origin) getPeerUpdate(watched *neighbor, previous protocol.InventoryUpdate) (protocol.InventoryUpdate, error) {
 	if previous.Incarnation == "" {
 		_, err := watched.connection.Connect(watched.ctx)
-		if o.observeContact(watched, classifyResult(err, policy.ContactConnected)); err != nil {
-			return replication.InventoryUpdate{}, err
+		if o.observeContact(watched, classifyResult(err, replica.ContactConnected)); err != nil {
+			return protocol.InventoryUpdate{}, err
 		}
 	}
 	update, err := watched.connection.GetInventories(watched.ctx, peerInventoriesPath, "", previous)
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		o.observeContact(watched, policy.ContactSilent)
+		o.observeContact(watched, replica.ContactSilent)
 	}
 	return update, err
 }

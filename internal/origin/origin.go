@@ -1,5 +1,5 @@
 // Package origin is the top tier of the relay: it takes uploads from publishers, keeps the window on disk,
-// grants epochs, and recovers from its neighbors at every start. It performs the I/O for a policy.Replica,
+// grants epochs, and recovers from its neighbors at every start. It performs the I/O for a replica.Replica,
 // which makes the decisions.
 package origin
 
@@ -21,7 +21,8 @@ import (
 	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -78,7 +79,7 @@ type Origin struct {
 	metrics     metrics
 	// loaded closes when the disk has been read.
 	loaded chan struct{}
-	// stage is the replica's policy.Stage, for readers that take no lock.
+	// stage is the replica.Stage, for readers that take no lock.
 	stage         atomic.Int32
 	hasRepairs    atomic.Bool
 	isSynced      atomic.Bool
@@ -87,14 +88,14 @@ type Origin struct {
 	changed cache.Notifier
 	// streamChanged signals a change of one stream's inventory, by the hash of its name. A publisher holds
 	// one request open per stream, and each change would otherwise wake them all.
-	streamChanged [policy.MaxStreams]cache.Notifier
+	streamChanged [replica.MaxStreams]cache.Notifier
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 
 	mu        sync.Mutex
-	replica   *policy.Replica
+	replica   *replica.Replica
 	neighbors map[string]*neighbor
 	reports   map[string]receivedReport // by publisher
 	// restoredCount is the number of segments that were read from the disk.
@@ -102,7 +103,7 @@ type Origin struct {
 }
 
 type receivedReport struct {
-	replication.Report
+	protocol.Report
 	receivedAt time.Time
 }
 
@@ -116,19 +117,19 @@ func Open(options Options) (*Origin, error) {
 	o.disk, err = diskstore.Open(diskstore.Options{
 		Directory: options.Directory, Logger: options.Logger, SyncFile: options.SyncFile,
 		OnChange: func(changed *segment.Segment) {
-			o.update(func(replica *policy.Replica, _ time.Time) { replica.MarkChanged(changed.Stream) })
+			o.update(func(_ time.Time) { o.replica.MarkChanged(changed.Stream) })
 		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open origin: %w", err)
 	}
 	o.ctx, o.cancel = context.WithCancel(context.Background())
-	o.replica = policy.NewReplica(policy.ReplicaOptions{
+	o.replica = replica.New(replica.Options{
 		Cache: options.Store, Disk: o.disk, Incarnation: o.incarnation,
-		SaveState:   func(state policy.ReplicaState) { o.disk.SaveState(state) },
+		SaveState:   func(state replica.State) { o.disk.SaveState(state) },
 		IdleTimeout: cmp.Or(options.IdleTimeout, DefaultIdleTimeout),
 	})
-	var state policy.ReplicaState
+	var state replica.State
 	if o.disk.LoadState(&state) {
 		o.replica.RestoreState(state, time.Now())
 	}
@@ -176,11 +177,11 @@ func (o *Origin) GetStatus() Status {
 }
 
 // update runs an event on the replica, starts the repairs that are due, and wakes the waiters.
-func (o *Origin) update(event func(replica *policy.Replica, now time.Time)) {
+func (o *Origin) update(event func(now time.Time)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now, version, repairCount := time.Now(), o.replica.Version(), o.replica.CountPendingRepairs()
-	event(o.replica, now)
+	event(now)
 	if o.ctx.Err() == nil {
 		o.advanceRecovery(now)
 		for _, repair := range o.replica.StartRepairs(now) {
@@ -204,7 +205,7 @@ func (o *Origin) getNotifier(stream string) *cache.Notifier {
 	if stream == "" {
 		return &o.changed
 	}
-	return &o.streamChanged[xxhash.Sum64String(stream)%policy.MaxStreams]
+	return &o.streamChanged[xxhash.Sum64String(stream)%replica.MaxStreams]
 }
 
 // waitUntil waits until isDone, which runs with o.mu held, is true, and reports whether it became so in time.
@@ -229,7 +230,7 @@ func (o *Origin) waitUntil(ctx context.Context, notifier *cache.Notifier, timeou
 }
 
 func (o *Origin) runTimers() {
-	ticker, summaries := time.NewTicker(policy.TickInterval), time.NewTicker(summaryInterval)
+	ticker, summaries := time.NewTicker(replication.TickInterval), time.NewTicker(summaryInterval)
 	defer ticker.Stop()
 	defer summaries.Stop()
 	for {
@@ -240,11 +241,11 @@ func (o *Origin) runTimers() {
 			o.observeSummaries()
 		case <-ticker.C:
 			var streamsWithHoles []string
-			o.update(func(replica *policy.Replica, now time.Time) { streamsWithHoles = replica.Tick(now) })
+			o.update(func(now time.Time) { streamsWithHoles = o.replica.Tick(now) })
 			for _, stream := range streamsWithHoles {
 				o.options.Logger.Warn("a segment is missing; asking the neighbors for it", "stream", stream)
 				o.group.Go(func() {
-					o.surveyNeighbors(o.ctx, policy.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+					o.surveyNeighbors(o.ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 						return o.askInventory(ctx, asked, stream)
 					})
 				})
@@ -256,10 +257,10 @@ func (o *Origin) runTimers() {
 // observeSummaries tells the replica how far any node of the tree has seen each stream advance.
 func (o *Origin) observeSummaries() {
 	summaries := o.options.Server.GetSummaries(true)
-	o.update(func(replica *policy.Replica, now time.Time) {
+	o.update(func(now time.Time) {
 		for _, summary := range summaries {
 			for stream, position := range summary.Positions {
-				replica.ObservePosition(stream, position.Epoch, policy.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, now)
+				o.replica.ObservePosition(stream, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, now)
 			}
 		}
 	})

@@ -18,8 +18,10 @@ import (
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -70,36 +72,36 @@ func (f *fixture) openOrigin(name string, neighbors ...Neighbor) testOrigin {
 	clustertest.Must(f.t, err)
 	f.t.Cleanup(opened.Close)
 	server.Start(opened)
-	f.waitUntil(name+" accepts uploads", func() bool { return opened.getStage() >= policy.StageCatchingUp })
+	f.waitUntil(name+" accepts uploads", func() bool { return opened.getStage() >= replica.StageCatchingUp })
 	return testOrigin{opened, name, server.Addr().String()}
 }
 
 func (f *fixture) connectOrigins(a, b testOrigin) {
 	for self, other := range map[testOrigin]testOrigin{a: b, b: a} {
-		self.SetNeighbors([]Neighbor{{policy.Neighbor{Name: other.name, IsOrigin: true}, other.address, f.bundles[self.name].ClientTLS(other.name)}})
+		self.SetNeighbors([]Neighbor{{replica.Neighbor{Name: other.name, IsOrigin: true}, other.address, f.bundles[self.name].ClientTLS(other.name)}})
 	}
 }
 
-func (f *fixture) listTargets(origins ...testOrigin) (targets []replication.Origin) {
+func (f *fixture) listTargets(origins ...testOrigin) (targets []spool.Origin) {
 	for _, target := range origins {
-		targets = append(targets, replication.Origin{Name: target.name, Address: target.address, TLS: f.bundles["publisher"].ClientTLS(target.name)})
+		targets = append(targets, spool.Origin{Name: target.name, Address: target.address, TLS: f.bundles["publisher"].ClientTLS(target.name)})
 	}
 	return targets
 }
 
 // openClient returns a client that reports 7 rejected uploads and a failed reload.
-func (f *fixture) openClient(directory string, origins ...testOrigin) *replication.Client {
-	client, err := replication.Open(replication.Options{
+func (f *fixture) openClient(directory string, origins ...testOrigin) *spool.Client {
+	client, err := spool.Open(spool.Options{
 		Directory: directory, Origins: f.listTargets(origins...), Logger: discardLogger,
-		BuildReport: func() replication.Report { return replication.Report{RejectedUploads: 7, ReloadError: "line 3"} },
+		BuildReport: func() protocol.Report { return protocol.Report{RejectedUploads: 7, ReloadError: "line 3"} },
 	})
 	clustertest.Must(f.t, err)
 	f.t.Cleanup(client.Close)
 	return client
 }
 
-func (f *fixture) connectAs(name string, target testOrigin) *replication.Connection {
-	connection := replication.NewConnection(target.address, f.bundles[name].ClientTLS(target.name))
+func (f *fixture) connectAs(name string, target testOrigin) *protocol.Connection {
+	connection := protocol.NewConnection(target.address, f.bundles[name].ClientTLS(target.name))
 	f.t.Cleanup(connection.Close)
 	return connection
 }
@@ -114,7 +116,7 @@ func (f *fixture) waitUntil(description string, isDone func() bool) {
 	})
 }
 
-func (f *fixture) waitForGrant(client *replication.Client) (grant replication.Grant) {
+func (f *fixture) waitForGrant(client *spool.Client) (grant spool.Grant) {
 	f.t.Helper()
 	f.waitUntil("the stream is granted", func() (isGranted bool) {
 		grant, isGranted = client.Claim("final")
@@ -123,7 +125,7 @@ func (f *fixture) waitForGrant(client *replication.Client) (grant replication.Gr
 	return grant
 }
 
-func (f *fixture) waitForSaved(client *replication.Client, msn uint64) {
+func (f *fixture) waitForSaved(client *spool.Client, msn uint64) {
 	f.t.Helper()
 	f.waitUntil("the segment is saved", func() bool {
 		savedMSN := client.Status()["final"].Renditions["720p"].SavedMSN
@@ -153,10 +155,10 @@ func TestEachRouteRequiresItsRole(t *testing.T) {
 	f := newFixture(t)
 	target := f.startOrigin("origin-1")
 	for route, allowed := range map[string]string{
-		"PUT " + replication.UploadPath:            "publisher",
-		"POST " + replication.ClaimPath + "final":  "publisher",
-		"GET " + replication.InventoriesPath:       "publisher",
-		"POST " + replication.ReportPath:           "publisher",
+		"PUT " + protocol.UploadPath:               "publisher",
+		"POST " + protocol.ClaimPath + "final":     "publisher",
+		"GET " + protocol.InventoriesPath:          "publisher",
+		"POST " + protocol.ReportPath:              "publisher",
 		"GET " + peerInventoriesPath:               "origin-2",
 		"POST " + peerConsentPath + "final":        "origin-2",
 		"GET " + peerSegmentsPath + "final/720p/1": "origin-2",
@@ -197,8 +199,8 @@ func TestUploadsAreVerifiedWriteOnceAndFenced(t *testing.T) {
 		{"spool flushed in a higher epoch", "2", frame, "stored"},
 		{"lower epoch", "1", encodeFrame(f.sealSegment(first, 11, "body")), "fenced"},
 	} {
-		var response policy.UploadResponse
-		err := connection.Call(t.Context(), http.MethodPut, replication.UploadPath+"?publisher=p&counter="+step.counter, bytes.NewReader(step.frame), &response)
+		var response replication.UploadResponse
+		err := connection.Call(t.Context(), http.MethodPut, protocol.UploadPath+"?publisher=p&counter="+step.counter, bytes.NewReader(step.frame), &response)
 		if actual := fmt.Sprint(response.Outcome, err); !strings.Contains(actual, step.expected) {
 			t.Errorf("%s: expected %q, got %q", step.name, step.expected, actual)
 		}
@@ -222,7 +224,7 @@ func TestInvalidClaimIsRefused(t *testing.T) {
 		{"final", `{"epoch": {"counter": 18446744073709551615, "publisher": "p"}}`, "expected a counter"},
 		{"final", strings.Repeat(" ", maxRequestBytes) + validBody, "too large"},
 	} {
-		err := connection.Call(t.Context(), http.MethodPost, replication.ClaimPath+invalid.stream, strings.NewReader(invalid.body), new(any))
+		err := connection.Call(t.Context(), http.MethodPost, protocol.ClaimPath+invalid.stream, strings.NewReader(invalid.body), new(any))
 		if err == nil || !strings.Contains(err.Error(), "status 400") || !strings.Contains(err.Error(), invalid.expected) {
 			t.Errorf("stream %q, body %.60q: expected status 400 with %q, got %v", invalid.stream, invalid.body, invalid.expected, err)
 		}
@@ -305,7 +307,7 @@ func TestTakeoverFencesTheWriter(t *testing.T) {
 	case <-time.After(testTimeout):
 		t.Fatal("Changed did not close when the writer was fenced")
 	}
-	if err := writer.Publish(f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")); !errors.Is(err, replication.ErrFenced) {
+	if err := writer.Publish(f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")); !errors.Is(err, spool.ErrFenced) {
 		t.Errorf("expected ErrFenced, got %v", err)
 	}
 
@@ -324,8 +326,8 @@ func TestInventoryChangeWakesOnlyTheRequestsForItsStream(t *testing.T) {
 	for _, stream := range []string{"final", "other", ""} {
 		changes[stream] = target.getNotifier(stream).Changed()
 	}
-	target.update(func(replica *policy.Replica, now time.Time) {
-		replica.ObservePosition("final", segment.Epoch{Counter: 1}, policy.Position{MSN: 1}, now)
+	target.update(func(now time.Time) {
+		target.replica.ObservePosition("final", segment.Epoch{Counter: 1}, replication.Position{MSN: 1}, now)
 	})
 	for stream, changed := range changes {
 		isSignaled := false

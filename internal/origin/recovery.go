@@ -7,7 +7,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/peer"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -17,26 +17,26 @@ const diskStallTimeout = 10 * time.Second
 // startRecovery reads the disk and asks the tier below for its inventories. watchPeer asks the other origins.
 func (o *Origin) startRecovery() {
 	o.disk.LoadSegments(o.ctx, func(restored *segment.Segment) {
-		o.update(func(replica *policy.Replica, now time.Time) {
+		o.update(func(now time.Time) {
 			o.restoredCount++
-			replica.RestoreSegment(restored, now)
+			o.replica.RestoreSegment(restored, now)
 		})
 	})
 	if o.ctx.Err() != nil {
 		return
 	}
-	o.update(func(replica *policy.Replica, now time.Time) {
-		var neighbors []policy.Neighbor
+	o.update(func(now time.Time) {
+		var neighbors []replica.Neighbor
 		for _, configured := range o.neighbors {
 			neighbors = append(neighbors, configured.Neighbor.Neighbor)
 		}
-		replica.StartSurvey(neighbors, now)
+		o.replica.StartSurvey(neighbors, now)
 	})
 	close(o.loaded)
 	o.group.Go(func() {
-		o.surveyNeighbors(o.ctx, policy.PeerLoadTimeout, func(ctx context.Context, asked *neighbor) error {
+		o.surveyNeighbors(o.ctx, replica.PeerLoadTimeout, func(ctx context.Context, asked *neighbor) error {
 			if !asked.IsOrigin {
-				o.observeContact(asked, classifyResult(o.askInventory(ctx, asked, ""), policy.ContactAnswered))
+				o.observeContact(asked, classifyResult(o.askInventory(ctx, asked, ""), replica.ContactAnswered))
 			}
 			return nil
 		})
@@ -44,18 +44,18 @@ func (o *Origin) startRecovery() {
 }
 
 // classifyResult returns onSuccess if err is nil, and otherwise the contact that err shows.
-func classifyResult(err error, onSuccess policy.Contact) policy.Contact {
+func classifyResult(err error, onSuccess replica.Contact) replica.Contact {
 	switch {
 	case err == nil:
 		return onSuccess
 	case errors.Is(err, context.DeadlineExceeded):
-		return policy.ContactSilent
+		return replica.ContactSilent
 	}
-	return policy.ContactRefused
+	return replica.ContactRefused
 }
 
-func (o *Origin) observeContact(asked *neighbor, contact policy.Contact) {
-	o.update(func(replica *policy.Replica, now time.Time) { replica.ObserveContact(asked.Name, contact, now) })
+func (o *Origin) observeContact(asked *neighbor, contact replica.Contact) {
+	o.update(func(now time.Time) { o.replica.ObserveContact(asked.Name, contact, now) })
 }
 
 // advanceRecovery publishes and logs a change of the replica's stage. The caller holds o.mu.
@@ -69,9 +69,9 @@ func (o *Origin) advanceRecovery(now time.Time) {
 	o.options.Store.Notify()
 	logger := o.options.Logger.With("duration", now.Sub(o.startedAt).Round(time.Millisecond), "unreachable_neighbors", o.replica.ListUnanswered())
 	switch stage {
-	case policy.StageCatchingUp:
+	case replica.StageCatchingUp:
 		logger.Warn("serving before the recovery has finished", "pending_segments", o.replica.CountPendingRepairs())
-	case policy.StageCaughtUp:
+	case replica.StageCaughtUp:
 		logger.Info("recovery finished", "segments_from_disk", o.restoredCount, "damaged_files", o.disk.CountDamaged())
 		o.group.Go(func() {
 			o.disk.Flush(o.ctx, diskStallTimeout)
@@ -80,13 +80,13 @@ func (o *Origin) advanceRecovery(now time.Time) {
 	}
 }
 
-func (o *Origin) getStage() policy.Stage { return policy.Stage(o.stage.Load()) }
+func (o *Origin) getStage() replica.Stage { return replica.Stage(o.stage.Load()) }
 
 // CheckReady returns nil once the recovery has finished and what it copied has reached the disk. The origin
 // serves before that, but must not report ready, because an operator then stops the other origin.
 func (o *Origin) CheckReady() error {
 	switch {
-	case o.getStage() < policy.StageCaughtUp:
+	case o.getStage() < replica.StageCaughtUp:
 		return errors.New("copying segments from its neighbors")
 	case !o.isSynced.Load():
 		return errors.New("writing the recovered segments to disk")
@@ -120,7 +120,7 @@ func (o *Origin) Fetch(stream, rendition string, msn uint64) bool {
 // BuildCatalog implements peer.Source.
 func (o *Origin) BuildCatalog() peer.Catalog {
 	// The lock keeps a copy from ending between the two steps. Without copies, it would only delay uploads.
-	if !o.hasRepairs.Load() && o.getStage() == policy.StageCaughtUp {
+	if !o.hasRepairs.Load() && o.getStage() == replica.StageCaughtUp {
 		return peer.BuildCatalog(o.options.Store)
 	}
 	o.mu.Lock()

@@ -11,12 +11,13 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 func (f *fixture) describePeer(server *httptest.Server) Neighbor {
-	return Neighbor{policy.Neighbor{Name: "origin-2", IsOrigin: true}, server.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")}
+	return Neighbor{replica.Neighbor{Name: "origin-2", IsOrigin: true}, server.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")}
 }
 
 // startPeer serves handler as origin-2, and returns it as a neighbor of origin-1.
@@ -35,7 +36,7 @@ func TestRecoveryWaitsForAPeerThatIsStillReadingItsDisk(t *testing.T) {
 	loadedAt := time.Now().Add(loadDuration)
 	f.openOrigin("origin-1", f.startPeer(func(w http.ResponseWriter, _ *http.Request) {
 		time.Sleep(time.Until(loadedAt))
-		writeJSON(w, replication.InventoryUpdate{IsComplete: true})
+		writeJSON(w, protocol.InventoryUpdate{IsComplete: true})
 	}))
 	if remaining := time.Until(loadedAt); remaining > 0 {
 		t.Fatalf("recovered %v before the peer answered", remaining)
@@ -48,8 +49,8 @@ func TestEmptyOriginRetriesAPeerThatRefusesConnections(t *testing.T) {
 	stopped := httptest.NewServer(nil)
 	stopped.Close()
 	f.openOrigin("origin-1", f.describePeer(stopped))
-	if elapsed := time.Since(startedAt); elapsed < policy.RecoverySurveyTimeout {
-		t.Fatalf("gave up on the peer after %v, expected %v", elapsed, policy.RecoverySurveyTimeout)
+	if elapsed := time.Since(startedAt); elapsed < replica.RecoverySurveyTimeout {
+		t.Fatalf("gave up on the peer after %v, expected %v", elapsed, replica.RecoverySurveyTimeout)
 	}
 }
 
@@ -57,12 +58,12 @@ func TestSlowCopyDelaysReadinessAndDeniesNothing(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	const firstMSN, lastMSN = 10, 12
-	var inventory policy.Inventory
+	var inventory replication.Inventory
 	held := map[string]*segment.Segment{}
 	for msn := uint64(firstMSN); msn <= lastMSN; msn++ {
 		sealed := f.sealSegment(segment.Epoch{Counter: 1, Publisher: "p"}, msn, "body")
 		held[sealed.FileName()] = sealed
-		inventory.AddEntry("720p", policy.Entry{MSN: msn, Epoch: sealed.Epoch, FileName: sealed.FileName(), IsDurable: true})
+		inventory.AddEntry("720p", replication.Entry{MSN: msn, Epoch: sealed.Epoch, FileName: sealed.FileName(), IsDurable: true})
 	}
 	release := make(chan struct{})
 	var timeoutCount atomic.Int64
@@ -70,10 +71,10 @@ func TestSlowCopyDelaysReadinessAndDeniesNothing(t *testing.T) {
 		requested := held[path.Base(r.URL.Path)]
 		switch {
 		case requested == nil && r.URL.Query().Get("incarnation") == "":
-			writeJSON(w, replication.InventoryUpdate{Incarnation: "peer", IsComplete: true, Streams: map[string]policy.Inventory{"final": inventory}})
+			writeJSON(w, protocol.InventoryUpdate{Incarnation: "peer", IsComplete: true, Streams: map[string]replication.Inventory{"final": inventory}})
 		case requested == nil:
-			time.Sleep(replication.InventoryWaitTimeout)
-			writeJSON(w, replication.InventoryUpdate{Incarnation: "peer"})
+			time.Sleep(protocol.InventoryWaitTimeout)
+			writeJSON(w, protocol.InventoryUpdate{Incarnation: "peer"})
 		case requested.MSN == lastMSN:
 			_, _ = requested.WriteTo(w)
 		default:

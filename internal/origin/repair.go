@@ -8,7 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/failover"
 	"github.com/segrelay/segrelay/internal/peer"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -16,7 +16,7 @@ import (
 var errSlowHolder = errors.New("the neighbor is connected but slow")
 
 // fetchRepair copies one segment. holder is nil if it has left the configuration.
-func (o *Origin) fetchRepair(holder *neighbor, repair policy.Repair) {
+func (o *Origin) fetchRepair(holder *neighbor, repair replica.Repair) {
 	var fetched *segment.Segment
 	var hasBegun, isRepaired bool
 	err := errors.New("the node has left the configuration")
@@ -27,11 +27,11 @@ func (o *Origin) fetchRepair(holder *neighbor, repair policy.Repair) {
 		})
 	}
 	isSlow := errors.Is(err, errSlowHolder)
-	o.update(func(replica *policy.Replica, now time.Time) {
+	o.update(func(now time.Time) {
 		if isSlow {
-			replica.PostponeRepair(repair)
+			o.replica.PostponeRepair(repair)
 		} else {
-			isRepaired = replica.FinishRepair(repair, fetched, now)
+			isRepaired = o.replica.FinishRepair(repair, fetched, now)
 		}
 	})
 	if isRepaired {
@@ -59,7 +59,7 @@ func classifyRepairError(err error) failover.Reason {
 }
 
 // fetchSegment calls onBody when the body begins to arrive.
-func fetchSegment(holder *neighbor, repair policy.Repair, onBody func()) (*segment.Segment, error) {
+func fetchSegment(holder *neighbor, repair replica.Repair, onBody func()) (*segment.Segment, error) {
 	ctx, cancel := context.WithTimeout(holder.ctx, repair.Timeout)
 	defer cancel()
 	conn, err := holder.connection.Connect(ctx)
@@ -73,7 +73,7 @@ func fetchSegment(holder *neighbor, repair policy.Repair, onBody func()) (*segme
 	return fetched, err
 }
 
-func readSegment(ctx context.Context, conn *peer.Conn, repair policy.Repair, onBody func()) (*segment.Segment, error) {
+func readSegment(ctx context.Context, conn *peer.Conn, repair replica.Repair, onBody func()) (*segment.Segment, error) {
 	if entry := repair.Entry; !repair.Neighbor.IsOrigin {
 		return conn.FetchHeld(ctx, peer.InventoryEntry{
 			Stream: repair.Stream, Rendition: repair.Rendition, MSN: entry.MSN, Epoch: entry.Epoch,

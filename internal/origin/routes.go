@@ -12,16 +12,17 @@ import (
 
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // The routes between origins. Unlike the routes of the peer server, they answer from the disk's content
 // while the origin is still recovering.
 const (
-	// peerInventoriesPath is like replication.InventoriesPath. An empty stream selects all streams.
+	// peerInventoriesPath is like protocol.InventoriesPath. An empty stream selects all streams.
 	peerInventoriesPath = "/v1/origin/inventories"
-	// peerConsentPath is like replication.ClaimPath, but the receiver asks nobody else.
+	// peerConsentPath is like protocol.ClaimPath, but the receiver asks nobody else.
 	peerConsentPath = "/v1/origin/consents/"
 	// peerSegmentsPath is followed by "STREAM/RENDITION/FILE" and returns one frame.
 	peerSegmentsPath = "/v1/origin/segments/"
@@ -40,11 +41,11 @@ const (
 func (o *Origin) mountRoutes() {
 	publishers, origins := []credentials.Role{credentials.RolePublisher}, []credentials.Role{credentials.RoleOrigin}
 	server := o.options.Server
-	server.Handle("PUT "+replication.UploadPath, publishers, o.requireRecovery(o.serveUpload))
-	server.Handle("POST "+replication.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
-	server.Handle("GET "+replication.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
-	server.Handle("POST "+replication.LatenessPath+"{stream}", publishers, o.requireRecovery(o.serveLatenessReport))
-	server.Handle("POST "+replication.ReportPath, publishers, o.serveReport)
+	server.Handle("PUT "+protocol.UploadPath, publishers, o.requireRecovery(o.serveUpload))
+	server.Handle("POST "+protocol.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
+	server.Handle("GET "+protocol.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
+	server.Handle("POST "+protocol.LatenessPath+"{stream}", publishers, o.requireRecovery(o.serveLatenessReport))
+	server.Handle("POST "+protocol.ReportPath, publishers, o.serveReport)
 	server.Handle("GET "+peerInventoriesPath, origins, o.serveInventories)
 	server.Handle("POST "+peerConsentPath+"{stream}", origins, o.serveConsent)
 	server.Handle("GET "+peerSegmentsPath+"{stream}/{rendition}/{file}", origins, o.serveSegment)
@@ -52,7 +53,7 @@ func (o *Origin) mountRoutes() {
 
 func (o *Origin) requireRecovery(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if o.getStage() < policy.StageCatchingUp {
+		if o.getStage() < replica.StageCatchingUp {
 			http.Error(w, "the origin is recovering", http.StatusServiceUnavailable)
 			return
 		}
@@ -68,7 +69,7 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("epoch counter %.32q: expected a positive integer", query.Get("counter")), http.StatusBadRequest)
 		return
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(replication.UploadTimeout))
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
 	uploaded, err := segment.Read(r.Body)
 	if err != nil {
 		if errors.Is(err, segment.ErrCorrupt) {
@@ -79,15 +80,15 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	var response policy.UploadResponse
-	o.update(func(replica *policy.Replica, now time.Time) {
-		response = replica.AcceptUpload(segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, uploaded, now)
+	var response replication.UploadResponse
+	o.update(func(now time.Time) {
+		response = o.replica.AcceptUpload(segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, uploaded, now)
 	})
 	o.metrics.uploads.WithLabelValues(string(response.Outcome)).Inc()
 	if held := o.options.Store.Rendition(uploaded.Stream, uploaded.Rendition); held != nil && held.Head() == uploaded && !uploaded.IngestedAt.IsZero() {
 		o.options.IngestDelay.Observe(time.Since(uploaded.IngestedAt).Seconds())
 	}
-	if response.Outcome == policy.OutcomeConflict {
+	if response.Outcome == replication.OutcomeConflict {
 		o.rejectedCount.Add(1)
 		o.options.Logger.Error("rejected other bytes for a stored segment", "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
 	}
@@ -100,40 +101,40 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// decideClaim performs the steps that package policy describes at ClaimSurveyTimeout.
-func (o *Origin) decideClaim(ctx context.Context, stream string, claim policy.Claim) (response policy.ClaimResponse) {
-	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BeginClaim(stream, claim, now) })
+// decideClaim performs the steps that package replica describes at ClaimSurveyTimeout.
+func (o *Origin) decideClaim(ctx context.Context, stream string, claim replication.Claim) (response replication.ClaimResponse) {
+	o.update(func(now time.Time) { response = o.replica.BeginClaim(stream, claim, now) })
 	if response.Refusal != "" {
 		return response
 	}
-	var peerResponses []policy.ClaimResponse // guarded by o.mu
-	unreachable := o.surveyNeighbors(ctx, policy.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	var peerResponses []replication.ClaimResponse // guarded by o.mu
+	unreachable := o.surveyNeighbors(ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
 			return o.askInventory(ctx, asked, stream)
 		}
-		var consent policy.ClaimResponse
+		var consent replication.ClaimResponse
 		if err := asked.connection.PostJSON(ctx, peerConsentPath+stream, claim, &consent); err != nil {
 			return err
 		}
-		o.update(func(replica *policy.Replica, now time.Time) {
-			replica.ObserveInventory(asked.Neighbor.Neighbor, stream, consent.Inventory, 0, now)
+		o.update(func(now time.Time) {
+			o.replica.ObserveInventory(asked.Neighbor.Neighbor, stream, consent.Inventory, 0, now)
 			peerResponses = append(peerResponses, consent)
 		})
 		return nil
 	})
 	if ctx.Err() != nil {
 		// The survey was cut short, so the neighbors' silence proves nothing.
-		return policy.ClaimResponse{Refusal: "the request was cancelled"}
+		return replication.ClaimResponse{Refusal: "the request was cancelled"}
 	}
-	o.update(func(replica *policy.Replica, now time.Time) {
-		response = replica.ConcludeClaim(stream, claim, peerResponses, now)
+	o.update(func(now time.Time) {
+		response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)
 	})
 	if response.Refusal != "" {
 		return response
 	}
 	o.disk.WaitForState(statePersistenceTimeout)
-	o.waitUntil(ctx, &o.changed, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
-	o.update(func(replica *policy.Replica, now time.Time) { response = replica.BuildGrant(stream, claim, now) })
+	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
+	o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) })
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()
 		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced,
@@ -147,8 +148,8 @@ func (o *Origin) serveConsent(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	var response policy.ClaimResponse
-	o.update(func(replica *policy.Replica, now time.Time) { response = replica.AcceptClaim(stream, claim, now) })
+	var response replication.ClaimResponse
+	o.update(func(now time.Time) { response = o.replica.AcceptClaim(stream, claim, now) })
 	if response.Refusal == "" {
 		o.disk.WaitForState(statePersistenceTimeout)
 	}
@@ -164,7 +165,7 @@ func (o *Origin) serveInventories(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
 	selected := query.Get("stream")
 	after, err := strconv.ParseUint(query.Get("after"), 10, 64)
-	update := replication.InventoryUpdate{Incarnation: o.incarnation, Streams: map[string]policy.Inventory{}}
+	update := protocol.InventoryUpdate{Incarnation: o.incarnation, Streams: map[string]replication.Inventory{}}
 	if err != nil || query.Get("incarnation") != o.incarnation {
 		after, update.IsComplete = 0, true
 	}
@@ -177,8 +178,8 @@ func (o *Origin) serveInventories(w http.ResponseWriter, r *http.Request) {
 		}
 		return nil
 	}
-	if !update.IsComplete && o.waitUntil(r.Context(), o.getNotifier(selected), replication.InventoryWaitTimeout, func() bool { return len(listChanged()) > 0 }) {
-		replication.Sleep(r.Context(), inventoryDelay)
+	if !update.IsComplete && o.waitUntil(r.Context(), o.getNotifier(selected), protocol.InventoryWaitTimeout, func() bool { return len(listChanged()) > 0 }) {
+		protocol.Sleep(r.Context(), inventoryDelay)
 	}
 	o.mu.Lock()
 	update.Version = o.replica.Version()
@@ -201,17 +202,17 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request) {
 }
 
 func (o *Origin) serveLatenessReport(w http.ResponseWriter, r *http.Request) {
-	var report policy.LatenessReport
+	var report replication.LatenessReport
 	if readJSON(w, r, &report) {
-		o.update(func(replica *policy.Replica, now time.Time) {
-			replica.AcceptLatenessReport(r.PathValue("stream"), report, now)
+		o.update(func(now time.Time) {
+			o.replica.AcceptLatenessReport(r.PathValue("stream"), report, now)
 		})
 		writeJSON(w, struct{}{})
 	}
 }
 
 func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
-	var report replication.Report
+	var report protocol.Report
 	if !readJSON(w, r, &report) {
 		return
 	}
@@ -227,7 +228,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 }
 
 // readClaim answers 400 and returns false if the request is invalid.
-func readClaim(w http.ResponseWriter, r *http.Request) (stream string, claim policy.Claim, ok bool) {
+func readClaim(w http.ResponseWriter, r *http.Request) (stream string, claim replication.Claim, ok bool) {
 	if !readJSON(w, r, &claim) {
 		return "", claim, false
 	}
@@ -241,7 +242,7 @@ func readClaim(w http.ResponseWriter, r *http.Request) (stream string, claim pol
 
 // readJSON answers 400 and returns false if the body is invalid.
 func readJSON(w http.ResponseWriter, r *http.Request, value any) bool {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(policy.ClaimTimeout))
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(replication.ClaimTimeout))
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(value)
 	if err != nil {
 		http.Error(w, "decode request: "+err.Error(), http.StatusBadRequest)
@@ -250,7 +251,7 @@ func readJSON(w http.ResponseWriter, r *http.Request, value any) bool {
 }
 
 func writeJSON(w http.ResponseWriter, value any) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replication.UploadTimeout))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(protocol.UploadTimeout))
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(value)
 }

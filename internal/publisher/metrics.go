@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -76,7 +76,7 @@ func newStatusCollector(getStatus func() Status) prometheus.Collector {
 		}
 		status := getStatus()
 		for name, stream := range status.Streams {
-			sendFlag(active, stream.Role == replication.RoleActive, name)
+			sendFlag(active, stream.Role == spool.RoleActive, name)
 			sendFlag(encoderLive, stream.EncoderLive, name)
 			output <- prometheus.MustNewConstMetric(unsaved, prometheus.GaugeValue, countUnsaved(stream), name)
 		}

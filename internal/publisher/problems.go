@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
 // reason classifies a rejected upload. It is a metric label.
@@ -126,10 +126,10 @@ func (l *problemLog) recordReload(err error) {
 }
 
 // buildReport returns the number of rejected uploads since the start, and the error of the last reload.
-func (l *problemLog) buildReport() replication.Report {
+func (l *problemLog) buildReport() protocol.Report {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	report := replication.Report{ReloadError: l.reloadError}
+	report := protocol.Report{ReloadError: l.reloadError}
 	for kind, history := range l.byReason {
 		if kind != reasonUnusable {
 			report.RejectedUploads += history.totalCount

@@ -20,7 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -30,14 +30,14 @@ const (
 	idleTimeout = 10 * time.Minute
 )
 
-// replicator is the part of replication.Client that a Publisher uses.
+// replicator is the part of spool.Client that a Publisher uses.
 type replicator interface {
-	Claim(stream string) (replication.Grant, bool)
+	Claim(stream string) (spool.Grant, bool)
 	Changed() <-chan struct{}
 	Publish(*segment.Segment) error
 	Takeover(ctx context.Context, stream string) error
-	Status() map[string]replication.StreamStatus
-	Origins() []replication.OriginStatus
+	Status() map[string]spool.StreamStatus
+	Origins() []spool.OriginStatus
 	SpoolError() error
 }
 

@@ -23,7 +23,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/publisher/sealing"
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -35,10 +35,10 @@ type memoryOrigins struct {
 	failureCount int
 }
 
-func (o *memoryOrigins) Claim(stream string) (replication.Grant, bool) {
+func (o *memoryOrigins) Claim(stream string) (spool.Grant, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	grant := replication.Grant{Epoch: segment.Epoch{Counter: 1, Publisher: "test"}, Heads: map[string]segment.Record{}}
+	grant := spool.Grant{Epoch: segment.Epoch{Counter: 1, Publisher: "test"}, Heads: map[string]segment.Record{}}
 	for _, sealed := range o.published {
 		if sealed.Stream == stream {
 			grant.Heads[sealed.Rendition] = sealed.Record
@@ -58,11 +58,11 @@ func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	return nil
 }
 
-func (o *memoryOrigins) Changed() <-chan struct{}                    { return nil }
-func (o *memoryOrigins) Takeover(context.Context, string) error      { return nil }
-func (o *memoryOrigins) Status() map[string]replication.StreamStatus { return nil }
-func (o *memoryOrigins) Origins() []replication.OriginStatus         { return nil }
-func (o *memoryOrigins) SpoolError() error                           { return nil }
+func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }
+func (o *memoryOrigins) Takeover(context.Context, string) error { return nil }
+func (o *memoryOrigins) Status() map[string]spool.StreamStatus  { return nil }
+func (o *memoryOrigins) Origins() []spool.OriginStatus          { return nil }
+func (o *memoryOrigins) SpoolError() error                      { return nil }
 
 // describe lists the records as MSN:body, with "|" before a discontinuity.
 func (o *memoryOrigins) describe() string {

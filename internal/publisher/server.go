@@ -18,7 +18,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/publisher/spool"
 )
 
 const (
@@ -44,7 +44,7 @@ type Server struct {
 	bundle      *credentials.Bundle
 	certificate atomic.Pointer[tls.Certificate] // nil without TLS
 	address     *net.TCPAddr
-	origins     *replication.Client
+	origins     *spool.Client
 	publisher   *Publisher
 	httpServer  *http.Server
 	url         string
@@ -121,10 +121,10 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	problems := newProblemLog(options.Logger)
-	s.origins, err = replication.Open(replication.Options{
+	s.origins, err = spool.Open(spool.Options{
 		Directory: options.DataDirectory, Origins: s.listOrigins(cluster),
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments,
-		BuildReport: problems.buildReport, Logger: options.Logger, Registerer: registry,
+		BuildReport: problems.buildReport, ReportLoss: problems.reportProblem, Logger: options.Logger, Registerer: registry,
 	})
 	if err != nil {
 		return err
@@ -135,10 +135,10 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	return err
 }
 
-func (s *Server) listOrigins(cluster *config.Cluster) []replication.Origin {
-	var origins []replication.Origin
+func (s *Server) listOrigins(cluster *config.Cluster) []spool.Origin {
+	var origins []spool.Origin
 	for _, node := range cluster.ListEnabledNodes(config.TierOrigin) {
-		origins = append(origins, replication.Origin{Name: node.Name, Address: node.PeerAddress, TLS: s.bundle.ClientTLS(node.Name)})
+		origins = append(origins, spool.Origin{Name: node.Name, Address: node.PeerAddress, TLS: s.bundle.ClientTLS(node.Name)})
 	}
 	return origins
 }
@@ -211,7 +211,7 @@ func (s *Server) Close() {
 func (s *Server) hasUnpublished() bool {
 	for _, stream := range s.origins.Status() {
 		for _, rendition := range stream.Renditions {
-			if stream.Role == replication.RoleActive && rendition.SealedMSN != nil && (rendition.PublishedMSN == nil || *rendition.PublishedMSN < *rendition.SealedMSN) {
+			if stream.Role == spool.RoleActive && rendition.SealedMSN != nil && (rendition.PublishedMSN == nil || *rendition.PublishedMSN < *rendition.SealedMSN) {
 				return true
 			}
 		}

@@ -5,14 +5,14 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/publisher/spool"
 )
 
 // Status is the body of /v1/status.
 type Status struct {
-	Streams    map[string]StreamStatus    `json:"streams"`
-	Origins    []replication.OriginStatus `json:"origins"`
-	SpoolError string                     `json:"spool_error,omitempty"`
+	Streams    map[string]StreamStatus `json:"streams"`
+	Origins    []spool.OriginStatus    `json:"origins"`
+	SpoolError string                  `json:"spool_error,omitempty"`
 	// RejectedUploads counts the uploads that were refused since the process started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// ReloadError is the error of the last reload, if it failed.
@@ -23,7 +23,7 @@ type Status struct {
 
 // StreamStatus is the state of one stream.
 type StreamStatus struct {
-	replication.StreamStatus
+	spool.StreamStatus
 	// Ended is true from the published EXT-X-ENDLIST until the encoder restarts.
 	Ended bool `json:"ended,omitempty"`
 	// EndsAt is when the encoder's withheld EXT-X-ENDLIST will be published.
@@ -59,14 +59,14 @@ func (s *stream) addStatus(status *StreamStatus) {
 	defer s.mu.Unlock()
 	status.Ended, status.EndsAt, status.EncoderLive = s.policy.IsEnded(), s.policy.GetEndTime(), s.policy.IsSupplied(time.Now())
 	if status.Role == "" {
-		status.Role, status.StandbyReason = replication.RoleStandby, "the encoder has not supplied a complete segment"
+		status.Role, status.StandbyReason = spool.RoleStandby, "the encoder has not supplied a complete segment"
 	}
 	if status.Renditions == nil {
-		status.Renditions = map[string]replication.RenditionStatus{}
+		status.Renditions = map[string]spool.RenditionStatus{}
 	}
 	for _, name := range s.policy.ListRenditionNames() {
 		if _, found := status.Renditions[name]; !found {
-			status.Renditions[name] = replication.RenditionStatus{}
+			status.Renditions[name] = spool.RenditionStatus{}
 		}
 	}
 }

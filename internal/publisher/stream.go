@@ -134,7 +134,7 @@ func (s *stream) advancePolicy() (drafts []sealing.Draft, problems []string) {
 	s.policy.Tick(now)
 	if s.policy.NeedsEpoch(now) {
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
-			drafts = s.policy.Seal(sealing.Grant(grant), now)
+			drafts = s.policy.Seal(sealing.Grant{Epoch: grant.Epoch, Heads: grant.Heads, MinimumMSN: grant.MinimumMSN, MinimumDiscontinuitySequence: grant.MinimumDiscontinuitySequence}, now)
 			if s.ended != nil && s.policy.IsEnded() {
 				close(s.ended)
 				s.ended = nil

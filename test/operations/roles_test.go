@@ -9,7 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
-	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/status"
 )
 
@@ -19,7 +19,7 @@ func TestEachBundleOpensOnlyTheRoutesOfItsRole(t *testing.T) {
 	origin := cluster.GetNode("origin-1")
 	routesByBundle := map[string]struct{ method, path string }{
 		"edge-1":             {http.MethodGet, "/v1/inventory"},
-		config.PublisherName: {http.MethodPut, replication.UploadPath},
+		config.PublisherName: {http.MethodPut, protocol.UploadPath},
 		config.OperatorName:  {http.MethodGet, status.SummariesPath},
 	}
 	for name := range routesByBundle {

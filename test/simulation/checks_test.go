@@ -6,7 +6,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/failover"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -91,7 +92,7 @@ func (c *cluster) recordSealed(sealed *segment.Segment) {
 	c.sealed[key], c.sealedAt[sealed] = append(c.sealed[key], sealed), c.elapsed
 }
 
-func (c *cluster) checkGrant(p *publisherProcess, grant policy.Grant) {
+func (c *cluster) checkGrant(p *publisherProcess, grant writer.Grant) {
 	if c.writers[grant.Epoch] != nil {
 		c.reportViolation(invariantWriteOnce, "epoch %s was granted twice", grant.Epoch)
 	}
@@ -106,15 +107,15 @@ func (c *cluster) checkGrant(p *publisherProcess, grant policy.Grant) {
 	}
 }
 
-func (c *cluster) checkUpload(o *originProcess, uploaded *segment.Segment, response policy.UploadResponse, sender *publisherProcess) {
-	if response.Outcome == policy.OutcomeFenced || response.Outcome == policy.OutcomeUnavailable {
+func (c *cluster) checkUpload(o *originProcess, uploaded *segment.Segment, response replication.UploadResponse, sender *publisherProcess) {
+	if response.Outcome == replication.OutcomeFenced || response.Outcome == replication.OutcomeUnavailable {
 		return
 	}
 	// A restarted publisher without a grant uploads in the epoch of its spool.
 	if sender.grantedEpoch.Compare(c.storedEpochs[o]) < 0 && uploaded.Epoch.Compare(c.storedEpochs[o]) < 0 && sender.grantedEpoch.Counter != 0 {
 		c.reportViolation(invariantFence, "%s did not fence %s after a record of epoch %s", o.host.name, describeSegment(uploaded), c.storedEpochs[o])
 	}
-	if response.Outcome != policy.OutcomeStored {
+	if response.Outcome != replication.OutcomeStored {
 		return
 	}
 	if uploaded.Epoch.Compare(c.storedEpochs[o]) > 0 {

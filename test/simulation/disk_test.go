@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // disk is a host's storage. Files that are not durable are in the page cache.
 type disk struct {
 	isDurable map[*segment.Segment]bool // has a key for every file
-	state     policy.ReplicaState
+	state     replica.State
 	// publisherID is empty on a new disk.
 	publisherID string
 	// extraDelay and fullCount sum over the faults in force.
@@ -53,7 +53,7 @@ func (d *disk) takeSnapshot() (restore func()) {
 	}
 }
 
-// diskWriter implements policy.Disk for one process.
+// diskWriter implements replication.Disk for one process.
 type diskWriter struct {
 	owner    *process
 	disk     *disk
@@ -92,7 +92,7 @@ func (w *diskWriter) Remove(removed *segment.Segment) {
 
 func (w *diskWriter) IsDurable(target *segment.Segment) bool { return w.isSynced[target] || w.isLying }
 
-func (w *diskWriter) saveState(state policy.ReplicaState) {
+func (w *diskWriter) saveState(state replica.State) {
 	w.stateVersion++
 	version := w.stateVersion
 	w.syncLater(func() {

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 )
 
 // slowPublisherScenarios keep the uploads of the rendition "low" fast enough that the writer is never silent.
@@ -99,7 +100,7 @@ func (p *publisherProcess) sendLatenessReports() {
 	case plantFalseLateness:
 		if slices.ContainsFunc(p.cluster.originHosts, func(origin *host) bool { return p.getLink(p.host, origin).uploadDurations != nil }) {
 			for _, origin := range p.cluster.origins {
-				origin.replica.AcceptLatenessReport(streamName, policy.LatenessReport{Epoch: p.grantedEpoch}, origin.now())
+				origin.replica.AcceptLatenessReport(streamName, replication.LatenessReport{Epoch: p.grantedEpoch}, origin.now())
 			}
 		}
 	case plantNoBackoff:
@@ -109,7 +110,7 @@ func (p *publisherProcess) sendLatenessReports() {
 	}
 	for _, name := range originNames {
 		origin := p.cluster.hosts[name]
-		sendRequest(p.process, origin, policy.LatenessReportTimeout, func(reply func(*struct{})) {
+		sendRequest(p.process, origin, writer.LatenessReportTimeout, func(reply func(*struct{})) {
 			if serving := p.cluster.origins[origin]; serving.replica.IsRecovered() {
 				serving.update(func() { serving.replica.AcceptLatenessReport(streamName, report, serving.now()) })
 			}

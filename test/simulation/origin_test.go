@@ -7,7 +7,9 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -18,12 +20,12 @@ const (
 	statePersistenceTimeout = 200 * time.Millisecond
 )
 
-// originProcess does for a policy.Replica what package origin does.
+// originProcess does for a replica.Replica what package origin does.
 type originProcess struct {
 	*process
 	cluster     *cluster
 	store       *cache.Store
-	replica     *policy.Replica
+	replica     *replica.Replica
 	disk        *diskWriter
 	incarnation string
 	peer        *host
@@ -40,7 +42,7 @@ func (c *cluster) startOrigin(self, peerOrigin *host) {
 	c.origins[self] = o
 	o.disk = newDiskWriter(o.process, func() { o.update(func() { o.replica.MarkChanged(streamName) }) })
 	o.disk.isLying = c.plantedFault == plantNoFsync
-	o.replica = policy.NewReplica(policy.ReplicaOptions{Cache: o.store, Disk: o.disk, SaveState: o.disk.saveState, Incarnation: o.incarnation, IdleTimeout: time.Hour})
+	o.replica = replica.New(replica.Options{Cache: o.store, Disk: o.disk, SaveState: o.disk.saveState, Incarnation: o.incarnation, IdleTimeout: time.Hour})
 	o.replica.RestoreState(self.disk.state, o.now())
 	o.checkRecovery = c.expectRecovery(o)
 	if self.disk.loadDuration == 0 {
@@ -56,31 +58,31 @@ func (o *originProcess) startRecovery() {
 			o.replica.RestoreSegment(restored, o.now())
 		}
 	}
-	neighbors := []policy.Neighbor{{Name: o.peer.name, IsOrigin: true}}
+	neighbors := []replica.Neighbor{{Name: o.peer.name, IsOrigin: true}}
 	for _, shield := range o.cluster.shieldHosts {
-		neighbors = append(neighbors, policy.Neighbor{Name: shield.name})
+		neighbors = append(neighbors, replica.Neighbor{Name: shield.name})
 	}
 	if o.cluster.plantedFault == plantNoRecovery {
 		neighbors = nil
 	}
 	o.update(func() { o.replica.StartSurvey(neighbors, o.now()) })
-	o.watchPeer(replication.InventoryUpdate{})
+	o.watchPeer(protocol.InventoryUpdate{})
 	for _, shield := range o.cluster.shieldHosts {
-		o.askShield(shield, policy.PeerLoadTimeout, func(contact policy.Contact) { o.observeContact(shield, contact) })
+		o.askShield(shield, replica.PeerLoadTimeout, func(contact replica.Contact) { o.observeContact(shield, contact) })
 	}
-	o.runEvery(policy.TickInterval, o.tick)
+	o.runEvery(replication.TickInterval, o.tick)
 }
 
-func (o *originProcess) observeContact(neighbor *host, contact policy.Contact) {
+func (o *originProcess) observeContact(neighbor *host, contact replica.Contact) {
 	o.update(func() { o.replica.ObserveContact(neighbor.name, contact, o.now()) })
 }
 
 // classifyFailure returns the contact that a request shows which began at sentAt and has failed.
-func (o *originProcess) classifyFailure(sentAt, timeout time.Duration) policy.Contact {
+func (o *originProcess) classifyFailure(sentAt, timeout time.Duration) replica.Contact {
 	if o.elapsed-sentAt < timeout {
-		return policy.ContactRefused
+		return replica.ContactRefused
 	}
-	return policy.ContactSilent
+	return replica.ContactSilent
 }
 
 // isConnected reports whether the pings of a connection to other would succeed.
@@ -93,7 +95,7 @@ func (o *originProcess) update(event func()) {
 	previous := o.replica.GetStage()
 	if o.replica.AdvanceRecovery(o.now()); o.replica.GetStage() != previous {
 		o.log("%s reaches stage %d of its recovery", o.host.name, o.replica.GetStage())
-		if previous < policy.StageCatchingUp && o.replica.IsRecovered() {
+		if previous < replica.StageCatchingUp && o.replica.IsRecovered() {
 			o.checkRecovery()
 		}
 	}
@@ -107,7 +109,7 @@ func (o *originProcess) update(event func()) {
 func (o *originProcess) tick() {
 	o.update(func() {
 		if len(o.replica.Tick(o.now())) > 0 {
-			o.surveyNeighbors(policy.ClaimSurveyTimeout, o.askPeerInventory, func() {})
+			o.surveyNeighbors(replica.ClaimSurveyTimeout, o.askPeerInventory, func() {})
 		}
 	})
 }
@@ -122,40 +124,40 @@ func (o *originProcess) surveyNeighbors(timeout time.Duration, askPeer func(time
 	}
 	askPeer(timeout, done)
 	for _, shield := range o.cluster.shieldHosts {
-		o.askShield(shield, timeout, func(policy.Contact) { done() })
+		o.askShield(shield, timeout, func(replica.Contact) { done() })
 	}
 }
 
-func (o *originProcess) askShield(shield *host, timeout time.Duration, finish func(policy.Contact)) {
+func (o *originProcess) askShield(shield *host, timeout time.Duration, finish func(replica.Contact)) {
 	sentAt := o.elapsed
-	sendRequest(o.process, shield, timeout, func(reply func(*policy.Inventory)) {
-		var inventory policy.Inventory
+	sendRequest(o.process, shield, timeout, func(reply func(*replication.Inventory)) {
+		var inventory replication.Inventory
 		for _, name := range renditionNames {
 			if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
 				for _, entry := range held.Entries() {
-					inventory.AddEntry(name, policy.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
+					inventory.AddEntry(name, replication.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
 				}
 			}
 		}
 		reply(&inventory)
-	}, func(inventory *policy.Inventory) {
+	}, func(inventory *replication.Inventory) {
 		if inventory == nil {
 			finish(o.classifyFailure(sentAt, timeout))
 			return
 		}
 		if o.cluster.plantedFault != plantTierBelowIgnored {
 			o.update(func() {
-				o.replica.ObserveInventory(policy.Neighbor{Name: shield.name}, streamName, *inventory, 0, o.now())
+				o.replica.ObserveInventory(replica.Neighbor{Name: shield.name}, streamName, *inventory, 0, o.now())
 			})
 		}
-		finish(policy.ContactAnswered)
+		finish(replica.ContactAnswered)
 	})
 }
 
 func (o *originProcess) askPeerInventory(timeout time.Duration, done func()) {
-	sendRequest(o.process, o.peer, timeout, func(reply func(*replication.InventoryUpdate)) {
-		o.cluster.origins[o.peer].serveInventories(replication.InventoryUpdate{}, reply)
-	}, func(update *replication.InventoryUpdate) {
+	sendRequest(o.process, o.peer, timeout, func(reply func(*protocol.InventoryUpdate)) {
+		o.cluster.origins[o.peer].serveInventories(protocol.InventoryUpdate{}, reply)
+	}, func(update *protocol.InventoryUpdate) {
 		if update != nil {
 			o.observePeer(update.Streams[streamName])
 		}
@@ -163,24 +165,24 @@ func (o *originProcess) askPeerInventory(timeout time.Duration, done func()) {
 	})
 }
 
-func (o *originProcess) observePeer(inventory policy.Inventory) {
+func (o *originProcess) observePeer(inventory replication.Inventory) {
 	o.update(func() {
-		o.replica.ObserveInventory(policy.Neighbor{Name: o.peer.name, IsOrigin: true}, streamName, inventory, 0, o.now())
+		o.replica.ObserveInventory(replica.Neighbor{Name: o.peer.name, IsOrigin: true}, streamName, inventory, 0, o.now())
 	})
 }
 
-func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
+func (o *originProcess) watchPeer(previous protocol.InventoryUpdate) {
 	if o.needsCompleteUpdate {
-		previous, o.needsCompleteUpdate = replication.InventoryUpdate{}, false
+		previous, o.needsCompleteUpdate = protocol.InventoryUpdate{}, false
 	}
-	retry := func(contact policy.Contact) {
+	retry := func(contact replica.Contact) {
 		o.observeContact(o.peer, contact)
-		o.runAfter(policy.RetryDelay, func() { o.watchPeer(replication.InventoryUpdate{}) })
+		o.runAfter(replication.RetryDelay, func() { o.watchPeer(protocol.InventoryUpdate{}) })
 	}
 	requestUpdate := func() {
-		requestInventories(o.process, o.cluster, o.peer, previous, func(update *replication.InventoryUpdate) {
+		requestInventories(o.process, o.cluster, o.peer, previous, func(update *protocol.InventoryUpdate) {
 			if update == nil {
-				retry(policy.ContactSilent)
+				retry(replica.ContactSilent)
 				return
 			}
 			o.update(func() { o.replica.ObservePeerUpdate(o.peer.name, update.Streams, update.IsComplete, o.now()) })
@@ -198,7 +200,7 @@ func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
 			return
 		}
 		if o.cluster.plantedFault != plantLoadingPeerIgnored {
-			o.observeContact(o.peer, policy.ContactConnected)
+			o.observeContact(o.peer, replica.ContactConnected)
 		}
 		requestUpdate()
 	})
@@ -206,14 +208,14 @@ func (o *originProcess) watchPeer(previous replication.InventoryUpdate) {
 
 // requestInventories asks an origin for the update that follows previous. A complete update has a long timeout
 // if the origin is reading its disk, and otherwise fails with its connection.
-func requestInventories(client *process, c *cluster, origin *host, previous replication.InventoryUpdate, finish func(*replication.InventoryUpdate)) {
-	timeout := replication.InventoryTimeout
+func requestInventories(client *process, c *cluster, origin *host, previous protocol.InventoryUpdate, finish func(*protocol.InventoryUpdate)) {
+	timeout := protocol.InventoryTimeout
 	if previous.Incarnation == "" {
 		if timeout = connectionTimeout; origin.disk.loadDuration > 0 {
-			timeout = policy.PeerLoadTimeout
+			timeout = replica.PeerLoadTimeout
 		}
 	}
-	sendRequest(client, origin, timeout, func(reply func(*replication.InventoryUpdate)) {
+	sendRequest(client, origin, timeout, func(reply func(*protocol.InventoryUpdate)) {
 		if serving := c.origins[origin]; c.origins[client.host] != nil || serving.replica.IsRecovered() {
 			serving.serveInventories(previous, reply)
 		} else {
@@ -222,7 +224,7 @@ func requestInventories(client *process, c *cluster, origin *host, previous repl
 	}, finish)
 }
 
-func (o *originProcess) fetchRepair(repair policy.Repair) {
+func (o *originProcess) fetchRepair(repair replica.Repair) {
 	holder := o.cluster.hosts[repair.Neighbor.Name]
 	sentAt := o.elapsed
 	sendRequest(o.process, holder, repair.Timeout, func(reply func(*segment.Segment)) {
@@ -245,28 +247,28 @@ func (o *originProcess) fetchRepair(repair policy.Repair) {
 	})
 }
 
-func (o *originProcess) serveInventories(previous replication.InventoryUpdate, reply func(*replication.InventoryUpdate)) {
-	if isLoaded := func() bool { return o.replica.GetStage() > policy.StageLoading }; !isLoaded() {
+func (o *originProcess) serveInventories(previous protocol.InventoryUpdate, reply func(*protocol.InventoryUpdate)) {
+	if isLoaded := func() bool { return o.replica.GetStage() > replica.StageLoading }; !isLoaded() {
 		o.waiters.waitUntil(o.process, time.Hour, isLoaded, func() { o.serveInventories(previous, reply) })
 		return
 	}
-	update := &replication.InventoryUpdate{Incarnation: o.incarnation, IsComplete: previous.Incarnation != o.incarnation}
+	update := &protocol.InventoryUpdate{Incarnation: o.incarnation, IsComplete: previous.Incarnation != o.incarnation}
 	hasChanged := func() bool { return update.IsComplete || o.replica.Version() > previous.Version }
-	o.waiters.waitUntil(o.process, replication.InventoryWaitTimeout, hasChanged, func() {
+	o.waiters.waitUntil(o.process, protocol.InventoryWaitTimeout, hasChanged, func() {
 		delay := inventoryDelay
 		if update.IsComplete {
 			delay = 0
 		}
 		o.runAfter(delay, func() {
 			if update.Version = o.replica.Version(); hasChanged() {
-				update.Streams = map[string]policy.Inventory{streamName: o.replica.BuildInventory(streamName)}
+				update.Streams = map[string]replication.Inventory{streamName: o.replica.BuildInventory(streamName)}
 			}
 			reply(update)
 		})
 	})
 }
 
-func (o *originProcess) serveUpload(sender *publisherProcess, upload policy.Upload, reply func(*policy.UploadResponse)) {
+func (o *originProcess) serveUpload(sender *publisherProcess, upload writer.Upload, reply func(*replication.UploadResponse)) {
 	o.update(func() {
 		if o.cluster.plantedFault == plantNoFence {
 			upload.Epoch = o.replica.BuildInventory(streamName).Epoch
@@ -277,25 +279,25 @@ func (o *originProcess) serveUpload(sender *publisherProcess, upload policy.Uplo
 	})
 }
 
-func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimResponse)) {
+func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replication.ClaimResponse)) {
 	if !o.replica.IsRecovered() {
 		reply(nil)
 		return
 	}
 	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
 	if o.cluster.plantedFault == plantLateClaimForced && claim.LateEpoch != (segment.Epoch{}) {
-		claim = policy.Claim{Epoch: claim.Epoch, IsForced: true}
+		claim = replication.Claim{Epoch: claim.Epoch, IsForced: true}
 	}
 	response := o.replica.BeginClaim(streamName, claim, o.now())
 	if response.Refusal != "" {
 		reply(&response)
 		return
 	}
-	var peerResponses []policy.ClaimResponse
+	var peerResponses []replication.ClaimResponse
 	askConsent := func(timeout time.Duration, done func()) {
-		sendRequest(o.process, o.peer, timeout, func(reply func(*policy.ClaimResponse)) {
+		sendRequest(o.process, o.peer, timeout, func(reply func(*replication.ClaimResponse)) {
 			o.cluster.origins[o.peer].serveConsent(claim, reply)
-		}, func(consent *policy.ClaimResponse) {
+		}, func(consent *replication.ClaimResponse) {
 			if consent != nil {
 				o.observePeer(consent.Inventory)
 				peerResponses = append(peerResponses, *consent)
@@ -303,14 +305,14 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 			done()
 		})
 	}
-	o.surveyNeighbors(policy.ClaimSurveyTimeout, askConsent, func() {
+	o.surveyNeighbors(replica.ClaimSurveyTimeout, askConsent, func() {
 		o.update(func() { response = o.replica.ConcludeClaim(streamName, claim, peerResponses, o.now()) })
 		if response.Refusal != "" {
 			reply(&response)
 			return
 		}
 		o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
-			o.waiters.waitUntil(o.process, policy.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
+			o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
 				o.update(func() { response = o.replica.BuildGrant(streamName, claim, o.now()) })
 				if o.cluster.plantedFault == plantStaleHeads {
 					for name, head := range response.Heads {
@@ -324,8 +326,8 @@ func (o *originProcess) serveClaim(claim policy.Claim, reply func(*policy.ClaimR
 	})
 }
 
-func (o *originProcess) serveConsent(claim policy.Claim, reply func(*policy.ClaimResponse)) {
-	var response policy.ClaimResponse
+func (o *originProcess) serveConsent(claim replication.Claim, reply func(*replication.ClaimResponse)) {
+	var response replication.ClaimResponse
 	o.update(func() { response = o.replica.AcceptClaim(streamName, claim, o.now()) })
 	o.waiters.waitUntil(o.process, statePersistenceTimeout, func() bool { return response.Refusal != "" || o.disk.isStateDurable() }, func() { reply(&response) })
 }
@@ -334,7 +336,7 @@ func (o *originProcess) serveConsent(claim policy.Claim, reply func(*policy.Clai
 func (o *originProcess) serveWatch(positions map[string]peer.Position) *peer.Announcement {
 	if position, isReported := positions[streamName]; isReported && o.replica.IsRecovered() && o.cluster.plantedFault != plantTierBelowIgnored {
 		o.update(func() {
-			o.replica.ObservePosition(streamName, position.Epoch, policy.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, o.now())
+			o.replica.ObservePosition(streamName, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, o.now())
 		})
 	}
 	return &peer.Announcement{Ready: o.replica.GetStage().GetState(o.store) == cache.StateServing, Streams: o.buildCatalog()}

@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const spoolTimeout = 200 * time.Millisecond
 
-// publisherProcess does for a policy.Writer what package replication does, and numbers an encoder's segments.
+// publisherProcess does for a writer.Writer what package replication does, and numbers an encoder's segments.
 type publisherProcess struct {
 	*process
 	cluster *cluster
-	writer  *policy.Writer
+	writer  *writer.Writer
 	disk    *diskWriter
 	waiters waiters
 	// hasUnsealedInput is true from the encoder's segment until it is sealed, or replaced by the next.
@@ -33,7 +34,7 @@ func (c *cluster) startPublisher(self *host) {
 		self.disk.publisherID = fmt.Sprintf("%x%s", c.random.IntN(256), self.name)
 	}
 	p.disk = newDiskWriter(p.process, func() { p.waiters.wake(p.process) })
-	p.writer = policy.NewWriter(policy.WriterOptions{
+	p.writer = writer.New(writer.Options{
 		Publisher: segment.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32())), Disk: p.disk,
 		ListedSegments: listedSegments, RetainedSegments: retainedSegments,
 	})
@@ -43,9 +44,9 @@ func (c *cluster) startPublisher(self *host) {
 	}
 	for _, origin := range c.originHosts {
 		p.writer.AddOrigin(origin.name)
-		p.watchInventory(origin, replication.InventoryUpdate{})
+		p.watchInventory(origin, protocol.InventoryUpdate{})
 	}
-	p.runEvery(policy.TickInterval, p.dispatch)
+	p.runEvery(replication.TickInterval, p.dispatch)
 }
 
 func (p *publisherProcess) receiveSegment() {
@@ -69,13 +70,13 @@ func (p *publisherProcess) dispatch() {
 	for _, upload := range p.writer.StartUploads(p.now()) {
 		origin := p.cluster.hosts[upload.Origin]
 		transferDuration := p.getLink(p.host, origin).uploadDurations[upload.Segment.Rendition]
-		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*policy.UploadResponse)) {
+		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
 			if serving := p.cluster.origins[origin]; transferDuration == 0 {
 				serving.serveUpload(p, upload, reply)
 			} else {
 				serving.runAfter(transferDuration, func() { serving.serveUpload(p, upload, reply) })
 			}
-		}, func(response *policy.UploadResponse) {
+		}, func(response *replication.UploadResponse) {
 			p.writer.FinishUpload(upload, response, p.now())
 			p.dispatch()
 		})
@@ -83,9 +84,9 @@ func (p *publisherProcess) dispatch() {
 	p.sendLatenessReports()
 	for _, origin := range p.cluster.originHosts {
 		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
-			sendRequest(p.process, origin, policy.ClaimTimeout, func(reply func(*policy.ClaimResponse)) {
+			sendRequest(p.process, origin, replication.ClaimTimeout, func(reply func(*replication.ClaimResponse)) {
 				p.cluster.origins[origin].serveClaim(claim, reply)
-			}, func(response *policy.ClaimResponse) {
+			}, func(response *replication.ClaimResponse) {
 				if p.cluster.plantedFault == plantLateClaimForced && response != nil && response.Refusal == "" {
 					// The writer would defer a grant that lacks the other origin's records, and so hide the fault.
 					p.writer.MarkUnreachable(p.cluster.origins[origin].peer.name)
@@ -98,7 +99,7 @@ func (p *publisherProcess) dispatch() {
 }
 
 // sealSegments gives every rendition the same next MSN, and evens them out with gap records.
-func (p *publisherProcess) sealSegments(grant policy.Grant) {
+func (p *publisherProcess) sealSegments(grant writer.Grant) {
 	var msn, discontinuitySequence uint64
 	for _, head := range grant.Heads {
 		msn = max(msn, head.MSN+1)
@@ -163,11 +164,11 @@ func (p *publisherProcess) publishRecords(records []segment.Record) {
 	})
 }
 
-func (p *publisherProcess) watchInventory(origin *host, previous replication.InventoryUpdate) {
-	requestInventories(p.process, p.cluster, origin, previous, func(update *replication.InventoryUpdate) {
+func (p *publisherProcess) watchInventory(origin *host, previous protocol.InventoryUpdate) {
+	requestInventories(p.process, p.cluster, origin, previous, func(update *protocol.InventoryUpdate) {
 		if update == nil {
 			p.writer.MarkUnreachable(origin.name)
-			p.runAfter(policy.RetryDelay, func() { p.watchInventory(origin, replication.InventoryUpdate{}) })
+			p.runAfter(replication.RetryDelay, func() { p.watchInventory(origin, protocol.InventoryUpdate{}) })
 			return
 		}
 		if inventory, hasChanged := update.Streams[streamName]; hasChanged {

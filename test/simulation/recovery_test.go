@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/peer"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
 func selectSlowRecovery(uint64) scenario { return scenario{"a recovery is slow", scheduleSlowRecovery} }
@@ -45,7 +45,7 @@ func (c *cluster) checkRecoveringOrigin(o *originProcess) {
 	if o.isDead || !o.replica.IsRecovered() {
 		return
 	}
-	isReady := o.replica.GetStage() == policy.StageCaughtUp || c.plantedFault == plantEarlyReadiness
+	isReady := o.replica.GetStage() == replica.StageCaughtUp || c.plantedFault == plantEarlyReadiness
 	catalog := o.buildCatalog()
 	for _, saved := range c.saved {
 		newestMSN := max(o.host.disk.highestMSNs[saved.Rendition], o.peer.disk.highestMSNs[saved.Rendition])

@@ -1,4 +1,4 @@
-package policy
+package replica
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -31,7 +32,7 @@ type Repair struct {
 	Neighbor  Neighbor
 	Stream    string
 	Rendition string
-	Entry     Entry
+	Entry     replication.Entry
 	Timeout   time.Duration
 }
 
@@ -50,13 +51,13 @@ type pendingRepair struct {
 }
 
 // ObservePosition records that some node holds a record of epoch at position.
-func (r *Replica) ObservePosition(streamName string, epoch segment.Epoch, position Position, now time.Time) {
-	r.ObserveInventory(Neighbor{}, streamName, Inventory{Progress: Progress{Epoch: epoch, Current: &position}}, 0, now)
+func (r *Replica) ObservePosition(streamName string, epoch segment.Epoch, position replication.Position, now time.Time) {
+	r.ObserveInventory(Neighbor{}, streamName, replication.Inventory{Progress: replication.Progress{Epoch: epoch, Current: &position}}, 0, now)
 }
 
 // ObserveInventory merges a neighbor's progress, and schedules a repair at now+delay for each of its
 // records that this origin lacks.
-func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, inventory Inventory, delay time.Duration, now time.Time) {
+func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, inventory replication.Inventory, delay time.Duration, now time.Time) {
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
 		return
@@ -92,11 +93,11 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 }
 
 // ObservePeerUpdate applies an answer to the watch on another origin. If isComplete, inventories has all its streams.
-func (r *Replica) ObservePeerUpdate(peerName string, inventories map[string]Inventory, isComplete bool, now time.Time) {
+func (r *Replica) ObservePeerUpdate(peerName string, inventories map[string]replication.Inventory, isComplete bool, now time.Time) {
 	if isComplete {
 		r.forgetPeerInventories(peerName)
 	}
-	for name, inventory := range iterateSorted(inventories) {
+	for name, inventory := range replication.IterateSorted(inventories) {
 		r.ObserveInventory(Neighbor{Name: peerName, IsOrigin: true}, name, inventory, RepairDelay, now)
 	}
 	if isComplete {
@@ -152,7 +153,7 @@ func (r *Replica) FinishRepair(finished Repair, fetched *segment.Segment, now ti
 	key := repairKey{finished.Stream, finished.Rendition, finished.Entry.FileName}
 	if fetched != nil && (repairKey{fetched.Stream, fetched.Rendition, fetched.FileName()}) == key {
 		delete(r.repairs, key)
-		return r.storeSegment(fetched, now) == OutcomeStored
+		return r.storeSegment(fetched, now) == replication.OutcomeStored
 	}
 	if repair := r.repairs[key]; repair != nil {
 		// The recovery is incomplete until the peer offers the record again, or turns out to have failed.
@@ -192,7 +193,7 @@ func (r *Replica) isBeyondNewest(repair *pendingRepair) bool {
 	if rendition == nil || len(rendition.segments) == 0 {
 		return true
 	}
-	newest := rendition.segments.getNewest()
+	newest := rendition.segments.GetNewest()
 	return repair.Entry.MSN > newest.MSN || repair.Entry.Epoch.Compare(newest.Epoch) > 0
 }
 
@@ -214,8 +215,8 @@ func (r *Replica) hasRepair(isSelected func(*pendingRepair) bool) bool {
 }
 
 // needs reports whether the rendition, which may be nil, lacks a record that belongs to its history.
-func (h *replicaRendition) needs(entry Entry) bool {
-	return h == nil || entry.MSN >= h.floor && h.segments.find(entry) == nil && !h.segments.supersedes(entry)
+func (h *replicaRendition) needs(entry replication.Entry) bool {
+	return h == nil || entry.MSN >= h.floor && h.segments.Find(entry) == nil && !h.segments.Supersedes(entry)
 }
 
 // CountUnsaved returns the number of listed segments that are not known to be durable on two origins.
@@ -230,8 +231,8 @@ func (r *Replica) CountUnsaved(now time.Time) int {
 	}
 	for _, stream := range r.streams {
 		for name, rendition := range stream.renditions {
-			newest := rendition.segments.getNewest()
-			for held := range rendition.segments.iterateCurrent() {
+			newest := rendition.segments.GetNewest()
+			for held := range rendition.segments.IterateCurrent() {
 				isOutsideWindow := newest.MSN-held.MSN >= uint64(r.options.Cache.Limits().ListedSegments)
 				if isOutsideWindow || held == newest && now.Sub(rendition.storedAt) < time.Second {
 					continue
@@ -241,11 +242,11 @@ func (r *Replica) CountUnsaved(now time.Time) int {
 					copyCount++
 				}
 				for _, inventory := range stream.peerInventories {
-					if inventory.Renditions[name].holdsDurably(describeSegment(held)) {
+					if inventory.Renditions[name].HoldsDurably(replication.DescribeSegment(held)) {
 						copyCount++
 					}
 				}
-				if copyCount < savedCopyCount {
+				if copyCount < replication.SavedCopyCount {
 					unsavedCount++
 				}
 			}

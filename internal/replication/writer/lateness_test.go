@@ -1,9 +1,11 @@
-package policy
+package writer
 
 import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/replicationtest"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -15,17 +17,17 @@ type testLink struct {
 }
 
 func newTestLink() *testLink {
-	writer, _ := newGrantedWriter(ClaimResponse{}, memoryDisk{})
+	writer, _ := newGrantedWriter(replication.ClaimResponse{}, replicationtest.MemoryDisk{})
 	writer.options.RetainedSegments = 61
-	writer.ObserveInventory("origin-1", "incarnation", Inventory{})
-	writer.ObserveInventory("origin-2", "incarnation", Inventory{})
+	writer.ObserveInventory("origin-1", "incarnation", replication.Inventory{})
+	writer.ObserveInventory("origin-2", "incarnation", replication.Inventory{})
 	return &testLink{Writer: writer, now: startTime}
 }
 
 func (l *testLink) appendSegment(t *testing.T) {
 	l.nextMSN++
 	record := segment.Record{Stream: "final", Rendition: "720p", Epoch: l.epoch, MSN: l.nextMSN, TargetDuration: 1, Duration: time.Second}
-	if err := l.Append(sealRecord(record), l.now); err != nil {
+	if err := l.Append(replicationtest.SealRecord(record), l.now); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -34,7 +36,7 @@ func (l *testLink) appendSegment(t *testing.T) {
 // is by origin name. No upload finishes during outageDuration, which begins after 3 s.
 func (l *testLink) runUntilReport(t *testing.T, uploadDurations map[string]time.Duration, outageDuration time.Duration) time.Duration {
 	finishAt := map[Upload]time.Duration{}
-	for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += TickInterval {
+	for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += replication.TickInterval {
 		if l.now = startTime.Add(elapsed); elapsed%time.Second == 0 {
 			l.appendSegment(t)
 		}
@@ -42,7 +44,7 @@ func (l *testLink) runUntilReport(t *testing.T, uploadDurations map[string]time.
 		for upload, deadline := range finishAt {
 			if elapsed >= deadline && !isOutage {
 				delete(finishAt, upload)
-				l.FinishUpload(upload, &UploadResponse{Outcome: OutcomeStored, Incarnation: "incarnation"}, l.now)
+				l.FinishUpload(upload, &replication.UploadResponse{Outcome: replication.OutcomeStored, Incarnation: "incarnation"}, l.now)
 			}
 		}
 		for _, upload := range l.StartUploads(l.now) {
@@ -66,7 +68,7 @@ func TestWriterIsLateOnlyWhileItFallsBehindOnEveryOrigin(t *testing.T) {
 		"one link is slow":         {first: slow, second: fast},
 		"flush after a restart":    {first: fast, second: fast, burstLength: 30},
 		"flush after an outage":    {first: fast, second: fast, outage: 10 * time.Second},
-		"outage below the timeout": {first: TickInterval, second: TickInterval, outage: 1900 * time.Millisecond},
+		"outage below the timeout": {first: replication.TickInterval, second: replication.TickInterval, outage: 1900 * time.Millisecond},
 	} {
 		link := newTestLink()
 		for range test.burstLength {
@@ -85,7 +87,7 @@ func TestReplacedWriterBacksOffWhileItsSuccessorIsLate(t *testing.T) {
 	} {
 		link := newTestLink()
 		link.runUntilReport(t, map[string]time.Duration{"origin-1": 1500 * time.Millisecond, "origin-2": time.Hour}, 0)
-		successor := Inventory{Progress: Progress{Epoch: segment.Epoch{Counter: link.epoch.Counter + 1, Publisher: "b.1"}}}
+		successor := replication.Inventory{Progress: replication.Progress{Epoch: segment.Epoch{Counter: link.epoch.Counter + 1, Publisher: "b.1"}}}
 		var actual time.Duration
 		for ; actual < 2*maxReplacementBackoff; actual += time.Second {
 			now := link.now.Add(actual)
@@ -105,55 +107,5 @@ func TestReplacedWriterBacksOffWhileItsSuccessorIsLate(t *testing.T) {
 		if actual != expected {
 			t.Errorf("successor on time for %v: LateEpoch is set after %v, expected %v", onTimeDuration, actual, expected)
 		}
-	}
-}
-
-func TestLatenessReportExpiresAndIsBoundToItsEpoch(t *testing.T) {
-	r := newTestReplica(0, nil)
-	r.uploadSegment(sealSegment(epochB, 100))
-	if r.AcceptLatenessReport("final", LatenessReport{Epoch: epochA}, r.now); r.BuildInventory("final").IsWriterLate {
-		t.Error("a fenced writer's report marks the present writer as late")
-	}
-	if r.AcceptLatenessReport("final", LatenessReport{Epoch: epochB}, r.now); !r.BuildInventory("final").IsWriterLate {
-		t.Error("the present writer's report is ignored")
-	}
-	version := r.Version()
-	if r.advanceTime(latenessReportExpiry); r.BuildInventory("final").IsWriterLate || !r.HasChanged("final", version) {
-		t.Error("expected a changed inventory without IsWriterLate after latenessReportExpiry")
-	}
-	if r.CheckClaim("final", Claim{Epoch: segment.Epoch{Counter: 3, Publisher: "c.1"}, LateEpoch: epochA}, r.now).Refusal == "" {
-		t.Error("a claim against an earlier late writer replaces the present one")
-	}
-}
-
-func TestLateWriterIsReplacedOnlyWithConsentAndTheNewestRecords(t *testing.T) {
-	claim, peer := Claim{Epoch: epochB, LateEpoch: epochA}, Neighbor{Name: "peer", IsOrigin: true}
-	r := newTestReplica(0, nil)
-	r.uploadSegment(sealSegment(epochA, 100))
-	if refusal := r.ConcludeClaim("final", claim, nil, r.now).Refusal; refusal != "" {
-		t.Errorf("the only origin refuses: %s", refusal)
-	}
-
-	r = newTestReplica(0, nil)
-	r.uploadSegment(sealSegment(epochA, 100))
-	newest := sealSegment(epochA, 101)
-	var offered Inventory
-	offered.AddEntry("720p", describeSegment(newest))
-	r.ObserveInventory(peer, "final", offered, 0, r.now)
-	if r.ConcludeClaim("final", claim, nil, r.now).Refusal == "" {
-		t.Fatal("adopted without consent")
-	}
-	if refusal := r.ConcludeClaim("final", claim, []ClaimResponse{{}}, r.now).Refusal; refusal != "" {
-		t.Fatalf("refused with consent: %s", refusal)
-	}
-	if r.ConcludeClaim("final", claim, nil, r.now).Refusal == "" {
-		t.Error("a repeated claim of the adopted epoch needs no consent")
-	}
-	if r.BuildGrant("final", claim, r.now).Refusal == "" {
-		t.Fatal("granted with the head at MSN 100, while the peer lists MSN 101")
-	}
-	r.FinishRepair(r.StartRepairs(r.now)[0], newest, r.now)
-	if response := r.BuildGrant("final", claim, r.now); response.Heads["720p"].MSN != 101 {
-		t.Errorf("expected a grant with the head at MSN 101, got %+v", response)
 	}
 }

@@ -1,4 +1,4 @@
-package policy
+package replication
 
 import (
 	"github.com/segrelay/segrelay/internal/segment"
@@ -25,41 +25,41 @@ type Progress struct {
 	Earlier *Position `json:"earlier,omitempty"`
 }
 
-// adoptEpoch raises p.Epoch to epoch and reports whether it rose.
-func (p *Progress) adoptEpoch(epoch segment.Epoch) bool {
+// AdoptEpoch raises p.Epoch to epoch and reports whether it rose.
+func (p *Progress) AdoptEpoch(epoch segment.Epoch) bool {
 	if epoch.Compare(p.Epoch) <= 0 || epoch.Counter > maxPlausibleNumber {
 		return false
 	}
-	*p = Progress{Epoch: epoch, Earlier: mergePositions(p.Earlier, p.Current)}
+	*p = Progress{Epoch: epoch, Earlier: MergePositions(p.Earlier, p.Current)}
 	return true
 }
 
-// observePosition records that some node holds a record of epoch at position.
-func (p *Progress) observePosition(epoch segment.Epoch, position Position) {
+// ObservePosition records that some node holds a record of epoch at position.
+func (p *Progress) ObservePosition(epoch segment.Epoch, position Position) {
 	if max(epoch.Counter, position.MSN, position.DiscontinuitySequence) > maxPlausibleNumber {
 		return
 	}
-	p.adoptEpoch(epoch)
+	p.AdoptEpoch(epoch)
 	if epoch == p.Epoch {
-		p.Current = mergePositions(p.Current, &position)
+		p.Current = MergePositions(p.Current, &position)
 	} else {
-		p.Earlier = mergePositions(p.Earlier, &position)
+		p.Earlier = MergePositions(p.Earlier, &position)
 	}
 }
 
-func (p *Progress) merge(other Progress) {
-	p.adoptEpoch(other.Epoch)
+func (p *Progress) Merge(other Progress) {
+	p.AdoptEpoch(other.Epoch)
 	if other.Current != nil {
-		p.observePosition(other.Epoch, *other.Current)
+		p.ObservePosition(other.Epoch, *other.Current)
 	}
 	if other.Earlier != nil {
-		p.observePosition(segment.Epoch{}, *other.Earlier)
+		p.ObservePosition(segment.Epoch{}, *other.Earlier)
 	}
 }
 
-// mergePositions returns the maximum of each field. It returns a itself if b adds nothing, so == on
+// MergePositions returns the maximum of each field. It returns a itself if b adds nothing, so == on
 // Progress detects a change.
-func mergePositions(a, b *Position) *Position {
+func MergePositions(a, b *Position) *Position {
 	switch {
 	case a == nil:
 		return b
@@ -69,6 +69,6 @@ func mergePositions(a, b *Position) *Position {
 	return &Position{max(a.MSN, b.MSN), max(a.DiscontinuitySequence, b.DiscontinuitySequence)}
 }
 
-func getPosition(record *segment.Record) Position {
+func GetPosition(record *segment.Record) Position {
 	return Position{record.MSN, record.DiscontinuitySequence}
 }

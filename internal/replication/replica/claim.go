@@ -1,9 +1,10 @@
-package policy
+package replica
 
 import (
 	"fmt"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -28,32 +29,32 @@ const (
 
 // BeginClaim returns a refusal if CheckClaim does, or if the grant's heads could be below a saved record. The
 // writer would supersede that record.
-func (r *Replica) BeginClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+func (r *Replica) BeginClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	if r.isAwaitingPeer(now) {
-		return ClaimResponse{Refusal: "the origin has restarted and waits for its peer's inventory"}
+		return replication.ClaimResponse{Refusal: "the origin has restarted and waits for its peer's inventory"}
 	}
 	if r.hasRepair(func(repair *pendingRepair) bool {
 		return repair.Stream == streamName && repair.isRecovery && repair.Entry.IsDurable && r.isBeyondNewest(repair)
 	}) {
-		return ClaimResponse{Refusal: "the origin has restarted and is copying the newest segments"}
+		return replication.ClaimResponse{Refusal: "the origin has restarted and is copying the newest segments"}
 	}
 	return r.CheckClaim(streamName, claim, now)
 }
 
 // CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
 // A writer whose highest MSN stands still can be replaced although it uploads, because it is too slow.
-func (r *Replica) CheckClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	return r.checkSilence(streamName, claim, false, now)
 }
 
 // checkSilence implements CheckClaim. If countsEveryUpload, any new segment also shows an active writer.
-func (r *Replica) checkSilence(streamName string, claim Claim, countsEveryUpload bool, now time.Time) ClaimResponse {
+func (r *Replica) checkSilence(streamName string, claim replication.Claim, countsEveryUpload bool, now time.Time) replication.ClaimResponse {
 	r.detectPause(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
-		return ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
+		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
 	}
-	response := ClaimResponse{Inventory: Inventory{Progress: stream.progress}}
+	response := replication.ClaimResponse{Inventory: replication.Inventory{Progress: stream.progress}}
 	present := stream.progress.Epoch
 	activeAt := stream.activeAt
 	if countsEveryUpload && stream.uploadedAt.After(activeAt) {
@@ -76,27 +77,27 @@ func (r *Replica) checkSilence(streamName string, claim Claim, countsEveryUpload
 
 // AcceptClaim adopts the claimed epoch if CheckClaim permits it. The inventory in its answer is taken
 // after the previous writer has been fenced.
-func (r *Replica) AcceptClaim(streamName string, claim Claim, now time.Time) ClaimResponse {
+func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	if response := r.CheckClaim(streamName, claim, now); response.Refusal != "" {
 		return response
 	}
-	r.mergeProgress(streamName, r.streams[streamName], Progress{Epoch: claim.Epoch}, now)
-	return ClaimResponse{Inventory: r.BuildInventory(streamName)}
+	r.mergeProgress(streamName, r.streams[streamName], replication.Progress{Epoch: claim.Epoch}, now)
+	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName)}
 }
 
 // ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
 // peerResponses has one element for each peer that answered.
-func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []ClaimResponse, now time.Time) ClaimResponse {
+func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peerResponses []replication.ClaimResponse, now time.Time) replication.ClaimResponse {
 	for _, response := range peerResponses {
 		if response.Refusal != "" {
 			return response
 		}
 	}
-	if claim.replacesLateWriter() && len(peerResponses) == 0 && r.hasPeer(streamName) {
-		return ClaimResponse{Refusal: "replacing a late writer needs the peer's consent, and this origin does not reach it"}
+	if claim.ReplacesLateWriter() && len(peerResponses) == 0 && r.hasPeer(streamName) {
+		return replication.ClaimResponse{Refusal: "replacing a late writer needs the peer's consent, and this origin does not reach it"}
 	}
 	if claim.IsContested && len(peerResponses) == 0 {
-		return ClaimResponse{Refusal: "the publisher reaches an origin that sees an active writer, and this origin does not reach it"}
+		return replication.ClaimResponse{Refusal: "the publisher reaches an origin that sees an active writer, and this origin does not reach it"}
 	}
 	// Without consent, the slow link may be this origin's, and the writer may be further ahead on the peer.
 	if response := r.checkSilence(streamName, claim, len(peerResponses) == 0, now); response.Refusal != "" {
@@ -107,19 +108,19 @@ func (r *Replica) ConcludeClaim(streamName string, claim Claim, peerResponses []
 
 // BuildGrant returns the final answer to a concluded claim, or a refusal if a higher epoch has appeared since.
 // It also refuses to replace a late writer before HasNewestRecords: the new writer would supersede those records.
-func (r *Replica) BuildGrant(streamName string, claim Claim, now time.Time) ClaimResponse {
+func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	response := r.AcceptClaim(streamName, claim, now)
 	if response.Refusal != "" {
 		return response
 	}
-	if claim.replacesLateWriter() && !r.HasNewestRecords(streamName) {
-		return ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: Inventory{Progress: response.Inventory.Progress}}
+	if claim.ReplacesLateWriter() && !r.HasNewestRecords(streamName) {
+		return replication.ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: replication.Inventory{Progress: response.Inventory.Progress}}
 	}
 	stream := r.streams[streamName]
 	response.IsUnconfirmed = !stream.isConfirmed
 	response.Heads = map[string]segment.Record{}
 	for name, rendition := range stream.renditions {
-		if newest := rendition.segments.getNewest(); newest != nil {
+		if newest := rendition.segments.GetNewest(); newest != nil {
 			response.Heads[name] = newest.Record
 		}
 	}

@@ -1,4 +1,4 @@
-package policy
+package writer
 
 import (
 	"cmp"
@@ -6,17 +6,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // StartClaim returns the claim to send to an origin now, if any. The owner calls FinishClaim afterwards.
-func (w *Writer) StartClaim(originName string, now time.Time) (Claim, bool) {
+func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim, bool) {
 	if w.IsActive() {
-		return Claim{}, false
+		return replication.Claim{}, false
 	}
 	origin, isForced, lateEpoch := w.getOrigin(originName), now.Before(w.forcedUntil), w.updateLateEpoch(now)
 	if origin.isClaiming || now.Before(origin.claimAt) || !now.Before(w.demandUntil) && !isForced {
-		return Claim{}, false
+		return replication.Claim{}, false
 	}
 	if w.proposal.Counter == 0 || w.proposal.Compare(w.progress.Epoch) < 0 {
 		w.raiseProposal(now)
@@ -28,7 +29,7 @@ func (w *Writer) StartClaim(originName string, now time.Time) (Claim, bool) {
 	isContested := !isForced && slices.ContainsFunc(w.origins, func(other *originView) bool {
 		return other != origin && other.refusedUntil.Sub(now) > contestMargin
 	})
-	return Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsContested: isContested, IsForced: isForced, LateEpoch: lateEpoch}, true
+	return replication.Claim{Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsContested: isContested, IsForced: isForced, LateEpoch: lateEpoch}, true
 }
 
 // raiseProposal proposes an epoch above the previous proposal and every known epoch. The clock only orders epochs
@@ -39,9 +40,9 @@ func (w *Writer) raiseProposal(now time.Time) {
 }
 
 // FinishClaim applies an origin's answer to claim. response is nil if the request failed.
-func (w *Writer) FinishClaim(originName string, claim Claim, response *ClaimResponse, now time.Time) {
+func (w *Writer) FinishClaim(originName string, claim replication.Claim, response *replication.ClaimResponse, now time.Time) {
 	origin := w.getOrigin(originName)
-	origin.isClaiming, origin.claimAt = false, now.Add(RetryDelay)
+	origin.isClaiming, origin.claimAt = false, now.Add(replication.RetryDelay)
 	if response == nil {
 		w.standbyReason = cmp.Or(w.standbyReason, "no origin has answered the claim")
 		return
@@ -51,7 +52,7 @@ func (w *Writer) FinishClaim(originName string, claim Claim, response *ClaimResp
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal
-		origin.claimAt = now.Add(min(max(response.RetryAfter, RetryDelay), maxClaimRetryDelay))
+		origin.claimAt = now.Add(min(max(response.RetryAfter, replication.RetryDelay), maxClaimRetryDelay))
 	case claim.Epoch == w.progress.Epoch && claim.Epoch != w.epoch:
 		if w.shouldDeferGrant(claim.Epoch, response.Heads, now) {
 			w.standbyReason = "the grant lacks segments that another origin holds"
@@ -74,7 +75,7 @@ func (w *Writer) shouldDeferGrant(epoch segment.Epoch, heads map[string]segment.
 }
 
 // hasNewerRecord reports whether inventory has a record that is newer than both heads and the spool.
-func (w *Writer) hasNewerRecord(inventory Inventory, heads map[string]segment.Record) bool {
+func (w *Writer) hasNewerRecord(inventory replication.Inventory, heads map[string]segment.Record) bool {
 	for name, rendition := range inventory.Renditions {
 		if len(rendition.Entries) == 0 {
 			continue
@@ -85,7 +86,7 @@ func (w *Writer) hasNewerRecord(inventory Inventory, heads map[string]segment.Re
 		}
 		var spooled *segment.Segment
 		if own := w.renditions[name]; own != nil {
-			spooled = own.segments.getNewest()
+			spooled = own.segments.GetNewest()
 		}
 		if isNewerThan(heads[name]) && (spooled == nil || isNewerThan(spooled.Record)) {
 			return true
@@ -94,28 +95,28 @@ func (w *Writer) hasNewerRecord(inventory Inventory, heads map[string]segment.Re
 	return false
 }
 
-// supersedes reports whether a higher epoch has replaced spooled, a record of rendition. Above that rendition's
+// isSuperseded reports whether a higher epoch has replaced spooled, a record of rendition. Above that rendition's
 // head, a record of any rendition counts: an epoch begins at the same MSN in all, and may have delivered only some.
-func (r *ClaimResponse) supersedes(rendition string, spooled Entry) bool {
+func isSuperseded(r *replication.ClaimResponse, rendition string, spooled replication.Entry) bool {
 	isAboveHead := spooled.MSN > r.Heads[rendition].MSN
 	for name, inventory := range r.Inventory.Renditions {
-		if (name == rendition || isAboveHead) && inventory.supersedes(spooled) {
+		if (name == rendition || isAboveHead) && inventory.Supersedes(spooled) {
 			return true
 		}
 	}
 	return false
 }
 
-func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now time.Time) {
+func (w *Writer) acceptGrant(epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
 	w.heads = map[string]segment.Record{}
 	maps.Copy(w.heads, response.Heads)
 	// The spool confirms an origin's old disk only if this publisher was the last to write.
 	isConfirmed := !response.IsUnconfirmed
-	for name, rendition := range iterateSorted(w.renditions) {
-		rendition.segments = rendition.segments.remove(w.options.Disk, func(spooled *segment.Segment) bool {
-			return response.supersedes(name, describeSegment(spooled))
+	for name, rendition := range replication.IterateSorted(w.renditions) {
+		rendition.segments = rendition.segments.Remove(w.options.Disk, func(spooled *segment.Segment) bool {
+			return isSuperseded(response, name, replication.DescribeSegment(spooled))
 		})
-		newest := rendition.segments.getNewest()
+		newest := rendition.segments.GetNewest()
 		if newest == nil {
 			delete(w.renditions, name)
 			continue
@@ -123,13 +124,13 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *ClaimResponse, now t
 		if rendition.publishedMSN != nil && *rendition.publishedMSN > newest.MSN {
 			rendition.publishedMSN, rendition.savedMSN = nil, nil // They covered superseded records.
 		}
-		w.progress.observePosition(newest.Epoch, getPosition(&newest.Record))
+		w.progress.ObservePosition(newest.Epoch, replication.GetPosition(&newest.Record))
 		if head, hasHead := w.heads[name]; !hasHead || cmp.Or(newest.Epoch.Compare(head.Epoch), cmp.Compare(newest.MSN, head.MSN)) >= 0 {
 			w.heads[name], isConfirmed = newest.Record, true
 		}
 	}
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = epoch, true, time.Time{}, ""
-	w.sealed, w.minimums, w.lateEpoch = Position{}, Position{}, segment.Epoch{}
+	w.sealed, w.minimums, w.lateEpoch = replication.Position{}, replication.Position{}, segment.Epoch{}
 	if w.progress.Earlier == nil || !isConfirmed {
 		w.minimums.MSN = uint64(max(now.Unix(), 0))
 	}

@@ -1,4 +1,4 @@
-package policy
+package replica
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication"
 )
 
 const (
@@ -107,7 +108,7 @@ func (r *Replica) RemoveNeighbor(name string) {
 
 // ListUnanswered returns the names of the surveyed neighbors whose inventory is outstanding.
 func (r *Replica) ListUnanswered() (names []string) {
-	for name := range iterateSorted(r.surveyed) {
+	for name := range replication.IterateSorted(r.surveyed) {
 		if r.isUnanswered(name) {
 			names = append(names, name)
 		}
@@ -137,8 +138,8 @@ func (r *Replica) AdvanceRecovery(now time.Time) {
 		if r.stage == StageCatchingUp {
 			r.fillCache(now)
 		}
-		for name, stream := range iterateSorted(r.streams) {
-			for renditionName, rendition := range iterateSorted(stream.renditions) {
+		for name, stream := range replication.IterateSorted(r.streams) {
+			for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
 				r.startListing(name, renditionName, rendition)
 			}
 		}
@@ -185,15 +186,15 @@ func (r *Replica) hasUnanswered(isSelected func(*surveyedNeighbor) bool) bool {
 // fillCache makes the newest record that is not superseded the head of each rendition.
 func (r *Replica) fillCache(now time.Time) {
 	r.tickedAt = now
-	for name, stream := range iterateSorted(r.streams) {
+	for name, stream := range replication.IterateSorted(r.streams) {
 		// The writer's silence during the downtime is unknown, so it gets a full timeout to reconnect.
 		stream.activeAt = now
-		for renditionName, rendition := range iterateSorted(stream.renditions) {
+		for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
 			if len(rendition.segments) == 0 {
 				continue
 			}
 			// The first insertion becomes the head. The others ascend, so each is accepted before it can be evicted.
-			r.options.Cache.Insert(rendition.segments.getNewest())
+			r.options.Cache.Insert(rendition.segments.GetNewest())
 			for _, held := range rendition.segments {
 				r.options.Cache.Insert(held)
 			}

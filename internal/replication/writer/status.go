@@ -1,15 +1,13 @@
-package policy
+package writer
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
-
-// savedCopyCount is the number of origins on which a segment must be durable to count as saved.
-const savedCopyCount = 2
 
 // The values of StreamStatus.Role.
 const (
@@ -47,7 +45,7 @@ func (w *Writer) BuildStatus() StreamStatus {
 		}
 	}
 	for name, rendition := range w.renditions {
-		sealedMSN := rendition.segments.getNewest().MSN
+		sealedMSN := rendition.segments.GetNewest().MSN
 		status.Renditions[name] = RenditionStatus{SealedMSN: &sealedMSN, PublishedMSN: rendition.publishedMSN, SavedMSN: rendition.savedMSN}
 	}
 	return status
@@ -60,20 +58,20 @@ func (w *Writer) updateStatus() {
 		return
 	}
 	for name, rendition := range w.renditions {
-		var inventories []RenditionInventory
+		var inventories []replication.RenditionInventory
 		for _, origin := range w.origins {
 			if origin.isReachable {
 				inventories = append(inventories, origin.inventory.Renditions[name])
 			}
 		}
-		for spooled := range rendition.segments.iterateCurrent() {
+		for spooled := range rendition.segments.IterateCurrent() {
 			for _, inventory := range inventories {
-				if _, isHeld := inventory.find(describeSegment(spooled)); isHeld {
+				if _, isHeld := inventory.Find(replication.DescribeSegment(spooled)); isHeld {
 					rendition.markPublished(spooled.MSN)
 				}
 			}
 		}
-		if len(inventories) >= savedCopyCount {
+		if len(inventories) >= replication.SavedCopyCount {
 			rendition.savedMSN = findSavedMSN(rendition.segments, inventories, uint64(w.options.ListedSegments))
 		}
 		if rendition.savedMSN != nil {
@@ -89,22 +87,22 @@ func (s *spooledRendition) markPublished(msn uint64) {
 }
 
 // findSavedMSN returns the highest MSN, up to the spool's newest, that ends windowLength MSNs in which
-// every known record is durable in savedCopyCount inventories. The window may include records of an
+// every known record is durable in SavedCopyCount inventories. The window may include records of an
 // earlier writer, which only the inventories know.
-func findSavedMSN(spool history, inventories []RenditionInventory, windowLength uint64) *uint64 {
-	var known []Entry
+func findSavedMSN(spool replication.History, inventories []replication.RenditionInventory, windowLength uint64) *uint64 {
+	var known []replication.Entry
 	for _, spooled := range spool {
-		known = append(known, describeSegment(spooled))
+		known = append(known, replication.DescribeSegment(spooled))
 	}
 	for _, inventory := range inventories {
 		known = append(known, inventory.Entries...)
 	}
-	slices.SortFunc(known, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch)) })
+	slices.SortFunc(known, func(a, b replication.Entry) int { return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch)) })
 
 	var savedMSN *uint64
 	var highestEpoch segment.Epoch
 	var firstEligibleMSN uint64
-	sealedMSN := spool.getNewest().MSN
+	sealedMSN := spool.GetNewest().MSN
 	for _, entry := range known {
 		if entry.Epoch.Compare(highestEpoch) < 0 || entry.MSN > sealedMSN {
 			continue
@@ -112,11 +110,11 @@ func findSavedMSN(spool history, inventories []RenditionInventory, windowLength 
 		highestEpoch = entry.Epoch
 		copyCount := 0
 		for _, inventory := range inventories {
-			if inventory.holdsDurably(entry) {
+			if inventory.HoldsDurably(entry) {
 				copyCount++
 			}
 		}
-		if copyCount < savedCopyCount {
+		if copyCount < replication.SavedCopyCount {
 			firstEligibleMSN = entry.MSN + windowLength
 		} else if entry.MSN >= firstEligibleMSN {
 			savedMSN = &entry.MSN

@@ -1,4 +1,4 @@
-package replication
+package spool
 
 import (
 	"bytes"
@@ -8,7 +8,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 )
 
 const (
@@ -61,13 +63,13 @@ func (c *Client) dispatch(s *stream) {
 
 // applyResult passes the result of a request to a stream's writer. It returns false instead if the
 // stream or the origin has been removed meanwhile.
-func (c *Client) applyResult(s *stream, origin *originLink, apply func(*policy.Writer)) bool {
+func (c *Client) applyResult(s *stream, origin *originLink, apply func()) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.isDiscarded || origin.ctx.Err() != nil {
 		return false
 	}
-	apply(s.writer)
+	apply()
 	c.dispatch(s)
 	return true
 }
@@ -75,7 +77,7 @@ func (c *Client) applyResult(s *stream, origin *originLink, apply func(*policy.W
 // runTimers starts the retries that have become due, and discards idle streams.
 func (c *Client) runTimers() {
 	for c.ctx.Err() == nil {
-		Sleep(c.ctx, policy.TickInterval)
+		protocol.Sleep(c.ctx, replication.TickInterval)
 		c.mu.Lock()
 		for name, s := range c.streams {
 			if s.writer.ExpireSpool(time.Now().Add(-spoolIdleTimeout)) {
@@ -90,59 +92,59 @@ func (c *Client) runTimers() {
 	}
 }
 
-func (c *Client) sendClaim(s *stream, origin *originLink, claim policy.Claim) {
-	ctx, cancel := context.WithTimeout(origin.ctx, policy.ClaimTimeout)
+func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Claim) {
+	ctx, cancel := context.WithTimeout(origin.ctx, replication.ClaimTimeout)
 	defer cancel()
-	response := new(policy.ClaimResponse)
-	if err := origin.PostJSON(ctx, ClaimPath+url.PathEscape(s.name), claim, response); err != nil {
+	response := new(replication.ClaimResponse)
+	if err := origin.PostJSON(ctx, protocol.ClaimPath+url.PathEscape(s.name), claim, response); err != nil {
 		c.options.Logger.Debug("claim failed", "stream", s.name, "origin", origin.Name, "error", err)
 		response = nil
 	}
-	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishClaim(origin.Name, claim, response, time.Now()) })
+	c.applyResult(s, origin, func() { s.writer.FinishClaim(origin.Name, claim, response, time.Now()) })
 }
 
-func (c *Client) sendLatenessReport(s *stream, origin *originLink, report policy.LatenessReport) {
-	ctx, cancel := context.WithTimeout(origin.ctx, policy.LatenessReportTimeout)
+func (c *Client) sendLatenessReport(s *stream, origin *originLink, report replication.LatenessReport) {
+	ctx, cancel := context.WithTimeout(origin.ctx, writer.LatenessReportTimeout)
 	defer cancel()
-	if err := origin.latenessConnection.PostJSON(ctx, LatenessPath+url.PathEscape(s.name), report, &struct{}{}); err != nil {
+	if err := origin.latenessConnection.PostJSON(ctx, protocol.LatenessPath+url.PathEscape(s.name), report, &struct{}{}); err != nil {
 		c.options.Logger.Debug("lateness report failed", "stream", s.name, "origin", origin.Name, "error", err)
 	}
-	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishLatenessReport(origin.Name) })
+	c.applyResult(s, origin, func() { s.writer.FinishLatenessReport(origin.Name) })
 }
 
-func (c *Client) sendUpload(s *stream, origin *originLink, upload policy.Upload) {
-	ctx, cancel := context.WithTimeout(origin.ctx, UploadTimeout)
+func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload) {
+	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
 	defer cancel()
 	query := url.Values{"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher}}
-	response := new(policy.UploadResponse)
-	err := origin.Call(ctx, http.MethodPut, UploadPath+"?"+query.Encode(), bytes.NewReader(upload.Segment.Frame()), response)
+	response := new(replication.UploadResponse)
+	err := origin.Call(ctx, http.MethodPut, protocol.UploadPath+"?"+query.Encode(), bytes.NewReader(upload.Segment.Frame()), response)
 	outcome := string(response.Outcome)
 	if err != nil {
 		response, outcome = nil, "error"
 	}
 	c.uploads.WithLabelValues(upload.Origin, outcome).Inc()
-	if origin.ctx.Err() == nil && (err != nil || response.Outcome == policy.OutcomeConflict) {
+	if origin.ctx.Err() == nil && (err != nil || response.Outcome == replication.OutcomeConflict) {
 		c.options.Logger.Warn("upload failed", "origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition,
 			"msn", upload.Segment.MSN, "outcome", outcome, "error", err)
 	}
-	c.applyResult(s, origin, func(writer *policy.Writer) { writer.FinishUpload(upload, response, time.Now()) })
+	c.applyResult(s, origin, func() { s.writer.FinishUpload(upload, response, time.Now()) })
 }
 
 // watchInventory keeps a writer informed of what one origin holds, until either is removed.
 func (c *Client) watchInventory(s *stream, origin *originLink) {
-	var update InventoryUpdate
+	var update protocol.InventoryUpdate
 	for isAttached := true; isAttached; {
 		var err error
-		update, err = origin.GetInventories(origin.ctx, InventoriesPath, s.name, update)
-		isAttached = c.applyResult(s, origin, func(writer *policy.Writer) {
+		update, err = origin.GetInventories(origin.ctx, protocol.InventoriesPath, s.name, update)
+		isAttached = c.applyResult(s, origin, func() {
 			if inventory, hasChanged := update.Streams[s.name]; hasChanged || update.IsComplete {
-				writer.ObserveInventory(origin.Name, update.Incarnation, inventory)
+				s.writer.ObserveInventory(origin.Name, update.Incarnation, inventory)
 			} else if err != nil {
-				writer.MarkUnreachable(origin.Name)
+				s.writer.MarkUnreachable(origin.Name)
 			}
 		})
 		if err != nil {
-			Sleep(origin.ctx, policy.RetryDelay)
+			protocol.Sleep(origin.ctx, replication.RetryDelay)
 		}
 	}
 }
@@ -150,13 +152,13 @@ func (c *Client) watchInventory(s *stream, origin *originLink) {
 // sendReports also opens the connection before the first stream needs it, and tracks the origin's status.
 func (c *Client) sendReports(origin *originLink) {
 	for origin.ctx.Err() == nil {
-		var report Report
+		var report protocol.Report
 		if c.options.BuildReport != nil {
 			report = c.options.BuildReport()
 		}
 		report.Publisher = c.publisher
 		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
-		err := origin.PostJSON(ctx, ReportPath, report, &struct{}{})
+		err := origin.PostJSON(ctx, protocol.ReportPath, report, &struct{}{})
 		cancel()
 		if origin.ctx.Err() != nil {
 			return
@@ -173,6 +175,6 @@ func (c *Client) sendReports(origin *originLink) {
 		} else if err != nil && previous.LastError == "" {
 			c.options.Logger.Warn("origin is unreachable", "origin", previous.Name, "error", err)
 		}
-		Sleep(origin.ctx, reportInterval)
+		protocol.Sleep(origin.ctx, reportInterval)
 	}
 }

@@ -1,4 +1,4 @@
-package policy
+package writer
 
 import (
 	"fmt"
@@ -6,12 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // spooledRendition holds the segments that a Writer can upload again.
 type spooledRendition struct {
-	segments     history
+	segments     replication.History
 	appendedAt   time.Time
 	publishedMSN *uint64
 	savedMSN     *uint64
@@ -40,7 +41,7 @@ type Upload struct {
 
 // RestoreSegment adds a segment that an earlier process spooled.
 func (w *Writer) RestoreSegment(restored *segment.Segment, now time.Time) {
-	w.progress.adoptEpoch(restored.Epoch)
+	w.progress.AdoptEpoch(restored.Epoch)
 	w.epoch = w.progress.Epoch
 	w.spoolSegment(restored, now)
 }
@@ -57,8 +58,8 @@ func (w *Writer) Append(sealed *segment.Segment, now time.Time) error {
 		}
 		return fmt.Errorf("publish %s/%s MSN %d: expected an MSN above %d", sealed.Stream, sealed.Rendition, sealed.MSN, head.MSN)
 	}
-	position := getPosition(&sealed.Record)
-	w.heads[sealed.Rendition], w.sealed = sealed.Record, *mergePositions(&w.sealed, &position)
+	position := replication.GetPosition(&sealed.Record)
+	w.heads[sealed.Rendition], w.sealed = sealed.Record, *replication.MergePositions(&w.sealed, &position)
 	w.spoolSegment(sealed, now)
 	return nil
 }
@@ -69,7 +70,7 @@ func (w *Writer) spoolSegment(added *segment.Segment, now time.Time) {
 		rendition = &spooledRendition{}
 		w.renditions[added.Rendition] = rendition
 	}
-	rendition.segments, rendition.appendedAt = rendition.segments.insert(added), now
+	rendition.segments, rendition.appendedAt = rendition.segments.Insert(added), now
 	for _, origin := range w.origins {
 		if queue := origin.queues[added.Rendition]; queue != nil {
 			queue.isEmpty = false
@@ -82,7 +83,7 @@ func (w *Writer) spoolSegment(added *segment.Segment, now time.Time) {
 
 func (w *Writer) dropOldest(rendition *spooledRendition) {
 	oldest := rendition.segments[0]
-	rendition.segments = rendition.segments.remove(w.options.Disk, func(spooled *segment.Segment) bool { return spooled == oldest })
+	rendition.segments = rendition.segments.Remove(w.options.Disk, func(spooled *segment.Segment) bool { return spooled == oldest })
 }
 
 // TrimSpool drops the oldest segments of the longest renditions until at most maxBytes remain. Each
@@ -90,7 +91,7 @@ func (w *Writer) dropOldest(rendition *spooledRendition) {
 func (w *Writer) TrimSpool(maxBytes int64) {
 	for w.countBytes() > maxBytes {
 		var longest *spooledRendition
-		for _, rendition := range iterateSorted(w.renditions) {
+		for _, rendition := range replication.IterateSorted(w.renditions) {
 			if longest == nil || len(rendition.segments) > len(longest.segments) {
 				longest = rendition
 			}
@@ -114,9 +115,9 @@ func (w *Writer) countBytes() (byteCount int64) {
 // ExpireSpool deletes the renditions that received nothing since cutoff. It reports whether the whole
 // stream has been idle since then, in which case the owner may discard the Writer.
 func (w *Writer) ExpireSpool(cutoff time.Time) (isIdle bool) {
-	for name, rendition := range iterateSorted(w.renditions) {
+	for name, rendition := range replication.IterateSorted(w.renditions) {
 		if rendition.appendedAt.Before(cutoff) {
-			rendition.segments.remove(w.options.Disk, func(*segment.Segment) bool { return true })
+			rendition.segments.Remove(w.options.Disk, func(*segment.Segment) bool { return true })
 			delete(w.renditions, name)
 		}
 	}
@@ -125,7 +126,7 @@ func (w *Writer) ExpireSpool(cutoff time.Time) (isIdle bool) {
 
 // ObserveInventory replaces what the writer knows about an origin. Calls for one origin are made in the
 // order in which that origin built the inventories.
-func (w *Writer) ObserveInventory(originName, incarnation string, inventory Inventory) {
+func (w *Writer) ObserveInventory(originName, incarnation string, inventory replication.Inventory) {
 	origin := w.getOrigin(originName)
 	origin.isReachable, origin.incarnation, origin.inventory = true, incarnation, inventory
 	for _, queue := range origin.queues {
@@ -146,7 +147,7 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 	var uploads []Upload
 	for _, origin := range w.origins {
 		maps.DeleteFunc(origin.queues, func(name string, queue *uploadQueue) bool { return w.renditions[name] == nil && !queue.isUploading })
-		for name, rendition := range iterateSorted(w.renditions) {
+		for name, rendition := range replication.IterateSorted(w.renditions) {
 			queue := origin.queues[name]
 			if queue == nil {
 				queue = &uploadQueue{answeredBy: map[segment.Digest]string{}}
@@ -167,10 +168,10 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 
 func (o *originView) findNextUpload(renditionName string, rendition *spooledRendition) *segment.Segment {
 	inventory, queue := o.inventory.Renditions[renditionName], o.queues[renditionName]
-	for spooled := range rendition.segments.iterateCurrent() {
-		entry := describeSegment(spooled)
-		if _, isHeld := inventory.find(entry); !isHeld && entry.MSN >= inventory.Floor &&
-			queue.answeredBy[spooled.Digest] != o.incarnation && !inventory.supersedes(entry) {
+	for spooled := range rendition.segments.IterateCurrent() {
+		entry := replication.DescribeSegment(spooled)
+		if _, isHeld := inventory.Find(entry); !isHeld && entry.MSN >= inventory.Floor &&
+			queue.answeredBy[spooled.Digest] != o.incarnation && !inventory.Supersedes(entry) {
 			return spooled
 		}
 	}
@@ -178,29 +179,29 @@ func (o *originView) findNextUpload(renditionName string, rendition *spooledRend
 }
 
 // FinishUpload applies an origin's answer to upload. response is nil if the request failed.
-func (w *Writer) FinishUpload(upload Upload, response *UploadResponse, now time.Time) {
+func (w *Writer) FinishUpload(upload Upload, response *replication.UploadResponse, now time.Time) {
 	origin, rendition := w.getOrigin(upload.Origin), w.renditions[upload.Segment.Rendition]
 	queue := origin.queues[upload.Segment.Rendition]
 	queue.isUploading = false
 	if response != nil {
-		w.mergeProgress(Progress{Epoch: response.Epoch})
+		w.mergeProgress(replication.Progress{Epoch: response.Epoch})
 	}
 	if rendition == nil {
 		return
 	}
-	if response == nil || response.Outcome == OutcomeUnavailable || response.Outcome == OutcomeFenced {
-		queue.retryAt = now.Add(RetryDelay)
+	if response == nil || response.Outcome == replication.OutcomeUnavailable || response.Outcome == replication.OutcomeFenced {
+		queue.retryAt = now.Add(replication.RetryDelay)
 		return
 	}
 	if response.Incarnation != origin.incarnation {
 		// The origin restarted. Its inventory decides what it lacks.
-		queue.retryAt = now.Add(RetryDelay)
+		queue.retryAt = now.Add(replication.RetryDelay)
 	}
 	queue.answeredBy[upload.Segment.Digest] = response.Incarnation
 	if len(queue.answeredBy) > 2*w.options.RetainedSegments {
 		maps.DeleteFunc(queue.answeredBy, func(digest segment.Digest, _ string) bool { return !rendition.holds(digest) })
 	}
-	if response.Outcome == OutcomeStored {
+	if response.Outcome == replication.OutcomeStored {
 		rendition.markPublished(upload.Segment.MSN)
 	}
 }

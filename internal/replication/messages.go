@@ -1,10 +1,9 @@
-// Package policy makes the decisions of the publisher-to-origin protocol: who writes a stream, what an
-// origin stores and repairs, and what counts as saved. Replica is an origin's state and Writer is a
-// publisher's state for one stream.
+// Package replication defines the messages between publishers and origins, and the order of a stream's
+// records. Package writer decides for a publisher, and package replica for an origin.
 //
-// The package does no I/O, starts no goroutine and reads no clock, and its results do not depend on map
-// order, so a seeded simulation can drive it. Its types are not safe for concurrent use.
-package policy
+// These packages do no I/O, start no goroutine and read no clock, and their results do not depend on map
+// order, so a seeded simulation can drive them. Their types are not safe for concurrent use.
+package replication
 
 import (
 	"cmp"
@@ -12,6 +11,17 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// TickInterval is the period at which the owner of a replica or writer runs its timers.
+	TickInterval = 50 * time.Millisecond
+	// ClaimTimeout bounds a claim, as the publisher sees it.
+	ClaimTimeout = 3 * time.Second
+	// RetryDelay is the least time between a refusal or failure and the next request to that origin.
+	RetryDelay = 100 * time.Millisecond
+	// SavedCopyCount is the number of origins on which a segment must be durable to count as saved.
+	SavedCopyCount = 2
 )
 
 // Disk is a background writer of segments. No method blocks on the device.
@@ -54,7 +64,7 @@ func (i *Inventory) AddEntry(rendition string, entry Entry) {
 		i.Renditions = map[string]RenditionInventory{}
 	}
 	i.Renditions[rendition] = RenditionInventory{Entries: append(i.Renditions[rendition].Entries, entry)}
-	i.observePosition(entry.Epoch, Position{entry.MSN, entry.DiscontinuitySequence})
+	i.ObservePosition(entry.Epoch, Position{entry.MSN, entry.DiscontinuitySequence})
 }
 
 // Claim asks for a stream's next epoch. The publisher proposes the epoch, so one claim can go to every
@@ -74,7 +84,7 @@ type Claim struct {
 	LateEpoch segment.Epoch `json:"late_epoch,omitzero"`
 }
 
-func (c Claim) replacesLateWriter() bool { return c.LateEpoch != segment.Epoch{} }
+func (c Claim) ReplacesLateWriter() bool { return c.LateEpoch != segment.Epoch{} }
 
 // Validate returns an error if the claimed epoch is one that no origin adopts.
 func (c Claim) Validate() error {
@@ -128,12 +138,17 @@ func compareSegments(a, b *segment.Segment) int {
 	return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch))
 }
 
-// supersedes reports whether e replaces other in the stream's history: a writer's first record replaces
+// Supersedes reports whether e replaces other in the stream's history: a writer's first record replaces
 // every record of a lower epoch from that MSN on.
-func (e Entry) supersedes(other Entry) bool {
+func (e Entry) Supersedes(other Entry) bool {
 	return e.MSN <= other.MSN && e.Epoch.Compare(other.Epoch) > 0
 }
 
-func describeSegment(held *segment.Segment) Entry {
+func DescribeSegment(held *segment.Segment) Entry {
 	return Entry{MSN: held.MSN, Epoch: held.Epoch, DiscontinuitySequence: held.DiscontinuitySequence, FileName: held.FileName()}
+}
+
+// LatenessReport tells an origin that the writer of Epoch falls behind on every origin.
+type LatenessReport struct {
+	Epoch segment.Epoch `json:"epoch"`
 }

@@ -1,4 +1,5 @@
-package replication
+// Package protocol carries the messages of package replication over HTTP.
+package protocol
 
 import (
 	"bytes"
@@ -13,21 +14,22 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/peer"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
 // The routes that an origin adds to its peer server for publishers. Bodies are JSON, except for the frame
 // of an upload. The origin answers 503 while it recovers.
 const (
-	// ClaimPath is followed by the stream name. POST sends a policy.Claim and returns a policy.ClaimResponse.
+	// ClaimPath is followed by the stream name. POST sends a replication.Claim and returns a replication.ClaimResponse.
 	ClaimPath = "/v1/publish/claims/"
 	// UploadPath takes one frame by PUT, with the request's epoch in the query parameters "counter" and
-	// "publisher". It returns a policy.UploadResponse.
+	// "publisher". It returns a replication.UploadResponse.
 	UploadPath = "/v1/publish/segments"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	InventoriesPath = "/v1/publish/inventories"
-	// LatenessPath is followed by the stream name, and takes a policy.LatenessReport by POST.
+	// LatenessPath is followed by the stream name, and takes a replication.LatenessReport by POST.
 	LatenessPath = "/v1/publish/lateness/"
 	// ReportPath takes a Report by POST.
 	ReportPath = "/v1/publish/reports"
@@ -49,8 +51,8 @@ type InventoryUpdate struct {
 	Incarnation string `json:"incarnation"`
 	Version     uint64 `json:"version"`
 	// IsComplete is true if Streams does not depend on an earlier update: an absent stream is unknown.
-	IsComplete bool                        `json:"complete,omitempty"`
-	Streams    map[string]policy.Inventory `json:"streams,omitempty"`
+	IsComplete bool                             `json:"complete,omitempty"`
+	Streams    map[string]replication.Inventory `json:"streams,omitempty"`
 }
 
 // Report carries a publisher's monitoring data to the origins, which show it in the cluster's status.
@@ -130,7 +132,7 @@ func (c *Connection) PostJSON(ctx context.Context, path string, request, result 
 func (c *Connection) GetInventories(ctx context.Context, path, stream string, previous InventoryUpdate) (InventoryUpdate, error) {
 	timeout := InventoryTimeout
 	if previous.Incarnation == "" {
-		timeout = policy.PeerLoadTimeout // A complete update is large, and waits until the origin has read its disk.
+		timeout = replica.PeerLoadTimeout // A complete update is large, and waits until the origin has read its disk.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -1,15 +1,14 @@
-package policy
+package replica
 
 import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
-	// TickInterval is the period at which the owner of a Replica calls Tick.
-	TickInterval = 50 * time.Millisecond
 	// StreamStateRetention is how long an origin remembers the epoch and numbering of an idle stream.
 	StreamStateRetention = 7 * 24 * time.Hour
 
@@ -37,9 +36,9 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 	}
 	r.detectPause(now)
 	hasExpired := false
-	for name, stream := range iterateSorted(r.streams) {
+	for name, stream := range replication.IterateSorted(r.streams) {
 		r.expireLatenessReport(name, stream, now)
-		for renditionName, rendition := range iterateSorted(stream.renditions) {
+		for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
 			if len(rendition.segments) == 0 {
 				continue
 			}
@@ -113,7 +112,7 @@ func (h *replicaRendition) findSkipTarget(head *segment.Segment) *segment.Segmen
 	if h.segments[len(h.segments)-1].MSN <= head.MSN {
 		return nil
 	}
-	for held := range h.segments.iterateCurrent() {
+	for held := range h.segments.IterateCurrent() {
 		epochOrder := held.Epoch.Compare(head.Epoch)
 		if held.MSN > head.MSN && (epochOrder == 0 || epochOrder > 0 && held.DiscontinuitySequence > head.DiscontinuitySequence) {
 			return held
@@ -139,7 +138,7 @@ func (r *Replica) dropEvicted(streamName, renditionName string, rendition *repli
 	if len(entries) >= retainedCount && entries[retainedCount-1].MSN <= cached.Head().MSN {
 		rendition.floor = max(rendition.floor, entries[0].MSN)
 	}
-	rendition.segments = rendition.segments.remove(r.options.Disk, func(held *segment.Segment) bool {
+	rendition.segments = rendition.segments.Remove(r.options.Disk, func(held *segment.Segment) bool {
 		if cached.Find(held.MSN, held.FileName()) != nil {
 			return false
 		}
@@ -153,7 +152,7 @@ func (r *Replica) dropEvicted(streamName, renditionName string, rendition *repli
 
 func (r *Replica) expireRendition(streamName, renditionName string, rendition *replicaRendition) {
 	floor := rendition.segments[len(rendition.segments)-1].MSN + 1
-	rendition.segments.remove(r.options.Disk, func(*segment.Segment) bool { return true })
+	rendition.segments.Remove(r.options.Disk, func(*segment.Segment) bool { return true })
 	*rendition = replicaRendition{floor: floor}
 	r.options.Cache.RemoveRendition(streamName, renditionName)
 	r.MarkChanged(streamName)

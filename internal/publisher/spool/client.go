@@ -1,6 +1,6 @@
-// Package replication is a publisher's side of the origins: its identity, its fsynced spool, the epochs
-// that it claims, its uploads and their saved status. The decisions are in package policy.
-package replication
+// Package spool is a publisher's side of the origins: its identity, its fsynced spool, the epochs
+// that it claims, its uploads and their saved status. The decisions are in package writer.
+package spool
 
 import (
 	"cmp"
@@ -20,7 +20,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/diskstore"
-	"github.com/segrelay/segrelay/internal/replication/policy"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -32,21 +33,21 @@ const (
 	maxSpoolBytesPerStream = 2 << 30
 )
 
-// The types that package policy defines for this package's callers.
+// The types that package writer defines for this package's callers.
 type (
-	Grant           = policy.Grant
-	StreamStatus    = policy.StreamStatus
-	RenditionStatus = policy.RenditionStatus
+	Grant           = writer.Grant
+	StreamStatus    = writer.StreamStatus
+	RenditionStatus = writer.RenditionStatus
 )
 
 // The values of StreamStatus.Role.
 const (
-	RoleActive  = policy.RoleActive
-	RoleStandby = policy.RoleStandby
+	RoleActive  = writer.RoleActive
+	RoleStandby = writer.RoleStandby
 )
 
 // ErrFenced means that a segment was sealed in an epoch that this publisher does not hold.
-var ErrFenced = policy.ErrFenced
+var ErrFenced = writer.ErrFenced
 
 // Origin locates one origin.
 type Origin struct {
@@ -65,8 +66,10 @@ type Options struct {
 	ListedSegments   int
 	RetainedSegments int
 	// BuildReport, if set, returns the monitoring data for the origins. The client sets its Publisher.
-	BuildReport func() Report
-	Logger      *slog.Logger
+	BuildReport func() protocol.Report
+	// ReportLoss, if set, is told of sealed segments that left the spool unpublished. It must not call the Client.
+	ReportLoss func(stream, message string)
+	Logger     *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -97,10 +100,10 @@ type Client struct {
 
 // originLink is the connection to one origin. Client.mu guards status.
 type originLink struct {
-	*Connection
+	*protocol.Connection
 	Origin
 	// latenessConnection is separate, because a report would otherwise wait behind the uploads that are late.
-	latenessConnection *Connection
+	latenessConnection *protocol.Connection
 	status             OriginStatus
 	// ctx ends when the origin leaves the configuration.
 	ctx    context.Context
@@ -110,7 +113,7 @@ type originLink struct {
 // stream holds a Writer. Client.mu guards it.
 type stream struct {
 	name   string
-	writer *policy.Writer
+	writer *writer.Writer
 	// isDiscarded ends the stream's inventory requests.
 	isDiscarded bool
 	// notified is the grant of which the waiters on Client.Changed were last told, without its heads.
@@ -173,9 +176,9 @@ func (c *Client) SetOrigins(configured []Origin) {
 		if c.findOrigin(origin.Name) != nil || c.ctx.Err() != nil {
 			continue
 		}
-		added := &originLink{Connection: NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
+		added := &originLink{Connection: protocol.NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
 		added.ctx, added.cancel = context.WithCancel(c.ctx)
-		added.latenessConnection = NewConnection(origin.Address, origin.TLS)
+		added.latenessConnection = protocol.NewConnection(origin.Address, origin.TLS)
 		context.AfterFunc(added.ctx, added.Close)
 		context.AfterFunc(added.ctx, added.latenessConnection.Close)
 		c.origins = append(c.origins, added)
@@ -197,7 +200,7 @@ func (c *Client) Close() {
 
 // Claim returns the grant for a stream, or false while this publisher is the standby. It never blocks.
 // The caller calls it for every segment that its encoder supplies, and after Changed while it holds
-// unsealed segments: a standby asks the origins for the stream only for policy.DemandDuration after a call.
+// unsealed segments: a standby asks the origins for the stream only for writer.DemandDuration after a call.
 func (c *Client) Claim(streamName string) (Grant, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -207,13 +210,21 @@ func (c *Client) Claim(streamName string) (Grant, bool) {
 	return claimed.writer.GetGrant()
 }
 
+// ObserveSupply records that the encoder has supplied a segment of rendition with the given duration, whether
+// this publisher is active or not. audioVideoRenditions names the renditions that the encoder must supply.
+func (c *Client) ObserveSupply(streamName, rendition string, duration time.Duration, audioVideoRenditions []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ensureStream(streamName).writer.RecordDemand(time.Now())
+}
+
 // Changed returns a channel that closes when a grant is received or lost, or its minimums rise.
 func (c *Client) Changed() <-chan struct{} { return c.changed.Changed() }
 
 // Takeover makes this publisher the stream's writer although another one is active. That one is fenced
 // and becomes the standby.
 func (c *Client) Takeover(ctx context.Context, streamName string) error {
-	ctx, cancel := context.WithTimeout(ctx, policy.ForcedClaimDuration)
+	ctx, cancel := context.WithTimeout(ctx, writer.ForcedClaimDuration)
 	defer cancel()
 	c.mu.Lock()
 	claimed := c.ensureStream(streamName)
@@ -282,7 +293,7 @@ func (c *Client) ensureStream(name string) *stream {
 	if existing := c.streams[name]; existing != nil {
 		return existing
 	}
-	created := &stream{name: name, writer: policy.NewWriter(policy.WriterOptions{
+	created := &stream{name: name, writer: writer.New(writer.Options{
 		Publisher: c.publisher, Disk: c.spool,
 		ListedSegments: c.options.ListedSegments, RetainedSegments: c.options.RetainedSegments,
 	})}

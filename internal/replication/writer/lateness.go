@@ -1,8 +1,9 @@
-package policy
+package writer
 
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -19,7 +20,8 @@ const (
 	LatenessReportTimeout = 3 * time.Second
 
 	latenessReportInterval = 200 * time.Millisecond
-	latenessReportExpiry   = 500 * time.Millisecond
+	silentTargetDurations  = 2
+	minTargetDuration      = time.Second
 	// lateClaimDuration is how long claims keep Claim.LateEpoch after the last sign of lateness. One origin may
 	// have adopted the epoch, so after this time the old writer counts as silent.
 	lateClaimDuration = 3 * time.Second
@@ -28,11 +30,6 @@ const (
 	minReplacementBackoff = 10 * time.Second
 	maxReplacementBackoff = time.Minute
 )
-
-// LatenessReport tells an origin that the writer of Epoch falls behind on every origin.
-type LatenessReport struct {
-	Epoch segment.Epoch `json:"epoch"`
-}
 
 // lateness is a Writer's state for the steps above.
 type lateness struct {
@@ -57,7 +54,7 @@ type lagMeter struct {
 
 // StartLatenessReports returns the names of the origins to which the owner sends report now. The owner calls it
 // after every event and every TickInterval, and calls FinishLatenessReport after each request.
-func (w *Writer) StartLatenessReports(now time.Time) (report LatenessReport, originNames []string) {
+func (w *Writer) StartLatenessReports(now time.Time) (report replication.LatenessReport, originNames []string) {
 	if !w.measureLag(now) {
 		return report, nil
 	}
@@ -68,7 +65,7 @@ func (w *Writer) StartLatenessReports(now time.Time) (report LatenessReport, ori
 			originNames = append(originNames, origin.name)
 		}
 	}
-	return LatenessReport{Epoch: w.epoch}, originNames
+	return replication.LatenessReport{Epoch: w.epoch}, originNames
 }
 
 // FinishLatenessReport permits the next report to an origin, whether the request succeeded or not.
@@ -91,7 +88,7 @@ func (w *Writer) measureLag(now time.Time) (isLate bool) {
 			meter.lag += elapsed
 		}
 		if publishedMSN != nil && *publishedMSN+1 != meter.nextMSN {
-			for spooled := range rendition.segments.iterateCurrent() {
+			for spooled := range rendition.segments.IterateCurrent() {
 				if spooled.MSN >= meter.nextMSN && spooled.MSN <= *publishedMSN {
 					meter.lag = max(meter.lag-spooled.Duration, 0)
 				}
@@ -137,35 +134,4 @@ func (w *Writer) updateLateEpoch(now time.Time) segment.Epoch {
 		w.lateEpoch, w.lateClaimUntil = w.progress.Epoch, now.Add(lateClaimDuration)
 	}
 	return w.lateEpoch
-}
-
-// AcceptLatenessReport sets the stream's Inventory.IsWriterLate for latenessReportExpiry, unless report is of
-// another epoch than the present one.
-func (r *Replica) AcceptLatenessReport(streamName string, report LatenessReport, now time.Time) {
-	stream := r.streams[streamName]
-	if stream == nil || report.Epoch != stream.progress.Epoch {
-		return
-	}
-	if stream.lateUntil.IsZero() {
-		r.MarkChanged(streamName)
-	}
-	stream.lateUntil = now.Add(latenessReportExpiry)
-}
-
-func (r *Replica) expireLatenessReport(streamName string, stream *replicaStream, now time.Time) {
-	if !stream.lateUntil.IsZero() && !now.Before(stream.lateUntil) {
-		stream.lateUntil = time.Time{}
-		r.MarkChanged(streamName)
-	}
-}
-
-// hasPeer reports whether the cluster is known to have another origin.
-func (r *Replica) hasPeer(streamName string) bool {
-	for _, neighbor := range r.surveyed {
-		if neighbor.IsOrigin {
-			return true
-		}
-	}
-	stream := r.streams[streamName]
-	return stream != nil && len(stream.peerInventories) > 0
 }

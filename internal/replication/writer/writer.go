@@ -1,4 +1,4 @@
-package policy
+package writer
 
 import (
 	"errors"
@@ -6,18 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
 	// DemandDuration is how long a Writer keeps claiming after its encoder last supplied a segment.
 	DemandDuration = 1500 * time.Millisecond
-	// ClaimTimeout bounds a claim, as the publisher sees it.
-	ClaimTimeout = 3 * time.Second
 	// ForcedClaimDuration is how long an operator's takeover is retried.
 	ForcedClaimDuration = 5 * time.Second
-	// RetryDelay is the least time between a refusal or failure and the next request to that origin.
-	RetryDelay = 100 * time.Millisecond
 
 	maxClaimRetryDelay = 500 * time.Millisecond
 	// maxGrantDeferral bounds the wait for a grant that has the newest records. It covers one silence and one claim.
@@ -39,14 +36,24 @@ type Grant struct {
 	// within one epoch when a split network heals.
 	MinimumMSN                   uint64
 	MinimumDiscontinuitySequence uint64
+	// MinimumMSNs replaces MinimumMSN for each rendition whose own position is known.
+	MinimumMSNs map[string]uint64
 }
 
-// WriterOptions configure a Writer.
-type WriterOptions struct {
+// GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
+func (g Grant) GetMinimumMSN(rendition string) uint64 {
+	if msn, isKnown := g.MinimumMSNs[rendition]; isKnown {
+		return msn
+	}
+	return g.MinimumMSN
+}
+
+// Options configure a Writer.
+type Options struct {
 	// Publisher is the result of segment.FormatPublisher.
 	Publisher string
 	// Disk is the spool. The Writer only removes from it.
-	Disk Disk
+	Disk replication.Disk
 	// ListedSegments is the length of the window that must be on two origins to count as saved.
 	ListedSegments int
 	// RetainedSegments bounds the spool of each rendition.
@@ -55,10 +62,10 @@ type WriterOptions struct {
 
 // Writer is a publisher's state for one stream: its epoch, its spool and what each origin holds.
 type Writer struct {
-	options    WriterOptions
+	options    Options
 	origins    []*originView
 	renditions map[string]*spooledRendition
-	progress   Progress
+	progress   replication.Progress
 
 	// epoch is sent with uploads. Before the first grant it is the spool's newest, so that a restarted
 	// publisher flushes its spool even if its encoder never returns.
@@ -66,8 +73,8 @@ type Writer struct {
 	isGranted bool
 	heads     map[string]segment.Record
 	// sealed covers the heads at the time of the grant and everything appended since.
-	sealed   Position
-	minimums Position
+	sealed   replication.Position
+	minimums replication.Position
 
 	proposal      segment.Epoch
 	demandUntil   time.Time
@@ -84,7 +91,7 @@ type originView struct {
 	name        string
 	isReachable bool
 	incarnation string
-	inventory   Inventory
+	inventory   replication.Inventory
 	isClaiming  bool
 	claimAt     time.Time
 	// refusedUntil is when the origin's latest refusal can end.
@@ -95,8 +102,8 @@ type originView struct {
 	reportAt    time.Time
 }
 
-// NewWriter returns a standby writer without origins.
-func NewWriter(options WriterOptions) *Writer {
+// New returns a standby writer without origins.
+func New(options Options) *Writer {
 	return &Writer{options: options, renditions: map[string]*spooledRendition{}}
 }
 
@@ -141,8 +148,8 @@ func (w *Writer) GetGrant() (Grant, bool) {
 	}, true
 }
 
-func (w *Writer) mergeProgress(observed Progress) {
-	w.progress.merge(observed)
+func (w *Writer) mergeProgress(observed replication.Progress) {
+	w.progress.Merge(observed)
 	if w.IsActive() {
 		w.raiseMinimums()
 	}
@@ -151,7 +158,7 @@ func (w *Writer) mergeProgress(observed Progress) {
 // raiseMinimums keeps the minimums above every record that this writer did not seal.
 func (w *Writer) raiseMinimums() {
 	if earlier := w.progress.Earlier; earlier != nil {
-		w.minimums = *mergePositions(&w.minimums, &Position{earlier.MSN + 1, earlier.DiscontinuitySequence + 1})
+		w.minimums = *replication.MergePositions(&w.minimums, &replication.Position{MSN: earlier.MSN + 1, DiscontinuitySequence: earlier.DiscontinuitySequence + 1})
 	}
 	// A subtree's summary holds the maximum of each field, so another epoch's numbers can arrive under this one.
 	if current := w.progress.Current; current != nil {

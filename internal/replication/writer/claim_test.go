@@ -1,21 +1,23 @@
-package policy
+package writer
 
 import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/replicationtest"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
 func TestGrantThatLacksAnotherOriginsRecordsIsDeferred(t *testing.T) {
-	var inventory Inventory
-	inventory.AddEntry("720p", describeSegment(sealSegment(epochA, 103)))
+	var inventory replication.Inventory
+	inventory.AddEntry("720p", replication.DescribeSegment(replicationtest.SealSegment(epochA, 103)))
 	sendClaim := func(w *Writer, origin string, headMSN uint64, now time.Time) {
 		w.RecordDemand(now)
 		if claim, isDue := w.StartClaim(origin, now); isDue {
-			w.FinishClaim(origin, claim, &ClaimResponse{
-				Inventory: Inventory{Progress: Progress{Epoch: claim.Epoch}},
-				Heads:     map[string]segment.Record{"720p": sealSegment(epochA, headMSN).Record},
+			w.FinishClaim(origin, claim, &replication.ClaimResponse{
+				Inventory: replication.Inventory{Progress: replication.Progress{Epoch: claim.Epoch}},
+				Heads:     map[string]segment.Record{"720p": replicationtest.SealSegment(epochA, headMSN).Record},
 			}, now)
 		}
 	}
@@ -26,11 +28,11 @@ func TestGrantThatLacksAnotherOriginsRecordsIsDeferred(t *testing.T) {
 		"the other origin grants": {func(w *Writer) { sendClaim(w, "ahead", 103, startTime) }, 103},
 		"the other origin fails": {func(w *Writer) {
 			w.MarkUnreachable("ahead")
-			sendClaim(w, "behind", 100, startTime.Add(RetryDelay))
+			sendClaim(w, "behind", 100, startTime.Add(replication.RetryDelay))
 		}, 100},
 		"the deferral ends": {func(w *Writer) { sendClaim(w, "behind", 100, startTime.Add(maxGrantDeferral)) }, 100},
 	} {
-		w := NewWriter(WriterOptions{Publisher: "b.1", Disk: memoryDisk{}, ListedSegments: 10, RetainedSegments: 20})
+		w := New(Options{Publisher: "b.1", Disk: replicationtest.MemoryDisk{}, ListedSegments: 10, RetainedSegments: 20})
 		w.AddOrigin("behind")
 		w.AddOrigin("ahead")
 		w.ObserveInventory("ahead", "1", inventory)
@@ -45,14 +47,14 @@ func TestGrantThatLacksAnotherOriginsRecordsIsDeferred(t *testing.T) {
 }
 
 func TestSpoolIsSupersededByAnEpochThatDeliveredOnlyAnotherRendition(t *testing.T) {
-	head := sealSegment(epochA, 100)
-	response := ClaimResponse{Heads: map[string]segment.Record{"720p": head.Record}}
-	response.Inventory.AddEntry("720p", describeSegment(head))
+	head := replicationtest.SealSegment(epochA, 100)
+	response := replication.ClaimResponse{Heads: map[string]segment.Record{"720p": head.Record}}
+	response.Inventory.AddEntry("720p", replication.DescribeSegment(head))
 	// The other epoch evened out 1080p with a gap at 100, and began at 101.
-	response.Inventory.AddEntry("1080p", Entry{MSN: 100, Epoch: epochB})
-	response.Inventory.AddEntry("1080p", Entry{MSN: 101, Epoch: epochB})
-	disk := memoryDisk{head: true}
-	_, grant := newGrantedWriter(response, disk, head, sealSegment(epochA, 101), sealSegment(epochA, 102))
+	response.Inventory.AddEntry("1080p", replication.Entry{MSN: 100, Epoch: epochB})
+	response.Inventory.AddEntry("1080p", replication.Entry{MSN: 101, Epoch: epochB})
+	disk := replicationtest.MemoryDisk{head: true}
+	_, grant := newGrantedWriter(response, disk, head, replicationtest.SealSegment(epochA, 101), replicationtest.SealSegment(epochA, 102))
 	if actual := grant.Heads["720p"].MSN; actual != 100 || !disk[head] {
 		t.Errorf("expected the head 100, still in the spool, got %d and %v", actual, disk[head])
 	}

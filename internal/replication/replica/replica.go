@@ -1,4 +1,4 @@
-package policy
+package replica
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -16,25 +17,25 @@ const (
 	MaxRenditions = 128
 )
 
-// ReplicaOptions configure a Replica.
-type ReplicaOptions struct {
+// Options configure a Replica.
+type Options struct {
 	// Cache receives the segments once recovery has finished. Its limits decide what the disk retains.
 	Cache *cache.Store
-	Disk  Disk
+	Disk  replication.Disk
 	// SaveState schedules a durable write of the value that RestoreState receives at the next start.
-	SaveState func(ReplicaState)
+	SaveState func(State)
 	// Incarnation differs at every start.
 	Incarnation string
 	// IdleTimeout is the time after a rendition's last new segment at which its segments are deleted.
 	IdleTimeout time.Duration
 }
 
-// ReplicaState is what an origin persists besides segments, by stream name.
-type ReplicaState map[string]StreamState
+// State is what an origin persists besides segments, by stream name.
+type State map[string]StreamState
 
 // StreamState keeps a stream's fence and numbering across restarts and after its segments have expired.
 type StreamState struct {
-	Progress Progress `json:"progress"`
+	Progress replication.Progress `json:"progress"`
 	// Floors keeps expired renditions from being copied back from other nodes.
 	Floors map[string]uint64 `json:"floors,omitempty"`
 }
@@ -42,7 +43,7 @@ type StreamState struct {
 // Replica is one origin's state. It starts in recovery: it collects segments from its disk and its
 // neighbors, and lists, accepts and grants nothing until IsRecovered.
 type Replica struct {
-	options ReplicaOptions
+	options Options
 	streams map[string]*replicaStream
 	repairs map[repairKey]*pendingRepair
 	// fetchCounts holds the number of repairs in flight from each neighbor.
@@ -54,10 +55,10 @@ type Replica struct {
 }
 
 type replicaStream struct {
-	progress   Progress
+	progress   replication.Progress
 	renditions map[string]*replicaRendition
 	// peerInventories holds the latest inventory of each other origin.
-	peerInventories map[string]Inventory
+	peerInventories map[string]replication.Inventory
 	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
 	activeAt time.Time
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
@@ -71,7 +72,7 @@ type replicaStream struct {
 }
 
 type replicaRendition struct {
-	segments history
+	segments replication.History
 	floor    uint64
 	storedAt time.Time
 	// createdAt is when the first of the present segments arrived.
@@ -80,8 +81,8 @@ type replicaRendition struct {
 	hole      hole
 }
 
-// NewReplica returns a replica that has begun its recovery.
-func NewReplica(options ReplicaOptions) *Replica {
+// New returns a replica that has begun its recovery.
+func New(options Options) *Replica {
 	return &Replica{
 		options:     options,
 		streams:     map[string]*replicaStream{},
@@ -91,10 +92,10 @@ func NewReplica(options ReplicaOptions) *Replica {
 }
 
 // RestoreState merges the state that the previous process saved.
-func (r *Replica) RestoreState(state ReplicaState, now time.Time) {
-	for name, saved := range iterateSorted(state) {
+func (r *Replica) RestoreState(state State, now time.Time) {
+	for name, saved := range replication.IterateSorted(state) {
 		if stream := r.ensureStream(name, now); stream != nil {
-			stream.progress.merge(saved.Progress)
+			stream.progress.Merge(saved.Progress)
 			for renditionName, floor := range saved.Floors {
 				stream.renditions[renditionName] = &replicaRendition{floor: floor}
 			}
@@ -105,30 +106,30 @@ func (r *Replica) RestoreState(state ReplicaState, now time.Time) {
 
 // RestoreSegment adds a segment that was read from this origin's disk.
 func (r *Replica) RestoreSegment(restored *segment.Segment, now time.Time) {
-	if r.storeSegment(restored, now) != OutcomeStored {
+	if r.storeSegment(restored, now) != replication.OutcomeStored {
 		r.options.Disk.Remove(restored)
 	}
 }
 
 // AcceptUpload stores a publisher's segment unless requestEpoch is fenced. The record itself may be of a
 // lower epoch, because a restarted publisher flushes its spool.
-func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Segment, now time.Time) UploadResponse {
-	response := UploadResponse{Outcome: OutcomeUnavailable, Incarnation: r.options.Incarnation}
+func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Segment, now time.Time) replication.UploadResponse {
+	response := replication.UploadResponse{Outcome: replication.OutcomeUnavailable, Incarnation: r.options.Incarnation}
 	stream := r.ensureStream(uploaded.Stream, now)
 	if stream == nil || !r.IsRecovered() {
 		return response
 	}
-	r.mergeProgress(uploaded.Stream, stream, Progress{Epoch: requestEpoch}, now)
+	r.mergeProgress(uploaded.Stream, stream, replication.Progress{Epoch: requestEpoch}, now)
 	response.Epoch = stream.progress.Epoch
 	rendition := stream.renditions[uploaded.Rendition]
 	switch {
 	case requestEpoch != stream.progress.Epoch || uploaded.Epoch.Compare(requestEpoch) > 0:
-		response.Outcome = OutcomeFenced
-	case rendition != nil && rendition.segments.supersedes(describeSegment(uploaded)):
-		response.Outcome = OutcomeObsolete
+		response.Outcome = replication.OutcomeFenced
+	case rendition != nil && rendition.segments.Supersedes(replication.DescribeSegment(uploaded)):
+		response.Outcome = replication.OutcomeObsolete
 	default:
 		stream.isConfirmed = true
-		if rendition.needs(describeSegment(uploaded)) {
+		if rendition.needs(replication.DescribeSegment(uploaded)) {
 			stream.uploadedAt = now
 		}
 		response.Outcome = r.storeSegment(uploaded, now)
@@ -178,52 +179,52 @@ func (r *Replica) HasChanged(streamName string, version uint64) bool {
 }
 
 // BuildInventory returns a stream's inventory, which is empty for an unknown stream.
-func (r *Replica) BuildInventory(streamName string) Inventory {
+func (r *Replica) BuildInventory(streamName string) replication.Inventory {
 	stream := r.streams[streamName]
 	if stream == nil {
-		return Inventory{}
+		return replication.Inventory{}
 	}
-	inventory := Inventory{Progress: stream.progress, IsWriterLate: !stream.lateUntil.IsZero(), Renditions: map[string]RenditionInventory{}}
+	inventory := replication.Inventory{Progress: stream.progress, IsWriterLate: !stream.lateUntil.IsZero(), Renditions: map[string]replication.RenditionInventory{}}
 	for name, rendition := range stream.renditions {
-		entries := make([]Entry, 0, len(rendition.segments))
-		for held := range rendition.segments.iterateCurrent() {
-			entry := describeSegment(held)
+		entries := make([]replication.Entry, 0, len(rendition.segments))
+		for held := range rendition.segments.IterateCurrent() {
+			entry := replication.DescribeSegment(held)
 			entry.IsDurable = r.options.Disk.IsDurable(held)
 			entries = append(entries, entry)
 		}
-		inventory.Renditions[name] = RenditionInventory{Floor: rendition.floor, Entries: entries}
+		inventory.Renditions[name] = replication.RenditionInventory{Floor: rendition.floor, Entries: entries}
 	}
 	return inventory
 }
 
 // storeSegment adds a verified segment from any source. It enters the cache at once and reaches the disk
 // in the background, so the disk's state never delays delivery.
-func (r *Replica) storeSegment(added *segment.Segment, now time.Time) Outcome {
+func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replication.Outcome {
 	stream := r.ensureStream(added.Stream, now)
 	if stream == nil {
-		return OutcomeUnavailable
+		return replication.OutcomeUnavailable
 	}
 	rendition := stream.ensureRendition(added.Rendition)
 	if rendition == nil {
-		return OutcomeUnavailable
+		return replication.OutcomeUnavailable
 	}
 	delete(r.repairs, repairKey{added.Stream, added.Rendition, added.FileName()})
-	if held := rendition.segments.find(describeSegment(added)); held != nil {
+	if held := rendition.segments.Find(replication.DescribeSegment(added)); held != nil {
 		if held.Digest != added.Digest {
-			return OutcomeConflict
+			return replication.OutcomeConflict
 		}
-		return OutcomeStored
+		return replication.OutcomeStored
 	}
 	if added.MSN < rendition.floor {
-		return OutcomeObsolete
+		return replication.OutcomeObsolete
 	}
 	if len(rendition.segments) == 0 {
 		rendition.createdAt = now
 	}
-	rendition.segments, rendition.storedAt = rendition.segments.insert(added), now
-	position := getPosition(&added.Record)
-	r.mergeProgress(added.Stream, stream, Progress{Epoch: added.Epoch, Current: &position}, now)
-	if rendition.segments.getNewest() == added && (added.Epoch == stream.progress.Epoch || !r.IsRecovered() || stream.targetDuration == 0) {
+	rendition.segments, rendition.storedAt = rendition.segments.Insert(added), now
+	position := replication.GetPosition(&added.Record)
+	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: &position}, now)
+	if rendition.segments.GetNewest() == added && (added.Epoch == stream.progress.Epoch || !r.IsRecovered() || stream.targetDuration == 0) {
 		stream.targetDuration = time.Duration(added.TargetDuration) * time.Second
 	}
 	r.options.Disk.Put(added)
@@ -235,14 +236,14 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) Outcome {
 			r.startListing(added.Stream, added.Rendition, rendition)
 		}
 	}
-	return OutcomeStored
+	return replication.OutcomeStored
 }
 
 // mergeProgress raises the stream's progress. A new epoch or record of the highest epoch is a sign of a
 // live writer, whichever node reported it.
-func (r *Replica) mergeProgress(name string, stream *replicaStream, observed Progress, now time.Time) {
+func (r *Replica) mergeProgress(name string, stream *replicaStream, observed replication.Progress, now time.Time) {
 	previous := stream.progress
-	stream.progress.merge(observed)
+	stream.progress.Merge(observed)
 	if stream.progress == previous {
 		return
 	}
@@ -257,7 +258,7 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed Pro
 }
 
 func (r *Replica) saveState() {
-	state := ReplicaState{}
+	state := State{}
 	for name, stream := range r.streams {
 		floors := map[string]uint64{}
 		for renditionName, rendition := range stream.renditions {
@@ -285,7 +286,7 @@ func (r *Replica) ensureStream(name string, now time.Time) *replicaStream {
 	}
 	if len(r.streams) >= MaxStreams {
 		oldestName := ""
-		for candidateName, candidate := range iterateSorted(r.streams) {
+		for candidateName, candidate := range replication.IterateSorted(r.streams) {
 			if !candidate.hasSegments() && (oldestName == "" || candidate.activeAt.Before(r.streams[oldestName].activeAt)) {
 				oldestName = candidateName
 			}
@@ -295,7 +296,7 @@ func (r *Replica) ensureStream(name string, now time.Time) *replicaStream {
 		}
 		delete(r.streams, oldestName)
 	}
-	stream := &replicaStream{renditions: map[string]*replicaRendition{}, peerInventories: map[string]Inventory{}, activeAt: now}
+	stream := &replicaStream{renditions: map[string]*replicaRendition{}, peerInventories: map[string]replication.Inventory{}, activeAt: now}
 	r.streams[name] = stream
 	return stream
 }

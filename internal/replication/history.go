@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// History holds one rendition's segments in the order of compareSegments. After a fork it has several
+// segments with one MSN.
+type History []*segment.Segment
+
+// IterateCurrent yields, in MSN order, the segments that no other segment of h supersedes.
+func (h History) IterateCurrent() iter.Seq[*segment.Segment] {
+	return func(yield func(*segment.Segment) bool) {
+		var highest segment.Epoch
+		for _, held := range h {
+			if held.Epoch.Compare(highest) >= 0 {
+				highest = held.Epoch
+				if !yield(held) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetNewest returns the last segment that is not superseded, or nil if h is empty.
+func (h History) GetNewest() (newest *segment.Segment) {
+	for held := range h.IterateCurrent() {
+		newest = held
+	}
+	return newest
+}
+
+// Find returns the segment with entry's MSN and epoch, or nil.
+func (h History) Find(entry Entry) *segment.Segment {
+	index, isFound := slices.BinarySearchFunc(h, entry, func(held *segment.Segment, target Entry) int {
+		return cmp.Or(cmp.Compare(held.MSN, target.MSN), target.Epoch.Compare(held.Epoch))
+	})
+	if !isFound {
+		return nil
+	}
+	return h[index]
+}
+
+func (h History) Supersedes(entry Entry) bool {
+	return slices.ContainsFunc(h, func(held *segment.Segment) bool { return DescribeSegment(held).Supersedes(entry) })
+}
+
+func (h History) Insert(added *segment.Segment) History {
+	index, _ := slices.BinarySearchFunc(h, added, compareSegments)
+	return slices.Insert(h, index, added)
+}
+
+// Remove deletes from h and from disk the segments for which isRemoved is true.
+func (h History) Remove(disk Disk, isRemoved func(*segment.Segment) bool) History {
+	return slices.DeleteFunc(h, func(held *segment.Segment) bool {
+		if !isRemoved(held) {
+			return false
+		}
+		disk.Remove(held)
+		return true
+	})
+}
+
+// Find returns the inventory's entry for the record that target describes.
+func (i RenditionInventory) Find(target Entry) (Entry, bool) {
+	index, isFound := slices.BinarySearchFunc(i.Entries, target.MSN, func(entry Entry, msn uint64) int { return cmp.Compare(entry.MSN, msn) })
+	if !isFound || i.Entries[index].FileName != target.FileName {
+		return Entry{}, false
+	}
+	return i.Entries[index], true
+}
+
+func (i RenditionInventory) HoldsDurably(target Entry) bool {
+	entry, _ := i.Find(target)
+	return entry.IsDurable
+}
+
+func (i RenditionInventory) Supersedes(target Entry) bool {
+	return slices.ContainsFunc(i.Entries, func(entry Entry) bool { return entry.Supersedes(target) })
+}
+
+// IterateSorted yields a map's elements in key order, which keeps decisions reproducible.
+func IterateSorted[Value any](table map[string]Value) iter.Seq2[string, Value] {
+	return func(yield func(string, Value) bool) {
+		keys := slices.AppendSeq(make([]string, 0, 8), maps.Keys(table))
+		slices.Sort(keys)
+		for _, key := range keys {
+			if !yield(key, table[key]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/replicationtest"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// These tests cover limits, expiry and exact boundaries. test/simulation covers the interleavings.
+
+const idleTimeout = time.Minute
+
+var (
+	startTime      = time.Unix(1_800_000_000, 0)
+	epochA, epochB = segment.Epoch{Counter: 1, Publisher: "a.1"}, segment.Epoch{Counter: 2, Publisher: "b.1"}
+)
+
+type testReplica struct {
+	*Replica
+	disk  replicationtest.MemoryDisk
+	state State
+	now   time.Time
+}
+
+func newTestReplica(maxBytes int64, state State) *testReplica {
+	r := &testReplica{disk: replicationtest.MemoryDisk{}, now: startTime}
+	r.Replica = New(Options{
+		Cache: cache.NewStore(cache.Limits{ListedSegments: 10, RetainedSegments: 20, MaxBytes: maxBytes}), Disk: r.disk,
+		SaveState: func(saved State) { r.state = saved }, IdleTimeout: idleTimeout,
+	})
+	r.RestoreState(state, r.now)
+	r.StartSurvey(nil, r.now)
+	r.AdvanceRecovery(r.now)
+	return r
+}
+
+func (r *testReplica) advanceTime(duration time.Duration) {
+	for end := r.now.Add(duration); r.now.Before(end); {
+		r.now = r.now.Add(replication.TickInterval)
+		r.Tick(r.now)
+		r.AdvanceRecovery(r.now)
+	}
+}
+
+func (r *testReplica) uploadSegment(uploaded *segment.Segment) replication.Outcome {
+	return r.AcceptUpload(uploaded.Epoch, uploaded, r.now).Outcome
+}
+
+func TestSilenceTimeoutIsTwoTargetDurations(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	r.advanceTime(11 * time.Second)
+	sameID := segment.Epoch{Counter: 2, Publisher: "a.2"}
+	for claim, expected := range map[replication.Claim]time.Duration{
+		{Epoch: epochB}:                         time.Second,
+		{Epoch: epochB, IsFirstOfProcess: true}: time.Second,
+		{Epoch: sameID}:                         time.Second,
+		{Epoch: sameID, IsFirstOfProcess: true}: 0,
+		{Epoch: epochB, IsForced: true}:         0,
+	} {
+		if response := r.CheckClaim("final", claim, r.now); response.RetryAfter != expected || (response.Refusal == "") != (expected == 0) {
+			t.Errorf("%+v: expected a wait of %v, got %+v", claim, expected, response)
+		}
+	}
+	r.advanceTime(time.Second)
+	if response := r.CheckClaim("final", replication.Claim{Epoch: epochB}, r.now); response.Refusal != "" {
+		t.Errorf("refused after 12 s: %s", response.Refusal)
+	}
+	if response := r.CheckClaim("final", replication.Claim{Epoch: epochB}, r.now.Add(30*time.Second)); response.Refusal == "" {
+		t.Error("an origin that was paused took its own pause for the writer's silence")
+	}
+}
+
+func TestIdleStreamExpiresButKeepsItsFenceAndNumbering(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.uploadSegment(replicationtest.SealSegment(epochB, 100))
+	offered := r.BuildInventory("final")
+	r.advanceTime(idleTimeout + time.Second)
+	if len(r.disk) > 0 || r.options.Cache.Stream("final") != nil {
+		t.Fatal("the idle stream still has segments")
+	}
+
+	r = newTestReplica(0, r.state)
+	if r.ObserveInventory(Neighbor{Name: "peer"}, "final", offered, 0, r.now); r.CountPendingRepairs() > 0 {
+		t.Error("the expired segment is copied back from a neighbor")
+	}
+	if actual := r.uploadSegment(replicationtest.SealSegment(epochA, 101)); actual != replication.OutcomeFenced {
+		t.Errorf("an upload of the old epoch is %s", actual)
+	}
+	if actual := r.BuildInventory("final").Current; actual == nil || actual.MSN != 100 {
+		t.Errorf("expected position 100, got %v", actual)
+	}
+	if r.Tick(r.now.Add(StreamStateRetention + time.Second)); len(r.state) > 0 || len(r.streams) > 0 {
+		t.Error("the stream's state outlived StreamStateRetention")
+	}
+}
+
+func TestDiskFollowsTheCacheLimits(t *testing.T) {
+	for maxBytes, expected := range map[int64]int{0: 20, 8*replicationtest.SealSegment(epochA, 100).FrameSize() + 1: 8} {
+		r := newTestReplica(maxBytes, nil)
+		for msn := uint64(100); msn < 200; msn++ {
+			r.uploadSegment(replicationtest.SealSegment(epochA, msn))
+		}
+		floor := r.BuildInventory("final").Renditions["720p"].Floor
+		if len(r.disk) != expected || floor != uint64(200-expected) || r.uploadSegment(replicationtest.SealSegment(epochA, floor-1)) != replication.OutcomeObsolete {
+			t.Errorf("MaxBytes %d: %d files and floor %d, expected %d files", maxBytes, len(r.disk), floor, expected)
+		}
+	}
+}
+
+func TestHeadSkipsOnlyAHoleThatStaysOpen(t *testing.T) {
+	r := newTestReplica(0, nil)
+	for _, msn := range []uint64{100, 102, 105} {
+		r.uploadSegment(replicationtest.SealSegment(epochA, msn))
+	}
+	held := r.options.Cache.Rendition("final", "720p")
+	r.advanceTime(holeTimeout / 2)
+	if r.uploadSegment(replicationtest.SealSegment(epochA, 101)); held.Head().MSN != 102 || len(held.Window().Segments) != 3 {
+		t.Fatalf("expected MSNs 100 to 102 after the hole was filled, got head %d", held.Head().MSN)
+	}
+	if r.advanceTime(holeTimeout + 2*replication.TickInterval); held.Head().MSN != 105 {
+		t.Errorf("head is %d, expected 105", held.Head().MSN)
+	}
+}
+
+func TestStreamAndRenditionLimitsRefuseOnlyNewOnes(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.options.SaveState = func(State) {}
+	upload := func(stream, rendition int, msn uint64) replication.Outcome {
+		return r.uploadSegment(replicationtest.SealRecord(segment.Record{Stream: fmt.Sprint(stream), Rendition: fmt.Sprint(rendition), Epoch: epochA, MSN: msn}))
+	}
+	for index := range MaxStreams {
+		upload(index, 0, 1)
+		upload(0, index%MaxRenditions, 1)
+	}
+	actual := []replication.Outcome{upload(MaxStreams, 0, 1), upload(0, MaxRenditions, 1), upload(MaxStreams-1, 0, 2), upload(0, MaxRenditions-1, 2)}
+	if expected := []replication.Outcome{replication.OutcomeUnavailable, replication.OutcomeUnavailable, replication.OutcomeStored, replication.OutcomeStored}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("expected %v, got %v", expected, actual)
+	}
+	if r.Tick(r.now.Add(2 * idleTimeout)); upload(MaxStreams, 0, 1) != replication.OutcomeStored || upload(1, MaxRenditions, 1) != replication.OutcomeStored {
+		t.Error("expired streams still count against the limits")
+	}
+}
+
+func TestImplausiblePositionIsIgnored(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	expected := r.BuildInventory("final").Progress
+	r.ObservePosition("final", epochA, replication.Position{MSN: math.MaxUint64}, r.now)
+	r.ObservePosition("final", segment.Epoch{Counter: math.MaxUint64}, replication.Position{}, r.now)
+	if actual := r.BuildInventory("final").Progress; actual != expected {
+		t.Errorf("expected %+v, got %+v", expected, actual)
+	}
+}
+
+func TestRestartedOriginGrantsNothingWhileItsPeerMayAnswer(t *testing.T) {
+	for contact, expected := range map[Contact]time.Duration{
+		ContactRefused: RecoverySurveyTimeout, ContactSilent: silentPeerTimeout, ContactConnected: connectedPeerTimeout,
+	} {
+		r := newTestReplica(0, nil)
+		r.StartSurvey([]Neighbor{{Name: "peer", IsOrigin: true}}, r.now)
+		r.ObserveContact("peer", contact, r.now)
+		// A pause of this process does not count as the peer's silence.
+		r.now = r.now.Add(time.Hour)
+		r.AdvanceRecovery(r.now)
+		r.advanceTime(expected - replication.TickInterval)
+		if r.GetStage() == StageCaughtUp || r.IsRecovered() && r.BeginClaim("final", replication.Claim{Epoch: epochA}, r.now).Refusal == "" {
+			t.Errorf("contact %d: ready or granting before %v", contact, expected)
+		}
+		r.advanceTime(replication.TickInterval)
+		if refusal := r.BeginClaim("final", replication.Claim{Epoch: epochA}, r.now).Refusal; r.GetStage() != StageCaughtUp || refusal != "" {
+			t.Errorf("contact %d: stage %d and refusal %q after %v", contact, r.GetStage(), refusal, expected)
+		}
+	}
+}
+
+// The node's count of stored segments must cover its count of fetches.
+func TestRecoveryStoresEveryCopyBeforeItEvicts(t *testing.T) {
+	const offeredCount = 25
+	r := newTestReplica(0, nil)
+	neighbor, held := Neighbor{Name: "peer", IsOrigin: true}, map[string]*segment.Segment{}
+	r.StartSurvey([]Neighbor{neighbor}, r.now)
+	var offered replication.Inventory
+	for msn := range uint64(offeredCount) {
+		sealed := replicationtest.SealSegment(epochA, msn)
+		held[sealed.FileName()] = sealed
+		offered.AddEntry("720p", replication.DescribeSegment(sealed))
+	}
+	r.ObservePeerUpdate(neighbor.Name, map[string]replication.Inventory{"final": offered}, true, r.now)
+	for r.CountPendingRepairs() > 0 {
+		for _, repair := range r.StartRepairs(r.now) {
+			r.FinishRepair(repair, held[repair.Entry.FileName], r.now)
+		}
+	}
+	r.AdvanceRecovery(r.now)
+	cached := r.options.Cache
+	if first, head := cached.Rendition("final", "720p").Range(); cached.StoredCount() != offeredCount || first != 5 || head.MSN != 24 {
+		t.Errorf("stored %d and retains MSNs %d to %d, expected %d and 5 to 24", cached.StoredCount(), first, head.MSN, offeredCount)
+	}
+}
+
+// A writer fills the MSNs between a head and its minimum with gaps, which would supersede the records.
+func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.StartSurvey([]Neighbor{{Name: "peer", IsOrigin: true}}, r.now)
+	r.RestoreSegment(replicationtest.SealSegment(epochA, 100), r.now)
+	newest := replicationtest.SealSegment(epochA, 102)
+	var offered replication.Inventory
+	for _, saved := range []*segment.Segment{replicationtest.SealSegment(epochA, 101), newest} {
+		entry := replication.DescribeSegment(saved)
+		entry.IsDurable = true
+		offered.AddEntry("720p", entry)
+	}
+	r.ObservePeerUpdate("peer", map[string]replication.Inventory{"final": offered}, true, r.now)
+	repairs := r.StartRepairs(r.now)
+	r.advanceTime(20 * time.Second)
+	if r.BeginClaim("final", replication.Claim{Epoch: epochB}, r.now).Refusal == "" {
+		t.Fatal("the claim may proceed with the head at MSN 100")
+	}
+	r.FinishRepair(repairs[0], newest, r.now)
+	if refusal := r.BeginClaim("final", replication.Claim{Epoch: epochB}, r.now).Refusal; refusal != "" {
+		t.Fatalf("refused with the head at MSN 102: %s", refusal)
+	}
+}
+
+func TestSlowWriterIsReplacedOnlyWithThePeersConsent(t *testing.T) {
+	claim := replication.Claim{Epoch: epochB}
+	startSlowWriter := func() *testReplica {
+		r := newTestReplica(0, nil)
+		r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+		r.advanceTime(12 * time.Second)
+		if refusal := r.BeginClaim("final", claim, r.now).Refusal; refusal != "" {
+			t.Fatalf("refused although the highest MSN stands still: %s", refusal)
+		}
+		// Another rendition of the same MSN arrives during the survey.
+		r.uploadSegment(replicationtest.SealRecord(segment.Record{Stream: "final", Rendition: "1080p", Epoch: epochA, MSN: 100, TargetDuration: 6}))
+		return r
+	}
+	r := startSlowWriter()
+	if refusal := r.ConcludeClaim("final", claim, []replication.ClaimResponse{{}}, r.now).Refusal; refusal != "" {
+		t.Errorf("refused with the peer's consent: %s", refusal)
+	}
+	r = startSlowWriter()
+	if r.ConcludeClaim("final", claim, nil, r.now).Refusal == "" {
+		t.Fatal("granted without consent, directly after the writer's upload")
+	}
+	r.advanceTime(12 * time.Second)
+	if refusal := r.ConcludeClaim("final", claim, nil, r.now).Refusal; refusal != "" {
+		t.Errorf("refused after two target durations without an upload: %s", refusal)
+	}
+}

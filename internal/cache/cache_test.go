@@ -3,6 +3,7 @@ package cache
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -15,7 +16,7 @@ func sealSegment(msn, epoch, discontinuitySequence uint64, kind segment.Kind) *s
 		body = make([]byte, 1000)
 	}
 	sealed, err := segment.Seal(segment.Record{
-		Stream: "s", Rendition: "r", MSN: msn, Kind: kind, Epoch: segment.Epoch{Counter: epoch}, DiscontinuitySequence: discontinuitySequence,
+		Stream: "s", Rendition: "r", MSN: msn, Kind: kind, Duration: time.Second, Epoch: segment.Epoch{Counter: epoch}, DiscontinuitySequence: discontinuitySequence,
 	}, body)
 	if err != nil {
 		panic(err)

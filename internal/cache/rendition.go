@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -23,16 +24,20 @@ type Rendition struct {
 	isListing                          bool
 	isRemoved                          bool
 	byteCount                          int64
+	// intervalStart is the start of the present expiry interval, in which the rendition awaits timedMSN.
+	intervalStart time.Time
+	timedMSN      uint64
 }
 
 // snapshot is a rendition's immutable state.
 type snapshot struct {
-	entries    []*Entry // one per MSN, ascending; may have holes and entries above the head
-	superseded []*Entry // other records for MSNs in entries
-	head       *Entry
-	runStart   uint64 // the first MSN of the contiguous run that ends at head
-	floor      uint64 // every lower MSN has been evicted and is no longer accepted
-	window     *Window
+	entries     []*Entry // one per MSN, ascending; may have holes and entries above the head
+	superseded  []*Entry // other records for MSNs in entries
+	head        *Entry
+	runStart    uint64 // the first MSN of the contiguous run that ends at head
+	floor       uint64 // every lower MSN has been evicted and is no longer accepted
+	expiryFloor uint64 // every lower MSN has expired
+	window      *Window
 }
 
 func newRendition(store *Store, first *segment.Segment) *Rendition {
@@ -232,6 +237,9 @@ func (r *Rendition) evict(next *snapshot) {
 
 // slideWindow lists the newest part of run, the contiguous entries that end at the head.
 func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
+	if r.store.limits.OmitsExpired {
+		r.listingFloor = max(r.listingFloor, next.expiryFloor)
+	}
 	window := &Window{}
 	for len(run) > 0 && run[len(run)-1].Kind == segment.KindEnd {
 		run, window.Ended = run[:len(run)-1], true

@@ -19,6 +19,8 @@ type Limits struct {
 	ListedSegments int
 	// RetainedSegments is the number of segments per rendition, up to the head, that stay fetchable.
 	RetainedSegments int
+	// OmitsExpired removes expired entries from the playlists. It is set on edges.
+	OmitsExpired bool
 	// MaxBytes bounds the frames of all streams together. Zero means no bound.
 	MaxBytes int64
 }

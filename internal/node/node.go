@@ -78,7 +78,9 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	}
 	n.store = cache.NewStore(cache.Limits{
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments, MaxBytes: int64(cluster.Window.MaxBytes),
+		OmitsExpired: n.self.Tier == config.TierEdge,
 	})
+	n.startExpiry()
 	n.registerMetrics()
 	n.peers, err = peer.Listen(peer.ServerOptions{
 		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,

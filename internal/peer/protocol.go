@@ -33,6 +33,8 @@ type Range struct {
 	Last uint64 `json:"last"`
 	// Newest is the highest MSN that the node holds or has heard of from above.
 	Newest uint64 `json:"newest"`
+	// ExpiryFloor is the MSN below which playlist entries have expired in an outage, or 0.
+	ExpiryFloor uint64 `json:"expiry_floor,omitempty"`
 	// Epoch is the head's epoch.
 	Epoch segment.Epoch `json:"epoch"`
 }
@@ -59,7 +61,7 @@ func BuildCatalog(store *cache.Store) Catalog {
 		catalog[name] = make(map[string]Range, len(stream.Renditions))
 		for _, rendition := range stream.Renditions {
 			first, head := rendition.Range()
-			catalog[name][rendition.Name] = Range{First: first, Last: head.MSN, Newest: head.MSN, Epoch: head.Epoch}
+			catalog[name][rendition.Name] = Range{First: first, Last: head.MSN, Newest: head.MSN, ExpiryFloor: rendition.ExpiryFloor(), Epoch: head.Epoch}
 		}
 	}
 	return catalog

@@ -192,6 +192,7 @@ func (u *Upstream) updateOffer(followed *rendition) {
 	for _, announced := range ranges[1:] {
 		if announced.Newest+1 >= offer.First {
 			offer.First, offer.Last, offer.Newest = announced.First, max(offer.Last, announced.Last), max(offer.Newest, announced.Newest)
+			offer.ExpiryFloor = max(offer.ExpiryFloor, announced.ExpiryFloor)
 		}
 	}
 	followed.offer = offer

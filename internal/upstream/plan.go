@@ -43,6 +43,7 @@ func (u *Upstream) planStream(ctx context.Context, known *stream, now time.Time)
 		if followed.held == nil {
 			continue
 		}
+		followed.held.AdoptExpiryFloor(followed.offer.ExpiryFloor)
 		missing, age := u.findMissing(followed), now.Sub(followed.heldAt)
 		isBackfilled := len(missing) == 0 || age >= backfillTimeout && missing[len(missing)-1].distance > liveEdgeSegments
 		if followed.isOffered && isBackfilled && (followed.isCaughtUp() || age >= liveEdgeTimeout) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 func TestCapacitySearchEndsWithinTenPercent(t *testing.T) {
@@ -25,7 +25,7 @@ func TestCapacitySearchEndsWithinTenPercent(t *testing.T) {
 
 func TestRunWithRefusedViewersFails(t *testing.T) {
 	for deliveredCount, expectsFailure := range map[int64]bool{1000: false, 900: true} {
-		report := loadgen.NewReport()
+		report := report.New()
 		report.Segments = deliveredCount
 		report.Delay.Record(time.Millisecond, deliveredCount)
 		var measured result

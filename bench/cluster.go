@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
@@ -46,7 +48,7 @@ func (c *clusterCommand) runCluster(ctx context.Context, w *workspace, killsRegi
 	if err := d.startEncoder(ctx, []string{"final"}, 0.2, joinURLs); err != nil {
 		return err
 	}
-	load, err := loadgen.Start(loadgen.Options{URLs: joinURLs, Weights: []float64{8, 4, 2, 2, 1, 1}, Viewers: c.Viewers})
+	load, err := viewer.Start(viewer.Options{URLs: joinURLs, Weights: []float64{8, 4, 2, 2, 1, 1}, Viewers: c.Viewers})
 	if err != nil {
 		return err
 	}
@@ -63,13 +65,13 @@ func (c *clusterCommand) runCluster(ctx context.Context, w *workspace, killsRegi
 	if err := sleepUntil(ctx, start.Add(c.Duration)); err != nil {
 		return err
 	}
-	report := load.Stop()
-	fmt.Printf("\n== %s ==\n%v", title, report)
-	if p99 := report.Delay.Quantile(0.99); p99 > c.MaxP99 || report.Stalls > 0 || report.NeverStarted > 0 {
+	played := load.Stop()
+	fmt.Printf("\n== %s ==\n%v", title, played)
+	if p99 := played.Delay.Quantile(0.99); p99 > c.MaxP99 || played.Stalls > 0 || played.NeverStarted > 0 {
 		err = fmt.Errorf("%s: p99 %s, %d stalls and %d viewers that never started; expected at most %v and none",
-			title, loadgen.FormatDelay(p99), report.Stalls, report.NeverStarted, c.MaxP99)
+			title, report.FormatDelay(p99), played.Stalls, played.NeverStarted, c.MaxP99)
 	}
-	return errors.Join(err, report.Err(), checkFetchCounts(ctx, cluster))
+	return errors.Join(err, played.Err(), checkFetchCounts(ctx, cluster))
 }
 
 // killBusiestParent kills the regional that feeds the edge with the most viewers.
@@ -96,7 +98,7 @@ func checkFetchCounts(ctx context.Context, cluster *localcluster.Cluster) error 
 		}
 		fetches, stored := metrics.Sum("segrelay_upstream_fetches_total"), metrics.Sum("segrelay_segments_stored_total")
 		retries := metrics.Sum("segrelay_upstream_retries_total")
-		if fetches > stored+retries+float64(len(loadgen.ReferenceRenditions())) {
+		if fetches > stored+retries+float64(len(encoder.ReferenceRenditions())) {
 			return fmt.Errorf("P7 broken: %s began %.0f fetches for %.0f segments, with %.0f retries", node.Name, fetches, stored, retries)
 		}
 		fetchTotal, storedTotal, retryTotal = fetchTotal+fetches, storedTotal+stored, retryTotal+retries

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
@@ -66,21 +67,21 @@ func (d *deployment) startEncoder(ctx context.Context, streams []string, sizeVar
 	if err := sleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second+10*time.Millisecond)); err != nil {
 		return err
 	}
-	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
+	source, err := encoder.Start(encoder.Options{
 		URL: d.ingestURL, Streams: streams, SizeVariation: sizeVariation, InitialSegments: initialSegmentCount,
 	})
 	if err != nil {
 		return err
 	}
-	d.addCleanup(encoder.Stop)
+	d.addCleanup(source.Stop)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for encoder.Stats().Segments < int64(len(streams)*len(loadgen.ReferenceRenditions())*initialSegmentCount) {
+	for source.Stats().Segments < int64(len(streams)*len(encoder.ReferenceRenditions())*initialSegmentCount) {
 		if err := sleepUntil(ctx, time.Now().Add(20*time.Millisecond)); err != nil {
-			return fmt.Errorf("wait for the first uploads: %+v: %w", encoder.Stats(), err)
+			return fmt.Errorf("wait for the first uploads: %+v: %w", source.Stats(), err)
 		}
 	}
-	probe, err := loadgen.Start(loadgen.Options{URLs: joinURLs, Viewers: len(joinURLs), TLS: &tls.Config{InsecureSkipVerify: true}})
+	probe, err := viewer.Start(viewer.Options{URLs: joinURLs, Viewers: len(joinURLs), TLS: &tls.Config{InsecureSkipVerify: true}})
 	if err != nil {
 		return err
 	}

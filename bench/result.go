@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 // result is the outcome of one run. CPU figures are microseconds per
@@ -20,11 +20,11 @@ type result struct {
 	GeneratorCores int    `json:"generator_cores"`
 	// EdgeCPU is charged to the edge's processes. EdgeCoreCPU is all that ran on
 	// its cores, so it adds timer interrupts and any foreign process.
-	EdgeCPU      float64           `json:"edge_cpu_us"`
-	EdgeCoreCPU  float64           `json:"edge_core_cpu_us"`
-	GeneratorCPU float64           `json:"generator_cpu_us"`
-	Delay        loadgen.Histogram `json:"delay"`
-	ListingDelay loadgen.Histogram `json:"listing_delay"`
+	EdgeCPU      float64          `json:"edge_cpu_us"`
+	EdgeCoreCPU  float64          `json:"edge_core_cpu_us"`
+	GeneratorCPU float64          `json:"generator_cpu_us"`
+	Delay        report.Histogram `json:"delay"`
+	ListingDelay report.Histogram `json:"listing_delay"`
 	// HeldP99 bounds segrelay's own measurement of upload to edge, joins included.
 	HeldP99 time.Duration `json:"held_p99_ns,omitzero"`
 	// MemoryMB has a sample every 30 s and one at the end.
@@ -37,7 +37,7 @@ type result struct {
 }
 
 // addReport fills r from the whole run's report and its measured interval.
-func (r *result) addReport(t trial, report *loadgen.Report, interval *loadgen.Measurements, used cpuTimes) {
+func (r *result) addReport(t trial, report *report.Report, interval *report.Measurements, used cpuTimes) {
 	divide := func(total time.Duration) float64 {
 		return float64(total.Microseconds()) / float64(max(interval.Segments, 1))
 	}
@@ -64,7 +64,7 @@ func (r result) computeGeneratorShare() float64 {
 }
 
 func convertToMilliseconds(delay time.Duration) float64 {
-	if delay == loadgen.Infinite {
+	if delay == report.Infinite {
 		return math.Inf(1)
 	}
 	return delay.Seconds() * 1000
@@ -78,7 +78,7 @@ func printResultHeader() {
 func (r result) printRow() {
 	var notes string
 	if r.HeldP99 > 0 {
-		notes += "  held p99 ≤ " + loadgen.FormatDelay(r.HeldP99)
+		notes += "  held p99 ≤ " + report.FormatDelay(r.HeldP99)
 	}
 	if r.computeGeneratorShare() > 0.7 {
 		notes += "  the generator may limit the delay"

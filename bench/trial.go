@@ -14,7 +14,7 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/bench/internal/usage"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
@@ -124,7 +124,7 @@ func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout,
 	if err != nil {
 		return result{}, err
 	}
-	var report loadgen.Report
+	var report report.Report
 	if json.Unmarshal(output.Bytes(), &report) != nil {
 		return result{}, fmt.Errorf("segrelay load: %v: %s", exitErr, messages.Bytes())
 	}

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
@@ -49,21 +49,21 @@ func (r *hostRun) runGenerator(ctx context.Context, generator generatorPlan) err
 	r.generatorPIDs = append(r.generatorPIDs, command.Process.Pid)
 	r.mu.Unlock()
 	exitErr := command.Wait() // A broken promise is an exit status too, and is in the report.
-	var report loadgen.Report
-	if json.Unmarshal(output.Bytes(), &report) != nil {
+	var played report.Report
+	if json.Unmarshal(output.Bytes(), &played) != nil {
 		return fmt.Errorf("generator of %s: %v: %.500s", generator.Edges[0], exitErr, messages.Bytes())
 	}
 	for _, edge := range generator.Edges {
-		if address := strings.TrimPrefix(r.cluster.GetNode(edge).URL, "http://"); report.Edges[address] != nil {
-			report.Edges[edge] = report.Edges[address]
-			delete(report.Edges, address)
+		if address := strings.TrimPrefix(r.cluster.GetNode(edge).URL, "http://"); played.Edges[address] != nil {
+			played.Edges[edge] = played.Edges[address]
+			delete(played.Edges, address)
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.result.Reports[generator.Audience] == nil {
-		r.result.Reports[generator.Audience] = loadgen.NewReport()
+		r.result.Reports[generator.Audience] = report.New()
 	}
-	r.result.Reports[generator.Audience].Merge(&report)
+	r.result.Reports[generator.Audience].Merge(&played)
 	return nil
 }

@@ -16,7 +16,8 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/provision"
 )
@@ -127,7 +128,7 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 	run.cluster.DataDirectory, run.cluster.LogDirectory = directory, directory
 	run.result = hostResult{
 		Host: c.Name, Machine: usage.DescribeMachine(), Start: c.Start,
-		Reports: map[audience]*loadgen.Report{}, Phases: make([]hostUsage, len(p.Phases)),
+		Reports: map[audience]*report.Report{}, Phases: make([]hostUsage, len(p.Phases)),
 	}
 	for _, node := range run.cluster.ListNodes() {
 		if slices.Contains(run.host.Nodes, node.Name) {
@@ -199,7 +200,7 @@ func (r *hostRun) runIngest(ctx context.Context) error {
 	if err != nil || !r.waitUntil(ctx, r.plan.Phases[r.plan.findPhase(phaseStream)].Start) {
 		return err
 	}
-	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
+	encoder, err := encoder.Start(encoder.Options{
 		URL: publisher.URL + "/ingest", Streams: []string{streamName},
 		BitrateScale: r.plan.BitrateScale, SizeVariation: r.plan.SizeVariation, Logger: slog.Default(),
 	})

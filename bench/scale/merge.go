@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/bench/internal/plot"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 type mergeCommand struct {
@@ -31,8 +31,8 @@ type mergedRun struct {
 	start time.Time
 	hosts []*hostResult
 	// all is the sum of reports.
-	all      *loadgen.Report
-	reports  map[audience]*loadgen.Report
+	all      *report.Report
+	reports  map[audience]*report.Report
 	problems []string
 	// cutOffAdvance is how much earlier than planned the last phase began.
 	cutOffAdvance time.Duration
@@ -105,9 +105,9 @@ func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 	if len(results) == 0 {
 		return nil, errors.New("no file ends with " + resultSuffix)
 	}
-	run := &mergedRun{plan: p, start: time.Unix(results[0].Start, 0), hosts: results, all: loadgen.NewReport(), reports: map[audience]*loadgen.Report{}}
+	run := &mergedRun{plan: p, start: time.Unix(results[0].Start, 0), hosts: results, all: report.New(), reports: map[audience]*report.Report{}}
 	for _, class := range []audience{healthyEdges, failedEdges, cutOffEdges} {
-		run.reports[class] = loadgen.NewReport()
+		run.reports[class] = report.New()
 	}
 	seen := map[string]bool{}
 	for _, result := range results {
@@ -130,7 +130,7 @@ func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 			run.problems = append(run.problems, host.Name+": no result")
 		}
 	}
-	maps.DeleteFunc(run.reports, func(class audience, report *loadgen.Report) bool { return class != healthyEdges && report.Viewers == 0 })
+	maps.DeleteFunc(run.reports, func(class audience, report *report.Report) bool { return class != healthyEdges && report.Viewers == 0 })
 	return run, nil
 }
 
@@ -156,18 +156,18 @@ func (m *mergedRun) locateBoundary(planned time.Duration) time.Time {
 }
 
 // measurePhase returns what report holds for the segments uploaded during current.
-func (m *mergedRun) measurePhase(report *loadgen.Report, current phase) *loadgen.Measurements {
+func (m *mergedRun) measurePhase(report *report.Report, current phase) *report.Measurements {
 	return report.MergeSeconds(m.locateBoundary(current.Start), m.locateBoundary(current.End))
 }
 
 // listSeconds returns the seconds of report that have deliveries, in order.
-func listSeconds(report *loadgen.Report) []int64 {
+func listSeconds(report *report.Report) []int64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(report.Seconds)), func(second int64) bool { return report.Seconds[second].Delay.Count() == 0 })
 }
 
 func (m *mergedRun) formatSeconds() []byte {
 	text := []byte("second,viewers_of,deliveries,never_arrived,p50_ms,p99_ms,p999_ms,max_ms,listing_p99_ms,gigabits,joins,refusals,stalls,failovers\n")
-	format := func(delay time.Duration) string { return strings.TrimSuffix(loadgen.FormatDelay(delay), " ms") }
+	format := func(delay time.Duration) string { return strings.TrimSuffix(report.FormatDelay(delay), " ms") }
 	for _, class := range slices.Sorted(maps.Keys(m.reports)) {
 		for _, second := range slices.Sorted(maps.Keys(m.reports[class].Seconds)) {
 			s := m.reports[class].Seconds[second]
@@ -181,7 +181,7 @@ func (m *mergedRun) formatSeconds() []byte {
 
 func (m *mergedRun) drawPlot() []byte {
 	var series []plot.Series
-	addSeries := func(label, color string, class audience, read func(*loadgen.Measurements) time.Duration) {
+	addSeries := func(label, color string, class audience, read func(*report.Measurements) time.Duration) {
 		report := m.reports[class]
 		if report == nil {
 			return
@@ -192,13 +192,13 @@ func (m *mergedRun) drawPlot() []byte {
 		}
 		series = append(series, line)
 	}
-	readMax := func(s *loadgen.Measurements) time.Duration { return s.Delay.Max() }
+	readMax := func(s *report.Measurements) time.Duration { return s.Delay.Max() }
 	addSeries("max, cut-off edges", "#8250df", cutOffEdges, readMax)
 	addSeries("max, failed edges", "#cf222e", failedEdges, readMax)
 	addSeries("max", "#bf8700", healthyEdges, readMax)
-	addSeries("p99", "#0969da", healthyEdges, func(s *loadgen.Measurements) time.Duration { return s.Delay.Quantile(0.99) })
-	addSeries("p50", "#1a7f37", healthyEdges, func(s *loadgen.Measurements) time.Duration { return s.Delay.Quantile(0.5) })
-	addSeries("p99 upload to listing", "#8c959f", healthyEdges, func(s *loadgen.Measurements) time.Duration { return s.ListingDelay.Quantile(0.99) })
+	addSeries("p99", "#0969da", healthyEdges, func(s *report.Measurements) time.Duration { return s.Delay.Quantile(0.99) })
+	addSeries("p50", "#1a7f37", healthyEdges, func(s *report.Measurements) time.Duration { return s.Delay.Quantile(0.5) })
+	addSeries("p99 upload to listing", "#8c959f", healthyEdges, func(s *report.Measurements) time.Duration { return s.ListingDelay.Quantile(0.99) })
 	var markers []plot.Marker
 	for _, current := range m.plan.Phases[m.plan.findPhase(phaseJoin):] {
 		if len(current.Victims) == 0 {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 // formatReport returns the report and the number of missed targets.
@@ -77,7 +77,7 @@ func (m *mergedRun) describeClocks() string {
 		}
 	}
 	return fmt.Sprintf("clock offsets up to %s, measured to ±%s, drift up to %s",
-		loadgen.FormatDelay(offset), loadgen.FormatDelay(uncertainty), loadgen.FormatDelay(drift))
+		report.FormatDelay(offset), report.FormatDelay(uncertainty), report.FormatDelay(drift))
 }
 
 func (m *mergedRun) writeSetup(table io.Writer) {
@@ -120,7 +120,7 @@ func (m *mergedRun) writePhases(table io.Writer) {
 			duration := m.locateBoundary(current.End).Sub(m.locateBoundary(current.Start))
 			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, class, float64(s.Bytes)*8/1e9/duration.Seconds())
 			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max(), s.ListingDelay.Quantile(0.99)} {
-				fmt.Fprintf(table, "\t%s", loadgen.FormatDelay(delay))
+				fmt.Fprintf(table, "\t%s", report.FormatDelay(delay))
 			}
 			fmt.Fprintf(table, "\t%d\t%d\t%d\n", s.Stalls, s.Refusals, s.Failovers)
 		}
@@ -138,7 +138,7 @@ func (m *mergedRun) sumPhase(tier config.Tier, phaseIndex int) counters {
 
 // measureHeldDelay bounds the time from upload until the nodes of tier held a
 // segment. It omits the nodes that fail in the phase, which catch up afterwards.
-func (m *mergedRun) measureHeldDelay(tier config.Tier, phaseIndex int) (delay loadgen.Histogram) {
+func (m *mergedRun) measureHeldDelay(tier config.Tier, phaseIndex int) (delay report.Histogram) {
 	victims := m.plan.Phases[phaseIndex].Victims
 	for _, host := range m.hosts {
 		for _, node := range host.Nodes {
@@ -169,7 +169,7 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 			}
 			held := "-\t-"
 			if delay := m.measureHeldDelay(tier, index); delay.Count() > 0 {
-				held = "≤ " + loadgen.FormatDelay(delay.Quantile(0.5)) + "\t≤ " + loadgen.FormatDelay(delay.Quantile(0.99))
+				held = "≤ " + report.FormatDelay(delay.Quantile(0.5)) + "\t≤ " + report.FormatDelay(delay.Quantile(0.99))
 			}
 			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f\t%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
 				sentBytes*8/1e6/seconds, sum[watchBytesMetric]/seconds/float64(len(nodes)), held, sum[failoversMetric], sum[retriesMetric])

@@ -9,7 +9,7 @@ import (
 	"os"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 const resultSuffix = ".result.json.gz"
@@ -21,10 +21,10 @@ type hostResult struct {
 	// Start is the common start, in Unix seconds on the reference clock.
 	Start int64 `json:"start"`
 	// Clock holds the offset before the run, which was applied, and the one after it.
-	Clock   []clockOffset                `json:"clock"`
-	Reports map[audience]*loadgen.Report `json:"reports"`
-	Nodes   []*nodeResult                `json:"nodes"`
-	Phases  []hostUsage                  `json:"phases"`
+	Clock   []clockOffset               `json:"clock"`
+	Reports map[audience]*report.Report `json:"reports"`
+	Nodes   []*nodeResult               `json:"nodes"`
+	Phases  []hostUsage                 `json:"phases"`
 	// Problems lists what went wrong outside the plan, such as a node that exited.
 	Problems []string `json:"problems"`
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 // createPlan runs scale plan for hostList. It contacts no host.
@@ -87,17 +87,17 @@ func TestClockOffsetIsMeasuredWithinItsUncertainty(t *testing.T) {
 
 // buildCleanResult returns a result of p's only host that meets every target.
 func buildCleanResult(p *plan) *hostResult {
-	result := &hostResult{Host: p.Hosts[0].Name, Clock: []clockOffset{{}}, Phases: make([]hostUsage, len(p.Phases)), Reports: map[audience]*loadgen.Report{}}
+	result := &hostResult{Host: p.Hosts[0].Name, Clock: []clockOffset{{}}, Phases: make([]hostUsage, len(p.Phases)), Reports: map[audience]*report.Report{}}
 	for _, class := range []audience{healthyEdges, failedEdges} {
-		report := loadgen.NewReport()
-		report.Viewers, report.Joins = p.Viewers/2, int64(p.Viewers/2)
-		report.Startup.Record(time.Millisecond, 1)
+		played := report.New()
+		played.Viewers, played.Joins = p.Viewers/2, int64(p.Viewers/2)
+		played.Startup.Record(time.Millisecond, 1)
 		for _, current := range p.Phases {
-			second := &loadgen.Measurements{}
+			second := &report.Measurements{}
 			second.Delay.Record(100*time.Millisecond, 10)
-			report.Seconds[int64(current.Start.Seconds())] = second
+			played.Seconds[int64(current.Start.Seconds())] = second
 		}
-		result.Reports[class] = report
+		result.Reports[class] = played
 	}
 	edge := &nodeResult{Tier: config.TierEdge, Phases: make([]nodeUsage, len(p.Phases)), Totals: counters{fetchesMetric: 100, storedMetric: 100, sentMetric: 100}}
 	edge.Phases[p.findPhase(phasePeak)].Counters = counters{"le:0.1": 100, "le:0.3": 100, "le:+Inf": 100}
@@ -124,14 +124,14 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		"no problem":                 func(r *hostResult) { r.Problems = []string{"edge-1 exited"} },
 		"no viewer who never played": func(r *hostResult) { r.Reports[healthyEdges].Joins-- },
 		"no broken promise": func(r *hostResult) {
-			r.Reports[failedEdges].Violations[loadgen.BoundedDelay] = loadgen.Findings{Count: 1}
+			r.Reports[failedEdges].Violations[report.BoundedDelay] = report.Findings{Count: 1}
 		},
 		"no stall":                            func(r *hostResult) { r.Reports[healthyEdges].Stalls++ },
 		"no node failover":                    func(r *hostResult) { peakCounters(r)[failoversMetric]++ },
 		"upload to edge":                      func(r *hostResult) { peakCounters(r)["le:0.1"] = 98 },
 		"delivery p99":                        addDelay(healthyEdges, phasePeak, time.Second),
 		"crash: worst delay on healthy edges": addDelay(healthyEdges, phaseCrash, 3*time.Second),
-		"hang: worst delay on failed edges":   addDelay(failedEdges, phaseHang, loadgen.Infinite),
+		"hang: worst delay on failed edges":   addDelay(failedEdges, phaseHang, report.Infinite),
 		"no node with more fetches":           func(r *hostResult) { r.Nodes[0].Totals[fetchesMetric]++ },
 		"no more bodies sent":                 func(r *hostResult) { r.Nodes[0].Totals[sentMetric] += 50 },
 	} {

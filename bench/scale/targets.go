@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 // checkedTarget is one target of the run and its outcome.
@@ -15,7 +16,7 @@ type checkedTarget struct {
 }
 
 func checkDelay(name string, actual, limit time.Duration, sampleCount int64) checkedTarget {
-	return checkedTarget{fmt.Sprintf("%s at most %v", name, limit), loadgen.FormatDelay(actual), actual <= limit && sampleCount > 0}
+	return checkedTarget{fmt.Sprintf("%s at most %v", name, limit), report.FormatDelay(actual), actual <= limit && sampleCount > 0}
 }
 
 func checkNone(name string, count int64) checkedTarget {
@@ -43,7 +44,7 @@ func (m *mergedRun) checkTargets() []checkedTarget {
 	targets := []checkedTarget{
 		checkNone("problem with the run itself", int64(len(m.problems))),
 		checkNone("viewer who never played", int64(m.plan.Viewers)-min(m.all.Joins, int64(m.plan.Viewers))),
-		checkNone("wrong byte", m.all.Violations[loadgen.RightBytes].Count),
+		checkNone("wrong byte", m.all.Violations[report.RightBytes].Count),
 		checkNone("broken promise", violationCount),
 		checkNone("stall on a healthy edge", healthy.Stalls),
 		checkNone("node failover before the faults", int64(healthyFailovers)),
@@ -78,7 +79,7 @@ func (m *mergedRun) checkFetches() []checkedTarget {
 	}
 	var uncounted float64
 	if index := m.plan.findPhase(phaseCrash); index >= 0 {
-		uncounted = float64(len(m.plan.Phases[index].Victims) * len(loadgen.ReferenceRenditions()))
+		uncounted = float64(len(m.plan.Phases[index].Victims) * len(encoder.ReferenceRenditions()))
 	}
 	sent, received, retries := total[sentMetric], total[fetchesMetric], total[retriesMetric]
 	return []checkedTarget{

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 )
 
 type encodeCommand struct {
@@ -39,7 +39,7 @@ func (c *encodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGHUP)
-	encoder, err := loadgen.StartEncoder(loadgen.EncoderOptions{
+	encoder, err := encoder.Start(encoder.Options{
 		URL: c.URL, Streams: c.Stream, BitrateScale: c.BitrateScale, SegmentDuration: c.SegmentDuration,
 		SizeVariation: c.SizeVariation, Jitter: c.Jitter, InitialSegments: c.InitialSegments,
 		Token: c.Token, TLS: tlsConfig, Seed: c.Seed, Logger: logger,

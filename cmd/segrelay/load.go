@@ -9,7 +9,8 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 )
 
 type loadCommand struct {
@@ -60,7 +61,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	return report.Err()
 }
 
-func (c *loadCommand) playViewers(ctx context.Context) (*loadgen.Report, error) {
+func (c *loadCommand) playViewers(ctx context.Context) (*report.Report, error) {
 	if c.Duration <= 0 {
 		return nil, fmt.Errorf("--duration %v: expected above 0", c.Duration)
 	}
@@ -68,7 +69,7 @@ func (c *loadCommand) playViewers(ctx context.Context) (*loadgen.Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	load, err := loadgen.Start(loadgen.Options{
+	load, err := viewer.Start(viewer.Options{
 		URLs: c.URLs, Weights: c.Weights, Viewers: c.Viewers, JoinRate: c.JoinRate, RenditionWeights: c.RenditionWeights,
 		PollingFraction: c.Polling, SlowFraction: c.Slow, SlowBitsPerSecond: c.SlowRate,
 		SwitchInterval: c.SwitchInterval, SessionDuration: c.SessionDuration, IgnoreRetryAfter: c.IgnoreRetryAfter,
@@ -92,10 +93,10 @@ func (c *loadCommand) playViewers(ctx context.Context) (*loadgen.Report, error) 
 }
 
 // printProgress rewrites one line of the terminal every second until ctx ends.
-func (c *loadCommand) printProgress(ctx context.Context, load *loadgen.Load) {
+func (c *loadCommand) printProgress(ctx context.Context, load *viewer.Load) {
 	const clearLine = "\r\x1b[K"
 	defer fmt.Fprint(os.Stderr, clearLine)
-	var previous loadgen.Progress
+	var previous report.Progress
 	ticks := time.Tick(time.Second)
 	for second := 1; ; second++ {
 		select {
@@ -105,20 +106,20 @@ func (c *loadCommand) printProgress(ctx context.Context, load *loadgen.Load) {
 		}
 		current := load.Progress()
 		fmt.Fprintf(os.Stderr, clearLine+"%ds %d playing %.2f Gbps p99 %s stalls %d refused %d errors %d broken %d",
-			second, current.Playing, float64(current.Bytes-previous.Bytes)*8/1e9, loadgen.FormatDelay(current.DelayP99),
+			second, current.Playing, float64(current.Bytes-previous.Bytes)*8/1e9, report.FormatDelay(current.DelayP99),
 			current.Stalls, current.Refusals, current.Errors, current.Violations)
 		previous = current
 	}
 }
 
-func (c *loadCommand) mergeReports(context.Context) (*loadgen.Report, error) {
-	merged := loadgen.NewReport()
+func (c *loadCommand) mergeReports(context.Context) (*report.Report, error) {
+	merged := report.New()
 	for _, path := range c.URLs {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		var report loadgen.Report
+		var report report.Report
 		if err := json.Unmarshal(content, &report); err != nil {
 			return nil, fmt.Errorf("%s: expected the output of segrelay load --json: %w", path, err)
 		}

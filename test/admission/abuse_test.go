@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
@@ -23,7 +23,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	viewerCount, clientCount := clustertest.SelectByMode(20, 1000), clustertest.SelectByMode(30, 500)
 	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.5, 1)}).edges[0]
 	joinURLs := []string{edge.GetJoinURL(streamName)}
-	watching := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: joinURLs, Viewers: viewerCount})
+	watching := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: joinURLs, Viewers: viewerCount})
 	variants := listURIs(t, joinURLs[0])
 	segmentURLs := listURIs(t, variants[0])
 	sharedURL := segmentURLs[len(segmentURLs)-1]
@@ -44,7 +44,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 		ownURLs := listURIs(t, listURIs(t, joinURLs[0])[0])
 		openConnection(strings.Repeat("GET "+strings.TrimPrefix(ownURLs[len(ownURLs)-1], edge.URL)+" HTTP/1.1\r\nHost: edge\r\n\r\n", 4))
 	}
-	crawling := loadtest.StartLoad(t, loadgen.Options{URLs: joinURLs, Viewers: clientCount, SlowFraction: 1, SlowBitsPerSecond: 100_000})
+	crawling := loadtest.StartLoad(t, viewer.Options{URLs: joinURLs, Viewers: clientCount, SlowFraction: 1, SlowBitsPerSecond: 100_000})
 
 	duration := clustertest.SelectByMode(6*time.Second, 30*time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
@@ -52,7 +52,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	var group sync.WaitGroup
 	crowd, forgers := repeatRequest(ctx, &group, sharedURL, clientCount), repeatRequest(ctx, &group, forgedURL, clientCount)
 	time.Sleep(duration / 2)
-	joining := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: joinURLs, Viewers: viewerCount / 4})
+	joining := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: joinURLs, Viewers: viewerCount / 4})
 	group.Wait()
 	residentBytes := clustertest.ReadMetric(t, edge, "process_resident_memory_bytes")
 	requireUndisturbed(t, watching)

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -69,7 +69,7 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 			for _, edge := range e.edges {
 				joinURLs = append(joinURLs, edge.GetJoinURL(streamName))
 			}
-			load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: joinURLs, Viewers: len(e.edges) * maxViewers})
+			load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: joinURLs, Viewers: len(e.edges) * maxViewers})
 			time.Sleep(2 * time.Second)
 			for _, joinURL := range joinURLs {
 				requireStatus(t, joinURL, http.StatusServiceUnavailable)
@@ -98,7 +98,7 @@ func TestLateViewersLeaveAnEdgeWhoseLinkDegrades(t *testing.T) {
 	demand := float64(viewerCount) * referenceBitsPerSecond * scale
 	e := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, bitrateScale: scale})
 	proxyURL, limiter := startShapingProxy(t, e.edges[0].Listen, 5*demand)
-	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: viewerCount})
+	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: viewerCount})
 	time.Sleep(3 * time.Second)
 	limiter.SetLimit(rate.Limit(0.7 * demand / 8))
 	time.Sleep(12 * time.Second)
@@ -120,7 +120,7 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 	})
 	full, halfFull, paused := e.edges[0], e.edges[1], e.edges[4]
 	entryURL := full.URL + "/join/" + streamName + ".m3u8"
-	skewed := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{
+	skewed := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{
 		URLs: []string{full.GetJoinURL(streamName), halfFull.GetJoinURL(streamName)}, Weights: []float64{2, 1}, Viewers: maxViewers * 3 / 2,
 	})
 	// Nobody follows this redirect, but it reserves a slot for a little over 2 s. It must expire before the edges are filled exactly.
@@ -131,18 +131,18 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 	time.Sleep(2 * time.Second)
 
 	// These viewers bring the three edges with room to three quarters of their limit.
-	redirected := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{entryURL}, Viewers: maxViewers * 7 / 4})
+	redirected := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{entryURL}, Viewers: maxViewers * 7 / 4})
 	for _, edge := range e.edges[1:4] {
 		if count, expected := countViewers(t, edge), maxViewers*3/4; count < expected*9/10 || count > expected*11/10 {
 			t.Errorf("expected about %d viewers on %s, got %d", expected, edge.Name, count)
 		}
 	}
 	time.Sleep(2 * time.Second)
-	remaining := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{entryURL}, Viewers: maxViewers * 3 / 4})
+	remaining := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{entryURL}, Viewers: maxViewers * 3 / 4})
 	if requireStatus(t, entryURL, http.StatusServiceUnavailable).Header.Get("Retry-After") == "" {
 		t.Error("expected Retry-After when every edge is full or dead")
 	}
-	for _, load := range []*loadgen.Load{skewed, redirected, remaining} {
+	for _, load := range []*viewer.Load{skewed, redirected, remaining} {
 		if report := requireUndisturbed(t, load); report.Errors != 0 {
 			t.Errorf("expected no failed request, got\n%v", report)
 		}

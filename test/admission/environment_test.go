@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -38,7 +40,7 @@ type environmentOptions struct {
 type environment struct {
 	*localcluster.Cluster
 	edges   []*localcluster.Node
-	encoder *loadgen.Encoder
+	encoder *encoder.Encoder
 }
 
 func startEnvironment(t *testing.T, options environmentOptions) *environment {
@@ -58,7 +60,7 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	clustertest.Must(t, cluster.StartNodes(ctx))
-	encoder := loadtest.StartEncoder(t, loadgen.EncoderOptions{
+	encoder := loadtest.StartEncoder(t, encoder.Options{
 		URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{streamName},
 		BitrateScale: options.bitrateScale, SizeVariation: 0.2, InitialSegments: 4,
 	})
@@ -70,7 +72,7 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 }
 
 // requireUndisturbed stops load and fails the test if a viewer was refused, stalled or saw a broken promise.
-func requireUndisturbed(t *testing.T, load *loadgen.Load) *loadgen.Report {
+func requireUndisturbed(t *testing.T, load *viewer.Load) *report.Report {
 	t.Helper()
 	report := load.Stop()
 	t.Logf("%d joins, startup %v, delay %v", report.Joins, report.Startup, report.Delay)

@@ -15,16 +15,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 // runLoadProcess runs segrelay load under commandPrefix and returns its report.
-func runLoadProcess(t *testing.T, commandPrefix []string, arguments ...string) *loadgen.Report {
+func runLoadProcess(t *testing.T, commandPrefix []string, arguments ...string) *report.Report {
 	arguments = slices.Concat(commandPrefix, []string{clustertest.BuildBinary(t), "load", "--json"}, arguments)
 	output, runError := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).Output()
-	report := loadgen.NewReport()
+	report := report.New()
 	if err := json.Unmarshal(output, report); err != nil {
 		t.Fatalf("decode the report: %v; the process returned %v", err, runError)
 	}
@@ -115,7 +115,7 @@ func pinToCores(t *testing.T, cores []string) (commandPrefix []string) {
 	return []string{clustertest.RequireProgram(t, "taskset"), "-c", strings.Join(cores, ",")}
 }
 
-func requireNobodyRefused(t *testing.T, edge *localcluster.Node, report *loadgen.Report) {
+func requireNobodyRefused(t *testing.T, edge *localcluster.Node, report *report.Report) {
 	t.Logf("result: %d refusals, utilization %.2f, startup %v, delay %v", report.Refusals,
 		clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"), report.Startup, report.Delay)
 	if err := report.Err(); err != nil || report.Stalls != 0 || report.Refusals != 0 {

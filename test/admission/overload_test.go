@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -17,7 +18,7 @@ import (
 // overloadScenario is one behaviour of an audience that is three times too large.
 type overloadScenario struct {
 	name              string
-	options           loadgen.Options
+	options           viewer.Options
 	switchesToHighest bool
 	isLongOnly        bool
 }
@@ -25,9 +26,9 @@ type overloadScenario struct {
 func listOverloadScenarios() []overloadScenario {
 	return []overloadScenario{
 		{name: "HonouringRetryAfter", isLongOnly: true},
-		{name: "RetryingWithoutPause", options: loadgen.Options{IgnoreRetryAfter: true}},
+		{name: "RetryingWithoutPause", options: viewer.Options{IgnoreRetryAfter: true}},
 		{name: "SwitchingToHighest", switchesToHighest: true},
-		{name: "Polling", options: loadgen.Options{PollingFraction: 1}, isLongOnly: true},
+		{name: "Polling", options: viewer.Options{PollingFraction: 1}, isLongOnly: true},
 	}
 }
 
@@ -57,7 +58,7 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 	return bitsPerSecond
 }
 
-func requireOnlyJoinsRefused(t *testing.T, report *loadgen.Report, scenario overloadScenario) {
+func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overloadScenario) {
 	t.Logf("result: %d of %d admitted, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
 		report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
 	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 || report.Refusals == 0 {
@@ -117,7 +118,7 @@ func TestOverloadOfCPU(t *testing.T) {
 }
 
 // measureCoresPerViewer returns the edge's CPU time per second and viewer, and leaves the edge empty.
-func measureCoresPerViewer(t *testing.T, edge *localcluster.Node, options loadgen.Options) float64 {
+func measureCoresPerViewer(t *testing.T, edge *localcluster.Node, options viewer.Options) float64 {
 	const duration = 4 * time.Second
 	options.Viewers = 500
 	load := loadtest.StartPlaying(t, playbackTimeout, options)
@@ -139,7 +140,7 @@ func requireUsedShare(t *testing.T, share float64) {
 
 func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
 	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.02, 1)}).edges[0]
-	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(500, 3000), JoinRate: 1000})
+	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(500, 3000), JoinRate: 1000})
 	time.Sleep(clustertest.SelectByMode(2*time.Second, 10*time.Second))
 	report := requireUndisturbed(t, load)
 	if startup := report.Startup.Quantile(0.99); clustertest.IsLongMode() && startup > time.Second {
@@ -151,7 +152,7 @@ func TestViewersOnSlowLinksAreNotRefused(t *testing.T) {
 	clustertest.RunInParallel(t)
 	scale := clustertest.SelectByMode(0.05, 1)
 	edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
-	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{
+	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{
 		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(100, 1000), JoinRate: 50,
 		SlowFraction: 1, SlowBitsPerSecond: int(15e6 * scale),
 	})
@@ -164,7 +165,7 @@ func TestDistantViewersAreNotRefused(t *testing.T) {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			edge := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}}).edges[0]
 			joinURL := startDelayingProxy(t, edge.Listen, roundTrip) + "/live/" + streamName + "/master.m3u8"
-			load := loadtest.StartLoad(t, loadgen.Options{URLs: []string{joinURL}, Viewers: 300, JoinRate: 20, PollingFraction: 0.2})
+			load := loadtest.StartLoad(t, viewer.Options{URLs: []string{joinURL}, Viewers: 300, JoinRate: 20, PollingFraction: 0.2})
 			time.Sleep(20 * time.Second)
 			requireUndisturbed(t, load)
 		})
@@ -179,7 +180,7 @@ func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 	}).edges[0]
 	joinURL := edge.GetJoinURL(streamName)
 	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
-	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers})
+	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{joinURL}, Viewers: maxViewers})
 
 	retryValues := map[string]bool{}
 	for range 30 {
@@ -197,5 +198,5 @@ func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 
 	clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
 	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
-	requireUndisturbed(t, loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{joinURL}, Viewers: maxViewers}))
+	requireUndisturbed(t, loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{joinURL}, Viewers: maxViewers}))
 }

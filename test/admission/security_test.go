@@ -11,8 +11,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
@@ -42,7 +42,7 @@ func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
 	clustertest.Must(t, err)
 	joinURL := e.edges[0].GetJoinURL(streamName) + "?token=" + token
 	variantURL := listURIs(t, joinURL)[0]
-	load := loadtest.StartPlaying(t, playbackTimeout, loadgen.Options{URLs: []string{e.edges[0].URL + "/join/" + streamName + ".m3u8?token=" + token}, Viewers: 10})
+	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{e.edges[0].URL + "/join/" + streamName + ".m3u8?token=" + token}, Viewers: 10})
 	time.Sleep(5 * time.Second)
 	requireStatus(t, joinURL, http.StatusUnauthorized)
 

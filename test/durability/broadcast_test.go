@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -25,7 +26,7 @@ type broadcast struct {
 	cluster          *localcluster.Cluster
 	origin1, origin2 *localcluster.Node
 	publisher        *localcluster.Publisher
-	encoder          *loadgen.Encoder
+	encoder          *encoder.Encoder
 	recording        *Recording
 }
 
@@ -53,8 +54,8 @@ func (b *broadcast) start() {
 }
 
 // startEncoder uses the reference bitrates in long mode, and a twentieth of them otherwise.
-func (b *broadcast) startEncoder(publisher *localcluster.Publisher, initialSegments int) *loadgen.Encoder {
-	options := loadgen.EncoderOptions{URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.05, SizeVariation: 0.3, InitialSegments: initialSegments}
+func (b *broadcast) startEncoder(publisher *localcluster.Publisher, initialSegments int) *encoder.Encoder {
+	options := encoder.Options{URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.05, SizeVariation: 0.3, InitialSegments: initialSegments}
 	if clustertest.IsLongMode() {
 		options.BitrateScale = 1
 	}
@@ -65,7 +66,7 @@ func (b *broadcast) startEncoder(publisher *localcluster.Publisher, initialSegme
 func (b *broadcast) readProgress() (publishedMSN, savedMSN uint64) {
 	status, err := FetchStatus(b.t.Context(), b.publisher.URL, streamName)
 	clustertest.Must(b.t, err)
-	if len(status.Renditions) < len(loadgen.ReferenceRenditions()) {
+	if len(status.Renditions) < len(encoder.ReferenceRenditions()) {
 		return 0, 0
 	}
 	publishedMSN, savedMSN = ^uint64(0), ^uint64(0)
@@ -127,7 +128,7 @@ func (b *broadcast) stopPublisher() {
 func (b *broadcast) verifyWindow(node *localcluster.Node) {
 	b.t.Helper()
 	actual, err := b.recording.Verify(b.t.Context(), node.URL)
-	if expected := WindowLength * len(loadgen.ReferenceRenditions()); err != nil || actual != expected {
+	if expected := WindowLength * len(encoder.ReferenceRenditions()); err != nil || actual != expected {
 		b.t.Fatalf("%s serves %d saved segments, expected %d: %v", node.Name, actual, expected, err)
 	}
 }
@@ -149,7 +150,7 @@ func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
 	if clustertest.IsLongMode() {
 		viewerCount = 200
 	}
-	load := loadtest.StartPlaying(b.t, waitTimeout, loadgen.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
+	load := loadtest.StartPlaying(b.t, waitTimeout, viewer.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})
 	action()
 	report := load.Stop()
 	b.t.Logf("worst delivery delay from %s: %v", node.Name, report.Delay.Max())

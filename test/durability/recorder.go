@@ -19,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 )
 
 // WindowLength is the number of segments, up to the saved MSN, that must stay fetchable.
@@ -223,7 +223,7 @@ func (p Playlist) fetchDigest(ctx context.Context, fileName string) (string, err
 	if err != nil {
 		return "", err
 	}
-	if _, err := loadgen.VerifySegment(body); err != nil {
+	if _, err := encoder.VerifySegment(body); err != nil {
 		return "", err
 	}
 	digest := sha256.Sum256(body)

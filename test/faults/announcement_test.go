@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
@@ -19,7 +19,7 @@ import (
 func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 	clustertest.RunInParallel(t)
 	var uploaded sync.Map
-	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{OnUpload: func(info loadgen.SegmentInfo, body []byte) {
+	b := startBroadcast(t, standardSizes, encoder.Options{OnUpload: func(info encoder.SegmentInfo, body []byte) {
 		uploaded.Store([2]any{info.Rendition, info.Number}, bytes.Clone(body))
 	}})
 	var playlists [][]string // by node, then by rendition
@@ -35,7 +35,7 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 	var checkedCount atomic.Int64
 	checkSegment := func(uri string) {
 		body, err := fetchResponse(uri)
-		info, _ := loadgen.VerifySegment(body)
+		info, _ := encoder.VerifySegment(body)
 		expected, _ := uploaded.Load([2]any{path.Base(path.Dir(uri)), info.Number})
 		if err != nil || expected == nil || !bytes.Equal(body, expected.([]byte)) {
 			t.Errorf("%s: %d bytes that differ from the upload; error %v", uri, len(body), err)

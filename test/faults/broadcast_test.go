@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/topology"
@@ -38,14 +39,14 @@ type broadcast struct {
 	*testing.T
 	cluster *localcluster.Cluster
 	network *network
-	encoder *loadgen.Encoder
-	load    *loadgen.Load
+	encoder *encoder.Encoder
+	load    *viewer.Load
 	// uploads receives a value at the start of an upload if somebody is waiting.
 	uploads     chan struct{}
 	uploadCount atomic.Int64
 }
 
-func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.EncoderOptions, edits ...func(*config.Cluster)) *broadcast {
+func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Options, edits ...func(*config.Cluster)) *broadcast {
 	b := &broadcast{T: t, network: newNetwork(), uploads: make(chan struct{})}
 	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
 	for _, edit := range edits {
@@ -64,7 +65,7 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options loadgen.Encode
 	options.URL, options.Streams, options.InitialSegments = publisher.URL+"/ingest", []string{streamName}, 3
 	options.BitrateScale, options.SizeVariation, options.Seed = clustertest.SelectByMode(0.1, 1), 0.3, 1
 	onUpload := options.OnUpload
-	options.OnUpload = func(info loadgen.SegmentInfo, body []byte) {
+	options.OnUpload = func(info encoder.SegmentInfo, body []byte) {
 		b.uploadCount.Add(1)
 		if onUpload != nil {
 			onUpload(info, body)
@@ -97,7 +98,7 @@ func (b *broadcast) waitUntilRanked() {
 
 // startViewers plays viewers that never change edge, so that only the tree can repair a fault.
 func (b *broadcast) startViewers() {
-	options := loadgen.Options{Viewers: clustertest.SelectByMode(90, 2600), DisableFailover: true, Seed: 1}
+	options := viewer.Options{Viewers: clustertest.SelectByMode(90, 2600), DisableFailover: true, Seed: 1}
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
 		options.URLs = append(options.URLs, edge.GetJoinURL(streamName))
 	}

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
-	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{Jitter: 400 * time.Millisecond})
+	b := startBroadcast(t, standardSizes, encoder.Options{Jitter: 400 * time.Millisecond})
 	b.startViewers()
 	for range runtime.NumCPU() {
 		spinner := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
@@ -62,7 +62,7 @@ func TestPausedEdgeReconnectsAndKeepsItsParent(t *testing.T) {
 // checkPausedEdge requires a current first playlist and no failover after an edge was paused for pauseDuration.
 func checkPausedEdge(t *testing.T, pauseDuration time.Duration) {
 	clustertest.RunInParallel(t)
-	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
+	b := startBroadcast(t, standardSizes, encoder.Options{})
 	edge := b.cluster.GetNode("edge-1")
 	playlists, err := findMediaPlaylists(edge)
 	clustertest.Must(t, err)
@@ -88,7 +88,7 @@ func checkPausedEdge(t *testing.T, pauseDuration time.Duration) {
 
 func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
 	clustertest.RunInParallel(t)
-	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{})
+	b := startBroadcast(t, standardSizes, encoder.Options{})
 	edge := b.cluster.GetNode("edge-1")
 	playlists, err := findMediaPlaylists(edge)
 	clustertest.Must(t, err)

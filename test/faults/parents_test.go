@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -44,7 +44,7 @@ func enableCutThrough(file *config.Cluster) { file.CutThrough = true }
 
 func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), interval, target time.Duration, edits ...func(*config.Cluster)) {
 	clustertest.RunInParallel(t)
-	b := startBroadcast(t, standardSizes, loadgen.EncoderOptions{}, edits...)
+	b := startBroadcast(t, standardSizes, encoder.Options{}, edits...)
 	b.startViewers()
 	regional := b.getParent(b.cluster.GetNode("edge-1"))
 	shield := b.getParent(regional)
@@ -79,7 +79,7 @@ func TestColdFailoverDoesNotCascade(t *testing.T) {
 }
 
 func runColdFailover(t *testing.T, restartsSiblings bool) {
-	b := startBroadcast(t, config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 45}, loadgen.EncoderOptions{})
+	b := startBroadcast(t, config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 45}, encoder.Options{})
 	b.startViewers()
 	regionals := b.cluster.ListNodes(config.TierRegional)
 	failedRegional, siblings := regionals[0], regionals[1:]
@@ -135,7 +135,7 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 	}
 	// The failed regional's last round of segments is the only one that no surviving node has counted.
 	t.Logf("the shields sent %v bodies, and the siblings stored %v", sentByShields, storedBySiblings)
-	if excess := sentByShields - storedBySiblings; excess < 0 || excess > float64(len(loadgen.ReferenceRenditions())) {
+	if excess := sentByShields - storedBySiblings; excess < 0 || excess > float64(len(encoder.ReferenceRenditions())) {
 		t.Errorf("the shields sent %v bodies more than the siblings stored", excess)
 	}
 }

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 // startEncoder pushes four small synthetic renditions to target.
-func startEncoder(t *testing.T, target *localcluster.Publisher, streams ...string) *loadgen.Encoder {
-	return loadtest.StartEncoder(t, loadgen.EncoderOptions{URL: target.URL + "/ingest", Streams: streams, BitrateScale: 0.02})
+func startEncoder(t *testing.T, target *localcluster.Publisher, streams ...string) *encoder.Encoder {
+	return loadtest.StartEncoder(t, encoder.Options{URL: target.URL + "/ingest", Streams: streams, BitrateScale: 0.02})
 }
 
 func waitForRole(t *testing.T, target *localcluster.Publisher, role string) {
@@ -27,7 +27,7 @@ func waitForRole(t *testing.T, target *localcluster.Publisher, role string) {
 }
 
 // startPair starts an active publisher and a standby, each with an encoder, and a viewer.
-func startPair(t *testing.T) (f *fixture, encoder *loadgen.Encoder, standby *localcluster.Publisher, watcher *viewer) {
+func startPair(t *testing.T) (f *fixture, encoder *encoder.Encoder, standby *localcluster.Publisher, watcher *viewer) {
 	f = startFixture(t, nil)
 	encoder = startEncoder(t, f.publisher, streamName)
 	watcher = startViewer(t, f.joinURL, 4)
@@ -41,16 +41,16 @@ func startPair(t *testing.T) (f *fixture, encoder *loadgen.Encoder, standby *loc
 // readUploadTime verifies a synthetic segment and returns when its upload started.
 func readUploadTime(t *testing.T, current received) time.Time {
 	t.Helper()
-	info, err := loadgen.VerifySegment(current.body)
+	info, err := encoder.VerifySegment(current.body)
 	clustertest.Must(t, err)
 	return info.UploadStart
 }
 
 func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
-	for name, injectFault := range map[string]func(*fixture, *loadgen.Encoder){
-		"encoder killed":   func(_ *fixture, encoder *loadgen.Encoder) { encoder.Stop() },
-		"encoder ended":    func(_ *fixture, encoder *loadgen.Encoder) { encoder.End() },
-		"publisher killed": func(f *fixture, _ *loadgen.Encoder) { f.publisher.Kill() },
+	for name, injectFault := range map[string]func(*fixture, *encoder.Encoder){
+		"encoder killed":   func(_ *fixture, encoder *encoder.Encoder) { encoder.Stop() },
+		"encoder ended":    func(_ *fixture, encoder *encoder.Encoder) { encoder.End() },
+		"publisher killed": func(f *fixture, _ *encoder.Encoder) { f.publisher.Kill() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, encoder, standby, watcher := startPair(t)

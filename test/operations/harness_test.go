@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
@@ -120,7 +122,7 @@ type broadcast struct {
 	*localcluster.Cluster
 	t         *testing.T
 	publisher *localcluster.Publisher
-	encoder   *loadgen.Encoder
+	encoder   *encoder.Encoder
 	viewerTLS *tls.Config
 }
 
@@ -133,9 +135,9 @@ func startBroadcast(t *testing.T, options localcluster.Options) *broadcast {
 }
 
 // startEncoder pushes the reference load through a new publisher, at a twentieth of its bitrate unless in long mode.
-func (b *broadcast) startEncoder() (*localcluster.Publisher, *loadgen.Encoder) {
+func (b *broadcast) startEncoder() (*localcluster.Publisher, *encoder.Encoder) {
 	publisher := clustertest.StartPublisher(b.t, b.Cluster)
-	options := loadgen.EncoderOptions{URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.05, InitialSegments: 3}
+	options := encoder.Options{URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.05, InitialSegments: 3}
 	if clustertest.IsLongMode() {
 		options.BitrateScale = 1
 	}
@@ -143,12 +145,12 @@ func (b *broadcast) startEncoder() (*localcluster.Publisher, *loadgen.Encoder) {
 }
 
 // startViewers returns once viewerCount viewers play on nodes, or on every edge if nodes is empty.
-func (b *broadcast) startViewers(viewerCount int, nodes ...*localcluster.Node) *loadgen.Load {
+func (b *broadcast) startViewers(viewerCount int, nodes ...*localcluster.Node) *viewer.Load {
 	b.t.Helper()
 	if len(nodes) == 0 {
 		nodes = b.ListNodes(config.TierEdge)
 	}
-	options := loadgen.Options{Viewers: viewerCount, PollingFraction: 0.2, TLS: b.viewerTLS}
+	options := viewer.Options{Viewers: viewerCount, PollingFraction: 0.2, TLS: b.viewerTLS}
 	for _, node := range nodes {
 		options.URLs = append(options.URLs, node.GetJoinURL(streamName))
 	}
@@ -163,7 +165,7 @@ func (b *broadcast) reloadAll() {
 }
 
 // waitForSegments returns when the viewers of load have received segmentCount more segments on average.
-func waitForSegments(t *testing.T, load *loadgen.Load, segmentCount int) {
+func waitForSegments(t *testing.T, load *viewer.Load, segmentCount int) {
 	t.Helper()
 	start := load.Progress()
 	clustertest.WaitUntil(t, waitTimeout, func() error {
@@ -175,7 +177,7 @@ func waitForSegments(t *testing.T, load *loadgen.Load, segmentCount int) {
 }
 
 // requireUninterruptedPlayback stops load, and fails if a promise was broken or a viewer stalled or joined again.
-func requireUninterruptedPlayback(t *testing.T, load *loadgen.Load) *loadgen.Report {
+func requireUninterruptedPlayback(t *testing.T, load *viewer.Load) *report.Report {
 	t.Helper()
 	waitForSegments(t, load, 2)
 	report := load.Stop()

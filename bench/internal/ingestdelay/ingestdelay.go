@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 )
 
@@ -30,14 +30,14 @@ func ReadBuckets(metrics localcluster.Metrics) map[string]float64 {
 
 // BuildHistogram returns the samples in buckets, each at its bucket's upper
 // bound less clockOffset, which is the node's clock minus the publisher's.
-func BuildHistogram(buckets map[string]float64, clockOffset time.Duration) loadgen.Histogram {
-	cumulativeCounts := map[time.Duration]int64{loadgen.Infinite: int64(buckets[keyPrefix+"+Inf"])}
+func BuildHistogram(buckets map[string]float64, clockOffset time.Duration) report.Histogram {
+	cumulativeCounts := map[time.Duration]int64{report.Infinite: int64(buckets[keyPrefix+"+Inf"])}
 	for key, count := range buckets {
 		if bound, err := time.ParseDuration(strings.TrimPrefix(key, keyPrefix) + "s"); err == nil {
 			cumulativeCounts[bound-clockOffset] = int64(count)
 		}
 	}
-	var histogram loadgen.Histogram
+	var histogram report.Histogram
 	for _, bound := range slices.Sorted(maps.Keys(cumulativeCounts)) {
 		if count := cumulativeCounts[bound] - histogram.Count(); count > 0 {
 			histogram.Record(bound, count)

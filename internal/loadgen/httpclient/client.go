@@ -27,6 +27,8 @@ type Options struct {
 	Gzip bool
 	// BitsPerSecond limits the read rate. Zero is unlimited.
 	BitsPerSecond int
+	// SourceAddress, if not nil, is the local address of every connection.
+	SourceAddress net.Addr
 }
 
 // Server identifies the endpoint of a connection.
@@ -133,7 +135,7 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 			port = "443"
 		}
 	}
-	c.socket, err = dialSocket(c.ctx, net.JoinHostPort(hostname, port), timeouts.Idle, c.options.BitsPerSecond)
+	c.socket, err = dialSocket(c.ctx, net.JoinHostPort(hostname, port), timeouts.Idle, c.options)
 	if err != nil {
 		return err
 	}

@@ -50,22 +50,22 @@ type socket struct {
 	readCallback func(uintptr) bool
 }
 
-func dialSocket(ctx context.Context, address string, timeout time.Duration, bitsPerSecond int) (*socket, error) {
-	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
+func dialSocket(ctx context.Context, address string, timeout time.Duration, options Options) (*socket, error) {
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	tcp := connection.(*net.TCPConn)
 	raw, err := tcp.SyscallConn()
-	if err == nil && bitsPerSecond > 0 {
+	if err == nil && options.BitsPerSecond > 0 {
 		err = tcp.SetReadBuffer(4 * limitedReadSize)
 	}
 	if err != nil {
 		tcp.Close()
 		return nil, err
 	}
-	s := &socket{Conn: tcp, raw: raw, bitsPerSecond: bitsPerSecond}
+	s := &socket{Conn: tcp, raw: raw, bitsPerSecond: options.BitsPerSecond}
 	s.readCallback = s.readAvailable
 	s.stopWatching = context.AfterFunc(ctx, func() { tcp.Close() })
 	return s, nil

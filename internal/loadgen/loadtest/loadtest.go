@@ -6,30 +6,31 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 // StartEncoder starts a synthetic encoder.
-func StartEncoder(t testing.TB, options loadgen.EncoderOptions) *loadgen.Encoder {
+func StartEncoder(t testing.TB, options encoder.Options) *encoder.Encoder {
 	t.Helper()
-	encoder, err := loadgen.StartEncoder(options)
+	encoder, err := encoder.Start(options)
 	clustertest.Must(t, err)
 	t.Cleanup(encoder.Stop)
 	return encoder
 }
 
 // StartLoad starts the viewers and does not wait for them.
-func StartLoad(t testing.TB, options loadgen.Options) *loadgen.Load {
+func StartLoad(t testing.TB, options viewer.Options) *viewer.Load {
 	t.Helper()
-	load, err := loadgen.Start(options)
+	load, err := viewer.Start(options)
 	clustertest.Must(t, err)
 	t.Cleanup(func() { load.Stop() })
 	return load
 }
 
 // StartPlaying starts the viewers, and fails the test unless all of them play within timeout.
-func StartPlaying(t testing.TB, timeout time.Duration, options loadgen.Options) *loadgen.Load {
+func StartPlaying(t testing.TB, timeout time.Duration, options viewer.Options) *viewer.Load {
 	t.Helper()
 	load := StartLoad(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)

@@ -1,0 +1,129 @@
+package viewer
+
+import (
+	"context"
+	"crypto/tls"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/memoryorigin"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/tick"
+)
+
+const (
+	testSegmentDuration = 500 * time.Millisecond
+	testJoinPath        = "/live/final/master.m3u8"
+)
+
+// fixture is an origin that a synthetic encoder feeds with the streams "final" and "other".
+type fixture struct {
+	t       *testing.T
+	origin  *memoryorigin.Origin
+	encoder *encoder.Encoder
+}
+
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, origin: memoryorigin.New(testSegmentDuration)}
+	var err error
+	f.encoder, err = encoder.Start(encoder.Options{
+		URL: f.startServer(f.origin.ServeHTTP).URL + "/ingest", Streams: []string{"final", "other"},
+		SegmentDuration: testSegmentDuration, BitrateScale: 0.5, SizeVariation: 0.3, InitialSegments: 8,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.encoder.Stop)
+	waitUntil(t, "the initial segments are uploaded", func() bool { return f.encoder.Stats().Segments >= 2*4*8 })
+	return f
+}
+
+func (f *fixture) startServer(handler http.HandlerFunc) *httptest.Server {
+	server := httptest.NewServer(handler)
+	f.t.Cleanup(server.Close)
+	return server
+}
+
+// fetchFromOrigin returns the origin's response to request, with its path replaced.
+func (f *fixture) fetchFromOrigin(request *http.Request, path string) *httptest.ResponseRecorder {
+	request = request.Clone(request.Context())
+	request.URL.Path = path
+	response := httptest.NewRecorder()
+	f.origin.ServeHTTP(response, request)
+	return response
+}
+
+// editBodies returns a handler that passes the bodies of paths with suffix through edit.
+func (f *fixture) editBodies(suffix string, edit func(request *http.Request, body []byte) []byte) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		response := f.fetchFromOrigin(request, request.URL.Path)
+		body := response.Body.Bytes()
+		if response.Code == http.StatusOK && strings.HasSuffix(request.URL.Path, suffix) {
+			body = edit(request, body)
+		}
+		maps.Copy(writer.Header(), response.Header())
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		writer.WriteHeader(response.Code)
+		writer.Write(body)
+	}
+}
+
+// startLoad starts options against server, with 10 viewers by default.
+func (f *fixture) startLoad(server *httptest.Server, options Options) *Load {
+	if options.URLs == nil {
+		options.URLs = []string{server.URL + testJoinPath}
+	}
+	if options.Viewers == 0 {
+		options.Viewers = 10
+	}
+	options.TLS = &tls.Config{InsecureSkipVerify: true}
+	load, err := Start(options)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { load.Stop() })
+	return load
+}
+
+// stopWhen stops load once condition holds and returns the report.
+func (f *fixture) stopWhen(load *Load, condition func(report.Progress) bool) *report.Report {
+	f.t.Helper()
+	defer func() {
+		if f.t.Failed() {
+			f.t.Log(load.Stop())
+		}
+	}()
+	waitUntil(f.t, "the expected progress", func() bool { return condition(load.Progress()) })
+	return load.Stop()
+}
+
+func hasSegments(count int64) func(report.Progress) bool {
+	return func(progress report.Progress) bool { return progress.Segments >= count }
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for !condition() {
+		if !tick.SleepUntil(ctx, time.Now().Add(10*time.Millisecond)) {
+			t.Fatalf("timeout waiting for %s", description)
+		}
+	}
+}
+
+func requireClean(t *testing.T, result *report.Report) {
+	t.Helper()
+	if result.Err() != nil || result.Errors > 0 || result.Stalls > 0 || result.Delay.Count() == 0 || result.Delay.Max() == report.Infinite {
+		t.Fatalf("expected a clean run, got:\n%v", result)
+	}
+}
+
+func isSegmentRequest(request *http.Request) bool { return strings.HasSuffix(request.URL.Path, ".ts") }

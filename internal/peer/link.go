@@ -29,6 +29,8 @@ type LinkOptions struct {
 	BuildReport func(withSummaries bool) Report
 	// OnChange is called after the link's state has changed. It must not block. It may be nil.
 	OnChange func()
+	// OnPublished receives each changed topic of the node. It must not block. It may be nil.
+	OnPublished func(topic string, value json.RawMessage)
 }
 
 // LinkState is a snapshot of a Link. Conn and Err are both nil during the first connection attempt.
@@ -132,6 +134,7 @@ func (l *Link) watch(ctx context.Context) error {
 		}
 		state.Topics = state.Topics.apply(message.Topics)
 		l.publish(state)
+		message.Topics.notify(l.options.OnPublished)
 	})
 	return fmt.Errorf("watch: %w", err)
 }

@@ -39,6 +39,8 @@ type ServerOptions struct {
 	Store      *cache.Store
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// OnReported receives each changed topic of a watcher. It is called concurrently, must not block, and may be nil.
+	OnReported func(topic string, value json.RawMessage)
 }
 
 // Server answers other nodes, and on origins publishers and operators.
@@ -46,11 +48,12 @@ type Server struct {
 	// Arrivals receives the frames that the node is fetching, to forward them as they arrive.
 	Arrivals Arrivals
 
-	store    *cache.Store
-	source   Source
-	mux      *http.ServeMux
-	server   *http.Server
-	listener net.Listener
+	store      *cache.Store
+	source     Source
+	mux        *http.ServeMux
+	server     *http.Server
+	listener   net.Listener
+	onReported func(topic string, value json.RawMessage)
 
 	segmentsSent prometheus.Counter
 	bytesSent    prometheus.Counter
@@ -82,7 +85,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s := &Server{
 		store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{},
-		stop: func() {},
+		stop: func() {}, onReported: options.OnReported,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
 		bytesSent: metrics.NewCounter(prometheus.CounterOpts{

@@ -50,6 +50,15 @@ func (t Topics) apply(changes Topics) Topics {
 	return merged
 }
 
+// notify passes each topic that has a value to receive, which may be nil.
+func (t Topics) notify(receive func(topic string, value json.RawMessage)) {
+	for name, value := range t {
+		if receive != nil && !bytes.Equal(value, removedTopic) {
+			receive(name, value)
+		}
+	}
+}
+
 // Reported is one watcher's value of a topic.
 type Reported struct {
 	// Name is the watcher's name, from its certificate.
@@ -61,12 +70,13 @@ type Reported struct {
 	Value json.RawMessage
 }
 
-// Publish sets the value of a topic for all watchers, which receive it with the next heartbeat. value
+// Publish sets the value of a topic for all watchers and sends it at once. value
 // must be valid JSON, or nil to remove the topic.
 func (s *Server) Publish(topic string, value json.RawMessage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topics = s.topics.apply(Topics{topic: value})
+	s.Refresh()
 }
 
 // GetReported returns the values of topic from the watchers that reported in the last siblingTimeout, sorted by name.

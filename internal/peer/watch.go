@@ -141,6 +141,7 @@ func (s *Server) recordReport(w *watcher, report Report) {
 	for _, stream := range report.Follow {
 		s.source.Follow(stream)
 	}
+	defer report.Topics.notify(s.onReported)
 	if report.Load != nil {
 		report.Load.Name = w.identity.Name
 	}

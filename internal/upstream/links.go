@@ -90,6 +90,12 @@ func (u *Upstream) applyDecision() {
 	}
 }
 
+func (u *Upstream) sendReports() {
+	for _, open := range u.links {
+		open.SendReport()
+	}
+}
+
 func (u *Upstream) openLink(name string) {
 	rank := slices.IndexFunc(u.settings.Parents, func(parent Parent) bool { return parent.Name == name })
 	options := peer.LinkOptions{
@@ -97,9 +103,9 @@ func (u *Upstream) openLink(name string) {
 		BuildReport: func(withSummaries bool) peer.Report {
 			current := u.view.Load()
 			report := peer.Report{IsParent: current.parent == name, Follow: current.followed, Load: u.options.GetLoad()}
-			if u.options.GetTopics != nil {
-				report.Topics = u.options.GetTopics()
-			}
+			u.mu.Lock()
+			report.Topics = u.topics
+			u.mu.Unlock()
 			if report.IsParent && withSummaries {
 				report.Summaries = u.options.GetSummaries()
 			}

@@ -9,7 +9,9 @@ package upstream
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -63,8 +65,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// GetLoad returns the load to report to every watched node, or nil.
 	GetLoad func() *peer.Load
-	// GetTopics returns the topics to report to every watched node. It is called concurrently, and may be nil.
-	GetTopics func() peer.Topics
+	// OnPublished receives each changed topic of a watched node. It is called concurrently, must not block, and may be nil.
+	OnPublished func(topic string, value json.RawMessage)
 	// GetSummaries returns the summaries to report to the parent.
 	GetSummaries func() []peer.Summary
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
@@ -84,10 +86,12 @@ type Upstream struct {
 	stop                 context.CancelFunc
 	stopped              chan struct{}
 
-	mu          sync.Mutex // guards the messages to the goroutine
-	requested   map[fetchKey]struct{}
-	results     []fetchResult
-	newSettings *Settings
+	mu           sync.Mutex // guards the messages to the goroutine
+	requested    map[fetchKey]struct{}
+	results      []fetchResult
+	newSettings  *Settings
+	topics       peer.Topics
+	hasNewTopics bool
 
 	// Only the goroutine uses the remaining fields.
 	settings     Settings
@@ -127,6 +131,16 @@ func (u *Upstream) Start() {
 // Reconfigure applies a reloaded cluster file.
 func (u *Upstream) Reconfigure(settings Settings) {
 	u.post(func() { u.newSettings = &settings })
+}
+
+// Report sets the value of a topic for every watched node, and sends it at once. value must be valid JSON.
+func (u *Upstream) Report(topic string, value json.RawMessage) {
+	u.post(func() {
+		topics := peer.Topics{}
+		maps.Copy(topics, u.topics)
+		topics[topic] = value
+		u.topics, u.hasNewTopics = topics, true
+	})
 }
 
 // Close ends all watches and fetches of a started Upstream.
@@ -174,8 +188,13 @@ func (u *Upstream) takeMessages(now time.Time) (concerned map[*stream]struct{}, 
 	u.mu.Lock()
 	results, requested, settings := u.results, u.requested, u.newSettings
 	u.results, u.requested, u.newSettings = nil, map[fetchKey]struct{}{}, nil
+	hasNewTopics := u.hasNewTopics
+	u.hasNewTopics = false
 	u.mu.Unlock()
 
+	if hasNewTopics {
+		u.sendReports()
+	}
 	if settings != nil {
 		u.applySettings(*settings)
 		needsPass = true

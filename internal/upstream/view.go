@@ -197,9 +197,7 @@ func (u *Upstream) publishView(now time.Time) {
 		u.options.OnCatalogChange()
 	}
 	if previous.parent != next.parent || previous.state != next.state || !slices.Equal(previous.followed, next.followed) {
-		for _, open := range u.links {
-			open.SendReport()
-		}
+		u.sendReports()
 	}
 }
 

@@ -24,16 +24,18 @@ type Position struct {
 	MSN                   uint64        `json:"msn"`
 	DiscontinuitySequence uint64        `json:"discontinuity_sequence,omitempty"`
 	Epoch                 segment.Epoch `json:"epoch"`
+	// MSNs holds each rendition's head, because the renditions' numbers drift apart.
+	MSNs map[string]uint64 `json:"msns,omitempty"`
 }
 
 // BuildPositions returns the position of each stream in store.
 func BuildPositions(store *cache.Store) map[string]Position {
 	positions := map[string]Position{}
 	for name, stream := range store.Streams() {
-		var position Position
+		position := Position{MSNs: make(map[string]uint64, len(stream.Renditions))}
 		for _, rendition := range stream.Renditions {
 			head := rendition.Head()
-			position.MSN = max(position.MSN, head.MSN)
+			position.MSN, position.MSNs[rendition.Name] = max(position.MSN, head.MSN), head.MSN
 			position.DiscontinuitySequence = max(position.DiscontinuitySequence, head.DiscontinuitySequence)
 			if head.Epoch.Compare(position.Epoch) > 0 {
 				position.Epoch = head.Epoch

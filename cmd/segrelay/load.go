@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"os"
 	"time"
 
@@ -23,6 +25,8 @@ type loadCommand struct {
 	JoinRate             float64       `group:"Audience" default:"1000" help:"Viewers that start per second."`
 	Weights              []float64     `group:"Audience" placeholder:"W" help:"Share of the viewers for each URL (default: even)."`
 	RenditionWeights     []float64     `group:"Audience" placeholder:"W" help:"Share for each rendition, lowest first (default: 1,2,3,...)."`
+	Adaptive             bool          `group:"Audience" help:"Choose renditions from throughput and buffer, as hls.js does."`
+	SourceAddresses      netip.Prefix  `group:"Audience" placeholder:"CIDR" help:"Give each viewer its own address from this local IPv4 range."`
 	Polling              float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that poll instead of blocking."`
 	Slow                 float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that read at --slow-rate."`
 	SlowRate             int           `group:"Audience" default:"500000" help:"Bits per second of a slow viewer."`
@@ -34,7 +38,10 @@ type loadCommand struct {
 	IgnoreRetryAfter bool          `group:"Player" help:"Retry a refused join without a pause."`
 	NoFailover       bool          `group:"Player" help:"Ignore backup variants."`
 	NoDeltaUpdates   bool          `group:"Player" help:"Always request whole playlists."`
-	Gzip             bool          `group:"Player" help:"Accept compressed playlists."`
+	Gzip             bool          `group:"Player" default:"true" negatable:"" help:"Accept compressed playlists."`
+	NoKeepAlive      bool          `group:"Player" help:"Open a connection for every request."`
+	ForgetRedirects  bool          `group:"Player" help:"Request a redirected media playlist at its listed URL on every reload."`
+	TLS12            bool          `group:"Player" name:"tls12" help:"Use TLS 1.2."`
 	HTTP2            bool          `group:"Player" name:"http2" help:"Use HTTP/2, which needs https URLs."`
 	PlaylistTimeout  time.Duration `group:"Player" placeholder:"TIME" help:"Silence before a failover (default: 2 target durations)."`
 	SegmentTimeout   time.Duration `group:"Player" placeholder:"TIME" help:"The same for a segment (default: 1.5 target durations)."`
@@ -69,11 +76,15 @@ func (c *loadCommand) playViewers(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.TLS12 {
+		tlsConfig.MaxVersion = tls.VersionTLS12
+	}
 	load, err := viewer.Start(viewer.Options{
 		URLs: c.URLs, Weights: c.Weights, Viewers: c.Viewers, JoinRate: c.JoinRate, RenditionWeights: c.RenditionWeights,
 		PollingFraction: c.Polling, SlowFraction: c.Slow, SlowBitsPerSecond: c.SlowRate,
 		SwitchInterval: c.SwitchInterval, SessionDuration: c.SessionDuration, IgnoreRetryAfter: c.IgnoreRetryAfter,
-		DisableFailover: c.NoFailover, DisableDeltaUpdates: c.NoDeltaUpdates, Gzip: c.Gzip,
+		DisableFailover: c.NoFailover, DisableDeltaUpdates: c.NoDeltaUpdates, DisableGzip: !c.Gzip,
+		Adaptive: c.Adaptive, SourceAddresses: c.SourceAddresses, DisableKeepAlive: c.NoKeepAlive, ForgetRedirects: c.ForgetRedirects,
 		PlaylistTimeout: c.PlaylistTimeout, SegmentTimeout: c.SegmentTimeout, MaxDelay: c.MaxDelay,
 		TLS: tlsConfig, HTTP2: c.HTTP2, ClockOffset: c.ClockOffset, Seed: c.Seed,
 	})

@@ -16,17 +16,6 @@ import (
 	"time"
 )
 
-// Rendition is one encoding of a synthetic stream.
-type Rendition struct {
-	Name          string
-	BitsPerSecond int
-}
-
-// ReferenceRenditions returns the renditions of the reference load.
-func ReferenceRenditions() []Rendition {
-	return []Rendition{{"360p", 800_000}, {"540p", 1_600_000}, {"720p", 3_000_000}, {"1080p", 6_000_000}}
-}
-
 // Options configures an Encoder. Only URL and Streams are required.
 type Options struct {
 	// URL is the prefix of the uploads, such as http://127.0.0.1:8439/ingest.
@@ -37,8 +26,14 @@ type Options struct {
 	Renditions []Rendition
 	// BitrateScale multiplies every bitrate. The default is 1.
 	BitrateScale float64
+	// BitrateFraction is the initial value of SetBitrateFraction. The default is 1.
+	BitrateFraction float64
 	// SegmentDuration defaults to 1 s.
 	SegmentDuration time.Duration
+	// Drift makes the segments of each rendition longer than those of the one before it.
+	Drift time.Duration
+	// SeparateAudio adds an audio rendition of 128 kbit/s whose segments hold whole AAC frames.
+	SeparateAudio bool
 	// SizeVariation, from 0 to 1, varies each segment's size uniformly by up to
 	// that fraction of the mean.
 	SizeVariation float64
@@ -69,11 +64,12 @@ type Stats struct {
 // Encoder pushes synthetic streams with HLS push. Like a real encoder, it never
 // retries a segment. Its methods are safe for concurrent use.
 type Encoder struct {
-	options      Options
-	client       *http.Client
-	paused       atomic.Bool
-	segmentCount atomic.Int64
-	failureCount atomic.Int64
+	options Options
+	client  *http.Client
+	outageLog
+	bitrateFraction atomic.Pointer[float64]
+	segmentCount    atomic.Int64
+	failureCount    atomic.Int64
 
 	mu      sync.Mutex
 	cancel  context.CancelFunc
@@ -83,9 +79,6 @@ type Encoder struct {
 
 // Start validates options and starts uploading in the background.
 func Start(options Options) (*Encoder, error) {
-	if len(options.Renditions) == 0 {
-		options.Renditions = ReferenceRenditions()
-	}
 	options.BitrateScale = cmp.Or(options.BitrateScale, 1)
 	options.SegmentDuration = cmp.Or(options.SegmentDuration, time.Second)
 	options.InitialSegments = cmp.Or(options.InitialSegments, 1)
@@ -93,12 +86,14 @@ func Start(options Options) (*Encoder, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	options.Renditions = options.resolveRenditions()
 	transport := &http.Transport{
 		TLSClientConfig:     options.TLS,
 		MaxIdleConnsPerHost: len(options.Streams) * len(options.Renditions),
 	}
 	timeout := max(5*time.Second, 2*options.SegmentDuration)
 	encoder := &Encoder{options: options, client: &http.Client{Transport: transport, Timeout: timeout}}
+	encoder.SetBitrateFraction(cmp.Or(options.BitrateFraction, 1))
 	encoder.startInstance(options.InitialSegments)
 	return encoder, nil
 }
@@ -118,6 +113,10 @@ func (o Options) validate() error {
 		return fmt.Errorf("size variation %v: expected 0 to 1", o.SizeVariation)
 	case o.SegmentDuration < 10*time.Millisecond || o.SegmentDuration > time.Minute:
 		return fmt.Errorf("segment duration %v: expected 10ms to 1m", o.SegmentDuration)
+	case !(o.BitrateFraction >= 0 && o.BitrateFraction <= 1):
+		return fmt.Errorf("bitrate fraction %v: expected 0 to 1", o.BitrateFraction)
+	case o.Drift < 0 || o.Drift > o.SegmentDuration:
+		return fmt.Errorf("drift %v: expected 0 to the segment duration of %v", o.Drift, o.SegmentDuration)
 	case o.Jitter < 0:
 		return fmt.Errorf("jitter %v: expected 0 or more", o.Jitter)
 	case o.InitialSegments < 0:
@@ -126,11 +125,8 @@ func (o Options) validate() error {
 	return nil
 }
 
-// Pause suspends the uploads. The numbering continues after Resume.
-func (e *Encoder) Pause() { e.paused.Store(true) }
-
-// Resume ends a Pause at the next segment boundary.
-func (e *Encoder) Resume() { e.paused.Store(false) }
+// SetBitrateFraction makes later segments run at fraction of their declared bitrate.
+func (e *Encoder) SetBitrateFraction(fraction float64) { e.bitrateFraction.Store(&fraction) }
 
 // Restart acts as a new encoder process, also after Stop or End: it reuses the
 // file names, numbers from 0 and uploads different bytes.

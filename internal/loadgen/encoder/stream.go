@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -17,10 +16,6 @@ import (
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
-// encoderWindowSize is the number of segments in an uploaded media playlist,
-// which is ffmpeg's default.
-const encoderWindowSize = 5
-
 // streamEncoder uploads one stream for one encoder instance.
 type streamEncoder struct {
 	encoder  *Encoder
@@ -28,107 +23,102 @@ type streamEncoder struct {
 	name     string
 	instance uint64
 	random   *rand.Rand
-	// segmentCount is the number of completed rounds, and so the next number.
-	segmentCount uint64
+	// segmentCounts holds the next number of each of options.Renditions.
+	segmentCounts []uint64
 	// multivariantSent is cleared by any failure, since the server may have restarted.
 	multivariantSent atomic.Bool
 }
 
 func newStreamEncoder(encoder *Encoder, name string, instance uint64, random *rand.Rand) *streamEncoder {
-	return &streamEncoder{encoder: encoder, options: &encoder.options, name: name, instance: instance, random: random}
-}
-
-// run uploads initialSegments rounds at boundary and then one per segment
-// duration, until ctx is cancelled.
-func (s *streamEncoder) run(ctx context.Context, boundary time.Time, initialSegments int) {
-	for {
-		payloads := s.generatePayloads()
-		jitter := time.Duration(s.random.Float64() * float64(s.options.Jitter))
-		if !tick.SleepUntil(ctx, boundary.Add(jitter)) {
-			return
-		}
-		if !s.encoder.paused.Load() {
-			s.uploadRound(ctx, payloads)
-			if s.segmentCount < uint64(initialSegments) {
-				continue
-			}
-		}
-		// The next payloads are generated between two bursts, so that this CPU
-		// time does not compete with the delivery that is being measured.
-		boundary = boundary.Add(s.options.SegmentDuration)
-		tick.SleepUntil(ctx, boundary.Add(-s.options.SegmentDuration/10))
+	return &streamEncoder{
+		encoder: encoder, options: &encoder.options, name: name, instance: instance, random: random,
+		segmentCounts: make([]uint64, len(encoder.options.Renditions)),
 	}
 }
 
-func (s *streamEncoder) computeBandwidth(rendition Rendition) int {
-	return max(1, int(math.Round(float64(rendition.BitsPerSecond)*s.options.BitrateScale)))
+// run uploads initialSegments segment durations of media at startTime, and then each segment when
+// its media is complete, until ctx is cancelled. A round is the segments that end together.
+func (s *streamEncoder) run(ctx context.Context, startTime time.Time, initialSegments int) {
+	mediaOrigin, isPaused := startTime.Add(-time.Duration(initialSegments)*s.options.SegmentDuration), false
+	tick.SleepUntil(ctx, startTime)
+	for {
+		roundEnd := s.getNextEnd(0)
+		for index := range s.segmentCounts {
+			roundEnd = min(roundEnd, s.getNextEnd(index))
+		}
+		// The payloads are generated between two bursts, so that this CPU
+		// time does not compete with the delivery that is being measured.
+		tick.SleepUntil(ctx, mediaOrigin.Add(roundEnd-s.options.SegmentDuration/10))
+		payloads := s.generatePayloads(roundEnd)
+		jitter := time.Duration(s.random.Float64() * float64(s.options.Jitter))
+		if !tick.SleepUntil(ctx, mediaOrigin.Add(roundEnd+jitter)) {
+			return
+		}
+		if isPaused = s.encoder.checkPause(isPaused); isPaused {
+			mediaOrigin = mediaOrigin.Add(s.options.SegmentDuration)
+		} else {
+			s.uploadRound(ctx, payloads)
+		}
+	}
 }
 
-func (s *streamEncoder) generatePayloads() []unsealedSegment {
+// getNextEnd returns the media time at which the next segment of rendition number index ends.
+func (s *streamEncoder) getNextEnd(index int) time.Duration {
+	return time.Duration(s.segmentCounts[index]+1) * s.options.Renditions[index].SegmentDuration
+}
+
+// generatePayloads returns the segments that end at roundEnd, by rendition index.
+func (s *streamEncoder) generatePayloads(roundEnd time.Duration) map[int]unsealedSegment {
 	// One factor applies to all renditions, as the complexity of a scene does.
-	factor := 1 + s.options.SizeVariation*(2*s.random.Float64()-1)
-	var payloads []unsealedSegment
-	for _, rendition := range s.options.Renditions {
-		size := float64(s.computeBandwidth(rendition)) / 8 * s.options.SegmentDuration.Seconds() * factor
-		payloads = append(payloads, generatePayload(int(size), rand.Uint64()))
+	factor := *s.encoder.bitrateFraction.Load() * (1 + s.options.SizeVariation*(2*s.random.Float64()-1))
+	payloads := map[int]unsealedSegment{}
+	for index, rendition := range s.options.Renditions {
+		if s.getNextEnd(index) == roundEnd {
+			size := float64(rendition.BitsPerSecond) / 8 * rendition.SegmentDuration.Seconds() * factor
+			payloads[index] = generatePayload(int(size), rand.Uint64())
+		}
 	}
 	return payloads
 }
 
-// uploadRound uploads the next segment of every rendition in parallel.
-func (s *streamEncoder) uploadRound(ctx context.Context, payloads []unsealedSegment) {
+// uploadRound uploads payloads in parallel.
+func (s *streamEncoder) uploadRound(ctx context.Context, payloads map[int]unsealedSegment) {
 	if !s.multivariantSent.Load() {
-		s.multivariantSent.Store(s.uploadFile(ctx, "master.m3u8", s.renderMultivariantPlaylist()))
+		s.multivariantSent.Store(s.uploadFile(ctx, "master.m3u8", renderMultivariantPlaylist(s.options.Renditions)))
 	}
-	number := s.segmentCount
-	s.segmentCount++
 	var uploads sync.WaitGroup
-	for index, rendition := range s.options.Renditions {
-		uploads.Go(func() {
-			info := SegmentInfo{
-				Stream: s.name, Rendition: rendition.Name, Bandwidth: s.computeBandwidth(rendition),
-				Instance: s.instance, Number: number, UploadStart: time.Now().UTC(),
-			}
-			body, err := payloads[index].seal(info)
-			if err != nil {
-				s.recordFailure(rendition.Name, err)
-				return
-			}
-			if s.options.OnUpload != nil {
-				s.options.OnUpload(info, body)
-			}
-			if s.uploadFile(ctx, fmt.Sprintf("%s/segment%d.ts", rendition.Name, number), body) {
-				s.encoder.segmentCount.Add(1)
-			}
-			s.uploadFile(ctx, rendition.Name+"/index.m3u8", s.renderMediaPlaylist())
-		})
+	for index, payload := range payloads {
+		number := s.segmentCounts[index]
+		s.segmentCounts[index]++
+		uploads.Go(func() { s.uploadSegment(ctx, s.options.Renditions[index], number, payload) })
 	}
 	uploads.Wait()
 }
 
+// uploadSegment uploads a segment and then the media playlist that lists it.
+func (s *streamEncoder) uploadSegment(ctx context.Context, rendition Rendition, number uint64, payload unsealedSegment) {
+	info := SegmentInfo{
+		Stream: s.name, Rendition: rendition.Name, Bandwidth: computeBandwidth(rendition, s.options.Renditions),
+		Instance: s.instance, Number: number, UploadStart: time.Now().UTC(),
+	}
+	body, err := payload.seal(info)
+	if err != nil {
+		s.recordFailure(rendition.Name, err)
+		return
+	}
+	if s.options.OnUpload != nil {
+		s.options.OnUpload(info, body)
+	}
+	if s.uploadFile(ctx, fmt.Sprintf("%s/segment%d.ts", rendition.Name, number), body) {
+		s.encoder.segmentCount.Add(1)
+	}
+	s.uploadFile(ctx, rendition.Name+"/index.m3u8", rendition.renderMediaPlaylist(number+1))
+}
+
 func (s *streamEncoder) uploadEndList() {
-	for _, rendition := range s.options.Renditions {
-		s.uploadFile(context.Background(), rendition.Name+"/index.m3u8", append(s.renderMediaPlaylist(), "#EXT-X-ENDLIST\n"...))
+	for index, rendition := range s.options.Renditions {
+		s.uploadFile(context.Background(), rendition.Name+"/index.m3u8", append(rendition.renderMediaPlaylist(s.segmentCounts[index]), "#EXT-X-ENDLIST\n"...))
 	}
-}
-
-func (s *streamEncoder) renderMultivariantPlaylist() []byte {
-	text := []byte("#EXTM3U\n#EXT-X-VERSION:3\n")
-	for _, rendition := range s.options.Renditions {
-		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d\n%s/index.m3u8\n", s.computeBandwidth(rendition), rendition.Name)
-	}
-	return text
-}
-
-func (s *streamEncoder) renderMediaPlaylist() []byte {
-	first := s.segmentCount - min(s.segmentCount, encoderWindowSize)
-	seconds := s.options.SegmentDuration.Seconds()
-	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n",
-		max(1, math.Round(seconds)), first)
-	for number := first; number < s.segmentCount; number++ {
-		text = fmt.Appendf(text, "#EXTINF:%.6f,\nsegment%d.ts\n", seconds, number)
-	}
-	return text
 }
 
 // uploadFile reports whether the server accepted body at path.

@@ -17,6 +17,9 @@ import (
 	"time"
 )
 
+// ErrResponseTimeout reports a request that was sent and got no response header in time.
+var ErrResponseTimeout = fmt.Errorf("no response: %w", os.ErrDeadlineExceeded)
+
 // Options configures a Client.
 type Options struct {
 	// TLS configures https connections. Nil uses the system's root certificates.
@@ -25,6 +28,8 @@ type Options struct {
 	HTTP2 bool
 	// Gzip sends "Accept-Encoding: gzip". The Client does not decompress.
 	Gzip bool
+	// DisableKeepAlive closes the connection after every response.
+	DisableKeepAlive bool
 	// BitsPerSecond limits the read rate. Zero is unlimited.
 	BitsPerSecond int
 	// SourceAddress, if not nil, is the local address of every connection.
@@ -80,11 +85,13 @@ type Client struct {
 	socket   *socket
 	protocol protocol
 	response Response
+	// tlsSessions lets a new connection resume the TLS session, as in a browser.
+	tlsSessions tls.ClientSessionCache
 }
 
 // New returns a Client whose requests fail once ctx is cancelled.
 func New(ctx context.Context, options Options) *Client {
-	return &Client{ctx: ctx, options: options}
+	return &Client{ctx: ctx, options: options, tlsSessions: tls.NewLRUClientSessionCache(1)}
 }
 
 // Get requests target, a path with an optional query, from server. A nil error
@@ -121,8 +128,11 @@ func (c *Client) send(server Server, target string, timeouts Timeouts, sink Sink
 	c.socket.startRequest(timeouts)
 	reusable, err := c.protocol.roundTrip(target, &c.response, sink)
 	c.socket.releaseEmptyBuffer()
-	if err != nil || !reusable {
+	if !reusable || c.options.DisableKeepAlive {
 		c.Close()
+	}
+	if c.response.Status == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		return ErrResponseTimeout
 	}
 	return err
 }
@@ -151,7 +161,7 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 	if config.ServerName == "" {
 		config.ServerName = hostname
 	}
-	config.NextProtos = []string{"http/1.1"}
+	config.ClientSessionCache, config.NextProtos = c.tlsSessions, []string{"http/1.1"}
 	if c.options.HTTP2 {
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}

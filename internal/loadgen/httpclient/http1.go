@@ -10,10 +10,7 @@ import (
 	"strconv"
 )
 
-const (
-	userAgent     = "segrelay-load"
-	maxLineLength = 16 << 10
-)
+const maxLineLength = 16 << 10
 
 // http1 is an HTTP/1.1 connection (RFC 9112).
 type http1 struct {
@@ -25,9 +22,9 @@ type http1 struct {
 }
 
 func newHTTP1(connection stream, host string, gzip bool) *http1 {
-	suffix := " HTTP/1.1\r\nHost: " + host + "\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\n"
-	if gzip {
-		suffix += "Accept-Encoding: gzip\r\n"
+	suffix := " HTTP/1.1\r\nHost: " + host + "\r\n"
+	for _, field := range listRequestFields(gzip) {
+		suffix += http.CanonicalHeaderKey(field.Name) + ": " + field.Value + "\r\n"
 	}
 	return &http1{stream: connection, requestSuffix: suffix + "\r\n"}
 }
@@ -52,9 +49,11 @@ func (h *http1) roundTrip(target string, response *Response, sink Sink) (bool, e
 	case response.Status == http.StatusNoContent || response.Status == http.StatusNotModified:
 		return reusable, nil
 	case chunked:
-		return reusable, h.readChunkedBody(sink)
+		err := h.readChunkedBody(sink)
+		return reusable && err == nil, err
 	case response.ContentLength >= 0:
-		return reusable, h.readBody(response.ContentLength, sink)
+		err := h.readBody(response.ContentLength, sink)
+		return reusable && err == nil, err
 	}
 	// The end of the connection delimits the body.
 	if err := h.readBody(math.MaxInt64, sink); !errors.Is(err, io.ErrUnexpectedEOF) {

@@ -3,9 +3,11 @@ package httpclient
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 
 	"golang.org/x/net/http2"
@@ -25,12 +27,14 @@ const (
 // http2Connection is an HTTP/2 connection (RFC 9113) with one stream at a time.
 type http2Connection struct {
 	writer        *bufio.Writer
+	reader        countingReader
 	framer        *http2.Framer
 	encoder       *hpack.Encoder
 	headerBlock   bytes.Buffer
 	requestFields []hpack.HeaderField
 	nextStreamID  uint32
 	goingAway     bool
+	hasTimedOut   bool
 	// connectionCredit counts received bytes not yet returned by WINDOW_UPDATE.
 	connectionCredit uint32
 }
@@ -42,22 +46,20 @@ type http2Stream struct {
 	sink          Sink
 	receivedBytes int64
 	credit        uint32
+	// isRejected is set when sink has returned an error.
+	isRejected bool
 }
 
 func newHTTP2(connection io.ReadWriter, host string, gzip bool) (*http2Connection, error) {
-	h := &http2Connection{writer: bufio.NewWriterSize(connection, 1024), nextStreamID: 1}
-	h.framer = http2.NewFramer(h.writer, connection)
+	h := &http2Connection{writer: bufio.NewWriterSize(connection, 1024), reader: countingReader{Reader: connection}, nextStreamID: 1}
+	h.framer = http2.NewFramer(h.writer, &h.reader)
 	h.framer.SetReuseFrames()
 	h.framer.SetMaxReadFrameSize(defaultFrameSize)
 	h.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	h.encoder = hpack.NewEncoder(&h.headerBlock)
-	h.requestFields = []hpack.HeaderField{
-		{Name: ":path"}, {Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "https"},
-		{Name: ":authority", Value: host}, {Name: "user-agent", Value: userAgent}, {Name: "accept", Value: "*/*"},
-	}
-	if gzip {
-		h.requestFields = append(h.requestFields, hpack.HeaderField{Name: "accept-encoding", Value: "gzip"})
-	}
+	h.requestFields = append([]hpack.HeaderField{
+		{Name: ":path"}, {Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: host},
+	}, listRequestFields(gzip)...)
 	// bufio.Writer retains the first write error, so only Flush is checked in this file.
 	h.writer.WriteString(http2.ClientPreface)
 	h.framer.WriteSettings(
@@ -82,23 +84,34 @@ func (h *http2Connection) roundTrip(target string, response *Response, sink Sink
 		if err := h.writer.Flush(); err != nil {
 			return false, err
 		}
+		h.reader.byteCount = 0
 		frame, err := h.framer.ReadFrame()
 		if err != nil {
-			return false, err
+			isBetweenFrames := errors.Is(err, os.ErrDeadlineExceeded) && h.reader.byteCount == 0
+			// A second timeout in a row closes the connection, which may be broken.
+			reusable := isBetweenFrames && !h.hasTimedOut && h.cancelStream(current.id)
+			h.hasTimedOut = true
+			return reusable, err
 		}
-		if frame.Header().StreamID == current.id {
+		if h.hasTimedOut = false; frame.Header().StreamID == current.id {
 			ended, err = h.handleStreamFrame(frame, &current)
 		} else {
 			err = h.handleConnectionFrame(frame, current.id)
 		}
 		if err != nil {
-			return false, err
+			return current.isRejected && h.cancelStream(current.id), err
 		}
 	}
 	if response.ContentLength >= 0 && current.receivedBytes != response.ContentLength {
 		return false, fmt.Errorf("body length: expected %d, got %d", response.ContentLength, current.receivedBytes)
 	}
 	return !h.goingAway, nil
+}
+
+// cancelStream resets a stream, as a browser does for an aborted request, and reports whether the connection is reusable.
+func (h *http2Connection) cancelStream(streamID uint32) bool {
+	h.framer.WriteRSTStream(streamID, http2.ErrCodeCancel)
+	return h.writer.Flush() == nil && !h.goingAway
 }
 
 func (h *http2Connection) handleStreamFrame(frame http2.Frame, current *http2Stream) (ended bool, err error) {
@@ -126,7 +139,9 @@ func (h *http2Connection) handleStreamFrame(frame http2.Frame, current *http2Str
 		current.receivedBytes += int64(len(frame.Data()))
 		h.returnCredit(0, &h.connectionCredit, frame.Length, connectionWindowSize)
 		h.returnCredit(current.id, &current.credit, frame.Length, streamWindowSize)
-		return frame.StreamEnded(), current.sink.Consume(frame.Data())
+		err = current.sink.Consume(frame.Data())
+		current.isRejected = err != nil
+		return frame.StreamEnded(), err
 	case *http2.RSTStreamFrame:
 		return false, fmt.Errorf("server reset stream %d: %v", current.id, frame.ErrCode)
 	}
@@ -135,6 +150,8 @@ func (h *http2Connection) handleStreamFrame(frame http2.Frame, current *http2Str
 
 func (h *http2Connection) handleConnectionFrame(frame http2.Frame, streamID uint32) error {
 	switch frame := frame.(type) {
+	case *http2.DataFrame: // The remainder of a cancelled stream.
+		h.returnCredit(0, &h.connectionCredit, frame.Length, connectionWindowSize)
 	case *http2.SettingsFrame:
 		if size, ok := frame.Value(http2.SettingHeaderTableSize); ok {
 			h.encoder.SetMaxDynamicTableSizeLimit(size)
@@ -161,4 +178,15 @@ func (h *http2Connection) returnCredit(streamID uint32, credit *uint32, byteCoun
 		h.framer.WriteWindowUpdate(streamID, *credit)
 		*credit = 0
 	}
+}
+
+type countingReader struct {
+	io.Reader
+	byteCount int
+}
+
+func (r *countingReader) Read(destination []byte) (int, error) {
+	byteCount, err := r.Reader.Read(destination)
+	r.byteCount += byteCount
+	return byteCount, err
 }

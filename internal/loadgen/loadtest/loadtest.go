@@ -23,6 +23,7 @@ func StartEncoder(t testing.TB, options encoder.Options) *encoder.Encoder {
 // StartLoad starts the viewers and does not wait for them.
 func StartLoad(t testing.TB, options viewer.Options) *viewer.Load {
 	t.Helper()
+	options.KeepSessions = true
 	load, err := viewer.Start(options)
 	clustertest.Must(t, err)
 	t.Cleanup(func() { load.Stop() })

@@ -4,6 +4,7 @@
 package memoryorigin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,14 +18,15 @@ const (
 	retainedCount = 61
 	// unskippedCount is the number of segments in a delta update.
 	unskippedCount = 7
-	blockTimeout   = 3 * time.Second
 )
 
 // Origin accepts uploads under /ingest/{stream}/ and serves /live/{stream}/.
 // It lists each segment as soon as its upload completes.
 type Origin struct {
 	*http.ServeMux
-	segmentDuration time.Duration
+	// RenditionDurations, which must be set before the first request, replaces the segment duration by rendition name.
+	RenditionDurations map[string]time.Duration
+	segmentDuration    time.Duration
 
 	mu            sync.Mutex
 	multivariants map[string][]byte
@@ -38,7 +40,7 @@ type rendition struct {
 	changed chan struct{}
 }
 
-// New returns an Origin for segments of segmentDuration, which is at most 1 s.
+// New returns an Origin for segments of segmentDuration.
 func New(segmentDuration time.Duration) *Origin {
 	o := &Origin{
 		ServeMux: http.NewServeMux(), segmentDuration: segmentDuration,
@@ -96,10 +98,11 @@ func (o *Origin) getSnapshot(request *http.Request) rendition {
 }
 
 func (o *Origin) serveMediaPlaylist(writer http.ResponseWriter, request *http.Request) {
+	targetSeconds := max(1, int(o.segmentDuration.Round(time.Second).Seconds()))
 	query, r, maxAge := request.URL.Query(), o.getSnapshot(request), 1
 	if msn, err := strconv.Atoi(query.Get("_HLS_msn")); err == nil {
-		maxAge = 6
-		for timeout := time.After(blockTimeout); r.firstMSN+len(r.bodies) <= msn; r = o.getSnapshot(request) {
+		maxAge = 6 * targetSeconds
+		for timeout := time.After(3 * time.Duration(targetSeconds) * time.Second); r.firstMSN+len(r.bodies) <= msn; r = o.getSnapshot(request) {
 			select {
 			case <-r.changed:
 			case <-request.Context().Done():
@@ -112,14 +115,16 @@ func (o *Origin) serveMediaPlaylist(writer http.ResponseWriter, request *http.Re
 	}
 	endMSN := r.firstMSN + len(r.bodies)
 	msn := max(r.firstMSN, endMSN-listedCount)
-	body := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:1\n"+
-		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=6\n#EXT-X-MEDIA-SEQUENCE:%d\n", msn)
+	body := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:%d\n"+
+		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d\n#EXT-X-MEDIA-SEQUENCE:%d\n", targetSeconds, 6*targetSeconds, msn)
 	if skippedCount := endMSN - unskippedCount - msn; query.Get("_HLS_skip") == "YES" && skippedCount > 0 {
 		body = fmt.Appendf(body, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", skippedCount)
 		msn += skippedCount
 	}
+	duration := cmp.Or(o.RenditionDurations[request.PathValue("rendition")], o.segmentDuration)
+	body = fmt.Appendf(body, "#EXT-X-PROGRAM-DATE-TIME:%s\n", time.Unix(0, int64(msn)*int64(duration)).UTC().Format(time.RFC3339Nano))
 	for ; msn < endMSN; msn++ {
-		body = fmt.Appendf(body, "#EXTINF:%.3f,\n%d.ts\n", o.segmentDuration.Seconds(), msn)
+		body = fmt.Appendf(body, "#EXTINF:%.3f,\n%d.ts\n", duration.Seconds(), msn)
 	}
 	writeBody(writer, "application/vnd.apple.mpegurl", maxAge, body)
 }

@@ -39,7 +39,7 @@ type Counters struct {
 	Bytes    int64 `json:"bytes,omitzero"`
 	// Stalls counts empty playback buffers, except those of slow viewers.
 	// FailoverStalls and EncoderStalls are the ones among them that began with
-	// a failover or with a late upload.
+	// a failover or that an encoder outage exempts.
 	Stalls         int64 `json:"stalls,omitzero"`
 	FailoverStalls int64 `json:"failover_stalls,omitzero"`
 	EncoderStalls  int64 `json:"encoder_stalls,omitzero"`
@@ -54,6 +54,8 @@ type Counters struct {
 	SwitchesRefused int64 `json:"switches_refused,omitzero"`
 	Discontinuities int64 `json:"discontinuities,omitzero"`
 	Gaps            int64 `json:"gaps,omitzero"`
+	// StepDowns counts the answers of 410 that made a viewer leave its rendition for a lower one.
+	StepDowns int64 `json:"step_downs,omitzero"`
 }
 
 func (c *Counters) add(other Counters) {
@@ -72,6 +74,7 @@ func (c *Counters) add(other Counters) {
 	c.Switches += other.Switches
 	c.SwitchesRefused += other.SwitchesRefused
 	c.Discontinuities += other.Discontinuities
+	c.StepDowns += other.StepDowns
 	c.Gaps += other.Gaps
 }
 

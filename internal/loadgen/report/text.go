@@ -48,10 +48,10 @@ func (r *Report) String() string {
 			FormatDelay(slices.Min(r.ClockOffsets)), FormatDelay(slices.Max(r.ClockOffsets)))
 	}
 	fmt.Fprintf(table, "Startup\t%v\n", r.Startup)
-	fmt.Fprintf(table, "Stalls\t%d in %d sessions (%d at a failover, %d from late uploads); %d more in slow viewers\n",
+	fmt.Fprintf(table, "Stalls\t%d in %d sessions (%d at a failover, %d in encoder outages); %d more in slow viewers\n",
 		r.Stalls, r.StalledViewers, r.FailoverStalls, r.EncoderStalls, r.SlowViewerStalls)
-	fmt.Fprintf(table, "Events\t%d failovers, %d switches (%d more refused), %d discontinuities, %d gaps\n",
-		r.Failovers, r.Switches, r.SwitchesRefused, r.Discontinuities, r.Gaps)
+	fmt.Fprintf(table, "Events\t%d failovers, %d switches (%d more refused), %d step-downs, %d discontinuities, %d gaps\n",
+		r.Failovers, r.Switches, r.SwitchesRefused, r.StepDowns, r.Discontinuities, r.Gaps)
 	fmt.Fprintf(table, "Errors\t%d\n", r.Errors)
 	for _, example := range r.ErrorMessages.Examples {
 		fmt.Fprintf(table, "\t%s\n", example)

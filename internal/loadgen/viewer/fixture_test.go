@@ -83,7 +83,7 @@ func (f *fixture) startLoad(server *httptest.Server, options Options) *Load {
 	if options.Viewers == 0 {
 		options.Viewers = 10
 	}
-	options.TLS = &tls.Config{InsecureSkipVerify: true}
+	options.TLS, options.KeepSessions = &tls.Config{InsecureSkipVerify: true}, true
 	load, err := Start(options)
 	if err != nil {
 		f.t.Fatal(err)

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
@@ -13,22 +14,13 @@ type history struct {
 	viewer *viewer
 	// joinTime is the start of the first join request since the last refusal.
 	joinTime time.Time
-	// liveMSN is the first MSN that was not listed when the session started.
-	liveMSN      int64
+	// segmentCount counts the video segments, of which the last arrived at lastArrival.
 	segmentCount int
-	// lastArrival is the time of the last segment, and bufferEnd the time at
-	// which playback consumes the last buffered one.
-	lastArrival time.Time
-	bufferEnd   time.Time
-	hasStalled  bool
-	// failoverTime is the time of the last failover.
-	failoverTime time.Time
-
-	// previous is the last synthetic segment, which had previousMSN. continuous
-	// is false if a discontinuity or a skip has occurred since.
-	previous    *encoder.SegmentInfo
-	previousMSN int64
-	continuous  bool
+	lastArrival  time.Time
+	playback
+	hasStalled bool
+	// failureTime and failoverTime are the times of the last failed request and of the last failover.
+	failureTime, failoverTime time.Time
 }
 
 func (h *history) hasStarted() bool { return h.segmentCount > 0 }
@@ -44,12 +36,34 @@ func (h *history) addViolation(promise report.Promise, format string, arguments 
 func (h *history) recordJoinAttempt() {
 	if h.joinTime.IsZero() {
 		h.joinTime = time.Now()
+		h.viewer.editSession(func(session *report.Session) { session.JoinTime = h.joinTime })
 	}
 }
 
 func (h *history) recordRefusal() {
 	h.joinTime = time.Time{}
+	h.viewer.editSession(func(session *report.Session) { session.JoinTime, session.Refusals = h.joinTime, session.Refusals+1 })
 	h.addCounters(report.Counters{Refusals: 1})
+}
+
+func (h *history) recordFailure(err error) {
+	h.failureTime = time.Now()
+	h.viewer.editSession(func(session *report.Session) {
+		session.Failures = append(session.Failures, report.Failure{Time: h.failureTime, Status: getStatus(err), Message: err.Error()})
+	})
+	h.viewer.recorder.AddError(h.viewer.edge, err)
+}
+
+// recordSwitch records a switch that succeeded, or that was refused with a refusalStatus other than 0.
+func (h *history) recordSwitch(fromBandwidth, toBandwidth, refusalStatus int) {
+	h.viewer.editSession(func(session *report.Session) {
+		session.Switches = append(session.Switches, report.Switch{Time: time.Now(), FromBandwidth: fromBandwidth, ToBandwidth: toBandwidth, RefusalStatus: refusalStatus})
+	})
+	if refusalStatus == 0 {
+		h.addCounters(report.Counters{Switches: 1})
+	} else {
+		h.addCounters(report.Counters{SwitchesRefused: 1})
+	}
 }
 
 func (h *history) recordFailover() {
@@ -74,12 +88,14 @@ func (h *history) checkReload(previous, current *playlist) {
 	}
 }
 
-// recordSkip records that the window has passed the segments from firstMSN up to endMSN.
-func (h *history) recordSkip(firstMSN, endMSN int64) {
-	h.continuous = false
-	if !h.viewer.profile.slow {
-		h.addViolation(report.IncreasingNumbers, "MSN %d to %d skipped", firstMSN, endMSN-1)
-		h.recordMissing(firstMSN, endMSN-firstMSN, time.Now())
+// recordSkip records that the window has passed the segments from t's position up to endMSN.
+func (h *history) recordSkip(t *track, endMSN int64) {
+	if t.continuous = false; h.viewer.profile.slow {
+		return
+	}
+	h.addViolation(report.IncreasingNumbers, "MSN %d to %d skipped", t.nextMSN, endMSN-1)
+	if t == &h.viewer.video {
+		h.recordMissing(t.nextMSN, endMSN-t.nextMSN, time.Now())
 	}
 }
 
@@ -87,6 +103,7 @@ func (h *history) recordSkip(firstMSN, endMSN int64) {
 // the time series they belong to their first listing, or else to fallbackTime.
 func (h *history) recordMissing(firstMSN, count int64, fallbackTime time.Time) {
 	h.addViolation(report.BoundedDelay, "%d segments never arrived", count)
+	h.viewer.editSession(func(session *report.Session) { session.MaxDelay = report.Infinite })
 	sample := report.DelaySample{Delay: report.Infinite, Count: 1, Blocking: h.isBlocking()}
 	for ; count > 0; firstMSN, count = firstMSN+1, count-sample.Count {
 		if sample.UploadStart = h.viewer.video.rendition.getListingTime(firstMSN); sample.UploadStart.IsZero() {
@@ -98,84 +115,129 @@ func (h *history) recordMissing(firstMSN, count int64, fallbackTime time.Time) {
 
 func (h *history) isBlocking() bool { return h.viewer.video.canBlock && !h.viewer.profile.polling }
 
-// recordSegment records the arrival at now of the segment listed with msn.
-// verified is nil for a gap.
-func (h *history) recordSegment(msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
-	if listed.discontinuity {
-		h.continuous = false
-		h.addCounters(report.Counters{Discontinuities: 1})
+// recordSegment records the arrival at now of the segment that t lists with msn. verified is nil for a gap.
+func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
+	t.continuous = t.continuous && !listed.discontinuity
+	if verified != nil && verified.synthetic {
+		h.checkOrder(t, msn, &verified.info)
 	}
-	if verified == nil {
-		h.addCounters(report.Counters{Gaps: 1})
-		h.bufferEnd = h.bufferEnd.Add(listed.duration)
-		return
+	if t == &h.viewer.video {
+		if listed.discontinuity {
+			h.addCounters(report.Counters{Discontinuities: 1})
+		}
+		if verified == nil {
+			h.addCounters(report.Counters{Gaps: 1})
+		} else {
+			h.recordDelay(msn, listed, verified, now)
+		}
 	}
+	if h.updateBuffer(t, now); t == &h.viewer.video && verified != nil {
+		h.recordArrival(now)
+	}
+}
+
+// updateBuffer adds the media that t received at now to the playback buffer.
+func (h *history) updateBuffer(t *track, now time.Time) {
+	v := h.viewer
+	playableDuration := v.video.bufferedDuration
+	if v.audio.isActive() && h.hasStarted() {
+		playableDuration = min(playableDuration, v.audio.bufferedDuration)
+	}
+	// Playback begins with the first video segment and its audio.
+	if !h.hasStarted() || h.segmentCount == 1 && t == &v.audio {
+		h.startPlayback(playableDuration, now)
+	} else if stall, hasStalled := h.extendBuffer(playableDuration, now); hasStalled {
+		h.recordStall(stall)
+	}
+	v.editSession(func(session *report.Session) { session.BufferEnd = h.bufferEnd })
+}
+
+// recordDelay records the delivery delay of a video segment.
+func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
+	v := h.viewer
 	sample := report.DelaySample{Count: 1, Blocking: h.isBlocking(), FromListing: !verified.synthetic}
 	if verified.synthetic {
-		h.checkOrder(msn, &verified.info)
-		sample.UploadStart = verified.info.UploadStart.Add(h.viewer.options.ClockOffset)
+		sample.UploadStart = verified.info.UploadStart.Add(v.options.ClockOffset)
+		h.recordUpload(sample.UploadStart, listed.duration)
 	} else {
-		sample.UploadStart = h.viewer.video.rendition.getListingTime(msn)
+		sample.UploadStart = v.video.rendition.getListingTime(msn)
+	}
+	if msn < v.video.liveMSN || v.profile.slow {
+		return
 	}
 	sample.Delay = now.Sub(sample.UploadStart)
-	if msn >= h.liveMSN && !h.viewer.profile.slow {
-		h.viewer.recorder.AddDelay(h.viewer.edge, sample)
-		if video := &h.viewer.video; sample.Blocking && verified.synthetic && msn >= video.firstNewMSN {
-			h.viewer.recorder.AddListingDelay(h.viewer.edge, sample.UploadStart, video.loadTime)
-		}
-		if limit := h.viewer.getMaxDelay(); sample.Delay > limit {
-			h.addViolation(report.BoundedDelay, "MSN %d arrived after %s, limit %v", msn, report.FormatDelay(sample.Delay), limit)
-		}
+	v.recorder.AddDelay(v.edge, sample)
+	v.editSession(func(session *report.Session) { session.MaxDelay = max(session.MaxDelay, sample.Delay) })
+	if sample.Blocking && verified.synthetic && msn >= v.video.firstNewMSN {
+		v.recorder.AddListingDelay(v.edge, sample.UploadStart, v.video.loadTime)
 	}
-	switch {
-	case !h.hasStarted():
-		h.bufferEnd = now
+	if limit := v.getMaxDelay(); sample.Delay > limit {
+		h.addViolation(report.BoundedDelay, "MSN %d arrived after %s, limit %v", msn, report.FormatDelay(sample.Delay), limit)
+	}
+}
+
+// recordArrival records the start or the move that the arrival of a video segment at now completes.
+func (h *history) recordArrival(now time.Time) {
+	v := h.viewer
+	v.editSession(func(session *report.Session) {
+		server := v.video.finalURL.server.Host
+		if server != session.Server {
+			session.Moves = append(session.Moves, report.Move{Time: now, From: session.Server, To: server, Redirected: !h.failureTime.After(h.lastArrival)})
+		}
+		session.StartTime, session.Server = cmp.Or(session.StartTime, now), server
+		session.Bandwidth, session.HasSlowLink = v.levels[v.levelIndex].bandwidth, h.hasSlowLink()
+	})
+	if !h.hasStarted() {
 		h.addCounters(report.Counters{Joins: 1})
-		h.viewer.recorder.AddPlaying(1)
-		if !h.viewer.profile.slow {
-			h.viewer.recorder.AddStartup(now.Sub(h.joinTime))
+		v.recorder.AddPlaying(1)
+		if !v.profile.slow {
+			v.recorder.AddStartup(now.Sub(h.joinTime))
 		}
-	case now.After(h.bufferEnd):
-		// A segment delivered within its own duration was late only at the encoder.
-		h.recordStall(now, verified.synthetic && sample.Delay < listed.duration)
-		h.bufferEnd = now
 	}
-	h.bufferEnd = h.bufferEnd.Add(listed.duration)
 	h.lastArrival = now
 	h.segmentCount++
 }
 
+// hasSlowLink reports whether the viewer's own link exempts its stalls.
+func (h *history) hasSlowLink() bool {
+	v := h.viewer
+	return v.profile.slow || v.options.GetLinkRate != nil && v.options.GetLinkRate(v.profile.index) < float64(v.levels[v.levelIndex].bandwidth)
+}
+
 // checkOrder checks that the encoder's numbers advance with the MSNs, which
 // detects a stale or misplaced segment whose checksum is valid.
-func (h *history) checkOrder(msn int64, info *encoder.SegmentInfo) {
-	if previous := h.previous; previous != nil {
-		expected := previous.Number + uint64(msn-h.previousMSN)
+func (h *history) checkOrder(t *track, msn int64, info *encoder.SegmentInfo) {
+	if previous := t.previous; previous != nil {
+		expected := previous.Number + uint64(msn-t.previousMSN)
 		switch sameInstance := info.Instance == previous.Instance; {
 		case sameInstance && info.Number <= previous.Number:
 			h.addViolation(report.IncreasingNumbers, "MSN %d holds encoder segment %d, after segment %d", msn, info.Number, previous.Number)
-		case h.continuous && !sameInstance:
+		case t.continuous && !sameInstance:
 			h.addViolation(report.RightBytes, "MSN %d is from another encoder instance, without a discontinuity", msn)
-		case h.continuous && info.Number != expected:
+		case t.continuous && info.Number != expected:
 			h.addViolation(report.RightBytes, "MSN %d: expected encoder segment %d, got %d", msn, expected, info.Number)
 		}
 	}
-	h.previous, h.previousMSN, h.continuous = info, msn, true
+	t.previous, t.previousMSN, t.continuous = info, msn, true
 }
 
-// recordStall records a buffer that was empty from h.bufferEnd until endTime.
-func (h *history) recordStall(endTime time.Time, uploadWasLate bool) {
-	if h.viewer.profile.slow {
+// recordStall records a buffer that was empty during stall.
+func (h *history) recordStall(stall report.Interval) {
+	if h.hasSlowLink() {
 		h.addCounters(report.Counters{SlowViewerStalls: 1})
 		return
 	}
+	h.viewer.editSession(func(session *report.Session) {
+		session.Stalls, session.BufferEnd = append(session.Stalls, stall), h.bufferEnd
+	})
 	counters := report.Counters{Stalls: 1}
 	switch {
-	case uploadWasLate:
+	case len(stall.ExcludeOutages(h.outage)) == 0:
 		counters.EncoderStalls = 1
 	case h.failoverTime.After(h.lastArrival):
 		counters.FailoverStalls = 1
 	default:
-		h.addViolation(report.RefusesJoinsOnly, "playback stalled for %s", report.FormatDelay(endTime.Sub(h.bufferEnd)))
+		h.addViolation(report.RefusesJoinsOnly, "playback stalled for %s", report.FormatDelay(stall.Duration()))
 	}
 	if !h.hasStalled {
 		h.hasStalled, counters.StalledViewers = true, 1
@@ -187,6 +249,7 @@ func (h *history) recordStall(endTime time.Time, uploadWasLate bool) {
 // stream ended. Whatever it still lacks counts as infinitely late.
 func (h *history) recordEnd(endTime time.Time) {
 	v := h.viewer
+	v.editSession(func(session *report.Session) { session.EndTime = cmp.Or(endTime, time.Now()) })
 	if !h.hasStarted() {
 		h.addCounters(report.Counters{NeverStarted: 1})
 		if !h.joinTime.IsZero() && !v.profile.slow {
@@ -208,6 +271,6 @@ func (h *history) recordEnd(endTime time.Time) {
 	}
 	if endTime.After(h.bufferEnd) {
 		h.failoverTime = time.Time{}
-		h.recordStall(endTime, false)
+		h.recordStall(report.Interval{Start: h.bufferEnd, End: endTime})
 	}
 }

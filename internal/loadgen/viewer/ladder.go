@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // level is one rendition that a viewer can select, on each server that offers it.
@@ -11,6 +12,8 @@ type level struct {
 	bandwidth int
 	// sources holds the primary first, and then the backups.
 	sources []source
+	// retryTime is the earliest time of another switch to this level after a refusal.
+	retryTime time.Time
 }
 
 // source is a variant stream on one server.

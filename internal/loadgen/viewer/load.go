@@ -24,6 +24,7 @@ type Load struct {
 	options   Options
 	joinURLs  []location
 	recorder  *report.Recorder
+	log       sessionLog
 	playlists playlistCache
 	// renditions maps a renditionState's name to it.
 	renditions sync.Map

@@ -109,7 +109,7 @@ func TestChunkedGzippedAndRedirectedResponsesPlay(t *testing.T) {
 			compressor.Close()
 		}
 	})
-	requireClean(t, f.stopWhen(f.startLoad(server, Options{URLs: []string{server.URL + "/join/final.m3u8"}, Gzip: true}), hasSegments(50)))
+	requireClean(t, f.stopWhen(f.startLoad(server, Options{URLs: []string{server.URL + "/join/final.m3u8"}}), hasSegments(50)))
 }
 
 func TestRefusedViewersHonourRetryAfterAndStayInTheReport(t *testing.T) {

@@ -73,3 +73,27 @@ func getFileName(uri string) string {
 	path, _, _ := strings.Cut(uri, "?")
 	return path[strings.LastIndexByte(path, '/')+1:]
 }
+
+// addQuery returns l with parameters, which may be empty, appended to its query.
+func (l location) addQuery(parameters string) location {
+	switch {
+	case parameters == "":
+	case strings.Contains(l.target, "?"):
+		l.target += "&" + parameters
+	default:
+		l.target += "?" + parameters
+	}
+	return l
+}
+
+// removeDirectives returns l without the delivery directives in its query.
+func (l location) removeDirectives() location {
+	path, query, _ := strings.Cut(l.target, "?")
+	l.target = path
+	for parameter := range strings.SplitSeq(query, "&") {
+		if !strings.HasPrefix(parameter, "_HLS_") {
+			l = l.addQuery(parameter)
+		}
+	}
+	return l
+}

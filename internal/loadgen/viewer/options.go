@@ -26,6 +26,8 @@ type Options struct {
 	// RenditionWeights divides the viewers among the renditions, lowest
 	// bandwidth first. The default is 1, 2, 3, ..., as in the reference load.
 	RenditionWeights []float64
+	// Adaptive makes every viewer choose its rendition from its throughput and buffer, as hls.js does.
+	Adaptive bool
 
 	// PollingFraction of the viewers poll even if the server can block.
 	PollingFraction float64
@@ -45,8 +47,13 @@ type Options struct {
 	DisableFailover bool
 	// DisableDeltaUpdates always requests whole playlists.
 	DisableDeltaUpdates bool
-	// Gzip accepts compressed playlists.
-	Gzip bool
+	// DisableGzip refuses compressed playlists.
+	DisableGzip bool
+	// DisableKeepAlive opens a connection for every request.
+	DisableKeepAlive bool
+	// ForgetRedirects requests a media playlist's listed URL on every reload, as hls.js and video.js do.
+	// By default a viewer keeps the target of a redirect, as Shaka Player does.
+	ForgetRedirects bool
 
 	// PlaylistTimeout and SegmentTimeout bound the silence of a server when the
 	// viewer has a backup. The defaults, 2 and 1.5 target durations, are those
@@ -69,6 +76,11 @@ type Options struct {
 	ClockOffset time.Duration
 	// Seed determines the switches and the session durations.
 	Seed uint64
+	// KeepSessions retains the history of every session for Load.ListSessions.
+	KeepSessions bool
+	// GetLinkRate, if not nil, returns the bits per second of the link of viewer number index.
+	// Its stalls on a rendition above that rate count as those of a slow viewer.
+	GetLinkRate func(index int) float64
 }
 
 // applyDefaults returns o with its defaults, or the first invalid value as an error.
@@ -89,6 +101,8 @@ func (o Options) applyDefaults() (Options, error) {
 		return o, fmt.Errorf("rendition weights %v: expected none negative and not all 0", o.RenditionWeights)
 	case o.SourceAddresses.Addr().Is6():
 		return o, fmt.Errorf("source addresses %v: expected an IPv4 range", o.SourceAddresses)
+	case o.Adaptive && (len(o.RenditionWeights) > 0 || o.SwitchInterval > 0):
+		return o, errors.New("adaptive viewers choose their renditions: expected no rendition weights and no switch interval")
 	case !(o.JoinRate > 0):
 		return o, fmt.Errorf("join rate %v: expected above 0", o.JoinRate)
 	case !(o.PollingFraction >= 0 && o.PollingFraction <= 1):

@@ -40,6 +40,8 @@ type entry struct {
 	duration      time.Duration
 	discontinuity bool
 	gap           bool
+	// startTime is the stated or extrapolated program date-time, or zero.
+	startTime time.Time
 	// mapURI and keyURI name the initialization section and the AES-128 key.
 	mapURI, keyURI string
 }
@@ -95,7 +97,11 @@ func (p *playlistParser) addURI(uri string) {
 	}
 	p.nextEntry.uri = uri
 	p.entries = append(p.entries, p.nextEntry)
-	p.nextEntry = entry{mapURI: p.nextEntry.mapURI, keyURI: p.nextEntry.keyURI}
+	added := p.nextEntry
+	p.nextEntry = entry{mapURI: added.mapURI, keyURI: added.keyURI}
+	if !added.startTime.IsZero() {
+		p.nextEntry.startTime = added.startTime.Add(added.duration)
+	}
 }
 
 func (p *playlistParser) parseTag(name, value string) (err error) {
@@ -125,6 +131,8 @@ func (p *playlistParser) parseTag(name, value string) (err error) {
 	case "#EXTINF":
 		seconds, _, _ := strings.Cut(value, ",")
 		p.nextEntry.duration, err = parseSeconds(seconds)
+	case "#EXT-X-PROGRAM-DATE-TIME":
+		p.nextEntry.startTime = parseDateTime(value)
 	case "#EXT-X-DISCONTINUITY":
 		p.nextEntry.discontinuity = true
 	case "#EXT-X-GAP":
@@ -140,6 +148,15 @@ func (p *playlistParser) parseTag(name, value string) (err error) {
 		err = errors.New("byte-range segments are not supported")
 	}
 	return err
+}
+
+// parseDateTime returns the zero time for an invalid text, which players ignore.
+func parseDateTime(text string) time.Time {
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		parsed, _ = time.Parse("2006-01-02T15:04:05Z0700", text)
+	}
+	return parsed
 }
 
 func parseCount(text string) (int64, error) {

@@ -17,10 +17,8 @@ import (
 
 const (
 	// retryDelay separates attempts after every server has failed.
-	retryDelay = 250 * time.Millisecond
-	// switchRetryDelay separates attempts to switch after a refusal.
-	switchRetryDelay = 5 * time.Second
-	joinTimeout      = 5 * time.Second
+	retryDelay  = 250 * time.Millisecond
+	joinTimeout = 5 * time.Second
 )
 
 var errStreamEnded = errors.New("stream ended")
@@ -37,7 +35,7 @@ type viewer struct {
 	// for a segment that does not exist yet, so that Stop need not wait for it.
 	ctx          context.Context
 	idle         atomic.Pointer[segmentPosition]
-	client       *httpclient.Client
+	client       *httpclient.Pool
 	playlistSink playlistSink
 	verifier     verifier
 
@@ -51,8 +49,13 @@ type viewer struct {
 	// failureCount counts the failed requests since the last success.
 	failureCount int
 	nextSwitch   time.Time
+	adaptation   adaptation
+	// switchOrigin is nil unless a switch is in progress.
+	switchOrigin *switchOrigin
 
 	history history
+	// session is nil unless Options.KeepSessions is set. Only editSession accesses it.
+	session *report.Session
 }
 
 type segmentPosition struct {
@@ -66,6 +69,10 @@ func newViewer(load *Load, profile viewerProfile, random *rand.Rand) *viewer {
 		edge: profile.joinURL.server.Host, targetDuration: time.Second,
 	}
 	v.history.viewer = v
+	if v.options.KeepSessions {
+		v.session = &report.Session{Index: profile.index, Edge: v.edge}
+		load.log.addSession(v.session)
+	}
 	return v
 }
 
@@ -75,11 +82,14 @@ func (v *viewer) runSession() (streamEnded bool) {
 	ctx, abort := context.WithCancel(context.Background())
 	defer abort()
 	v.ctx = ctx
-	clientOptions := httpclient.Options{TLS: v.options.TLS, HTTP2: v.options.HTTP2, Gzip: v.options.Gzip, SourceAddress: v.options.getSourceAddress(v.profile.index)}
+	clientOptions := httpclient.Options{
+		TLS: v.options.TLS, HTTP2: v.options.HTTP2, Gzip: !v.options.DisableGzip,
+		DisableKeepAlive: v.options.DisableKeepAlive, SourceAddress: v.options.getSourceAddress(v.profile.index),
+	}
 	if v.profile.slow {
 		clientOptions.BitsPerSecond = v.options.SlowBitsPerSecond
 	}
-	v.client = httpclient.New(ctx, clientOptions)
+	v.client = httpclient.NewPool(ctx, clientOptions)
 	defer v.client.Close()
 	defer context.AfterFunc(v.load.running, func() {
 		if waiting := v.idle.Load(); v.profile.slow || waiting != nil && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
@@ -107,6 +117,8 @@ func (v *viewer) runSession() (streamEnded bool) {
 		case errors.Is(err, errStreamEnded):
 			v.history.recordEnd(time.Time{})
 			return true
+		case v.stepDown(err), v.revertSwitch(err), errors.Is(err, errAbandoned):
+			v.failureCount = 0
 		case ctx.Err() == nil:
 			v.handleFailure(err)
 		}
@@ -152,7 +164,7 @@ func (v *viewer) join() bool {
 			}
 			v.client.Close()
 		} else if v.ctx.Err() == nil {
-			v.recorder.AddError(v.edge, err)
+			v.history.recordFailure(err)
 		}
 		tick.SleepUntil(v.load.running, time.Now().Add(pause))
 	}
@@ -168,72 +180,64 @@ func (v *viewer) requestJoin() error {
 		return err
 	}
 	v.edge = base.server.Host
-	v.selectSource(v.load.selectLevel(len(v.levels), v.profile.renditionFraction), 0)
+	if v.options.Adaptive && len(parsed.variants) > 0 {
+		v.levelIndex = v.adaptation.chooseFirstLevel(v.levels, parsed.variants[0].bandwidth)
+	} else {
+		v.levelIndex = v.load.selectLevel(len(v.levels), v.profile.renditionFraction)
+	}
+	v.selectSource(0)
+	v.editSession(func(session *report.Session) {
+		session.Edge, session.Server = v.edge, v.getSource().video.url.server.Host
+	})
 	return nil
 }
 
-// selectSource continues at the same MSN on another rendition or server.
-func (v *viewer) selectSource(levelIndex, sourceIndex int) {
-	sources := v.levels[levelIndex].sources
-	v.levelIndex, v.sourceIndex = levelIndex, sourceIndex%len(sources)
-	v.video.setSource(sources[v.sourceIndex].video)
-	v.audio.setSource(sources[v.sourceIndex].audio)
+// selectSource continues at the same MSN on another server.
+func (v *viewer) selectSource(sourceIndex int) {
+	v.sourceIndex = sourceIndex
+	v.video.setSource(v.getSource().video)
+	v.audio.setSource(v.getSource().audio)
+}
+
+func (v *viewer) getSource() source {
+	return v.levels[v.levelIndex].sources[v.sourceIndex%v.getSourceCount()]
 }
 
 func (v *viewer) getSourceCount() int { return len(v.levels[v.levelIndex].sources) }
 
 // advancePlayback makes the next request, or the few that one segment needs.
 func (v *viewer) advancePlayback() error {
-	if !v.video.hasSegment() {
-		if levelIndex := v.chooseLevel(); levelIndex != v.levelIndex {
-			return v.switchLevel(levelIndex)
-		}
+	if levelIndex := v.chooseLevel(); levelIndex != v.levelIndex {
+		v.beginSwitch(levelIndex)
 		return v.reloadPlaylist(&v.video)
 	}
-	if err := v.playSegment(&v.video); err != nil || v.video.hasSegment() {
-		return err
+	t := v.chooseTrack()
+	if !t.hasSegment() {
+		return v.reloadPlaylist(t)
 	}
-	if err := v.catchUpAudio(); err != nil {
+	if err := v.playSegment(t); err != nil || t == &v.audio || t.hasSegment() {
 		return err
 	}
 	return v.probeWindow()
 }
 
-// chooseLevel returns the level at which to request the next playlist.
-func (v *viewer) chooseLevel() int {
-	highestOnly := v.load.highestOnly.Load()
-	if !highestOnly && v.options.SwitchInterval == 0 || !v.history.hasStarted() || v.failureCount > 0 || time.Now().Before(v.nextSwitch) {
-		return v.levelIndex
+// chooseTrack returns the track of the next request: one that need not wait, the emptier one first,
+// or else the one whose next segment is due first. The video wins a tie.
+func (v *viewer) chooseTrack() *track {
+	if !v.audio.isActive() || !v.history.hasStarted() {
+		return &v.video
 	}
-	if highestOnly {
-		return len(v.levels) - 1
+	audioDue, videoDue := v.audio.predictNextEnd(), v.video.predictNextEnd()
+	areBothReady := audioDue.IsZero() && videoDue.IsZero()
+	if areBothReady && v.audio.bufferedDuration < v.video.bufferedDuration || audioDue.Add(maxBoundaryTolerance).Before(videoDue) {
+		return &v.audio
 	}
-	v.nextSwitch = v.drawTime(v.options.SwitchInterval)
-	return v.load.selectLevel(len(v.levels), v.random.Float64())
-}
-
-// switchLevel changes the rendition. A server may refuse a higher one; the
-// viewer then stays where it was.
-func (v *viewer) switchLevel(levelIndex int) error {
-	previousIndex := v.levelIndex
-	v.selectSource(levelIndex, v.sourceIndex)
-	err := v.reloadPlaylist(&v.video)
-	if err == nil && v.video.hasSegment() {
-		err = v.playSegment(&v.video)
-	}
-	if levelIndex > previousIndex && findRefusal(err) != nil {
-		v.recorder.AddCounters(v.edge, report.Counters{SwitchesRefused: 1})
-		v.selectSource(previousIndex, v.sourceIndex)
-		v.nextSwitch = time.Now().Add(switchRetryDelay)
-		return nil
-	}
-	v.recorder.AddCounters(v.edge, report.Counters{Switches: 1})
-	return err
+	return &v.video
 }
 
 // handleFailure records err and moves to the next server, if there is one.
 func (v *viewer) handleFailure(err error) {
-	v.recorder.AddError(v.edge, err)
+	v.history.recordFailure(err)
 	if findRefusal(err) != nil && !v.profile.slow {
 		v.recorder.AddViolation(report.RefusesJoinsOnly, v.edge, "admitted viewer refused: %v", err)
 	}
@@ -244,13 +248,21 @@ func (v *viewer) handleFailure(err error) {
 	if v.getSourceCount() > 1 {
 		v.history.recordFailover()
 	}
-	v.selectSource(v.levelIndex, v.sourceIndex+1)
+	v.selectSource(v.sourceIndex + 1)
 }
 
 // statusError is a response other than 200.
 type statusError struct{ response httpclient.Response }
 
 func (e *statusError) Error() string { return fmt.Sprintf("status %d", e.response.Status) }
+
+// getStatus returns the HTTP status in err, or 0.
+func getStatus(err error) int {
+	if failure, ok := errors.AsType[*statusError](err); ok {
+		return failure.response.Status
+	}
+	return 0
+}
 
 // findRefusal returns the statusError in err if it reports overload, or nil.
 func findRefusal(err error) *statusError {

@@ -1,0 +1,151 @@
+package viewer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/httpclient"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+)
+
+const (
+	maxRedirectCount = 5
+	// probeInterval is the number of segments between two probes of the window.
+	probeInterval = 10
+)
+
+// fetchURL follows redirects and returns the final URL and its 200 response.
+// Errors name only the host and the file, since a path may contain a token.
+func (v *viewer) fetchURL(url location, timeouts httpclient.Timeouts, sink httpclient.Sink) (location, httpclient.Response, error) {
+	for redirectCount := 0; ; redirectCount++ {
+		response, err := v.client.Get(url.server, url.target, timeouts, sink)
+		if err == nil && response.Status/100 == 3 && response.Location != "" && redirectCount < maxRedirectCount {
+			if next, err := url.resolveURI(response.Location); err == nil {
+				url = next
+				continue
+			}
+		}
+		if err == nil && response.Status != 200 {
+			err = &statusError{response}
+		}
+		if err != nil {
+			err = fmt.Errorf("get %s from %s: %w", getFileName(url.target), url.server.Host, err)
+		}
+		return url, response, err
+	}
+}
+
+func (v *viewer) fetchPlaylist(url location, timeouts httpclient.Timeouts) (location, *playlist, error) {
+	url, response, err := v.fetchURL(url, timeouts, &v.playlistSink)
+	if err != nil {
+		return url, nil, err
+	}
+	parsed, err := v.load.playlists.parseBody(v.playlistSink.body, response.Gzip)
+	return url, parsed, err
+}
+
+// computeTimeouts returns the timeouts for a tolerated silence of idle.
+func (v *viewer) computeTimeouts(idle time.Duration) httpclient.Timeouts {
+	if v.profile.slow {
+		return httpclient.Timeouts{Idle: 3 * idle, Total: time.Hour}
+	}
+	if v.getSourceCount() == 1 {
+		idle *= 3
+	}
+	return httpclient.Timeouts{Idle: idle, Total: idle + 2*v.targetDuration}
+}
+
+// playSegment fetches the next segment of t, which must be listed.
+func (v *viewer) playSegment(t *track) error {
+	msn := t.nextMSN
+	listed := t.playlist.findEntry(msn)
+	var verified *verifiedSegment
+	if !listed.gap {
+		err := v.fetchResource(t, listed.mapURI, &t.mapURI)
+		if err == nil {
+			err = v.fetchResource(t, listed.keyURI, &t.keyURI)
+		}
+		if err == nil {
+			verified, err = v.fetchSegment(t, listed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if t.advancePosition(listed); t == &v.video {
+		v.completeSwitch()
+	}
+	v.history.recordSegment(t, msn, listed, verified, time.Now())
+	return nil
+}
+
+// fetchSegment fetches listed, the next entry of t. An adaptive viewer samples the video's throughput.
+func (v *viewer) fetchSegment(t *track, listed *entry) (*verifiedSegment, error) {
+	if !v.options.Adaptive || t != &v.video || v.load.highestOnly.Load() {
+		return v.fetchVerified(t, t.nextMSN, listed.uri, report.ListedDeliverable, &v.verifier)
+	}
+	sink := &adaptiveSink{viewer: v, requestTime: time.Now(), segmentDuration: listed.duration}
+	verified, err := v.fetchVerified(t, t.nextMSN, listed.uri, report.ListedDeliverable, sink)
+	if err == nil {
+		v.adaptation.recordTransfer(sink.transfer)
+	}
+	return verified, err
+}
+
+// fetchResource fetches an initialization section or a key unless it is current.
+func (v *viewer) fetchResource(t *track, uri string, current *string) error {
+	if uri == "" || uri == *current {
+		return nil
+	}
+	_, err := v.fetchVerified(t, resourceMSN, uri, report.ListedDeliverable, &v.verifier)
+	if err == nil {
+		*current = uri
+	}
+	return err
+}
+
+// fetchVerified fetches a listed uri into sink, which feeds v.verifier. An error
+// status other than a refusal breaks availability.
+func (v *viewer) fetchVerified(t *track, msn int64, uri string, availability report.Promise, sink httpclient.Sink) (*verifiedSegment, error) {
+	url, err := t.finalURL.resolveURI(uri)
+	if err != nil {
+		return nil, err
+	}
+	v.verifier = verifier{rendition: t.rendition, key: referenceKey{msn, getFileName(uri)}}
+	defer func() { v.verifier = verifier{} }()
+	_, _, err = v.fetchURL(url, v.computeTimeouts(cmp.Or(v.options.SegmentTimeout, v.targetDuration*3/2)), sink)
+	if err != nil {
+		if _, isStatus := errors.AsType[*statusError](err); isStatus && findRefusal(err) == nil {
+			v.recorder.AddViolation(availability, v.edge, "%v", err)
+		}
+		return nil, err
+	}
+	verified, first, err := v.verifier.finishBody()
+	if err != nil {
+		err = fmt.Errorf("verify %s from %s: %w", getFileName(uri), url.server.Host, err)
+		v.recorder.AddViolation(report.RightBytes, v.edge, "%v", err)
+		return nil, err
+	}
+	if msn != resourceMSN {
+		if first {
+			v.recorder.AddChecksum(t.rendition.name, msn, verified.checksum)
+		}
+		v.recorder.AddCounters(v.edge, report.Counters{Segments: 1, Bytes: int64(verified.size)})
+	}
+	return verified, nil
+}
+
+// probeWindow periodically fetches the oldest segment of the whole playlist.
+func (v *viewer) probeWindow() error {
+	if !v.profile.probesWindow || v.profile.slow || v.history.segmentCount%probeInterval != 0 {
+		return nil
+	}
+	probe := track{trackSource: trackSource{v.video.finalURL, v.video.rendition}}
+	if err := v.reloadPlaylist(&probe); err != nil || len(probe.playlist.entries) == 0 || probe.playlist.entries[0].gap {
+		return err
+	}
+	_, err := v.fetchVerified(&probe, probe.playlist.getFirstMSN(), probe.playlist.entries[0].uri, report.StaysFetchable, &v.verifier)
+	return err
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
 
 func TestCapacitySearchEndsWithinTenPercent(t *testing.T) {
@@ -29,9 +30,19 @@ func TestRunWithRefusedViewersFails(t *testing.T) {
 		report.Segments = deliveredCount
 		report.Delay.Record(time.Millisecond, deliveredCount)
 		var measured result
-		measured.addReport(trial{viewerCount: 100, duration: 10 * time.Second}, report, &report.Measurements, cpuTimes{edge: 90 * time.Millisecond})
+		measured.addReport(trial{workloadFlags: workloadFlags{SegmentDuration: time.Second}, viewerCount: 100, duration: 10 * time.Second}, report, &report.Measurements, cpuTimes{edge: 90 * time.Millisecond})
 		if (measured.Failure != "") != expectsFailure || measured.EdgeCPU != 90000/float64(deliveredCount) {
 			t.Errorf("%d of 1000 segments: got %+v", deliveredCount, measured)
+		}
+	}
+}
+
+func TestRunWithALateEmulatorFails(t *testing.T) {
+	for lateCount, expected := range map[int64]bool{10: false, 11: true} {
+		measured := result{Emulator: emulator.Counters{ForwardedBursts: 10000, LateBursts: lateCount}}
+		measured.addReport(trial{}, report.New(), &report.Measurements{}, cpuTimes{})
+		if strings.Contains(measured.Failure, "emulator") != expected {
+			t.Errorf("%d late bursts: got failure %q", lateCount, measured.Failure)
 		}
 	}
 }
@@ -40,7 +51,7 @@ func TestSummaryComparesWithTheBestPeer(t *testing.T) {
 	var output strings.Builder
 	servers := []server{relay{name: "segrelay"}, relay{name: "older"}, peer{name: "slow"}, peer{name: "fast"}}
 	summarizeScenario(&output, nil, listScenarios(trial{}, 0)[0], servers, map[string][]result{
-		"segrelay": {{EdgeCPU: 90}, {EdgeCPU: 500}, {EdgeCPU: 100}}, "older": {{EdgeCPU: 110}}, "slow": {{EdgeCPU: 400}}, "fast": {{EdgeCPU: 250}},
+		"segrelay": {{EdgeCoreCPU: 90}, {EdgeCoreCPU: 500}, {EdgeCoreCPU: 100}}, "older": {{EdgeCoreCPU: 110}}, "slow": {{EdgeCoreCPU: 400}}, "fast": {{EdgeCoreCPU: 250}},
 	})
 	if expected := "best peer, fast: 2.50x"; !strings.Contains(output.String(), expected) {
 		t.Errorf("expected %q in:\n%s", expected, output.String())

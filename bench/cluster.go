@@ -20,7 +20,7 @@ type clusterCommand struct {
 }
 
 func (c *clusterCommand) Run(ctx context.Context) error {
-	w, err := openWorkspace()
+	w, err := openWorkspace(trialFlags{})
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *clusterCommand) runCluster(ctx context.Context, w *workspace, killsRegi
 	for _, edge := range cluster.ListNodes(config.TierEdge) {
 		joinURLs = append(joinURLs, edge.GetJoinURL("final"))
 	}
-	if err := d.startEncoder(ctx, []string{"final"}, 0.2, joinURLs); err != nil {
+	if err := d.startEncoder(ctx, encoder.Options{Streams: []string{"final"}, SizeVariation: 0.2}, joinURLs); err != nil {
 		return err
 	}
 	load, err := viewer.Start(viewer.Options{URLs: joinURLs, Weights: []float64{8, 4, 2, 2, 1, 1}, Viewers: c.Viewers})

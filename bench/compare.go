@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -14,43 +16,44 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/bench/internal/plot"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 type compareCommand struct {
-	Scenarios      []string          `default:"plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" enum:"plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
-	Peers          []string          `default:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
+	Scenarios      []string          `default:"household,lines" enum:"household,lines,household-capacity,plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
+	Peers          []string          `default:"nginx-new,nginx-new-short" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
 	NewNginx       string            `placeholder:"FILE" help:"Executable of nginx-new. By default micromamba installs conda-forge's into the user's cache directory."`
 	Build          map[string]string `placeholder:"NAME=FILE" help:"Also run this segrelay binary, such as one of an older commit."`
 	Variant        map[string]string `placeholder:"NAME=KEY:VALUE,..." help:"Also run this checkout with other values in the cluster file."`
 	Rounds         int               `default:"3" help:"Runs of each server in each scenario."`
-	Seconds        int               `default:"10" help:"Length of the measured interval."`
-	MemoryDuration time.Duration     `default:"2m" help:"The same for the memory scenario, which runs once."`
-	EdgeCores      int               `default:"0" help:"Cores of the edge. 0 means 2, or 1 on a machine with fewer than 4."`
+	MemoryDuration time.Duration     `default:"2m" help:"Measured interval of the memory scenario, which runs once."`
 	Output         string            `default:"bin/compare" placeholder:"PREFIX" help:"Write every run to PREFIX.json and the plot to PREFIX.svg."`
+	trialFlags
 }
 
 func (c *compareCommand) Run(ctx context.Context) error {
-	w, err := openWorkspace()
+	needsPath := slices.ContainsFunc(c.selectScenarios(trial{}), func(s scenario) bool { return s.trial.protocol == household })
+	if !network.IsIsolated() && (needsPath || len(c.Sysctl) > 0) {
+		// The peers are installed here, since the namespace has no network.
+		if _, err := c.listServers("", io.Discard); err != nil {
+			return err
+		}
+		return runIsolated(ctx)
+	}
+	w, err := openWorkspace(c.trialFlags)
 	if err != nil {
 		return err
 	}
 	defer w.close()
-	servers, err := c.listServers(w)
+	servers, err := c.listServers(cmp.Or(c.Binary, w.binary), os.Stdout)
 	if err != nil {
 		return err
-	}
-	base := trial{
-		protocol: plainHTTP, viewerCount: referenceViewerCount, edgeCores: w.chooseEdgeCores(c.EdgeCores),
-		duration: time.Duration(max(c.Seconds, 1)) * time.Second,
 	}
 	var runs []result
 	var panels []plot.Panel
 	var summary strings.Builder
 	printResultHeader()
-	for _, current := range listScenarios(base, max(c.MemoryDuration.Round(time.Second), time.Second)) {
-		if !slices.Contains(c.Scenarios, current.group) {
-			continue
-		}
+	for _, current := range c.selectScenarios(c.buildTrial(w)) {
 		if 2*current.trial.edgeCores > len(w.cores) && current.group == "cores" {
 			fmt.Printf("%-16s skipped: it needs %d cores\n", current.name, 2*current.trial.edgeCores)
 			continue
@@ -66,11 +69,15 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	return errors.Join(err, c.writeOutput(w, runs, panels))
 }
 
+func (c *compareCommand) selectScenarios(base trial) []scenario {
+	return slices.DeleteFunc(listScenarios(base, c.MemoryDuration), func(s scenario) bool { return !slices.Contains(c.Scenarios, s.group) })
+}
+
 // runScenario runs the servers alternately. It appends every run to runs, and
 // returns each server's outcome per round.
 func (c *compareCommand) runScenario(ctx context.Context, w *workspace, current scenario, servers []server, runs *[]result) (map[string][]result, error) {
 	outcomes, roundCount := map[string][]result{}, c.Rounds
-	if current.group == "memory" {
+	if current.group == "memory" || current.trial.linesAlone {
 		roundCount = 1
 	}
 	for range roundCount {
@@ -97,7 +104,7 @@ func (c *compareCommand) runScenario(ctx context.Context, w *workspace, current 
 			case len(earlier) > 0 && earlier[0].Viewers > 0:
 				outcome, err = searchCapacity(ctx, earlier[0].Viewers, 1.09, measure)
 			default:
-				outcome, err = searchCapacity(ctx, 2000*current.trial.edgeCores, 1.6, measure)
+				outcome, err = searchCapacity(ctx, current.trial.viewerCount, 1.6, measure)
 			}
 			if err != nil {
 				return outcomes, err
@@ -108,14 +115,14 @@ func (c *compareCommand) runScenario(ctx context.Context, w *workspace, current 
 	return outcomes, nil
 }
 
-// listServers returns this checkout first, and prints the peers' versions.
-func (c *compareCommand) listServers(w *workspace) ([]server, error) {
-	servers := []server{relay{name: "segrelay", binary: w.binary}}
+// listServers returns the segrelay binary first, and prints the peers' versions to output.
+func (c *compareCommand) listServers(binary string, output io.Writer) ([]server, error) {
+	servers := []server{relay{name: "segrelay", binary: binary}}
 	for _, name := range slices.Sorted(maps.Keys(c.Build)) {
 		servers = append(servers, relay{name: name, binary: c.Build[name]})
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Variant)) {
-		variant := relay{name: name, binary: w.binary, settings: map[string]string{}}
+		variant := relay{name: name, binary: binary, settings: map[string]string{}}
 		for setting := range strings.SplitSeq(c.Variant[name], ",") {
 			key, value, _ := strings.Cut(setting, ":")
 			variant.settings[key] = value
@@ -142,9 +149,9 @@ func (c *compareCommand) listServers(w *workspace) ([]server, error) {
 		if err != nil {
 			return nil, fmt.Errorf("peer %s: %w; install it or omit it from --peers", name, err)
 		}
-		output, _ := exec.Command(selected.executable, versionFlag).CombinedOutput()
-		version, _, _ := strings.Cut(string(output), "\n")
-		fmt.Printf("%s: %s\n", name, version)
+		banner, _ := exec.Command(selected.executable, versionFlag).CombinedOutput()
+		version, _, _ := strings.Cut(string(banner), "\n")
+		fmt.Fprintf(output, "%s: %s\n", name, version)
 		servers = append(servers, selected)
 	}
 	return servers, nil
@@ -163,7 +170,7 @@ func (c *compareCommand) installNewNginx() (string, error) {
 	if _, err := os.Stat(executable); err == nil {
 		return executable, nil
 	}
-	return executable, runCommand("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", "nginx")
+	return executable, network.RunCommand("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", "nginx")
 }
 
 func (c *compareCommand) writeOutput(w *workspace, runs []result, panels []plot.Panel) error {

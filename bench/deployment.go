@@ -12,10 +12,12 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 const (
-	startTimeout = 30 * time.Second
+	loopbackAddress = "127.0.0.1"
+	startTimeout    = 30 * time.Second
 	// initialSegmentCount lets viewers join at once, and exceeds a delta update.
 	initialSegmentCount = 10
 )
@@ -32,6 +34,9 @@ type server interface {
 type deployment struct {
 	directory          string
 	ingestURL, edgeURL string
+	// edgeAddress is the IP address on which the edge listens. path is nil on loopback.
+	edgeAddress string
+	path        *network.Path
 	// edgePID leads the edge's process group.
 	edgePID int
 	// edgeNode is nil unless the edge is segrelay.
@@ -41,7 +46,7 @@ type deployment struct {
 
 func (w *workspace) newDeployment() (*deployment, error) {
 	directory, err := os.MkdirTemp(w.directory, "")
-	return &deployment{directory: directory, cleanups: []func(){func() { os.RemoveAll(directory) }}}, err
+	return &deployment{directory: directory, edgeAddress: loopbackAddress, cleanups: []func(){func() { os.RemoveAll(directory) }}}, err
 }
 
 func (d *deployment) addCleanup(cleanup func()) { d.cleanups = append(d.cleanups, cleanup) }
@@ -61,22 +66,21 @@ func (d *deployment) readIngestDelay(ctx context.Context) (map[string]float64, e
 	return ingestdelay.ReadBuckets(metrics), err
 }
 
-// startEncoder pushes streams and returns once every one of joinURLs plays.
-func (d *deployment) startEncoder(ctx context.Context, streams []string, sizeVariation float64, joinURLs []string) error {
+// startEncoder pushes options.Streams and returns once every one of joinURLs plays.
+func (d *deployment) startEncoder(ctx context.Context, options encoder.Options, joinURLs []string) error {
 	// Measured intervals are whole seconds, so no round of uploads may straddle one.
 	if err := sleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second+10*time.Millisecond)); err != nil {
 		return err
 	}
-	source, err := encoder.Start(encoder.Options{
-		URL: d.ingestURL, Streams: streams, SizeVariation: sizeVariation, InitialSegments: initialSegmentCount,
-	})
+	options.URL, options.InitialSegments = d.ingestURL, initialSegmentCount
+	source, err := encoder.Start(options)
 	if err != nil {
 		return err
 	}
 	d.addCleanup(source.Stop)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for source.Stats().Segments < int64(len(streams)*len(encoder.ReferenceRenditions())*initialSegmentCount) {
+	for source.Stats().Segments < int64(len(options.Streams)*len(encoder.ReferenceRenditions())*initialSegmentCount) {
 		if err := sleepUntil(ctx, time.Now().Add(20*time.Millisecond)); err != nil {
 			return fmt.Errorf("wait for the first uploads: %+v: %w", source.Stats(), err)
 		}

@@ -1,24 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
-	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 type edgeCommand struct {
-	Protocols []protocol        `default:"plain,tls,http2" enum:"plain,tls,http2" help:"Protocols to measure, in turn."`
-	Viewers   int               `default:"1300" help:"Viewers at the reference load."`
-	Seconds   int               `default:"15" help:"Length of the measured interval."`
-	EdgeCores int               `default:"0" help:"Cores of the edge. 0 means 2, or 1 on a machine with fewer than 4."`
-	Set       map[string]string `placeholder:"KEY=VALUE" help:"Replace a value in the cluster file."`
+	Protocols  []protocol `default:"household" enum:"household,plain,tls,http2" help:"Paths to measure, in turn. All but household are on loopback."`
+	LinesAlone bool       `help:"Also measure the delay that the household lines cause by themselves."`
+	trialFlags
+	Set map[string]string `placeholder:"KEY=VALUE" help:"Replace a value in the cluster file."`
 }
 
 func (c *edgeCommand) Run(ctx context.Context) error {
-	w, err := openWorkspace()
+	if !network.IsIsolated() && (slices.Contains(c.Protocols, household) || c.LinesAlone || len(c.Sysctl) > 0) {
+		return runIsolated(ctx)
+	}
+	w, err := openWorkspace(c.trialFlags)
 	if err != nil {
 		return err
 	}
@@ -29,29 +34,34 @@ func (c *edgeCommand) Run(ctx context.Context) error {
 	var summary strings.Builder
 	var failures []error
 	printResultHeader()
-	for _, selected := range c.Protocols {
-		measured, err := w.runTrial(ctx, relay{"segrelay", w.binary, settings}, trial{
-			protocol: selected, viewerCount: c.Viewers, edgeCores: w.chooseEdgeCores(c.EdgeCores), allTiers: true,
-			duration: time.Duration(max(c.Seconds, 1)) * time.Second,
-		})
+	for _, t := range c.listTrials(w) {
+		measured, err := w.runTrial(ctx, relay{"segrelay", cmp.Or(c.Binary, w.binary), settings}, t)
 		if err != nil {
 			return err
 		}
-		measured.Scenario = string(selected)
+		if measured.Scenario = string(t.protocol); t.linesAlone {
+			measured.Scenario = "lines alone"
+		}
 		measured.printRow()
 		if measured.Failure != "" {
-			failures = append(failures, fmt.Errorf("%s: %s", selected, measured.Failure))
+			failures = append(failures, fmt.Errorf("%s: %s", measured.Scenario, measured.Failure))
 		}
-		fmt.Fprintf(&summary, "%s: %.1f us per viewer-second, p99 %.1f ms\n", selected, measured.EdgeCPU, convertToMilliseconds(measured.Delay.Quantile(0.99)))
+		fmt.Fprintf(&summary, "%s: %.1f us per viewer-second, p99 %.1f ms\n", measured.Scenario, measured.EdgeCoreCPU, convertToMilliseconds(measured.Delay.Quantile(0.99)))
 	}
 	fmt.Print(summary.String())
 	return errors.Join(failures...)
 }
 
-// chooseEdgeCores returns requested, or the default for this machine if it is 0.
-func (w *workspace) chooseEdgeCores(requested int) int {
-	if requested != 0 {
-		return requested
+func (c *edgeCommand) listTrials(w *workspace) []trial {
+	var trials []trial
+	t := c.buildTrial(w)
+	t.allTiers = true
+	for _, t.protocol = range c.Protocols {
+		trials = append(trials, t)
 	}
-	return min(2, max(1, len(w.cores)/2))
+	if c.LinesAlone {
+		t.protocol, t.linesAlone = household, true
+		trials = append(trials, t)
+	}
+	return trials
 }

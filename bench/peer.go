@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"text/template"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/loadgen/memoryorigin"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // peerTemplates has one template per peer. Each template that it defines is one
@@ -38,9 +40,11 @@ type peerParameters struct {
 	Executable, Directory, User string
 	// Prefix is the directory above the executable's.
 	Prefix                   string
+	Address                  string
 	Port, ParentPort         int
 	Workers                  int
 	TLS, HTTP2, ShortLock    bool
+	ChaCha20                 bool
 	CertificatePath, KeyPath string
 	// SlowViewers is the number of viewers that hold a connection busy for seconds.
 	SlowViewers int
@@ -68,19 +72,20 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 	if t.allTiers {
 		for range 2 {
 			port++
-			if _, err := p.startCache(ctx, d, layout.upstream, peerParameters{Port: port, ParentPort: port - 1, Workers: 1}); err != nil {
+			if _, err := p.startCache(ctx, d, layout.upstream, peerParameters{Address: loopbackAddress, Port: port, ParentPort: port - 1, Workers: 1}); err != nil {
 				return err
 			}
 		}
 	}
 	edge := peerParameters{
-		Port: port + 1, ParentPort: port, Workers: len(layout.edge), TLS: t.protocol != plainHTTP, HTTP2: t.protocol == tlsHTTP2,
+		Address: d.edgeAddress, Port: port + 1, ParentPort: port, Workers: len(layout.edge),
+		ChaCha20: t.ChaCha20, TLS: t.protocol != plainHTTP, HTTP2: t.usesHTTP2(),
 		CertificatePath: w.certificatePath, KeyPath: w.keyPath, Saturated: t.viewerCount > 1000*len(layout.edge),
 	}
 	if t.uneven {
 		edge.SlowViewers = t.viewerCount / 20
 	}
-	if d.edgeURL = fmt.Sprintf("http://127.0.0.1:%d", edge.Port); edge.TLS {
+	if d.edgeURL = fmt.Sprintf("http://%s:%d", edge.Address, edge.Port); edge.TLS {
 		d.edgeURL = strings.Replace(d.edgeURL, "http", "https", 1)
 	}
 	d.edgePID, err = p.startCache(ctx, d, layout.edge, edge)
@@ -88,7 +93,7 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 }
 
 // startCache starts one instance on cores and returns its PID once it accepts connections.
-func (p peer) startCache(ctx context.Context, d *deployment, cores coreSet, parameters peerParameters) (int, error) {
+func (p peer) startCache(ctx context.Context, d *deployment, cores network.CPUSet, parameters peerParameters) (int, error) {
 	arguments, directory, err := p.writeConfiguration(d, parameters)
 	if err != nil {
 		return 0, err
@@ -99,7 +104,7 @@ func (p peer) startCache(ctx context.Context, d *deployment, cores coreSet, para
 		return 0, err
 	}
 	defer logFile.Close()
-	arguments = append(cores.buildPrefix(), arguments...)
+	arguments = append(cores.BuildPrefix(), arguments...)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, localcluster.NewChildAttributes()
 	if err := command.Start(); err != nil {
@@ -110,7 +115,7 @@ func (p peer) startCache(ctx context.Context, d *deployment, cores coreSet, para
 		command.Wait()
 	})
 	for deadline := time.Now().Add(startTimeout); ; {
-		connection, err := net.Dial("tcp", fmt.Sprintf("127.0.0.1:%d", parameters.Port))
+		connection, err := net.Dial("tcp", net.JoinHostPort(parameters.Address, strconv.Itoa(parameters.Port)))
 		if err == nil {
 			return command.Process.Pid, connection.Close()
 		}

@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/provision"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // relay is a segrelay binary under test.
@@ -38,12 +40,27 @@ func (r relay) deploy(ctx context.Context, w *workspace, t trial, layout coreLay
 	}
 	// The other processes inherit the upstream cores from this one.
 	edge := cluster.ListNodes(config.TierEdge)[0]
-	edge.CommandPrefix = layout.edge.buildPrefix()
+	edge.CommandPrefix = layout.edge.BuildPrefix()
+	if err := moveListener(cluster.ConfigPath, edge, d.edgeAddress); err != nil {
+		return err
+	}
 	if err := startCluster(ctx, cluster, d); err != nil {
 		return err
 	}
 	d.edgeURL, d.edgePID, d.edgeNode = edge.URL, edge.GetPID(), edge
 	return nil
+}
+
+// moveListener changes the IP address of edge's viewer listener. It edits the text at path, since a
+// rewritten file could have keys that an older binary rejects.
+func moveListener(path string, edge *localcluster.Node, address string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	replacer := strings.NewReplacer(edge.Listen, strings.Replace(edge.Listen, loopbackAddress, address, 1))
+	edge.URL = replacer.Replace(edge.URL)
+	return os.WriteFile(path, []byte(replacer.Replace(string(content))), 0o644)
 }
 
 // createCluster has r.binary write the cluster file, so that builds of other
@@ -56,7 +73,7 @@ func (r relay) createCluster(d *deployment, sizes config.TierSizes, initArgument
 	}
 	d.addCleanup(releasePorts)
 	directory := filepath.Join(d.directory, "cluster")
-	err = runCommand(append([]string{r.binary, "init", "--dir", directory, "--base-port", strconv.Itoa(basePort),
+	err = network.RunCommand(append([]string{r.binary, "init", "--dir", directory, "--base-port", strconv.Itoa(basePort),
 		"--origins", strconv.Itoa(sizes.Origins), "--shields", strconv.Itoa(sizes.Shields),
 		"--regionals", strconv.Itoa(sizes.Regionals), "--edges", strconv.Itoa(sizes.Edges)}, initArguments...)...)
 	if err != nil {

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
 
 // result is the outcome of one run. CPU figures are microseconds per
-// viewer-second, which is one verified segment.
+// viewer-second of verified media.
 type result struct {
 	Scenario       string `json:"scenario"`
 	Server         string `json:"server"`
@@ -19,7 +20,7 @@ type result struct {
 	EdgeCores      int    `json:"edge_cores"`
 	GeneratorCores int    `json:"generator_cores"`
 	// EdgeCPU is charged to the edge's processes. EdgeCoreCPU is all that ran on
-	// its cores, so it adds timer interrupts and any foreign process.
+	// its cores, so it adds interrupts and any foreign process.
 	EdgeCPU      float64          `json:"edge_cpu_us"`
 	EdgeCoreCPU  float64          `json:"edge_core_cpu_us"`
 	GeneratorCPU float64          `json:"generator_cpu_us"`
@@ -30,24 +31,31 @@ type result struct {
 	// MemoryMB has a sample every 30 s and one at the end.
 	MemoryMB []float64 `json:"memory_mb"`
 	// SocketMemoryMB is the peak of all TCP buffers on the machine, the viewers' included.
-	SocketMemoryMB float64 `json:"socket_memory_mb"`
-	Refusals       int64   `json:"refusals"`
+	SocketMemoryMB float64           `json:"socket_memory_mb"`
+	Refusals       int64             `json:"refusals"`
+	Emulator       emulator.Counters `json:"emulator,omitzero"`
 	// Failure says why the run does not count, or is empty.
 	Failure string `json:"failure,omitempty"`
 }
 
 // addReport fills r from the whole run's report and its measured interval.
 func (r *result) addReport(t trial, report *report.Report, interval *report.Measurements, used cpuTimes) {
+	viewerSeconds := float64(max(interval.Segments, 1)) * t.SegmentDuration.Seconds()
+	if t.SeparateAudio {
+		viewerSeconds /= 2
+	}
 	divide := func(total time.Duration) float64 {
-		return float64(total.Microseconds()) / float64(max(interval.Segments, 1))
+		return float64(total.Microseconds()) / viewerSeconds
 	}
 	r.EdgeCPU, r.EdgeCoreCPU, r.GeneratorCPU = divide(used.edge), divide(used.edgeCores), divide(used.generator)
 	r.Delay, r.ListingDelay, r.Refusals = interval.Delay, interval.ListingDelay, report.Refusals
-	expectedCount := float64(t.viewerCount) * t.duration.Seconds()
+	expectedCount := float64(t.viewerCount) * t.duration.Seconds() / t.SegmentDuration.Seconds()
 	if t.uneven {
 		expectedCount *= 0.9 // Slow viewers skip segments.
 	}
-	if err := report.Err(); err != nil {
+	if err := r.Emulator.CheckTiming(); err != nil {
+		r.Failure = err.Error()
+	} else if err := report.Err(); err != nil {
 		r.Failure, _, _ = strings.Cut(err.Error(), ";")
 	} else if report.Stalls > 0 {
 		r.Failure = fmt.Sprintf("%d stalls", report.Stalls)
@@ -60,7 +68,7 @@ func (r *result) addReport(t trial, report *report.Report, interval *report.Meas
 // computeGeneratorShare returns the generator's busy time per core as a
 // fraction of the edge's. Below 1, the edge is the slower side of a burst.
 func (r result) computeGeneratorShare() float64 {
-	return r.GeneratorCPU / float64(r.GeneratorCores) / (r.EdgeCPU / float64(r.EdgeCores))
+	return r.GeneratorCPU / float64(r.GeneratorCores) / (r.EdgeCoreCPU / float64(r.EdgeCores))
 }
 
 func convertToMilliseconds(delay time.Duration) float64 {
@@ -82,6 +90,9 @@ func (r result) printRow() {
 	}
 	if r.computeGeneratorShare() > 0.7 {
 		notes += "  the generator may limit the delay"
+	}
+	if r.Emulator.DownstreamPackets > 0 {
+		notes += fmt.Sprintf("  %.2f%% packet loss", 100*float64(r.Emulator.DroppedPackets)/float64(r.Emulator.DownstreamPackets))
 	}
 	if r.Refusals > 0 {
 		notes += fmt.Sprintf("  %d refusals", r.Refusals)

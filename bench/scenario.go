@@ -6,7 +6,6 @@ import (
 )
 
 const (
-	referenceViewerCount = 1300
 	// capacityDelay is the p99 delivery delay at which capacity is measured.
 	capacityDelay = time.Second
 	// maxViewerCount leaves room below the common limit of 20,000 open files.
@@ -33,8 +32,9 @@ type metric struct {
 }
 
 func listScenarios(base trial, memoryDuration time.Duration) []scenario {
-	cpu := metric{title: "CPU µs per viewer-second", read: func(r result) float64 { return r.EdgeCPU }}
+	cpu := metric{title: "core µs per viewer-second", read: func(r result) float64 { return r.EdgeCoreCPU }}
 	delay := metric{title: "p99 delay, ms", read: func(r result) float64 { return convertToMilliseconds(r.Delay.Quantile(0.99)) }}
+	median := metric{title: "p50 delay, ms", read: func(r result) float64 { return convertToMilliseconds(r.Delay.Quantile(0.5)) }}
 	listing := metric{title: "p99 upload to listing, ms", read: func(r result) float64 { return convertToMilliseconds(r.ListingDelay.Quantile(0.99)) }}
 	memory := metric{title: "final memory, MB", read: func(r result) float64 { return r.MemoryMB[len(r.MemoryMB)-1] }}
 	viewers := metric{title: "most viewers at p99 ≤ 1 s", higherIsBetter: true, read: func(r result) float64 { return float64(r.Viewers) }}
@@ -50,7 +50,11 @@ func listScenarios(base trial, memoryDuration time.Duration) []scenario {
 	scaleCores := func(name string, count int) scenario {
 		return scenario{group: "cores", name: name, relayOnly: true, metrics: usual, trial: vary(func(t *trial) { t.edgeCores, t.viewerCount = count, 2000*count })}
 	}
+	onHousehold := vary(func(t *trial) { t.protocol = household })
 	return []scenario{
+		{group: "household", name: "household", metrics: []metric{cpu, median, delay}, trial: onHousehold},
+		{group: "lines", name: "lines alone", relayOnly: true, metrics: []metric{median, delay}, trial: vary(func(t *trial) { t.protocol, t.linesAlone = household, true })},
+		{group: "household-capacity", name: "household capacity", searchesCapacity: true, metrics: []metric{viewers}, trial: onHousehold},
 		{group: "plain", name: "plain", metrics: usual, trial: base},
 		{group: "tiers", name: "tiers", metrics: usual, trial: vary(func(t *trial) { t.allTiers = true })},
 		// With few viewers, no playlist response waits behind a burst. The peers
@@ -62,8 +66,8 @@ func listScenarios(base trial, memoryDuration time.Duration) []scenario {
 		{group: "generator", name: "half generator", metrics: usual, trial: vary(func(t *trial) { t.halvedGenerator = true })},
 		scaleViewers("1300 viewers", 1300), scaleViewers("4000 viewers", 4000), scaleViewers("13000 viewers", 13000),
 		scaleCores("1 core", 1), scaleCores("2 cores", 2), scaleCores("4 cores", 4), scaleCores("8 cores", 8),
-		{group: "memory", name: "memory", relayOnly: true, metrics: []metric{memory}, trial: vary(func(t *trial) { t.duration = memoryDuration })},
-		{group: "capacity", name: "capacity", searchesCapacity: true, metrics: []metric{viewers}, trial: base},
+		{group: "memory", name: "memory", relayOnly: true, metrics: []metric{memory}, trial: vary(func(t *trial) { t.protocol, t.duration = household, memoryDuration })},
+		{group: "capacity", name: "capacity", searchesCapacity: true, metrics: []metric{viewers}, trial: vary(func(t *trial) { t.viewerCount = 2000 * t.edgeCores })},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -14,20 +15,26 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/bench/internal/usage"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
 
 type protocol string
 
 const (
+	// household is TLS and HTTP/2 over emulated lines. The others use loopback.
+	household protocol = "household"
 	plainHTTP protocol = "plain"
 	tlsHTTP1  protocol = "tls"
 	tlsHTTP2  protocol = "http2"
 )
 
 const (
-	joinRate = 1000
+	// joinsPerSegment keeps the bytes per second of the joins independent of the segment duration.
+	joinsPerSegment = 1000
 	// The measured interval starts warmUpDuration after 1.5 times the time that
 	// the joins need, since an edge that ramps its admissions holds some back.
 	warmUpDuration = 3 * time.Second
@@ -35,6 +42,7 @@ const (
 
 // trial describes one run.
 type trial struct {
+	workloadFlags
 	protocol    protocol
 	viewerCount int
 	edgeCores   int
@@ -46,9 +54,14 @@ type trial struct {
 	halvedGenerator bool
 	// sharedUpstream lets the upstream processes use the generator's cores too.
 	sharedUpstream bool
-	// duration is the measured interval, in whole seconds.
+	// linesAlone plays the viewers in batches. firstLine is the index of a batch's first line.
+	linesAlone bool
+	firstLine  int
+	// duration is the measured interval, before it is rounded to whole segments and seconds.
 	duration time.Duration
 }
+
+func (t trial) usesHTTP2() bool { return t.protocol == tlsHTTP2 || t.protocol == household && !t.HTTP1 }
 
 // runTrial deploys target, measures it and removes it.
 func (w *workspace) runTrial(ctx context.Context, target server, t trial) (result, error) {
@@ -59,13 +72,20 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	if t.halvedGenerator {
 		layout.generator = layout.generator[len(layout.generator)/2:]
 	}
-	if t.sharedUpstream {
-		layout.upstream = w.cores[t.edgeCores:]
+	if others := w.cores[:len(w.cores)-t.edgeCores]; t.protocol == household {
+		layout.upstream, layout.generator = others, others
+	} else if t.sharedUpstream {
+		layout.upstream = others
 	}
 	d, err := w.newDeployment()
 	defer d.close()
-	if err := errors.Join(err, layout.upstream.pinSelf()); err != nil {
+	if err := errors.Join(err, layout.upstream.PinSelf()); err != nil {
 		return result{}, err
+	}
+	if t.protocol == household {
+		if err := d.startPath(t, layout); err != nil {
+			return result{}, err
+		}
 	}
 	if err := target.deploy(ctx, w, t, layout, d); err != nil {
 		return result{}, fmt.Errorf("start %s: %w", target.getName(), err)
@@ -78,11 +98,16 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	for _, stream := range streams {
 		joinURLs = append(joinURLs, d.edgeURL+"/live/"+stream+"/master.m3u8")
 	}
-	if err := d.startEncoder(ctx, streams, sizeVariation, joinURLs); err != nil {
+	source := encoder.Options{Streams: streams, SizeVariation: sizeVariation, SeparateAudio: t.SeparateAudio, SegmentDuration: t.SegmentDuration}
+	if err := d.startEncoder(ctx, source, joinURLs); err != nil {
 		return result{}, fmt.Errorf("play from %s: %w", target.getName(), err)
 	}
 	earlierBuckets, earlierErr := d.readIngestDelay(ctx)
-	measured, loadErr := w.measureLoad(ctx, t, layout, d.edgePID, joinURLs)
+	measure := w.measureLoad
+	if t.linesAlone {
+		measure = w.measureLinesAlone
+	}
+	measured, loadErr := measure(ctx, t, layout, d, joinURLs)
 	buckets, err := d.readIngestDelay(ctx)
 	for key := range buckets {
 		buckets[key] -= earlierBuckets[key]
@@ -95,9 +120,10 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 
 func (t trial) buildLoadArguments() []string {
 	arguments := []string{"load", "--json", "--insecure", "--duration", "24h",
-		"--viewers", strconv.Itoa(t.viewerCount), "--join-rate", strconv.Itoa(joinRate)}
-	if t.protocol == tlsHTTP2 {
-		arguments = append(arguments, "--http2")
+		"--viewers", strconv.Itoa(t.viewerCount), "--join-rate", fmt.Sprint(joinsPerSegment / t.SegmentDuration.Seconds()), fmt.Sprint("--http2=", t.usesHTTP2()),
+		fmt.Sprint("--tls12=", t.TLS12), fmt.Sprint("--no-keep-alive=", t.NoKeepAlive), fmt.Sprint("--adaptive=", t.Adaptive)}
+	if t.protocol == household {
+		arguments = append(arguments, "--source-addresses", network.ViewerAddresses.String(), "--first-viewer", strconv.Itoa(t.firstLine))
 	}
 	if t.uneven {
 		arguments = append(arguments, "--weights", "16,3,1", "--polling", "0.2", "--slow", "0.05",
@@ -107,18 +133,23 @@ func (t trial) buildLoadArguments() []string {
 }
 
 // measureLoad runs the viewers and samples the edge over the measured interval.
-func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout, edgePID int, joinURLs []string) (result, error) {
-	arguments := slices.Concat(layout.generator.buildPrefix(), []string{w.binary}, t.buildLoadArguments(), joinURLs)
+func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout, d *deployment, joinURLs []string) (result, error) {
+	t.duration = max(t.duration.Round(t.SegmentDuration), t.SegmentDuration, time.Second).Round(time.Second)
+	arguments := slices.Concat(layout.generator.BuildPrefix(), []string{w.binary}, t.buildLoadArguments(), joinURLs)
 	var output, messages bytes.Buffer
 	generator := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	generator.Stdout, generator.Stderr, generator.SysProcAttr = &output, &messages, localcluster.NewChildAttributes()
+	if t.ChaCha20 {
+		// Without AES instructions, crypto/tls prefers ChaCha20-Poly1305, as a device without them does.
+		generator.Env = append(os.Environ(), "GODEBUG=cpu.aes=off")
+	}
 	if err := generator.Start(); err != nil {
 		return result{}, err
 	}
-	joinDuration := time.Duration(t.viewerCount) * time.Second / joinRate
-	start := time.Now().Add(joinDuration*3/2 + warmUpDuration + time.Second).Truncate(time.Second)
+	joinDuration := time.Duration(t.viewerCount) * t.SegmentDuration / joinsPerSegment
+	start := time.Now().Add(joinDuration*3/2 + warmUpDuration + max(t.SegmentDuration, time.Second)).Truncate(time.Second)
 	measured := result{Viewers: t.viewerCount, EdgeCores: len(layout.edge), GeneratorCores: len(layout.generator)}
-	used, err := sampleInterval(ctx, start, t.duration, layout.edge, edgePID, generator.Process.Pid, &measured)
+	used, err := sampleInterval(ctx, start, t.duration, layout.edge, d, generator.Process.Pid, &measured)
 	generator.Process.Signal(syscall.SIGINT)
 	exitErr := generator.Wait()
 	if err != nil {
@@ -137,25 +168,33 @@ type cpuTimes struct{ edge, edgeCores, generator time.Duration }
 
 // sampleInterval returns the CPU time used from start for duration, and stores
 // the memory figures in measured.
-func sampleInterval(ctx context.Context, start time.Time, duration time.Duration, edgeCores coreSet, edgePID, generatorPID int, measured *result) (cpuTimes, error) {
+func sampleInterval(ctx context.Context, start time.Time, duration time.Duration, edgeCores network.CPUSet, d *deployment, generatorPID int, measured *result) (cpuTimes, error) {
 	sleepUntil(ctx, start.Add(-time.Second/2))
-	edge, edgeErr := usage.FindGroup(edgePID)
+	edge, edgeErr := usage.FindGroup(d.edgePID)
 	generator, generatorErr := usage.OpenProcess(generatorPID)
 	failures := []error{edgeErr, generatorErr}
 	readTimes := func() (times cpuTimes) {
 		var errs [3]error
 		times.edge, errs[0] = edge.ReadCPUTime()
-		times.edgeCores, errs[1] = usage.ReadBusyTime(edgeCores)
+		times.edgeCores, errs[1] = edgeCores.ReadBusyTime()
 		times.generator, errs[2] = generator.ReadCPUTime()
 		failures = append(failures, errs[:]...)
 		return times
+	}
+	readCounters := func() emulator.Counters {
+		if d.path == nil {
+			return emulator.Counters{}
+		}
+		counters, err := d.path.ReadCounters()
+		failures = append(failures, err)
+		return counters
 	}
 	readMemory := func() {
 		byteCount, err := edge.ReadMemory()
 		measured.MemoryMB, failures = append(measured.MemoryMB, float64(byteCount)/1e6), append(failures, err)
 	}
 	sleepUntil(ctx, start)
-	before := readTimes()
+	before, earlierCounters := readTimes(), readCounters()
 	const sampleCount = 50 // per second; a burst lasts about 100 ms
 	for index := 1; index <= sampleCount*int(duration.Seconds()); index++ {
 		if err := sleepUntil(ctx, start.Add(time.Duration(index)*time.Second/sampleCount)); err != nil {
@@ -169,6 +208,7 @@ func sampleInterval(ctx context.Context, start time.Time, duration time.Duration
 		}
 	}
 	after := readTimes()
+	measured.Emulator = readCounters().Sub(earlierCounters)
 	readMemory()
 	return cpuTimes{after.edge - before.edge, after.edgeCores - before.edgeCores, after.generator - before.generator}, errors.Join(failures...)
 }

@@ -1,21 +1,22 @@
 package main
 
 import (
+	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/bench/internal/usage"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // workspace holds what all runs of one command share.
@@ -24,14 +25,33 @@ type workspace struct {
 	// binary is segrelay built from this checkout. It always generates the load.
 	binary                   string
 	certificatePath, keyPath string
-	cores                    coreSet
+	cores                    network.CPUSet
 	machine                  string
+}
+
+const mainPackage = "github.com/segrelay/segrelay/cmd/segrelay"
+
+// trialFlags are the flags of the commands that measure one edge.
+type trialFlags struct {
+	Binary    string        `type:"existingfile" placeholder:"FILE" help:"Measure this segrelay binary, such as a release build, instead of the checkout."`
+	Viewers   int           `default:"1300" help:"Viewers at the reference load."`
+	Seconds   int           `default:"12" help:"Length of the measured interval."`
+	EdgeCores int           `default:"0" help:"Cores of the edge. 0 means 2, or 1 on a machine with fewer than 4."`
+	Sysctl    []string      `placeholder:"KEY=VALUE" help:"Override a packaged kernel setting for every server. It needs root."`
+	Workload  workloadFlags `embed:"" group:"Workload"`
+}
+
+func (f trialFlags) buildTrial(w *workspace) trial {
+	return trial{
+		workloadFlags: f.Workload, protocol: plainHTTP, viewerCount: f.Viewers,
+		edgeCores: cmp.Or(f.EdgeCores, min(2, max(1, len(w.cores)/2))), duration: time.Duration(f.Seconds) * time.Second,
+	}
 }
 
 // openWorkspace builds the checkout into a temporary directory, which the
 // caller removes with close.
-func openWorkspace() (*workspace, error) {
-	cores, err := usage.ListAllowedCores()
+func openWorkspace(flags trialFlags) (*workspace, error) {
+	cores, err := network.ListAllowedCPUs()
 	if err != nil {
 		return nil, fmt.Errorf("the benchmarks need Linux: %w", err)
 	}
@@ -43,7 +63,10 @@ func openWorkspace() (*workspace, error) {
 		directory: directory, binary: filepath.Join(directory, "segrelay"), cores: cores, machine: usage.DescribeMachine(),
 		certificatePath: filepath.Join(directory, "certificate.pem"), keyPath: filepath.Join(directory, "key.pem"),
 	}
-	err = errors.Join(runCommand("go", "build", "-o", w.binary, "github.com/segrelay/segrelay/cmd/segrelay"), w.writeCertificate())
+	err = errors.Join(network.RunCommand("go", "build", "-o", w.binary, mainPackage), w.writeCertificate(flags.Workload.RSA))
+	if network.IsIsolated() {
+		err = errors.Join(err, applyKernelSettings(flags.Sysctl))
+	}
 	if err != nil {
 		w.close()
 		return nil, err
@@ -54,8 +77,15 @@ func openWorkspace() (*workspace, error) {
 
 func (w *workspace) close() { os.RemoveAll(w.directory) }
 
-func (w *workspace) writeCertificate() error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+func generateKey(useRSA bool) (crypto.Signer, error) {
+	if useRSA {
+		return rsa.GenerateKey(rand.Reader, 2048)
+	}
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
+func (w *workspace) writeCertificate(useRSA bool) error {
+	key, err := generateKey(useRSA)
 	if err != nil {
 		return err
 	}
@@ -67,43 +97,17 @@ func (w *workspace) writeCertificate() error {
 		os.WriteFile(w.keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600))
 }
 
-func runCommand(arguments ...string) error {
-	if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", strings.Join(arguments, " "), err, output)
-	}
-	return nil
-}
-
-// coreSet is a list of CPU numbers.
-type coreSet []int
-
-func (s coreSet) String() string {
-	var numbers []string
-	for _, core := range s {
-		numbers = append(numbers, strconv.Itoa(core))
-	}
-	return strings.Join(numbers, ",")
-}
-
-// buildPrefix returns the command prefix that pins a process to s.
-func (s coreSet) buildPrefix() []string { return []string{"taskset", "-c", s.String()} }
-
-// pinSelf moves this process, which runs the encoder, to s.
-func (s coreSet) pinSelf() error {
-	return runCommand("taskset", "-a", "-p", "-c", s.String(), strconv.Itoa(os.Getpid()))
-}
-
 // coreLayout assigns cores to the edge, to everything upstream of it, and to the viewers.
-type coreLayout struct{ edge, upstream, generator coreSet }
+type coreLayout struct{ edge, upstream, generator network.CPUSet }
 
 // divideCores gives the edge edgeCount cores of its own. The upstream processes
 // get a quarter of the others, or share the generator's if there are fewer than four.
-func divideCores(cores coreSet, edgeCount int) (coreLayout, error) {
+func divideCores(cores network.CPUSet, edgeCount int) (coreLayout, error) {
 	if edgeCount < 1 || edgeCount >= len(cores) {
 		return coreLayout{}, fmt.Errorf("%d edge cores: expected at least 1 and fewer than the %d available", edgeCount, len(cores))
 	}
-	others := cores[edgeCount:]
-	layout := coreLayout{edge: cores[:edgeCount], upstream: others[:len(others)/4], generator: others[len(others)/4:]}
+	others := cores[:len(cores)-edgeCount] // The first core handles device interrupts.
+	layout := coreLayout{edge: cores[len(others):], upstream: others[:len(others)/4], generator: others[len(others)/4:]}
 	if len(layout.upstream) == 0 {
 		layout.upstream = others
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 const (
@@ -138,7 +139,7 @@ func (m rateMeter) measureCores(pid int) float64 {
 
 // sampleUsage samples CPU and link load every second of every phase.
 func (r *hostRun) sampleUsage(ctx context.Context) {
-	cores, err := usage.ListAllowedCores()
+	cores, err := network.ListAllowedCPUs()
 	if r.reportProblem(err); err != nil {
 		return
 	}
@@ -166,7 +167,7 @@ func (r *hostRun) sampleUsage(ctx context.Context) {
 }
 
 func (r *hostRun) sampleHost(meter rateMeter, cores []int, used *hostUsage) error {
-	busyTime, err := usage.ReadBusyTime(cores)
+	busyTime, err := network.CPUSet(cores).ReadBusyTime()
 	if err != nil {
 		return err
 	}

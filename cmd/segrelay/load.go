@@ -27,6 +27,7 @@ type loadCommand struct {
 	RenditionWeights     []float64     `group:"Audience" placeholder:"W" help:"Share for each rendition, lowest first (default: 1,2,3,...)."`
 	Adaptive             bool          `group:"Audience" help:"Choose renditions from throughput and buffer, as hls.js does."`
 	SourceAddresses      netip.Prefix  `group:"Audience" placeholder:"CIDR" help:"Give each viewer its own address from this local IPv4 range."`
+	FirstViewer          uint32        `group:"Audience" placeholder:"N" help:"Number of the first viewer, which selects its address and rendition."`
 	Polling              float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that poll instead of blocking."`
 	Slow                 float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that read at --slow-rate."`
 	SlowRate             int           `group:"Audience" default:"500000" help:"Bits per second of a slow viewer."`
@@ -84,7 +85,8 @@ func (c *loadCommand) playViewers(ctx context.Context) (*report.Report, error) {
 		PollingFraction: c.Polling, SlowFraction: c.Slow, SlowBitsPerSecond: c.SlowRate,
 		SwitchInterval: c.SwitchInterval, SessionDuration: c.SessionDuration, IgnoreRetryAfter: c.IgnoreRetryAfter,
 		DisableFailover: c.NoFailover, DisableDeltaUpdates: c.NoDeltaUpdates, DisableGzip: !c.Gzip,
-		Adaptive: c.Adaptive, SourceAddresses: c.SourceAddresses, DisableKeepAlive: c.NoKeepAlive, ForgetRedirects: c.ForgetRedirects,
+		Adaptive: c.Adaptive, SourceAddresses: c.SourceAddresses, FirstIndex: int(c.FirstViewer),
+		DisableKeepAlive: c.NoKeepAlive, ForgetRedirects: c.ForgetRedirects,
 		PlaylistTimeout: c.PlaylistTimeout, SegmentTimeout: c.SegmentTimeout, MaxDelay: c.MaxDelay,
 		TLS: tlsConfig, HTTP2: c.HTTP2, ClockOffset: c.ClockOffset, Seed: c.Seed,
 	})

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // Group is the processes of one server.
@@ -65,35 +67,6 @@ func (g Group) ReadMemory() (int64, error) {
 	return total, nil
 }
 
-// ListAllowedCores returns the cores on which this process may run.
-func ListAllowedCores() ([]int, error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil, err
-	}
-	status, err := self.NewStatus()
-	var cores []int
-	for _, core := range status.CpusAllowedList {
-		cores = append(cores, int(core))
-	}
-	return cores, err
-}
-
-// ReadBusyTime returns the time that cores have spent on any process or interrupt.
-func ReadBusyTime(cores []int) (time.Duration, error) {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, err
-	}
-	stat, err := filesystem.Stat()
-	var seconds float64
-	for _, core := range cores {
-		times := stat.CPU[int64(core)]
-		seconds += times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
-	}
-	return time.Duration(seconds * float64(time.Second)), err
-}
-
 // ReadSocketMemory returns the bytes in all TCP buffers of the machine.
 func ReadSocketMemory() (int64, error) {
 	filesystem, err := procfs.NewDefaultFS()
@@ -121,7 +94,7 @@ func DescribeMachine() string {
 	if match := modelName.FindSubmatch(processors); match != nil {
 		model = string(match[1])
 	}
-	cores, _ := ListAllowedCores()
+	cores, _ := network.ListAllowedCPUs()
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
 	version, _, _ := strings.Cut(strings.TrimSpace(string(release)), "-")
 	return fmt.Sprintf("%s, %d cores, Linux %s", model, len(cores), version)

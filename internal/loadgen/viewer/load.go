@@ -104,7 +104,9 @@ type viewerProfile struct {
 // buildProfile describes viewer number ordinal of a URL. Multiples of different
 // irrational numbers give even small groups the configured shares, independently.
 func (l *Load) buildProfile(urlIndex int, ordinal float64) viewerProfile {
-	computeFraction := func(step float64) float64 { return math.Mod((ordinal+float64(urlIndex)+0.5)*step, 1) }
+	computeFraction := func(step float64) float64 {
+		return math.Mod((ordinal+float64(l.options.FirstIndex+urlIndex)+0.5)*step, 1)
+	}
 	return viewerProfile{
 		joinURL:           l.joinURLs[urlIndex],
 		renditionFraction: computeFraction(math.Phi),

@@ -153,7 +153,7 @@ func (p *mediaParser) parseTag(text string) error {
 	case "EXT-X-KEY":
 		err = p.parseKey(value)
 	case "EXT-X-VERSION", "EXT-X-INDEPENDENT-SEGMENTS", "EXT-X-START", "EXT-X-DEFINE", "EXT-X-PLAYLIST-TYPE",
-		"EXT-X-I-FRAMES-ONLY", "EXT-X-PART-INF", "EXT-X-ALLOW-CACHE":
+		"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY", "EXT-X-PART-INF", "EXT-X-ALLOW-CACHE":
 		p.media.PlaylistTags = append(p.media.PlaylistTags, text)
 	case "EXTM3U":
 		err = errors.New("the tag appears twice")
@@ -185,6 +185,18 @@ func (p *mediaParser) moveTagsToHeader() {
 
 // IsDateRange reports whether the line tag is an EXT-X-DATERANGE tag.
 func IsDateRange(tag string) bool { return strings.HasPrefix(tag, "#EXT-X-DATERANGE:") }
+
+// IsAdMarker reports whether the line tag starts, continues or ends an ad break.
+func IsAdMarker(tag string) bool {
+	name, _ := SplitTag(tag)
+	return strings.HasPrefix(name, "EXT-X-CUE") || strings.Contains(name, "SCTE35") || name == "EXT-X-ASSET"
+}
+
+// GetHoldBack returns HOLD-BACK of EXT-X-SERVER-CONTROL, or 0 if it is absent or invalid.
+func (m *Media) GetHoldBack() time.Duration {
+	holdBack, _ := parseSeconds(m.ServerControl.Get("HOLD-BACK"))
+	return holdBack
+}
 
 func (p *mediaParser) parseSegmentInfo(value string) (err error) {
 	if p.hasDuration {

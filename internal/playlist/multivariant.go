@@ -11,6 +11,7 @@ import (
 const (
 	TagStreamInf       = "EXT-X-STREAM-INF"
 	TagIFrameStreamInf = "EXT-X-I-FRAME-STREAM-INF"
+	TagImageStreamInf  = "EXT-X-IMAGE-STREAM-INF"
 	TagMedia           = "EXT-X-MEDIA"
 	TagSessionData     = "EXT-X-SESSION-DATA"
 	TagSessionKey      = "EXT-X-SESSION-KEY"
@@ -19,7 +20,7 @@ const (
 
 func isMultivariantTag(name string) bool {
 	switch name {
-	case TagStreamInf, TagIFrameStreamInf, TagMedia, TagSessionData, TagSessionKey, TagContentSteering:
+	case TagStreamInf, TagIFrameStreamInf, TagImageStreamInf, TagMedia, TagSessionData, TagSessionKey, TagContentSteering:
 		return true
 	}
 	return false
@@ -45,7 +46,7 @@ type Item struct {
 // PlaylistURI returns the URI of the media playlist that the item refers to,
 // or "" if it refers to none.
 func (item Item) PlaylistURI() string {
-	if item.Tag == TagMedia || item.Tag == TagIFrameStreamInf {
+	if item.Tag == TagMedia || item.Tag == TagIFrameStreamInf || item.Tag == TagImageStreamInf {
 		return item.Attributes.Get("URI")
 	}
 	return item.VariantURI

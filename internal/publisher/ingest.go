@@ -8,7 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -32,16 +33,15 @@ func (p *Publisher) serveIngest(writer http.ResponseWriter, request *http.Reques
 	case request.Method == http.MethodDelete:
 	case request.Method == http.MethodPut || request.Method == http.MethodPost:
 		err = p.acceptUpload(writer, request, name, path)
+	case serveWebDAV(writer, request, path):
 	default:
-		writeRefusal(writer, &refusal{status: http.StatusMethodNotAllowed, error: errors.New("expected PUT, POST or DELETE")})
-		return
+		err = &refusal{http.StatusMethodNotAllowed, reasonUnsupported, fmt.Errorf("method %.20q is not supported: expected one of %s", request.Method, ingestMethods)}
 	}
 	if err == nil {
 		return
 	}
 	refused := asRefusal(err)
-	if refused.error == errNoCredentials && request.Header.Get("Expect") != "" {
-		// ffmpeg asks for the challenge in this way before each upload with Basic credentials.
+	if isHarmless(request, refused) {
 		writeRefusal(writer, refused)
 	} else if segment.ValidateName(name) != nil {
 		p.rejectUpload(writer, "", request.URL.Path, refused)
@@ -50,44 +50,58 @@ func (p *Publisher) serveIngest(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
+// isHarmless reports whether a working encoder gets refused for request, so that it does not count as a rejected upload.
+// ffmpeg asks for the challenge with Expect before each upload with Basic credentials, and reads its playlist with append_list.
+func isHarmless(request *http.Request, refused *refusal) bool {
+	if refused.error == errNoCredentials {
+		return request.Header.Get("Expect") != "" || hlspush.IsDerivedPlaylist(request.URL.Path)
+	}
+	return refused.status == http.StatusMethodNotAllowed && (request.Method == http.MethodGet || request.Method == http.MethodHead)
+}
+
 func (p *Publisher) rejectUpload(writer http.ResponseWriter, stream, path string, refused *refusal) {
 	p.metrics.rejectedUploads.WithLabelValues(string(refused.reason)).Inc()
 	p.problems.reportRejection(stream, path, refused)
 	writeRefusal(writer, refused)
 }
 
-func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Request, name, path string) error {
-	if err := sealing.ValidatePath(path); err != nil {
+func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Request, name, requestPath string) error {
+	path, err := hlspush.GetUploadPath(requestPath, request.URL.RawQuery)
+	if err != nil {
 		return &refusal{http.StatusBadRequest, reasonInvalidName, err}
 	}
-	target, err := p.acquireStream(name)
+	input, err := p.OpenInput(name)
 	if err != nil {
 		return err
 	}
-	defer p.releaseStream(target)
+	defer input.Close()
 
-	var upload sealing.Upload
-	target.update(func(policy *sealing.Stream, now time.Time) { upload = policy.BeginUpload(path, now) })
-	reader := &bodyReader{controller: http.NewResponseController(writer), owner: target}
+	adapter := input.stream.uploads
+	var upload hlspush.Upload
+	input.stream.update(func(now time.Time) { upload = adapter.BeginUpload(path, now) })
+	reader := &bodyReader{controller: http.NewResponseController(writer), owner: input.stream}
 	defer reader.releaseBytes()
 	data, err := reader.readBody(request, p.getSizeLimit(path))
-	isPlaylist := err == nil && sealing.IsPlaylist(path, data)
-	var parsed sealing.Playlist
-	if isPlaylist {
-		parsed, err = sealing.ParsePlaylist(name, path, data)
+	if err == nil && len(data) == 0 && !hlspush.IsSubtitleSegment(path) {
+		err = errors.New("the body is empty")
 	}
-	target.update(func(policy *sealing.Stream, now time.Time) {
-		switch {
-		case err != nil:
-			policy.FailUpload(upload, now)
-		case isPlaylist:
-			err = policy.CompletePlaylist(upload, parsed, now)
-		default:
-			policy.CompleteFile(upload, data, now)
+	isPlaylist := err == nil && hlspush.IsPlaylist(path, data)
+	var parsed hlspush.Playlist
+	if isPlaylist {
+		parsed, err = hlspush.ParsePlaylist(name, path, data)
+	}
+	err = input.Update(func(_ *sequencer.Sequencer, now time.Time) error {
+		if err != nil {
+			adapter.FailUpload(upload, now)
+			return err
 		}
+		if input.stream.hasInput.Store(true); isPlaylist {
+			return adapter.CompletePlaylist(upload, parsed, now)
+		}
+		return adapter.CompleteFile(upload, data, now)
 	})
 	switch {
-	case errors.Is(err, sealing.ErrUnsupported):
+	case errors.Is(err, hlspush.ErrUnsupported):
 		return &refusal{http.StatusUnprocessableEntity, reasonUnsupported, err}
 	case err == nil:
 		p.metrics.uploads.Inc()
@@ -97,8 +111,8 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 }
 
 func (p *Publisher) getSizeLimit(path string) int64 {
-	if sealing.HasPlaylistExtension(path) {
-		return sealing.MaxPlaylistSize
+	if hlspush.HasPlaylistExtension(path) {
+		return hlspush.MaxPlaylistSize
 	}
 	return min(int64(p.cluster.Load().Ingest.MaxSegmentSize), segment.MaxBodySize)
 }
@@ -124,7 +138,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 
 func (r *bodyReader) releaseBytes() { r.owner.addHeldBytes(-r.byteCount) }
 
-// readBody returns the complete, non-empty body of request.
+// readBody returns the complete body of request.
 func (r *bodyReader) readBody(request *http.Request, sizeLimit int64) ([]byte, error) {
 	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return nil, &refusal{http.StatusUnsupportedMediaType, reasonUnsupported, fmt.Errorf("Content-Encoding %.40q is not supported", encoding)}
@@ -146,8 +160,6 @@ func (r *bodyReader) readBody(request *http.Request, sizeLimit int64) ([]byte, e
 		return nil, &refusal{http.StatusBadRequest, reasonTruncated, fmt.Errorf("the body is truncated after %d bytes: %w", len(data), err)}
 	case max(request.ContentLength, int64(len(data))) > sizeLimit:
 		return nil, &refusal{http.StatusRequestEntityTooLarge, reasonTooLarge, fmt.Errorf("the body exceeds the limit of %d bytes", sizeLimit)}
-	case len(data) == 0:
-		return nil, errors.New("the body is empty")
 	}
 	return data, nil
 }

@@ -1,7 +1,6 @@
-// Package publisher accepts HLS push from encoders and publishes it to the
-// origins as sealed segments. Package sealing makes the decisions, and package
-// replication holds the spool and the epochs; this package does the HTTP and
-// the concurrency around them.
+// Package publisher accepts media from encoders and publishes it to the origins as sealed segments. An ingest
+// adapter turns a protocol into timed media (see Input), package sequencer numbers it, and package spool holds it
+// and the epochs; this package does the HTTP and the concurrency around them.
 package publisher
 
 import (
@@ -33,6 +32,7 @@ const (
 // replicator is the part of spool.Client that a Publisher uses.
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
+	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
 	Changed() <-chan struct{}
 	Publish(*segment.Segment) error
 	Takeover(ctx context.Context, stream string) error
@@ -108,7 +108,7 @@ func (p *Publisher) acquireStream(name string) (*stream, error) {
 	switch {
 	case p.isClosed:
 		return nil, &refusal{http.StatusServiceUnavailable, reasonOverload, errors.New("the publisher is shutting down")}
-	case acquired == nil && len(p.streams) >= maxStreamCount:
+	case acquired == nil && len(p.streams) >= maxStreamCount && !p.evictUnusedStream():
 		return nil, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("the publisher already has the maximum of %d streams", maxStreamCount)}
 	case acquired == nil:
 		acquired = newStream(name, p)
@@ -119,6 +119,18 @@ func (p *Publisher) acquireStream(name string) (*stream, error) {
 	}
 	acquired.requestCount++
 	return acquired, nil
+}
+
+// evictUnusedStream removes a stream whose requests were all refused, and reports whether there was one. The caller holds p.mu.
+func (p *Publisher) evictUnusedStream() bool {
+	for name, candidate := range p.streams {
+		if candidate.requestCount == 0 && !candidate.hasInput.Load() {
+			delete(p.streams, name)
+			close(candidate.evicted)
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Publisher) releaseStream(released *stream) {

@@ -22,7 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -57,6 +57,8 @@ func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	o.published = append(o.published, sealed)
 	return nil
 }
+
+func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}
 
 func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }
 func (o *memoryOrigins) Takeover(context.Context, string) error { return nil }
@@ -197,7 +199,7 @@ func TestTruncatedAndOversizedBodiesAreNotStored(t *testing.T) {
 			t.Errorf("%q: expected %d, got %+v (error: %v)", framing, expected, response, err)
 		}
 	}
-	if held := f.heldBytes.Load(); held != 0 || f.listStreams()[0].policy.BufferedBytes() != 0 {
+	if held := f.heldBytes.Load(); held != 0 || f.listStreams()[0].uploads.CountBufferedBytes() != 0 {
 		t.Errorf("expected no bytes in memory, got %d", held)
 	}
 }
@@ -268,7 +270,7 @@ func TestDamagedSnapshotIsReportedAndReplaced(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.pushSegment(0)
-		if _, err := f.snapshots.load("final", time.Now()); err != nil || f.origins.describe() != "0:s0" || len(f.getStatus().Problems) != 1 {
+		if _, _, err := f.snapshots.load("final", time.Now()); err != nil || f.origins.describe() != "0:s0" || len(f.getStatus().Problems) != 1 {
 			t.Fatalf("expected one problem, a segment and a valid snapshot, got %v, %q and %v", f.getStatus().Problems, f.origins.describe(), err)
 		}
 	})
@@ -277,7 +279,7 @@ func TestDamagedSnapshotIsReportedAndReplaced(t *testing.T) {
 func TestNoFlippedBitChangesARestoredResource(t *testing.T) {
 	store := snapshotStore{directory: t.TempDir()}
 	const expected = "section"
-	if err := store.save("final", sealing.Snapshot{Resources: map[string][]byte{"init.mp4": []byte(expected)}}); err != nil {
+	if err := store.save("final", snapshot{uploadSnapshot: hlspush.Snapshot{Resources: map[string][]byte{"init.mp4": []byte(expected)}}}); err != nil {
 		t.Fatal(err)
 	}
 	intact, _ := os.ReadFile(store.getPath("final"))
@@ -287,7 +289,7 @@ func TestNoFlippedBitChangesARestoredResource(t *testing.T) {
 		if err := os.WriteFile(store.getPath("final"), damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if restored, err := store.load("final", time.Now()); err == nil && string(restored.TakeSnapshot().Resources["init.mp4"]) != expected {
+		if _, restored, err := store.load("final", time.Now()); err == nil && string(restored.TakeSnapshot().Resources["init.mp4"]) != expected {
 			t.Fatalf("loaded the damaged snapshot %s", damaged)
 		}
 	}

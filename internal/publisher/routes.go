@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
 
 const ingestPrefix = "/ingest/"
@@ -43,7 +43,7 @@ func writeRefusal(writer http.ResponseWriter, refused *refusal) {
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", `Basic realm="segrelay"`)
 	case http.StatusMethodNotAllowed:
-		writer.Header().Set("Allow", "PUT, POST, DELETE")
+		writer.Header().Set("Allow", ingestMethods)
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		writer.Header().Set("Retry-After", "1")
 	}
@@ -78,8 +78,8 @@ func (s *stream) end(ctx context.Context) error {
 		return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher has not published stream %s; address the active publisher", s.name)}
 	}
 	var ended <-chan struct{}
-	s.update(func(policy *sealing.Stream, now time.Time) {
-		policy.RequestEnd(now)
+	s.update(func(now time.Time) {
+		s.timeline.RequestEnd(now)
 		if s.ended == nil {
 			s.ended = make(chan struct{})
 		}
@@ -90,7 +90,7 @@ func (s *stream) end(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-time.After(sealing.EndTimeout):
+	case <-time.After(sequencer.EndTimeout):
 		return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher is the standby of stream %s (%s); address the active publisher",
 			s.name, s.publisher.replicator.Status()[s.name].StandbyReason)}
 	}
@@ -99,7 +99,7 @@ func (s *stream) end(ctx context.Context) error {
 // takeOver makes this publisher the writer although another one is active.
 func (s *stream) takeOver(ctx context.Context) error {
 	s.mu.Lock()
-	isSupplied := s.policy.IsSupplied(time.Now())
+	isSupplied := s.timeline.IsSupplied(time.Now())
 	s.mu.Unlock()
 	if !isSupplied {
 		return &refusal{status: http.StatusConflict, error: fmt.Errorf("no encoder is pushing stream %s to this publisher", s.name)}

@@ -13,7 +13,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/segrelay/segrelay/internal/diskstore"
-	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -21,6 +22,17 @@ const (
 	snapshotSuffix = ".v1.json"
 	// maxSnapshotCount bounds the snapshot files. The least recently written are deleted at start.
 	maxSnapshotCount = 4 * maxStreamCount
+)
+
+// snapshot is the content of a stream's file. The JSON object has the fields of both parts.
+type snapshot struct {
+	uploadSnapshot
+	timelineSnapshot
+}
+
+type (
+	uploadSnapshot   = hlspush.Snapshot
+	timelineSnapshot = sequencer.Snapshot
 )
 
 // snapshotStore keeps one file per stream with what its encoder sends only once.
@@ -62,7 +74,7 @@ func (s snapshotStore) prepare(now time.Time) ([]string, error) {
 				return nil, fmt.Errorf("delete an old snapshot: %w", err)
 			}
 		default:
-			if restored, err := s.load(name, now); err == nil && !restored.GetEndTime().IsZero() {
+			if timeline, _, err := s.load(name, now); err == nil && !timeline.GetEndTime().IsZero() {
 				endingStreams = append(endingStreams, name)
 			}
 		}
@@ -70,28 +82,30 @@ func (s snapshotStore) prepare(now time.Time) ([]string, error) {
 	return endingStreams, nil
 }
 
-// load returns the policy of stream, which is new if the stream has no snapshot.
-func (s snapshotStore) load(stream string, now time.Time) (*sealing.Stream, error) {
+// load returns the sequencer and the HLS push adapter of stream. Both are new if it has no snapshot, and after an error.
+func (s snapshotStore) load(stream string, now time.Time) (*sequencer.Sequencer, *hlspush.Adapter, error) {
+	var saved snapshot
 	content, err := os.ReadFile(s.getPath(stream))
-	if errors.Is(err, fs.ErrNotExist) {
-		return sealing.NewStream(stream), nil
-	}
-	var snapshot sealing.Snapshot
 	if err == nil {
-		err = diskstore.DecodeChecksummed(content, &snapshot)
+		err = diskstore.DecodeChecksummed(content, &saved)
 	}
-	var restored *sealing.Stream
+	timeline := sequencer.New(stream, saved.timelineSnapshot, now)
+	var uploads *hlspush.Adapter
 	if err == nil {
-		restored, err = sealing.RestoreStream(stream, snapshot, s.startedAt, now)
+		uploads, err = hlspush.Restore(stream, timeline, saved.uploadSnapshot, s.startedAt, now)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("load %s: %w; the encoder must resend its multivariant playlist, initialization sections and keys", s.getPath(stream), err)
+	switch {
+	case err == nil:
+		return timeline, uploads, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return timeline, hlspush.New(timeline), nil
 	}
-	return restored, nil
+	return timeline, hlspush.New(timeline),
+		fmt.Errorf("load %s: %w; the encoder must resend its multivariant playlist, initialization sections and keys", s.getPath(stream), err)
 }
 
-func (s snapshotStore) save(stream string, snapshot sealing.Snapshot) error {
-	content, err := diskstore.EncodeChecksummed(snapshot)
+func (s snapshotStore) save(stream string, saved snapshot) error {
+	content, err := diskstore.EncodeChecksummed(saved)
 	if err == nil {
 		err = renameio.WriteFile(s.getPath(stream), content, 0o600, renameio.WithTempDir(s.directory))
 	}

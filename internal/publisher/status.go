@@ -3,6 +3,7 @@ package publisher
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/publisher/spool"
@@ -53,18 +54,18 @@ func (p *Publisher) getStatus() Status {
 	return status
 }
 
-// addStatus adds what only the policy knows to status, including the renditions without a record.
+// addStatus adds what only the sequencer knows to status, including the renditions without a record.
 func (s *stream) addStatus(status *StreamStatus) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status.Ended, status.EndsAt, status.EncoderLive = s.policy.IsEnded(), s.policy.GetEndTime(), s.policy.IsSupplied(time.Now())
+	status.Ended, status.EndsAt, status.EncoderLive = s.timeline.IsEnded(), s.timeline.GetEndTime(), s.timeline.IsSupplied(time.Now())
 	if status.Role == "" {
 		status.Role, status.StandbyReason = spool.RoleStandby, "the encoder has not supplied a complete segment"
 	}
 	if status.Renditions == nil {
 		status.Renditions = map[string]spool.RenditionStatus{}
 	}
-	for _, name := range s.policy.ListRenditionNames() {
+	for _, name := range slices.Concat(s.timeline.ListRenditions(), s.uploads.ListRenditionNames()) {
 		if _, found := status.Renditions[name]; !found {
 			status.Renditions[name] = spool.RenditionStatus{}
 		}

@@ -1,19 +1,21 @@
 package publisher
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/publisher/sealing"
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
-	// tickInterval is the resolution of the policy's timeouts. Uploads do not wait for a tick.
+	// tickInterval is the resolution of the timeouts of ingest. Uploads do not wait for a tick.
 	tickInterval = 25 * time.Millisecond
 	// After activeTimeout without an upload, every short timeout has expired and idleTickInterval applies.
 	activeTimeout    = 10 * time.Second
@@ -22,51 +24,68 @@ const (
 	snapshotRetryInterval = time.Second
 )
 
-// stream runs one sealing.Stream: requests feed it events, and run publishes its drafts.
+// stream runs one sequencer: inputs append media to it, and run publishes its drafts.
 type stream struct {
 	name      string
 	publisher *Publisher
 	logger    *slog.Logger
 	// changed and snapshotChanged have capacity 1.
 	changed, snapshotChanged chan struct{}
-	// heldBytes counts the bytes that are being received, wait in the policy or are being published.
+	// heldBytes counts the bytes that are being received, wait for a position or are being published.
 	heldBytes atomic.Int64
-	// hasFailed is true from a draft that was not published until the policy is reset.
+	// hasFailed is true from a draft that was not published until the sequencer is reset.
 	hasFailed atomic.Bool
+	// hasInput is true once the stream holds something. Until then it may be evicted, which closes evicted.
+	hasInput atomic.Bool
+	evicted  chan struct{}
 
 	// Publisher.mu guards these two fields.
 	requestCount int
 	releasedAt   time.Time
 
-	mu     sync.Mutex
-	policy *sealing.Stream
-	// ended closes when the policy has sealed a requested end. It is nil without a request.
+	mu       sync.Mutex
+	timeline *sequencer.Sequencer
+	// uploads is the HLS push adapter. Unlike a connection's adapter, it outlives its requests.
+	uploads *hlspush.Adapter
+	// ended closes when the sequencer has sealed a requested end. It is nil without a request.
 	ended chan struct{}
 
 	// Only run uses the remaining fields.
 	publications    sync.WaitGroup
 	lastPublication map[string]chan struct{} // by rendition; closes when it has finished
 	bufferedBytes   int
-	revision        uint64
+	// savedRevision and savedTimeline describe the last snapshot that was requested.
+	savedRevision uint64
+	savedTimeline sequencer.Snapshot
 }
 
 func newStream(name string, publisher *Publisher) *stream {
-	policy, err := publisher.snapshots.load(name, time.Now())
+	timeline, uploads, err := publisher.snapshots.load(name, time.Now())
 	if err != nil {
 		publisher.problems.reportProblem(name, err.Error())
-		policy = sealing.NewStream(name)
 	}
-	return &stream{
-		name: name, publisher: publisher, logger: publisher.logger.With("stream", name), policy: policy,
+	created := &stream{
+		name: name, publisher: publisher, logger: publisher.logger.With("stream", name),
+		timeline: timeline, uploads: uploads, savedTimeline: timeline.TakeSnapshot(), evicted: make(chan struct{}),
 		changed: make(chan struct{}, 1), snapshotChanged: make(chan struct{}, 1), lastPublication: map[string]chan struct{}{},
 	}
+	created.hasInput.Store(!timeline.GetEndTime().IsZero())
+	timeline.AdmitMedia = created.admitMedia
+	return created
 }
 
-// update applies an event to the policy and wakes run.
-func (s *stream) update(apply func(policy *sealing.Stream, now time.Time)) {
+// admitMedia sees all media that an adapter appends, also on the standby. The caller holds s.mu.
+func (s *stream) admitMedia(media *sequencer.Media) error {
+	s.hasInput.Store(true)
+	s.publisher.replicator.ObserveSupply(s.name, media.Rendition, media.Duration, s.timeline.ListAudioVideoRenditions())
+	return nil
+}
+
+// update calls apply with s.mu held and wakes run.
+func (s *stream) update(apply func(now time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	apply(s.policy, time.Now())
+	apply(time.Now())
 	wakeup.Send(s.changed)
 }
 
@@ -102,11 +121,22 @@ func (s *stream) run() {
 			if s.publisher.removeIfIdle(s, idleTimeout+s.publisher.cluster.Load().Ingest.EndGracePeriod) {
 				return
 			}
+		case <-s.evicted:
+			return
 		case <-s.publisher.closing:
-			s.sealAndPublish()
+			s.drain()
 			return
 		}
 	}
+}
+
+// drain publishes every complete segment without further waiting, and reports what remains.
+func (s *stream) drain() {
+	s.update(func(now time.Time) {
+		s.uploads.Drain(now)
+		s.timeline.Drain()
+	})
+	s.sealAndPublish()
 }
 
 func (s *stream) sealAndPublish() {
@@ -114,9 +144,9 @@ func (s *stream) sealAndPublish() {
 		// The next grant's heads must include every record that was published.
 		s.publications.Wait()
 		s.hasFailed.Store(false)
-		s.update(func(policy *sealing.Stream, _ time.Time) { policy.Reset() })
+		s.update(func(time.Time) { s.timeline.Reset() })
 	}
-	drafts, problems := s.advancePolicy()
+	drafts, problems := s.advanceTimeline()
 	maps.DeleteFunc(s.lastPublication, func(_ string, finished chan struct{}) bool { return wakeup.IsClosed(finished) })
 	for _, draft := range drafts {
 		s.startPublication(draft)
@@ -126,36 +156,38 @@ func (s *stream) sealAndPublish() {
 	}
 }
 
-func (s *stream) advancePolicy() (drafts []sealing.Draft, problems []string) {
+func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	s.policy.EndGracePeriod = s.publisher.cluster.Load().Ingest.EndGracePeriod
-	s.policy.Tick(now)
-	if s.policy.NeedsEpoch(now) {
+	s.timeline.EndGracePeriod = s.publisher.cluster.Load().Ingest.EndGracePeriod
+	s.uploads.Tick(now)
+	s.timeline.Tick(now)
+	if s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now) {
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
-			drafts = s.policy.Seal(sealing.Grant{Epoch: grant.Epoch, Heads: grant.Heads, MinimumMSN: grant.MinimumMSN, MinimumDiscontinuitySequence: grant.MinimumDiscontinuitySequence}, now)
-			if s.ended != nil && s.policy.IsEnded() {
+			s.uploads.ObserveGrant(grant, now)
+			drafts = s.timeline.Seal(grant, now)
+			if s.ended != nil && s.timeline.IsEnded() {
 				close(s.ended)
 				s.ended = nil
 			}
 		} else {
-			s.policy.Suspend()
+			s.timeline.Suspend()
 		}
 	}
-	bufferedBytes := s.policy.BufferedBytes()
+	bufferedBytes := s.uploads.CountBufferedBytes() + s.timeline.CountQueuedBytes()
 	s.addHeldBytes(bufferedBytes - s.bufferedBytes)
 	s.bufferedBytes = bufferedBytes
-	if revision := s.policy.Revision(); revision != s.revision {
-		s.revision = revision
+	if revision, timeline := s.uploads.GetRevision(), s.timeline.TakeSnapshot(); revision != s.savedRevision || timeline != s.savedTimeline {
+		s.savedRevision, s.savedTimeline = revision, timeline
 		wakeup.Send(s.snapshotChanged)
 	}
-	return drafts, s.policy.TakeProblems()
+	return drafts, s.timeline.TakeProblems()
 }
 
 // startPublication hashes and publishes draft after the previous draft of its
 // rendition. Renditions run in parallel, so that their fsyncs overlap.
-func (s *stream) startPublication(draft sealing.Draft) {
+func (s *stream) startPublication(draft sequencer.Draft) {
 	previous, finished := s.lastPublication[draft.Record.Rendition], make(chan struct{})
 	s.lastPublication[draft.Record.Rendition] = finished
 	s.addHeldBytes(len(draft.Body))
@@ -167,7 +199,7 @@ func (s *stream) startPublication(draft sealing.Draft) {
 			<-previous
 		}
 		if s.hasFailed.Load() {
-			return
+			err = errors.New("the publication of an earlier segment failed")
 		}
 		if err == nil {
 			err = s.publisher.replicator.Publish(sealed)
@@ -191,7 +223,7 @@ func (s *stream) observePublication(record *segment.Record) {
 	}
 }
 
-// saveSnapshots writes the policy's snapshot after each change, off the path of the segments.
+// saveSnapshots writes the stream's snapshot after each change, off the path of the segments.
 func (s *stream) saveSnapshots() {
 	var retry <-chan time.Time
 	for {
@@ -203,10 +235,10 @@ func (s *stream) saveSnapshots() {
 		case <-retry:
 		}
 		s.mu.Lock()
-		snapshot := s.policy.TakeSnapshot()
+		current := snapshot{s.uploads.TakeSnapshot(), s.timeline.TakeSnapshot()}
 		s.mu.Unlock()
 		retry = nil
-		if err := s.publisher.snapshots.save(s.name, snapshot); err != nil {
+		if err := s.publisher.snapshots.save(s.name, current); err != nil {
 			s.publisher.problems.reportProblem(s.name, err.Error())
 			retry = time.After(snapshotRetryInterval)
 		}

@@ -59,6 +59,8 @@ type Record struct {
 	// TargetDuration is the stream's EXT-X-TARGETDURATION in seconds.
 	TargetDuration  int       `json:"target_duration"`
 	ProgramDateTime time.Time `json:"program_date_time,omitzero"`
+	// HoldBack is the encoder's HOLD-BACK, or 0.
+	HoldBack time.Duration `json:"hold_back,omitempty"`
 	// IngestedAt is the publisher's clock at the start of the upload. It serves monitoring only.
 	IngestedAt time.Time `json:"ingested_at,omitzero"`
 	// DiscontinuitySequence is this segment's absolute discontinuity sequence number.
@@ -108,7 +110,7 @@ type Multivariant struct {
 	Entries []MultivariantEntry `json:"entries"`
 }
 
-// MultivariantEntry is one EXT-X-STREAM-INF, EXT-X-MEDIA or EXT-X-I-FRAME-STREAM-INF tag.
+// MultivariantEntry is one EXT-X-STREAM-INF, EXT-X-MEDIA, EXT-X-I-FRAME-STREAM-INF or EXT-X-IMAGE-STREAM-INF tag.
 type MultivariantEntry struct {
 	// Tag is the tag name without "#" and ":".
 	Tag string `json:"tag"`

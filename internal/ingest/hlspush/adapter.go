@@ -1,0 +1,265 @@
+// Package hlspush is the ingest adapter for encoders that upload HLS playlists and files. It pairs playlist entries
+// with uploaded bodies, identifies each encoder run, and appends the pairs to a sequencer as timed media.
+// It takes events and the time, and does no I/O.
+//
+// The vocabulary:
+//
+//   - A source is one media playlist path of the encoder, and a listing one upload to it.
+//   - A history is what one source listed between two restarts. Its entries have the encoder's sequence numbers.
+//   - A run is one encoder process. It has a history in each source, and one media time.
+package hlspush
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// MaxRenditionCount bounds the media playlists of one stream.
+	MaxRenditionCount = 32
+	// MaxPlaylistSize bounds an uploaded playlist.
+	MaxPlaylistSize = 32 << 20
+	// sourceTimeout is how long a source may list nothing, while another does, before it is removed.
+	sourceTimeout = 3 * maxSegmentDuration
+)
+
+// ErrUnsupported marks a valid playlist that uses a feature which the relay cannot carry.
+var ErrUnsupported = errors.New("not supported")
+
+// Adapter holds the uploads of one stream. It is not safe for concurrent use, and shares its sequencer's lock.
+type Adapter struct {
+	output  *sequencer.Sequencer
+	files   fileStore
+	sources map[string]*source // by media playlist path
+	// names maps media playlist paths to rendition names.
+	names map[string]string
+	// uploaded is the encoder's multivariant playlist, or nil.
+	uploaded *uploadedMultivariant
+	// adopted replaces uploaded after adoptHeads found a newer playlist in a record. It is otherwise nil.
+	adopted *segment.Multivariant
+	// multivariant caches the result of getMultivariant, and isMultivariantUploaded tells where it came from.
+	multivariant           *segment.Multivariant
+	isMultivariantUploaded bool
+
+	// newestRun is nil before the first listing, whose time is firstListedAt.
+	newestRun     *run
+	firstListedAt time.Time
+	uploadCount   uint64
+	hasEnded      bool
+	isDraining    bool
+
+	restoration
+}
+
+// New returns an adapter that has received nothing and appends to output.
+func New(output *sequencer.Sequencer) *Adapter {
+	return &Adapter{output: output, files: newFileStore(output.ReportProblem), sources: map[string]*source{}, names: map[string]string{}}
+}
+
+// Upload identifies one request from BeginUpload to its completion or failure.
+type Upload struct {
+	path      string
+	order     uint64 // rank of the request's start among the stream's uploads, from 1
+	startedAt time.Time
+}
+
+// BeginUpload records that the encoder began to send path, a result of GetUploadPath.
+// The caller then calls exactly one of CompleteFile, CompletePlaylist and FailUpload.
+func (a *Adapter) BeginUpload(path string, now time.Time) Upload {
+	a.uploadCount++
+	upload := Upload{path: path, order: a.uploadCount, startedAt: now}
+	a.files.begin(upload)
+	return upload
+}
+
+// FailUpload records that upload was truncated or refused.
+func (a *Adapter) FailUpload(upload Upload, now time.Time) { a.files.fail(upload, now) }
+
+// CompleteFile stores a segment, initialization section or key. The adapter keeps data.
+// The error is the sequencer's, for a segment that this upload completed.
+func (a *Adapter) CompleteFile(upload Upload, data []byte, now time.Time) error {
+	a.files.complete(upload, data, now)
+	defer a.recordObservation(now)
+	return a.advanceSources(now)
+}
+
+// Playlist is a validated playlist of either kind.
+type Playlist struct {
+	listing      *listing
+	multivariant *uploadedMultivariant
+}
+
+// ParsePlaylist parses and validates the playlist that was uploaded to path in stream.
+func ParsePlaylist(stream, path string, data []byte) (Playlist, error) {
+	media, multivariant, err := playlist.Parse(data)
+	if err != nil {
+		return Playlist{}, err
+	}
+	var parsed Playlist
+	if base := (uriResolver{stream: stream, playlistPath: trimQuery(path)}); media != nil {
+		parsed.listing, err = newListing(media, base)
+	} else {
+		parsed.multivariant, err = newUploadedMultivariant(multivariant, base)
+	}
+	return parsed, err
+}
+
+// CompletePlaylist applies an uploaded playlist. It fails at MaxRenditionCount, and as CompleteFile does.
+func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time) error {
+	a.files.finish(upload)
+	if parsed.multivariant != nil {
+		a.setUploadedMultivariant(parsed.multivariant)
+		return a.advanceSources(now)
+	}
+	owner := a.ensureSource(trimQuery(upload.path))
+	if owner == nil {
+		return fmt.Errorf("the stream already has the maximum of %d media playlists", MaxRenditionCount)
+	}
+	if a.firstListedAt.IsZero() {
+		a.firstListedAt = now
+	}
+	received := *parsed.listing
+	received.order, received.receivedAt = upload.order, now
+	owner.isUploaded = true
+	owner.applyListing(&received, &a.files)
+	a.deriveSubtitleListing(owner.path, &received)
+	defer a.recordObservation(now)
+	return a.advanceSources(now)
+}
+
+// Tick applies the timeouts. The caller calls it every few tens of milliseconds.
+func (a *Adapter) Tick(now time.Time) {
+	_ = a.advanceSources(now) // The sequencer has reported the error, and no request waits for it.
+	var newestListedAt time.Time
+	for _, owner := range a.sources {
+		newestListedAt = getLaterTime(newestListedAt, owner.listedAt)
+	}
+	for path, owner := range a.sources {
+		if newestListedAt.Sub(owner.listedAt) > sourceTimeout {
+			a.removeSource(path)
+		}
+	}
+	a.reportOutdatedMultivariant(now)
+	a.files.evict(now)
+}
+
+// Drain appends every segment that is complete and reports the other uploads, because the publisher is about to exit.
+func (a *Adapter) Drain(now time.Time) {
+	a.isDraining = true
+	a.Tick(now)
+	if a.newestRun != nil {
+		a.files.revision++ // The next process continues from the newest anchors.
+	}
+	for _, path := range slices.Sorted(maps.Keys(a.files.files)) {
+		a.files.reportUnused(a.files.files[path], "the publisher stopped")
+	}
+}
+
+// CountBufferedBytes returns the size of the bodies that the adapter holds.
+func (a *Adapter) CountBufferedBytes() int {
+	byteCount := a.files.byteCount + a.files.paired.byteCount
+	for _, owner := range a.sources {
+		for ready := range owner.iterateReady() {
+			byteCount += len(ready.body)
+		}
+	}
+	return byteCount
+}
+
+// advanceSources pairs what has arrived, and appends what is next in order.
+func (a *Adapter) advanceSources(now time.Time) (err error) {
+	sources := a.listSources()
+	for _, owner := range sources {
+		owner.reviewCandidate(&a.files, now)
+		if current := owner.getHistory(); current != nil {
+			a.assignRun(current)
+			a.pairEntries(owner, current, now)
+		}
+	}
+	for _, owner := range sources {
+		err = errors.Join(err, a.emitSource(owner, now))
+	}
+	a.updateEnd(sources, now)
+	return err
+}
+
+// updateEnd tells the sequencer when every source that is not silent has sent EXT-X-ENDLIST, and when one resumes.
+func (a *Adapter) updateEnd(sources []*source, now time.Time) {
+	if slices.ContainsFunc(sources, func(owner *source) bool { return a.isLive(owner, now) }) {
+		a.hasEnded = false
+		a.output.SetEncoderEnded(false, now)
+	} else if !a.hasEnded && slices.ContainsFunc(sources, (*source).isEnded) {
+		a.hasEnded = true
+		a.output.SetEncoderEnded(true, now)
+	}
+}
+
+// isSilent reports whether owner has listed nothing for three target durations.
+func (a *Adapter) isSilent(owner *source, now time.Time) bool {
+	return now.Sub(owner.listedAt) > 3*a.getTargetDuration()
+}
+
+func (a *Adapter) isLive(owner *source, now time.Time) bool {
+	return !owner.isEnded() && !a.isSilent(owner, now)
+}
+
+// isActive reports whether owner lists segments or has some left to append.
+func (a *Adapter) isActive(owner *source, now time.Time) bool {
+	return !a.isSilent(owner, now) || owner.hasReady()
+}
+
+// ensureSource returns the source of path and creates it if necessary, or nil at MaxRenditionCount.
+func (a *Adapter) ensureSource(path string) *source {
+	if a.sources[path] == nil && len(a.sources) < MaxRenditionCount {
+		a.sources[path] = &source{path: path}
+	}
+	return a.sources[path]
+}
+
+func (a *Adapter) removeSource(path string) {
+	delete(a.sources, path)
+	if !a.uploaded.lists(path) {
+		delete(a.names, path)
+	}
+	a.multivariant = nil
+}
+
+// listSources returns the sources ordered by path, which keeps every decision deterministic.
+func (a *Adapter) listSources() []*source {
+	sources := make([]*source, 0, len(a.sources))
+	for _, path := range slices.Sorted(maps.Keys(a.sources)) {
+		sources = append(sources, a.sources[path])
+	}
+	return sources
+}
+
+// getTargetDuration returns the greatest target duration that the encoder declares, at least 1 s.
+// A playlist without any uploaded segment does not count, so a stray upload cannot change it.
+func (a *Adapter) getTargetDuration() time.Duration {
+	targetDuration := time.Second
+	for _, owner := range a.sources {
+		if owner.hasPaired {
+			targetDuration = max(targetDuration, owner.targetDuration)
+		}
+	}
+	return targetDuration
+}
+
+// getReorderTimeout returns how long an upload may trail one that the encoder produced after it.
+func (a *Adapter) getReorderTimeout() time.Duration {
+	return min(a.getTargetDuration()*3/2, 3*time.Second)
+}
+
+func getLaterTime(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,108 @@
+package hlspush
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+)
+
+// emitSource appends the paired segments of owner to the sequencer, in the encoder's order.
+func (a *Adapter) emitSource(owner *source, now time.Time) (err error) {
+	for len(owner.histories) > 0 {
+		current := owner.histories[0]
+		next := current.findFirstReady()
+		if declared := current.findEntry(current.floor); declared != nil && declared.isGap && current.anchor != nil {
+			next = declared
+		}
+		switch {
+		case next == nil && current.isClosed:
+			a.skipEntries(owner, current, current.getLastNumber()+1)
+			owner.histories = slices.Delete(owner.histories, 0, 1)
+		case next == nil, a.awaitsPredecessor(current, next, now), current.anchor == nil && !a.identifyHistory(owner, current, now):
+			return err
+		default:
+			err = errors.Join(err, a.emitEntry(owner, current, next, now))
+		}
+	}
+	return err
+}
+
+// awaitsPredecessor reports whether an entry before next may still become ready. One whose upload has not begun
+// gets only settleDelay, because every viewer of the rendition waits with it.
+func (a *Adapter) awaitsPredecessor(current *history, next *entry, now time.Time) bool {
+	if current.isClosed || current.isFull() || a.isDraining {
+		return false
+	}
+	isSettled := now.Sub(getLaterTime(next.readyAt, current.reorderedAt)) >= settleDelay
+	if current.hasUnlistedBefore(next.number) && !isSettled {
+		return true
+	}
+	return slices.ContainsFunc(current.listEntriesBefore(next.number), func(missing *entry) bool {
+		if missing.isGap {
+			return false
+		}
+		path := a.files.resolvePath(missing.paths)
+		if missing.resourceError != nil || missing.isSettling || a.files.isUploading(path, 0, math.MaxUint64) {
+			return now.Sub(next.readyAt) < 2*a.getReorderTimeout()
+		}
+		return !isSettled && a.files.failedAt[path].IsZero()
+	})
+}
+
+// emitEntry appends next, after declaring every entry between the floor and next absent.
+func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now time.Time) error {
+	defer current.raiseFloor(next.number + 1)
+	if next.spansOutage {
+		a.skipEntries(owner, current, next.number)
+		a.output.ReportProblem("segment %s was not published: it spans the publisher's outage and lasts %s, at least twice the usual duration; "+
+			"ffmpeg omits keyframes from such a segment", next.getPath(), next.duration)
+		return nil
+	}
+	if a.hasOutlivedRun(current, next) {
+		current.run, current.anchor, current.hasChangedRun = a.newestRun, nil, true
+	}
+	a.output.Describe(a.getMultivariant(now))
+	start := a.locateEntry(owner, current, next)
+	if current.anchor != nil {
+		for number := max(current.floor, next.number-min(next.number, maxHistoryCount)); number < next.number; number++ {
+			missing := current.findEntry(number)
+			if missing == nil {
+				missing = &entry{listedEntry: listedEntry{duration: current.measureInterval(number, number+1)}}
+			}
+			_ = a.output.Append(a.buildMedia(owner, current, missing, current.getStart(number)), now) // Absent media is never refused.
+		}
+	}
+	a.skipEntries(owner, current, next.number)
+	media := a.buildMedia(owner, current, next, start)
+	if !media.IsAbsent {
+		media.DateRanges, current.announcedDateRanges = slices.Concat(next.dateRanges, current.announcedDateRanges), nil
+	}
+	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
+	return a.output.Append(media, now)
+}
+
+func (a *Adapter) buildMedia(owner *source, current *history, listed *entry, start time.Duration) sequencer.Media {
+	return sequencer.Media{
+		Run: current.run.output, Rendition: a.names[owner.path], Start: start, Duration: listed.duration,
+		IsAbsent: listed.state != stateReady, Discontinuity: listed.discontinuity,
+		ProgramDateTime: listed.programDateTime, TargetDuration: owner.targetDuration,
+		Label: "segment " + listed.getPath(), Body: listed.body, IngestedAt: listed.uploadedAt,
+		Title: listed.title, Extension: getExtension(listed.getPath()),
+		Init: listed.resources.init, InitKeys: listed.resources.initKeys, Keys: listed.resources.keys,
+		Tags: listed.tags, PlaylistTags: current.playlistTags, HoldBack: current.holdBack,
+	}
+}
+
+// skipEntries gives up the entries of current from its floor up to, but not including, the number end, and reports why.
+func (a *Adapter) skipEntries(owner *source, current *history, end uint64) {
+	for _, missing := range current.listEntriesBefore(end) {
+		a.reportPending(owner, current, missing)
+	}
+	if current.hasUnlistedBefore(end) {
+		a.output.ReportProblem("segments %d to %d of %s did not arrive", current.floor, end-1, owner.path)
+	}
+	current.raiseFloor(end)
+}

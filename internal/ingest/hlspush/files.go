@@ -1,0 +1,201 @@
+package hlspush
+
+import (
+	"cmp"
+	"hash/crc32"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// maxResourceSize bounds an initialization section or key, which every record embeds.
+	maxResourceSize = 256 << 10
+	keySize         = 16
+	// maxFileCount bounds the stored files of a stream, and maxResourceCount the resources among them.
+	maxFileCount     = 2048
+	maxResourceCount = 256
+	// maxStoredBytes bounds the bodies that wait for an entry.
+	maxStoredBytes = 256 << 20
+	// unlistedTimeout is how long a body waits for its entry. Files that could
+	// be resources have no timeout, because encoders send them in advance.
+	unlistedTimeout = 2 * time.Minute
+)
+
+// file is a complete upload other than a playlist.
+type file struct {
+	Upload
+	data        []byte
+	checksum    uint32 // distinguishes a retry from a new body under the same name
+	completedAt time.Time
+	// isResource is true for an initialization section or key, which pairing does not consume.
+	isResource bool
+	usedAt     time.Time
+	// confirmedOrder is the first upload order of the newest history that used the resource.
+	confirmedOrder uint64
+	// knownAt is the last time at which a restored file was known to be current. It is zero for an upload.
+	knownAt time.Time
+	// resource is shared by the segments that use the file. It is nil before the first.
+	resource *segment.Resource
+	// needsNoReport is true if the file repeats a paired one, or if its loss has been reported.
+	needsNoReport bool
+}
+
+// fileStore holds the newest unconsumed body of each path.
+type fileStore struct {
+	files     map[string]*file
+	inFlight  map[uint64]string    // upload order to path
+	failedAt  map[string]time.Time // paths whose last upload failed
+	byteCount int
+	// revision increases whenever the persistent state changes.
+	revision      uint64
+	paired        pairedFiles
+	reportProblem func(format string, arguments ...any)
+}
+
+func newFileStore(reportProblem func(format string, arguments ...any)) fileStore {
+	return fileStore{files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{}, reportProblem: reportProblem}
+}
+
+// resolvePath returns the one of candidates under which the encoder has uploaded, or else the first.
+func (s *fileStore) resolvePath(candidates []string) string {
+	if len(candidates) == 0 {
+		return ""
+	}
+	if len(candidates) == 1 && hasKnownExtension(candidates[0]) {
+		return candidates[0]
+	}
+	for _, path := range candidates {
+		if s.files[path] != nil || s.isUploading(path, 0, math.MaxUint64) || !s.failedAt[path].IsZero() || s.paired.find(path) != nil {
+			return path
+		}
+	}
+	newest := Upload{path: candidates[0]}
+	for path, stored := range s.files {
+		// The upload may have had a signature that the playlist omits.
+		if strings.HasPrefix(path, candidates[0]) && trimQuery(path) == candidates[0] && stored.order >= newest.order {
+			newest = stored.Upload
+		}
+	}
+	return newest.path
+}
+
+// reportUnused reports, once, that no entry used unused before event.
+func (s *fileStore) reportUnused(unused *file, event string) {
+	if !unused.isResource && !unused.needsNoReport {
+		unused.needsNoReport = true
+		s.reportProblem("upload %s was not published: no playlist entry could use it before %s", unused.path, event)
+	}
+}
+
+func (s *fileStore) begin(upload Upload) {
+	s.inFlight[upload.order] = upload.path
+	delete(s.failedAt, upload.path)
+}
+
+func (s *fileStore) finish(upload Upload) { delete(s.inFlight, upload.order) }
+
+func (s *fileStore) fail(upload Upload, now time.Time) {
+	s.finish(upload)
+	if len(s.failedAt) < maxFileCount {
+		s.failedAt[upload.path] = now
+	}
+}
+
+func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
+	s.finish(upload)
+	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now}
+	previous := s.files[upload.path]
+	if paired := s.paired.find(upload.path); paired != nil {
+		stored.needsNoReport = paired.checksum == stored.checksum
+	}
+	if previous != nil {
+		replaced := previous
+		if previous.order > upload.order {
+			replaced = stored
+		}
+		if previous.checksum != stored.checksum && !previous.isResource {
+			s.reportUnused(replaced, "another upload replaced it")
+		}
+		if replaced == stored {
+			return
+		}
+	}
+	wasResource := previous != nil && previous.isResource
+	stored.isResource = wasResource && len(data) <= maxResourceSize || len(data) == keySize
+	if stored.isResource && (!wasResource || previous.checksum != stored.checksum) {
+		s.revision++
+	}
+	s.put(stored)
+}
+
+// restore stores a resource that an earlier process of the publisher received.
+func (s *fileStore) restore(path string, data []byte, knownAt, now time.Time) {
+	s.put(&file{Upload: Upload{path: path}, data: data, checksum: crc32.ChecksumIEEE(data), isResource: true, usedAt: now, knownAt: knownAt})
+}
+
+func (s *fileStore) put(stored *file) {
+	s.remove(stored.path)
+	s.files[stored.path] = stored
+	s.byteCount += len(stored.data)
+}
+
+func (s *fileStore) remove(path string) {
+	if stored := s.files[path]; stored != nil {
+		s.byteCount -= len(stored.data)
+		delete(s.files, path)
+	}
+}
+
+// isUploading reports whether an upload of path with an order in (after, before) is in flight.
+func (s *fileStore) isUploading(path string, after, before uint64) bool {
+	for order, uploadPath := range s.inFlight {
+		if uploadPath == path && after < order && order < before {
+			return true
+		}
+	}
+	return false
+}
+
+// useAsResource keeps stored, and has it persisted, for the segments that follow.
+func (s *fileStore) useAsResource(stored *file, now time.Time) {
+	if !stored.isResource {
+		s.revision++
+	}
+	stored.isResource, stored.usedAt = true, now
+}
+
+// evict applies the timeouts and the limits on count and size, least recently used first.
+// Other files never displace a resource.
+func (s *fileStore) evict(now time.Time) {
+	maps.DeleteFunc(s.failedAt, func(_ string, failedAt time.Time) bool { return now.Sub(failedAt) > unlistedTimeout })
+	resourceCount := 0
+	for path, stored := range s.files {
+		if stored.isResource {
+			resourceCount++
+		} else if now.Sub(stored.completedAt) > unlistedTimeout {
+			if s.reportUnused(stored, "the timeout of "+unlistedTimeout.String()); len(stored.data) > maxResourceSize {
+				s.remove(path)
+			}
+		}
+	}
+	isOverLimit := func() bool { return len(s.files) > maxFileCount || s.byteCount > maxStoredBytes }
+	if !isOverLimit() && resourceCount <= maxResourceCount {
+		return
+	}
+	byAge := func(a, b *file) int { return cmp.Or(a.usedAt.Compare(b.usedAt), cmp.Compare(a.order, b.order)) }
+	for _, stored := range slices.SortedFunc(maps.Values(s.files), byAge) {
+		if stored.isResource && resourceCount > maxResourceCount {
+			// It stays as an ordinary file, so a burst of 16-byte uploads cannot remove a key in use.
+			resourceCount--
+			stored.isResource, stored.needsNoReport = false, true
+		} else if !stored.isResource && isOverLimit() {
+			s.reportUnused(stored, "the stream reached its limit of unlisted uploads")
+			s.remove(stored.path)
+		}
+	}
+}

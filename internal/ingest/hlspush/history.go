@@ -1,0 +1,224 @@
+package hlspush
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// maxHistoryCount is the number of appended entries that a history remembers. It exceeds
+	// maxListedCount, so an entry that is still listed is never taken for a new one.
+	maxHistoryCount = 2 * maxListedCount
+	// maxReadyBytes is the size of the paired segments of a history above which they wait for nothing.
+	maxReadyBytes = 64 << 20
+)
+
+type entryState int
+
+const (
+	statePending entryState = iota // listed; its body or a resource is missing
+	stateReady                     // paired; waits for its predecessors
+	stateDone                      // appended or skipped
+)
+
+// entry is a listed segment and, once paired, its bytes.
+type entry struct {
+	listedEntry
+	state       entryState
+	listedAt    time.Time
+	listedOrder uint64 // upload order of the first listing with this entry
+	// followingDuration is the duration of the entries after this one in that listing.
+	followingDuration time.Duration
+	isReported        bool
+	// resourceMissingAt is when pairing first found the body but not a resource, or zero.
+	resourceMissingAt time.Time
+	// resourceError tells why the entry is pending although it has its body. isSettling is true while it waits for
+	// an upload that would show the body to be another's.
+	resourceError error
+	isSettling    bool
+	// spansOutage marks the segment that ffmpeg extended while the publisher was down.
+	spansOutage bool
+
+	// Pairing sets the remaining fields.
+	isPaired     bool
+	isRepetition bool // The body is that of an earlier entry.
+	checksum     uint32
+	uploadedAt   time.Time // start of the body's upload
+	readyAt      time.Time
+	body         []byte
+	resources    entryResources
+}
+
+// entryResources holds the files of an entry as they were when it was paired.
+type entryResources struct {
+	init           *segment.Resource
+	initKeys, keys []segment.Key
+}
+
+// release marks the entry as appended or skipped, and frees its bytes.
+func (e *entry) release() {
+	e.state, e.body, e.resources, e.dateRanges = stateDone, nil, entryResources{}, nil
+}
+
+// history holds what one source listed between two encoder restarts.
+type history struct {
+	entries      []*entry // ascending by number; not empty
+	playlistTags []string
+	holdBack     time.Duration
+	// announcedDateRanges followed the last entry of a listing. The next segment carries them.
+	announcedDateRanges []string
+	// floor is the least number that may still be appended.
+	floor uint64
+	// listedCount is the entry count of the newest listing, and lastOrder its upload order.
+	listedCount  int
+	lastOrder    uint64
+	firstOrder   uint64
+	firstListing *listing
+	startedAt    time.Time
+	isEnded      bool // the encoder sent EXT-X-ENDLIST
+	isClosed     bool // a later history exists
+	// reusesNames is true once two entries had different bodies under one path.
+	reusesNames bool
+	// reorderedAt is when an entry last became ready after a later one.
+	reorderedAt time.Time
+
+	// restart describes the previous history. It is nil for the first history of a source.
+	restart *restart
+	// firstBodyOrder is the upload order of the first paired body, or 0, and firstBodyAt its start.
+	firstBodyOrder uint64
+	firstBodyAt    time.Time
+	// irregularCount is the number of consecutive bodies that arrived far from their entries.
+	irregularCount int
+
+	// run is nil until assignRun. hasChangedRun is true if the history began in an earlier run.
+	run           *run
+	hasChangedRun bool
+	// anchor is the last entry that was appended in run, or nil.
+	anchor *Anchor
+}
+
+// restart holds the end of the previous history.
+type restart struct {
+	lastNumber uint64
+	lastOrder  uint64
+	run        *run
+	// endTime is the media time in run, or 0 if the history had none.
+	endTime time.Duration
+}
+
+func (h *history) getLastEntry() *entry  { return h.entries[len(h.entries)-1] }
+func (h *history) getLastNumber() uint64 { return h.getLastEntry().number }
+
+// listEntriesBefore returns the entries from the floor up to, but not including, the number end.
+func (h *history) listEntriesBefore(end uint64) []*entry {
+	firstIndex, _ := h.search(h.floor)
+	endIndex, _ := h.search(end)
+	return h.entries[firstIndex:max(firstIndex, endIndex)]
+}
+
+// hasUnlistedBefore reports whether a number between the last appended entry and end was in no listing.
+func (h *history) hasUnlistedBefore(end uint64) bool {
+	return h.anchor != nil && h.floor+uint64(len(h.listEntriesBefore(end))) < end
+}
+
+// isFull reports whether h holds so many paired segments that they must be appended now.
+func (h *history) isFull() bool {
+	readyCount, byteCount := 0, 0
+	for _, waiting := range h.listEntriesBefore(h.getLastNumber() + 1) {
+		if waiting.state == stateReady {
+			readyCount, byteCount = readyCount+1, byteCount+len(waiting.body)
+		}
+	}
+	return readyCount >= maxListedCount || byteCount > maxReadyBytes
+}
+
+func (h *history) search(number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(h.entries, number, func(e *entry, target uint64) int { return cmp.Compare(e.number, target) })
+}
+
+// findEntry returns the entry with the given number, or nil.
+func (h *history) findEntry(number uint64) *entry {
+	if index, found := h.search(number); found {
+		return h.entries[index]
+	}
+	return nil
+}
+
+// findFirstReady returns the ready entry with the least number, or nil.
+func (h *history) findFirstReady() *entry {
+	index, _ := h.search(h.floor)
+	for _, candidate := range h.entries[index:] {
+		if candidate.state == stateReady {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findLastReady returns the ready entry with the greatest number, or nil.
+func (h *history) findLastReady() *entry {
+	for _, candidate := range slices.Backward(h.entries) {
+		if candidate.state == stateReady {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// raiseFloor drops every entry below number.
+func (h *history) raiseFloor(number uint64) {
+	for _, dropped := range h.listEntriesBefore(number) {
+		dropped.release()
+	}
+	h.floor = max(h.floor, number)
+}
+
+// merge adds the entries of received that the history does not have. Listings may arrive in any order.
+func (h *history) merge(received *listing) {
+	if len(h.entries) == 0 || received.getLastNumber() > h.getLastNumber() {
+		h.playlistTags, h.holdBack = slices.Concat(received.playlistTags, h.findHeaderTags(received)), received.holdBack
+		h.listedCount, h.lastOrder = len(received.entries), max(h.lastOrder, received.order)
+	}
+	if len(h.entries) == 0 || received.getLastNumber() >= h.getLastNumber() {
+		h.isEnded = h.isEnded || received.isEnded
+	}
+	var followingDuration time.Duration
+	for _, listed := range slices.Backward(received.entries) {
+		if index, found := h.search(listed.number); !found {
+			added := &entry{listedEntry: listed, listedAt: received.receivedAt, listedOrder: received.order, followingDuration: followingDuration}
+			if listed.number < h.floor {
+				added.release()
+			}
+			h.entries = slices.Insert(h.entries, index, added)
+		} else if listed.isListedTwice {
+			h.entries[index].isListedTwice = true
+		}
+		followingDuration += listed.duration
+	}
+	for len(h.entries) > maxHistoryCount && h.entries[0].state != stateReady {
+		h.entries = h.entries[1:]
+	}
+	for _, line := range received.trailingDateRanges {
+		if !slices.Contains(h.announcedDateRanges, line) {
+			h.announcedDateRanges = keepNewestDateRanges(append(h.announcedDateRanges, line))
+		}
+	}
+}
+
+// findHeaderTags returns the unknown tags that belong to the header of received.
+// The syntax does not separate them from the first entry's tags, but that entry
+// did not have them before it became the first.
+func (h *history) findHeaderTags(received *listing) []string {
+	first := received.entries[0]
+	known := h.findEntry(first.number)
+	if known == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(first.tags), func(tag string) bool {
+		return playlist.IsDateRange(tag) || playlist.IsAdMarker(tag) || slices.Contains(known.tags, tag)
+	})
+}

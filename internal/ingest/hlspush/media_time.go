@@ -1,0 +1,161 @@
+package hlspush
+
+import (
+	"slices"
+	"time"
+)
+
+// A playlist has durations and perhaps dates, but no media time. Within a history the durations add up. A history's
+// first segment, and its first after unlisted ones, is located relative to the other sources of its run.
+
+// maxArrivalError is how far a source may trail or lead the others for its numbers to count as evidence of its time.
+const maxArrivalError = 10 * time.Second
+
+// Anchor gives the media time of one entry of a history.
+type Anchor struct {
+	Number   uint64        `json:"number"`
+	Start    time.Duration `json:"start"`
+	Duration time.Duration `json:"duration"`
+	// Date is the entry's program date-time, or zero.
+	Date time.Time `json:"date,omitzero"`
+}
+
+// convertDate returns the media time of date, and false if either it or the anchor's date is unknown.
+func (a *Anchor) convertDate(date time.Time) (time.Duration, bool) {
+	return a.Start + date.Sub(a.Date), !date.IsZero() && !a.Date.IsZero()
+}
+
+// matches reports whether listed can be the anchor's entry.
+func (a *Anchor) matches(listed *entry) bool {
+	return listed != nil && listed.duration == a.Duration && listed.programDateTime.Equal(a.Date)
+}
+
+// measureInterval returns the media time from the start of the entry number from to that of to.
+// An entry that was never listed counts with the mean duration.
+func (h *history) measureInterval(from, to uint64) time.Duration {
+	if to < from {
+		return -h.measureInterval(to, from)
+	}
+	var interval, totalDuration time.Duration
+	unlistedCount := min(to-from, maxCountedNumber)
+	for _, listed := range h.entries {
+		if totalDuration += listed.duration; from <= listed.number && listed.number < to {
+			interval += listed.duration
+			unlistedCount--
+		}
+	}
+	return interval + totalDuration/time.Duration(len(h.entries))*time.Duration(unlistedCount)
+}
+
+// getStart returns the media time of the entry number according to the durations. h must have an anchor.
+func (h *history) getStart(number uint64) time.Duration {
+	return h.anchor.Start + h.measureInterval(h.anchor.Number, number)
+}
+
+// listAnchoredSources returns the sources that have a media time in shared.
+func (a *Adapter) listAnchoredSources(shared *run) []*source {
+	return slices.DeleteFunc(a.listSources(), func(other *source) bool {
+		current := other.getHistory()
+		return current == nil || current.run != shared || current.anchor == nil
+	})
+}
+
+// locateEntry returns the media time of next, the entry of current that is appended next.
+func (a *Adapter) locateEntry(owner *source, current *history, next *entry) time.Duration {
+	if current.anchor == nil {
+		return a.locateFirstEntry(owner, current, next)
+	}
+	start := current.getStart(next.number)
+	datedStart, isDated := current.anchor.convertDate(next.programDateTime)
+	if current.hasUnlistedBefore(next.number) {
+		if siblingStart, isFound := a.findSiblingStart(owner, current, next, start); isFound {
+			return siblingStart
+		}
+	}
+	// Dates correct the rounding of EXTINF. A greater difference is a step of the encoder's clock.
+	if isDated && (datedStart-start).Abs() < (start-current.anchor.Start)/2 {
+		return datedStart
+	}
+	return start
+}
+
+// locateFirstEntry uses the best evidence that it has: the dates, the media times from before a restart of the
+// publisher, a rendition with the same cuts, the start of the run, and otherwise the time of arrival.
+func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry) (start time.Duration) {
+	savedStart, isSaved := a.findSavedStart(owner, current, first)
+	defer func() {
+		if isSaved && current.run.snapshotOffset == nil {
+			current.run.snapshotOffset = new(start - savedStart)
+		}
+	}()
+	others := a.listAnchoredSources(current.run)
+	sinceFirstListed := current.measureInterval(current.entries[0].number, first.number)
+	if len(others) == 0 {
+		return sinceFirstListed
+	}
+	estimate := estimateStartFromArrival(current, first, others)
+	for _, other := range others {
+		if datedStart, isDated := other.getHistory().anchor.convertDate(first.programDateTime); isDated && (datedStart-estimate).Abs() < maxSegmentDuration {
+			return datedStart
+		}
+	}
+	if isSaved && current.run.snapshotOffset != nil {
+		return savedStart + *current.run.snapshotOffset
+	}
+	if siblingStart, isFound := a.findSiblingStart(owner, current, first, estimate); isFound {
+		return siblingStart
+	}
+	for _, other := range others {
+		if reference := other.getHistory(); current.listsRunStart() && reference.listsRunStart() {
+			if start := reference.getStart(reference.entries[0].number) + sinceFirstListed; (start - estimate).Abs() < maxArrivalError {
+				return start
+			}
+		}
+	}
+	return estimate
+}
+
+// listsRunStart reports whether the oldest entry of h is the first of its encoder process.
+func (h *history) listsRunStart() bool {
+	oldestNumber := h.entries[0].number
+	return !h.hasChangedRun && (oldestNumber == 0 || len(h.firstListing.entries) == 1 && oldestNumber == h.firstListing.getFirstNumber())
+}
+
+// findSavedStart returns the media time that next would have had in the previous process of the publisher.
+func (a *Adapter) findSavedStart(owner *source, current *history, next *entry) (time.Duration, bool) {
+	saved, isSaved := a.restored.Anchors[owner.path]
+	if !isSaved || current.restart != nil || current.hasChangedRun || !saved.matches(current.findEntry(saved.Number)) {
+		return 0, false
+	}
+	return saved.Start + current.measureInterval(saved.Number, next.number), true
+}
+
+// findSiblingStart locates next by a rendition of the same type that lists one of its numbers with the same duration.
+// The result is within maxArrivalError of estimate.
+func (a *Adapter) findSiblingStart(owner *source, current *history, next *entry, estimate time.Duration) (time.Duration, bool) {
+	for _, other := range a.listAnchoredSources(current.run) {
+		sibling := other.getHistory()
+		if other == owner || sibling.hasChangedRun != current.hasChangedRun || a.uploaded.getMediaType(other.path) != a.uploaded.getMediaType(owner.path) {
+			continue
+		}
+		for _, own := range slices.Backward(current.entries) {
+			if shared := sibling.findEntry(own.number); shared != nil && shared.duration == own.duration {
+				if start := sibling.getStart(own.number) + current.measureInterval(own.number, next.number); (start - estimate).Abs() < maxArrivalError {
+					return start, true
+				}
+				break
+			}
+		}
+	}
+	return 0, false
+}
+
+// estimateStartFromArrival assumes that every source lists a segment as soon as it ends. The reference is the one
+// of others that listed last.
+func estimateStartFromArrival(current *history, first *entry, others []*source) time.Duration {
+	reference := slices.MaxFunc(others, func(a, b *source) int {
+		return a.getHistory().getLastEntry().listedAt.Compare(b.getHistory().getLastEntry().listedAt)
+	}).getHistory()
+	end := reference.getStart(reference.getLastNumber()+1) + current.getLastEntry().listedAt.Sub(reference.getLastEntry().listedAt)
+	return end - current.measureInterval(first.number, current.getLastNumber()+1)
+}

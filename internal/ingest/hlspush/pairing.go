@@ -1,0 +1,147 @@
+package hlspush
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// settleDelay is how long pairing waits when a body may belong to another
+	// encoder process, so that the upload which would show this can arrive.
+	// Regular uploads never wait.
+	settleDelay = 200 * time.Millisecond
+	// maxIrregularCount is the number of consecutive early or late bodies after
+	// which that timing counts as normal for the encoder, and does not wait either.
+	maxIrregularCount = 3
+)
+
+// pairEntries pairs every pending entry of current whose body and resources have arrived.
+func (a *Adapter) pairEntries(owner *source, current *history, now time.Time) {
+	for _, pending := range current.listEntriesBefore(current.getLastNumber() + 1) {
+		if pending.state != statePending || pending.isGap {
+			continue
+		}
+		if a.pairEntry(owner, current, pending, now); pending.state == statePending && now.Sub(pending.listedAt) > 2*a.getReorderTimeout() {
+			a.reportPending(owner, current, pending)
+		}
+	}
+}
+
+// findBody returns the file that pending lists, or nil if none can be used yet.
+func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *file {
+	path := a.files.resolvePath(pending.paths)
+	body := a.files.files[path]
+	pending.isSettling = false
+	if a.files.isUploading(path, cmp.Or(body, &file{}).order, math.MaxUint64) {
+		return nil
+	}
+	if pending.isRepetition = false; body == nil {
+		body = a.findRepeatedBody(current, pending, path, now)
+		pending.isRepetition = body != nil
+		return body
+	}
+	delay, isUsable := a.computePairingDelay(current, pending, body)
+	pending.isSettling = now.Sub(getLaterTime(pending.listedAt, body.completedAt)) < delay && !a.isDraining
+	if pending.isSettling || !isUsable && !pending.isListedTwice {
+		return nil
+	}
+	return body
+}
+
+func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now time.Time) {
+	body := a.findBody(current, pending, now)
+	if body == nil {
+		return
+	}
+	if !owner.isVerified {
+		a.verifyRestoredFiles(owner, pending, body)
+	}
+	var resources entryResources
+	if resources, pending.resourceError = a.collectResources(current, pending, body, now); pending.resourceError != nil {
+		body.needsNoReport = body.needsNoReport || pending.isReported
+		return
+	}
+	a.keepPairedBody(current, pending, body)
+	if newest := current.findLastReady(); newest != nil && newest.number > pending.number {
+		current.reorderedAt = now
+	}
+	pending.state, pending.isPaired, pending.readyAt = stateReady, true, now
+	pending.body, pending.checksum, pending.uploadedAt, pending.resources = body.data, body.checksum, body.startedAt, resources
+	a.measureSource(owner, pending)
+	if pending.isRepetition {
+		pending.uploadedAt = pending.listedAt
+		return
+	}
+	if current.irregularCount++; !isEarlyBody(pending, body) && !isLateBody(pending, body) {
+		current.irregularCount = 0
+	}
+	if current.firstBodyOrder == 0 {
+		current.firstBodyOrder, current.firstBodyAt = body.order, body.startedAt
+	}
+}
+
+// computePairingDelay decides whether body can be the segment that pending
+// lists, and how long to wait first for an upload that contradicts it.
+func (a *Adapter) computePairingDelay(current *history, pending *entry, body *file) (delay time.Duration, isUsable bool) {
+	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
+		return 0, false // An encoder process of which this publisher saw no listing sent it.
+	}
+	if current.restart == nil || body.order > current.firstOrder {
+		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
+			return settleDelay, true
+		}
+		return 0, true
+	}
+	// The body precedes the first listing after a restart, so either process may have sent it.
+	precedesFirstBody := current.firstBodyOrder == 0 || body.order < current.firstBodyOrder
+	switch {
+	case pending.listedOrder != current.firstOrder:
+		return 0, !precedesFirstBody
+	case pending.number == current.restart.lastNumber+1 && isEarlyBody(pending, body):
+		return 0, false // The old process sent it and died before it could list it.
+	case precedesFirstBody && current.firstBodyOrder != 0:
+		return a.getReorderTimeout(), true
+	}
+	return settleDelay, true
+}
+
+// isEarlyBody reports whether body arrived most of a segment duration before a live encoder would send it.
+func isEarlyBody(pending *entry, body *file) bool {
+	return pending.listedAt.Sub(body.completedAt) > pending.followingDuration+pending.duration*3/4
+}
+
+// isLateBody reports whether body began most of a segment duration after its entry was listed.
+func isLateBody(pending *entry, body *file) bool {
+	return body.startedAt.Sub(pending.listedAt) > pending.duration*3/4
+}
+
+// reportPending reports, once, why pending is not paired.
+func (a *Adapter) reportPending(owner *source, current *history, pending *entry) {
+	switch {
+	case pending.isReported, pending.isGap:
+	case pending.resourceError != nil:
+		a.output.ReportProblem("segment %s cannot be published: %v", pending.getPath(), pending.resourceError)
+	case current.restart == nil && pending.listedOrder == current.firstOrder:
+		return // The first listing of a source may name segments from before this process started.
+	default:
+		a.output.ReportProblem("segment %d of %s did not arrive in time: %s is listed but was not uploaded", pending.number, owner.path, pending.getPath())
+	}
+	pending.isReported = true
+}
+
+// measureSource updates what a synthesised multivariant playlist says about owner.
+func (a *Adapter) measureSource(owner *source, paired *entry) {
+	if !owner.hasPaired {
+		owner.hasPaired, a.multivariant = true, nil
+	}
+	owner.isSubtitles = IsSubtitleSegment(paired.getPath())
+	// A short final segment is mostly container overhead, so it does not raise a known peak.
+	if owner.peakBitrate > 0 && paired.duration < owner.targetDuration/4 {
+		return
+	}
+	if bitrate := int(8 * float64(len(paired.body)) / max(paired.duration.Seconds(), 0.1)); bitrate > owner.peakBitrate {
+		owner.peakBitrate = bitrate + bitrate/10 // The margin avoids a new playlist for each small increase.
+		a.multivariant = nil
+	}
+}

@@ -1,0 +1,90 @@
+package hlspush
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// The kinds of resources, as messages name them.
+const (
+	kindSection = "initialization section"
+	kindKey     = "key"
+)
+
+// collectResources returns the initialization section and the keys of pending, whose segment is body.
+func (a *Adapter) collectResources(current *history, pending *entry, body *file, now time.Time) (entryResources, error) {
+	findKeys := func(listedKeys []listedKey) (keys []segment.Key, err error) {
+		for _, listed := range listedKeys {
+			resource, err := a.findResource(kindKey, listed.paths, current, pending, body, now)
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, segment.Key{Attributes: listed.attributes, Resource: resource})
+		}
+		return keys, nil
+	}
+
+	var resources entryResources
+	var err error
+	if resources.init, err = a.findResource(kindSection, pending.initPaths, current, pending, body, now); err != nil {
+		return resources, err
+	}
+	if resources.initKeys, err = findKeys(pending.initKeys); err != nil {
+		return resources, err
+	}
+	resources.keys, err = findKeys(pending.keys)
+	return resources, err
+}
+
+// findResource returns the file at one of paths if it belongs to the encoder process that listed pending. The result
+// is nil if paths is empty.
+func (a *Adapter) findResource(kind string, paths []string, current *history, pending *entry, body *file, now time.Time) (*segment.Resource, error) {
+	path := a.files.resolvePath(paths)
+	if path == "" {
+		return nil, nil
+	}
+	stored := a.files.files[path]
+	precedesRestart := stored != nil && current.restart != nil && max(stored.order, stored.confirmedOrder) < current.restart.lastOrder
+	if precedesRestart && !a.files.failedAt[path].IsZero() {
+		// The restarted encoder tried to replace the file.
+		a.files.remove(path)
+		a.files.revision++
+		stored = nil
+	}
+	switch {
+	case stored == nil:
+		a.lacksResource = true
+		if pending.resourceMissingAt.IsZero() {
+			pending.resourceMissingAt = now
+		}
+		return nil, fmt.Errorf("its %s %s was not uploaded, or only by an earlier encoder process; restart the encoder or have it resend the file", kind, path)
+	case len(stored.data) > maxResourceSize:
+		return nil, fmt.Errorf("its %s %s has %d bytes, which exceeds the limit of %d", kind, path, len(stored.data), maxResourceSize)
+	case a.files.isUploading(path, stored.order, max(pending.listedOrder, body.order)):
+		return nil, fmt.Errorf("the upload of its %s %s has not finished", kind, path)
+	case stored.order > current.lastOrder && current.wasResourceMissing(path, stored.completedAt.Add(-pending.duration*3/4)):
+		// Only a later listing of this history shows that the encoder did not restart.
+		return nil, fmt.Errorf("its %s %s arrived so late that it may be from the next encoder process", kind, path)
+	case precedesRestart && now.Sub(pending.listedAt) < a.getReorderTimeout():
+		return nil, fmt.Errorf("the restarted encoder may still replace its %s %s", kind, path)
+	case precedesRestart && kind == kindSection:
+		a.output.ReportProblem("the restarted encoder did not send its %s %s; its segments get the previous one", kind, path)
+	}
+	a.files.useAsResource(stored, now)
+	stored.confirmedOrder = max(stored.confirmedOrder, current.firstOrder)
+	if stored.resource == nil {
+		stored.resource = &segment.Resource{Extension: getExtension(path), Data: stored.data, Path: path}
+	}
+	return stored.resource, nil
+}
+
+// wasResourceMissing reports whether an entry of h that is still pending lacked the resource path before cutoff.
+func (h *history) wasResourceMissing(path string, cutoff time.Time) bool {
+	return slices.ContainsFunc(h.entries, func(waiting *entry) bool {
+		return waiting.state == statePending && !waiting.resourceMissingAt.IsZero() && waiting.resourceMissingAt.Before(cutoff) &&
+			(slices.Contains(waiting.initPaths, path) || waiting.usesKey(path))
+	})
+}

@@ -1,0 +1,112 @@
+package hlspush
+
+// comparison describes how a listing relates to a history.
+//
+// A listing that does not advance is either a delayed upload or the first after
+// a restart with the same names and numbers, and its text can be the same in
+// both cases. Only a restart also uploads the bodies again, so bodies decide.
+// See journal/encoder-restart.md.
+type comparison struct {
+	listedCount int
+	// advances and regresses compare the last numbers.
+	advances, regresses bool
+	// isDisjoint: the listing starts after the history's last number.
+	isDisjoint bool
+	// hasShrunk: the listing is shorter than the previous one, as in a new encoder process.
+	hasShrunk bool
+	// isDistant: the numbers jump further than any reordering explains.
+	isDistant bool
+	// resumesAfterEnd: the history has EXT-X-ENDLIST and the listing does not.
+	resumesAfterEnd bool
+
+	// hasConflict: a number has another path, duration or time than in the history.
+	hasConflict, hasPathConflict bool
+	// hasConflictingBody: the body of such an entry has arrived.
+	hasConflictingBody bool
+	// hasBody: some listed body has arrived and is unconsumed.
+	hasBody bool
+	// matchCount counts the entries that the history has with the same values.
+	matchCount int
+	// reuploadCount counts those whose body was paired and then arrived again, or arrived late.
+	reuploadCount int
+	// hasChangedBody: such a body differs from the paired one.
+	hasChangedBody bool
+}
+
+func compareListing(current *history, received *listing, files *fileStore) comparison {
+	lastNumber := current.getLastNumber()
+	result := comparison{
+		listedCount:     len(received.entries),
+		advances:        received.getLastNumber() > lastNumber,
+		regresses:       received.getLastNumber() < lastNumber,
+		isDisjoint:      received.getFirstNumber() > lastNumber,
+		hasShrunk:       len(received.entries) < current.listedCount,
+		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
+		resumesAfterEnd: current.isEnded && !received.isEnded,
+	}
+	for _, listed := range received.entries {
+		body, known := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
+		if listed.isListedTwice && known != nil && result.advances {
+			body = nil // The upload belongs to a new entry with the same path.
+		}
+		result.hasBody = result.hasBody || body != nil
+		switch {
+		case known == nil && listed.number >= current.entries[0].number && listed.number <= lastNumber:
+			result.matchCount++ // It fills a hole that an overtaking listing left.
+		case known == nil, listed.isGap, known.isGap:
+		case known.getPath() != listed.getPath() || known.duration != listed.duration || hasTimeConflict(known.listedEntry, listed):
+			result.hasConflict = true
+			result.hasPathConflict = result.hasPathConflict || known.getPath() != listed.getPath()
+			result.hasConflictingBody = result.hasConflictingBody || body != nil
+		default:
+			result.matchCount++
+			if body == nil || !known.isPaired && !isLateBody(known, body) {
+				continue
+			}
+			// The same bytes with the same program date-time are a retry.
+			isChanged := known.isPaired && body.checksum != known.checksum
+			if isChanged || listed.programDateTime.IsZero() {
+				result.reuploadCount++
+			}
+			result.hasChangedBody = result.hasChangedBody || isChanged
+		}
+	}
+	return result
+}
+
+func hasTimeConflict(known, listed listedEntry) bool {
+	if known.programDateTime.IsZero() || listed.programDateTime.IsZero() {
+		return false
+	}
+	return known.programDateTime.Sub(listed.programDateTime).Abs() > listed.duration/2
+}
+
+// isUnrelated reports whether the listing cannot be merged into the history.
+func (c comparison) isUnrelated() bool {
+	return c.hasPathConflict || c.regresses && c.matchCount == 0 || c.isDisjoint && (c.hasShrunk || c.isDistant || c.resumesAfterEnd)
+}
+
+// isRestart reports whether the listing is certainly from a new encoder process.
+func (c comparison) isRestart() bool {
+	switch {
+	case c.isUnrelated():
+		return c.hasBody
+	case c.hasConflictingBody:
+		return true
+	case c.hasChangedBody:
+		return c.regresses || c.reuploadCount == c.matchCount
+	case c.regresses:
+		// A deterministic encoder repeats its bytes.
+		return c.reuploadCount >= min(2, c.listedCount)
+	case c.resumesAfterEnd:
+		return c.reuploadCount == c.listedCount
+	}
+	// Epoch numbering reused the number of an entry whose body the old process did not deliver.
+	return c.hasShrunk && c.listedCount == 1 && c.hasBody && !c.advances
+}
+
+// mayBeRestart reports whether a body that arrives later can make isRestart true.
+// It is false for a repeat of the current listing, whose names a restart may reuse.
+func (c comparison) mayBeRestart() bool {
+	return c.regresses || c.hasConflict || c.listedCount == 1
+}

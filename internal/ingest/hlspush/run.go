@@ -1,0 +1,85 @@
+package hlspush
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+)
+
+// discoveryDelay is how long the first segments wait for a multivariant playlist, which ffmpeg sends after them,
+// or otherwise for further renditions.
+const discoveryDelay = 500 * time.Millisecond
+
+// run is one encoder process. The first source that restarts starts the next run, and the others join it.
+type run struct {
+	output    *sequencer.Run
+	startedAt time.Time
+	hasMedia  bool
+	// isReplaced is true once a source under another path has taken the name of one of its renditions.
+	isReplaced bool
+	// restartTime is the media time at which the source that started the next run left this one.
+	restartTime time.Duration
+	// snapshotOffset converts the media times of the restored snapshot into those of this run. It is nil until known.
+	snapshotOffset *time.Duration
+}
+
+// hasJoinedLate reports whether h began well after its run, so that it may be the first sign of the next one.
+func (h *history) hasJoinedLate() bool { return h.startedAt.Sub(h.run.startedAt) > settleDelay }
+
+// assignRun gives started its run, unless it has one.
+func (a *Adapter) assignRun(started *history) {
+	switch {
+	case started.run != nil:
+	case a.newestRun == nil:
+		a.startRun(started, len(started.entries) > 1)
+	case started.restart != nil && started.restart.run == a.newestRun:
+		a.newestRun.restartTime = started.restart.endTime
+		a.startRun(started, false)
+	default:
+		started.run = a.newestRun
+	}
+}
+
+// startRun starts a run with first and with the histories that began at about the same time.
+func (a *Adapter) startRun(first *history, isResumed bool) {
+	a.newestRun = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
+	first.run = a.newestRun
+	for _, owner := range a.sources {
+		if other := owner.getHistory(); other != nil && other.run != nil && other.anchor == nil && other.hasJoinedLate() &&
+			first.startedAt.Sub(other.startedAt) <= settleDelay {
+			other.run = a.newestRun
+		}
+	}
+}
+
+// identifyHistory decides the run and the rendition name of current before its first segment, and reports whether
+// both are final.
+func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time) bool {
+	awaitsRestart := current.hasJoinedLate() && now.Sub(current.startedAt) < settleDelay
+	awaitsMultivariant := !a.uploaded.lists(owner.path) && a.adopted == nil && now.Sub(a.firstListedAt) < discoveryDelay
+	if (awaitsRestart || awaitsMultivariant) && !a.isDraining && !current.isFull() {
+		return false
+	}
+	if a.assignNames(now); a.names[owner.path] == "" {
+		return false
+	}
+	if current.restart == nil && current.run == a.newestRun && !owner.isSubtitles && current.hasJoinedLate() && a.hasRunStopped(owner, now) {
+		a.startRun(current, false) // The encoder restarted with other playlist names.
+	}
+	return true
+}
+
+// hasRunStopped reports whether no source that has supplied the newest run continues beside added.
+func (a *Adapter) hasRunStopped(added *source, now time.Time) bool {
+	return a.newestRun.isReplaced || a.newestRun.hasMedia && !slices.ContainsFunc(a.listAnchoredSources(a.newestRun), func(other *source) bool {
+		return a.isLive(other, now) && (a.uploaded.lists(other.path) || !a.uploaded.lists(added.path))
+	})
+}
+
+// hasOutlivedRun reports whether next, an entry of current, was produced after another source had restarted. Each
+// rendition then has its own encoder process, and current must join the newest run to share its discontinuity.
+func (a *Adapter) hasOutlivedRun(current *history, next *entry) bool {
+	return current.run != a.newestRun && !current.isClosed && next.listedAt.Sub(a.newestRun.startedAt) > settleDelay &&
+		(current.anchor == nil || current.getStart(next.number) >= current.run.restartTime+next.duration*3/4)
+}

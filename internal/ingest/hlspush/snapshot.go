@@ -1,0 +1,87 @@
+package hlspush
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Snapshot holds what an encoder sends only once, so that a publisher can restart under it.
+type Snapshot struct {
+	MultivariantPath string `json:"multivariant_path,omitempty"`
+	MultivariantText string `json:"multivariant_text,omitempty"`
+	// AdoptedMultivariant replaces the two fields above if the playlist came from a record.
+	AdoptedMultivariant *segment.Multivariant `json:"adopted_multivariant,omitempty"`
+	// ObservedAt is the time of an upload at which the multivariant playlist and Resources were current.
+	ObservedAt time.Time `json:"observed_at,omitzero"`
+	// ListedCounts maps media playlist paths to the length of their newest listing.
+	ListedCounts map[string]int `json:"listed_counts,omitempty"`
+	// Anchors maps media playlist paths to the media time of their newest segment, in one run.
+	Anchors map[string]Anchor `json:"anchors,omitempty"`
+	// Resources maps upload paths to initialization sections and keys.
+	Resources map[string][]byte `json:"resources,omitempty"`
+	// Names maps media playlist paths to rendition names.
+	Names map[string]string `json:"names,omitempty"`
+}
+
+// GetRevision returns a number that changes whenever the result of TakeSnapshot should be persisted.
+func (a *Adapter) GetRevision() uint64 { return a.files.revision }
+
+// TakeSnapshot returns the persistent state. It shares only immutable data with a.
+func (a *Adapter) TakeSnapshot() Snapshot {
+	snapshot := Snapshot{
+		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names),
+		ListedCounts: map[string]int{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
+	}
+	for path := range a.names {
+		snapshot.ListedCounts[path] = a.restored.ListedCounts[path]
+	}
+	for path, owner := range a.sources {
+		if current := owner.getHistory(); current != nil {
+			snapshot.ListedCounts[path] = current.listedCount
+		}
+	}
+	for _, owner := range a.listAnchoredSources(a.newestRun) {
+		snapshot.Anchors[owner.path] = *owner.getHistory().anchor
+	}
+	if a.uploaded != nil {
+		snapshot.MultivariantPath, snapshot.MultivariantText = a.uploaded.path, a.uploaded.text
+	}
+	for path, stored := range a.files.files {
+		if stored.isResource {
+			snapshot.Resources[path] = stored.data
+		}
+	}
+	return snapshot
+}
+
+// Restore returns an adapter for stream that continues from snapshot. startedAt is the start of this process.
+func Restore(stream string, output *sequencer.Sequencer, snapshot Snapshot, startedAt, now time.Time) (*Adapter, error) {
+	a := New(output)
+	a.restoration = restoration{
+		restored: snapshot, isRestored: true, observedAt: snapshot.ObservedAt, wasIdle: snapshot.ObservedAt.After(startedAt), isUnverified: true,
+	}
+	if a.adopted = snapshot.AdoptedMultivariant; a.adopted != nil || snapshot.MultivariantText != "" {
+		a.multivariantKnownAt = snapshot.ObservedAt
+	}
+	if snapshot.MultivariantText != "" {
+		parsed, err := ParsePlaylist(stream, snapshot.MultivariantPath, []byte(snapshot.MultivariantText))
+		if err != nil {
+			return nil, fmt.Errorf("multivariant playlist: %w", err)
+		}
+		a.uploaded = parsed.multivariant
+	}
+	for path, renditionName := range snapshot.Names {
+		if err := segment.ValidateName(renditionName); err != nil {
+			return nil, fmt.Errorf("rendition of %q: %w", path, err)
+		}
+		a.names[path] = renditionName
+	}
+	for path, data := range snapshot.Resources {
+		a.files.restore(path, data, snapshot.ObservedAt, now)
+	}
+	return a, nil
+}

@@ -1,0 +1,123 @@
+package hlspush
+
+import (
+	"cmp"
+	"iter"
+	"time"
+)
+
+// candidateTimeout is how long a listing that may start a new history waits for a body that proves it.
+const candidateTimeout = 5 * time.Second
+
+// source is one media playlist path of the encoder.
+type source struct {
+	path string
+	// histories is ordered oldest first. Listings extend the last, and emitSource consumes the first.
+	histories []*history
+	// candidate is a listing that is either stale or the first after a restart, or nil.
+	candidate               *listing
+	firstListedAt, listedAt time.Time
+	targetDuration          time.Duration
+	hasPaired               bool
+	// isUploaded is false while all listings come from deriveSubtitleListing.
+	isUploaded bool
+	// isVerified is true after verifyRestoredFiles, which sets the next two fields.
+	isVerified bool
+	// encoderStartedAt is estimated from the first listing. hasMissedStart is true if that was not the encoder's first.
+	encoderStartedAt time.Time
+	hasMissedStart   bool
+	// peakBitrate, in bits a second, and isSubtitles describe the source in a synthesised multivariant playlist.
+	peakBitrate int
+	isSubtitles bool
+}
+
+// getHistory returns the newest history, or nil.
+func (s *source) getHistory() *history {
+	if len(s.histories) == 0 {
+		return nil
+	}
+	return s.histories[len(s.histories)-1]
+}
+
+func (s *source) isEnded() bool { return s.getHistory() != nil && s.getHistory().isEnded }
+
+func (s *source) iterateReady() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, current := range s.histories {
+			for _, candidate := range current.listEntriesBefore(current.getLastNumber() + 1) {
+				if candidate.state == stateReady && !yield(candidate) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *source) hasReady() bool {
+	for range s.iterateReady() {
+		return true
+	}
+	return false
+}
+
+// applyListing extends the current history with received, or starts a new history.
+func (s *source) applyListing(received *listing, files *fileStore) {
+	s.listedAt, s.targetDuration = received.receivedAt, received.targetDuration
+	s.firstListedAt = cmp.Or(s.firstListedAt, s.listedAt)
+	current := s.getHistory()
+	switch {
+	case len(received.entries) == 0:
+		if current != nil && received.isEnded {
+			current.isEnded = true
+		}
+		return
+	case current == nil:
+		s.startHistory(received)
+		return
+	case current.restart != nil && received.order < current.firstOrder:
+		return // The request began before the restart.
+	}
+	comparison := compareListing(current, received, files)
+	switch {
+	case comparison.isRestart():
+		s.startHistory(received)
+	case comparison.isUnrelated():
+		s.candidate = received
+	case comparison.advances && current.isEnded && !received.isEnded:
+		// The encoder resumed its old playlist after EXT-X-ENDLIST.
+		s.startHistory(received).raiseFloor(current.getLastNumber() + 1)
+	default:
+		current.merge(received)
+		if comparison.advances {
+			s.candidate = nil
+		} else if comparison.mayBeRestart() && !received.isEnded {
+			s.candidate = received
+		}
+	}
+}
+
+// reviewCandidate starts a new history if a body that proves the restart arrived after its listing.
+func (s *source) reviewCandidate(files *fileStore, now time.Time) {
+	switch {
+	case s.candidate == nil:
+	case now.Sub(s.candidate.receivedAt) > candidateTimeout:
+		s.candidate = nil
+	case compareListing(s.getHistory(), s.candidate, files).isRestart():
+		s.startHistory(s.candidate)
+	}
+}
+
+func (s *source) startHistory(first *listing) *history {
+	started := &history{firstOrder: first.order, firstListing: first, startedAt: first.receivedAt}
+	if previous := s.getHistory(); previous != nil {
+		started.restart = &restart{lastNumber: previous.getLastNumber(), lastOrder: previous.lastOrder, run: previous.run}
+		if previous.anchor != nil {
+			started.restart.endTime = previous.getStart(previous.getLastNumber() + 1)
+		}
+		previous.isClosed = true
+	}
+	started.merge(first)
+	s.histories = append(s.histories, started)
+	s.candidate = nil
+	return started
+}

@@ -1,0 +1,105 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// The backlog is the queued media of a publisher that has no epoch: it is the standby, or reaches no origin.
+const (
+	// MaxBacklogBytes bounds the queued bodies of one stream, and backlogTimeout their age.
+	MaxBacklogBytes = 256 << 20
+	backlogTimeout  = 30 * time.Second
+)
+
+// Tick drops the oldest media until the backlog is within its limits. The caller calls it at least once a second.
+func (s *Sequencer) Tick(now time.Time) {
+	for byteCount := s.CountQueuedBytes(); ; {
+		queued := s.listQueuedTracks()
+		if len(queued) == 0 {
+			return
+		}
+		oldest := slices.MinFunc(queued, func(a, b *track) int { return a.queue[0].appendedAt.Compare(b.queue[0].appendedAt) })
+		if byteCount <= MaxBacklogBytes && now.Sub(oldest.queue[0].appendedAt) <= backlogTimeout {
+			return
+		}
+		if expired := oldest.dequeue(); !expired.IsAbsent {
+			byteCount -= len(expired.Body)
+			s.expiredCount++
+		}
+		if oldest.period != nil && oldest.mediaType.isAudioOrVideo() {
+			s.periods = nil // The next media does not continue the track.
+		}
+	}
+}
+
+// CountQueuedBytes returns the size of the bodies that wait for a position.
+func (s *Sequencer) CountQueuedBytes() (byteCount int) {
+	for _, current := range s.tracks {
+		for _, queued := range current.queue {
+			byteCount += len(queued.Body)
+		}
+	}
+	return byteCount
+}
+
+// reportExpiredMedia runs with each grant, which is the first evidence that no other publisher had the stream meanwhile.
+func (s *Sequencer) reportExpiredMedia() {
+	if s.expiredCount > 0 {
+		s.ReportProblem("%d segments were not published: the backlog exceeded %s or %d bytes before an origin granted the stream",
+			s.expiredCount, backlogTimeout, MaxBacklogBytes)
+		s.expiredCount = 0
+	}
+}
+
+// prepareTakeover drops the media that the previous writer, whose last record is previous, has already shown. It
+// cuts all tracks at one media time. What arrived during that writer's silence stays, and refills the viewers'
+// buffers. Clock skew between the publishers only decides between one and three segments.
+func (s *Sequencer) prepareTakeover(previous *segment.Record, now time.Time) {
+	run, interval := s.newestRun, s.getSegmentInterval()
+	s.expiredCount = 0
+	if run == nil {
+		return
+	}
+	if previous.Kind == segment.KindEnd && run.startedAt.Before(previous.IngestedAt) && now.Sub(run.startedAt) > interval {
+		s.suppressRun() // An operator's end applies to the standby's encoder too.
+		return
+	}
+	first := s.findTakeoverMedia(getLaterTime(now.Add(-interval*5/2), previous.IngestedAt.Add(previous.Duration/2)))
+	if first == nil {
+		return
+	}
+	first.Run.takeoverTime = new(first.Start)
+	for _, current := range s.tracks {
+		for len(current.queue) > 0 && current.queue[0].precedesTakeover(first) {
+			current.dequeue()
+		}
+	}
+}
+
+// findTakeoverMedia returns the first video segment that arrived since cutoff, or else the newest one. It uses the
+// track that is furthest ahead, and returns nil if nothing in it is older.
+func (s *Sequencer) findTakeoverMedia(cutoff time.Time) (found *queuedMedia) {
+	var leading []*queuedMedia
+	for _, current := range s.listQueuedTracks() {
+		if queue := current.queue; current.mediaType == typeVideo && (leading == nil || compareMedia(queue[len(queue)-1], leading[len(leading)-1]) > 0) {
+			leading = queue
+		}
+	}
+	if leading == nil || !leading[0].appendedAt.Before(cutoff) {
+		return nil
+	}
+	for _, queued := range leading {
+		if queued.Part == 0 && !queued.IsAbsent && (found == nil || found.appendedAt.Before(cutoff)) {
+			found = queued
+		}
+	}
+	return found
+}
+
+// precedesTakeover reports whether m, the first of its queue, is older than first. A leading part belongs to a dropped segment.
+func (m *queuedMedia) precedesTakeover(first *queuedMedia) bool {
+	return m.Part > 0 || m.Run.index < first.Run.index || m.Run == first.Run && m.getMidpoint() < first.Start
+}

@@ -1,0 +1,139 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// maxOpenDateRangeCount bounds the date ranges that one record carries forward. The newest stay.
+	maxOpenDateRangeCount = 32
+	maxDateRangeSize      = 8 << 10
+	// maxKnownDateRangeCount bounds the date ranges that a track remembers.
+	maxKnownDateRangeCount = 512
+	// maxDateRangeDuration stands for the duration of a range with END-ON-NEXT.
+	maxDateRangeDuration = 7 * 24 * time.Hour
+)
+
+// ValidateDateRange checks an EXT-X-DATERANGE line. The sequencer omits a line that fails.
+func ValidateDateRange(line string) error {
+	_, err := parseDateRange(line)
+	return err
+}
+
+// dateRange is one EXT-X-DATERANGE line.
+type dateRange struct {
+	line       string // as the encoder wrote it
+	attributes playlist.Attributes
+	start, end time.Time // zero without START-DATE; equal without a duration
+	// publishedID differs from ID if a restarted encoder reused ID for another range.
+	publishedID string
+	// lastMSN is the last record to which the range applied.
+	lastMSN uint64
+}
+
+func parseDateRange(line string) (*dateRange, error) {
+	if len(line) > maxDateRangeSize {
+		return nil, fmt.Errorf("EXT-X-DATERANGE of %d bytes exceeds the limit of %d", len(line), maxDateRangeSize)
+	}
+	_, list := playlist.SplitTag(line)
+	attributes, err := playlist.ParseAttributes(list)
+	if err != nil {
+		return nil, fmt.Errorf("EXT-X-DATERANGE: %w", err)
+	}
+	if !attributes.Has("ID") {
+		return nil, errors.New("EXT-X-DATERANGE: attribute ID is missing")
+	}
+	// A value that cannot be parsed passes through, and only does not extend the range.
+	parsed := &dateRange{line: line, attributes: attributes, publishedID: attributes.Get("ID")}
+	parsed.start, _ = playlist.ParseDateTime(attributes.Get("START-DATE"))
+	parsed.end, _ = playlist.ParseDateTime(attributes.Get("END-DATE"))
+	parsed.end = getLaterTime(parsed.start, parsed.end)
+	for _, name := range []string{"DURATION", "PLANNED-DURATION"} {
+		if seconds, err := strconv.ParseFloat(attributes.Get(name), 64); err == nil && seconds > 0 {
+			parsed.end = getLaterTime(parsed.end, parsed.start.Add(time.Duration(min(seconds, maxDateRangeDuration.Seconds())*1e9)))
+		}
+	}
+	if attributes.Get("END-ON-NEXT") == "YES" {
+		parsed.end = parsed.start.Add(maxDateRangeDuration)
+	}
+	return parsed, nil
+}
+
+func (r *dateRange) formatLine() string {
+	if r.publishedID == r.attributes.Get("ID") {
+		return r.line
+	}
+	return "#EXT-X-DATERANGE:" + r.attributes.WithQuoted("ID", r.publishedID).String()
+}
+
+// dateRangeTracker publishes each date range of a track once, and carries it
+// forward while it applies, because the segment that it came with leaves the
+// window before the range ends (HLS section 6.2.2).
+type dateRangeTracker struct {
+	known []*dateRange // oldest first
+}
+
+// restore remembers the ranges of the record that an earlier writer sealed last.
+func (t *dateRangeTracker) restore(head *segment.Record) {
+	for _, line := range slices.Concat(head.OpenDateRanges, head.Tags) {
+		if playlist.IsDateRange(line) {
+			t.add(line, head.MSN)
+		}
+	}
+}
+
+// annotate sets record.Tags and record.OpenDateRanges. tags are the segment's own
+// tags, and listed the date ranges that the encoder's playlist had up to the segment.
+func (t *dateRangeTracker) annotate(record *segment.Record, tags, listed []string) {
+	earlier := slices.Clone(t.known)
+	foreign := slices.DeleteFunc(slices.Clone(listed), func(line string) bool { return slices.Contains(tags, line) })
+	for _, tag := range slices.Concat(foreign, tags) {
+		if !playlist.IsDateRange(tag) {
+			record.Tags = append(record.Tags, tag)
+		} else if added := t.add(tag, record.MSN); added != nil {
+			record.Tags = append(record.Tags, added.formatLine())
+		}
+	}
+	for _, known := range earlier {
+		if known.end.After(record.ProgramDateTime) || slices.Contains(listed, known.line) {
+			known.lastMSN = record.MSN
+			record.OpenDateRanges = append(record.OpenDateRanges, known.formatLine())
+		}
+	}
+	record.OpenDateRanges = record.OpenDateRanges[max(0, len(record.OpenDateRanges)-maxOpenDateRangeCount):]
+	t.known = slices.DeleteFunc(t.known, func(known *dateRange) bool { return known.lastMSN+historyLength < record.MSN })
+	t.known = slices.Delete(t.known, 0, max(0, len(t.known)-maxKnownDateRangeCount))
+}
+
+// add remembers line and returns its range, or returns nil if it is already known.
+func (t *dateRangeTracker) add(line string, msn uint64) *dateRange {
+	added, err := parseDateRange(line)
+	if err != nil || slices.ContainsFunc(t.known, func(known *dateRange) bool { return known.line == line }) {
+		return nil
+	}
+	id := added.attributes.Get("ID")
+	for _, known := range t.known {
+		isSameRange := added.start.IsZero() || added.start.Equal(known.start)
+		switch {
+		case known.attributes.Get("ID") == id && isSameRange:
+			added.publishedID = known.publishedID
+		case known.attributes.Get("ID") == id && !known.start.IsZero():
+			// Tags with one ID must not contradict each other (HLS section 4.4.5.1).
+			added.publishedID = id + "-" + strconv.FormatInt(added.start.UnixMilli(), 10)
+		}
+		if known.attributes.Has("END-ON-NEXT") && known.attributes.Get("CLASS") == added.attributes.Get("CLASS") &&
+			added.start.After(known.start) && added.start.Before(known.end) {
+			known.end = added.start
+		}
+	}
+	added.lastMSN = msn
+	t.known = append(t.known, added)
+	return added
+}

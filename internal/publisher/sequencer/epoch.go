@@ -1,0 +1,102 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication/writer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Grant is the permission to number the stream, and where to continue.
+type Grant = writer.Grant
+
+// epochState is the part of Sequencer that belongs to one epoch.
+type epochState struct {
+	grant Grant
+	// isWriter is true from Seal until Suspend.
+	isWriter bool
+	// periods holds the newest periods, which late tracks still need. periodCount counts all of them.
+	periods     []*period
+	periodCount int
+	// unusedMSN is above every record of every track.
+	unusedMSN uint64
+	// targetDuration is in seconds. It is 0 before the stream's first period and after its end.
+	targetDuration int
+}
+
+// NeedsEpoch reports whether the caller should claim the stream and call Seal.
+// A standby whose encoder stopped does not claim it.
+func (s *Sequencer) NeedsEpoch(now time.Time) bool {
+	return s.isEndDue(now) || (s.isWriter || s.IsSupplied(now)) && len(s.listQueuedTracks()) > 0
+}
+
+// Suspend records that the claim was refused. Queued media stays available for a takeover.
+func (s *Sequencer) Suspend() { s.isWriter = false }
+
+// Reset discards the numbering after a draft was not published. The next Seal continues from its grant's heads
+// with a discontinuity.
+func (s *Sequencer) Reset() {
+	s.epochState = epochState{}
+	for _, current := range s.tracks {
+		current.trackOutput = trackOutput{}
+	}
+}
+
+func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
+	if grant.Epoch != s.grant.Epoch {
+		s.Reset()
+		for name, head := range grant.Heads {
+			s.restoreHead(name, &head)
+		}
+		s.removeUnusedTracks()
+		if newest := FindNewestHead(grant); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
+			s.prepareTakeover(newest, now)
+		}
+	} else if s.hasRaisedMinimum(grant) {
+		s.periods = nil // A split network has healed.
+	}
+	s.grant, s.isWriter = grant, true
+	s.reportExpiredMedia()
+}
+
+// hasRaisedMinimum reports whether grant forbids a track to continue its period.
+func (s *Sequencer) hasRaisedMinimum(grant Grant) bool {
+	newest := s.getNewestPeriod()
+	return newest != nil && slices.ContainsFunc(s.listTracks(), func(current *track) bool {
+		return current.period == newest &&
+			(grant.GetMinimumMSN(current.name) > current.head.MSN+1 || grant.MinimumDiscontinuitySequence > current.head.DiscontinuitySequence)
+	})
+}
+
+// restoreHead continues the track name from head, which an earlier epoch sealed.
+func (s *Sequencer) restoreHead(name string, head *segment.Record) {
+	restored := s.ensureTrack(name)
+	restored.head, restored.next = head, Position{MSN: head.MSN + 1}
+	restored.dateRanges.restore(head)
+	s.unusedMSN = max(s.unusedMSN, head.MSN+1)
+	if _, isDeclared := s.declaredTypes[name]; !isDeclared {
+		restored.mediaType = classifyRenditions(head.Multivariant)[name]
+	}
+	if !restored.isOpen() {
+		return
+	}
+	// The first segment of a resumed run is no better evidence of the encoder's settings than the head.
+	if len(restored.durations) < durationSampleCount && (restored.suppliedRun == nil || restored.suppliedRun.isResumed) {
+		restored.durations = slices.Insert(restored.durations, 0, head.Duration)
+	}
+	if restored.mediaType.isAudioOrVideo() {
+		s.targetDuration = max(s.targetDuration, head.TargetDuration)
+	}
+}
+
+// FindNewestHead returns the head of grant that was ingested last in the highest epoch, or nil.
+func FindNewestHead(grant Grant) (newest *segment.Record) {
+	for _, head := range grant.Heads {
+		if newest == nil || cmp.Or(head.Epoch.Compare(newest.Epoch), head.IngestedAt.Compare(newest.IngestedAt), cmp.Compare(head.Rendition, newest.Rendition)) > 0 {
+			newest = &head
+		}
+	}
+	return newest
+}

@@ -1,0 +1,95 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// stopTimeouts holds, in segment durations, how long a track may be behind without supplying media before it gets
+// gaps. Video has the shortest, because its viewers can change to another variant. Encoders send the others in batches.
+var stopTimeouts = [...]time.Duration{typeVideo: 2, typeAudio: 6, typeSubtitles: 15, typeTrickPlay: 15}
+
+// resolveNextAbsence seals the earliest absent media as a gap or skips it, and reports whether it did. Media that
+// every track lacks stays queued until startPeriodIfDue has put a discontinuity after it.
+func (s *Sequencer) resolveNextAbsence(now time.Time) bool {
+	for _, current := range s.listQueuedTracks() {
+		absent, successor := current.queue[0], current.findPresent()
+		if !absent.IsAbsent {
+			continue
+		}
+		continuesPeriod := func(media *queuedMedia) bool {
+			return current.period != nil && s.findPeriod(current, &media.Media) == current.period
+		}
+		if successor != nil && !continuesPeriod(successor) {
+			current.skipNext()
+			return true
+		}
+		if !continuesPeriod(absent) {
+			continue
+		}
+		isGap := successor != nil // A late track has no choice, since the period's end is fixed.
+		if current.period == s.getNewestPeriod() {
+			isGap = absent.isGap || absent.getEnd()-absent.Duration/4 <= current.period.end
+		}
+		if isGap {
+			s.sealMedia(current, current.dequeue(), current.period, now)
+			return true
+		}
+	}
+	return false
+}
+
+// fillStoppedTracks gives gaps to the tracks that stopped while others continue, so that their viewers do not wait
+// on a frozen playlist. The gaps stay one segment behind, which leaves the live edge to a track that resumes.
+func (s *Sequencer) fillStoppedTracks(now time.Time) {
+	for _, current := range s.listTracks() {
+		missed := s.listMissedSegments(current)
+		if len(missed) == 0 {
+			continue
+		}
+		if current.behindSince.IsZero() {
+			current.behindSince = now
+		}
+		if now.Sub(current.behindSince) <= stopTimeouts[current.mediaType]*current.getSegmentInterval()+current.lateness {
+			continue
+		}
+		for _, other := range missed[:len(missed)-1] {
+			if current.filledCount++; current.filledCount == 1 {
+				s.ReportProblem("rendition %s stopped while others continue; it has gaps from MSN %d", current.name, current.head.MSN+1)
+			}
+			gap := Media{Run: other.period.run, Start: other.start, Duration: other.duration, IsAbsent: true}
+			s.sealMedia(current, &gap, other.period, now)
+		}
+	}
+	s.removeUnusedTracks()
+}
+
+// listMissedSegments returns what another track has sealed after the end of behind. That track is a sibling if one
+// is running, and otherwise the audio or video track that is furthest ahead.
+func (s *Sequencer) listMissedSegments(behind *track) []sealedSegment {
+	if !behind.isOpen() || behind.findPresent() != nil {
+		return nil
+	}
+	running := slices.DeleteFunc(s.listTracks(), func(other *track) bool {
+		return !other.mediaType.isAudioOrVideo() || other.isStopped() || len(other.history) == 0 || !behind.precedes(other.history[len(other.history)-1])
+	})
+	if slices.ContainsFunc(running, behind.isSiblingOf) {
+		running = slices.DeleteFunc(running, func(other *track) bool { return !behind.isSiblingOf(other) })
+	}
+	if len(running) == 0 {
+		return nil
+	}
+	history := slices.MaxFunc(running, func(a, b *track) int {
+		return cmp.Or(cmp.Compare(a.period.index, b.period.index), cmp.Compare(a.end, b.end))
+	}).history
+	return history[slices.IndexFunc(history, behind.precedes):]
+}
+
+// precedes reports whether t ends before the midpoint of other.
+func (t *track) precedes(other sealedSegment) bool {
+	if t.period == nil {
+		return true
+	}
+	return t.period.index <= other.period.index && (t.period.run != other.period.run || t.end < other.start+other.duration/2)
+}

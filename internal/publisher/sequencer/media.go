@@ -1,0 +1,92 @@
+// Package sequencer places the timed media of one stream on one timeline and numbers it. It knows nothing of the
+// protocol that delivered the media, takes the time as a parameter, and does no I/O.
+//
+// An ingest adapter makes these calls:
+//
+//  1. StartRun, once for each encoder process or connection.
+//  2. Describe, before the run's first media and whenever the renditions change.
+//  3. Append, for each segment or part, in order within a rendition. Renditions need not wait for each other.
+//  4. SetEncoderEnded, when the encoder announces the end of the stream, and when it resumes.
+//
+// The publisher calls Tick, and Seal while NeedsEpoch is true.
+//
+// The model:
+//
+//   - A track is one rendition. It numbers its own segments, so MSNs may differ between tracks without bound.
+//   - A period is an interval of one run's media time that starts with a discontinuity in every track. One starts
+//     with each run and epoch, and after media that every audio and video track lacks.
+//   - Siblings are tracks of one type that the encoder cuts at the same times. They keep equal MSNs.
+//   - A gap stands for media that one track lacks and another has.
+//   - Appended media is sealed once and in order, or reported as a problem.
+package sequencer
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Run is one encoder process or connection. All of its renditions share one media time.
+type Run struct {
+	index     int
+	startedAt time.Time
+	isResumed bool
+	// isSuppressed discards the run's media, because the operator ended the stream during it.
+	isSuppressed bool
+	// takeoverTime is the media time from which the run replaces another publisher's, or nil.
+	takeoverTime *time.Duration
+	// dateOrigin is the program date-time of media time 0. It follows the encoder's dates if hasEncoderDates.
+	dateOrigin      time.Time
+	hasEncoderDates bool
+}
+
+// Media is one segment, or one part of a segment.
+type Media struct {
+	Run *Run
+	// Rendition passes segment.ValidateName.
+	Rendition string
+	// Start is the media time of the first sample. Its origin is arbitrary, but the same in all renditions of Run.
+	// It only aligns renditions: a jump is not a loss unless media with IsAbsent declares one.
+	Start, Duration time.Duration
+	// Part is the index of a part in its segment, and HasMoreParts is true unless it is the last one.
+	// A whole segment has the zero values.
+	Part         int
+	HasMoreParts bool
+	// IsAbsent declares that the media of this interval will never be appended. The adapter reports why.
+	IsAbsent bool
+	// Discontinuity is the encoder's own EXT-X-DISCONTINUITY.
+	Discontinuity bool
+	// ProgramDateTime and TargetDuration are zero unless the encoder declares them.
+	ProgramDateTime time.Time
+	TargetDuration  time.Duration
+	// DateRanges holds the EXT-X-DATERANGE lines that the encoder announces at present. Each is published once.
+	DateRanges []string
+	// Label names the media in problems, such as "segment 720p/5.ts".
+	Label string
+	Body  []byte
+
+	// The remaining fields are those of segment.Record. IngestedAt must be set.
+	IngestedAt         time.Time
+	Title, Extension   string
+	Init               *segment.Resource
+	InitKeys, Keys     []segment.Key
+	Tags, PlaylistTags []string
+	HoldBack           time.Duration
+}
+
+func (m *Media) getMidpoint() time.Duration { return m.Start + m.Duration/2 }
+func (m *Media) getEnd() time.Duration      { return m.Start + m.Duration }
+
+// Position locates media in its rendition. A whole segment is part 0.
+type Position struct {
+	MSN  uint64
+	Part int
+}
+
+// Draft is a numbered record with its body, ready for segment.Seal.
+type Draft struct {
+	Position     Position
+	HasMoreParts bool
+	Record       segment.Record
+	Body         []byte
+}

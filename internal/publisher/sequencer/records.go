@@ -1,0 +1,115 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+func getEndDate(record *segment.Record) time.Time { return record.ProgramDateTime.Add(record.Duration) }
+
+// sealMedia drafts media as the next record of owner in target. Absent media becomes a gap, and needs a head.
+func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now time.Time) {
+	sequence := owner.computeDiscontinuitySequence(media, target)
+	switch {
+	case owner.period != target || owner.isStopped():
+		s.alignWithSiblings(owner, media, target, now)
+	case media.Part == 0:
+		owner.next = Position{MSN: owner.head.MSN + 1} // This also closes a segment whose last part never came.
+	}
+
+	var record segment.Record
+	if media.IsAbsent {
+		record = newGapRecord(owner.head, now)
+	} else {
+		record = segment.Record{
+			Kind: segment.KindMedia, Title: media.Title, IngestedAt: media.IngestedAt, Extension: media.Extension, HoldBack: media.HoldBack,
+			Init: media.Init, InitKeys: media.InitKeys, Keys: media.Keys, PlaylistTags: media.PlaylistTags,
+		}
+		if owner.isOpen() && owner.head.Init != nil && media.Init == nil {
+			s.ReportProblem("%s has no EXT-X-MAP but earlier ones do, which HLS cannot express; players fail until those leave the window", media.Label)
+		}
+		owner.filledCount = 0
+	}
+	record.MSN, record.Duration, record.DiscontinuitySequence = owner.next.MSN, media.Duration, sequence
+	record.ProgramDateTime = owner.computeDate(media)
+	s.appendDraft(owner, record, media)
+	owner.extendTimeline(media, target)
+}
+
+// computeDiscontinuitySequence returns the discontinuity sequence number of media, which follows the head of t in target.
+func (t *track) computeDiscontinuitySequence(media *Media, target *period) uint64 {
+	if t.period == target && t.head.Kind == segment.KindMedia && !media.IsAbsent {
+		if media.Discontinuity {
+			return t.head.DiscontinuitySequence + 1
+		}
+		return t.head.DiscontinuitySequence
+	}
+	// The track may have missed some of the encoder's tags, so it takes the number that the others have at this time.
+	sequence := target.findDiscontinuity(media.getMidpoint()).sequence
+	if tolerance := media.Duration * 3 / 4; media.Discontinuity {
+		known := target.findDiscontinuity(media.Start + tolerance)
+		startsPeriod := t.period != target && known == target.discontinuities[0]
+		if sequence = known.sequence; known.start < media.Start-tolerance && !startsPeriod {
+			sequence++
+		}
+	}
+	if t.head != nil && t.period != target {
+		sequence = max(sequence, t.head.DiscontinuitySequence+1)
+	}
+	return sequence
+}
+
+// computeDate returns the program date-time of media. A date that the encoder did not supply never goes back.
+func (t *track) computeDate(media *Media) time.Time {
+	media.Run.adoptEncoderDate(media)
+	date := media.Run.dateOrigin.Add(media.Start)
+	switch {
+	case !media.ProgramDateTime.IsZero():
+		return media.ProgramDateTime
+	case t.head != nil && !media.Run.hasEncoderDates:
+		return getLaterTime(date, getEndDate(t.head))
+	}
+	return date
+}
+
+// extendTimeline records that the head of t holds media in target.
+func (t *track) extendTimeline(media *Media, target *period) {
+	t.period, t.end = target, media.getEnd()
+	if t.mediaType.isAudioOrVideo() {
+		target.end = max(target.end, t.end)
+	}
+	sequence := t.head.DiscontinuitySequence
+	if sequence > target.discontinuities[len(target.discontinuities)-1].sequence {
+		target.discontinuities = appendBounded(target.discontinuities, discontinuity{media.Start, sequence}, historyLength)
+	}
+	if media.Part > 0 {
+		t.history[len(t.history)-1].duration += media.Duration
+		return
+	}
+	t.history = appendBounded(t.history, sealedSegment{
+		msn: t.head.MSN, discontinuitySequence: sequence, period: target,
+		start: media.Start, duration: media.Duration, programDateTime: t.head.ProgramDateTime,
+	}, historyLength)
+}
+
+// appendDraft completes record with the tags and the body of media, and makes it the head of owner.
+func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Media) {
+	record.Stream, record.Rendition, record.Epoch = s.stream, owner.name, s.grant.Epoch
+	if owner.head != nil {
+		record.DiscontinuitySequence = max(record.DiscontinuitySequence, owner.head.DiscontinuitySequence)
+		record.Discontinuity = record.DiscontinuitySequence > owner.head.DiscontinuitySequence
+	}
+	if record.Kind != segment.KindEnd {
+		record.TargetDuration, record.Multivariant = s.updateTargetDuration(owner), s.multivariant
+		owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.DateRanges)
+		owner.carriedTags = nil
+	}
+	owner.head, owner.next = &record, Position{MSN: record.MSN + 1}
+	if media.HasMoreParts {
+		owner.next = Position{record.MSN, media.Part + 1}
+	}
+	s.unusedMSN = max(s.unusedMSN, record.MSN+1)
+	s.drafts = append(s.drafts, Draft{Position: Position{record.MSN, media.Part}, HasMoreParts: media.HasMoreParts, Record: record, Body: media.Body})
+}

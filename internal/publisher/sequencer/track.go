@@ -1,0 +1,172 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// historyLength is the number of its newest segments that a track remembers.
+	historyLength = 64
+	// durationSampleCount is the number of segments from which a track's typical duration is taken.
+	durationSampleCount = 9
+	// maxCarriedTagCount bounds the ad markers and date ranges that wait for the next record.
+	maxCarriedTagCount = 8
+	// maxLateness bounds track.lateness.
+	maxLateness = 30 * time.Second
+)
+
+// mediaType classifies a rendition. A variant stream counts as video, whatever it contains.
+type mediaType int
+
+const (
+	typeVideo mediaType = iota
+	typeAudio
+	typeSubtitles
+	typeTrickPlay // I-frames or images
+)
+
+func (t mediaType) isAudioOrVideo() bool { return t == typeVideo || t == typeAudio }
+
+// classifyRenditions returns the type of each rendition of multivariant, which may be nil.
+func classifyRenditions(multivariant *segment.Multivariant) map[string]mediaType {
+	types := map[string]mediaType{}
+	for _, entry := range cmp.Or(multivariant, &segment.Multivariant{}).Entries {
+		attributes, _ := playlist.ParseAttributes(entry.Attributes) // The adapter has validated them.
+		entryType := typeVideo
+		switch {
+		case entry.Tag == playlist.TagIFrameStreamInf, entry.Tag == playlist.TagImageStreamInf:
+			entryType = typeTrickPlay
+		case attributes.Get("TYPE") == "SUBTITLES":
+			entryType = typeSubtitles
+		case attributes.Get("TYPE") == "AUDIO":
+			entryType = typeAudio
+		}
+		// ffmpeg also lists an audio rendition as a variant stream.
+		types[entry.Rendition] = max(types[entry.Rendition], entryType)
+	}
+	delete(types, "")
+	return types
+}
+
+// queuedMedia waits for its position.
+type queuedMedia struct {
+	Media
+	appendedAt time.Time
+	// isGap makes absent media a gap although no other track has its time.
+	isGap bool
+}
+
+func compareMedia(a, b *queuedMedia) int {
+	return cmp.Or(cmp.Compare(a.Run.index, b.Run.index), cmp.Compare(a.Start, b.Start))
+}
+
+// track is one rendition.
+type track struct {
+	name      string
+	mediaType mediaType
+	queue     []*queuedMedia
+	// durations belong to the newest segments of suppliedRun, and declaredTargetDuration to the last one.
+	suppliedRun            *Run
+	durations              []time.Duration
+	declaredTargetDuration time.Duration
+	// lateness is the most media time by which a segment has trailed the other tracks on arrival.
+	lateness    time.Duration
+	carriedTags []string
+	trackOutput
+}
+
+// trackOutput is what a track has sealed. It belongs to one epoch.
+type trackOutput struct {
+	// head is the newest record, or nil. next is the position that follows it.
+	head *segment.Record
+	next Position
+	// period is that of head, or nil if an earlier epoch sealed head. end is the media time at which head ends.
+	period  *period
+	end     time.Duration
+	history []sealedSegment
+	// behindSince is when the other tracks were first a segment ahead since this one last supplied media, or zero.
+	behindSince time.Time
+	// filledCount is the number of gaps from fillStoppedTracks since the last media record.
+	filledCount int
+	dateRanges  dateRangeTracker
+}
+
+// sealedSegment locates one MSN of a track on the timeline.
+type sealedSegment struct {
+	msn, discontinuitySequence uint64
+	period                     *period
+	start, duration            time.Duration
+	programDateTime            time.Time
+}
+
+// isOpen reports whether t has a playlist that has not ended.
+func (t *track) isOpen() bool    { return t.head != nil && t.head.Kind != segment.KindEnd }
+func (t *track) isStopped() bool { return t.filledCount > 0 }
+
+// enqueue adds media to the queue. newest is the newest period, or nil.
+func (t *track) enqueue(media *queuedMedia, newest *period) {
+	t.queue = append(t.queue, media)
+	switch {
+	case media.IsAbsent:
+		return
+	case media.Part > 0 && len(t.durations) > 0:
+		t.durations[len(t.durations)-1] += media.Duration
+	case media.Run != t.suppliedRun && !media.Run.isResumed:
+		t.durations = []time.Duration{media.Duration}
+	default:
+		t.durations = appendBounded(t.durations, media.Duration, durationSampleCount)
+	}
+	t.suppliedRun, t.declaredTargetDuration, t.behindSince = media.Run, media.TargetDuration, time.Time{}
+	if newest != nil && newest.run == media.Run {
+		t.lateness = min(max(t.lateness, newest.end-media.getEnd()), maxLateness)
+	}
+}
+
+func (t *track) dequeue() *Media {
+	next := &t.queue[0].Media
+	t.queue[0], t.queue = nil, t.queue[1:]
+	return next
+}
+
+// skipNext removes the first queued media. The tags that start or end an ad break move to the next record.
+func (t *track) skipNext() {
+	for _, tag := range t.dequeue().Tags {
+		if playlist.IsDateRange(tag) || playlist.IsAdMarker(tag) && !strings.Contains(tag, "-CONT") {
+			t.carriedTags = appendBounded(t.carriedTags, tag, maxCarriedTagCount)
+		}
+	}
+}
+
+// findPresent returns the first queued media that is not absent, or nil.
+func (t *track) findPresent() *queuedMedia {
+	for _, queued := range t.queue {
+		if !queued.IsAbsent {
+			return queued
+		}
+	}
+	return nil
+}
+
+// getMedianDuration returns the lower median of the newest segments' durations, or 0.
+func (t *track) getMedianDuration() time.Duration {
+	if len(t.durations) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(t.durations))[(len(t.durations)-1)/2]
+}
+
+// getSegmentInterval returns the time within which a live encoder supplies the next segment of t.
+func (t *track) getSegmentInterval() time.Duration {
+	return max(t.getMedianDuration(), t.declaredTargetDuration, time.Second)
+}
+
+// appendBounded appends added to list and keeps the last maxLength elements.
+func appendBounded[Element any](list []Element, added Element, maxLength int) []Element {
+	return append(list[max(0, len(list)+1-maxLength):], added)
+}

@@ -1,4 +1,4 @@
-// Package admission decides which viewers a node serves, and which edges it sends viewers to.
+// Package admission decides which viewers a node serves.
 // It does no I/O and reads no clock: callers pass events and the time.
 //
 // There are three classes. An active session is always served. A session that arrives from another
@@ -61,27 +61,21 @@ type Limits struct {
 	MaxBitsPerSecond int64
 	// IsMeasured enables the measured limit and the ramp.
 	IsMeasured bool
-	// OtherEdgeCount is the number of other edges in the nearest zone. It sizes the reserve.
-	OtherEdgeCount int
+	// ReserveRatio is the number of viewers that the node must be able to take over, as a ratio to its join limit.
+	ReserveRatio float64
 }
 
 // computeReserveFactor returns the ratio of a configured limit with its reserve to the limit itself.
 // The reserve is twice this edge's share of a failed edge's viewers, because some backups may be down.
 func (l *Limits) computeReserveFactor() float64 {
-	if l.OtherEdgeCount == 0 {
-		return 1.25
-	}
-	return 1 + min(max(2/float64(l.OtherEdgeCount), 0.25), 1)
+	return 1 + max(l.ReserveRatio, min(2*l.ReserveRatio, 1), 0.25)
 }
 
 // computeJoinUtilization returns the share of the measured capacity that joins may fill. The rest
 // holds this edge's share of a failed edge's viewers. Two or three edges alone would have to stay
 // half empty for that, so they rely on the players' switching down as well.
 func (l *Limits) computeJoinUtilization() float64 {
-	if l.OtherEdgeCount == 0 {
-		return 0.88
-	}
-	return min(max(0.95/(1+1/float64(l.OtherEdgeCount)), 0.7), 0.88)
+	return min(max(0.95/(1+l.ReserveRatio), 0.7), 0.88)
 }
 
 // Controller holds the sessions of one node. It is safe for concurrent use.
@@ -218,6 +212,9 @@ type Status struct {
 	Viewers int `json:"viewers"`
 	// Headroom is the number of further joins that are expected to fit, at most MaxHeadroom.
 	Headroom int `json:"headroom"`
+	// JoinRoom is the join limit minus the viewers, and SessionRoom the number of further sessions from other edges that fit.
+	JoinRoom    int `json:"-"`
+	SessionRoom int `json:"session_room"`
 	// IsFull is true if joins are refused without delay.
 	IsFull bool `json:"full"`
 	// Utilization is the measured share of the time in which the CPU or the link is busy.
@@ -242,6 +239,10 @@ func (c *Controller) GetStatus(now time.Time) Status {
 	}
 	if !status.IsFull {
 		status.Headroom = int(min(configuredRoom, max(measuredRoom, 1), MaxHeadroom))
+	}
+	status.JoinRoom = status.Headroom + int(min(configuredRoom, 0))
+	if c.hasReserve(c.joinRate, now) && !c.overload.isOverloaded.Load() {
+		status.SessionRoom = int(min(c.countConfiguredRoom(c.joinRate, c.limits.Load().computeReserveFactor()), max(c.countMeasuredRoom(c.joinRate, 1), 1), MaxHeadroom))
 	}
 	return status
 }

@@ -65,7 +65,7 @@ func countAdmissions(isAdmitted func() bool) int {
 
 func TestReserveHoldsAFailedEdgesViewersAndNoJoin(t *testing.T) {
 	for otherEdgeCount, expectedReserve := range map[int]int{1: 100, 2: 100, 4: 50, 15: 25} {
-		d := newDriver(Limits{MaxViewers: 100, OtherEdgeCount: otherEdgeCount})
+		d := newDriver(Limits{MaxViewers: 100, ReserveRatio: 1 / float64(otherEdgeCount)})
 		first := d.join(1e5)
 		joinCount := 1 + countAdmissions(func() bool { return d.join(1e5) != nil })
 		reserve := countAdmissions(func() bool { return d.fetch(d.adopt(), 1e5) == Admit })

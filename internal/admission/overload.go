@@ -65,3 +65,20 @@ func (s *Session) ShouldMove(now time.Time) bool {
 	}
 	return s.isShed.Load()
 }
+
+// IsActive reports whether the session counts as a viewer of this node.
+func (s *Session) IsActive() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isActive
+}
+
+// Release ends the reservation of a session that was redirected to another edge.
+func (s *Session) Release(now time.Time) {
+	s.isShed.Store(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastActiveAt = now; s.isActive {
+		s.deactivate()
+	}
+}

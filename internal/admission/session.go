@@ -200,10 +200,14 @@ func (s *Session) tick(now time.Time, deliveries *deliveryStatistics, observeDel
 		idleTimeout *= 4 // A slow download is a delivery too.
 	}
 	if idleTime > idleTimeout {
-		s.finishStartup()
-		s.releaseUnusedDemand()
-		s.isActive = false
-		s.controller.viewerCount.Add(-1)
-		s.controller.demand.Add(-s.rate)
+		s.deactivate()
 	}
+}
+
+func (s *Session) deactivate() {
+	s.finishStartup()
+	s.releaseUnusedDemand()
+	s.isActive = false
+	s.controller.viewerCount.Add(-1)
+	s.controller.demand.Add(-s.rate)
 }

@@ -252,7 +252,7 @@ func TestSimulatedHouseholdsAreNotRefused(t *testing.T) {
 				t.Parallel()
 				s := scenario{
 					kind: kind, linkCapacity: 2700, viewerCount: 1300, joinRate: audience.joinRate, roundTrip: 50 * time.Millisecond,
-					drawAccessRate: audience.drawAccessRate, rateVariation: audience.rateVariation, limits: Limits{IsMeasured: true, OtherEdgeCount: 14},
+					drawAccessRate: audience.drawAccessRate, rateVariation: audience.rateVariation, limits: Limits{IsMeasured: true, ReserveRatio: 1.0 / 14},
 				}
 				s.duration = time.Duration(float64(s.viewerCount)/s.joinRate+10) * time.Second
 				for seed := range uint64(3) {
@@ -277,7 +277,7 @@ func TestSimulatedRoundTripsAreNoLoad(t *testing.T) {
 				t.Parallel()
 				s := scenario{
 					kind: kind, linkCapacity: 2700, viewerCount: 300, joinRate: 20, roundTrip: roundTrip, jitter: roundTrip / 4, switchProbability: 0.1,
-					drawAccessRate: func(*rand.Rand) float64 { return 1e8 }, duration: 23 * time.Second, limits: Limits{IsMeasured: true, OtherEdgeCount: 2},
+					drawAccessRate: func(*rand.Rand) float64 { return 1e8 }, duration: 23 * time.Second, limits: Limits{IsMeasured: true, ReserveRatio: 0.5},
 				}
 				for seed := range uint64(3) {
 					if actual := simulate(s, seed); actual.refused != 0 {

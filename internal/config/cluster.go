@@ -40,10 +40,11 @@ type Cluster struct {
 	// CutThrough makes relays forward a segment while it arrives. It lowers the delay by 2 to 14 ms.
 	// It is off because it leaves the p99 at full scale unchanged, costs a tenth more CPU, and sends children bytes that
 	// are not yet verified. Turn it on where a hop's transfer takes 100 ms or more. See journal/hop-delay.md.
-	CutThrough bool   `yaml:"cut_through"`
-	Window     Window `yaml:"window"`
-	Ingest     Ingest `yaml:"ingest"`
-	Viewer     Viewer `yaml:"viewer"`
+	CutThrough bool    `yaml:"cut_through"`
+	Window     Window  `yaml:"window"`
+	Ingest     Ingest  `yaml:"ingest"`
+	Viewer     Viewer  `yaml:"viewer"`
+	Routing    Routing `yaml:"routing"`
 	// Streams holds per-stream settings. A stream does not need an entry.
 	Streams []Stream `yaml:"streams"`
 	Nodes   []Node   `yaml:"nodes"`
@@ -127,6 +128,7 @@ func NewDefaultCluster() *Cluster {
 		Window:               Window{ListedSegments: 30, RetainedSegments: 61, MaxBytes: 2 * GiB},
 		Ingest:               Ingest{MaxSegmentSize: 64 * MiB, EndGracePeriod: time.Minute},
 		Viewer:               newDefaultViewer(),
+		Routing:              Routing{Reserve: ReserveEdge, TrustedProxies: []Network{}},
 	}
 }
 

@@ -32,6 +32,7 @@ func (c *Cluster) validate(report *errorReport) {
 	c.Viewer.validate(report, keyPath{"viewer"})
 	c.validateStreams(report)
 	c.validateNodes(report)
+	c.validateRouting(report)
 }
 
 func (w Window) validate(report *errorReport, key keyPath) {

@@ -4,10 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -36,20 +35,44 @@ func (h *Handler) serveHealth(requiresRoom bool, now time.Time) transport.Result
 	if cause := h.findUnhealthyReason(); cause != 0 {
 		return respond(h.responses.errors[cause].choose())
 	}
-	if requiresRoom && h.controller.GetStatus(now).IsFull {
+	if requiresRoom && (h.controller.GetStatus(now).IsFull || h.router.IsRestoringReserve()) {
 		return respond(h.responses.errors[reasonFull].choose())
 	}
 	return respond(h.responses.healthy)
 }
 
-// GetLoad returns this node's report for its siblings.
-func (h *Handler) GetLoad(now time.Time) admission.EdgeLoad {
+// serveOptions answers a CORS preflight, or HAProxy's default health check.
+func (h *Handler) serveOptions(request *transport.Request, now time.Time) transport.Result {
+	if isHealthPath(request.Path) {
+		if result := h.serveHealth(request.Path == "/healthz", now); result.Response != h.responses.healthy {
+			return result
+		}
+	}
+	return respond(h.responses.preflight)
+}
+
+func isHealthPath(path string) bool { return path == "/healthz" || path == "/livez" }
+
+// refreshLoad passes this node's present load to the router, and returns the report for the other edges.
+func (h *Handler) refreshLoad(now time.Time) routing.Load {
 	status := h.controller.GetStatus(now)
-	return admission.EdgeLoad{Name: h.settings.Load().Self.Name, Viewers: status.Viewers, Headroom: status.Headroom, IsHealthy: h.findUnhealthyReason() == 0}
+	return h.router.SetOwnLoad(routing.Load{
+		// Of two edges that know of no limit, the one with fewer viewers has more room.
+		JoinRoom:    min(status.JoinRoom, admission.MaxHeadroom-status.Viewers),
+		SessionRoom: status.SessionRoom, IsHealthy: h.findUnhealthyReason() == 0,
+	})
+}
+
+// ExchangeLoads writes this edge's load to table, and reads those of the others. Call it at least every routing.ExchangeInterval.
+func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
+	table.SetOwnLoad(routing.ComputeEdgeID(h.settings.Load().Self.Name), h.refreshLoad(now), now)
+	if hasLostEdge := h.router.Update(table, now); hasLostEdge {
+		h.prober.changed.Notify()
+	}
 }
 
 // canSendViewersTo is false for an edge that shares this one's URL, behind a load balancer.
-func (s *Settings) canSendViewersTo(edge admission.Edge) bool {
+func (s *Settings) canSendViewersTo(edge routing.Edge) bool {
 	return s.HasBackupVariants && edge.URL != s.Self.URL
 }
 
@@ -63,31 +86,13 @@ func (h *Handler) Drain(ctx context.Context) {
 	backupFoundAt, backupMissedAt := time.Now(), time.Now()
 	for ; ctx.Err() == nil; <-ticker.C {
 		now, settings := time.Now(), h.settings.Load()
-		if backup, exists := h.directory.ChooseForDrain(0, 0); !exists {
+		if exists, canRedirect := h.router.HasHealthyEdge(); !exists {
 			backupMissedAt = now
-		} else if backupFoundAt = now; settings.canSendViewersTo(backup) && now.Sub(backupMissedAt) > redirectPeriod {
+		} else if backupFoundAt = now; settings.HasBackupVariants && canRedirect && now.Sub(backupMissedAt) > redirectPeriod {
 			return
 		}
 		if len(settings.OtherEdges) == 0 || h.controller.GetStatus(now).Viewers == 0 || now.Sub(backupFoundAt) > backupTimeout {
 			return
 		}
 	}
-}
-
-// redirectSession returns a redirect to the same media playlist on another edge, or nil if the viewer
-// stays. The segments move with the playlist. They are never redirected: this node has listed them.
-func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) *transport.Response {
-	var backup admission.Edge
-	var exists bool
-	if h.isDraining.Load() {
-		claims, _ := parseToken(t.token, t.stream, h.options.GetSessionKeys()) // A retired key only loses the preference.
-		backup, exists = h.directory.ChooseForDrain(claims.backup, uint32(xxhash.Sum64String(t.token)))
-	} else if t.session.ShouldMove(now) {
-		backup, exists = h.directory.ChooseWithRoom(uint32(xxhash.Sum64String(t.token)))
-	}
-	if !exists || !h.settings.Load().canSendViewersTo(backup) {
-		return nil
-	}
-	h.metrics.redirects.Inc()
-	return newRedirect(appendQuery(formatSessionURL(backup, t.stream, t.token)+t.rendition+"/"+t.fileName, request))
 }

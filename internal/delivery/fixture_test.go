@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -56,7 +56,7 @@ func newColdFixture(t testing.TB, name string) *fixture {
 		settings: Settings{SessionLifetime: time.Hour, HasBackupVariants: true, HasContentSteering: true, ReloadTimeout: 1.5},
 	}
 	for _, edgeName := range []string{"edge-1", "edge-2", "edge-3"} {
-		if edge := (admission.Edge{Name: edgeName, URL: "http://" + edgeName + ".invalid", Host: edgeName}); edgeName == name {
+		if edge := (routing.Edge{Name: edgeName, URL: "http://" + edgeName + ".invalid", Host: edgeName}); edgeName == name {
 			f.settings.Self = edge
 		} else {
 			f.settings.OtherEdges = append(f.settings.OtherEdges, edge)

@@ -6,6 +6,7 @@ package delivery
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -35,8 +37,9 @@ const (
 // Settings are the options that a reload may change. A Handler never modifies them.
 type Settings struct {
 	// Self is this node. OtherEdges is empty unless it is an edge.
-	Self       admission.Edge
-	OtherEdges []admission.Edge
+	Self       routing.Edge
+	OtherEdges []routing.Edge
+	Locator    routing.Locator
 	Limits     admission.Limits
 
 	// Verifiers holds the verifier of each stream that requires a JWT.
@@ -75,7 +78,7 @@ type Handler struct {
 	options    Options
 	settings   atomic.Pointer[Settings]
 	controller *admission.Controller
-	directory  admission.Directory
+	router     *routing.Router
 	prober     *prober
 	responses  fixedResponses
 	metrics    *metrics
@@ -95,6 +98,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 	h := &Handler{
 		options:      options,
 		controller:   admission.NewController(settings.Limits),
+		router:       routing.NewRouter(rand.Uint64()),
 		prober:       newProber(ctx),
 		responses:    newFixedResponses(),
 		retryLimiter: rate.NewLimiter(shortRetryRate, shortRetryBurst),
@@ -109,17 +113,14 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 // Configure replaces the settings. No session is affected.
 func (h *Handler) Configure(settings Settings, now time.Time) {
 	h.controller.SetLimits(settings.Limits)
-	h.directory.SetEdges(settings.Self, settings.OtherEdges, now)
+	h.router.SetEdges(settings.Self, settings.OtherEdges)
 	h.settings.Store(&settings)
 }
 
-// Tick passes the transport's usage and the siblings' loads to admission. Call it every admission.TickInterval.
-func (h *Handler) Tick(now time.Time, usage admission.Usage, siblings []admission.EdgeLoad) {
+// Tick passes the transport's usage to admission. Call it every admission.TickInterval.
+func (h *Handler) Tick(now time.Time, usage admission.Usage) {
 	h.controller.Tick(now, usage, h.metrics.observeDelay)
 	h.metrics.tick(now, usage)
-	if hasLostEdge := h.directory.Update(siblings, now); hasLostEdge {
-		h.prober.changed.Notify()
-	}
 	h.incompleteSince.Range(func(key, _ any) bool {
 		if stream := key.(*cache.Stream); h.options.Store.Stream(stream.Name) != stream {
 			h.incompleteSince.Delete(key)
@@ -136,7 +137,7 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 	switch request.Method {
 	case http.MethodGet, http.MethodHead:
 	case http.MethodOptions:
-		return respond(h.responses.preflight)
+		return h.serveOptions(request, now)
 	default:
 		return h.refuse(request, reasonMethodNotAllowed, now)
 	}
@@ -153,7 +154,7 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 		if stream, isPlaylist := strings.CutSuffix(rest, ".m3u8"); isPlaylist {
 			return h.redirectJoin(request, stream, now)
 		}
-	} else if request.Path == "/healthz" || request.Path == "/livez" {
+	} else if isHealthPath(request.Path) {
 		return h.serveHealth(request.Path == "/healthz", now)
 	}
 	return h.refuse(request, reasonNotFound, now)

@@ -3,14 +3,13 @@ package delivery
 import (
 	"cmp"
 	"math/rand/v2"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -36,11 +35,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		}
 		request.State = authenticatedJoin{}
 	}
-	if h.isDraining.Load() {
-		if backup, exists := h.directory.ChooseForDrain(0, rand.Uint32()); exists && settings.canSendViewersTo(backup) {
-			return redirectToJoin(request, backup, streamName)
-		}
-		return h.refuseJoin(request, reasonNoEdge, now)
+	if h.isDraining.Load() || readVia(request) != nil && h.findUnhealthyReason() != 0 {
+		return h.forwardJoin(request, streamName, reasonNoEdge, now)
 	}
 	changed := h.options.Store.Changed()
 	if result, isServing := h.followStream(request, streamName, changed, now); !isServing {
@@ -63,12 +59,17 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		}
 	}
 
+	if h.refreshLoad(now); h.router.IsRestoringReserve() {
+		return h.forwardJoin(request, streamName, reasonFull, now)
+	}
 	var token string
-	var backup admission.Edge
+	var backup routing.Edge
+	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: request.State != nil}
 	verdict := h.controller.Join(stream.Name, highest, now, func() string {
-		claims := tokenClaims{issuedAt: now, home: admission.ComputeEdgeID(settings.Self.Name), isAuthenticated: request.State != nil}
-		if chosen, exists := h.directory.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
-			backup, claims.backup = chosen, admission.ComputeEdgeID(chosen.Name)
+		if canFailOver(request) {
+			if chosen, exists := h.router.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
+				backup, claims.backup = chosen, routing.ComputeEdgeID(chosen.Name)
+			}
 		}
 		token = signToken(claims, stream.Name, h.options.GetSessionKeys()[0])
 		return token
@@ -79,7 +80,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		return transport.Result{Deadline: now.Add(min(interval+rand.N(interval), admission.MaxJoinDelay-waitTime))}
 	}
 	if verdict != admission.Admit {
-		return h.refuseJoin(request, reasonFull, now)
+		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
 	h.metrics.joins.Inc()
 
@@ -88,7 +89,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: "./" + sessionDirectory + token + "/"}},
 		IsAvailable: func(name string) bool { return findWindow(stream, name) != nil },
 	}
-	if backup.URL != "" && canFailOver(request) {
+	if claims.backup != 0 {
 		options.Pathways = append(options.Pathways, playlist.Pathway{ID: backupPathway, Prefix: formatSessionURL(backup, stream.Name, token)})
 		if settings.HasContentSteering && canSteer(request, backup) {
 			options.SteeringURI = options.Pathways[0].Prefix + steeringName
@@ -162,47 +163,4 @@ func (h *Handler) awaitsRendition(stream *cache.Stream, multivariant *segment.Mu
 	return slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
 		return findWindow(stream, entry.Rendition) == nil && h.options.IsRenditionOffered(stream.Name, entry.Rendition)
 	})
-}
-
-// canFailOver is false for the players that never use a backup variant and are hurt by a dead one:
-// ffmpeg, GStreamer, and Chromium's native player, which unlike a script sends Range with the join.
-func canFailOver(request *transport.Request) bool {
-	agent := request.UserAgent
-	isNativeChromium := request.Range != "" && strings.Contains(agent, "Chrome/")
-	return !isNativeChromium && !strings.HasPrefix(agent, "Lavf/") && !strings.HasPrefix(agent, "GStreamer")
-}
-
-// canSteer is false if Shaka Player could not tell the two pathways apart: it bans a failed one by a
-// substring match of its host name, without the port.
-func canSteer(request *transport.Request, backup admission.Edge) bool {
-	backupURL, err := url.Parse(backup.URL)
-	homeHost := (&url.URL{Host: request.Host}).Hostname()
-	return err == nil && !strings.Contains(homeHost, backupURL.Hostname()) && !strings.Contains(backupURL.Hostname(), homeHost)
-}
-
-func formatSessionURL(edge admission.Edge, stream, token string) string {
-	return edge.URL + "/live/" + stream + "/" + sessionDirectory + token + "/"
-}
-
-func appendQuery(location string, request *transport.Request) string {
-	if request.Query == "" {
-		return location
-	}
-	return location + "?" + request.Query
-}
-
-// redirectJoin sends a new viewer to the edge that has the fewest, with its query.
-func (h *Handler) redirectJoin(request *transport.Request, stream string, now time.Time) transport.Result {
-	if segment.ValidateName(stream) != nil {
-		return h.refuse(request, reasonUnknownStream, now)
-	}
-	edge, exists := h.directory.ChooseForJoin(h.GetLoad(now))
-	if !exists {
-		return h.refuseJoin(request, reasonNoEdge, now)
-	}
-	return redirectToJoin(request, edge, stream)
-}
-
-func redirectToJoin(request *transport.Request, edge admission.Edge, stream string) transport.Result {
-	return respond(newRedirect(appendQuery(edge.URL+"/live/"+stream+"/"+multivariantName, request)))
 }

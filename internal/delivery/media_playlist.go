@@ -141,7 +141,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if strings.HasPrefix(request.UserAgent, "Mozilla/") {
 			awaitedMSN = 0 // Shaka Player and video.js send their blocking reloads on a timer.
 		}
-		if verdict := t.session.RequestPlaylist(&prepared.media, awaitedMSN, now); verdict != admission.Admit {
+		if verdict := t.session.RequestPlaylist(&prepared.media, awaitedMSN, now); verdict == admission.RefuseFull {
+			return h.forwardOrRefuse(request, t, now)
+		} else if verdict != admission.Admit {
 			return h.refuseSession(request, verdict, now)
 		}
 		request.State = admittedReload{}

@@ -45,7 +45,7 @@ func newMetrics(h *Handler) *metrics {
 		transfers: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_transfers_total",
 			Help: "Valid session tokens that this node did not know, mostly from another edge."}),
 		redirects: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_redirects_total",
-			Help: "Playlist requests that were redirected to another edge, because this one is draining or overloaded."}),
+			Help: "Playlist requests that were redirected to another edge, because this one is draining or has no room, or is outside their zone."}),
 		delay: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "segrelay_delivery_delay_seconds",
 			Help:    "Time from the start of a segment's upload until a viewer's socket accepted its last byte, for viewers at the live edge. Includes the offset between the publisher's clock and this node's.",
 			Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 4, 6}}),

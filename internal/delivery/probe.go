@@ -16,11 +16,11 @@ const (
 	probeTimeout  = 600 * time.Millisecond
 	probeInterval = 300 * time.Millisecond
 	// probeRetention is how long an edge is probed after the last question about it.
-	probeRetention = 30 * time.Second
+	probeRetention = 10 * time.Second
 )
 
-// prober checks other edges' /livez for content steering. Absence from the siblings' reports is not
-// proof of a failure, because an edge also leaves them when it changes its parent.
+// prober checks other edges' /livez before an optional move. The reports travel through the tree, so they
+// prove neither that an edge has failed nor that its public URL is reachable.
 type prober struct {
 	ctx    context.Context
 	client *http.Client
@@ -33,7 +33,8 @@ type prober struct {
 
 type probe struct {
 	askedAt time.Time
-	isDown  bool
+	// Both are false until the first check ends.
+	isDown, isUp bool
 }
 
 // newProber returns a prober that stops when ctx ends.
@@ -43,8 +44,8 @@ func newProber(ctx context.Context) *prober {
 	return &prober{ctx: ctx, client: client, probes: map[string]*probe{}}
 }
 
-// isDown returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
-func (p *prober) isDown(baseURL string) bool {
+// getResult returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
+func (p *prober) getResult(baseURL string) probe {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	state := p.probes[baseURL]
@@ -54,7 +55,7 @@ func (p *prober) isDown(baseURL string) bool {
 		go p.runProbe(baseURL, state)
 	}
 	state.askedAt = time.Now()
-	return state.isDown
+	return *state
 }
 
 func (p *prober) runProbe(baseURL string, state *probe) {
@@ -64,7 +65,7 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 		if isDown && !state.isDown {
 			p.changed.Notify()
 		}
-		state.isDown = isDown
+		state.isDown, state.isUp = isDown, !isDown
 		isExpired := time.Since(state.askedAt) > probeRetention
 		if isExpired {
 			delete(p.probes, baseURL)

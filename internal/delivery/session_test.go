@@ -16,8 +16,8 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -161,13 +161,17 @@ func TestFrequentErrorsAreDelayedAndRetriesSpread(t *testing.T) {
 	f.start(joinPath, transport.Request{}).finishAfter(errorDelay, 503)
 }
 
-func TestDrainRedirectsPlaylistsAndJoinsToTheBackup(t *testing.T) {
+func TestDrainRedirectsPlaylistsAndJoinsAndPreservesTheBackup(t *testing.T) {
 	f := newFixture(t)
+	f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
 	joined := f.get(joinPath, 200)
 	session := "/live/final/s/" + joined.HeaderValue("Segrelay-Session") + "/"
 	f.handler.isDraining.Store(true)
 	location := f.get(session+"low/index.m3u8?_HLS_msn=110", 302).HeaderValue("Location")
-	requireContains(t, joined, "\n"+strings.TrimSuffix(location, "?_HLS_msn=110")+"\n")
+	targetURL, _, hasSamePath := strings.Cut(location, session+"low/index.m3u8?_HLS_msn=110&")
+	if !hasSamePath || !strings.HasPrefix(targetURL, "http://edge-") || targetURL == f.settings.Self.URL || strings.Contains(string(joined.Body()), targetURL) {
+		t.Errorf("expected a redirect to the edge that is not the backup, got %s for\n%s", location, joined.Body())
+	}
 	f.get(f.getSegmentPath(session, "low", 109), 200)
 	f.get(joinPath, 302)
 	f.get("/healthz", 503)
@@ -185,7 +189,7 @@ func TestSteeringPrefersTheBackupOnlyWhenHomeFailsACheck(t *testing.T) {
 
 	homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer homeServer.Close()
-	backup.configure(func(s *Settings) { s.OtherEdges = []admission.Edge{{Name: "edge-1", URL: homeServer.URL}} })
+	backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
 	requireContains(t, backup.start(path, transport.Request{}).finishAfter(steeringHoldTime, 200), `["home","backup"]`)
 	requireContains(t, backup.start(path+`?_HLS_pathway=%22backup%22`, transport.Request{}).finishAfter(0, 200), `["backup","home"]`)
 

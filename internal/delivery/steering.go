@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -32,31 +32,36 @@ type steeringManifest struct {
 
 // serveSteering tells a player which of its two edges to use. The home edge answers the first
 // request, which Shaka Player waits for. Later requests go to the edge that the player does not play
-// from, which can still answer when the other one fails. A player moves only when its edge fails.
+// from, which can still answer when the other one fails. A player moves when its edge fails, and back when its zone has room again.
 func (h *Handler) serveSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
 	claims, isValid := h.verifyToken(token, stream, now)
 	if !isValid {
 		return h.refuse(request, reasonInvalidSession, now)
 	}
-	isHome := claims.home == admission.ComputeEdgeID(h.settings.Load().Self.Name)
+	isHome := claims.home == routing.ComputeEdgeID(h.settings.Load().Self.Name)
 	ownPathway, otherPathway, otherID := backupPathway, homePathway, claims.home
 	if isHome {
 		ownPathway, otherPathway, otherID = homePathway, backupPathway, claims.backup
 	}
 	pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
 	playsFromHere := isHome != strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
+	h.router.RecordSteering(computeSessionKey(token), now)
 	changed := h.prober.changed.Changed()
 	isHealthy := h.findUnhealthyReason() == 0
 	prefersSelf := isHealthy && (playsFromHere || h.isEdgeDown(otherID))
+	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
 	if deadline := request.ReceivedAt.Add(steeringHoldTime); isHealthy && !prefersSelf && now.Before(deadline) {
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL, PathwayPriority: []string{otherPathway, ownPathway}}
 	nextServer := h.settings.Load().Self
-	if prefersSelf {
+	if prefersSelf || isReturning {
 		manifest.PathwayPriority = []string{ownPathway, otherPathway}
-		if other, isOtherHealthy, exists := h.directory.Find(otherID); isOtherHealthy || exists && isHome {
+	}
+	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
+	if prefersSelf {
+		if other, load, exists := h.router.Find(otherID); load.IsHealthy || exists && isHome {
 			nextServer = other
 		} else {
 			manifest.TTL = singleEdgeTTL
@@ -67,8 +72,8 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	return respond(newResponse(http.StatusOK, "application/json", "no-store", body))
 }
 
-// isEdgeDown reports whether an edge is not healthy in the siblings' reports and has failed a direct check too.
-func (h *Handler) isEdgeDown(id admission.EdgeID) bool {
-	edge, isHealthy, exists := h.directory.Find(id)
-	return exists && !isHealthy && h.prober.isDown(edge.URL)
+// isEdgeDown reports whether an edge is not healthy in the reports and has failed a direct check too.
+func (h *Handler) isEdgeDown(id routing.EdgeID) bool {
+	edge, load, exists := h.router.Find(id)
+	return exists && !load.IsHealthy && h.prober.getResult(edge.URL).isDown
 }

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/routing"
 )
 
 // A token is base64url of: flags (1 byte), issue time in Unix seconds (4), home (4), backup (4),
-// nonce (7), and 16 bytes of the HMAC-SHA256 of all that and the stream's name. Its 36 bytes fill 48
+// zone (2), nonce (5), and 16 bytes of the HMAC-SHA256 of all that and the stream's name. Its 36 bytes fill 48
 // characters exactly, so no token has a second spelling.
 const (
 	tokenPayloadSize = 20
@@ -26,8 +26,11 @@ const (
 
 // tokenClaims is the content of a session token.
 type tokenClaims struct {
-	issuedAt     time.Time
-	home, backup admission.EdgeID
+	issuedAt time.Time
+	// home and backup are the edges that the multivariant playlist lists. backup is zero if it lists only home.
+	home, backup routing.EdgeID
+	// zone is the zone to which the session returns.
+	zone routing.ZoneID
 	// isAuthenticated is true if the join presented a JWT.
 	isAuthenticated bool
 }
@@ -41,7 +44,8 @@ func signToken(claims tokenClaims, stream string, key []byte) string {
 	binary.BigEndian.PutUint32(payload[1:], uint32(claims.issuedAt.Unix()))
 	binary.BigEndian.PutUint32(payload[5:], uint32(claims.home))
 	binary.BigEndian.PutUint32(payload[9:], uint32(claims.backup))
-	rand.Read(payload[13:])
+	binary.BigEndian.PutUint16(payload[13:], uint16(claims.zone))
+	rand.Read(payload[15:])
 	return base64.RawURLEncoding.EncodeToString(append(payload, computeSignature(payload, stream, key)...))
 }
 
@@ -65,12 +69,26 @@ func parseToken(token, stream string, keys [][]byte) (tokenClaims, bool) {
 	if !slices.ContainsFunc(keys, func(key []byte) bool { return hmac.Equal(signature, computeSignature(payload, stream, key)) }) {
 		return tokenClaims{}, false
 	}
+	return decodeClaims(payload), true
+}
+
+// readClaims returns the claims of a token that has been verified. It does not allocate.
+func readClaims(token string) tokenClaims {
+	var encoded [tokenLength]byte
+	var decoded [tokenSize]byte
+	copy(encoded[:], token)
+	_, _ = base64.RawURLEncoding.Decode(decoded[:], encoded[:]) // The verification has decoded it before.
+	return decodeClaims(decoded[:])
+}
+
+func decodeClaims(payload []byte) tokenClaims {
 	return tokenClaims{
 		isAuthenticated: payload[0]&tokenAuthenticated != 0,
 		issuedAt:        time.Unix(int64(binary.BigEndian.Uint32(payload[1:])), 0),
-		home:            admission.EdgeID(binary.BigEndian.Uint32(payload[5:])),
-		backup:          admission.EdgeID(binary.BigEndian.Uint32(payload[9:])),
-	}, true
+		home:            routing.EdgeID(binary.BigEndian.Uint32(payload[5:])),
+		backup:          routing.EdgeID(binary.BigEndian.Uint32(payload[9:])),
+		zone:            routing.ZoneID(binary.BigEndian.Uint16(payload[13:])),
+	}
 }
 
 // verifyToken checks a token that the node does not know. An issue time in the future is accepted,

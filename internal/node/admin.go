@@ -86,7 +86,7 @@ func (n *Node) buildReport() *status.Report {
 	viewers := n.viewer.handler.GetStatus(time.Now())
 	report.Viewers = viewers.Viewers
 	if n.self.Tier == config.TierEdge && viewers.Headroom < admission.MaxHeadroom {
-		report.Headroom = &viewers.Headroom
+		report.Headroom, report.SessionRoom = &viewers.Headroom, &viewers.SessionRoom
 	}
 	if n.upstream == nil {
 		report.Ingest = n.monitor.sampleIngest(time.Now())

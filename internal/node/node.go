@@ -49,6 +49,7 @@ type Node struct {
 	upstream *upstream.Upstream // nil on an origin
 	origin   *originRole        // nil on the other tiers
 	viewer   *viewerRole
+	loads    *loadExchange
 	monitor  *monitor
 
 	isDraining atomic.Bool
@@ -82,8 +83,10 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	})
 	n.startExpiry()
 	n.registerMetrics()
+	n.loads = newLoadExchange(cluster)
 	n.peers, err = peer.Listen(peer.ServerOptions{
 		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,
+		OnReported: n.loads.receiveReport,
 	})
 	if err != nil {
 		return err
@@ -105,6 +108,7 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	if err := n.startAdmin(); err != nil {
 		return err
 	}
+	n.startLoadExchange()
 	n.peers.Start(n.source)
 	if n.origin != nil {
 		n.origin.start()
@@ -130,6 +134,7 @@ func (n *Node) Reload() error {
 	if err := n.viewer.reload(cluster, self); err != nil {
 		return err
 	}
+	n.loads.table.SetEdges(listEdges(cluster))
 	previous := n.cluster.Swap(cluster)
 	if previous.Window != cluster.Window || previous.CredentialsDirectory != cluster.CredentialsDirectory ||
 		self.Listen != n.self.Listen || self.PeerListen != n.self.PeerListen || self.AdminListen != n.self.AdminListen {
@@ -188,7 +193,7 @@ func (n *Node) CheckReady() error {
 func (n *Node) onClose(closePart func()) { n.closers = append(n.closers, closePart) }
 
 // CheckFiles returns the error that Start would return for the cluster file, the bundle,
-// the viewer certificate or the JWT keys. It binds no port.
+// the viewer certificate, the JWT keys or the GeoIP database. It binds no port.
 func CheckFiles(options Options) error {
 	cluster, self, err := loadCluster(options)
 	if err != nil {

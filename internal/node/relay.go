@@ -11,7 +11,8 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 	return upstream.New(upstream.Options{
 		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
-		GetLoad:         func() *peer.Load { return n.viewer.getLoad() },
+		GetLoad:         func() *peer.Load { return nil },
+		OnPublished:     n.loads.receiveDigest,
 		GetSummaries:    n.collectSummaries,
 		OnCatalogChange: n.peers.Refresh,
 	})

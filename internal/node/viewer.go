@@ -13,7 +13,6 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
-	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -23,7 +22,6 @@ const shutdownTimeout = 2 * time.Second
 
 // viewerRole serves the viewer port.
 type viewerRole struct {
-	isEdge  bool
 	handler *delivery.Handler
 	server  *transport.Server
 	// certificate is nil for plain HTTP.
@@ -38,7 +36,7 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n.onClose(cancel)
-	v := &viewerRole{isEdge: n.self.Tier == config.TierEdge}
+	v := &viewerRole{}
 	v.certificate.Store(certificate)
 	v.handler = delivery.NewHandler(ctx, delivery.Options{
 		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys,
@@ -60,22 +58,11 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	n.onClose(v.server.Close)
 	n.registry.MustRegister(v.handler.ListCollectors()...)
 	n.registry.MustRegister(v.newTransportCollectors()...)
-	go v.runTicks(ctx, n.listSiblings)
+	go v.runTicks(ctx)
 	return v, nil
 }
 
-func (n *Node) listSiblings() []admission.EdgeLoad {
-	if n.self.Tier != config.TierEdge {
-		return nil
-	}
-	var siblings []admission.EdgeLoad
-	for _, load := range n.upstream.Siblings() {
-		siblings = append(siblings, admission.EdgeLoad{Name: load.Name, Viewers: load.Viewers, Headroom: load.Headroom, IsHealthy: load.Healthy})
-	}
-	return siblings
-}
-
-func (v *viewerRole) runTicks(ctx context.Context, listSiblings func() []admission.EdgeLoad) {
+func (v *viewerRole) runTicks(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -88,7 +75,7 @@ func (v *viewerRole) runTicks(ctx context.Context, listSiblings func() []admissi
 			BytesSent: stats.BytesSent, BusyTime: stats.BusyTime / workerCount,
 			SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
 		}
-		v.handler.Tick(time.Now(), usage, listSiblings())
+		v.handler.Tick(time.Now(), usage)
 	}
 }
 
@@ -123,13 +110,4 @@ func (v *viewerRole) drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
 	_ = v.server.Shutdown(ctx) // After the timeout it closes the remaining connections, as intended.
-}
-
-// getLoad returns nil unless the node is an edge.
-func (v *viewerRole) getLoad() *peer.Load {
-	if !v.isEdge {
-		return nil
-	}
-	load := v.handler.GetLoad(time.Now())
-	return &peer.Load{Name: load.Name, Viewers: load.Viewers, Headroom: load.Headroom, Healthy: load.IsHealthy}
 }

@@ -3,9 +3,6 @@ package node
 import (
 	"crypto/tls"
 	"fmt"
-	"net"
-	"slices"
-	"strings"
 
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
@@ -30,7 +27,9 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		FailsReloadOnTimeout: viewer.FailReloadOnTimeout,
 	}
 	if self.Tier == config.TierEdge {
-		settings.OtherEdges, settings.Limits.OtherEdgeCount = listOtherEdges(cluster, self)
+		if err := loadRoutingSettings(cluster, &settings); err != nil {
+			return delivery.Settings{}, nil, err
+		}
 	}
 	for _, stream := range cluster.Streams {
 		if stream.JWT == nil {
@@ -50,36 +49,4 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		return delivery.Settings{}, nil, fmt.Errorf("viewer certificate %s with key %s: %w", viewer.TLSCert, viewer.TLSKey, err)
 	}
 	return settings, &certificate, nil
-}
-
-func describeEdge(node config.Node) admission.Edge {
-	host, _, _ := net.SplitHostPort(node.PeerAddress) // The cluster file is validated.
-	return admission.Edge{Name: node.Name, URL: node.URL, Host: host}
-}
-
-// listOtherEdges returns the enabled edges but self, and how many of them are in the nearest zone.
-func listOtherEdges(cluster *config.Cluster, self config.Node) (edges []admission.Edge, nearestCount int) {
-	nodes := slices.DeleteFunc(cluster.ListEnabledNodes(config.TierEdge), func(node config.Node) bool { return node.Name == self.Name })
-	greatestDepth := 0
-	for _, node := range nodes {
-		greatestDepth = max(greatestDepth, countCommonElements(self.Zone, node.Zone))
-	}
-	for _, node := range nodes {
-		edge := describeEdge(node)
-		if edge.Distance = greatestDepth - countCommonElements(self.Zone, node.Zone); edge.Distance == 0 {
-			nearestCount++
-		}
-		edges = append(edges, edge)
-	}
-	return edges, nearestCount
-}
-
-// countCommonElements returns the number of leading path elements that two zones share.
-func countCommonElements(firstZone, secondZone string) int {
-	first, second := strings.Split(firstZone, "/"), strings.Split(secondZone, "/")
-	count := 0
-	for count < min(len(first), len(second)) && first[count] == second[count] {
-		count++
-	}
-	return count
 }

@@ -45,6 +45,8 @@ func (t *Tree) WriteText(output io.Writer, printAll bool) error {
 			formatRate(tier.EgressKbps), formatDelay(tier.MedianDelayMilliseconds), formatDelay(tier.MaxDelayMilliseconds))
 	}
 
+	t.writeZones(writeRow)
+
 	writeRow()
 	if len(t.Streams) == 0 {
 		writeRow("No streams.")

@@ -29,6 +29,10 @@ type Tree struct {
 	Streams         []Stream `json:"streams"`
 	UnsavedSegments int      `json:"unsaved_segments"`
 	RejectedUploads uint64   `json:"rejected_uploads"`
+	// Zones lists the zones that have edges, by name. It is empty unless there are several.
+	Zones []Zone `json:"zones"`
+	// CanAbsorbLargestZone tells whether the viewers of any one zone fit in the others. It is nil if that is unknown.
+	CanAbsorbLargestZone *bool `json:"can_absorb_largest_zone"`
 	// Nodes has the order of the cluster file.
 	Nodes []Node `json:"nodes"`
 }
@@ -82,6 +86,7 @@ func BuildTree(cluster *config.Cluster, rankings map[string][]string, reports ma
 			tree.Tiers = append(tree.Tiers, sum)
 		}
 	}
+	tree.sumZones()
 	hasRecentRejections := tree.mergeIngest()
 	tree.findProblems(cluster, reports, hasRecentRejections)
 	return tree

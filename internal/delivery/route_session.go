@@ -1,0 +1,73 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func computeSessionKey(token string) uint64 { return xxhash.Sum64String(token) }
+
+func formatSessionURL(edge routing.Edge, stream, token string) string {
+	return edge.URL + "/live/" + stream + "/" + sessionDirectory + token + "/"
+}
+
+func describeSession(request *transport.Request, t *target) routing.Session {
+	claims := readClaims(t.token)
+	return routing.Session{Key: computeSessionKey(t.token), Primary: claims.home, Backup: claims.backup, HomeZone: claims.zone, Via: readVia(request)}
+}
+
+func (h *Handler) describeReload(request *transport.Request, t *target) routing.Reload {
+	msn, isBlocking := findQueryValue(request.Query, "_HLS_msn")
+	reload := routing.Reload{URLHash: xxhash.Sum64String(t.rendition) ^ xxhash.Sum64String(msn), IsBlocking: isBlocking, SegmentDuration: time.Second}
+	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
+		if window := rendition.Window(); window != nil {
+			reload.SegmentDuration *= time.Duration(playlist.GetTargetDuration(window.Segments))
+		}
+	}
+	return reload
+}
+
+// redirectSession returns a redirect to the same media playlist on another edge, or nil if the viewer
+// stays. The segments move with the playlist. They are never redirected: this node has listed them.
+func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) *transport.Response {
+	settings, claims := h.settings.Load(), readClaims(t.token)
+	mustMove := h.isDraining.Load() || t.session.ShouldMove(now)
+	// A player without a backup would depend on two edges after a return, so it stays.
+	mayReturn := claims.backup != 0 && claims.zone != routing.ComputeZoneID(settings.Self.Zone)
+	mayMove := request.WaitCount == 0 && (mayReturn || h.router.HasPlacement(computeSessionKey(t.token)))
+	if !settings.HasBackupVariants || !mustMove && !mayMove {
+		return nil
+	}
+	session, reload := describeSession(request, t), h.describeReload(request, t)
+	hop, exists := h.router.FindForward(session, reload, now)
+	if !exists && mustMove {
+		hop, exists = h.router.Forward(session, t.session.IsActive(), now)
+	} else if !exists && mayReturn {
+		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.getResult(edge.URL).isUp }, now)
+	}
+	if !exists {
+		return nil
+	}
+	return h.moveSession(request, t, hop, now)
+}
+
+// forwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.
+func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now time.Time) transport.Result {
+	if h.settings.Load().HasBackupVariants {
+		if hop, exists := h.router.Forward(describeSession(request, t), false, now); exists {
+			return respond(h.moveSession(request, t, hop, now))
+		}
+	}
+	return h.refuse(request, reasonReserveFull, now)
+}
+
+func (h *Handler) moveSession(request *transport.Request, t *target, hop routing.Hop, now time.Time) *transport.Response {
+	t.session.Release(now)
+	h.metrics.redirects.Inc()
+	return newHopRedirect(request, formatSessionURL(hop.Edge, t.stream, t.token)+t.rendition+"/"+t.fileName, hop.Via)
+}

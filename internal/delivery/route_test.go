@@ -1,0 +1,93 @@
+package delivery
+
+import (
+	"net/netip"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// reportOtherEdges tells the handler that every other edge has the given load.
+func (f *fixture) reportOtherEdges(load routing.Load) {
+	var table routing.Table
+	table.SetEdges(f.settings.OtherEdges)
+	for _, edge := range f.settings.OtherEdges {
+		table.SetOwnLoad(routing.ComputeEdgeID(edge.Name), load, f.now)
+	}
+	f.handler.ExchangeLoads(&table, f.now)
+}
+
+func parseLocation(t *testing.T, response *transport.Response) *url.URL {
+	t.Helper()
+	location, err := url.Parse(response.HeaderValue("Location"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return location
+}
+
+func TestOptionsOnAHealthPathIsAHealthCheck(t *testing.T) {
+	f := newFixture(t)
+	options := transport.Request{Method: "OPTIONS"}
+	f.start("/livez", options).finish(204)
+	f.source.state = cache.StateIsolated
+	f.start("/livez", options).finish(503)
+	f.start("/healthz", options).finish(503)
+	f.start(joinPath, options).finish(204)
+}
+
+func TestJoinFindsTheViewersZone(t *testing.T) {
+	f := newFixture(t)
+	f.configure(func(s *Settings) {
+		s.Self.Zone, s.OtherEdges[0].Zone, s.OtherEdges[1].Zone = "eu/paris", "us/east", "asia/tokyo"
+		rules := []routing.ZoneRule{{Zone: "us/east", Networks: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}}
+		s.Locator, _ = routing.NewLocator(rules, nil, []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")})
+	})
+	f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
+	for _, test := range []struct{ query, peer, forwardedFor, expectedEdge string }{
+		{"", "198.51.100.1", "", "edge-1"},
+		{"", "192.0.2.1", "", "edge-2"},
+		{"?zone=asia%2Ftokyo", "192.0.2.1", "", "edge-3"},
+		{"?zone=asia/seoul", "192.0.2.1", "", "edge-3"},
+		{"?zone=unknown", "192.0.2.1", "", "edge-2"},
+		{"?zone=%zz", "198.51.100.1", "", "edge-1"},
+		{"", "10.0.0.1", "192.0.2.1", "edge-2"},
+		{"", "10.0.0.1", "192.0.2.1, 198.51.100.1", "edge-1"},
+		{"", "198.51.100.1", "192.0.2.1", "edge-1"},
+	} {
+		request := transport.Request{PeerAddress: netip.MustParseAddr(test.peer), ForwardedFor: test.forwardedFor}
+		if location := parseLocation(t, f.start("/join/final.m3u8"+test.query, request).finish(302)); location.Host != test.expectedEdge+".invalid" || location.Path != joinPath {
+			t.Errorf("expected %+v, got %s", test, location)
+		}
+	}
+}
+
+func TestFullEdgeForwardsOnlyJoinsThatWereRoutedToIt(t *testing.T) {
+	f := newFixture(t)
+	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
+	routed := parseLocation(t, f.get("/join/final.m3u8?a=b", 302))
+	f.join("")
+	f.get(routed.RequestURI(), 503)
+	f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
+	f.get(joinPath, 503)
+	if forwarded := parseLocation(t, f.get(routed.RequestURI(), 302)); forwarded.Host == routed.Host || !strings.HasPrefix(forwarded.RawQuery, routed.RawQuery) {
+		t.Errorf("expected another edge and the query of %s, got %s", routed, forwarded)
+	}
+}
+
+func TestEmptyEdgeRefusesJoinsWhileItsZoneUsesTheReserve(t *testing.T) {
+	f := newFixture(t)
+	f.configure(func(s *Settings) { s.Limits.MaxViewers = 10 })
+	f.reportOtherEdges(routing.Load{JoinRoom: -5, IsHealthy: true})
+	for _, path := range []string{joinPath, "/join/final.m3u8", "/healthz"} {
+		f.get(path, 503)
+	}
+	f.reportOtherEdges(routing.Load{JoinRoom: -4, IsHealthy: true})
+	f.join("")
+	f.join("")
+	f.get(joinPath, 503)
+}

@@ -1,0 +1,122 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+// joinSampleCount is the number of edges that are drawn for a join. One draw fills the edges unevenly, and
+// comparing all of them sends every router's joins to the same edge.
+const joinSampleCount = 3
+
+// maxJoinWait is how long a join waits for the last room of a zone before it takes any zone.
+const maxJoinWait = 3 * time.Second
+
+// hasJoinRoom reports whether zone may take a new viewer: its own reserve is intact, and no viewer
+// who was displaced to another zone needs the room. The caller holds r.mu.
+func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 && r.joinRoom > 0 }
+
+// IsRestoringReserve reports whether this edge must refuse joins although it has room, because other edges
+// are further above their join limits than it is below its own.
+func (r *Router) IsRestoringReserve() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.self.load.JoinRoom > 0 && !r.hasJoinRoom(r.self.zone)
+}
+
+// JoinRoute is the answer to a join. The zero value means that no edge has room.
+type JoinRoute struct {
+	// Hop is the redirect, if it is not nil.
+	Hop *Hop
+	// RetryDelay, if positive, is the time after which the caller asks again, with newer figures.
+	RetryDelay time.Duration
+}
+
+// ChooseForJoin returns an edge with room in the nearest zone to viewerZone that has any. via is empty at the edge
+// that the viewer asked first, which may choose itself. waitTime is how long this edge has held the request.
+func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duration) JoinRoute {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(via) >= maxHopCount || r.joinRoom <= 0 {
+		return JoinRoute{}
+	}
+	retry := JoinRoute{RetryDelay: ExchangeInterval + time.Duration(r.random.Int64N(int64(ExchangeInterval)))}
+	// Each full edge shows that the figures are out of date, so the remaining hops wait longer for newer ones.
+	if waitTime < time.Duration(len(via)-1)*reportDelay/2 {
+		return retry
+	}
+	r.joins.present++
+	rankZone := func(zone *zoneState) int { return measureProximity(viewerZone, zone.name) }
+	if len(via) == maxHopCount-1 || waitTime >= maxJoinWait {
+		rankZone = func(*zoneState) int { return 0 } // The last attempt goes where the room is most certain.
+	}
+	for _, zones := range r.groupZones(rankZone) {
+		candidates := listEdges(zones, func(edge *edgeState) bool {
+			hasRefused := len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
+			return edge.load.JoinRoom > 0 && r.hasJoinRoom(edge.zone) && !hasRefused
+		})
+		if len(candidates) == 0 {
+			continue
+		}
+		target := r.chooseByJoinRoom(candidates)
+		switch isOversubscribed := r.isOversubscribed(target.zone); {
+		case isOversubscribed && waitTime >= maxJoinWait:
+			return JoinRoute{}
+		case isOversubscribed, target.estimateJoinRoom() <= 0 && waitTime < reportDelay:
+			return retry
+		}
+		target.countSentViewer()
+		return JoinRoute{Hop: new(r.buildHop(target, via))}
+	}
+	return JoinRoute{}
+}
+
+// isOversubscribed counts a join as demand for zone, and reports whether it must wait. All routers
+// see the same room, so together they send a zone at most that room per ExchangeInterval. Each assumes that the
+// others' joins divide among the zones as its own do. The caller holds r.mu.
+func (r *Router) isOversubscribed(zone *zoneState) bool {
+	share := float64(zone.joinDemand.getRate()) / float64(r.joins.getRate())
+	zone.joinDemand.present++
+	return r.random.Float64()*share*float64(r.joinRate)*ExchangeInterval.Seconds() > float64(zone.joinRoom)
+}
+
+// chooseByJoinRoom returns one of candidates. A client need not follow its
+// redirect, so the estimates never exclude a candidate. The caller holds r.mu.
+func (r *Router) chooseByJoinRoom(candidates []*edgeState) *edgeState {
+	var best *edgeState
+	for range min(joinSampleCount, len(candidates)) {
+		index := r.drawByJoinRoom(candidates)
+		if best == nil || candidates[index].estimateJoinRoom() > best.estimateJoinRoom() {
+			best = candidates[index]
+		}
+		candidates = slices.Delete(candidates, index, index+1)
+	}
+	return best
+}
+
+// drawByJoinRoom returns an index of edges with a probability proportional to JoinRoom, which is positive.
+func (r *Router) drawByJoinRoom(edges []*edgeState) int {
+	totalRoom := 0
+	for _, edge := range edges {
+		totalRoom += edge.load.JoinRoom
+	}
+	remainder := r.random.IntN(totalRoom)
+	return slices.IndexFunc(edges, func(edge *edgeState) bool {
+		remainder -= edge.load.JoinRoom
+		return remainder < 0
+	})
+}
+
+// FindHomeZone returns the zone with edges that is nearest to viewerZone, and whether the two are related at
+// all. Among equally near zones it prefers this edge's.
+func (r *Router) FindHomeZone(viewerZone string) (id ZoneID, isRelated bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	home, homeProximity := r.self.zone, measureProximity(viewerZone, r.self.Zone)
+	for _, zone := range r.zones {
+		if proximity := measureProximity(viewerZone, zone.name); proximity > homeProximity {
+			home, homeProximity = zone, proximity
+		}
+	}
+	return home.id, homeProximity > 0
+}

@@ -1,0 +1,212 @@
+package routing
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+var testStart = time.Unix(1_800_000_000, 0)
+
+// testNetwork is a set of routers that read one table.
+type testNetwork struct {
+	now     time.Time
+	table   Table
+	edges   []Edge
+	routers map[string]*Router
+}
+
+// newTestNetwork returns edges named 0, 1 and so on in the given zones, each with the given load.
+func newTestNetwork(load Load, zones ...string) *testNetwork {
+	n := &testNetwork{now: testStart, routers: map[string]*Router{}}
+	for index, zone := range zones {
+		name := fmt.Sprint(index)
+		n.edges = append(n.edges, Edge{Name: name, URL: name, Host: name, Zone: zone})
+	}
+	n.table.SetEdges(n.edges)
+	for index, edge := range n.edges {
+		n.routers[edge.Name] = NewRouter(uint64(index))
+		n.routers[edge.Name].SetEdges(edge, slices.Delete(slices.Clone(n.edges), index, index+1))
+	}
+	for _, edge := range n.edges {
+		n.setLoad(load, edge.Name)
+	}
+	return n
+}
+
+func newHealthyLoad(joinRoom, sessionRoom int) Load {
+	return Load{JoinRoom: joinRoom, SessionRoom: sessionRoom, IsHealthy: true}
+}
+
+func (n *testNetwork) setLoad(load Load, names ...string) {
+	for _, name := range names {
+		n.table.SetOwnLoad(ComputeEdgeID(name), n.routers[name].SetOwnLoad(load), n.now)
+	}
+	n.advanceTime(0)
+}
+
+func (n *testNetwork) advanceTime(duration time.Duration) {
+	n.now = n.now.Add(duration)
+	for _, router := range n.routers {
+		router.Update(&n.table, n.now)
+	}
+}
+
+func newTestSession(key int, primary, backup, zone string) Session {
+	return Session{Key: uint64(key), Primary: ComputeEdgeID(primary), Backup: ComputeEdgeID(backup), HomeZone: ComputeZoneID(zone)}
+}
+
+func requireEdge(t *testing.T, actual Edge, expectedNames ...string) {
+	t.Helper()
+	if !slices.Contains(expectedNames, actual.Name) {
+		t.Fatalf("expected one of the edges %q, got %q", expectedNames, actual.Name)
+	}
+}
+
+func TestJoinUsesTheNearestZoneWithRoom(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(5, 10), "us/east", "eu/paris", "eu/rome", "eu/paris")
+	for _, expectedNames := range [][]string{{"1", "3"}, {"2"}, {"0"}, {""}} {
+		for range 5 {
+			route := n.routers["0"].ChooseForJoin("eu/paris", nil, 0)
+			requireEdge(t, cmp.Or(route.Hop, &Hop{}).Edge, expectedNames...)
+		}
+		if expectedNames[0] != "" {
+			n.setLoad(newHealthyLoad(0, 5), expectedNames...)
+		}
+	}
+}
+
+func TestJoinsLeaveRoomForViewersDisplacedToAnotherZone(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(-15, 5), "a", "b", "b")
+	n.setLoad(newHealthyLoad(30, 50), "0")
+	if route := n.routers["0"].ChooseForJoin("a", nil, 0); route != (JoinRoute{}) || !n.routers["0"].IsRestoringReserve() {
+		t.Error("expected the restarted zone to refuse joins")
+	}
+}
+
+func TestBackupIsOutsideTheFailureDomain(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(5, 10), "eu/paris", "eu/paris", "eu/paris", "eu/rome", "us/east")
+	n.edges[1].Host = n.edges[0].Host
+	n.routers["0"].SetEdges(n.edges[0], n.edges[1:])
+	for _, expectedName := range []string{"3", "4", "2", "1", "3"} {
+		backup, _ := n.routers["0"].ChooseBackup()
+		requireEdge(t, backup, expectedName)
+		n.setLoad(Load{}, expectedName)
+	}
+}
+
+func TestForwardIsStableUntilItsTargetFails(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(0, 1), "a", "a", "b", "b", "c")
+	router, session := n.routers["2"], newTestSession(1, "0", "2", "a")
+	// The zone that the player has left comes last, and in it the edge that is the player's next attempt.
+	for _, expectedName := range []string{"3", "4", "1", "0"} {
+		hop, _ := router.Forward(session, false, n.now)
+		requireEdge(t, hop.Edge, expectedName)
+		n.setLoad(newHealthyLoad(-1, 0), expectedName)
+		hop, _ = router.FindForward(session, Reload{}, n.now)
+		requireEdge(t, hop.Edge, expectedName)
+		n.setLoad(Load{}, expectedName)
+		hop, _ = router.FindForward(session, Reload{}, n.now)
+		requireEdge(t, hop.Edge, "")
+	}
+	if n.advanceTime(placementRetention + time.Second); router.HasPlacement(session.Key) {
+		t.Error("expected the placement to expire")
+	}
+}
+
+// Every edge sheds the session while the reports still show room, and the player starts each reload at a listed edge.
+func TestEdgesThatAllShedOneSessionNeverFormALoop(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		n := newTestNetwork(newHealthyLoad(5, 10), rapid.SliceOfN(rapid.SampledFrom([]string{"a", "b"}), 2, 6).Draw(t, "zones")...)
+		isPlaying := map[string]bool{"0": true, "1": rapid.Bool().Draw(t, "playsOnBoth")}
+		for _, name := range rapid.SliceOfN(rapid.SampledFrom([]string{"0", "1"}), 1, 10).Draw(t, "reloads") {
+			session, path := newTestSession(1, "0", "1", "a"), []string{name}
+			maxRedirectCount := maxHopCount
+			for {
+				hop, exists := n.routers[name].FindForward(session, Reload{}, n.now)
+				if !exists {
+					hop, exists = n.routers[name].Forward(session, isPlaying[name], n.now)
+				}
+				if !exists {
+					break
+				}
+				if isPlaying[name] { // Each edge gives the session up once, which starts a new Via.
+					isPlaying[name], maxRedirectCount = false, len(path)-1+maxHopCount
+				}
+				if name, session.Via, path = hop.Edge.Name, ParseVia(hop.Via.String()), append(path, hop.Edge.Name); len(path)-1 > maxRedirectCount {
+					t.Fatalf("expected at most %d redirects, got the path %v", maxRedirectCount, path)
+				}
+			}
+		}
+	})
+}
+
+// reloadAway makes one blocking reload of session at edge 2, a second after the previous one, and returns the redirect's target.
+func (n *testNetwork) reloadAway(session Session, msn int, isReachable bool) Edge {
+	n.advanceTime(time.Second)
+	reload := Reload{URLHash: uint64(msn), IsBlocking: true, SegmentDuration: time.Second}
+	hop, exists := n.routers["2"].FindForward(session, reload, n.now)
+	if !exists {
+		hop, _ = n.routers["2"].ReturnHome(session, reload, func(Edge) bool { return isReachable }, n.now)
+	}
+	return hop.Edge
+}
+
+func TestSessionReturnsWhenItsZoneHasRoomAndStaysIfThatFails(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(0, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+	for msn := range 10 {
+		requireEdge(t, n.reloadAway(session, msn, true), "")
+	}
+	n.setLoad(newHealthyLoad(5, 15), "0")
+	requireEdge(t, n.reloadAway(session, 10, false), "")
+	for msn := 11; msn <= 20; msn++ {
+		requireEdge(t, n.reloadAway(session, msn, true), "1")
+	}
+	for msn := 20; msn < 100; msn++ {
+		requireEdge(t, n.reloadAway(session, msn, true), "")
+	}
+}
+
+func TestSteeredSessionReturnsOnlyBySteering(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+	n.routers["2"].RecordSteering(session.Key, n.now)
+	for msn := range 60 {
+		requireEdge(t, n.reloadAway(session, msn, true), "")
+	}
+	if !n.routers["0"].ShouldSteerHere(session.HomeZone, session.Backup) || n.routers["2"].ShouldSteerHere(session.HomeZone, session.Primary) {
+		t.Error("expected only the edge in the home zone to steer the player to itself")
+	}
+}
+
+func TestReserveCoversTheLargestEdgeOrZone(t *testing.T) {
+	for _, test := range []struct {
+		zones      []string
+		coversZone bool
+		expected   float64
+	}{
+		{[]string{"a"}, true, 0},
+		{[]string{"a", "a", "a", "a"}, true, 1.0 / 3},
+		{[]string{"a", "a", "a", "a", "b"}, false, 1.0 / 3},
+		{[]string{"a", "b", "b", "c", "c"}, false, 0.25},
+		{[]string{"a", "b", "b", "b"}, true, 3},
+	} {
+		edges := newTestNetwork(Load{}, test.zones...).edges
+		if actual := ComputeReserveRatio(edges[0], edges[1:], test.coversZone, func(Edge) float64 { return 7 }); math.Abs(actual-test.expected) > 1e-9 {
+			t.Errorf("expected %+v, got %g", test, actual)
+		}
+	}
+}
+
+func FuzzParseVia(f *testing.F) {
+	f.Add(Via{1, math.MaxUint32}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		if via := ParseVia(text); len(via) > maxHopCount || !slices.Equal(ParseVia(via.String()), via) {
+			t.Errorf("%q: expected a bounded list that survives a round trip, got %v", text, via)
+		}
+	})
+}

@@ -1,0 +1,165 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxPlacementCount bounds the placements. Beyond it, sessions are still forwarded, but not always to the same edge.
+	maxPlacementCount = 200_000
+	// placementRetention is how long a placement outlasts the session's last request.
+	placementRetention = 30 * time.Second
+)
+
+// Session describes the session of a media playlist request.
+type Session struct {
+	// Key is a hash of the token.
+	Key uint64
+	// Primary and Backup are the edges that the multivariant playlist lists. Backup is zero if it lists only one.
+	Primary, Backup EdgeID
+	HomeZone        ZoneID
+	Via             Via
+}
+
+// placement is what an edge remembers about a session that it forwards, or that plays outside its home zone.
+// Most players request the original URL again after a redirect, and must reach the same edge each time.
+type placement struct {
+	// target is zero while the session plays here.
+	target      EdgeID
+	requestedAt time.Time
+	homeward    returnState
+}
+
+// touchPlacement returns the placement of key, which it creates if necessary. The caller holds r.mu.
+func (r *Router) touchPlacement(key uint64, now time.Time) *placement {
+	if stored, exists := r.placements.Load(key); exists {
+		stored.(*placement).requestedAt = now
+		return stored.(*placement)
+	}
+	created := &placement{requestedAt: now}
+	if r.placementCount < maxPlacementCount {
+		r.placements.Store(key, created)
+		r.placementCount++
+	}
+	return created
+}
+
+// expirePlacements applies placementRetention. The caller holds r.mu.
+func (r *Router) expirePlacements(now time.Time) {
+	for key, stored := range r.placements.Range {
+		if now.Sub(stored.(*placement).requestedAt) > placementRetention {
+			r.placements.Delete(key)
+			r.placementCount--
+		}
+	}
+}
+
+// HasPlacement reports whether FindForward may succeed for key. It takes no lock and does not allocate.
+func (r *Router) HasPlacement(key uint64) bool {
+	_, exists := r.placements.Load(key)
+	return exists
+}
+
+// FindForward returns the edge to which this one has forwarded session, unless it has failed or sent the session back.
+func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	placed := r.touchPlacement(session.Key, now)
+	target := r.byID[placed.target]
+	if target == nil || !target.load.IsHealthy || slices.Contains(session.Via, target.id) || len(session.Via) >= maxHopCount ||
+		placed.homeward.detectFailure(reload, now) {
+		placed.target, placed.homeward.isRedirecting = 0, false
+		return Hop{}, false
+	}
+	return r.buildHop(target, session.Via), true
+}
+
+// Forward chooses another edge for a session that this one cannot serve, and remembers it for FindForward.
+// isPlaying is true if the session has played here until now. It returns false if no edge has room.
+func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	target := r.chooseTarget(session, isPlaying)
+	if isPlaying {
+		// Via describes how the session once came here. Those edges may have room again.
+		if session.Via = nil; target == nil {
+			target = r.chooseTarget(session, isPlaying)
+		}
+	}
+	if target == nil || len(session.Via) >= maxHopCount {
+		return Hop{}, false
+	}
+	return r.recordForward(session, target, isPlaying, now), true
+}
+
+// recordForward counts session on target. The caller holds r.mu.
+func (r *Router) recordForward(session Session, target *edgeState, isPlaying bool, now time.Time) Hop {
+	r.touchPlacement(session.Key, now).target = target.id
+	target.countSentViewer()
+	if isPlaying {
+		r.departures.present++
+	}
+	return r.buildHop(target, session.Via)
+}
+
+// findAlternate returns the listed edge that the player turns to after a failure, or this edge if there is none.
+func (r *Router) findAlternate(session Session) *edgeState {
+	for _, id := range []EdgeID{session.Backup, session.Primary} {
+		if edge := r.byID[id]; edge != nil && edge != r.self && !slices.Contains(session.Via, id) {
+			return edge
+		}
+	}
+	return r.self
+}
+
+// chooseTarget returns an edge with room in the nearest zone, or nil. The caller holds r.mu.
+func (r *Router) chooseTarget(session Session, isPlaying bool) *edgeState {
+	alternate := r.findAlternate(session)
+	rankZone := func(zone *zoneState) int {
+		if !isPlaying && zone == alternate.zone && zone != r.self.zone {
+			return -1 // The player has just left that zone, and its failure may not be reported yet.
+		}
+		return measureProximity(r.self.Zone, zone.name)
+	}
+	hasRoom := func(edge *edgeState) bool {
+		return edge.load.SessionRoom > 0 && edge.URL != r.self.URL && !slices.Contains(session.Via, edge.id)
+	}
+	// A session that plays from its alternate has no backup, so every other edge is preferred.
+	for _, isEligible := range []func(*edgeState) bool{
+		func(edge *edgeState) bool {
+			return hasRoom(edge) && edge.estimateSessionRoom() > 0 && edge != alternate
+		},
+		func(edge *edgeState) bool { return hasRoom(edge) && edge.estimateSessionRoom() > 0 },
+		hasRoom,
+	} {
+		for _, zones := range r.groupZones(rankZone) {
+			if candidates := listEdges(zones, isEligible); len(candidates) > 0 {
+				return chooseInTurn(candidates, alternate)
+			}
+		}
+	}
+	return nil
+}
+
+// chooseInTurn returns the next of candidates for a session with the given alternate. It uses an edge's
+// reserve only if no candidate is below its join limit.
+func chooseInTurn(candidates []*edgeState, alternate *edgeState) *edgeState {
+	if belowLimit := slices.DeleteFunc(slices.Clone(candidates), func(edge *edgeState) bool { return edge.estimateJoinRoom() <= 0 }); len(belowLimit) > 0 {
+		candidates = belowLimit
+	}
+	alternate.nextTargetIndex++
+	return candidates[alternate.nextTargetIndex%len(candidates)]
+}
+
+// HasHealthyEdge reports whether another edge is healthy, and whether such an edge has a URL of its own.
+func (r *Router) HasHealthyEdge() (exists, canRedirect bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, edge := range r.edges[1:] {
+		if edge.load.IsHealthy {
+			exists, canRedirect = true, canRedirect || edge.URL != r.self.URL
+		}
+	}
+	return exists, canRedirect
+}

@@ -1,0 +1,44 @@
+package routing
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+)
+
+// maxHopCount bounds the redirects of one request. Some HTTP clients follow only five.
+const maxHopCount = 4
+
+// Via lists the edges that have redirected a request, in order. It travels in the URL. No edge is chosen
+// again after it had no room, so redirects cannot loop.
+type Via []EdgeID
+
+// ParseVia is the inverse of Via.String. It returns nil for any other text.
+func ParseVia(text string) (via Via) {
+	if len(text) > 8*maxHopCount || len(text)%8 != 0 {
+		return nil
+	}
+	decoded, err := hex.DecodeString(text)
+	if err != nil {
+		return nil
+	}
+	for id := range slices.Chunk(decoded, 4) {
+		via = append(via, EdgeID(binary.BigEndian.Uint32(id)))
+	}
+	return via
+}
+
+// String returns eight hexadecimal digits per edge.
+func (v Via) String() string {
+	var encoded []byte
+	for _, id := range v {
+		encoded = binary.BigEndian.AppendUint32(encoded, uint32(id))
+	}
+	return hex.EncodeToString(encoded)
+}
+
+// Hop is a redirect to Edge, whose URL must carry Via.
+type Hop struct {
+	Edge Edge
+	Via  Via
+}

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	streamName     = "match"
-	audioRendition = "audio"
+	streamName       = "match"
+	audioRendition   = "audio"
+	longSegmentIndex = 20
 )
 
 // streamFormat selects what the test encoder produces.
@@ -28,6 +29,8 @@ type streamFormat struct {
 	isEncrypted      bool
 	// hasClockTimestamps makes timestamps continue across restarts, as docs/players.md describes.
 	hasClockTimestamps bool
+	// longSegmentFrameCount, if not 0, is the length of the segment at longSegmentIndex. The others have 10 frames.
+	longSegmentFrameCount int
 }
 
 // buildEncoderArguments returns ffmpeg's arguments for four renditions in 1 s
@@ -57,8 +60,13 @@ func buildEncoderArguments(format streamFormat, playlistURL string, muxerArgumen
 			arguments = append(arguments, "-hls_segment_options", "movflags=+frag_discont")
 		}
 	}
-	return slices.Concat(arguments,
-		strings.Fields("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 10 -c:a aac -aac_coder fast -b:a 32k"),
+	keyframeArguments := []string{"-g", "10"}
+	if start := 10 * longSegmentIndex; format.longSegmentFrameCount != 0 {
+		keyframeArguments = []string{"-g", "1000", "-force_key_frames",
+			fmt.Sprintf("expr:if(lte(n,%d),not(mod(n,10)),gte(n,%d)*not(mod(n-%[2]d,10)))", start, start+format.longSegmentFrameCount)}
+	}
+	return slices.Concat(arguments, keyframeArguments,
+		strings.Fields("-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -c:a aac -aac_coder fast -b:a 32k"),
 		strings.Fields("-f hls -method PUT -hls_time 1 -hls_flags program_date_time -master_pl_name master.m3u8"),
 		muxerArguments,
 		[]string{"-var_stream_map", strings.Join(variants, " "), playlistURL})

@@ -65,6 +65,8 @@ var (
 	chromiumNative = player{name: "Chromium native", script: `video.src = url;`}
 	ffmpeg         = player{name: "ffmpeg", startCommand: startFFmpegPlayer, isUnclocked: true}
 	gstreamer      = player{name: "GStreamer", startCommand: startGStreamerPlayer, baselineFreeze: 1250 * time.Millisecond}
+	mpv            = player{name: "mpv", startCommand: startMPVPlayer}
+	exoPlayer      = player{name: "ExoPlayer model", startCommand: startExoPlayerModel, isUnclocked: true}
 
 	defaultPlayers    = []player{defaultHLSJS, defaultShaka, defaultVideoJS}
 	documentedPlayers = []player{documentedHLSJS, documentedShaka, documentedVideoJS, watchPage}
@@ -149,6 +151,18 @@ func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 			observed.logf("%s", line)
 		}
 	}, "ffmpeg", arguments...)
+}
+
+// startMPVPlayer takes the position from mpv's status line.
+func startMPVPlayer(t *testing.T, joinURL string, observed *recording) {
+	startProcess(t, func(line string) {
+		var seconds float64
+		if _, err := fmt.Sscanf(line, "position %g", &seconds); err == nil {
+			observed.addSample(positionSample{time.Now(), seconds})
+		} else if line != "" {
+			observed.logf("%s", line)
+		}
+	}, "mpv", "--no-config", "--no-ytdl", "--no-input-terminal", "--vo=null", "--ao=null", "--vd-lavc-threads=1", "--term-status-msg=position ${=time-pos}", joinURL)
 }
 
 var gstreamerFramePattern = regexp.MustCompile(`last-message = chain .* pts: (\d+):(\d+):([\d.]+)`)

@@ -123,6 +123,31 @@ func (r *recording) measurePlayback(from, to time.Time) playback {
 	return result
 }
 
+// findRepeatedReceipt returns the URL of a segment that the player received twice in a row after from, or "".
+func (r *recording) findRepeatedReceipt(from time.Time) string {
+	lastURLs := map[bool]string{}
+	for _, receipt := range r.getReceipts() {
+		if receipt.time.After(from) && lastURLs[receipt.id.isAudio] == receipt.url {
+			return receipt.url
+		}
+		lastURLs[receipt.id.isAudio] = receipt.url
+	}
+	return ""
+}
+
+// measureRewind returns the largest step backwards of the position between from and to.
+func (r *recording) measureRewind(from, to time.Time) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	seconds := 0.0
+	for index := 1; index < len(r.samples); index++ {
+		if sample := r.samples[index]; sample.time.After(from) && sample.time.Before(to) {
+			seconds = max(seconds, r.samples[index-1].seconds-sample.seconds)
+		}
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
+
 // neverDelivered is the delivery delay of a segment that did not arrive.
 const neverDelivered = time.Duration(1<<63 - 1)
 

@@ -240,7 +240,7 @@ func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
 	if r.store.limits.OmitsExpired {
 		r.listingFloor = max(r.listingFloor, next.expiryFloor)
 	}
-	window := &Window{}
+	window := &Window{LiveEdgeMemo: &Memo{}}
 	for len(run) > 0 && run[len(run)-1].Kind == segment.KindEnd {
 		run, window.Ended = run[:len(run)-1], true
 	}
@@ -258,7 +258,11 @@ func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
 		return
 	}
 	r.listingFloor, r.lastMSN, r.lastDiscontinuitySequence = window.First().MSN, window.Last().MSN, window.Last().DiscontinuitySequence
-	if previous := next.window; previous == nil || previous.Ended != window.Ended || !slices.Equal(previous.Segments, window.Segments) {
+	previous := next.window
+	if previous != nil && previous.Last() == window.Last() {
+		window.LiveEdgeMemo = previous.LiveEdgeMemo
+	}
+	if previous == nil || previous.Ended != window.Ended || !slices.Equal(previous.Segments, window.Segments) {
 		next.window = window
 	}
 }

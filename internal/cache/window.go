@@ -44,6 +44,8 @@ type Window struct {
 	// Ended is true if the playlist ends with EXT-X-ENDLIST.
 	Ended bool
 	Memo  Memo
+	// LiveEdgeMemo is shared by the windows that have the same last segment.
+	LiveEdgeMemo *Memo
 }
 
 // First returns the oldest listed segment.

@@ -20,11 +20,12 @@ type Viewer struct {
 	BackupVariants bool `yaml:"backup_variants"`
 	// ContentSteering moves players from a hung edge to their backup.
 	ContentSteering bool `yaml:"content_steering"`
-	// ReloadTimeout is the longest hold of a blocking reload, in target durations.
+	// ReloadTimeout is the longest hold of a blocking reload, in target durations. Clients other than Chrome
+	// and Firefox are held for at least 3 and then get 503, as the HLS specification recommends.
 	ReloadTimeout float64 `yaml:"reload_timeout"`
-	// FailReloadOnTimeout answers a blocking reload that timed out with 503, as the HLS specification
-	// recommends. It is off because Shaka Player and video.js then bounce between edges during an encoder
-	// outage. Turn it on, with ReloadTimeout 3, for a conformance validator. See journal/reload-timeout.md.
+	// FailReloadOnTimeout answers every client with 503 after ReloadTimeout. It is off because Shaka Player and
+	// video.js then move to their backup edge and a lower rendition during an encoder outage. Turn it on, with
+	// ReloadTimeout 3, for a conformance validator that runs in a browser. See journal/encoder-outage.md.
 	FailReloadOnTimeout bool `yaml:"fail_reload_on_timeout"`
 
 	// The remaining keys are the transport.Options of the same names, and apply at start. Zero is the default.
@@ -68,7 +69,8 @@ viewer:
   # Lists each variant again on a backup edge, and steers players to it when their edge hangs.
   backup_variants: {{.BackupVariants}}
   content_steering: {{.ContentSteering}}
-  # A blocking reload is held for this many target durations. It then gets the present playlist, or 503.
+  # A blocking reload from Chrome or Firefox is held for this many target durations. It then gets the
+  # present playlist, or 503. Other clients get 503 after at least 3.
   reload_timeout: {{.ReloadTimeout}}
   fail_reload_on_timeout: {{.FailReloadOnTimeout}}
   # The remaining keys need a restart. transport is auto, or portable for net/http.

@@ -28,15 +28,28 @@ type MediaOptions struct {
 	// Delta requests a delta update (_HLS_skip). It has no effect if Ended is
 	// set or fewer than four segments are older than the skip boundary.
 	Delta bool
+	// OmitsDates leaves out EXT-X-PROGRAM-DATE-TIME, and EXT-X-DATERANGE, which requires it.
+	OmitsDates bool
+	// HasExactDurations lets EXTINF exceed the target duration, contrary to section 4.4.3.1.
+	HasExactDurations bool
 }
 
 // GetTargetDuration returns the EXT-X-TARGETDURATION, in seconds, of a playlist that lists segments.
 func GetTargetDuration(segments []*segment.Segment) int {
 	seconds := 1
 	for _, listed := range segments {
-		seconds = max(seconds, listed.TargetDuration, RoundToSeconds(listed.Duration))
+		seconds = max(seconds, listed.TargetDuration)
 	}
 	return seconds
+}
+
+// capDuration returns the EXTINF of listed: its duration, or the longest that rounds to its target
+// duration. The target duration must not change (section 6.2.1). See journal/encoder-outage.md.
+func capDuration(listed *segment.Segment) time.Duration {
+	if targetDuration := max(listed.TargetDuration, 1); RoundToSeconds(listed.Duration) > targetDuration {
+		return time.Duration(targetDuration)*time.Second + 499*time.Millisecond
+	}
+	return listed.Duration
 }
 
 // RoundToSeconds returns the least target duration that permits a segment of the given duration.
@@ -55,7 +68,7 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	}
 	// The first segment keeps its EXT-X-DISCONTINUITY until it is removed (section 6.2.2).
 	first := segments[0]
-	var writer mediaWriter
+	writer := mediaWriter{options: options}
 	writer.discontinuitySequence = first.DiscontinuitySequence
 	if first.Discontinuity && writer.discontinuitySequence > 0 {
 		writer.discontinuitySequence--
@@ -117,6 +130,7 @@ func computeVersion(segments []*segment.Segment, targetDuration, skippedCount in
 // mediaWriter tracks the state that a client accumulates while it reads the playlist.
 type mediaWriter struct {
 	bytes.Buffer
+	options               MediaOptions
 	discontinuitySequence uint64
 	init                  *segment.Resource
 	keys                  []segment.Key
@@ -124,6 +138,9 @@ type mediaWriter struct {
 
 func (w *mediaWriter) writeLines(lines ...string) {
 	for _, text := range lines {
+		if w.options.OmitsDates && (strings.HasPrefix(text, "#EXT-X-PROGRAM-DATE-TIME:") || IsDateRange(text)) {
+			continue
+		}
 		w.WriteString(text)
 		w.WriteByte('\n')
 	}
@@ -169,11 +186,15 @@ func (w *mediaWriter) writeSegment(listed *segment.Segment) {
 	if listed.Kind == segment.KindGap {
 		w.writeLines("#EXT-X-GAP")
 	}
+	duration := capDuration(listed)
+	if w.options.HasExactDurations {
+		duration = listed.Duration
+	}
 	decimalCount := 6
-	if listed.Duration%time.Millisecond == 0 {
+	if duration%time.Millisecond == 0 {
 		decimalCount = 3
 	}
-	fmt.Fprintf(w, "#EXTINF:%.*f,%s\n%s\n", decimalCount, listed.Duration.Seconds(), listed.Title, listed.FileName())
+	fmt.Fprintf(w, "#EXTINF:%.*f,%s\n%s\n", decimalCount, duration.Seconds(), listed.Title, listed.FileName())
 }
 
 // writeKeys makes keys the set in effect. A key replaces only the key of its

@@ -40,6 +40,9 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 		item := Item{Tag: entry.Tag, Attributes: attributes}
 		if entry.Rendition != "" {
 			item = item.WithPlaylistURI(entry.Rendition)
+			if options.SteeringURI != "" {
+				item.Attributes = addStableID(item, entry.Rendition)
+			}
 		}
 		entries = append(entries, item)
 	}
@@ -56,7 +59,7 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 		attributes := Attributes{}.WithQuoted("SERVER-URI", options.SteeringURI).WithQuoted("PATHWAY-ID", options.Pathways[0].ID)
 		text.WriteString(Item{Tag: TagContentSteering, Attributes: attributes}.String())
 	}
-	groups := findGroups(entries)
+	groups := findGroups(entries, options.SteeringURI != "")
 	for index, pathway := range options.Pathways {
 		groupSuffix := ""
 		if index > 0 {
@@ -64,7 +67,7 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 		}
 		for _, item := range entries {
 			if index > 0 && item.Tag == TagMedia && !groups[getGroup(item)] {
-				continue // A group without URIs, such as closed captions, serves every pathway.
+				continue // The group serves every pathway.
 			}
 			item.Attributes = renameGroups(item, groups, groupSuffix)
 			if rendition := item.PlaylistURI(); rendition != "" {
@@ -79,6 +82,19 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 	return []byte(text.String())
 }
 
+// addStableID returns item's attributes with id as its stable ID, unless it has one. Without it, ExoPlayer
+// 1.11 takes two items with equal names or attributes for one, and rejects their two URIs in one pathway.
+func addStableID(item Item, id string) Attributes {
+	name := "STABLE-VARIANT-ID"
+	if item.Tag == TagMedia {
+		name = "STABLE-RENDITION-ID"
+	}
+	if item.Attributes.Has(name) {
+		return item.Attributes
+	}
+	return item.Attributes.WithQuoted(name, id)
+}
+
 // group identifies a rendition group. mediaType is also the name of the attribute that refers to it.
 type group struct{ mediaType, id string }
 
@@ -86,19 +102,21 @@ func getGroup(media Item) group {
 	return group{media.Attributes.Get("TYPE"), media.Attributes.Get("GROUP-ID")}
 }
 
-// findGroups returns the groups of items. The value tells whether a member has a media playlist.
-func findGroups(items []Item) map[group]bool {
+// findGroups returns the groups of items. The value tells whether each pathway has its own copy: if a member
+// has a media playlist, or with hasSteering, under which ExoPlayer 1.11 lets pathways share only closed captions.
+func findGroups(items []Item, hasSteering bool) map[group]bool {
 	groups := map[group]bool{}
 	for _, item := range items {
 		if item.Tag == TagMedia {
-			groups[getGroup(item)] = groups[getGroup(item)] || item.PlaylistURI() != ""
+			key := getGroup(item)
+			groups[key] = groups[key] || item.PlaylistURI() != "" || hasSteering && key.mediaType != "CLOSED-CAPTIONS"
 		}
 	}
 	return groups
 }
 
-// renameGroups returns item's attributes with suffix appended to the ID of each group that has media
-// playlists, and without references to groups that have no available member.
+// renameGroups returns item's attributes with suffix appended to the ID of each group that is
+// copied, and without references to groups that have no available member.
 func renameGroups(item Item, groups map[group]bool, suffix string) Attributes {
 	attributes := item.Attributes
 	if item.Tag == TagMedia {

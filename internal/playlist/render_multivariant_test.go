@@ -27,15 +27,15 @@ func TestRenderMultivariantPathways(t *testing.T) {
 #EXT-X-VERSION:7
 #EXT-X-VENDOR:kept
 #EXT-X-CONTENT-STEERING:SERVER-URI="./t/steering.json",PATHWAY-ID="home"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",URI="./t/en/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",URI="./t/en/index.m3u8",STABLE-RENDITION-ID="en"
 #EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="c",NAME="CC",INSTREAM-ID="CC1"
-#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="a",CLOSED-CAPTIONS="c",PATHWAY-ID="home"
+#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="a",CLOSED-CAPTIONS="c",STABLE-VARIANT-ID="720p",PATHWAY-ID="home"
 ./t/720p/index.m3u8
-#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=3,URI="./t/iframes/index.m3u8",PATHWAY-ID="home"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a-backup",NAME="English",URI="http://b/t/en/index.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="a-backup",CLOSED-CAPTIONS="c",PATHWAY-ID="backup"
+#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=3,URI="./t/iframes/index.m3u8",STABLE-VARIANT-ID="iframes",PATHWAY-ID="home"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a-backup",NAME="English",URI="http://b/t/en/index.m3u8",STABLE-RENDITION-ID="en"
+#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="a-backup",CLOSED-CAPTIONS="c",STABLE-VARIANT-ID="720p",PATHWAY-ID="backup"
 http://b/t/720p/index.m3u8
-#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=3,URI="http://b/t/iframes/index.m3u8",PATHWAY-ID="backup"
+#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=3,URI="http://b/t/iframes/index.m3u8",STABLE-VARIANT-ID="iframes",PATHWAY-ID="backup"
 `
 	if actual := string(RenderMultivariant(source, options)); actual != expected {
 		t.Errorf("expected\n%s\ngot\n%s", expected, actual)

@@ -36,7 +36,7 @@ type lineWriter struct {
 }
 
 func (w *lineWriter) Write(data []byte) (int, error) {
-	lines := strings.Split(w.pending+string(data), "\n")
+	lines := strings.Split(w.pending+strings.ReplaceAll(string(data), "\r", "\n"), "\n")
 	w.pending = lines[len(lines)-1]
 	for _, line := range lines[:len(lines)-1] {
 		w.handleLine(line)

@@ -11,6 +11,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // checkPathways returns the error with which ExoPlayer 1.11 rejects a multivariant playlist that has
@@ -101,4 +106,32 @@ func TestExoPlayerModelDetectsPlantedFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSteeredPlaylistsStartInExoPlayer(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		source := &segment.Multivariant{}
+		digit, mediaType := rapid.IntRange(1, 2), rapid.SampledFrom([]string{"AUDIO", "VIDEO", "SUBTITLES"})
+		for index := range rapid.IntRange(0, 4).Draw(t, "renditionCount") {
+			source.Entries = append(source.Entries, segment.MultivariantEntry{
+				Tag:        playlist.TagMedia,
+				Attributes: fmt.Sprintf(`TYPE=%s,GROUP-ID="%d",NAME="%d"`, mediaType.Draw(t, "type"), digit.Draw(t, "group"), digit.Draw(t, "name")),
+				Rendition:  rapid.SampledFrom([]string{"", fmt.Sprint("media", index)}).Draw(t, "rendition"),
+			})
+		}
+		for index := range rapid.IntRange(1, 3).Draw(t, "variantCount") {
+			source.Entries = append(source.Entries, segment.MultivariantEntry{
+				Tag:        playlist.TagStreamInf,
+				Attributes: fmt.Sprintf(`BANDWIDTH=%d,%s="%d"`, digit.Draw(t, "bandwidth"), mediaType.Draw(t, "type"), digit.Draw(t, "group")),
+				Rendition:  fmt.Sprint("variant", index),
+			})
+		}
+		text := playlist.RenderMultivariant(source, playlist.MultivariantOptions{
+			Pathways:    []playlist.Pathway{{ID: "home", Prefix: "./"}, {ID: "backup", Prefix: "/backup/"}},
+			SteeringURI: "steering.json", IsAvailable: func(string) bool { return true },
+		})
+		if err := checkPathways(parseMultivariant(string(text), &url.URL{})); err != nil {
+			t.Fatalf("%v in\n%s", err, text)
+		}
+	})
 }

@@ -157,7 +157,7 @@ func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 func startMPVPlayer(t *testing.T, joinURL string, observed *recording) {
 	startProcess(t, func(line string) {
 		var seconds float64
-		if _, err := fmt.Sscanf(line, "position %g", &seconds); err == nil {
+		if _, err := fmt.Sscanf(strings.TrimPrefix(line, "\x1b[K"), "position %g", &seconds); err == nil {
 			observed.addSample(positionSample{time.Now(), seconds})
 		} else if line != "" {
 			observed.logf("%s", line)

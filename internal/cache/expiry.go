@@ -3,6 +3,7 @@ package cache
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -77,10 +78,11 @@ func (r *Rendition) getFirstUnexpired() uint64 {
 // The caller holds store.mu.
 func (r *Rendition) raiseExpiryFloor(floor uint64) {
 	current := r.snapshot.Load()
-	maxFloor := current.head.MSN
-	for remaining := current.head.Duration; maxFloor > current.runStart && remaining < minListedTargetDurations*getTargetDuration(current.head); {
-		maxFloor--
-		remaining += r.Get(maxFloor).Duration
+	maxFloor, missing := current.head.MSN, minListedTargetDurations*getTargetDuration(current.head)
+	for ; maxFloor > current.runStart; maxFloor-- {
+		if missing -= playlist.CapDuration(r.Get(maxFloor).Segment); missing <= 0 {
+			break
+		}
 	}
 	if floor = min(floor, maxFloor); floor <= current.expiryFloor || maxFloor == current.runStart || current.head.Kind == segment.KindEnd {
 		return

@@ -43,9 +43,9 @@ func GetTargetDuration(segments []*segment.Segment) int {
 	return seconds
 }
 
-// capDuration returns the EXTINF of listed: its duration, or the longest that rounds to its target
+// CapDuration returns the EXTINF of listed: its duration, or the longest that rounds to its target
 // duration. The target duration must not change (section 6.2.1). See journal/encoder-outage.md.
-func capDuration(listed *segment.Segment) time.Duration {
+func CapDuration(listed *segment.Segment) time.Duration {
 	if targetDuration := max(listed.TargetDuration, 1); RoundToSeconds(listed.Duration) > targetDuration {
 		return time.Duration(targetDuration)*time.Second + 499*time.Millisecond
 	}
@@ -186,7 +186,7 @@ func (w *mediaWriter) writeSegment(listed *segment.Segment) {
 	if listed.Kind == segment.KindGap {
 		w.writeLines("#EXT-X-GAP")
 	}
-	duration := capDuration(listed)
+	duration := CapDuration(listed)
 	if w.options.HasExactDurations {
 		duration = listed.Duration
 	}

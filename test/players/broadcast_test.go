@@ -93,20 +93,31 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		live.startEncoder(t)
 	}
 
-	var mediaPlaylistURL string
-	clustertest.WaitUntil(t, startTimeout, func() error {
-		variantURLs, err := live.listURIs(cluster.GetNode("origin-1").GetJoinURL(streamName))
-		if err == nil {
-			mediaPlaylistURL = variantURLs[0]
-		}
-		return err
-	})
+	mediaPlaylistURL := live.waitForPlaylistURL(t, cluster.GetNode("origin-1"))
 	go live.recordPublishTimes(t.Context(), mediaPlaylistURL)
 	live.waitForSegments(t, minimumListedSegmentCount)
 	if options.format.hasSeparateAudio {
 		go live.recordPublishTimes(t.Context(), strings.Replace(mediaPlaylistURL, "/180p/", "/"+audioRendition+"/", 1))
 	}
 	return live
+}
+
+// waitForPlaylistURL joins at node and returns the URL of the first variant.
+func (b *broadcast) waitForPlaylistURL(t *testing.T, node *localcluster.Node) string {
+	t.Helper()
+	var variantURLs []string
+	clustertest.WaitUntil(t, startTimeout, func() (err error) {
+		variantURLs, err = b.listURIs(node.GetJoinURL(streamName))
+		return err
+	})
+	return variantURLs[0]
+}
+
+func (b *broadcast) readListing(t *testing.T, playlistURL string) *mediaListing {
+	t.Helper()
+	text, baseURL, err := fetchText(t.Context(), b.client, playlistURL, "")
+	clustertest.Must(t, err)
+	return parseMediaListing(text, baseURL)
 }
 
 func (b *broadcast) waitForSegments(t *testing.T, expectedCount int) {

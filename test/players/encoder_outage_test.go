@@ -1,10 +1,6 @@
 package players
 
 import (
-	"fmt"
-	"math"
-	"reflect"
-	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -18,29 +14,34 @@ const (
 	outageDuration = 30 * time.Second
 	// recoveryDuration is how long playback is recorded after the encoder returns.
 	recoveryDuration = 12 * time.Second
+	// maxBufferDuration exceeds every player's buffer. What plays later in an outage is a replay.
+	maxBufferDuration = 15 * time.Second
 )
 
 func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 	t.Parallel()
 	// docs/players.md gives the defects of the players that a case omits.
-	withoutNative, withoutGStreamer, onlyNative := []player{ffmpeg, gstreamer}, []player{chromiumNative, ffmpeg}, []player{chromiumNative}
+	withoutGStreamer, onlyNative := []player{chromiumNative, ffmpeg}, []player{chromiumNative}
+	withMPV := append(slices.Clone(singleHostPlayers), mpv)
 	for name, testCase := range map[string]struct {
 		format streamFormat
 		signal syscall.Signal
 		outage time.Duration
-		// otherPlayers run in addition to hls.js, Shaka, video.js and the watch page.
+		// otherPlayers run in addition to hls.js, Shaka, video.js, the watch page and the ExoPlayer model.
 		otherPlayers []player
 		isLong       bool
 	}{
-		"restart":                        {streamFormat{}, syscall.SIGTERM, 0, withoutNative, false},
-		"restart after crash":            {streamFormat{}, syscall.SIGKILL, 0, singleHostPlayers, true},
+		"restart":                        {streamFormat{}, syscall.SIGTERM, 0, singleHostPlayers, false},
+		"restart after crash":            {streamFormat{}, syscall.SIGKILL, 0, withMPV, true},
 		"restart fMP4":                   {streamFormat{isFragmentedMP4: true}, syscall.SIGTERM, 0, withoutGStreamer, true},
 		"restart fMP4 with clock":        {streamFormat{isFragmentedMP4: true, hasClockTimestamps: true}, syscall.SIGTERM, 0, singleHostPlayers, true},
 		"restart audio group":            {streamFormat{hasSeparateAudio: true}, syscall.SIGKILL, 0, onlyNative, true},
 		"restart audio group with clock": {streamFormat{hasSeparateAudio: true, hasClockTimestamps: true}, syscall.SIGKILL, 0, singleHostPlayers, true},
 		"outage":                         {streamFormat{}, syscall.SIGKILL, outageDuration, singleHostPlayers, false},
-		"outage after ENDLIST":           {streamFormat{}, syscall.SIGTERM, outageDuration, withoutNative, true},
+		"outage of 60 s":                 {streamFormat{}, syscall.SIGKILL, 2 * outageDuration, withMPV, true},
+		"outage after ENDLIST":           {streamFormat{}, syscall.SIGTERM, outageDuration, withMPV, true},
 		"outage fMP4":                    {streamFormat{isFragmentedMP4: true}, syscall.SIGTERM, outageDuration, withoutGStreamer, true},
+		"outage audio group":             {streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}, syscall.SIGKILL, outageDuration, onlyNative, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {
@@ -48,61 +49,67 @@ func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 			}
 			runInParallel(t)
 			live := startBroadcast(t, broadcastOptions{format: testCase.format})
-			viewers := startViewers(t, live.getJoinURL(), slices.Concat(documentedPlayers, defaultPlayers, testCase.otherPlayers)...)
+			viewers := startViewers(t, live.getJoinURL(), slices.Concat(documentedPlayers, defaultPlayers, testCase.otherPlayers, []player{exoPlayer})...)
+			// One entry expires every 2.7 s, and three remain.
+			live.waitForSegments(t, int(testCase.outage.Seconds()/2.7)+minimumListedSegmentCount)
 			waitUntilPlaying(t, viewers)
-			stopTime := interruptEncoder(t, live, viewers, testCase.signal, testCase.outage)
+
+			stopTime := markEvent(viewers, "stop the encoder")
+			live.stopEncoder(testCase.signal)
+			time.Sleep(testCase.outage)
+			restartTime := markEvent(viewers, "start the encoder")
+			live.startEncoder(t)
+			time.Sleep(recoveryDuration)
 			for _, observed := range viewers {
 				requirePlayback(t, observed, stopTime, testCase.outage+promisedDelay)
-			}
-			waitUntilPlaying(t, viewers)
-		})
-	}
-}
-
-// TestCompareAnswersToReloadTimeout prints which players return from an encoder
-// outage for each answer to a blocking reload that times out, and checks that all
-// return with the default answer. See journal/reload-timeout.md.
-func TestCompareAnswersToReloadTimeout(t *testing.T) {
-	clustertest.RequireLongMode(t)
-	t.Parallel()
-	for _, answer := range []struct {
-		status          int
-		targetDurations float64
-	}{{200, 1.5}, {200, 3}, {503, 1.5}, {503, 3}} {
-		t.Run(fmt.Sprintf("%d after %v s", answer.status, answer.targetDurations), func(t *testing.T) {
-			runInParallel(t)
-			isDefault := false
-			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
-				defaults := settings.Viewer
-				settings.Viewer.FailReloadOnTimeout, settings.Viewer.ReloadTimeout = answer.status == 503, answer.targetDurations
-				isDefault = reflect.DeepEqual(settings.Viewer, defaults)
-			}})
-			viewers := startViewers(t, live.getJoinURL(), slices.Concat(documentedPlayers, defaultPlayers)...)
-			waitUntilPlaying(t, viewers)
-			stopTime := interruptEncoder(t, live, viewers, syscall.SIGKILL, outageDuration)
-			for _, observed := range viewers {
-				now := time.Now()
-				err := observed.checkPlayback(now.Add(-recoveryDuration), now, promisedDelay)
-				backupReload := regexp.MustCompile("GET " + regexp.QuoteMeta(live.backup.URL) + `.*\.m3u8`)
-				t.Logf("%-20s resumed %-5t freeze %4.1f s, playlist requests to the backup %d", observed.player.name, err == nil,
-					observed.measurePlayback(stopTime, now).longestFreeze.Seconds(), len(backupReload.FindAllString(observed.formatLog(math.MaxInt), -1)))
-				if isDefault && err != nil {
-					t.Error(err)
+				if played := observed.measurePlayback(stopTime.Add(maxBufferDuration), restartTime).played; played > 0 {
+					t.Errorf("%s replayed %v during the outage", observed.player.name, played)
+				}
+				if segmentURL := observed.findRepeatedReceipt(stopTime); segmentURL != "" {
+					t.Errorf("%s loaded %s twice in a row", observed.player.name, segmentURL)
 				}
 			}
+			waitUntilPlaying(t, viewers)
 		})
 	}
 }
 
-// interruptEncoder stops the encoder with signal, starts a new one after outage,
-// waits for recoveryDuration, and returns the time of the stop.
-func interruptEncoder(t *testing.T, live *broadcast, viewers []viewer, signal syscall.Signal, outage time.Duration) time.Time {
-	t.Helper()
-	stopTime := markEvent(viewers, "stop the encoder")
-	live.stopEncoder(signal)
-	time.Sleep(outage)
-	markEvent(viewers, "start the encoder")
-	live.startEncoder(t)
-	time.Sleep(recoveryDuration)
-	return stopTime
+// TestColdEdgeListsTheSameEntriesInOutage starts to follow the stream at a second edge when entries have expired.
+func TestColdEdgeListsTheSameEntriesInOutage(t *testing.T) {
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{sizes: config.TierSizes{Origins: 1, Regionals: 2, Edges: 2}})
+	live.backup.Kill()
+	homePlaylistURL := live.waitForPlaylistURL(t, live.home)
+	initialMSN := live.readListing(t, homePlaylistURL).firstMSN
+	live.waitForSegments(t, 8)
+	live.stopEncoder(syscall.SIGKILL)
+	time.Sleep(6 * time.Second)
+	clustertest.Restart(t, live.backup.Process)
+
+	homeMSN := live.readListing(t, homePlaylistURL).firstMSN
+	backupMSN := live.readListing(t, live.waitForPlaylistURL(t, live.backup)).firstMSN
+	if homeMSN <= initialMSN || backupMSN < homeMSN {
+		t.Errorf("expected the first MSN to rise from %d and not to fall on the second edge, got %d and then %d", initialMSN, homeMSN, backupMSN)
+	}
+}
+
+func TestLongSegmentKeepsTargetDurationAndPlayback(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	t.Parallel()
+	for name, frameCount := range map[string]int{"1.6 s": 16, "5 s": 50} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			live := startBroadcast(t, broadcastOptions{format: streamFormat{longSegmentFrameCount: frameCount}})
+			viewers := startViewers(t, live.getJoinURL(), slices.Concat(defaultPlayers, singleHostPlayers, []player{mpv, exoPlayer})...)
+			waitUntilPlaying(t, viewers)
+			start := time.Now()
+			live.waitForSegments(t, longSegmentIndex+15)
+			if actual := live.readListing(t, live.waitForPlaylistURL(t, live.home)).targetDuration; actual != time.Second {
+				t.Errorf("expected a target duration of 1s, got %v", actual)
+			}
+			for _, observed := range viewers {
+				requirePlayback(t, observed, start, time.Duration(frameCount)*100*time.Millisecond)
+			}
+		})
+	}
 }

@@ -135,19 +135,6 @@ func (r *recording) findRepeatedReceipt(from time.Time) string {
 	return ""
 }
 
-// measureRewind returns the largest step backwards of the position between from and to.
-func (r *recording) measureRewind(from, to time.Time) time.Duration {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	seconds := 0.0
-	for index := 1; index < len(r.samples); index++ {
-		if sample := r.samples[index]; sample.time.After(from) && sample.time.Before(to) {
-			seconds = max(seconds, r.samples[index-1].seconds-sample.seconds)
-		}
-	}
-	return time.Duration(seconds * float64(time.Second))
-}
-
 // neverDelivered is the delivery delay of a segment that did not arrive.
 const neverDelivered = time.Duration(1<<63 - 1)
 
@@ -194,5 +181,10 @@ func TestRecordingDetectsFreezesSeeksAndMissingSegments(t *testing.T) {
 	observed.receipts = append(observed.receipts, segmentReceipt{time: start.Add(3 * time.Second), id: segmentID{msn: 8}})
 	if actual := observed.measureWorstDelay(publishTimes); actual != 3*time.Second {
 		t.Errorf("delay: expected 3s, got %v", actual)
+	}
+
+	repeated := segmentReceipt{time: start.Add(time.Second), url: "8.ts"}
+	if observed.receipts = []segmentReceipt{repeated, repeated}; observed.findRepeatedReceipt(start) != repeated.url {
+		t.Errorf("expected %s to count as repeated", repeated.url)
 	}
 }

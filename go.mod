@@ -23,6 +23,7 @@ require (
 require golang.org/x/text v0.44.0
 
 require (
+	github.com/coreos/go-systemd/v22 v22.8.0
 	github.com/golang-jwt/jwt/v5 v5.3.1
 	github.com/oschwald/maxminddb-golang/v2 v2.9.1
 	go.uber.org/goleak v1.3.0

@@ -1,5 +1,7 @@
 # Surviving an encoder outage: the answer to a blocking reload that times out
 
+[encoder-outage.md](encoder-outage.md) later limited this decision to Chrome and Firefox.
+
 ## Problem
 
 While the encoder is down, a blocking playlist reload cannot be satisfied. The HLS specification
@@ -8,7 +10,7 @@ failed edge, although every edge is in the same state.
 
 ## Comparison
 
-`SEGRELAY_LONG=1 go test -v -run TestCompareAnswersToReloadTimeout ./test/players` kills the encoder for
+A comparison in `test/players` at fcbe817 kills the encoder for
 30 s under seven players in Chromium 156, with 1 s segments and two edges. The cells count each player's
 playlist requests to its backup edge, in two runs on busy, shared cores.
 

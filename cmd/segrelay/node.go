@@ -23,6 +23,9 @@ func (c nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(nodeGCPercent)
 	}
+	if err := startWatchdogKeepAlive(logger); err != nil {
+		return err
+	}
 	reloads := notifyReload()
 	running, err := node.Start(node.Options{ConfigPath: c.Config, Name: c.Name, DataDirectory: c.DataDirectory, Version: getVersion(), Logger: logger})
 	if err != nil {

@@ -99,6 +99,9 @@ type Node struct {
 	// Listen is the viewer listener's address, and URL its base URL without a trailing slash.
 	Listen string `yaml:"listen"`
 	URL    string `yaml:"url"`
+	// SharedURL, if set, is a base URL whose host name has the addresses of this edge and of others. Players
+	// that use no backup variant play from it, and so connect to another edge when this one stops.
+	SharedURL string `yaml:"shared_url"`
 	// PeerListen is the mutual TLS listener's address, and PeerAddress the host:port that peers dial.
 	PeerListen  string `yaml:"peer_listen"`
 	PeerAddress string `yaml:"peer_address"`

@@ -97,10 +97,16 @@ func (n *Node) validate(report *errorReport, key keyPath, servesTLS bool) {
 		}
 		n.AdminURL = "http://" + net.JoinHostPort(host, port)
 	}
-	n.URL, n.AdminURL = strings.TrimSuffix(n.URL, "/"), strings.TrimSuffix(n.AdminURL, "/")
-	check("url", validateBaseURL(n.URL))
-	if servesTLS && strings.HasPrefix(n.URL, "http://") {
-		report.add(key.join("url"), "expected an https URL because viewer.tls_cert is set, got %q", n.URL)
+	n.URL, n.SharedURL, n.AdminURL = strings.TrimSuffix(n.URL, "/"), strings.TrimSuffix(n.SharedURL, "/"), strings.TrimSuffix(n.AdminURL, "/")
+	checkViewerURL := func(field, viewerURL string) {
+		check(field, validateBaseURL(viewerURL))
+		if servesTLS && strings.HasPrefix(viewerURL, "http://") {
+			report.add(key.join(field), "expected an https URL because viewer.tls_cert is set, got %q", viewerURL)
+		}
+	}
+	checkViewerURL("url", n.URL)
+	if n.SharedURL != "" {
+		checkViewerURL("shared_url", n.SharedURL)
 	}
 	if err := validateDialAddress(n.PeerAddress); err != nil {
 		check("peer_address", err)

@@ -154,7 +154,7 @@ func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
 				t.Fatalf("expected a backup variant on %s, got %s", decoyURL, lastURL)
 			}
 
-			viewers := startViewers(t, live.getJoinURL(), slices.Concat(defaultPlayers, singleHostPlayers)...)
+			viewers := startViewers(t, live.getJoinURL(), slices.Concat(defaultPlayers, singleHostPlayers, []player{mpv, exoPlayer})...)
 			waitUntilPlaying(t, viewers)
 			start := time.Now()
 			time.Sleep(observationDuration)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -51,8 +52,19 @@ type exoPlayerModel struct {
 }
 
 func startExoPlayerModel(t *testing.T, joinURL string, observed *recording) {
-	model := &exoPlayerModel{client: &http.Client{Timeout: exoReadTimeout, Transport: &http.Transport{}}, observed: observed}
+	model := &exoPlayerModel{client: &http.Client{Timeout: exoReadTimeout, Transport: &http.Transport{DialContext: dialEachAddress}}, observed: observed}
 	go func() { observed.logf("playback ended: %v", model.play(t.Context(), joinURL)) }()
+}
+
+// dialEachAddress tries both addresses of sharedHostName in turn, as Android's HTTP client does for any name.
+func dialEachAddress(ctx context.Context, network, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	if port, isShared := strings.CutPrefix(address, sharedHostName+":"); isShared {
+		if connection, err := dialer.DialContext(ctx, network, "[::1]:"+port); err == nil {
+			return connection, nil
+		}
+	}
+	return dialer.DialContext(ctx, network, address)
 }
 
 // play returns the error that ends playback.

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -29,7 +30,9 @@ type player struct {
 	snippetHeading string
 	// startCommand starts a player that is not a browser.
 	startCommand func(t *testing.T, joinURL string, observed *recording)
-	isWatchPage  bool
+	// environment holds additional variables for the process that startCommand starts.
+	environment []string
+	isWatchPage bool
 	// isUnclocked marks a player that decodes segments as fast as they arrive.
 	isUnclocked bool
 	// baselineFreeze is the freeze that the player shows on a plain file server
@@ -136,11 +139,16 @@ func getOrigin(t *testing.T, rawURL string) string {
 	return parsed.Scheme + "://" + parsed.Host
 }
 
+// startPlayerProcess is startProcess with the environment of observed's player.
+func startPlayerProcess(t *testing.T, observed *recording, handleLine func(string), name string, arguments ...string) {
+	startProcess(t, handleLine, "env", slices.Concat(observed.player.environment, []string{clustertest.RequireProgram(t, name)}, arguments)...)
+}
+
 // startFFmpegPlayer derives the position from the count of decoded video frames.
 func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 	frameCount, frameRate := 0, 0.0
 	arguments := strings.Fields("-hide_banner -nostdin -nostats -threads 1 -i " + joinURL + " -vsync passthrough -max_interleave_delta 1 -flush_packets 1 -f framecrc -")
-	startProcess(t, func(line string) {
+	startPlayerProcess(t, observed, func(line string) {
 		switch {
 		case strings.HasPrefix(line, "#tb 0: 1/"):
 			frameRate, _ = strconv.ParseFloat(strings.TrimPrefix(line, "#tb 0: 1/"), 64)
@@ -155,7 +163,7 @@ func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 
 // startMPVPlayer takes the position from mpv's status line.
 func startMPVPlayer(t *testing.T, joinURL string, observed *recording) {
-	startProcess(t, func(line string) {
+	startPlayerProcess(t, observed, func(line string) {
 		var seconds float64
 		if _, err := fmt.Sscanf(strings.TrimPrefix(line, "\x1b[K"), "position %g", &seconds); err == nil {
 			observed.addSample(positionSample{time.Now(), seconds})
@@ -169,7 +177,7 @@ var gstreamerFramePattern = regexp.MustCompile(`last-message = chain .* pts: (\d
 
 // startGStreamerPlayer takes the position from the frames that reach a clocked video sink.
 func startGStreamerPlayer(t *testing.T, joinURL string, observed *recording) {
-	startProcess(t, func(line string) {
+	startPlayerProcess(t, observed, func(line string) {
 		if match := gstreamerFramePattern.FindStringSubmatch(line); match != nil {
 			seconds := 0.0
 			for _, field := range match[1:] {

@@ -1,0 +1,120 @@
+package players
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// sharedHostName has the home edge's address, ::1, and then the other edge's, 127.0.0.1.
+const sharedHostName = "localhost"
+
+// configureSharedURL gives both edges one port on the two addresses of sharedHostName.
+func configureSharedURL(settings *config.Cluster) {
+	home, other := &settings.Nodes[len(settings.Nodes)-2], &settings.Nodes[len(settings.Nodes)-1]
+	port := strings.TrimPrefix(other.Listen, "127.0.0.1")
+	home.Listen = "[::1]" + port
+	for _, edge := range []*config.Node{home, other} {
+		edge.URL, edge.SharedURL = "http://"+edge.Listen, "http://"+sharedHostName+port
+	}
+}
+
+// addSharedHostName makes the processes of players resolve sharedHostName as Chromium does.
+func addSharedHostName(t *testing.T, players []player) []player {
+	t.Helper()
+	libraries, _ := filepath.Glob("/usr/lib/*/libnss_wrapper.so") // The pattern is valid.
+	if len(libraries) == 0 {
+		clustertest.SkipMissing(t, "libnss_wrapper.so")
+	}
+	hostsPath := filepath.Join(t.TempDir(), "hosts")
+	clustertest.Must(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "::1 %s\n127.0.0.1 %[1]s\n", sharedHostName), 0o600))
+	players = slices.Clone(players)
+	for index := range players {
+		players[index].environment = []string{"LD_PRELOAD=" + libraries[0], "NSS_WRAPPER_HOSTS=" + hostsPath}
+	}
+	return players
+}
+
+// restartWithWatchdog restarts edge under a supervisor that acts as systemd does with the packaged unit.
+func restartWithWatchdog(t *testing.T, edge *localcluster.Node) {
+	t.Helper()
+	unit, err := os.ReadFile("../../deploy/debian/segrelay@.service")
+	clustertest.Must(t, err)
+	match := regexp.MustCompile(`(?m)^WatchdogSec=(.*)\nWatchdogSignal=SIGKILL$`).FindSubmatch(unit)
+	if match == nil {
+		t.Fatal("expected WatchdogSec and WatchdogSignal=SIGKILL in the unit")
+	}
+	timeout, err := time.ParseDuration(string(match[1]))
+	clustertest.Must(t, err)
+	socket, err := net.ListenPacket("unixgram", fmt.Sprintf("@segrelay-watchdog-%d", edge.GetPID()))
+	clustertest.Must(t, err)
+	t.Cleanup(func() { socket.Close() })
+
+	edge.CommandPrefix = []string{"env", "NOTIFY_SOCKET=" + socket.LocalAddr().String(), fmt.Sprint("WATCHDOG_USEC=", timeout.Microseconds())}
+	clustertest.Restart(t, edge.Process)
+	go func() {
+		message := make([]byte, 64)
+		for deadline := time.Now().Add(timeout); socket.SetReadDeadline(deadline) == nil; {
+			byteCount, _, err := socket.ReadFrom(message)
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				edge.Kill()
+				return
+			} else if string(message[:byteCount]) == "WATCHDOG=1" {
+				deadline = time.Now().Add(timeout)
+			}
+		}
+	}()
+}
+
+func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []edgeFault{pauseFault, killFault, drainFault} {
+		t.Run(fault.name, func(t *testing.T) {
+			if fault.name != drainFault.name {
+				clustertest.RequireLongMode(t)
+			}
+			runInParallel(t)
+			players := addSharedHostName(t, []player{chromiumNative, ffmpeg, gstreamer, mpv, exoPlayer})
+			live := startBroadcast(t, broadcastOptions{configure: configureSharedURL})
+			restartWithWatchdog(t, live.home)
+			viewers := startViewers(t, live.getJoinURL(), players...)
+			waitUntilPlaying(t, viewers)
+			if count := clustertest.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
+				t.Fatalf("expected every player on its home edge before the fault, but %v are on the other", count)
+			}
+			faultTime := injectFault(t, fault, live.home, viewers)
+			for _, observed := range viewers {
+				requirePlayback(t, observed, faultTime, computeMaxFreeze(fault.maxDelay))
+			}
+		})
+	}
+}
+
+func TestPlayersOutlastDrainWithoutSharedHostName(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{})
+	viewers := startViewers(t, live.getJoinURL(), chromiumNative, gstreamer, exoPlayer, ffmpeg, mpv)
+	waitUntilPlaying(t, viewers)
+	faultTime := injectFault(t, drainFault, live.home, viewers)
+	for _, observed := range viewers {
+		end := time.Now()
+		if observed.player.name == ffmpeg.name || observed.player.name == mpv.name {
+			end = faultTime.Add(live.cluster.Config().DrainTimeout) // They need the edge for every redirect.
+		}
+		if err := observed.checkPlayback(faultTime, end, maxSteadyFreeze); err != nil {
+			t.Error(err)
+		}
+	}
+}

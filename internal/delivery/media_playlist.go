@@ -21,6 +21,9 @@ import (
 // specification recommends 2, but players treat 400 as fatal, and one may come from a fresher edge.
 const maxReloadAdvance = 8
 
+// standardReloadTimeout is the hold, in target durations, after which a blocking reload gets 503 (HLS section 6.2.5.2).
+const standardReloadTimeout = 3
+
 // reloadDirectives are the delivery directives of a playlist request (HLS section 6.2.5).
 type reloadDirectives struct {
 	isDelta bool
@@ -52,15 +55,20 @@ func parseReloadDirectives(query string) (directives reloadDirectives, isValid b
 type preparedWindow struct {
 	media          admission.Media
 	targetDuration time.Duration
-	// listedAt is the time of the first request that saw the window.
+	// listedAt is the time of the first request that saw the window's last segment.
 	listedAt time.Time
-	// forms holds the responses by the bits formDelta and formGzip.
+	// forms holds the responses by the bits of their form.
 	forms [formCount]func() playlistForm
 }
 
 const (
 	formDelta = 1 << iota
 	formGzip
+	// formUndated is for Chromium's player, which aligns reloads by date with a tolerance of 1 s, and so
+	// repeats a newest segment that is shorter than that.
+	formUndated
+	// formExactDurations is for GStreamer, which freezes after a segment that is far longer than its EXTINF.
+	formExactDurations
 	formCount
 )
 
@@ -75,7 +83,7 @@ func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window
 		prepared := &preparedWindow{
 			media:          h.describeMedia(rendition, window.Last()),
 			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
-			listedAt:       now,
+			listedAt:       window.LiveEdgeMemo.Load(func() any { return now }).(time.Time),
 		}
 		for form := range formCount {
 			prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, form) })
@@ -85,7 +93,9 @@ func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window
 }
 
 func (h *Handler) renderForm(window *cache.Window, form int) playlistForm {
-	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{Ended: window.Ended, Delta: form&formDelta != 0})
+	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{
+		Ended: window.Ended, Delta: form&formDelta != 0, OmitsDates: form&formUndated != 0, HasExactDurations: form&formExactDurations != 0,
+	})
 	etag := fmt.Sprintf(`W/"%016x"`, xxhash.Sum64(body))
 	// The token in the path makes shared caching useless, and players that repeat a blocking URL would
 	// spin on the browser's copy. So the lifetimes of HLS appendix B.1 do not apply.
@@ -149,13 +159,8 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		request.State = admittedReload{}
 	}
 	if directives.msn > prepared.media.MSN {
-		settings := h.settings.Load()
-		timeout := time.Duration(settings.ReloadTimeout * float64(prepared.targetDuration))
-		if !settings.FailsReloadOnTimeout {
-			// Each new window restarts the timeout, so that a reload for a later MSN is not answered without it.
-			timeout += max(prepared.listedAt.Sub(request.ReceivedAt), 0)
-		}
-		if settings.FailsReloadOnTimeout || now.Sub(request.ReceivedAt) < timeout {
+		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
+		if failsOnTimeout || now.Sub(request.ReceivedAt) < timeout {
 			return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now)
 		}
 	} else if hasWaited {
@@ -165,6 +170,17 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	return transport.Result{Response: prepared.selectResponse(request, directives), Close: h.isDraining.Load()}
 }
 
+// getReloadTimeout returns how long request, a blocking reload, is held, and whether it then gets 503 instead
+// of the present playlist. Shaka Player and video.js take that 503 for a failed edge and rendition.
+func (p *preparedWindow) getReloadTimeout(request *transport.Request, settings *Settings) (timeout time.Duration, failsOnTimeout bool) {
+	targetDurationCount, failsOnTimeout := settings.ReloadTimeout, settings.FailsReloadOnTimeout
+	if !failsOnTimeout && !isBrowserWithoutAVPlayer(request) {
+		targetDurationCount, failsOnTimeout = max(targetDurationCount, standardReloadTimeout), true
+	}
+	// Each new segment restarts the timeout, so that a reload for a later MSN succeeds on a healthy stream.
+	return max(p.listedAt.Sub(request.ReceivedAt), 0) + time.Duration(targetDurationCount*float64(p.targetDuration)), failsOnTimeout
+}
+
 func (p *preparedWindow) selectResponse(request *transport.Request, directives reloadDirectives) *transport.Response {
 	index := 0
 	if directives.isDelta {
@@ -172,6 +188,11 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	}
 	if acceptsGzip(request.AcceptEncoding) {
 		index |= formGzip
+	}
+	if isChromiumNative(request) {
+		index |= formUndated
+	} else if isGStreamer(request) {
+		index |= formExactDurations
 	}
 	form := p.forms[index]()
 	if request.IfNoneMatch != "" && matchesETag(request.IfNoneMatch, form.etag) {

@@ -8,12 +8,33 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// canFailOver is false for the players that never use a backup variant and are hurt by a dead one:
-// ffmpeg, GStreamer, and Chromium's native player, which unlike a script sends Range with the join.
+// These functions recognize the players for which the standard answer causes a measured failure. A client
+// that none of them recognizes gets the standard answer. docs/http.md lists the differences.
+
+// isChromiumNative recognizes Chromium's built-in player, which unlike a script sends Range for playlists.
+func isChromiumNative(request *transport.Request) bool {
+	return request.Range != "" && strings.Contains(request.UserAgent, "Chrome/")
+}
+
+func isGStreamer(request *transport.Request) bool {
+	return strings.HasPrefix(request.UserAgent, "GStreamer")
+}
+
+// isBrowserWithoutAVPlayer recognizes the browsers in which only a script can send a blocking reload.
+func isBrowserWithoutAVPlayer(request *transport.Request) bool {
+	return strings.Contains(request.UserAgent, "Chrome/") || strings.Contains(request.UserAgent, "Firefox/")
+}
+
+// canFailOver is false for the players that never use a backup variant and are hurt by a dead one. Chromium's
+// player and those built on libavformat, such as mpv, send Range with the join under any User-Agent.
 func canFailOver(request *transport.Request) bool {
 	agent := request.UserAgent
-	isNativeChromium := request.Range != "" && strings.Contains(agent, "Chrome/")
-	return !isNativeChromium && !strings.HasPrefix(agent, "Lavf/") && !strings.HasPrefix(agent, "GStreamer")
+	return (request.Range == "" || mayBeAVPlayer(request)) && !isGStreamer(request) &&
+		!strings.HasPrefix(agent, "Lavf/") && !strings.HasPrefix(strings.TrimPrefix(agent, "lib"), "mpv")
+}
+
+func mayBeAVPlayer(request *transport.Request) bool {
+	return strings.Contains(request.UserAgent, "Apple") && !isBrowserWithoutAVPlayer(request)
 }
 
 // canSteer is false if Shaka Player could not tell the two pathways apart: it bans a failed one by a

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// skipBoundaryMultiple is CAN-SKIP-UNTIL in target durations, the minimum of section 4.4.3.8.
 	skipBoundaryMultiple = 6
+	// minHoldBackMultiple is the least HOLD-BACK in target durations (section 4.4.3.8).
+	minHoldBackMultiple = 3
 	// minSkippedCount keeps deltas from the first seconds of a stream. video.js ignores a delta that
 	// lists as many segments as it holds, and then freezes until the window slides.
 	minSkippedCount = 4
@@ -76,7 +79,11 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 
 	writer.Grow(256 + 128*(len(segments)-skippedCount))
 	fmt.Fprintf(&writer, "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n", computeVersion(segments, targetDuration, skippedCount), targetDuration)
-	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d\n", skipBoundaryMultiple*targetDuration)
+	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d", skipBoundaryMultiple*targetDuration)
+	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(minHoldBackMultiple*targetDuration) {
+		writer.WriteString(",HOLD-BACK=" + strconv.FormatFloat(holdBack, 'f', -1, 64))
+	}
+	writer.WriteByte('\n')
 	writer.writeLines(segments[len(segments)-1].PlaylistTags...)
 	fmt.Fprintf(&writer, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.MSN, writer.discontinuitySequence)
 	writer.writeLines(first.OpenDateRanges...)

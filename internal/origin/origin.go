@@ -260,7 +260,7 @@ func (o *Origin) observeSummaries() {
 	o.update(func(now time.Time) {
 		for _, summary := range summaries {
 			for stream, position := range summary.Positions {
-				o.replica.ObservePosition(stream, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, now)
+				o.replica.ObservePosition(stream, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence, MSNs: position.MSNs}, now)
 			}
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"strconv"
@@ -34,7 +35,7 @@ const (
 	inventoryDelay = 25 * time.Millisecond
 	// statePersistenceTimeout bounds how long a slow disk delays a grant or a consent.
 	statePersistenceTimeout = 200 * time.Millisecond
-	maxRequestBytes         = 4 << 10
+	maxRequestBytes         = 1 << 20
 	maxReportCount          = 1024
 )
 
@@ -44,7 +45,6 @@ func (o *Origin) mountRoutes() {
 	server.Handle("PUT "+protocol.UploadPath, publishers, o.requireRecovery(o.serveUpload))
 	server.Handle("POST "+protocol.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
 	server.Handle("GET "+protocol.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
-	server.Handle("POST "+protocol.LatenessPath+"{stream}", publishers, o.requireRecovery(o.serveLatenessReport))
 	server.Handle("POST "+protocol.ReportPath, publishers, o.serveReport)
 	server.Handle("GET "+peerInventoriesPath, origins, o.serveInventories)
 	server.Handle("POST "+peerConsentPath+"{stream}", origins, o.serveConsent)
@@ -70,7 +70,10 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
-	uploaded, err := segment.Read(r.Body)
+	header := replication.UploadHeader{Epoch: segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, IsSoleOrigin: query.Get("sole") == "true"}
+	uploaded, err := segment.Read(&progressReader{r.Body, time.Now(), func() {
+		o.update(func(now time.Time) { o.replica.ObserveUploadBytes(query.Get("stream"), header.Epoch, now) })
+	}})
 	if err != nil {
 		if errors.Is(err, segment.ErrCorrupt) {
 			o.rejectedCount.Add(1)
@@ -82,7 +85,7 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 	}
 	var response replication.UploadResponse
 	o.update(func(now time.Time) {
-		response = o.replica.AcceptUpload(segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, uploaded, now)
+		response = o.replica.AcceptUpload(header, uploaded, now)
 	})
 	o.metrics.uploads.WithLabelValues(string(response.Outcome)).Inc()
 	if held := o.options.Store.Rendition(uploaded.Stream, uploaded.Rendition); held != nil && held.Head() == uploaded && !uploaded.IngestedAt.IsZero() {
@@ -93,6 +96,22 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		o.options.Logger.Error("rejected other bytes for a stored segment", "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
 	}
 	writeJSON(w, response)
+}
+
+// progressReader calls onProgress while bytes arrive, at most once per replication.TickInterval.
+type progressReader struct {
+	source     io.Reader
+	reportedAt time.Time
+	onProgress func()
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	if byteCount > 0 && time.Since(r.reportedAt) >= replication.TickInterval {
+		r.reportedAt = time.Now()
+		r.onProgress()
+	}
+	return byteCount, err
 }
 
 func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
@@ -138,7 +157,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()
 		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced,
-			"replaces_late_writer", claim.LateEpoch != segment.Epoch{}, "unreachable_neighbors", unreachable)
+			"replaces_late_writer", response.LateEpoch != segment.Epoch{}, "unreachable_neighbors", unreachable)
 	}
 	return response
 }
@@ -199,16 +218,6 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o.options.Server.SendSegment(w, held)
-}
-
-func (o *Origin) serveLatenessReport(w http.ResponseWriter, r *http.Request) {
-	var report replication.LatenessReport
-	if readJSON(w, r, &report) {
-		o.update(func(now time.Time) {
-			o.replica.AcceptLatenessReport(r.PathValue("stream"), report, now)
-		})
-		writeJSON(w, struct{}{})
-	}
 }
 
 func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {

@@ -47,10 +47,12 @@ func (h History) Find(entry Entry) *segment.Segment {
 	return h[index]
 }
 
+// Supersedes reports whether a segment of h supersedes entry.
 func (h History) Supersedes(entry Entry) bool {
 	return slices.ContainsFunc(h, func(held *segment.Segment) bool { return DescribeSegment(held).Supersedes(entry) })
 }
 
+// Insert returns h with added at its sorted index.
 func (h History) Insert(added *segment.Segment) History {
 	index, _ := slices.BinarySearchFunc(h, added, compareSegments)
 	return slices.Insert(h, index, added)
@@ -76,11 +78,13 @@ func (i RenditionInventory) Find(target Entry) (Entry, bool) {
 	return i.Entries[index], true
 }
 
+// HoldsDurably reports whether the node has fsynced the record that target describes.
 func (i RenditionInventory) HoldsDurably(target Entry) bool {
 	entry, _ := i.Find(target)
 	return entry.IsDurable
 }
 
+// Supersedes reports whether an entry of i supersedes target.
 func (i RenditionInventory) Supersedes(target Entry) bool {
 	return slices.ContainsFunc(i.Entries, func(entry Entry) bool { return entry.Supersedes(target) })
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -53,9 +54,7 @@ type RenditionInventory struct {
 // Inventory is what one node knows and holds of one stream.
 type Inventory struct {
 	Progress
-	// IsWriterLate is true while the writer of Epoch sends LatenessReports to this origin.
-	IsWriterLate bool                          `json:"writer_late,omitempty"`
-	Renditions   map[string]RenditionInventory `json:"renditions,omitempty"`
+	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
 }
 
 // AddEntry builds the inventory of a node of the tier below, which reports only its records.
@@ -64,7 +63,7 @@ func (i *Inventory) AddEntry(rendition string, entry Entry) {
 		i.Renditions = map[string]RenditionInventory{}
 	}
 	i.Renditions[rendition] = RenditionInventory{Entries: append(i.Renditions[rendition].Entries, entry)}
-	i.ObservePosition(entry.Epoch, Position{entry.MSN, entry.DiscontinuitySequence})
+	i.ObservePosition(entry.Epoch, *entry.GetPosition(rendition))
 }
 
 // Claim asks for a stream's next epoch. The publisher proposes the epoch, so one claim can go to every
@@ -79,17 +78,19 @@ type Claim struct {
 	IsContested bool `json:"contested,omitempty"`
 	// IsForced is an operator's order to take over from a live writer.
 	IsForced bool `json:"forced,omitempty"`
-	// LateEpoch, unless zero, is an epoch whose writer is late according to every origin. The claim replaces that
-	// writer although it is active, and needs the peer's consent.
-	LateEpoch segment.Epoch `json:"late_epoch,omitzero"`
+	// IsCorroborated is true if every other origin has just told the publisher that the lease has expired.
+	// It replaces the consent of a peer that only the publisher reaches.
+	IsCorroborated bool `json:"corroborated,omitempty"`
+	// Progress is what the claimant has learned from all origins.
+	Progress Progress `json:"progress,omitzero"`
+	// Deficit is that of the claimant's encoder.
+	Deficit lease.Deficit `json:"deficit,omitzero"`
 }
-
-func (c Claim) ReplacesLateWriter() bool { return c.LateEpoch != segment.Epoch{} }
 
 // Validate returns an error if the claimed epoch is one that no origin adopts.
 func (c Claim) Validate() error {
-	if c.Epoch.Counter == 0 || c.Epoch.Counter > maxPlausibleNumber || c.Epoch.Publisher == "" {
-		return fmt.Errorf("epoch %.80q: expected a counter from 1 to %d and a publisher", c.Epoch, uint64(maxPlausibleNumber))
+	if c.Epoch.Counter == 0 || c.Epoch.Counter > maxNumber || c.Epoch.Publisher == "" {
+		return fmt.Errorf("epoch %.80q: expected a counter from 1 to %d and a publisher", c.Epoch, uint64(maxNumber))
 	}
 	return nil
 }
@@ -98,14 +99,29 @@ func (c Claim) Validate() error {
 type ClaimResponse struct {
 	// Refusal is empty if the origin has adopted the claimed epoch.
 	Refusal string `json:"refusal,omitempty"`
-	// RetryAfter is set if the present writer is active. It is the time until its silence would end that.
+	// RetryAfter is the time for which the present writer's lease lasts without a renewal.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// IsExpired is true in a refusal for which only the peer's consent was missing.
+	IsExpired bool `json:"expired,omitempty"`
+	// IsWriterBehind is true if the present writer does not keep up.
+	IsWriterBehind bool `json:"writer_behind,omitempty"`
+	// LateEpoch is the previous epoch, if its writer was behind but still delivering when it was replaced.
+	LateEpoch segment.Epoch `json:"late_epoch,omitzero"`
 	// Inventory has no renditions in a refusal.
 	Inventory Inventory `json:"inventory"`
 	// Heads holds each rendition's newest record. Only a grant has it.
 	Heads map[string]segment.Record `json:"heads,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// UploadHeader accompanies an uploaded segment.
+type UploadHeader struct {
+	// Epoch is the request's epoch, which may be higher than the segment's.
+	Epoch segment.Epoch
+	// IsSoleOrigin is true if the writer reaches no other origin, and has sent to none a record that this one lacks.
+	// This origin can then replace the writer without its peer, and supersedes nothing.
+	IsSoleOrigin bool
 }
 
 // Outcome is an origin's answer to an upload.
@@ -144,11 +160,7 @@ func (e Entry) Supersedes(other Entry) bool {
 	return e.MSN <= other.MSN && e.Epoch.Compare(other.Epoch) > 0
 }
 
+// DescribeSegment returns the entry of held, without its durability.
 func DescribeSegment(held *segment.Segment) Entry {
 	return Entry{MSN: held.MSN, Epoch: held.Epoch, DiscontinuitySequence: held.DiscontinuitySequence, FileName: held.FileName()}
-}
-
-// LatenessReport tells an origin that the writer of Epoch falls behind on every origin.
-type LatenessReport struct {
-	Epoch segment.Epoch `json:"epoch"`
 }

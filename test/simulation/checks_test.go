@@ -34,6 +34,7 @@ const (
 	invariantNoFailover invariant = "no shield leaves a healthy origin"
 	invariantNoDenial   invariant = "a recovering origin denies no saved segment that its peer holds"
 	invariantFreshness  invariant = "every shield lists a recent segment"
+	invariantTakeover   invariant = "the standby replaces a writer that does not keep up"
 	invariantNoFlapping invariant = "two slow publishers replace each other at most once"
 )
 
@@ -62,6 +63,8 @@ type checks struct {
 	writers      map[segment.Epoch]*publisherProcess
 	storedEpochs map[*originProcess]segment.Epoch
 	hasFork      bool
+	// comparesOrigins extends invariantNoFork to the origins' playlists.
+	comparesOrigins bool
 	// takeoverCount counts the grants while invariantNoFlapping is enabled.
 	takeoverCount int
 	// maySpoolOverflow permits skipped MSNs, in scenarios in which no standby can replace a late writer.
@@ -134,7 +137,7 @@ func (c *cluster) checkUpload(o *originProcess, uploaded *segment.Segment, respo
 // checkSavedStatus checks the writer's own records in the window that ends at each new saved MSN.
 func (c *cluster) checkSavedStatus(p *publisherProcess) {
 	statuses := p.writer.BuildStatus().Renditions
-	for _, name := range renditionNames {
+	for _, name := range c.renditionNames {
 		status := statuses[name]
 		savedMSN := status.SavedMSN
 		if status.PublishedMSN != nil && *status.PublishedMSN > *status.SealedMSN || savedMSN != nil && (status.PublishedMSN == nil || *savedMSN > *status.PublishedMSN) {
@@ -181,7 +184,7 @@ func (c *cluster) expectRecovery(o *originProcess) (check func()) {
 	startedAt := c.elapsed
 	var expected []*segment.Segment
 	if other := c.origins[o.peer]; other != nil && !other.isDead {
-		for _, name := range renditionNames {
+		for _, name := range c.renditionNames {
 			entries := other.replica.BuildInventory(streamName).Renditions[name].Entries
 			for _, entry := range entries[max(0, len(entries)-listedSegments):] {
 				expected = append(expected, other.replica.FindSegment(streamName, name, entry.FileName))
@@ -213,7 +216,7 @@ func (c *cluster) checkFailover(s *shieldProcess, change *failover.Switch) {
 
 // checkFreshness requires from store a newest segment that was sealed at most maxAge ago.
 func (c *cluster) checkFreshness(broken invariant, owner *host, store *cache.Store, maxAge time.Duration) {
-	for _, name := range renditionNames {
+	for _, name := range c.audioVideoNames {
 		held := store.Rendition(streamName, name)
 		if held == nil || held.Window() == nil {
 			c.reportViolation(broken, "%s has no playlist for %s", owner.name, name)
@@ -236,7 +239,7 @@ func (c *cluster) checkConvergence() {
 	for _, shield := range c.shieldHosts {
 		c.checkFreshness(invariantConvergence, shield, c.shields[shield].store, maxAge)
 	}
-	for _, name := range renditionNames {
+	for _, name := range c.renditionNames {
 		if status := writer.writer.BuildStatus().Renditions[name]; status.SavedMSN == nil || *status.SavedMSN+1 < *status.SealedMSN {
 			c.reportViolation(invariantConvergence, "the saved MSN of %s trails the sealed MSN", name)
 		}
@@ -250,7 +253,7 @@ func (previousWindows *playlistChecker) check(c *cluster, owner *host, store *ca
 	if *previousWindows == nil {
 		*previousWindows = playlistChecker{}
 	}
-	for _, name := range renditionNames {
+	for _, name := range c.renditionNames {
 		held, previous := store.Rendition(streamName, name), (*previousWindows)[name]
 		if held == nil || held.Window() == nil || held.Window() == previous {
 			continue
@@ -277,7 +280,7 @@ func (c *cluster) checkWindow(owner *host, store *cache.Store, window *cache.Win
 			}
 			previousMedia = listed
 		}
-		if key := (recordKey{listed.Rendition, listed.MSN}); c.shields[owner] != nil {
+		if key := (recordKey{listed.Rendition, listed.MSN}); c.shields[owner] != nil || c.comparesOrigins {
 			if other := c.listed[key]; other != nil && other != listed {
 				c.hasFork = true
 				if c.isEnabled[invariantNoFork] {

@@ -17,13 +17,12 @@ const (
 	retainedSegments = 13
 )
 
-var renditionNames = []string{"high", "low"}
-
 // cluster is one run.
 type cluster struct {
 	*world
 	checks
 	plantedFault plantedFault
+	ladder
 
 	hosts                                    map[string]*host
 	originHosts, shieldHosts, publisherHosts []*host
@@ -32,12 +31,14 @@ type cluster struct {
 	publishers                               map[*host]*publisherProcess
 	// encoderPauseCounts holds the number of faults in force that silence each publisher's encoder.
 	encoderPauseCounts map[*host]int
+	encoderDefects     map[*host]encoderDefect
 }
 
 func newCluster(seed uint64, planted plantedFault) *cluster {
 	c := &cluster{
 		world:  &world{random: rand.New(rand.NewPCG(seed, 0)), links: map[[2]*host]*link{}},
 		checks: newChecks(), plantedFault: planted, hosts: map[string]*host{}, encoderPauseCounts: map[*host]int{},
+		ladder: newLadder(videoGroup), encoderDefects: map[*host]encoderDefect{},
 		origins: map[*host]*originProcess{}, shields: map[*host]*shieldProcess{}, publishers: map[*host]*publisherProcess{},
 	}
 	addHosts := func(tier string, count int, start func(index int)) (added []*host) {
@@ -61,16 +62,10 @@ func (c *cluster) startHosts() {
 		started.start()
 	}
 	for _, publisher := range c.publisherHosts {
-		var pushSegment func()
-		pushSegment = func() {
-			c.schedule(time.Second, pushSegment)
-			c.schedule(c.drawDuration(0, 100*time.Millisecond), func() {
-				if receiver := c.publishers[publisher]; c.encoderPauseCounts[publisher] == 0 {
-					receiver.run(receiver.receiveSegment)
-				}
-			})
+		delay := 500*time.Millisecond + time.Duration(c.random.IntN(2))*c.drawDuration(0, time.Second)
+		for _, group := range c.groups {
+			c.schedule(delay, func() { c.pushSegments(publisher, group, group.duration) })
 		}
-		c.schedule(500*time.Millisecond+time.Duration(c.random.IntN(2))*c.drawDuration(0, time.Second), pushSegment)
 	}
 }
 

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/writer"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 )
 
 // slowPublisherScenarios keep the uploads of the rendition "low" fast enough that the writer is never silent.
 var slowPublisherScenarios = []scenario{
-	{"the writer's link is slow", scheduleSlowWriter},
-	{"the writer's link to one origin is slow", scheduleSlowOrigin},
-	{"both publishers' links are slow", scheduleSlowPublishers},
-	{"a slow writer meets failing origins", scheduleSlowWriterAndOriginFaults},
-	{"the writer flushes its spool after an outage", scheduleSpoolFlush},
+	{name: "the writer's link is slow", schedule: scheduleSlowWriter},
+	{name: "the writer's link to one origin is slow", schedule: scheduleSlowOrigin},
+	{name: "both publishers' links are slow", schedule: scheduleSlowPublishers},
+	{name: "a slow writer meets failing origins", schedule: scheduleSlowWriterAndOriginFaults},
+	{name: "the writer flushes its spool after an outage", schedule: scheduleSpoolFlush},
 }
 
 func selectSlowPublisher(seed uint64) scenario {
@@ -92,29 +92,14 @@ func (c *cluster) newSlowUploads(publisher *host, origins []*host, highDuration,
 	}
 }
 
-func (p *publisherProcess) sendLatenessReports() {
-	report, originNames := p.writer.StartLatenessReports(p.now())
-	switch p.cluster.plantedFault {
-	case plantNoLatenessReports:
-		return
+// applyPlantedFault changes a claim that p is about to send.
+func (p *publisherProcess) applyPlantedFault(claim *replication.Claim) {
+	switch other := p.cluster.findOtherPublisher(p.host); p.cluster.plantedFault {
+	case plantSilenceOnly:
+		claim.Deficit.IsBehind = true
 	case plantFalseLateness:
-		if slices.ContainsFunc(p.cluster.originHosts, func(origin *host) bool { return p.getLink(p.host, origin).uploadDurations != nil }) {
-			for _, origin := range p.cluster.origins {
-				origin.replica.AcceptLatenessReport(streamName, replication.LatenessReport{Epoch: p.grantedEpoch}, origin.now())
-			}
-		}
-	case plantNoBackoff:
-		if other := p.cluster.publishers[p.cluster.findOtherPublisher(p.host)]; len(originNames) > 0 {
-			other.writer.ForceTakeover(other.now())
-		}
-	}
-	for _, name := range originNames {
-		origin := p.cluster.hosts[name]
-		sendRequest(p.process, origin, writer.LatenessReportTimeout, func(reply func(*struct{})) {
-			if serving := p.cluster.origins[origin]; serving.replica.IsRecovered() {
-				serving.update(func() { serving.replica.AcceptLatenessReport(streamName, report, serving.now()) })
-			}
-			reply(&struct{}{})
-		}, func(*struct{}) { p.writer.FinishLatenessReport(name) })
+		claim.IsForced = slices.ContainsFunc(p.cluster.originHosts, func(origin *host) bool { return p.getLink(other, origin).uploadDurations != nil })
+	case plantOwnDeficitIgnored:
+		claim.Deficit = lease.Deficit{}
 	}
 }

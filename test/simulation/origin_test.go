@@ -132,7 +132,7 @@ func (o *originProcess) askShield(shield *host, timeout time.Duration, finish fu
 	sentAt := o.elapsed
 	sendRequest(o.process, shield, timeout, func(reply func(*replication.Inventory)) {
 		var inventory replication.Inventory
-		for _, name := range renditionNames {
+		for _, name := range o.cluster.renditionNames {
 			if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
 				for _, entry := range held.Entries() {
 					inventory.AddEntry(name, replication.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
@@ -268,12 +268,21 @@ func (o *originProcess) serveInventories(previous protocol.InventoryUpdate, repl
 	})
 }
 
+// receiveBytes reports the progress of a slow upload for remaining, or until its sender dies.
+func (o *originProcess) receiveBytes(sender *publisherProcess, epoch segment.Epoch, remaining time.Duration) {
+	if remaining > 0 && !sender.isDead && o.cluster.plantedFault != plantUploadBytesIgnored {
+		o.replica.ObserveUploadBytes(streamName, epoch, o.now())
+		o.runAfter(retransmissionInterval, func() { o.receiveBytes(sender, epoch, remaining-retransmissionInterval) })
+	}
+}
+
 func (o *originProcess) serveUpload(sender *publisherProcess, upload writer.Upload, reply func(*replication.UploadResponse)) {
 	o.update(func() {
 		if o.cluster.plantedFault == plantNoFence {
 			upload.Epoch = o.replica.BuildInventory(streamName).Epoch
 		}
-		response := o.replica.AcceptUpload(upload.Epoch, upload.Segment, o.now())
+		upload.IsSoleOrigin = upload.IsSoleOrigin && o.cluster.plantedFault != plantConsentAlwaysNeeded
+		response := o.replica.AcceptUpload(upload.UploadHeader, upload.Segment, o.now())
 		o.cluster.checkUpload(o, upload.Segment, response, sender)
 		reply(&response)
 	})
@@ -285,7 +294,7 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		return
 	}
 	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
-	if o.cluster.plantedFault == plantLateClaimForced && claim.LateEpoch != (segment.Epoch{}) {
+	if o.cluster.plantedFault == plantLateClaimForced && o.replica.CheckClaim(streamName, claim, o.now()).Refusal == "" {
 		claim = replication.Claim{Epoch: claim.Epoch, IsForced: true}
 	}
 	response := o.replica.BeginClaim(streamName, claim, o.now())
@@ -336,7 +345,7 @@ func (o *originProcess) serveConsent(claim replication.Claim, reply func(*replic
 func (o *originProcess) serveWatch(positions map[string]peer.Position) *peer.Announcement {
 	if position, isReported := positions[streamName]; isReported && o.replica.IsRecovered() && o.cluster.plantedFault != plantTierBelowIgnored {
 		o.update(func() {
-			o.replica.ObservePosition(streamName, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence}, o.now())
+			o.replica.ObservePosition(streamName, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence, MSNs: position.MSNs}, o.now())
 		})
 	}
 	return &peer.Announcement{Ready: o.replica.GetStage().GetState(o.store) == cache.StateServing, Streams: o.buildCatalog()}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
@@ -19,16 +20,19 @@ type publisherProcess struct {
 	writer  *writer.Writer
 	disk    *diskWriter
 	waiters waiters
-	// hasUnsealedInput is true from the encoder's segment until it is sealed, or replaced by the next.
-	hasUnsealedInput bool
-	// spoolingCount is the number of sealed segments that wait for their fsync.
-	spoolingCount int
-	grantedEpoch  segment.Epoch
-	savedMSNs     map[string]uint64
+	// unsealed holds each group's newest segment until it is sealed.
+	unsealed map[*renditionGroup]encodedSegment
+	// spoolingCounts holds the number of each group's sealed segments that wait for their fsync.
+	spoolingCounts map[*renditionGroup]int
+	// targetDuration only rises, as EXT-X-TARGETDURATION does.
+	targetDuration int
+	grantedEpoch   segment.Epoch
+	savedMSNs      map[string]uint64
 }
 
 func (c *cluster) startPublisher(self *host) {
 	p := &publisherProcess{process: c.newProcess(self), cluster: c, savedMSNs: map[string]uint64{}}
+	p.unsealed, p.spoolingCounts = map[*renditionGroup]encodedSegment{}, map[*renditionGroup]int{}
 	c.publishers[self] = p
 	if self.disk.publisherID == "" {
 		self.disk.publisherID = fmt.Sprintf("%x%s", c.random.IntN(256), self.name)
@@ -49,9 +53,13 @@ func (c *cluster) startPublisher(self *host) {
 	p.runEvery(replication.TickInterval, p.dispatch)
 }
 
-func (p *publisherProcess) receiveSegment() {
-	p.hasUnsealedInput = true
-	p.writer.RecordDemand(p.now())
+func (p *publisherProcess) receiveSegment(group *renditionGroup, encoded encodedSegment) {
+	p.unsealed[group] = encoded
+	for _, name := range group.names {
+		if !slices.Contains(encoded.stoppedNames, name) {
+			p.writer.ObserveSupply(name, encoded.duration, p.cluster.audioVideoNames, p.now())
+		}
+	}
 	p.dispatch()
 }
 
@@ -62,9 +70,11 @@ func (p *publisherProcess) dispatch() {
 			p.log("%s holds epoch %s from MSN %d", p.host.name, grant.Epoch, grant.MinimumMSN)
 			p.cluster.checkGrant(p, grant)
 		}
-		if p.hasUnsealedInput && p.spoolingCount == 0 {
-			p.hasUnsealedInput = false
-			p.sealSegments(grant)
+		for _, group := range p.cluster.groups {
+			if encoded, isUnsealed := p.unsealed[group]; isUnsealed && p.spoolingCounts[group] == 0 {
+				delete(p.unsealed, group)
+				p.sealSegments(grant, group, encoded)
+			}
 		}
 	}
 	for _, upload := range p.writer.StartUploads(p.now()) {
@@ -74,6 +84,7 @@ func (p *publisherProcess) dispatch() {
 			if serving := p.cluster.origins[origin]; transferDuration == 0 {
 				serving.serveUpload(p, upload, reply)
 			} else {
+				serving.receiveBytes(p, upload.Epoch, transferDuration)
 				serving.runAfter(transferDuration, func() { serving.serveUpload(p, upload, reply) })
 			}
 		}, func(response *replication.UploadResponse) {
@@ -81,9 +92,9 @@ func (p *publisherProcess) dispatch() {
 			p.dispatch()
 		})
 	}
-	p.sendLatenessReports()
 	for _, origin := range p.cluster.originHosts {
 		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
+			p.applyPlantedFault(&claim)
 			sendRequest(p.process, origin, replication.ClaimTimeout, func(reply func(*replication.ClaimResponse)) {
 				p.cluster.origins[origin].serveClaim(claim, reply)
 			}, func(response *replication.ClaimResponse) {
@@ -98,35 +109,49 @@ func (p *publisherProcess) dispatch() {
 	}
 }
 
-// sealSegments gives every rendition the same next MSN, and evens them out with gap records.
-func (p *publisherProcess) sealSegments(grant writer.Grant) {
-	var msn, discontinuitySequence uint64
+// sealSegments gives every rendition of group the same next MSN, and evens them out with gap records.
+func (p *publisherProcess) sealSegments(grant writer.Grant, group *renditionGroup, encoded encodedSegment) {
+	var msn, minimumMSN, discontinuitySequence uint64
+	for _, name := range group.names {
+		if head, hasHead := grant.Heads[name]; hasHead {
+			msn = max(msn, head.MSN+1)
+		}
+		minimumMSN = max(minimumMSN, grant.GetMinimumMSN(name))
+	}
+	if msn == 0 {
+		minimumMSN += group.initialLead
+	}
 	for _, head := range grant.Heads {
-		msn = max(msn, head.MSN+1)
 		if head.Epoch != grant.Epoch && p.cluster.plantedFault != plantNoDiscontinuity {
 			head.DiscontinuitySequence++
 		}
 		discontinuitySequence = max(discontinuitySequence, head.DiscontinuitySequence)
 	}
-	if isFirst := grant.Heads[renditionNames[0]].Epoch != grant.Epoch; !isFirst && p.cluster.plantedFault == plantMinimumsIgnored {
-		grant.MinimumMSN, grant.MinimumDiscontinuitySequence = 0, 0
+	if isFirst := grant.Heads[group.names[0]].Epoch != grant.Epoch; !isFirst && p.cluster.plantedFault == plantMinimumsIgnored {
+		minimumMSN, grant.MinimumDiscontinuitySequence = 0, 0
 	}
 	switch p.cluster.plantedFault {
 	case plantNoDiscontinuity:
 		grant.MinimumDiscontinuitySequence = 0
 	case plantStaleHeads:
-		grant.MinimumMSN = 1000
+		minimumMSN = 1000
 	case plantReusedMSN:
 		msn = max(msn, 1) - 1
+	case plantCommonMinimum:
+		minimumMSN = grant.MinimumMSN
 	case plantSkippedMSN:
-		grant.MinimumMSN += 2 * listedSegments
+		minimumMSN += 2 * listedSegments
 	}
 	if p.elapsed < faultsEnd && p.random.IntN(20) == 0 {
 		discontinuitySequence++ // The encoder restarted.
 	}
-	msn, discontinuitySequence = max(msn, grant.MinimumMSN), max(discontinuitySequence, grant.MinimumDiscontinuitySequence)
-	for _, name := range renditionNames {
-		record := segment.Record{Stream: streamName, Rendition: name, Epoch: grant.Epoch, Kind: segment.KindGap, TargetDuration: 1, Duration: time.Second}
+	msn, discontinuitySequence = max(msn, minimumMSN), max(discontinuitySequence, grant.MinimumDiscontinuitySequence)
+	p.targetDuration = max(p.targetDuration, int(encoded.duration.Round(time.Second).Seconds()))
+	for _, name := range group.names {
+		record := segment.Record{
+			Stream: streamName, Rendition: name, Epoch: grant.Epoch, Kind: segment.KindGap,
+			TargetDuration: p.targetDuration, Duration: encoded.duration, Multivariant: p.cluster.multivariant,
+		}
 		var records []segment.Record
 		if head, hasHead := grant.Heads[name]; hasHead && msn-head.MSN <= listedSegments {
 			for record.MSN, record.DiscontinuitySequence = head.MSN+1, head.DiscontinuitySequence; record.MSN < msn; record.MSN++ {
@@ -134,15 +159,18 @@ func (p *publisherProcess) sealSegments(grant writer.Grant) {
 			}
 		}
 		record.Kind, record.MSN, record.DiscontinuitySequence = segment.KindMedia, msn, discontinuitySequence
+		if slices.Contains(encoded.stoppedNames, name) {
+			record.Kind = segment.KindGap
+		}
 		// Renditions arrive a little apart, so a crash can leave them uneven.
-		p.spoolingCount++
-		p.runAfter(p.drawDuration(0, 30*time.Millisecond), func() { p.publishRecords(append(records, record)) })
+		p.spoolingCounts[group]++
+		p.runAfter(p.drawDuration(0, 30*time.Millisecond), func() { p.publishRecords(group, append(records, record)) })
 	}
 }
 
-func (p *publisherProcess) publishRecords(records []segment.Record) {
+func (p *publisherProcess) publishRecords(group *renditionGroup, records []segment.Record) {
 	if len(records) == 0 {
-		p.spoolingCount--
+		p.spoolingCounts[group]--
 		return
 	}
 	sealed, err := segment.Seal(records[0], nil)
@@ -160,7 +188,7 @@ func (p *publisherProcess) publishRecords(records []segment.Record) {
 			p.log("%s publishes %s", p.host.name, describeSegment(sealed))
 		}
 		p.dispatch()
-		p.publishRecords(records[1:])
+		p.publishRecords(group, records[1:])
 	})
 }
 

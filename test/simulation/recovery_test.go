@@ -8,7 +8,9 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
-func selectSlowRecovery(uint64) scenario { return scenario{"a recovery is slow", scheduleSlowRecovery} }
+func selectSlowRecovery(uint64) scenario {
+	return scenario{name: "a recovery is slow", schedule: scheduleSlowRecovery}
+}
 
 // scheduleSlowRecovery takes data from one origin and makes its copy slow. The other origin keeps its disk, but
 // may restart at the same time and need long to read it. Often nothing else holds the saved segments.

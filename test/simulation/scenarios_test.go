@@ -22,14 +22,16 @@ const (
 type scenario struct {
 	name     string
 	schedule func(c *cluster)
+	// isDrifting adds audio and subtitles with MSNs of their own.
+	isDrifting bool
 }
 
 var scenarios = []scenario{
-	{"one origin fails", scheduleOriginFaults},
-	{"the writer fails", scheduleWriterFaults},
-	{"the network splits", scheduleSplit},
-	{"everything fails but the disks", func(c *cluster) { scheduleRandomFaults(c, false) }},
-	{"everything fails", func(c *cluster) { scheduleRandomFaults(c, true) }},
+	{name: "one origin fails", schedule: scheduleOriginFaults},
+	{name: "the writer fails", schedule: scheduleWriterFaults},
+	{name: "the network splits", schedule: scheduleSplit},
+	{name: "everything fails but the disks", schedule: func(c *cluster) { scheduleRandomFaults(c, false) }},
+	{name: "everything fails", schedule: func(c *cluster) { scheduleRandomFaults(c, true) }},
 }
 
 // scheduleOriginFaults does anything to one origin, short of isolating it with the standby.
@@ -127,6 +129,9 @@ func (c *cluster) requireFreshness(maxAge time.Duration) {
 
 // runScenario runs selected. The cluster's violation is the result.
 func (c *cluster) runScenario(selected scenario) {
+	if selected.isDrifting {
+		c.ladder = c.drawDriftingLadder()
+	}
 	c.startHosts()
 	c.runUntil(faultsStart - 100*time.Millisecond)
 	if c.findWriter() == nil {

@@ -76,7 +76,7 @@ func (s *shieldProcess) watchOrigin(origin *host, reportedAt time.Duration) {
 
 func (s *shieldProcess) update() {
 	input := failover.Input{Watches: s.watches, Heads: map[failover.Key]failover.Head{}}
-	for _, name := range renditionNames {
+	for _, name := range s.cluster.renditionNames {
 		var position failover.Head
 		if held := s.store.Rendition(streamName, name); held != nil {
 			position = failover.Head{NextMSN: held.Head().MSN + 1, Epoch: held.Head().Epoch, TargetDuration: time.Second}
@@ -97,7 +97,7 @@ func (s *shieldProcess) update() {
 			}
 		}
 	}
-	for _, name := range renditionNames {
+	for _, name := range s.cluster.renditionNames {
 		s.planFetch(name, input.Heads[failover.Key{Stream: streamName, Rendition: name}])
 	}
 }

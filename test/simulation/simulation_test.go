@@ -15,7 +15,7 @@ import (
 
 var (
 	replaySeed = flag.Uint64("seed", 0, "replay one schedule and print its trace")
-	seedCount  = flag.Uint64("seeds", 0, "number of schedules (default 2,000 and 400, or 50 times as many with SEGRELAY_LONG=1)")
+	seedCount  = flag.Uint64("seeds", 0, "number of schedules (default 300 to 2,000, or 50 times as many with SEGRELAY_LONG=1)")
 )
 
 // plantedFault is a deliberate bug in the code around the policies.
@@ -42,10 +42,13 @@ const (
 	plantHeldRangeOnly      plantedFault = "an origin offers only what it has copied"
 	plantLoadingPeerIgnored plantedFault = "an origin does not wait for a peer that reads its disk"
 
-	plantNoLatenessReports plantedFault = "a late writer does not report"
-	plantFalseLateness     plantedFault = "a writer reports lateness although one origin keeps up"
-	plantLateClaimForced   plantedFault = "an origin replaces a late writer without consent and copies"
-	plantNoBackoff         plantedFault = "a publisher that was late replaces its late successor at once"
+	plantSilenceOnly         plantedFault = "only silence ends a lease"
+	plantFalseLateness       plantedFault = "a writer counts as late although one origin keeps up"
+	plantLateClaimForced     plantedFault = "an origin replaces a late writer without consent and copies"
+	plantOwnDeficitIgnored   plantedFault = "a standby that is late itself replaces a late writer"
+	plantConsentAlwaysNeeded plantedFault = "an origin never replaces a late writer without its peer"
+	plantUploadBytesIgnored  plantedFault = "an origin takes its own slow link for the writer's silence"
+	plantCommonMinimum       plantedFault = "a new writer continues every rendition above the highest MSN of any"
 )
 
 // TestMain trades memory for speed: a run allocates much and keeps little.
@@ -64,6 +67,10 @@ func TestRandomFaultSchedules(t *testing.T) {
 func TestSlowRecoverySchedules(t *testing.T) { runSchedules(t, selectSlowRecovery, 400) }
 
 func TestSlowPublisherSchedules(t *testing.T) { runSchedules(t, selectSlowPublisher, 400) }
+
+func TestFailingEncoderSchedules(t *testing.T) { runSchedules(t, selectEncoderScenario, 300) }
+
+func TestDriftingRenditionSchedules(t *testing.T) { runSchedules(t, selectDrifting, 300) }
 
 // runSchedules runs defaultCount schedules, or 50 times as many in the long mode, and returns how many had a fork.
 func runSchedules(t *testing.T, selectScenario func(seed uint64) scenario, defaultCount uint64) uint64 {
@@ -115,11 +122,18 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantLoadingPeerIgnored: invariantCatchUp,
 	})
 	requireDetection(t, selectSlowPublisher, map[plantedFault]invariant{
-		plantNoLatenessReports: invariantFreshness,
+		plantSilenceOnly:       invariantFreshness,
 		plantFalseLateness:     invariantNoTakeover,
 		plantLateClaimForced:   invariantNoFork,
-		plantNoBackoff:         invariantNoFlapping,
+		plantOwnDeficitIgnored: invariantNoFlapping,
 	})
+	requireDetection(t, selectEncoderScenario, map[plantedFault]invariant{
+		plantSilenceOnly:         invariantTakeover,
+		plantOwnDeficitIgnored:   invariantNoFlapping,
+		plantConsentAlwaysNeeded: invariantTakeover,
+		plantUploadBytesIgnored:  invariantNoFork,
+	})
+	requireDetection(t, selectDrifting, map[plantedFault]invariant{plantCommonMinimum: invariantNoFork})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{
 		plantNoFsync:          invariantSavedIsTrue,
 		plantDiskNotRead:      invariantSavedSurvives,

@@ -29,8 +29,8 @@ const (
 	// spoolTimeout bounds how long a slow disk delays an upload.
 	spoolTimeout = 200 * time.Millisecond
 	// spoolIdleTimeout is the time after a rendition's last segment at which its spool is deleted.
-	spoolIdleTimeout       = 10 * time.Minute
-	maxSpoolBytesPerStream = 2 << 30
+	spoolIdleTimeout = 10 * time.Minute
+	defaultMaxBytes  = 2 << 30
 )
 
 // The types that package writer defines for this package's callers.
@@ -65,7 +65,9 @@ type Options struct {
 	// ListedSegments and RetainedSegments are the cluster's window limits. The defaults are 30 and 61.
 	ListedSegments   int
 	RetainedSegments int
-	// BuildReport, if set, returns the monitoring data for the origins. The client sets its Publisher.
+	// MaxBytes bounds the spools of all streams together, in memory and on disk. The default is 2 GiB.
+	MaxBytes int64
+	// BuildReport, if set, returns the monitoring data for the origins. The client adds what it knows.
 	BuildReport func() protocol.Report
 	// ReportLoss, if set, is told of sealed segments that left the spool unpublished. It must not call the Client.
 	ReportLoss func(stream, message string)
@@ -102,9 +104,7 @@ type Client struct {
 type originLink struct {
 	*protocol.Connection
 	Origin
-	// latenessConnection is separate, because a report would otherwise wait behind the uploads that are late.
-	latenessConnection *protocol.Connection
-	status             OriginStatus
+	status OriginStatus
 	// ctx ends when the origin leaves the configuration.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -151,6 +151,7 @@ func Open(options Options) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	spool.LoadSegments(c.ctx, func(restored *segment.Segment) {
 		c.ensureStream(restored.Stream).writer.RestoreSegment(restored, time.Now())
+		c.trimSpools()
 	})
 	c.SetOrigins(options.Origins)
 	c.group.Go(c.runTimers)
@@ -178,9 +179,7 @@ func (c *Client) SetOrigins(configured []Origin) {
 		}
 		added := &originLink{Connection: protocol.NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
 		added.ctx, added.cancel = context.WithCancel(c.ctx)
-		added.latenessConnection = protocol.NewConnection(origin.Address, origin.TLS)
 		context.AfterFunc(added.ctx, added.Close)
-		context.AfterFunc(added.ctx, added.latenessConnection.Close)
 		c.origins = append(c.origins, added)
 		c.group.Go(func() { c.sendReports(added) })
 		for _, s := range c.streams {
@@ -215,7 +214,7 @@ func (c *Client) Claim(streamName string) (Grant, bool) {
 func (c *Client) ObserveSupply(streamName, rendition string, duration time.Duration, audioVideoRenditions []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ensureStream(streamName).writer.RecordDemand(time.Now())
+	c.ensureStream(streamName).writer.ObserveSupply(rendition, duration, slices.Clone(audioVideoRenditions), time.Now())
 }
 
 // Changed returns a channel that closes when a grant is received or lost, or its minimums rise.
@@ -258,9 +257,18 @@ func (c *Client) Publish(sealed *segment.Segment) error {
 	if err := published.writer.Append(sealed, time.Now()); err != nil {
 		return err
 	}
-	published.writer.TrimSpool(maxSpoolBytesPerStream)
+	c.trimSpools()
 	c.dispatch(published)
 	return nil
+}
+
+// trimSpools enforces Options.MaxBytes. The caller holds c.mu.
+func (c *Client) trimSpools() {
+	writers := make([]*writer.Writer, 0, len(c.streams))
+	for _, s := range c.streams {
+		writers = append(writers, s.writer)
+	}
+	writer.TrimSpools(writers, cmp.Or(c.options.MaxBytes, defaultMaxBytes))
 }
 
 // Status returns the status of each stream that was claimed or is in the spool.
@@ -296,6 +304,11 @@ func (c *Client) ensureStream(name string) *stream {
 	created := &stream{name: name, writer: writer.New(writer.Options{
 		Publisher: c.publisher, Disk: c.spool,
 		ListedSegments: c.options.ListedSegments, RetainedSegments: c.options.RetainedSegments,
+		ReportLoss: func(message string) {
+			if c.options.ReportLoss != nil {
+				c.options.ReportLoss(name, message)
+			}
+		},
 	})}
 	c.streams[name] = created
 	for _, origin := range c.origins {

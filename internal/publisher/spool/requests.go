@@ -3,20 +3,22 @@ package spool
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/replication/writer"
 )
 
 const (
-	reportInterval      = time.Second
-	reportTimeout       = 2 * time.Second
-	latenessLogInterval = 10 * time.Second
+	reportInterval = time.Second
+	reportTimeout  = 2 * time.Second
 )
 
 // dispatch starts the requests that a stream's writer wants and reports a change of its grant. It follows
@@ -30,15 +32,6 @@ func (c *Client) dispatch(s *stream) {
 		origin := c.findOrigin(upload.Origin)
 		c.group.Go(func() { c.sendUpload(s, origin, upload) })
 	}
-	report, originNames := s.writer.StartLatenessReports(now)
-	for _, name := range originNames {
-		origin := c.findOrigin(name)
-		c.group.Go(func() { c.sendLatenessReport(s, origin, report) })
-	}
-	if len(originNames) > 0 && now.Sub(s.latenessLoggedAt) > latenessLogInterval {
-		s.latenessLoggedAt = now
-		c.options.Logger.Warn("uploads to every origin are slower than the stream; a standby may take over", "stream", s.name)
-	}
 	for _, origin := range c.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
 			c.group.Go(func() { c.sendClaim(s, origin, claim) })
@@ -48,7 +41,8 @@ func (c *Client) dispatch(s *stream) {
 	grant, isActive := s.writer.GetGrant()
 	grant.Heads = nil
 	switch previous := s.notified; {
-	case grant.Epoch == previous.Epoch && grant.MinimumMSN == previous.MinimumMSN && grant.MinimumDiscontinuitySequence == previous.MinimumDiscontinuitySequence:
+	case grant.Epoch == previous.Epoch && grant.MinimumMSN == previous.MinimumMSN && maps.Equal(grant.MinimumMSNs, previous.MinimumMSNs) &&
+		grant.MinimumDiscontinuitySequence == previous.MinimumDiscontinuitySequence:
 		return
 	case !isActive:
 		c.options.Logger.Warn("fenced by a higher epoch; this publisher is the standby now", "stream", s.name, "epoch", s.writer.BuildStatus().Epoch)
@@ -103,19 +97,13 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Clai
 	c.applyResult(s, origin, func() { s.writer.FinishClaim(origin.Name, claim, response, time.Now()) })
 }
 
-func (c *Client) sendLatenessReport(s *stream, origin *originLink, report replication.LatenessReport) {
-	ctx, cancel := context.WithTimeout(origin.ctx, writer.LatenessReportTimeout)
-	defer cancel()
-	if err := origin.latenessConnection.PostJSON(ctx, protocol.LatenessPath+url.PathEscape(s.name), report, &struct{}{}); err != nil {
-		c.options.Logger.Debug("lateness report failed", "stream", s.name, "origin", origin.Name, "error", err)
-	}
-	c.applyResult(s, origin, func() { s.writer.FinishLatenessReport(origin.Name) })
-}
-
 func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload) {
 	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
 	defer cancel()
-	query := url.Values{"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher}}
+	query := url.Values{
+		"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher},
+		"sole": {strconv.FormatBool(upload.IsSoleOrigin)}, "stream": {s.name},
+	}
 	response := new(replication.UploadResponse)
 	err := origin.Call(ctx, http.MethodPut, protocol.UploadPath+"?"+query.Encode(), bytes.NewReader(upload.Segment.Frame()), response)
 	outcome := string(response.Outcome)
@@ -152,13 +140,8 @@ func (c *Client) watchInventory(s *stream, origin *originLink) {
 // sendReports also opens the connection before the first stream needs it, and tracks the origin's status.
 func (c *Client) sendReports(origin *originLink) {
 	for origin.ctx.Err() == nil {
-		var report protocol.Report
-		if c.options.BuildReport != nil {
-			report = c.options.BuildReport()
-		}
-		report.Publisher = c.publisher
 		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
-		err := origin.PostJSON(ctx, protocol.ReportPath, report, &struct{}{})
+		err := origin.PostJSON(ctx, protocol.ReportPath, c.buildReport(), &struct{}{})
 		cancel()
 		if origin.ctx.Err() != nil {
 			return
@@ -177,4 +160,20 @@ func (c *Client) sendReports(origin *originLink) {
 		}
 		protocol.Sleep(origin.ctx, reportInterval)
 	}
+}
+
+func (c *Client) buildReport() (report protocol.Report) {
+	if c.options.BuildReport != nil {
+		report = c.options.BuildReport()
+	}
+	report.Publisher, report.Encoders = c.publisher, map[string]lease.Condition{}
+	report.Host, _ = os.Hostname() // Without it, the status names only the publisher's ID.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name, s := range c.streams {
+		if condition, isSupplying := s.writer.GetEncoderCondition(time.Now()); isSupplying {
+			report.Encoders[name] = condition
+		}
+	}
+	return report
 }

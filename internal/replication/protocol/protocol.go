@@ -15,6 +15,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
@@ -23,14 +24,12 @@ import (
 const (
 	// ClaimPath is followed by the stream name. POST sends a replication.Claim and returns a replication.ClaimResponse.
 	ClaimPath = "/v1/publish/claims/"
-	// UploadPath takes one frame by PUT, with the request's epoch in the query parameters "counter" and
-	// "publisher". It returns a replication.UploadResponse.
+	// UploadPath takes one frame by PUT, with its replication.UploadHeader in the query parameters "counter",
+	// "publisher" and "sole", and its stream in "stream". It returns a replication.UploadResponse.
 	UploadPath = "/v1/publish/segments"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	InventoriesPath = "/v1/publish/inventories"
-	// LatenessPath is followed by the stream name, and takes a replication.LatenessReport by POST.
-	LatenessPath = "/v1/publish/lateness/"
 	// ReportPath takes a Report by POST.
 	ReportPath = "/v1/publish/reports"
 )
@@ -62,6 +61,10 @@ type Report struct {
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// ReloadError is the first line of the error of the publisher's last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
+	// Host is the name of the publisher's machine.
+	Host string `json:"host,omitempty"`
+	// Encoders holds the condition of each stream's encoder while it supplies segments.
+	Encoders map[string]lease.Condition `json:"encoders,omitempty"`
 }
 
 // Connection reaches one node's peer server. It dials on first use and again after a failure.

@@ -22,9 +22,9 @@ const (
 	// ClaimRepairTimeout bounds the wait for newer records that neighbors hold.
 	ClaimRepairTimeout = 600 * time.Millisecond
 
-	// silentTargetDurations is how many target durations a writer may be silent before it can be replaced.
-	silentTargetDurations = 2
-	minTargetDuration     = time.Second
+	// maxUnconsentedWait bounds the wait for a live writer's copies of the records on a failed peer. It is one window of
+	// 1 s segments, after which no viewer needs them.
+	maxUnconsentedWait = 30 * time.Second
 )
 
 // BeginClaim returns a refusal if CheckClaim does, or if the grant's heads could be below a saved record. The
@@ -42,47 +42,47 @@ func (r *Replica) BeginClaim(streamName string, claim replication.Claim, now tim
 }
 
 // CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
-// A writer whose highest MSN stands still can be replaced although it uploads, because it is too slow.
 func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
-	return r.checkSilence(streamName, claim, false, now)
-}
-
-// checkSilence implements CheckClaim. If countsEveryUpload, any new segment also shows an active writer.
-func (r *Replica) checkSilence(streamName string, claim replication.Claim, countsEveryUpload bool, now time.Time) replication.ClaimResponse {
 	r.detectPause(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
 		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
 	}
-	response := replication.ClaimResponse{Inventory: replication.Inventory{Progress: stream.progress}}
-	present := stream.progress.Epoch
-	activeAt := stream.activeAt
-	if countsEveryUpload && stream.uploadedAt.After(activeAt) {
-		activeAt = stream.uploadedAt
+	response := replication.ClaimResponse{
+		Inventory: replication.Inventory{Progress: stream.progress},
+		LateEpoch: stream.lateEpoch, IsWriterBehind: stream.lease.GetCondition(now).IsBehind(),
 	}
-	remainingSilence := silentTargetDurations*max(stream.targetDuration, minTargetDuration) - now.Sub(activeAt)
+	present, remaining := stream.progress.Epoch, stream.lease.GetRemaining(claim.Deficit, now)
 	switch {
 	case claim.Epoch.Compare(present) < 0:
 		response.Refusal = fmt.Sprintf("epoch %s is lower than the present epoch %s", claim.Epoch, present)
-	case claim.Epoch == present, present == segment.Epoch{}, claim.IsForced, claim.LateEpoch == present:
-	case claim.IsFirstOfProcess && claim.Epoch.GetPublisherID() == present.GetPublisherID():
 	case !r.IsRecovered():
 		// A recovering origin accepts no upload, so it has no evidence of a live writer. It still adopts
 		// the epoch, or it could accept the previous writer's uploads a moment later.
-	case remainingSilence > 0:
-		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remainingSilence
+	case needsExpiry(claim, present) && remaining > 0:
+		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remaining
+		stream.unconsentedAt = time.Time{}
 	}
 	return response
+}
+
+// needsExpiry reports whether claim must wait until the lease of the epoch present has expired. A claim
+// that either origin has adopted has already fenced that writer.
+func needsExpiry(claim replication.Claim, present segment.Epoch) bool {
+	isRestart := claim.IsFirstOfProcess && claim.Epoch.GetPublisherID() == present.GetPublisherID()
+	isAdopted := claim.Epoch == present || claim.Epoch == claim.Progress.Epoch
+	return !claim.IsForced && !isRestart && !isAdopted && present != segment.Epoch{}
 }
 
 // AcceptClaim adopts the claimed epoch if CheckClaim permits it. The inventory in its answer is taken
 // after the previous writer has been fenced.
 func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
-	if response := r.CheckClaim(streamName, claim, now); response.Refusal != "" {
+	response := r.CheckClaim(streamName, claim, now)
+	if response.Refusal != "" {
 		return response
 	}
 	r.mergeProgress(streamName, r.streams[streamName], replication.Progress{Epoch: claim.Epoch}, now)
-	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName)}
+	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: r.streams[streamName].lateEpoch}
 }
 
 // ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
@@ -93,28 +93,58 @@ func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peer
 			return response
 		}
 	}
-	if claim.ReplacesLateWriter() && len(peerResponses) == 0 && r.hasPeer(streamName) {
-		return replication.ClaimResponse{Refusal: "replacing a late writer needs the peer's consent, and this origin does not reach it"}
-	}
-	if claim.IsContested && len(peerResponses) == 0 {
-		return replication.ClaimResponse{Refusal: "the publisher reaches an origin that sees an active writer, and this origin does not reach it"}
-	}
-	// Without consent, the slow link may be this origin's, and the writer may be further ahead on the peer.
-	if response := r.checkSilence(streamName, claim, len(peerResponses) == 0, now); response.Refusal != "" {
+	response := r.CheckClaim(streamName, claim, now)
+	if response.Refusal != "" {
 		return response
+	}
+	if len(peerResponses) == 0 {
+		if response.Refusal = r.streams[streamName].checkWithoutConsent(claim, now); response.Refusal != "" {
+			response.IsExpired = true
+			return response
+		}
 	}
 	return r.AcceptClaim(streamName, claim, now)
 }
 
+// checkWithoutConsent returns why an origin that does not reach its peer refuses claim although the lease has expired, or "".
+func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Time) string {
+	if claim.IsContested {
+		return "the publisher reaches an origin that sees an active writer, and this origin does not reach it"
+	}
+	if !needsExpiry(claim, s.progress.Epoch) || s.isSoleOrigin || claim.IsCorroborated {
+		return ""
+	}
+	// The slow link may be this origin's own. The writer then has the only reachable copies of what the peer listed.
+	timeout := s.lease.GetSilenceTimeout()
+	isDelivering := !s.lease.IsSilent(now) || now.Sub(s.uploadedAt) < timeout
+	isSendingListed := now.Sub(s.receivedAt) < timeout && (s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
+	if s.unconsentedAt.IsZero() {
+		s.unconsentedAt = now
+	}
+	if (isDelivering || isSendingListed) && now.Sub(s.unconsentedAt) < maxUnconsentedWait {
+		return "the writer may be further ahead on the other origin, which this origin does not reach"
+	}
+	return ""
+}
+
+// lacksRecordOf reports whether the present writer's position in known is above a rendition's newest record.
+func (s *replicaStream) lacksRecordOf(known replication.Progress) bool {
+	if known.Current == nil || known.Epoch != s.progress.Epoch {
+		return false
+	}
+	for name, msn := range known.Current.MSNs {
+		if rendition := s.renditions[name]; rendition == nil || len(rendition.segments) == 0 || rendition.segments.GetNewest().MSN < msn {
+			return true
+		}
+	}
+	return false
+}
+
 // BuildGrant returns the final answer to a concluded claim, or a refusal if a higher epoch has appeared since.
-// It also refuses to replace a late writer before HasNewestRecords: the new writer would supersede those records.
 func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	response := r.AcceptClaim(streamName, claim, now)
 	if response.Refusal != "" {
 		return response
-	}
-	if claim.ReplacesLateWriter() && !r.HasNewestRecords(streamName) {
-		return replication.ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: replication.Inventory{Progress: response.Inventory.Progress}}
 	}
 	stream := r.streams[streamName]
 	response.IsUnconfirmed = !stream.isConfirmed

@@ -56,10 +56,10 @@ func (r *Replica) ObservePosition(streamName string, epoch segment.Epoch, positi
 }
 
 // ObserveInventory merges a neighbor's progress, and schedules a repair at now+delay for each of its
-// records that this origin lacks.
+// records that this origin lacks. It ignores implausible numbers.
 func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, inventory replication.Inventory, delay time.Duration, now time.Time) {
 	stream := r.ensureStream(streamName, now)
-	if stream == nil {
+	if stream == nil || !stream.progress.IsPlausible(inventory.Progress) {
 		return
 	}
 	r.mergeProgress(streamName, stream, inventory.Progress, now)
@@ -74,7 +74,8 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 	}
 	for renditionName, offered := range inventory.Renditions {
 		for _, entry := range offered.Entries {
-			if !stream.renditions[renditionName].needs(entry) {
+			if !stream.renditions[renditionName].needs(entry) ||
+				!stream.progress.IsPlausible(replication.Progress{Epoch: entry.Epoch, Current: entry.GetPosition(renditionName)}) {
 				continue
 			}
 			key := repairKey{streamName, renditionName, entry.FileName}

@@ -7,15 +7,12 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-const (
-	// MaxStreams bounds the streams that an origin remembers.
-	MaxStreams = 1024
-	// MaxRenditions bounds the renditions of one stream.
-	MaxRenditions = 128
-)
+// MaxStreams bounds the streams that an origin remembers.
+const MaxStreams = 1024
 
 // Options configure a Replica.
 type Options struct {
@@ -62,11 +59,17 @@ type replicaStream struct {
 	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
 	activeAt time.Time
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
-	uploadedAt time.Time
-	// lateUntil is when the present writer's LatenessReport expires. It is zero without one.
-	lateUntil      time.Time
-	targetDuration time.Duration
-	version        uint64
+	// receivedAt is when bytes of an unfinished upload last arrived.
+	uploadedAt, receivedAt time.Time
+	// unconsentedAt is when an expired lease was first kept for lack of the peer's consent. It is zero otherwise.
+	unconsentedAt time.Time
+	// isSoleOrigin is the replication.UploadHeader.IsSoleOrigin of the present writer's latest upload.
+	isSoleOrigin bool
+	// lease belongs to the writer of progress.Epoch.
+	lease lease.Lease
+	// lateEpoch is the replication.ClaimResponse.LateEpoch.
+	lateEpoch segment.Epoch
+	version   uint64
 	// isConfirmed is true once a writer or a neighbor has shown this process a record of the stream.
 	isConfirmed bool
 }
@@ -95,7 +98,12 @@ func New(options Options) *Replica {
 func (r *Replica) RestoreState(state State, now time.Time) {
 	for name, saved := range replication.IterateSorted(state) {
 		if stream := r.ensureStream(name, now); stream != nil {
-			stream.progress.Merge(saved.Progress)
+			if !stream.progress.IsPlausible(saved.Progress) {
+				saved.Progress = replication.Progress{Earlier: saved.Progress.Earlier}
+			}
+			if stream.progress.IsPlausible(saved.Progress) {
+				stream.progress.Merge(saved.Progress)
+			}
 			for renditionName, floor := range saved.Floors {
 				stream.renditions[renditionName] = &replicaRendition{floor: floor}
 			}
@@ -111,30 +119,37 @@ func (r *Replica) RestoreSegment(restored *segment.Segment, now time.Time) {
 	}
 }
 
-// AcceptUpload stores a publisher's segment unless requestEpoch is fenced. The record itself may be of a
+// AcceptUpload stores a publisher's segment unless header.Epoch is fenced. The record itself may be of a
 // lower epoch, because a restarted publisher flushes its spool.
-func (r *Replica) AcceptUpload(requestEpoch segment.Epoch, uploaded *segment.Segment, now time.Time) replication.UploadResponse {
+func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segment.Segment, now time.Time) replication.UploadResponse {
 	response := replication.UploadResponse{Outcome: replication.OutcomeUnavailable, Incarnation: r.options.Incarnation}
 	stream := r.ensureStream(uploaded.Stream, now)
 	if stream == nil || !r.IsRecovered() {
 		return response
 	}
-	r.mergeProgress(uploaded.Stream, stream, replication.Progress{Epoch: requestEpoch}, now)
+	r.mergeProgress(uploaded.Stream, stream, replication.Progress{Epoch: header.Epoch}, now)
 	response.Epoch = stream.progress.Epoch
 	rendition := stream.renditions[uploaded.Rendition]
 	switch {
-	case requestEpoch != stream.progress.Epoch || uploaded.Epoch.Compare(requestEpoch) > 0:
+	case header.Epoch != stream.progress.Epoch || uploaded.Epoch.Compare(header.Epoch) > 0:
 		response.Outcome = replication.OutcomeFenced
 	case rendition != nil && rendition.segments.Supersedes(replication.DescribeSegment(uploaded)):
 		response.Outcome = replication.OutcomeObsolete
 	default:
-		stream.isConfirmed = true
+		stream.isConfirmed, stream.isSoleOrigin = true, header.IsSoleOrigin
 		if rendition.needs(replication.DescribeSegment(uploaded)) {
 			stream.uploadedAt = now
 		}
 		response.Outcome = r.storeSegment(uploaded, now)
 	}
 	return response
+}
+
+// ObserveUploadBytes records that part of an upload in epoch has arrived.
+func (r *Replica) ObserveUploadBytes(streamName string, epoch segment.Epoch, now time.Time) {
+	if stream := r.streams[streamName]; stream != nil && stream.progress.Epoch == epoch {
+		stream.receivedAt = now
+	}
 }
 
 // FindSegment returns the held segment with the given public file name, superseded or not, or nil.
@@ -184,7 +199,7 @@ func (r *Replica) BuildInventory(streamName string) replication.Inventory {
 	if stream == nil {
 		return replication.Inventory{}
 	}
-	inventory := replication.Inventory{Progress: stream.progress, IsWriterLate: !stream.lateUntil.IsZero(), Renditions: map[string]replication.RenditionInventory{}}
+	inventory := replication.Inventory{Progress: stream.progress, Renditions: map[string]replication.RenditionInventory{}}
 	for name, rendition := range stream.renditions {
 		entries := make([]replication.Entry, 0, len(rendition.segments))
 		for held := range rendition.segments.IterateCurrent() {
@@ -222,11 +237,10 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 		rendition.createdAt = now
 	}
 	rendition.segments, rendition.storedAt = rendition.segments.Insert(added), now
-	position := replication.GetPosition(&added.Record)
-	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: &position}, now)
-	if rendition.segments.GetNewest() == added && (added.Epoch == stream.progress.Epoch || !r.IsRecovered() || stream.targetDuration == 0) {
-		stream.targetDuration = time.Duration(added.TargetDuration) * time.Second
-	}
+	// The record renews the lease with its exact duration before its position would with an estimate.
+	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch}, now)
+	stream.renewLease(added, now)
+	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: replication.DescribeSegment(added).GetPosition(added.Rendition)}, now)
 	r.options.Disk.Put(added)
 	r.MarkChanged(added.Stream)
 	if r.IsRecovered() {
@@ -239,8 +253,8 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 	return replication.OutcomeStored
 }
 
-// mergeProgress raises the stream's progress. A new epoch or record of the highest epoch is a sign of a
-// live writer, whichever node reported it.
+// mergeProgress raises the stream's progress. A new record of the highest epoch renews the
+// lease, whichever node reported it.
 func (r *Replica) mergeProgress(name string, stream *replicaStream, observed replication.Progress, now time.Time) {
 	previous := stream.progress
 	stream.progress.Merge(observed)
@@ -252,8 +266,13 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed rep
 		stream.activeAt = now
 	}
 	if stream.progress.Epoch != previous.Epoch {
-		stream.lateUntil = time.Time{}
+		stream.transferLease(previous.Epoch, now)
 		r.saveState()
+	}
+	if current := stream.progress.Current; current != nil && current != previous.Current {
+		for renditionName, msn := range replication.IterateSorted(current.MSNs) {
+			stream.lease.ObserveNumber(renditionName, msn, now)
+		}
 	}
 }
 
@@ -303,10 +322,10 @@ func (r *Replica) ensureStream(name string, now time.Time) *replicaStream {
 
 // ensureRendition returns the named rendition and creates it if necessary, or nil at MaxRenditions.
 func (s *replicaStream) ensureRendition(name string) *replicaRendition {
-	if s.renditions[name] == nil && len(s.renditions) >= MaxRenditions {
+	if s.renditions[name] == nil && len(s.renditions) >= replication.MaxRenditions {
 		maps.DeleteFunc(s.renditions, func(_ string, rendition *replicaRendition) bool { return len(rendition.segments) == 0 })
 	}
-	if s.renditions[name] == nil && len(s.renditions) < MaxRenditions {
+	if s.renditions[name] == nil && len(s.renditions) < replication.MaxRenditions {
 		s.renditions[name] = &replicaRendition{}
 	}
 	return s.renditions[name]

@@ -50,10 +50,10 @@ func (r *testReplica) advanceTime(duration time.Duration) {
 }
 
 func (r *testReplica) uploadSegment(uploaded *segment.Segment) replication.Outcome {
-	return r.AcceptUpload(uploaded.Epoch, uploaded, r.now).Outcome
+	return r.AcceptUpload(replication.UploadHeader{Epoch: uploaded.Epoch}, uploaded, r.now).Outcome
 }
 
-func TestSilenceTimeoutIsTwoTargetDurations(t *testing.T) {
+func TestSilenceTimeoutIsTwoSegmentDurations(t *testing.T) {
 	r := newTestReplica(0, nil)
 	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
 	r.advanceTime(11 * time.Second)
@@ -138,25 +138,36 @@ func TestStreamAndRenditionLimitsRefuseOnlyNewOnes(t *testing.T) {
 	}
 	for index := range MaxStreams {
 		upload(index, 0, 1)
-		upload(0, index%MaxRenditions, 1)
+		upload(0, index%replication.MaxRenditions, 1)
 	}
-	actual := []replication.Outcome{upload(MaxStreams, 0, 1), upload(0, MaxRenditions, 1), upload(MaxStreams-1, 0, 2), upload(0, MaxRenditions-1, 2)}
+	actual := []replication.Outcome{upload(MaxStreams, 0, 1), upload(0, replication.MaxRenditions, 1), upload(MaxStreams-1, 0, 2), upload(0, replication.MaxRenditions-1, 2)}
 	if expected := []replication.Outcome{replication.OutcomeUnavailable, replication.OutcomeUnavailable, replication.OutcomeStored, replication.OutcomeStored}; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("expected %v, got %v", expected, actual)
 	}
-	if r.Tick(r.now.Add(2 * idleTimeout)); upload(MaxStreams, 0, 1) != replication.OutcomeStored || upload(1, MaxRenditions, 1) != replication.OutcomeStored {
+	if r.Tick(r.now.Add(2 * idleTimeout)); upload(MaxStreams, 0, 1) != replication.OutcomeStored || upload(1, replication.MaxRenditions, 1) != replication.OutcomeStored {
 		t.Error("expired streams still count against the limits")
 	}
 }
 
 func TestImplausiblePositionIsIgnored(t *testing.T) {
-	r := newTestReplica(0, nil)
-	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
-	expected := r.BuildInventory("final").Progress
-	r.ObservePosition("final", epochA, replication.Position{MSN: math.MaxUint64}, r.now)
-	r.ObservePosition("final", segment.Epoch{Counter: math.MaxUint64}, replication.Position{}, r.now)
-	if actual := r.BuildInventory("final").Progress; actual != expected {
-		t.Errorf("expected %+v, got %+v", expected, actual)
+	for _, number := range []uint64{math.MaxUint64, segment.MaxMSN / 2, segment.MaxMSN/2 - 1, 1 << 47} {
+		r := newTestReplica(0, nil)
+		r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+		expected, epoch := r.BuildInventory("final").Progress, segment.Epoch{Counter: number, Publisher: "z"}
+		r.ObservePosition("final", epochA, replication.Position{MSN: number}, r.now)
+		r.ObservePosition("final", epochA, replication.Position{MSNs: map[string]uint64{"720p": number}}, r.now)
+		r.ObservePosition("final", epoch, replication.Position{}, r.now)
+		var offered replication.Inventory
+		offered.AddEntry("720p", replication.Entry{MSN: 101, Epoch: epoch})
+		r.ObserveInventory(Neighbor{Name: "shield"}, "final", offered, 0, r.now)
+		if actual := r.BuildInventory("final").Progress; actual != expected || r.CountPendingRepairs() > 0 || r.state["final"].Progress.Epoch != epochA {
+			t.Errorf("%d: expected %+v and no repair, got %+v and %d", number, expected, actual, r.CountPendingRepairs())
+		}
+
+		r = newTestReplica(0, State{"final": {Progress: replication.Progress{Epoch: epoch, Earlier: &replication.Position{MSN: 100}}}})
+		if response := r.BuildGrant("final", replication.Claim{Epoch: epochB}, r.now); response.Refusal != "" || response.Inventory.Earlier.MSN != 100 {
+			t.Errorf("%d in the state file: expected a grant that continues above MSN 100, got %+v", number, response)
+		}
 	}
 }
 
@@ -230,29 +241,3 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 	}
 }
 
-func TestSlowWriterIsReplacedOnlyWithThePeersConsent(t *testing.T) {
-	claim := replication.Claim{Epoch: epochB}
-	startSlowWriter := func() *testReplica {
-		r := newTestReplica(0, nil)
-		r.uploadSegment(replicationtest.SealSegment(epochA, 100))
-		r.advanceTime(12 * time.Second)
-		if refusal := r.BeginClaim("final", claim, r.now).Refusal; refusal != "" {
-			t.Fatalf("refused although the highest MSN stands still: %s", refusal)
-		}
-		// Another rendition of the same MSN arrives during the survey.
-		r.uploadSegment(replicationtest.SealRecord(segment.Record{Stream: "final", Rendition: "1080p", Epoch: epochA, MSN: 100, TargetDuration: 6}))
-		return r
-	}
-	r := startSlowWriter()
-	if refusal := r.ConcludeClaim("final", claim, []replication.ClaimResponse{{}}, r.now).Refusal; refusal != "" {
-		t.Errorf("refused with the peer's consent: %s", refusal)
-	}
-	r = startSlowWriter()
-	if r.ConcludeClaim("final", claim, nil, r.now).Refusal == "" {
-		t.Fatal("granted without consent, directly after the writer's upload")
-	}
-	r.advanceTime(12 * time.Second)
-	if refusal := r.ConcludeClaim("final", claim, nil, r.now).Refusal; refusal != "" {
-		t.Errorf("refused after two target durations without an upload: %s", refusal)
-	}
-}

@@ -37,7 +37,6 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 	r.detectPause(now)
 	hasExpired := false
 	for name, stream := range replication.IterateSorted(r.streams) {
-		r.expireLatenessReport(name, stream, now)
 		for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
 			if len(rendition.segments) == 0 {
 				continue
@@ -69,12 +68,12 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 	return surveyStreams
 }
 
-// detectPause restarts every silence timer after a pause, during which this origin could not hear the writer.
+// detectPause restarts every lease after a pause, during which this origin could not hear the writer.
 func (r *Replica) detectPause(now time.Time) {
 	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
 		for _, stream := range r.streams {
 			if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
-				stream.activeAt = now
+				stream.lease.Restart(now)
 			}
 		}
 	}

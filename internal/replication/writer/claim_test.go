@@ -50,9 +50,9 @@ func TestSpoolIsSupersededByAnEpochThatDeliveredOnlyAnotherRendition(t *testing.
 	head := replicationtest.SealSegment(epochA, 100)
 	response := replication.ClaimResponse{Heads: map[string]segment.Record{"720p": head.Record}}
 	response.Inventory.AddEntry("720p", replication.DescribeSegment(head))
-	// The other epoch evened out 1080p with a gap at 100, and began at 101.
-	response.Inventory.AddEntry("1080p", replication.Entry{MSN: 100, Epoch: epochB})
-	response.Inventory.AddEntry("1080p", replication.Entry{MSN: 101, Epoch: epochB})
+	// The audio's numbers are far above the spool's.
+	response.Inventory.AddEntry("audio", replication.Entry{MSN: 500, Epoch: epochB})
+	response.Heads["audio"] = segment.Record{MSN: 500, Epoch: epochB}
 	disk := replicationtest.MemoryDisk{head: true}
 	_, grant := newGrantedWriter(response, disk, head, replicationtest.SealSegment(epochA, 101), replicationtest.SealSegment(epochA, 102))
 	if actual := grant.Heads["720p"].MSN; actual != 100 || !disk[head] {

@@ -122,3 +122,7 @@ func findSavedMSN(spool replication.History, inventories []replication.Rendition
 	}
 	return savedMSN
 }
+
+func (s *spooledRendition) isPublished(spooled *segment.Segment) bool {
+	return s.publishedMSN != nil && spooled.MSN <= *s.publishedMSN
+}

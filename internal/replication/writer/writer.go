@@ -31,13 +31,13 @@ type Grant struct {
 	Epoch segment.Epoch
 	// Heads holds the newest record of each rendition, from the origins or the spool.
 	Heads map[string]segment.Record
-	// MinimumMSN and MinimumDiscontinuitySequence are the lowest values that the next media record may
+	// MinimumMSNs and MinimumDiscontinuitySequence are the lowest values that a rendition's next media record may
 	// have. They lie above every record of an earlier epoch that any node is known to hold. They rise
-	// within one epoch when a split network heals.
-	MinimumMSN                   uint64
+	// within one epoch when a split network heals. The map is never modified.
+	MinimumMSNs                  map[string]uint64
 	MinimumDiscontinuitySequence uint64
-	// MinimumMSNs replaces MinimumMSN for each rendition whose own position is known.
-	MinimumMSNs map[string]uint64
+	// MinimumMSN applies to the renditions that MinimumMSNs lacks. It is at least as high as any of those.
+	MinimumMSN uint64
 }
 
 // GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
@@ -58,6 +58,8 @@ type Options struct {
 	ListedSegments int
 	// RetainedSegments bounds the spool of each rendition.
 	RetainedSegments int
+	// ReportLoss, if set, is told of media segments that were sealed and will not be published.
+	ReportLoss func(message string)
 }
 
 // Writer is a publisher's state for one stream: its epoch, its spool and what each origin holds.
@@ -65,7 +67,9 @@ type Writer struct {
 	options    Options
 	origins    []*originView
 	renditions map[string]*spooledRendition
-	progress   replication.Progress
+	// byteCount is the size of the spool.
+	byteCount int64
+	progress  replication.Progress
 
 	// epoch is sent with uploads. Before the first grant it is the spool's newest, so that a restarted
 	// publisher flushes its spool even if its encoder never returns.
@@ -75,15 +79,19 @@ type Writer struct {
 	// sealed covers the heads at the time of the grant and everything appended since.
 	sealed   replication.Position
 	minimums replication.Position
+	// clockMSN is the lowest minimum if no node could confirm the numbering, and otherwise zero.
+	clockMSN uint64
 
 	proposal      segment.Epoch
 	demandUntil   time.Time
 	forcedUntil   time.Time
 	standbyReason string
-	// A grant of deferredEpoch was first declined at deferredAt.
+	// The first grant of deferredEpoch arrived at deferredAt.
 	deferredEpoch segment.Epoch
 	deferredAt    time.Time
-	lateness
+	// grantedHeads holds the newest heads among the grants of deferredEpoch.
+	grantedHeads map[string]segment.Record
+	supply
 }
 
 // originView is what a Writer knows about one origin.
@@ -97,14 +105,13 @@ type originView struct {
 	// refusedUntil is when the origin's latest refusal can end.
 	refusedUntil time.Time
 	queues       map[string]*uploadQueue
-	// isReporting and reportAt limit the lateness reports.
-	isReporting bool
-	reportAt    time.Time
+	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.
+	isExpired bool
 }
 
 // New returns a standby writer without origins.
 func New(options Options) *Writer {
-	return &Writer{options: options, renditions: map[string]*spooledRendition{}}
+	return &Writer{options: options, renditions: map[string]*spooledRendition{}, supply: supply{longestDurations: map[string]time.Duration{}}}
 }
 
 // AddOrigin adds an origin, which counts as unreachable until its first inventory.
@@ -143,32 +150,50 @@ func (w *Writer) GetGrant() (Grant, bool) {
 	return Grant{
 		Epoch:                        w.epoch,
 		Heads:                        maps.Clone(w.heads),
+		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
 	}, true
 }
 
 func (w *Writer) mergeProgress(observed replication.Progress) {
-	w.progress.Merge(observed)
+	previous, wasActive := w.progress, w.IsActive()
+	if w.progress.Merge(observed); w.progress == previous {
+		return
+	}
 	if w.IsActive() {
 		w.raiseMinimums()
+	} else if wasActive {
+		for _, rendition := range replication.IterateSorted(w.renditions) {
+			w.reportUnpublished(rendition, rendition.segments, "another publisher took over")
+		}
 	}
 }
 
 // raiseMinimums keeps the minimums above every record that this writer did not seal.
 func (w *Writer) raiseMinimums() {
-	if earlier := w.progress.Earlier; earlier != nil {
-		w.minimums = *replication.MergePositions(&w.minimums, &replication.Position{MSN: earlier.MSN + 1, DiscontinuitySequence: earlier.DiscontinuitySequence + 1})
+	raised := replication.Position{MSNs: map[string]uint64{}}
+	raiseMSN := func(name string, usedMSN uint64) {
+		raised.MSNs[name], raised.MSN = max(raised.MSNs[name], usedMSN+1, w.clockMSN), max(raised.MSN, usedMSN+1)
 	}
-	// A subtree's summary holds the maximum of each field, so another epoch's numbers can arrive under this one.
+	if earlier := w.progress.Earlier; earlier != nil {
+		raised.MSN, raised.DiscontinuitySequence = earlier.MSN+1, earlier.DiscontinuitySequence+1
+		for name := range earlier.MSNs {
+			raiseMSN(name, earlier.GetMSN(name))
+		}
+	}
+	// A node's summary names only its highest epoch, so another epoch's numbers can arrive under this one.
 	if current := w.progress.Current; current != nil {
-		if current.MSN > w.sealed.MSN {
-			w.minimums.MSN = max(w.minimums.MSN, current.MSN+1)
+		for name, msn := range current.MSNs {
+			if msn > w.sealed.MSNs[name] {
+				raiseMSN(name, msn)
+			}
 		}
 		if current.DiscontinuitySequence > w.sealed.DiscontinuitySequence {
-			w.minimums.DiscontinuitySequence = max(w.minimums.DiscontinuitySequence, current.DiscontinuitySequence+1)
+			raised.DiscontinuitySequence = max(raised.DiscontinuitySequence, current.DiscontinuitySequence+1)
 		}
 	}
+	w.minimums = *replication.MergePositions(&w.minimums, &raised)
 }
 
 func (w *Writer) getOrigin(name string) *originView {

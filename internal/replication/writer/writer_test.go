@@ -113,10 +113,82 @@ func TestSpoolIsBoundedAndExpires(t *testing.T) {
 	if err := writer.Append(sealed, startTime); err == nil || len(disk) != 7 {
 		t.Errorf("expected a refusal of the repeated MSN and 7 files, got %v and %d", err, len(disk))
 	}
-	if writer.TrimSpool(2 * sealed.FrameSize()); len(disk) != 2 {
+	if TrimSpools([]*Writer{writer}, 2*sealed.FrameSize()); len(disk) != 2 {
 		t.Errorf("%d files within the byte limit, expected 2", len(disk))
 	}
 	if writer.ExpireSpool(startTime) || !writer.ExpireSpool(startTime.Add(time.Minute)) || len(disk) > 0 {
 		t.Error("expected the spool to expire only after the cutoff has passed its last segment")
+	}
+}
+
+func TestSpoolsShareOneBoundAndReportLosses(t *testing.T) {
+	var writers []*Writer
+	var losses []string
+	disks := []replicationtest.MemoryDisk{{}, {}, {}}
+	var frameSize int64
+	for index, segmentCount := range []uint64{2, 7, 7} {
+		writer, grant := newGrantedWriter(replication.ClaimResponse{}, disks[index])
+		writer.options.ReportLoss = func(message string) { losses = append(losses, message) }
+		for msn := range segmentCount {
+			sealed := replicationtest.SealSegment(grant.Epoch, 100+msn)
+			if disks[index].Put(sealed); writer.Append(sealed, startTime) != nil {
+				t.Fatalf("MSN %d was refused", sealed.MSN)
+			}
+			frameSize = sealed.FrameSize()
+		}
+		writer.renditions["720p"].markPublished(102)
+		writers = append(writers, writer)
+	}
+	TrimSpools(writers, 8*frameSize)
+	if actual := []int{len(disks[0]), len(disks[1]), len(disks[2])}; !slices.Equal(actual, []int{2, 3, 3}) {
+		t.Errorf("expected spools of 2, 3 and 3 segments, got %v", actual)
+	}
+	if len(losses) != 2 || !strings.HasPrefix(losses[0], "MSNs 103 to 103 of rendition 720p are lost") {
+		t.Errorf("expected the loss of MSN 103 in two streams, got %q", losses)
+	}
+	if TrimSpools(writers, 0); len(disks[0])+len(disks[1])+len(disks[2]) > 0 {
+		t.Error("the newest segments exceed the bound")
+	}
+}
+
+func TestEachRenditionContinuesFromItsOwnPosition(t *testing.T) {
+	var response replication.ClaimResponse
+	response.Inventory.AddEntry("720p", replication.Entry{MSN: 100, Epoch: epochA})
+	response.Inventory.AddEntry("audio", replication.Entry{MSN: 500, Epoch: epochA})
+	writer, _ := newGrantedWriter(response, replicationtest.MemoryDisk{})
+	for _, test := range []struct {
+		name     string
+		earlier  *replication.Position
+		expected []uint64
+	}{
+		{"the grant", nil, []uint64{101, 501, 501}},
+		{"a fork in the trailing rendition", replication.Entry{MSN: 110}.GetPosition("720p"), []uint64{111, 501, 501}},
+		{"a position without rendition names", &replication.Position{MSN: 600}, []uint64{601, 601, 601}},
+	} {
+		writer.ObserveInventory("origin-1", "incarnation", replication.Inventory{Progress: replication.Progress{Earlier: test.earlier}})
+		grant, _ := writer.GetGrant()
+		if actual := []uint64{grant.GetMinimumMSN("720p"), grant.GetMinimumMSN("audio"), grant.GetMinimumMSN("new")}; !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: expected the minimums %v, got %v", test.name, test.expected, actual)
+		}
+	}
+}
+
+func TestNumbersRiseAfterEveryNodeLosesItsState(t *testing.T) {
+	const runDuration = 3 * time.Hour
+	for _, milliseconds := range []time.Duration{10, 500, 960, 1000, 1001, 6000} {
+		duration := milliseconds * time.Millisecond
+		getFirstMSN := func(now time.Time) uint64 {
+			writer := New(Options{Publisher: "a.1"})
+			writer.AddOrigin("origin-1")
+			writer.ObserveSupply("720p", duration, []string{"720p"}, now)
+			claim, _ := writer.StartClaim("origin-1", now)
+			writer.FinishClaim("origin-1", claim, &replication.ClaimResponse{Inventory: replication.Inventory{Progress: replication.Progress{Epoch: claim.Epoch}}}, now)
+			grant, _ := writer.GetGrant()
+			return grant.GetMinimumMSN("720p")
+		}
+		lastMSN := getFirstMSN(startTime) + uint64(runDuration/duration)
+		if actual := getFirstMSN(startTime.Add(runDuration + time.Second)); actual <= lastMSN || duration >= time.Second && actual > math.MaxInt32 {
+			t.Errorf("%v segments: MSN %d follows %d, expected a higher one, within 31 bits from 1 s on", duration, actual, lastMSN)
+		}
 	}
 }

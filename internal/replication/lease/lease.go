@@ -1,0 +1,240 @@
+// Package lease decides whether a source of media keeps up with a monotonic clock. An origin applies it to what
+// the writer delivers, and a publisher to what its encoder supplies. It does no I/O. See journal/lease.md.
+//
+// Each audio or video segment renews the lease by its duration. A period is a rendition's median segment duration.
+// The lease expires when no rendition is renewed for silencePeriods, or one rendition's deficit reaches
+// maxDeficitPeriods.
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// silencePeriods after the last arrival, two segments are missing from every rendition.
+	silencePeriods = 2
+	// maxDeficitPeriods lies between the peak deficit after one missing segment, 2, and after two, 3.
+	maxDeficitPeriods = 2.5
+	// maxClaimantDeficitPeriods permits one missing segment in a source that replaces a late one.
+	maxClaimantDeficitPeriods = 1.25
+	// expiryHoldPeriods keeps an expiry in force after the late segment, so that a claim finds it on both origins.
+	expiryHoldPeriods = 3
+	// The deficit is cancelled when historyLength segments have arrived in real time, within clockTolerance.
+	historyLength  = 10
+	clockTolerance = 0.01
+	// minMedianSamples is the least count of which the median ignores one outlier.
+	minMedianSamples = 3
+	// minPeriod is the least EXT-X-TARGETDURATION, by which players size their buffers.
+	minPeriod = time.Second
+)
+
+// Segment is one numbered segment of a rendition.
+type Segment struct {
+	Rendition string
+	Number    uint64
+	// Duration is zero for a gap, which renews nothing.
+	Duration time.Duration
+	// TargetDuration is the period of a rendition whose median is not known yet.
+	TargetDuration time.Duration
+}
+
+// Condition names the renditions that do not keep up, in sorted order.
+type Condition struct {
+	// Stopped renditions have had no segment for maxDeficitPeriods.
+	Stopped []string `json:"stopped,omitempty"`
+	// Slow renditions have segments, but fewer than real time requires.
+	Slow []string `json:"slow,omitempty"`
+}
+
+// IsBehind reports whether any rendition does not keep up.
+func (c Condition) IsBehind() bool { return len(c.Stopped)+len(c.Slow) > 0 }
+
+// Lease measures one source. The zero value has expired.
+type Lease struct {
+	meters map[string]*meter
+	// required holds the renditions that count. If it is empty, all do.
+	required []string
+	// startedAt and initialPeriod apply until there is a meter.
+	startedAt     time.Time
+	initialPeriod time.Duration
+	// lastOverdue is the Deficit.Overdue at resumedAt, when a silence ended.
+	lastOverdue time.Duration
+	resumedAt   time.Time
+}
+
+// Transfer starts the lease of another source, which inherits only the period.
+func (l *Lease) Transfer(now time.Time) {
+	*l = Lease{startedAt: now, initialPeriod: l.getLongestPeriod()}
+}
+
+// Restart cancels every deficit. The owner calls it after a time in which it could not observe the source.
+func (l *Lease) Restart(now time.Time) {
+	l.startedAt = now
+	for _, rendition := range l.meters {
+		rendition.restart(now)
+	}
+}
+
+// Renew records a segment, or corrects the estimate that ObserveNumber made of it. required names the audio and
+// video renditions that the source declared with that segment.
+func (l *Lease) Renew(added Segment, required []string, now time.Time) {
+	if known := l.meters[added.Rendition]; known == nil || added.Number+1 >= known.nextNumber {
+		l.setRequired(required, added.TargetDuration, now)
+	}
+	rendition := l.ensureMeter(added.Rendition, added.TargetDuration, now)
+	if rendition == nil {
+		return
+	}
+	rendition.isLastGap = added.Duration == 0
+	if added.Number >= rendition.nextNumber {
+		if rendition.nextNumber = added.Number + 1; rendition.isLastGap {
+			return
+		}
+		l.endSilence(now)
+		rendition.addArrival(added.Number, added.Duration, now)
+	}
+	if index := slices.IndexFunc(rendition.arrivals, func(arrived arrival) bool { return arrived.number == added.Number }); index >= 0 {
+		rendition.arrivals[index].duration = added.Duration
+		rendition.recalculate(added.TargetDuration)
+	}
+}
+
+// ObserveNumber records that another node has a rendition's segments up to number. They count as gaps if the last
+// segment passed to Renew was one, and otherwise as one period each.
+func (l *Lease) ObserveNumber(renditionName string, number uint64, now time.Time) {
+	rendition := l.ensureMeter(renditionName, l.initialPeriod, now)
+	if rendition == nil || number < rendition.nextNumber {
+		return
+	}
+	count := min(number+1-rendition.nextNumber, historyLength)
+	if rendition.nextNumber == 0 {
+		count = 1
+	}
+	if rendition.nextNumber = number + 1; rendition.isLastGap {
+		return
+	}
+	l.endSilence(now)
+	for index := range count {
+		rendition.addArrival(number+1-count+index, rendition.period, now)
+		rendition.recalculate(rendition.period)
+	}
+}
+
+func (l *Lease) setRequired(required []string, period time.Duration, now time.Time) {
+	if l.required = required; len(required) > 0 {
+		maps.DeleteFunc(l.meters, func(name string, _ *meter) bool { return !slices.Contains(required, name) })
+	}
+	for _, name := range required {
+		l.ensureMeter(name, period, now)
+	}
+}
+
+// ensureMeter returns nil for a rendition that does not count.
+func (l *Lease) ensureMeter(name string, period time.Duration, now time.Time) *meter {
+	if l.meters[name] == nil && (len(l.required) == 0 || slices.Contains(l.required, name)) {
+		if l.meters == nil {
+			l.meters = map[string]*meter{}
+		}
+		l.meters[name] = &meter{period: max(period, minPeriod), updatedAt: now}
+	}
+	return l.meters[name]
+}
+
+// endSilence cancels the deficit of a single outage in which nobody replaced the source.
+func (l *Lease) endSilence(now time.Time) {
+	if !l.IsSilent(now) {
+		return
+	}
+	l.lastOverdue, l.resumedAt = now.Sub(l.getLastRenewal(1)), now
+	for _, rendition := range l.meters {
+		if rendition.isStopped(now) && rendition.expiryCount == 0 {
+			rendition.restart(now)
+			rendition.expiryCount++
+		}
+	}
+}
+
+// getLastRenewal returns the time at which every rendition's last segment is periodCount periods old.
+func (l *Lease) getLastRenewal(periodCount time.Duration) (latest time.Time) {
+	if len(l.meters) == 0 {
+		return l.startedAt.Add(periodCount * l.getLongestPeriod())
+	}
+	for _, rendition := range l.meters {
+		if candidate := rendition.updatedAt.Add(periodCount * rendition.period); candidate.After(latest) {
+			latest = candidate
+		}
+	}
+	return latest
+}
+
+func (l *Lease) getLongestPeriod() (longest time.Duration) {
+	if len(l.meters) == 0 {
+		return max(l.initialPeriod, minPeriod)
+	}
+	for _, rendition := range l.meters {
+		longest = max(longest, rendition.period)
+	}
+	return longest
+}
+
+// GetSilenceTimeout returns silencePeriods as a duration.
+func (l *Lease) GetSilenceTimeout() time.Duration { return silencePeriods * l.getLongestPeriod() }
+
+// GetSilenceDeadline returns when the source counts as silent unless a segment arrives.
+func (l *Lease) GetSilenceDeadline() time.Time { return l.getLastRenewal(silencePeriods) }
+
+// IsSilent reports whether no rendition has been renewed for silencePeriods.
+func (l *Lease) IsSilent(now time.Time) bool { return !now.Before(l.GetSilenceDeadline()) }
+
+// Deficit is what a claimant's own source lacks. The zero value is a source that keeps up.
+type Deficit struct {
+	// IsBehind restricts the claimant to replacing a silent source.
+	IsBehind bool `json:"behind,omitempty"`
+	// Overdue is how long the claimant's own next segment is, or has just been, overdue in every rendition. That
+	// part of a silence is common to both sources, as it is during one long segment.
+	Overdue time.Duration `json:"overdue,omitempty"`
+}
+
+// GetDeficit returns the deficit with which this source claims another one's lease.
+func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
+	if len(l.meters) == 0 {
+		return deficit
+	}
+	for _, rendition := range l.meters {
+		missing := rendition.deficit + max(now.Sub(rendition.updatedAt)-rendition.period, 0)
+		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) || missing > rendition.scale(maxClaimantDeficitPeriods)
+	}
+	if deficit.Overdue = max(now.Sub(l.getLastRenewal(1)), 0); now.Sub(l.resumedAt) < l.GetSilenceTimeout() {
+		deficit.Overdue = max(deficit.Overdue, l.lastOverdue)
+	}
+	deficit.Overdue = min(deficit.Overdue, historyLength*l.getLongestPeriod())
+	return deficit
+}
+
+// GetRemaining returns the time until a claimant with the given deficit may take the lease, or zero if it may now.
+func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
+	remaining := l.GetSilenceDeadline().Sub(now)
+	if !claimant.IsBehind {
+		for _, rendition := range l.meters {
+			if now.Before(rendition.expiredUntil) {
+				return 0
+			}
+			remaining = min(remaining, rendition.getDeadline().Sub(now))
+		}
+	}
+	return max(remaining+claimant.Overdue, 0)
+}
+
+// GetCondition returns the renditions that do not keep up.
+func (l *Lease) GetCondition(now time.Time) (condition Condition) {
+	for _, name := range slices.Sorted(maps.Keys(l.meters)) {
+		if rendition := l.meters[name]; rendition.isStopped(now) {
+			condition.Stopped = append(condition.Stopped, name)
+		} else if rendition.isBehind(now) {
+			condition.Slow = append(condition.Slow, name)
+		}
+	}
+	return condition
+}

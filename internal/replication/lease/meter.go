@@ -1,0 +1,111 @@
+package lease
+
+import (
+	"slices"
+	"time"
+)
+
+// arrival is one media segment. Its duration is an estimate until the record itself is seen.
+type arrival struct {
+	number   uint64
+	at       time.Time
+	duration time.Duration
+	// interval is the time since the previous arrival or restart.
+	interval time.Duration
+	// deficit is the media time that was missing directly after the arrival.
+	deficit time.Duration
+}
+
+// meter measures one rendition's deficit: the elapsed time less the media time that arrived in it.
+type meter struct {
+	// arrivals holds the newest historyLength arrivals, and deficitBefore the deficit that preceded them.
+	arrivals      []arrival
+	deficitBefore time.Duration
+	// nextNumber is above every number that was observed. isLastGap tells whether the newest record was a gap.
+	nextNumber uint64
+	isLastGap  bool
+	// period is the median segment duration, the unit of every limit.
+	period time.Duration
+	// deficit is the media time that was missing at updatedAt, the time of the last arrival or restart.
+	deficit   time.Duration
+	updatedAt time.Time
+	// expiryCount counts the times that the deficit reached its limit since the history was last on time.
+	expiryCount  int
+	expiredUntil time.Time
+}
+
+func (m *meter) scale(periodCount float64) time.Duration {
+	return time.Duration(periodCount * float64(m.period))
+}
+
+// getDeadline returns when the deficit reaches maxDeficitPeriods unless a segment arrives.
+func (m *meter) getDeadline() time.Time {
+	return m.updatedAt.Add(m.scale(maxDeficitPeriods) - m.deficit)
+}
+
+func (m *meter) isStopped(now time.Time) bool { return now.Sub(m.updatedAt) >= m.scale(maxDeficitPeriods) }
+
+func (m *meter) isExpired(now time.Time) bool {
+	return !now.Before(m.getDeadline()) || now.Before(m.expiredUntil)
+}
+
+// isBehind also covers the time between the expiries of a rendition that expires repeatedly.
+func (m *meter) isBehind(now time.Time) bool { return m.isExpired(now) || m.expiryCount > 1 }
+
+// restart cancels the deficit.
+func (m *meter) restart(now time.Time) {
+	m.deficit, m.deficitBefore, m.updatedAt, m.expiredUntil = 0, 0, now, time.Time{}
+	for index := range m.arrivals {
+		m.arrivals[index].interval, m.arrivals[index].deficit = 0, 0
+	}
+}
+
+func (m *meter) addArrival(number uint64, duration time.Duration, now time.Time) {
+	if len(m.arrivals) == 0 {
+		m.restart(now)
+	}
+	if !now.Before(m.getDeadline()) {
+		m.expiryCount++
+		m.expiredUntil = now.Add(m.scale(expiryHoldPeriods))
+	}
+	if len(m.arrivals) == historyLength {
+		m.deficitBefore = m.arrivals[0].deficit
+		m.arrivals = slices.Delete(m.arrivals, 0, 1)
+	}
+	m.arrivals = append(m.arrivals, arrival{number: number, at: now, duration: duration, interval: now.Sub(m.updatedAt)})
+	m.updatedAt = now
+}
+
+// recalculate derives the period and the deficit from the arrivals. targetDuration is a lower bound of the
+// period until there are minMedianSamples durations.
+func (m *meter) recalculate(targetDuration time.Duration) {
+	durations := make([]time.Duration, 0, historyLength)
+	var mediaTime time.Duration
+	for _, arrived := range m.arrivals {
+		if arrived.duration > 0 {
+			durations, mediaTime = append(durations, arrived.duration), mediaTime+arrived.duration
+		}
+	}
+	if len(durations) == 0 {
+		return
+	}
+	slices.Sort(durations)
+	if m.period = max(durations[len(durations)/2], minPeriod); len(durations) < minMedianSamples {
+		m.period = max(m.period, targetDuration)
+	}
+
+	m.deficit = m.deficitBefore
+	for index, arrived := range m.arrivals {
+		peak := m.deficit + arrived.interval
+		if m.deficit = max(peak-arrived.duration, 0); peak >= m.scale(maxDeficitPeriods) {
+			// A takeover cannot undo a past deficit, so only further growth causes another expiry.
+			m.deficit = min(m.deficit, m.period)
+		}
+		m.arrivals[index].deficit = m.deficit
+	}
+	first, last := m.arrivals[0], m.arrivals[len(m.arrivals)-1]
+	if len(m.arrivals) == historyLength && float64(last.at.Sub(first.at)) <= (1+clockTolerance)*float64(mediaTime-first.duration) {
+		m.restart(m.updatedAt)
+		m.expiryCount = 0
+	}
+}

@@ -1,0 +1,51 @@
+package replica
+
+// startLateWriter returns a replica whose writer has just delivered a 6 s segment after 11 s, for the second time.
+func startLateWriter(isSoleOrigin bool) *testReplica {
+	r := newTestReplica(0, nil)
+	for msn := uint64(100); msn <= 102; msn++ {
+		r.advanceTime(11 * time.Second)
+		r.AcceptUpload(replication.UploadHeader{Epoch: epochA, IsSoleOrigin: isSoleOrigin}, replicationtest.SealSegment(epochA, msn), r.now)
+	}
+	return r
+}
+
+func TestLateWriterIsReplacedOnlyIfThePeerCannotBeAhead(t *testing.T) {
+	for name, test := range map[string]struct {
+		claim                    replication.Claim
+		peerResponses            []replication.ClaimResponse
+		silence                  time.Duration
+		isSoleOrigin, isExpected bool
+	}{
+		"the peer consents":               {peerResponses: []replication.ClaimResponse{{}}, isExpected: true},
+		"the peer does not answer":        {},
+		"the writer then falls silent":    {silence: 12 * time.Second, isExpected: true},
+		"the writer reaches no other":     {isSoleOrigin: true, isExpected: true},
+		"the claimant relays the consent": {claim: replication.Claim{IsCorroborated: true}, isExpected: true},
+		"the claimant relays a refusal":   {claim: replication.Claim{IsContested: true}, isSoleOrigin: true},
+		"the claimant is behind too":      {claim: replication.Claim{Deficit: lease.Deficit{IsBehind: true}}, isSoleOrigin: true},
+	} {
+		r := startLateWriter(test.isSoleOrigin)
+		r.advanceTime(test.silence)
+		test.claim.Epoch = epochB
+		if refusal := r.ConcludeClaim("final", test.claim, test.peerResponses, r.now).Refusal; (refusal == "") != test.isExpected {
+			t.Errorf("%s: expected adoption to be %t, got the refusal %q", name, test.isExpected, refusal)
+		}
+	}
+}
+
+func TestUnfinishedUploadDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
+	for peerMSN, expected := range map[uint64]time.Duration{100: 12 * time.Second, 101: 12*time.Second + maxUnconsentedWait} {
+		r := newTestReplica(0, nil)
+		r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+		claim := replication.Claim{Epoch: epochB, Progress: replication.Progress{Epoch: epochA, Current: replication.Entry{MSN: peerMSN}.GetPosition("720p")}}
+		var actual time.Duration
+		for ; actual < idleTimeout && r.ConcludeClaim("final", claim, nil, r.now).Refusal != ""; actual += time.Second {
+			r.advanceTime(time.Second)
+			r.ObserveUploadBytes("final", epochA, r.now)
+		}
+		if actual != expected {
+			t.Errorf("the peer listed MSN %d: adopted after %v, expected %v", peerMSN, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/replication/lease"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// renewLease passes a stored record to the lease if it is the present writer's.
+func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
+	if added.Epoch != s.progress.Epoch {
+		return
+	}
+	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
+	if added.Kind == segment.KindMedia {
+		renewal.Duration = added.Duration
+	}
+	s.lease.Renew(renewal, listAudioVideoRenditions(added.Multivariant), now)
+}
+
+// transferLease starts the lease of the epoch that has replaced previous.
+func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
+	s.lateEpoch, s.isSoleOrigin, s.unconsentedAt = segment.Epoch{}, false, time.Time{}
+	if !s.lease.IsSilent(now) && s.lease.GetCondition(now).IsBehind() {
+		s.lateEpoch = previous
+	}
+	s.lease.Transfer(now)
+}
+
+// listAudioVideoRenditions leaves out subtitles, I-frames and images, which encoders may send late or in batches.
+func listAudioVideoRenditions(multivariant *segment.Multivariant) (names []string) {
+	if multivariant == nil {
+		return nil
+	}
+	for _, entry := range multivariant.Entries {
+		attributes := strings.Split(entry.Attributes, ",")
+		if entry.Rendition != "" && (entry.Tag == playlist.TagStreamInf || slices.Contains(attributes, "TYPE=AUDIO") || slices.Contains(attributes, "TYPE=VIDEO")) {
+			names = append(names, entry.Rendition)
+		}
+	}
+	return names
+}
+
+// ListLateStreams returns the condition of each stream whose writer delivers, but does not keep up.
+func (r *Replica) ListLateStreams(now time.Time) map[string]lease.Condition {
+	conditions := map[string]lease.Condition{}
+	for name, stream := range r.streams {
+		if condition := stream.lease.GetCondition(now); condition.IsBehind() && !stream.lease.IsSilent(now) {
+			conditions[name] = condition
+		}
+	}
+	return conditions
+}

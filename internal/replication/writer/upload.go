@@ -1,0 +1,163 @@
+package writer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// uploadQueue is the state of one rendition's uploads to one origin. The queue itself is derived: it is
+// the part of the spool that the origin's inventory lacks. One upload runs at a time, oldest first.
+type uploadQueue struct {
+	isUploading bool
+	retryAt     time.Time
+	// isEmpty is true from a search that found no upload until the spool or the inventory changes.
+	isEmpty bool
+	// answeredBy holds the incarnation that gave a final answer for a digest. It bridges the time until
+	// the inventory lists the record, and stops the retries of a refused one.
+	answeredBy map[segment.Digest]string
+	// newestSent is the newest record whose upload has begun.
+	newestSent replication.Entry
+	// storedMSN belongs to the last upload that the origin stored.
+	storedMSN uint64
+}
+
+// Upload is one request to an origin. The owner performs it and calls FinishUpload.
+type Upload struct {
+	Origin string
+	replication.UploadHeader
+	Segment *segment.Segment
+}
+
+// ObserveInventory replaces what the writer knows about an origin. Calls for one origin are made in the
+// order in which that origin built the inventories.
+func (w *Writer) ObserveInventory(originName, incarnation string, inventory replication.Inventory) {
+	origin := w.getOrigin(originName)
+	origin.isReachable, origin.incarnation, origin.inventory = true, incarnation, inventory
+	for _, queue := range origin.queues {
+		queue.isEmpty = false
+	}
+	w.mergeProgress(inventory.Progress)
+	w.updateStatus()
+	if !w.isGranted {
+		w.reportSupersededSpool(inventory)
+	}
+}
+
+// reportSupersededSpool reports the segments of an earlier process that another epoch in inventory has replaced.
+func (w *Writer) reportSupersededSpool(inventory replication.Inventory) {
+	for name, rendition := range replication.IterateSorted(w.renditions) {
+		index := len(rendition.segments)
+		for index > 0 && inventory.Renditions[name].Supersedes(replication.DescribeSegment(rendition.segments[index-1])) {
+			index--
+		}
+		w.reportUnpublished(rendition, rendition.segments[index:], "another publisher took over")
+	}
+}
+
+// MarkUnreachable suspends the uploads to an origin, and stops counting its copies, until its next inventory.
+func (w *Writer) MarkUnreachable(originName string) { w.getOrigin(originName).isReachable = false }
+
+// StartUploads returns the uploads to start now.
+func (w *Writer) StartUploads(now time.Time) []Upload {
+	if w.isFenced() {
+		return nil
+	}
+	var uploads []Upload
+	for _, origin := range w.origins {
+		maps.DeleteFunc(origin.queues, func(name string, queue *uploadQueue) bool { return w.renditions[name] == nil && !queue.isUploading })
+		for name, rendition := range replication.IterateSorted(w.renditions) {
+			queue := origin.queues[name]
+			if queue == nil {
+				queue = &uploadQueue{answeredBy: map[segment.Digest]string{}}
+				origin.queues[name] = queue
+			}
+			if !origin.isReachable || queue.isUploading || queue.isEmpty || now.Before(queue.retryAt) {
+				continue
+			}
+			next := origin.findNextUpload(name, rendition)
+			if queue.isEmpty = next == nil; !queue.isEmpty {
+				queue.isUploading = true
+				if next.MSN > queue.newestSent.MSN || next.Epoch.Compare(queue.newestSent.Epoch) > 0 {
+					queue.newestSent = replication.DescribeSegment(next)
+				}
+				header := replication.UploadHeader{Epoch: w.epoch, IsSoleOrigin: w.isSoleOrigin(origin)}
+				uploads = append(uploads, Upload{Origin: origin.name, UploadHeader: header, Segment: next})
+			}
+		}
+	}
+	return uploads
+}
+
+// isSoleOrigin returns the replication.UploadHeader.IsSoleOrigin of an upload to target.
+func (w *Writer) isSoleOrigin(target *originView) bool {
+	for _, other := range w.origins {
+		if other == target {
+			continue
+		}
+		if other.isReachable {
+			return false
+		}
+		for name, queue := range other.queues {
+			if own := target.queues[name]; queue.newestSent.MSN > getNewestMSN(target.inventory.Renditions[name]) && (own == nil || queue.newestSent.MSN > own.storedMSN) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func getNewestMSN(inventory replication.RenditionInventory) uint64 {
+	if len(inventory.Entries) == 0 {
+		return 0
+	}
+	return inventory.Entries[len(inventory.Entries)-1].MSN
+}
+
+func (o *originView) findNextUpload(renditionName string, rendition *spooledRendition) *segment.Segment {
+	inventory, queue := o.inventory.Renditions[renditionName], o.queues[renditionName]
+	for spooled := range rendition.segments.IterateCurrent() {
+		entry := replication.DescribeSegment(spooled)
+		if _, isHeld := inventory.Find(entry); !isHeld && entry.MSN >= inventory.Floor &&
+			queue.answeredBy[spooled.Digest] != o.incarnation && !inventory.Supersedes(entry) {
+			return spooled
+		}
+	}
+	return nil
+}
+
+// FinishUpload applies an origin's answer to upload. response is nil if the request failed.
+func (w *Writer) FinishUpload(upload Upload, response *replication.UploadResponse, now time.Time) {
+	origin, rendition := w.getOrigin(upload.Origin), w.renditions[upload.Segment.Rendition]
+	queue := origin.queues[upload.Segment.Rendition]
+	queue.isUploading = false
+	if response != nil {
+		w.mergeProgress(replication.Progress{Epoch: response.Epoch})
+	}
+	if rendition == nil {
+		return
+	}
+	if response == nil || response.Outcome == replication.OutcomeUnavailable || response.Outcome == replication.OutcomeFenced {
+		queue.retryAt = now.Add(replication.RetryDelay)
+		return
+	}
+	if response.Incarnation != origin.incarnation {
+		// The origin restarted. Its inventory decides what it lacks.
+		queue.retryAt = now.Add(replication.RetryDelay)
+	}
+	queue.answeredBy[upload.Segment.Digest] = response.Incarnation
+	if len(queue.answeredBy) > 2*w.options.RetainedSegments {
+		maps.DeleteFunc(queue.answeredBy, func(digest segment.Digest, _ string) bool { return !rendition.holds(digest) })
+	}
+	if response.Outcome == replication.OutcomeStored {
+		queue.storedMSN = upload.Segment.MSN
+		rendition.markPublished(upload.Segment.MSN)
+	}
+}
+
+func (s *spooledRendition) holds(digest segment.Digest) bool {
+	return slices.ContainsFunc(s.segments, func(spooled *segment.Segment) bool { return spooled.Digest == digest })
+}

@@ -92,7 +92,7 @@ func TestForkExemption(t *testing.T) {
 		{"one origin has two faults", func(h testHistory) { h.addFault(history.FaultSlow, "origin-1", 10*second, 19*second) }, true},
 		{"an origin and a shield fail", func(h testHistory) { h.addFault(history.FaultKill, "shield-1", 10*second, 19*second) }, true},
 		{"the origins fail in turn", func(h testHistory) { h.addFault(history.FaultSlow, "origin-2", 8*second, 9*second) }, true},
-		{"the other origin fails between the entries", func(h testHistory) { h.addFault(history.FaultSlow, "origin-2", 13*second, 19*second) }, false},
+		{"the other origin fails between the entries", func(h testHistory) { h.addFault(history.FaultSlow, "origin-2", 13*second, 19*second) }, true},
 		{"both origins fail only between the entries", func(h testHistory) {
 			h.Faults[0].Start = 13 * second
 			h.addFault(history.FaultSlow, "origin-2", 13*second, 19*second)

@@ -13,7 +13,7 @@ const minimumWriterSilence = 2*history.SegmentDuration - 500*time.Millisecond
 // mayFork reports whether docs/storage.md allows conflict, a playlist request, to
 // list a second URI under the MSN of found. The MSN must not have been saved, and
 // when it was first listed the network was split, an origin and a publisher
-// failed together; or one origin had failed, the other failed before conflict, and the writer fell silent.
+// failed together, or both origins failed and the writer fell silent.
 func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 	if x.findSavedMSN(conflict.Track, conflict.Start) >= int64(found.entry.MSN) {
 		return false
@@ -22,19 +22,18 @@ func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 		return fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault, conflict.Stream)
 	}
 	at := found.listing.End
-	hadOriginFault := x.hasFault(at, at+history.SegmentDuration, x.isOriginFault)
-	return x.hasSplit(at, at) || x.hasFaultDuringOriginFault(at, at+history.SegmentDuration, isPublisherFault) ||
-		hadOriginFault && x.hasFaultDuringOriginFault(at, conflict.End, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
+	return x.hasSplit(at, at) || x.hasFaultDuringOriginFault(at, isPublisherFault) ||
+		x.hasFaultDuringOriginFault(at, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
 }
 
 func (x *index) isOriginFault(fault history.Fault) bool {
 	return x.nodes[fault.Target].Tier == history.TierOrigin
 }
 
-// hasFaultDuringOriginFault reports whether, from shortly before at until end, a fault of an
+// hasFaultDuringOriginFault reports whether, around the instant at, a fault of an
 // origin overlapped another process's fault that matches.
-func (x *index) hasFaultDuringOriginFault(at, end time.Duration, matches func(history.Fault) bool) bool {
-	start := at - recoveryAllowance
+func (x *index) hasFaultDuringOriginFault(at time.Duration, matches func(history.Fault) bool) bool {
+	start, end := at-recoveryAllowance, at+history.SegmentDuration
 	return x.hasFault(start, end, func(originFault history.Fault) bool {
 		return x.isOriginFault(originFault) && x.hasFault(start, end, func(fault history.Fault) bool {
 			return fault.Target != originFault.Target && matches(fault) && fault.Overlaps(originFault.Start, originFault.End)

@@ -130,10 +130,14 @@ func (m *monitor) getSample() status.Report {
 // sampleIngest may be called only on an origin.
 func (m *monitor) sampleIngest(now time.Time) *status.Ingest {
 	origin := m.node.origin.GetStatus()
+	sources, deliveries := m.node.origin.ListSources()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	ingest := m.ingest.Observe(now, status.ListHeads(m.node.store), origin.RejectedUploads)
 	ingest.UnsavedSegments, ingest.DiskError = origin.UnsavedSegments, origin.DiskError
 	ingest.PublisherReloadError = origin.PublisherReloadError
+	for index, stream := range ingest.Streams {
+		ingest.Streams[index].Sources, ingest.Streams[index].Deliveries = sources[stream.Name], deliveries[stream.Name]
+	}
 	return ingest
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
-	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -31,7 +31,6 @@ const (
 	DefaultIdleTimeout = time.Hour
 
 	summaryInterval = 200 * time.Millisecond
-	reportExpiry    = 10 * time.Second
 )
 
 // Options configure an Origin.
@@ -94,24 +93,19 @@ type Origin struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 
-	mu        sync.Mutex
-	replica   *replica.Replica
-	neighbors map[string]*neighbor
-	reports   map[string]receivedReport // by publisher
+	mu         sync.Mutex
+	replica    *replica.Replica
+	neighbors  map[string]*neighbor
+	publishers publisherTable
 	// restoredCount is the number of segments that were read from the disk.
 	restoredCount int
-}
-
-type receivedReport struct {
-	protocol.Report
-	receivedAt time.Time
 }
 
 // Open locks the directory, mounts the routes and starts the recovery, which continues in the background.
 func Open(options Options) (*Origin, error) {
 	o := &Origin{
 		options: options, incarnation: rand.Text(), startedAt: time.Now(), loaded: make(chan struct{}),
-		neighbors: map[string]*neighbor{}, reports: map[string]receivedReport{},
+		neighbors: map[string]*neighbor{}, publishers: newPublisherTable(),
 	}
 	var err error
 	o.disk, err = diskstore.Open(diskstore.Options{
@@ -161,11 +155,10 @@ func (o *Origin) GetStatus() Status {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, report := range o.reports {
-		if time.Since(report.receivedAt) < reportExpiry {
-			status.RejectedUploads += report.RejectedUploads
-			status.PublisherReloadError = max(status.PublisherReloadError, report.ReloadError)
-		}
+	o.publishers.removeExpired(time.Now())
+	for _, report := range o.publishers.reports {
+		status.RejectedUploads += report.RejectedUploads
+		status.PublisherReloadError = max(status.PublisherReloadError, report.ReloadError)
 	}
 	for _, candidate := range o.neighbors {
 		if candidate.IsOrigin {
@@ -174,6 +167,14 @@ func (o *Origin) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+// ListSources returns, by stream, its sources and the renditions in which its writer's deliveries are behind.
+func (o *Origin) ListSources() (sources map[string][]Source, deliveries map[string]lease.Condition) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.publishers.removeExpired(time.Now())
+	return o.publishers.listSources(), o.replica.ListLateStreams(time.Now())
 }
 
 // update runs an event on the replica, starts the repairs that are due, and wakes the waiters.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -36,7 +35,6 @@ const (
 	// statePersistenceTimeout bounds how long a slow disk delays a grant or a consent.
 	statePersistenceTimeout = 200 * time.Millisecond
 	maxRequestBytes         = 1 << 20
-	maxReportCount          = 1024
 )
 
 func (o *Origin) mountRoutes() {
@@ -226,12 +224,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o.mu.Lock()
-	maps.DeleteFunc(o.reports, func(publisher string, held receivedReport) bool {
-		return publisher == report.Publisher || time.Since(held.receivedAt) > reportExpiry
-	})
-	if len(o.reports) < maxReportCount {
-		o.reports[report.Publisher] = receivedReport{report, time.Now()}
-	}
+	o.publishers.addReport(report, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, struct{}{})
 }

@@ -13,7 +13,7 @@ const (
 	// maxDelayMilliseconds is a third of the buffer of a player that is three 1 s segments behind.
 	maxDelayMilliseconds = 1000
 	minCertificateDays   = 14
-	namedNodeCount       = 4
+	maxNameCount         = 4
 )
 
 // Problem is one condition that needs attention. Nodes that have the same condition share one Problem,
@@ -39,6 +39,9 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	for _, stream := range t.Streams {
 		if stream.State == StreamStalled {
 			addProblem(HealthCritical, nil, "stream %s: no new segment for %d s", stream.Name, stream.IdleSeconds)
+		}
+		if stream.State == StreamLive {
+			t.Problems = append(t.Problems, listSourceProblems(stream, t.mergeSources(stream.Name))...)
 		}
 	}
 	if t.UnsavedSegments > 0 {
@@ -75,7 +78,7 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 		}
 	}
 	for _, found := range conditions {
-		addProblem(found.severity, nodesByCondition[found], "%s: %s", formatNodeNames(nodesByCondition[found]), found.text)
+		addProblem(found.severity, nodesByCondition[found], "%s: %s", formatNames(nodesByCondition[found]), found.text)
 	}
 
 	var unknownNames []string
@@ -85,7 +88,7 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 		}
 	}
 	if slices.Sort(unknownNames); len(unknownNames) > 0 {
-		addProblem(HealthWarning, unknownNames, "%s: running, but not in this cluster file", formatNodeNames(unknownNames))
+		addProblem(HealthWarning, unknownNames, "%s: running, but not in this cluster file", formatNames(unknownNames))
 	}
 	// HealthCritical sorts before HealthWarning.
 	slices.SortStableFunc(t.Problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
@@ -132,9 +135,9 @@ func findMostCommon(reports map[string]*Report, getValue func(*Report) string) s
 	return mostCommon
 }
 
-func formatNodeNames(names []string) string {
-	if len(names) <= namedNodeCount {
+func formatNames(names []string) string {
+	if len(names) <= maxNameCount {
 		return strings.Join(names, ", ")
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:namedNodeCount-1], ", "), len(names)-namedNodeCount+1)
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNameCount-1], ", "), len(names)-maxNameCount+1)
 }

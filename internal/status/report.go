@@ -2,7 +2,12 @@
 // that travel up the tree, and names its problems.
 package status
 
-import "time"
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/origin"
+	"github.com/segrelay/segrelay/internal/replication/lease"
+)
 
 // SummariesPath is the peer port's route that returns the []peer.Summary of a node and its subtree to operators.
 const SummariesPath = "/v1/summaries"
@@ -68,9 +73,13 @@ type Stream struct {
 	NewestMSN      uint64 `json:"newest_msn"`
 	// Publisher is the ID of the publisher that numbered the newest segment.
 	Publisher string `json:"publisher"`
-	// IdleSeconds is the time since NewestMSN last rose.
+	// IdleSeconds is the time since any rendition last advanced.
 	IdleSeconds int         `json:"idle_seconds"`
 	State       StreamState `json:"state"`
+	// Sources are the active and standby encoders.
+	Sources []origin.Source `json:"sources,omitempty"`
+	// Deliveries names the renditions that reach the origins slower than real time, or not at all.
+	Deliveries lease.Condition `json:"deliveries,omitzero"`
 }
 
 // StreamState tells whether a stream advances.

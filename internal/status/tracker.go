@@ -72,7 +72,8 @@ type IngestTracker struct {
 }
 
 type streamProgress struct {
-	msn        uint64
+	// msnSum changes with every new record, whichever rendition has the highest MSN.
+	msnSum     uint64
 	advancedAt time.Time
 }
 
@@ -87,9 +88,13 @@ func (t *IngestTracker) Observe(now time.Time, heads map[string][]*segment.Recor
 	t.progress = make(map[string]streamProgress, len(heads))
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
 		newest := slices.MaxFunc(heads[name], func(a, b *segment.Record) int { return cmp.Compare(a.MSN, b.MSN) })
+		var msnSum uint64
+		for _, head := range heads[name] {
+			msnSum += head.MSN
+		}
 		progress, found := previous[name]
-		if !found || progress.msn != newest.MSN {
-			progress = streamProgress{msn: newest.MSN, advancedAt: now}
+		if !found || progress.msnSum != msnSum {
+			progress = streamProgress{msnSum: msnSum, advancedAt: now}
 		}
 		t.progress[name] = progress
 		idleTime := now.Sub(progress.advancedAt)

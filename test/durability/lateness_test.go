@@ -8,11 +8,21 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
 // The writer's links carry 75% of the stream, so its highest MSN never stands still for the silence timeout.
 func TestStandbyReplacesAWriterWhoseLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	t.Run("healthy origins", func(t *testing.T) { checkSlowLinkTakeover(t, nil) })
+	for name, injectFault := range originFaults {
+		t.Run(name, func(t *testing.T) { checkSlowLinkTakeover(t, injectFault) })
+	}
+}
+
+// checkSlowLinkTakeover applies injectFault, unless nil, to origin-2 as the link becomes slow.
+func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process) error) {
 	const referenceBytesPerSecond = 11_400_000 / 8
 	b := createBroadcast(t, 1)
 	clustertest.Must(t, b.cluster.StartNodes(t.Context()))
@@ -30,12 +40,17 @@ func TestStandbyReplacesAWriterWhoseLinkIsSlow(t *testing.T) {
 	standby, before := b.startStandby(), b.fetchPlaylists()
 
 	bytesPerSecond.Store(clustertest.SelectByMode[int64](referenceBytesPerSecond/20, referenceBytesPerSecond) * 3 / 4)
+	if injectFault != nil {
+		clustertest.Must(t, injectFault(b.origin2.Process))
+	}
 	slowedAt := time.Now()
 	b.waitForDiscontinuities(before, 1)
 	t.Logf("the standby's first segment was listed %v after the link became slow", time.Since(slowedAt).Round(time.Millisecond))
 	b.waitForRole(slow, "standby")
 	b.publisher = standby
-	b.waitForPublished(2)
+	if b.waitForPublished(2); injectFault != nil {
+		return
+	}
 
 	other, err := FetchPlaylists(t.Context(), b.origin2.URL, streamName)
 	clustertest.Must(t, err)

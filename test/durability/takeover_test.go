@@ -28,14 +28,8 @@ func TestStandbyTakesOverWhileOneOriginIsDown(t *testing.T) {
 			b.waitForPublished(1)
 			clustertest.Must(t, injectFault(b.origin2.Process))
 			b.publisher.Kill()
-			failedAt, before := time.Now(), b.fetchPlaylists()
 			b.publisher = standby
-			b.waitForDiscontinuities(before, 1)
-			elapsed := time.Since(failedAt)
-			t.Logf("the standby's first segment was listed %v after the crash", elapsed.Round(time.Millisecond))
-			if elapsed > takeoverTimeout {
-				t.Errorf("takeover took %v, expected at most %v", elapsed, takeoverTimeout)
-			}
+			b.requireTakeover(takeoverTimeout)
 			b.waitForPublished(1)
 		})
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -101,6 +102,9 @@ func (p *publisherProcess) dispatch() {
 				if p.cluster.plantedFault == plantLateClaimForced && response != nil && response.Refusal == "" {
 					// The writer would defer a grant that lacks the other origin's records, and so hide the fault.
 					p.writer.MarkUnreachable(p.cluster.origins[origin].peer.name)
+				}
+				if response != nil {
+					p.log("%s answers the claim of %s: %s", origin.name, p.host.name, cmp.Or(response.Refusal, "granted"))
 				}
 				p.writer.FinishClaim(origin.name, claim, response, p.now())
 				p.dispatch()

@@ -17,7 +17,8 @@ const (
 	silencePeriods = 2
 	// maxDeficitPeriods lies between the peak deficit after one missing segment, 2, and after two, 3.
 	maxDeficitPeriods = 2.5
-	// maxClaimantDeficitPeriods permits one missing segment in a source that replaces a late one.
+	// A source that replaces a late one may have missed one segment, but may not be waiting for one.
+	maxClaimantOverduePeriods = 0.5
 	maxClaimantDeficitPeriods = 1.25
 	// expiryHoldPeriods keeps an expiry in force after the late segment, so that a claim finds it on both origins.
 	expiryHoldPeriods = 3
@@ -203,8 +204,9 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 		return deficit
 	}
 	for _, rendition := range l.meters {
-		missing := rendition.deficit + max(now.Sub(rendition.updatedAt)-rendition.period, 0)
-		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) || missing > rendition.scale(maxClaimantDeficitPeriods)
+		overdue := max(now.Sub(rendition.updatedAt)-rendition.period, 0)
+		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) ||
+			overdue > rendition.scale(maxClaimantOverduePeriods) || rendition.deficit+overdue > rendition.scale(maxClaimantDeficitPeriods)
 	}
 	if deficit.Overdue = max(now.Sub(l.getLastRenewal(1)), 0); now.Sub(l.resumedAt) < l.GetSilenceTimeout() {
 		deficit.Overdue = max(deficit.Overdue, l.lastOverdue)

@@ -1,5 +1,14 @@
 package lease
-import "pgregory.net/rapid"
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
 
 var (
 	startTime  = time.Unix(1_800_000_000, 0)
@@ -68,7 +77,7 @@ func TestTakeoverTime(t *testing.T) {
 	}{
 		"crash":                            {crash, healthy, 2},
 		"one segment every 1.7 s":          {slow, healthy, 4.5},
-		"one segment every 1.05 s":         {repeatStep(60, step{interval: 1.05, duration: 1}), healthy, 31.5},
+		"one segment every 1.05 s":         {repeatStep(60, step{interval: 1.05, duration: 1}), healthy, 32.55},
 		"one rendition stops":              {withoutVideo, healthy, 2.5},
 		"crash 20 s after one 5 s segment": {slices.Concat(long, listHealthySteps(20), crash), slices.Concat(long, healthy), 27},
 		"one lost upload every 12 s":       {slices.Repeat(append(listHealthySteps(11), step{1, 1, "video"}), 5), healthy, 0},

@@ -43,7 +43,9 @@ func (m *meter) getDeadline() time.Time {
 	return m.updatedAt.Add(m.scale(maxDeficitPeriods) - m.deficit)
 }
 
-func (m *meter) isStopped(now time.Time) bool { return now.Sub(m.updatedAt) >= m.scale(maxDeficitPeriods) }
+func (m *meter) isStopped(now time.Time) bool {
+	return now.Sub(m.updatedAt) >= m.scale(maxDeficitPeriods)
+}
 
 func (m *meter) isExpired(now time.Time) bool {
 	return !now.Before(m.getDeadline()) || now.Before(m.expiredUntil)

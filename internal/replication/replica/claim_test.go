@@ -1,5 +1,14 @@
 package replica
 
+import (
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/lease"
+	"github.com/segrelay/segrelay/internal/replication/replicationtest"
+)
+
 // startLateWriter returns a replica whose writer has just delivered a 6 s segment after 11 s, for the second time.
 func startLateWriter(isSoleOrigin bool) *testReplica {
 	r := newTestReplica(0, nil)

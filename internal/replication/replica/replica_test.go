@@ -240,4 +240,3 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 		t.Fatalf("refused with the head at MSN 102: %s", refusal)
 	}
 }
-

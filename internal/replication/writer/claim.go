@@ -9,8 +9,9 @@ import (
 )
 
 // StartClaim returns the claim to send to an origin now, if any. The owner calls FinishClaim afterwards.
+// It may also accept a grant that was pending.
 func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim, bool) {
-	if w.IsActive() {
+	if w.resolvePendingGrant(now); w.IsActive() {
 		return replication.Claim{}, false
 	}
 	origin, isForced := w.getOrigin(originName), now.Before(w.forcedUntil)
@@ -57,10 +58,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 		w.standbyReason = response.Refusal
 		origin.claimAt = now.Add(min(max(response.RetryAfter, replication.RetryDelay), maxClaimRetryDelay))
 	case claim.Epoch == w.progress.Epoch && claim.Epoch != w.epoch:
-		if w.shouldDeferGrant(claim.Epoch, response, now) {
-			w.standbyReason = "the grant lacks segments that another origin holds"
-		} else {
-			w.acceptGrant(claim.Epoch, response, now)
-		}
+		w.addGrant(claim.Epoch, response, now)
+		w.resolvePendingGrant(now)
 	}
 }

@@ -9,44 +9,66 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// shouldDeferGrant adds a grant's heads to w.grantedHeads, and reports whether to wait for another grant of epoch.
-// An origin that does not reach its peer grants from its own records, and the writer would supersede the peer's
-// newer ones. A late writer can add to those until the peer has fenced it.
-func (w *Writer) shouldDeferGrant(epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) bool {
-	if w.deferredEpoch != epoch {
-		w.deferredEpoch, w.deferredAt, w.grantedHeads = epoch, now, map[string]segment.Record{}
+// pendingGrant combines the origins' grants of one epoch until the writer accepts it.
+type pendingGrant struct {
+	epoch segment.Epoch
+	// receivedAt is the time of the first grant, and latest is the last one.
+	receivedAt time.Time
+	latest     *replication.ClaimResponse
+	// heads holds each rendition's newest head among the grants.
+	heads map[string]segment.Record
+}
+
+func (w *Writer) addGrant(epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
+	if w.pending.epoch != epoch {
+		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}}
 	}
+	w.pending.latest = response
 	for name, head := range response.Heads {
-		if isNewer(head.Epoch, head.MSN, w.grantedHeads[name]) {
-			w.grantedHeads[name] = head
+		if isNewer(head.Epoch, head.MSN, w.pending.heads[name]) {
+			w.pending.heads[name] = head
 		}
 	}
-	return now.Sub(w.deferredAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
-		mayReceiveMore := response.LateEpoch != segment.Epoch{} && origin.inventory.Epoch != epoch
+}
+
+// resolvePendingGrant accepts w.pending unless a reachable origin has newer records, which the writer would
+// supersede, or can still receive some from a late writer. It waits for maxGrantDeferral at most.
+func (w *Writer) resolvePendingGrant(now time.Time) {
+	if w.pending.latest == nil || w.pending.epoch != w.progress.Epoch {
+		return
+	}
+	if now.Sub(w.pending.receivedAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
+		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && origin.inventory.Epoch != w.pending.epoch
 		return origin.isReachable && (mayReceiveMore || w.hasNewerRecord(origin.inventory))
-	})
+	}) {
+		w.standbyReason = "the grant lacks segments that another origin holds"
+		return
+	}
+	w.acceptGrant(w.pending, now)
+	w.pending = pendingGrant{}
 }
 
 func isNewer(epoch segment.Epoch, msn uint64, other segment.Record) bool {
 	return cmp.Or(epoch.Compare(other.Epoch), cmp.Compare(msn, other.MSN)) > 0
 }
 
-// hasNewerRecord reports whether inventory has a record that is newer than both w.grantedHeads and the spool.
+// hasNewerRecord reports whether inventory has a record that is newer than both w.pending.heads and the spool.
 func (w *Writer) hasNewerRecord(inventory replication.Inventory) bool {
 	for name, rendition := range inventory.Renditions {
 		if len(rendition.Entries) == 0 {
 			continue
 		}
 		entry, own := rendition.Entries[len(rendition.Entries)-1], w.renditions[name]
-		if isNewer(entry.Epoch, entry.MSN, w.grantedHeads[name]) && (own == nil || isNewer(entry.Epoch, entry.MSN, own.segments.GetNewest().Record)) {
+		if isNewer(entry.Epoch, entry.MSN, w.pending.heads[name]) && (own == nil || isNewer(entry.Epoch, entry.MSN, own.segments.GetNewest().Record)) {
 			return true
 		}
 	}
 	return false
 }
 
-func (w *Writer) acceptGrant(epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
-	w.heads = w.grantedHeads
+func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
+	response := granted.latest
+	w.heads = granted.heads
 	// An epoch above the spool's continued from the origins' heads in every rendition, even if it delivered only some.
 	hasSuccessor, spoolEpoch := false, w.getSpoolEpoch()
 	for _, head := range w.heads {
@@ -71,7 +93,7 @@ func (w *Writer) acceptGrant(epoch segment.Epoch, response *replication.ClaimRes
 			w.heads[name], isConfirmed = newest.Record, true
 		}
 	}
-	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = epoch, true, time.Time{}, ""
+	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = granted.epoch, true, time.Time{}, ""
 	w.sealed, w.clockMSN = replication.Position{}, 0
 	if w.progress.Earlier == nil || !isConfirmed {
 		w.clockMSN = w.getClockMSN(now)

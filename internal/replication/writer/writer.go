@@ -86,11 +86,7 @@ type Writer struct {
 	demandUntil   time.Time
 	forcedUntil   time.Time
 	standbyReason string
-	// The first grant of deferredEpoch arrived at deferredAt.
-	deferredEpoch segment.Epoch
-	deferredAt    time.Time
-	// grantedHeads holds the newest heads among the grants of deferredEpoch.
-	grantedHeads map[string]segment.Record
+	pending       pendingGrant
 	supply
 }
 

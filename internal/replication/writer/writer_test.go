@@ -1,7 +1,10 @@
 package writer
 
 import (
+	"math"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 

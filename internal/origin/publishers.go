@@ -1,0 +1,107 @@
+package origin
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication/lease"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// reportExpiry is the silence after which a publisher counts as dead. It covers one report that timed out.
+	reportExpiry = 5 * time.Second
+	// sourceRetention is how long a stream's sources are remembered after the last of them stopped.
+	sourceRetention = time.Minute
+	maxReportCount  = 1024
+	// maxSourceCount bounds the sources of one stream.
+	maxSourceCount = 8
+)
+
+// Source is an encoder and its publisher that supply a stream, or did so beside another pair.
+type Source struct {
+	// Publisher is the ID that survives restarts.
+	Publisher string `json:"publisher"`
+	Host      string `json:"host,omitempty"`
+	// IsReporting is false if the publisher is dead or cut off. IsSupplying is false if it or its encoder is.
+	IsReporting bool `json:"reporting"`
+	IsSupplying bool `json:"supplying"`
+	lease.Condition
+}
+
+type receivedReport struct {
+	protocol.Report
+	receivedAt time.Time
+}
+
+type knownSource struct {
+	publisherID, host string
+	suppliedAt        time.Time
+	// hasOverlapped is true if another source has supplied the stream at the same time.
+	hasOverlapped bool
+}
+
+// publisherTable holds the publishers' reports and the sources of each stream.
+type publisherTable struct {
+	reports map[string]receivedReport // by publisher ID
+	sources map[string][]*knownSource // by stream
+}
+
+func newPublisherTable() publisherTable {
+	return publisherTable{reports: map[string]receivedReport{}, sources: map[string][]*knownSource{}}
+}
+
+func (t publisherTable) addReport(report protocol.Report, now time.Time) {
+	publisherID := segment.Epoch{Publisher: report.Publisher}.GetPublisherID()
+	t.removeExpired(now)
+	if _, isKnown := t.reports[publisherID]; !isKnown && len(t.reports) >= maxReportCount {
+		return
+	}
+	t.reports[publisherID] = receivedReport{report, now}
+	for stream := range report.Encoders {
+		if t.sources[stream] != nil || len(t.sources) < replica.MaxStreams {
+			t.sources[stream] = updateSources(t.sources[stream], knownSource{publisherID: publisherID, host: report.Host, suppliedAt: now})
+		}
+	}
+}
+
+// updateSources adds reported to sources. A new source replaces those that have stopped.
+func updateSources(sources []*knownSource, reported knownSource) []*knownSource {
+	index := slices.IndexFunc(sources, func(source *knownSource) bool { return source.publisherID == reported.publisherID })
+	if index < 0 {
+		sources = slices.DeleteFunc(sources, func(source *knownSource) bool { return reported.suppliedAt.Sub(source.suppliedAt) >= reportExpiry })
+		return append(sources[max(0, len(sources)+1-maxSourceCount):], &reported)
+	}
+	own := sources[index]
+	for _, other := range sources {
+		if other.suppliedAt.After(own.suppliedAt) {
+			own.hasOverlapped, other.hasOverlapped = true, true
+		}
+	}
+	own.host, own.suppliedAt = reported.host, reported.suppliedAt
+	return sources
+}
+
+func (t publisherTable) removeExpired(now time.Time) {
+	maps.DeleteFunc(t.reports, func(_ string, report receivedReport) bool { return now.Sub(report.receivedAt) >= reportExpiry })
+	maps.DeleteFunc(t.sources, func(_ string, sources []*knownSource) bool {
+		return !slices.ContainsFunc(sources, func(source *knownSource) bool { return now.Sub(source.suppliedAt) < sourceRetention })
+	})
+}
+
+// listSources returns the sources of each stream. The caller has called removeExpired.
+func (t publisherTable) listSources() map[string][]Source {
+	listed := map[string][]Source{}
+	for stream, sources := range t.sources {
+		for _, source := range sources {
+			report, isReporting := t.reports[source.publisherID]
+			if condition, isSupplying := report.Encoders[stream]; isSupplying || source.hasOverlapped {
+				listed[stream] = append(listed[stream], Source{source.publisherID, source.host, isReporting, isSupplying, condition})
+			}
+		}
+	}
+	return listed
+}

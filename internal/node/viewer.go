@@ -15,6 +15,8 @@ import (
 	"github.com/segrelay/segrelay/internal/delivery"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/server"
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
 // shutdownTimeout lets the responses in progress finish at the end of a drain.
@@ -23,7 +25,7 @@ const shutdownTimeout = 2 * time.Second
 // viewerRole serves the viewer port.
 type viewerRole struct {
 	handler *delivery.Handler
-	server  *transport.Server
+	server  *server.Server
 	// certificate is nil for plain HTTP.
 	certificate atomic.Pointer[tls.Certificate]
 }
@@ -51,8 +53,9 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	}
 	if certificate != nil {
 		options.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return v.certificate.Load(), nil }}
+		tlsrecord.ShareSessionTickets(options.TLS, n.bundle.SessionKeys)
 	}
-	if v.server, err = transport.Listen(options); err != nil {
+	if v.server, err = server.Listen(options); err != nil {
 		return nil, fmt.Errorf("viewer port: %w", err)
 	}
 	n.onClose(v.server.Close)

@@ -1,7 +1,8 @@
-// Package transport serves viewers over HTTP/1.1, TLS and HTTP/2.
+// Package transport defines how viewers are served over HTTP/1.1, TLS and HTTP/2.
 //
 // Request handling is a non-blocking, re-entrant function (Handler) that returns shared, immutable
-// responses. The same handler therefore runs on event loops and on net/http.
+// responses. Package server runs it on one of two engines: portable, which is net/http, or eventloop.
+// The latter owns the sockets, and uses scheduler, http1, http2 and tlsrecord, which do no I/O.
 package transport
 
 import (
@@ -60,8 +61,8 @@ type Result struct {
 	// HasSession are sent in order of slack: DueAt, less the time that the connection's path needs. The
 	// zero value is due at once, which suits playlists and other small responses.
 	DueAt time.Time
-	// IsStartup marks a response to a session that is not playing yet. It is sent after the responses
-	// to playing viewers, whatever its DueAt, and before the work of connections without a session.
+	// IsStartup marks a response to a session that is not playing yet. Whatever its DueAt, it uses
+	// the time that playing viewers leave. See package scheduler.
 	IsStartup bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
 	DeliveryObserver DeliveryObserver

@@ -62,21 +62,19 @@ type Options struct {
 }
 
 const (
-	// maxHeaderBytes bounds the request line and header fields. It leaves room for a JWT.
-	maxHeaderBytes = 16 << 10
-	// maxConcurrentStreams bounds the open streams of one HTTP/2 connection. Clients assume 100
+	// MaxHeaderBytes bounds the request line and header fields. It leaves room for a JWT.
+	MaxHeaderBytes = 16 << 10
+	// MaxConcurrentStreams bounds the open streams of one HTTP/2 connection. Clients assume 100
 	// until they receive SETTINGS (RFC 9113, section 6.5.2), and not all retry a refused stream.
-	maxConcurrentStreams = 100
-	// largeBodyBytes is the body size from which the epoll engine sends a body apart from its header.
-	largeBodyBytes = 32 << 10
+	MaxConcurrentStreams = 100
 	// minimumSendRate, in bytes a second, is the slowest reader that receives any body completely.
 	minimumSendRate = 16 << 10
 	// reservedFileCount is the most file descriptors that viewers leave to the rest of the node.
 	reservedFileCount = 512
 )
 
-// applyDefaults validates the options and replaces zero values by their defaults.
-func (o *Options) applyDefaults() error {
+// ApplyDefaults validates the options and replaces zero values by their defaults.
+func (o *Options) ApplyDefaults() error {
 	if o.Handler == nil {
 		return errors.New("option Handler is nil")
 	}
@@ -89,6 +87,7 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.TLS != nil {
 		o.TLS = o.TLS.Clone()
+		o.TLS.DynamicRecordSizingDisabled = true
 		// crypto/tls refuses a client whose ALPN list matches nothing, and curl --http1.0 offers only http/1.0.
 		o.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
 	}
@@ -107,7 +106,7 @@ func (o *Options) applyDefaults() error {
 	return nil
 }
 
-// computeSendTimeout returns the time allowed for sending byteCount bytes.
-func (o *Options) computeSendTimeout(byteCount int) time.Duration {
+// ComputeSendTimeout returns the time allowed for sending byteCount bytes.
+func (o *Options) ComputeSendTimeout(byteCount int) time.Duration {
 	return o.WriteTimeout + time.Duration(byteCount)*time.Second/minimumSendRate
 }

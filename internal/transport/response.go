@@ -21,9 +21,11 @@ type Response struct {
 	header []HeaderField
 	body   []byte
 
-	// The encoded header for each HTTP version, computed on first use by the epoll engine.
-	http1Once, http2Once     sync.Once
-	http1Header, http2Header []byte
+	// encodedHeaders caches the results of EncodeHeader for HTTP/1.1 and HTTP/2.
+	encodedHeaders [2]struct {
+		once sync.Once
+		data []byte
+	}
 }
 
 // NewResponse returns a response that refers to body, which must never change afterwards.
@@ -70,8 +72,15 @@ func (r *Response) HeaderValue(name string) string {
 // Body returns the body. The caller must not modify it.
 func (r *Response) Body() []byte { return r.body }
 
-// newErrorResponse returns the answer to a request that does not reach the handler.
-func newErrorResponse(status int) *Response {
+// EncodeHeader returns encode(r), which it calls once for each majorVersion of HTTP, 1 or 2.
+func (r *Response) EncodeHeader(majorVersion int, encode func(*Response) []byte) []byte {
+	header := &r.encodedHeaders[majorVersion-1]
+	header.once.Do(func() { header.data = encode(r) })
+	return header.data
+}
+
+// NewErrorResponse returns the answer to a request that does not reach the handler.
+func NewErrorResponse(status int) *Response {
 	header := []HeaderField{{"Content-Type", "text/plain; charset=utf-8"}, {"Access-Control-Allow-Origin", "*"}}
 	return NewResponse(status, header, []byte(strconv.Itoa(status)+" "+http.StatusText(status)+"\n"))
 }

@@ -17,6 +17,8 @@ type Stats struct {
 	UnsentBytes int64
 	// UnacknowledgedBytes is what the sockets hold: the bytes written that no peer has acknowledged.
 	UnacknowledgedBytes int64
+	// ZeroCopyBytes is the kernel memory of the bodies that are loaded for zero-copy sending.
+	ZeroCopyBytes int64
 	// HandshakeDelay is how long the oldest queued TLS handshake has waited. The portable engine reports 0.
 	HandshakeDelay time.Duration
 
@@ -38,38 +40,38 @@ type Stats struct {
 	// and the elapsed time, is the utilization. The portable engine reports the process's CPU
 	// time and GOMAXPROCS.
 	BusyTime time.Duration
-	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession. It
-	// decreases when one of them gets its first. The portable engine reports 0.
+	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession.
+	// The portable engine reports 0.
 	SessionlessTime time.Duration
 	WorkerCount     int
 }
 
-// counters holds the live values of Stats.
-type counters struct {
-	connections         atomic.Int64
-	waitingRequests     atomic.Int64
-	responsesInFlight   atomic.Int64
-	unsentBytes         atomic.Int64
-	responses           atomic.Int64
-	bytesSent           atomic.Int64
-	bytesAcknowledged   atomic.Int64
-	bytesRetransmitted  atomic.Int64
-	unacknowledgedBytes atomic.Int64
-	slowConsumers       atomic.Int64
-	evictedConnections  atomic.Int64
+// Counters holds an engine's live values of Stats.
+type Counters struct {
+	Connections         atomic.Int64
+	WaitingRequests     atomic.Int64
+	ResponsesInFlight   atomic.Int64
+	UnsentBytes         atomic.Int64
+	Responses           atomic.Int64
+	BytesSent           atomic.Int64
+	BytesAcknowledged   atomic.Int64
+	BytesRetransmitted  atomic.Int64
+	UnacknowledgedBytes atomic.Int64
+	SlowConsumers       atomic.Int64
+	EvictedConnections  atomic.Int64
 }
 
-// addTo adds the counters to stats.
-func (c *counters) addTo(stats *Stats) {
-	stats.Connections += c.connections.Load()
-	stats.WaitingRequests += c.waitingRequests.Load()
-	stats.ResponsesInFlight += c.responsesInFlight.Load()
-	stats.UnsentBytes += c.unsentBytes.Load()
-	stats.Responses += c.responses.Load()
-	stats.BytesSent += c.bytesSent.Load()
-	stats.BytesAcknowledged += c.bytesAcknowledged.Load()
-	stats.BytesRetransmitted += c.bytesRetransmitted.Load()
-	stats.UnacknowledgedBytes += c.unacknowledgedBytes.Load()
-	stats.SlowConsumers += c.slowConsumers.Load()
-	stats.EvictedConnections += c.evictedConnections.Load()
+// AddTo adds the counters to stats.
+func (c *Counters) AddTo(stats *Stats) {
+	stats.Connections += c.Connections.Load()
+	stats.WaitingRequests += c.WaitingRequests.Load()
+	stats.ResponsesInFlight += c.ResponsesInFlight.Load()
+	stats.UnsentBytes += c.UnsentBytes.Load()
+	stats.Responses += c.Responses.Load()
+	stats.BytesSent += c.BytesSent.Load()
+	stats.BytesAcknowledged += c.BytesAcknowledged.Load()
+	stats.BytesRetransmitted += c.BytesRetransmitted.Load()
+	stats.UnacknowledgedBytes += c.UnacknowledgedBytes.Load()
+	stats.SlowConsumers += c.SlowConsumers.Load()
+	stats.EvictedConnections += c.EvictedConnections.Load()
 }

@@ -15,6 +15,8 @@ import (
 // WakeID is the ID of the event that Wake causes.
 const WakeID = -1
 
+const socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+
 // Poller reports edge-triggered readiness. Only Wake may be called from other goroutines.
 //
 // A goroutine that blocked in epoll_wait would hold its processor until the runtime's monitor
@@ -77,8 +79,12 @@ func (p *Poller) openDescriptors() (err error) {
 
 // Add watches the socket fd until it is closed. Its events carry id in their Fd field.
 func (p *Poller) Add(fd int, id int32) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: id}
-	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &event)
+	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: socketEvents, Fd: id})
+}
+
+// Rearm causes an event as soon as the watched socket fd is writable. Otherwise only a refused write does.
+func (p *Poller) Rearm(fd int, id int32) error {
+	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_MOD, fd, &unix.EpollEvent{Events: socketEvents, Fd: id})
 }
 
 // Remove stops watching fd. Closing fd does so only if no other process or descriptor shares it.

@@ -1,0 +1,127 @@
+package eventloop
+
+import (
+	"container/list"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/http1"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
+)
+
+var (
+	// errWouldBlock means that a connection cannot continue in this turn. Any other error closes it.
+	errWouldBlock = tlsrecord.ErrWouldBlock
+	errClosed     = errors.New("connection closed in order")
+)
+
+// connection is a viewer's socket. It belongs to one event loop.
+type connection struct {
+	loop        *eventLoop
+	fd          int // -1 after close.
+	id          int32
+	peerAddress netip.Addr
+	path        pathState
+	// tls is nil without TLS, and until the ClientHello is read, so that a silent client costs no stack.
+	tls *tlsrecord.Conn
+	// protocol is nil during the handshake and while isClosing.
+	protocol  exchange.Protocol
+	exchanges []*exchange.Exchange
+	isClosing bool
+	// shutDownAt is when FIN was queued.
+	shutDownAt time.Time
+
+	// isReadable and isWritable are set by events and cleared when the socket would block. Nothing is
+	// read or produced unless isWritable, which bounds the memory of a client that does not read.
+	isReadable, isWritable bool
+	hasPeerClosed          bool
+	// blockedDeadline applies unless isWritable.
+	blockedDeadline time.Time
+
+	// hasInput is set until the socket, the TLS layer and input hold no complete message.
+	hasInput bool
+	// inputArrivedAt, unless it is zero, is when the input that waits for a turn arrived.
+	inputArrivedAt time.Time
+	// input is received plaintext that the protocol has not consumed. During a turn it may refer
+	// to the loop's inputBuffer.
+	input           []byte
+	isInputBorrowed bool
+	// pendingOutput is wire bytes that the socket refused.
+	pendingOutput []byte
+	pendingBuffer *pendingBuffer
+
+	// idleDeadline applies while idleElement is set.
+	idleDeadline time.Time
+	idleElement  *list.Element
+	// isBetweenRequests is set while IdleTimeout applies: no byte of the next request has arrived.
+	isBetweenRequests bool
+
+	task  scheduler.Task
+	class scheduler.Class
+	meter scheduler.RequestMeter
+	// isTurnRequested is set for work that needs neither input nor a writable socket.
+	isTurnRequested bool
+	// remainingReadCount is what is left of the turn's readsPerTurn.
+	remainingReadCount int
+}
+
+func newConnection(loop *eventLoop, fd int, id int32) *connection {
+	c := &connection{loop: loop, fd: fd, id: id, isWritable: true, class: scheduler.ClassJoining}
+	c.task.Run = c.runTurn
+	if loop.options.TLS == nil {
+		c.protocol = http1.New(c, &loop.output)
+	}
+	c.markIdle(loop.options.HeaderTimeout)
+	return c
+}
+
+func (c *connection) handleEvents(events uint32) {
+	if events&unix.EPOLLERR != 0 {
+		c.close()
+		return
+	}
+	if events&unix.EPOLLIN != 0 {
+		if !c.hasInput {
+			c.inputArrivedAt = c.loop.now
+		}
+		c.isReadable, c.hasInput = true, true
+	}
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP) != 0 {
+		c.hasPeerClosed, c.isTurnRequested = true, true
+	}
+	c.isWritable = c.isWritable || events&unix.EPOLLOUT != 0
+	c.schedule()
+}
+
+// markIdle makes the connection evictable and closes it after timeout, unless markActive is called.
+func (c *connection) markIdle(timeout time.Duration) {
+	if c.idleElement == nil {
+		c.idleElement = c.loop.idle.PushBack(c)
+	}
+	c.idleDeadline = c.loop.now.Add(timeout)
+}
+
+func (c *connection) markActive() {
+	if c.idleElement != nil {
+		c.loop.idle.Remove(c.idleElement)
+		c.idleElement = nil
+	}
+}
+
+func (c *connection) enforceDeadlines() {
+	switch now := c.loop.now; {
+	case !c.isWritable && now.After(c.blockedDeadline):
+		c.loop.counters.SlowConsumers.Add(1)
+		c.close()
+	case c.idleElement != nil && now.After(c.idleDeadline), c.hasFinishedClosing():
+		c.close()
+	case slices.ContainsFunc(c.exchanges, c.isOverdue):
+		c.requestTurn()
+	}
+}

@@ -1,0 +1,22 @@
+//go:build !linux
+
+package eventloop
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// Engine has the methods of the Linux implementation.
+type Engine interface {
+	Shutdown(ctx context.Context) error
+	ReadStats() transport.Stats
+}
+
+// Start always fails.
+func Start(net.Listener, *transport.Options) (Engine, error) {
+	return nil, errors.New("epoll requires Linux")
+}

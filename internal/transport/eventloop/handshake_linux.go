@@ -1,0 +1,52 @@
+package eventloop
+
+import (
+	"github.com/segrelay/segrelay/internal/transport/http1"
+	"github.com/segrelay/segrelay/internal/transport/http2"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
+)
+
+// handshakeQueueFactor times HeaderTimeout bounds the wait for the first step of a handshake. That wait
+// is the server's, so HeaderTimeout starts again after it.
+const handshakeQueueFactor = 3
+
+// scheduleHandshake queues the first step of the TLS handshake. The later steps are cheap and belong to
+// ClassJoining, so that a handshake that has begun ends soon.
+func (c *connection) scheduleHandshake() {
+	switch loop := c.loop; {
+	case c.hasPeerClosed || loop.isDraining:
+		c.close() // The handshake cannot finish, so it is not worth a key exchange.
+	case c.hasInput && c.class != scheduler.ClassHandshake:
+		c.class = scheduler.ClassHandshake
+		c.markIdle(handshakeQueueFactor * loop.options.HeaderTimeout)
+		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(loop.now, loop.options.HeaderTimeout/2))
+	}
+}
+
+// continueHandshake returns nil when it has set the protocol.
+func (c *connection) continueHandshake() error {
+	loop := c.loop
+	if loop.isDraining {
+		return errClosed
+	}
+	if c.tls == nil {
+		c.class = scheduler.ClassJoining
+		c.markIdle(loop.options.HeaderTimeout)
+		c.tls = tlsrecord.NewConn(loop.options.TLS, c.readSocket, &loop.output.Wire)
+		loop.output.Reset(c.tls)
+	}
+	switch err := c.tls.ContinueHandshake(); {
+	case err == errWouldBlock:
+		c.hasInput = c.isReadable
+		return err
+	case err != nil:
+		loop.options.Logger.Debug("TLS handshake failed", "error", err)
+		return err
+	case c.tls.GetApplicationProtocol() == "h2":
+		c.protocol = http2.New(c, &loop.output)
+	default:
+		c.protocol = http1.New(c, &loop.output)
+	}
+	return nil
+}

@@ -1,0 +1,308 @@
+package eventloop
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/tick"
+	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/poller"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
+)
+
+// Each iteration of the loop moves the connections that have new work into the queue, and then runs the queue.
+const (
+	eventsPerIteration  = 256
+	waitersPerIteration = 1024
+	// pollInterval is how long the queue runs before the loop looks for more urgent work.
+	pollInterval = 250 * time.Microsecond
+	// yieldInterval bounds how long busy loops keep the node's other goroutines from running.
+	yieldInterval = time.Millisecond
+	// drainSweepInterval replaces the sweep interval during Shutdown.
+	drainSweepInterval = 20 * time.Millisecond
+)
+
+// listenerID identifies the listener's events. A connection's ID is its index in connections.
+const listenerID = -2
+
+// eventLoop owns a set of connections. Only post, stopped and the atomic fields may
+// be used from other goroutines.
+type eventLoop struct {
+	engine   *Engine
+	options  *transport.Options
+	poller   *poller.Poller
+	acceptor *acceptor // Nil except on the first loop.
+
+	// connections has nil at each of freeIDs.
+	connections []*connection
+	freeIDs     []int32
+	// idle lists the connections without a request in progress, the longest idle first.
+	idle list.List
+	// queue holds every connection that has work.
+	queue   scheduler.Queue
+	waiters *exchange.WaiterSet
+	bodies  hotBodies
+	// unacknowledged lists the connections that samplePaths reads at sampleAt.
+	unacknowledged []*connection
+	sampleAt       time.Time
+
+	// Buffers that the connection being served borrows.
+	inputBuffer []byte
+	output      exchange.Output
+
+	now        time.Time
+	yieldedAt  time.Time
+	migratedAt time.Time
+	sweepAt    time.Time
+	isDraining bool
+
+	counters                                                transport.Counters
+	busyNanoseconds, sessionlessNanoseconds, handshakeDelay atomic.Int64
+	core                                                    atomic.Int32
+	stopped                                                 chan struct{}
+
+	mu    sync.Mutex
+	tasks []func()
+}
+
+func newEventLoop(engine *Engine) (*eventLoop, error) {
+	eventPoller, err := poller.New(eventsPerIteration)
+	if err != nil {
+		return nil, err
+	}
+	l := &eventLoop{
+		engine:      engine,
+		options:     engine.options,
+		poller:      eventPoller,
+		inputBuffer: make([]byte, tlsrecord.MaxPlaintextBytes),
+		stopped:     make(chan struct{}),
+		bodies: hotBodies{
+			logger:      engine.options.Logger,
+			loadedBytes: &engine.loadedBytes,
+			bodies:      make(map[*transport.Response]*hotBody),
+		},
+	}
+	l.waiters = exchange.NewWaiterSet(l.post, &l.counters.WaitingRequests)
+	l.core.Store(noCore)
+	return l, nil
+}
+
+// post runs task on the loop, unless the loop stops first.
+func (l *eventLoop) post(task func()) {
+	l.mu.Lock()
+	l.tasks = append(l.tasks, task)
+	isFirst := len(l.tasks) == 1
+	l.mu.Unlock()
+	if isFirst {
+		l.poller.Wake()
+	}
+}
+
+func (l *eventLoop) runTasks() {
+	l.mu.Lock()
+	tasks := l.tasks
+	l.tasks = nil
+	l.mu.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+}
+
+func (l *eventLoop) run() {
+	defer close(l.stopped)
+	defer l.poller.Close()
+	defer l.bodies.close()
+	l.engine.runningLoopCount.Add(1)
+	defer l.engine.runningLoopCount.Add(-1)
+
+	l.now = time.Now()
+	wasInBurst := false
+	for !l.isDraining || l.counters.Connections.Load() > 0 {
+		busySince := l.now
+		events := l.poller.Poll(0)
+		if len(events) == 0 && l.queue.IsEmpty() && !l.waiters.HasDue(l.now) {
+			// In a burst the next event is microseconds away. Waiting for it here costs less than
+			// parking, which wakes a second thread to look for work.
+			if wasInBurst {
+				events = l.poller.Poll(1)
+			}
+			if len(events) == 0 {
+				l.park()
+				events = l.poller.Poll(0)
+			}
+			l.now = time.Now()
+			busySince = l.now
+		}
+		l.collectWork(events)
+		wasInBurst = !l.queue.IsEmpty()
+		l.runQueue()
+		l.now = time.Now()
+		l.busyNanoseconds.Add(int64(l.now.Sub(busySince)))
+	}
+}
+
+// park waits for an event or for the next deadline.
+func (l *eventLoop) park() {
+	deadline := l.waiters.FindNextDeadline()
+	considerDeadline := func(candidate time.Time) {
+		if deadline.IsZero() || candidate.Before(deadline) {
+			deadline = candidate
+		}
+	}
+	if l.counters.Connections.Load() > 0 || len(l.bodies.bodies) > 0 {
+		considerDeadline(l.sweepAt)
+	}
+	if len(l.unacknowledged) > 0 {
+		considerDeadline(l.sampleAt)
+	}
+	if l.acceptor != nil && l.acceptor.isReadable {
+		considerDeadline(l.acceptor.retryAt)
+	}
+	var timeout time.Duration
+	if !deadline.IsZero() {
+		timeout = max(time.Until(deadline), 1)
+	}
+	l.core.Store(noCore)
+	l.engine.runningLoopCount.Add(-1)
+	l.poller.Park(timeout)
+	l.engine.runningLoopCount.Add(1)
+	l.yieldedAt = time.Now()
+}
+
+// yieldIfDue lets the node's other goroutines run. It is called between any two turns.
+func (l *eventLoop) yieldIfDue() {
+	if l.now.Sub(l.yieldedAt) < yieldInterval {
+		return
+	}
+	// While a loop is parked or not started, its processor is free for the other goroutines.
+	if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
+		l.poller.Yield()
+		l.now = time.Now()
+	}
+	l.yieldedAt = l.now
+	l.separateFromOtherLoops()
+}
+
+// collectWork queues the connections that events, due waiters and timeouts concern.
+func (l *eventLoop) collectWork(events []unix.EpollEvent) {
+	hasTasks := false
+	for _, event := range events {
+		switch event.Fd {
+		case poller.WakeID:
+			hasTasks = true
+		case listenerID:
+			l.acceptor.isReadable = true
+		default:
+			l.connections[event.Fd].handleEvents(event.Events)
+		}
+	}
+	// Tasks run after the events, because they close connections and reuse their IDs.
+	if hasTasks {
+		l.runTasks()
+	}
+	if l.acceptor != nil {
+		l.acceptor.schedule()
+	}
+	for range waitersPerIteration {
+		due := l.waiters.PopDue(l.now)
+		if due == nil {
+			break
+		}
+		due.Connection.(*connection).requestTurn()
+	}
+	l.samplePaths()
+	if !l.now.Before(l.sweepAt) {
+		l.sweepConnections()
+	}
+}
+
+// runQueue runs the most urgent turns for pollInterval.
+func (l *eventLoop) runQueue() {
+	l.now = time.Now()
+	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
+		task, startedAt := l.queue.Pop(), l.now
+		class := task.Priority().Class
+		task.Run()
+		l.now = time.Now()
+		if !class.HasSession() {
+			l.sessionlessNanoseconds.Add(int64(l.now.Sub(startedAt)))
+		}
+		l.queue.Charge(class, l.now.Sub(startedAt))
+	}
+	l.handshakeDelay.Store(int64(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now)))
+}
+
+// sweepConnections enforces timeouts. A periodic scan costs less than a timer for each response.
+func (l *eventLoop) sweepConnections() {
+	for _, c := range l.connections {
+		if c != nil {
+			c.enforceDeadlines()
+		}
+	}
+	l.bodies.expireBodies(l.now)
+	interval := min(2*time.Second, l.options.HeaderTimeout, l.options.IdleTimeout, l.options.WriteTimeout) / 4
+	if l.isDraining {
+		interval = min(interval, drainSweepInterval)
+	}
+	l.sweepAt = time.Now().Add(tick.Until(interval)) // Shares a wake-up with the node's other timers.
+}
+
+// addConnection takes over the socket fd, which assignConnection has already counted.
+func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
+	if len(l.freeIDs) == 0 {
+		l.freeIDs = append(l.freeIDs, int32(len(l.connections)))
+		l.connections = append(l.connections, nil)
+	}
+	id := l.freeIDs[len(l.freeIDs)-1]
+	l.freeIDs = l.freeIDs[:len(l.freeIDs)-1]
+	c := newConnection(l, fd, id)
+	l.connections[id] = c
+	c.peerAddress = readPeerAddress(fd)
+	c.samplePath()
+	if err := l.poller.Add(fd, id); err != nil {
+		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)
+		c.close()
+	} else if isOverLimit {
+		l.counters.EvictedConnections.Add(1)
+		l.idle.Front().Value.(*connection).close() // It is c if no other connection is idle.
+	}
+}
+
+// removeConnection forgets c, whose socket is closed.
+func (l *eventLoop) removeConnection(c *connection) {
+	l.connections[c.id] = nil
+	l.freeIDs = append(l.freeIDs, c.id)
+	l.counters.Connections.Add(-1)
+	l.engine.connectionCount.Add(-1)
+}
+
+// startDraining closes the listener and lets each connection end after its requests in progress.
+func (l *eventLoop) startDraining() {
+	if l.acceptor != nil {
+		l.poller.Remove(l.acceptor.fd)
+		unix.Close(l.acceptor.fd)
+		l.queue.Remove(&l.acceptor.task)
+		l.acceptor = nil
+	}
+	l.isDraining = true
+	l.sweepAt = l.now
+	for _, c := range l.connections {
+		if c != nil {
+			c.requestTurn()
+		}
+	}
+}
+
+func (l *eventLoop) closeConnections() {
+	for _, c := range l.connections {
+		if c != nil {
+			c.close()
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package eventloop
+
+import (
+	"crypto/tls"
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWaitForAHandshakeDoesNotUseUpHeaderTimeout(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	loop := &eventLoop{now: start, options: &transport.Options{HeaderTimeout: 10 * time.Second, TLS: &tls.Config{}}}
+	c := newConnection(loop, -1, 0)
+	c.handleEvents(unix.EPOLLIN)
+	queuedTimeout := c.idleDeadline.Sub(start)
+	loop.now = start.Add(25 * time.Second)
+	err := c.advance() // The connection has no turn, so it reads nothing.
+	defer c.tls.Close()
+	if startedTimeout := c.idleDeadline.Sub(loop.now); err != errWouldBlock || queuedTimeout != 30*time.Second || startedTimeout != 10*time.Second {
+		t.Errorf("expected timeouts of 30 s in the queue and 10 s after it, got %v, %v and error %v", queuedTimeout, startedTimeout, err)
+	}
+}
+
+// The handler holds a refusal for a time from ReceivedAt, which must not add to the wait for a turn.
+func TestReceivedAtIncludesTheWaitForATurn(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	loop := &eventLoop{now: start, options: &transport.Options{}}
+	c := newConnection(loop, -1, 0)
+	c.input = []byte("GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+	c.handleEvents(unix.EPOLLIN)
+	loop.now = start.Add(2 * time.Second)
+	requireNoError(t, c.receiveMessages())
+	if actual := c.exchanges[0].Request.ReceivedAt; !actual.Equal(start) {
+		t.Errorf("expected ReceivedAt %v, got %v", start, actual)
+	}
+}
+
+func TestOnlyDistantPeersGetBBR(t *testing.T) {
+	t.Parallel()
+	for _, systemAlgorithm := range []string{"bbr", "reno"} {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		requireNoError(t, err)
+		defer listener.Close()
+		listenerFD, err := duplicateListener(listener)
+		requireNoError(t, err)
+		defer unix.Close(listenerFD)
+		if err := unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, systemAlgorithm); err != nil {
+			t.Skipf("%s is not available: %v", systemAlgorithm, err)
+		}
+		algorithm, err := prepareCongestionControl(listenerFD)
+		requireNoError(t, err)
+		for threshold, expected := range map[time.Duration]string{time.Hour: "reno", time.Nanosecond: "bbr"} {
+			client, err := net.Dial("tcp", listener.Addr().String())
+			requireNoError(t, err)
+			defer client.Close()
+			accepted, err := listener.AcceptTCP()
+			requireNoError(t, err)
+			defer accepted.Close()
+			socket, err := accepted.SyscallConn()
+			requireNoError(t, err)
+			requireNoError(t, socket.Control(func(fd uintptr) {
+				selectForDistantPeer(int(fd), algorithm, threshold)
+				if actual, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); actual != expected {
+					t.Errorf("system algorithm %s, threshold %v: expected %s, got %s", systemAlgorithm, threshold, expected, actual)
+				}
+			}))
+		}
+	}
+}
+
+func TestMigrationKeepsAffinity(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var expected, actual unix.CPUSet
+	requireNoError(t, unix.SchedGetaffinity(0, &expected))
+	if expected.Count() < 2 {
+		t.Skip("migration needs two cores")
+	}
+	const attemptCount = 50
+	movedCount := 0
+	for range attemptCount {
+		core := readCurrentCore()
+		if migrateThread([]int32{core}); readCurrentCore() != core { // The kernel may move it back.
+			movedCount++
+		}
+	}
+	requireNoError(t, unix.SchedGetaffinity(0, &actual))
+	if actual != expected || movedCount < attemptCount/2 {
+		t.Errorf("expected migrations with affinity %x, got %d of %d with affinity %x", expected[0], movedCount, attemptCount, actual[0])
+	}
+}

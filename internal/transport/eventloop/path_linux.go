@@ -1,0 +1,136 @@
+package eventloop
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/exchange"
+)
+
+// pathState follows the bytes of a connection from the socket to their acknowledgement.
+type pathState struct {
+	transport.Path
+	writtenBytes, acknowledgedBytes int64
+	// reportedRetransmittedBytes is the part of retransmittedBytes that a Delivery has reported.
+	retransmittedBytes, reportedRetransmittedBytes int64
+	// deliveries lists the observed responses that are written but not acknowledged, in order.
+	deliveries []pendingDelivery
+	// isListed is set while the connection is in the loop's unacknowledged.
+	isListed bool
+}
+
+type pendingDelivery struct {
+	transport.Delivery
+	observer transport.DeliveryObserver
+	// endOffset is the value of acknowledgedBytes that completes the response.
+	endOffset int64
+}
+
+// countWrittenBytes records that the socket accepted count bytes.
+func (c *connection) countWrittenBytes(count int) {
+	c.path.writtenBytes += int64(count)
+	c.loop.counters.UnacknowledgedBytes.Add(int64(count))
+	if !c.path.isListed {
+		c.path.isListed = true
+		c.loop.unacknowledged = append(c.loop.unacknowledged, c)
+	}
+}
+
+// trackDelivery reports the delivery of e when the output so far is acknowledged, or now unless isWritten.
+func (c *connection) trackDelivery(e *exchange.Exchange, isWritten bool) {
+	if e.DeliveryObserver == nil {
+		return
+	}
+	now := time.Now()
+	delivery := pendingDelivery{observer: e.DeliveryObserver, Delivery: transport.Delivery{
+		BodyBytes: e.BodyBytes, DueAt: e.DueAt, ReadyAt: e.ReadyAt, StartedAt: cmp.Or(e.StartedAt, now), WrittenAt: now,
+	}}
+	if !isWritten {
+		c.reportDelivery(delivery, delivery.WrittenAt, false)
+		return
+	}
+	delivery.endOffset = c.path.writtenBytes + int64(len(c.pendingOutput)+len(c.loop.output.Wire))
+	c.path.deliveries = append(c.path.deliveries, delivery)
+}
+
+func (c *connection) reportDelivery(delivery pendingDelivery, endedAt time.Time, isComplete bool) {
+	path := &c.path
+	if endedAt.Before(delivery.WrittenAt) { // TCP's times have the resolution of the kernel's tick.
+		endedAt = delivery.WrittenAt
+	}
+	delivery.EndedAt, delivery.IsComplete, delivery.Path = endedAt, isComplete, path.Path
+	delivery.RetransmittedBytes = path.retransmittedBytes - path.reportedRetransmittedBytes
+	path.reportedRetransmittedBytes = path.retransmittedBytes
+	delivery.observer.ObserveDelivery(delivery.Delivery)
+}
+
+// samplePaths samples the connections that have unacknowledged bytes, if that is due.
+func (l *eventLoop) samplePaths() {
+	if l.now.Before(l.sampleAt) {
+		return
+	}
+	l.sampleAt = l.now.Add(transport.PathSampleInterval)
+	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(c *connection) bool {
+		if c.fd >= 0 {
+			c.samplePath()
+		}
+		c.path.isListed = c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes
+		return !c.path.isListed
+	})
+}
+
+// samplePath reads TCP_INFO and reports the responses that have been acknowledged.
+func (c *connection) samplePath() {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
+		return
+	}
+	path, counters := &c.path, &c.loop.counters
+	if info.Rtt > 0 {
+		path.MinRoundTripTime, path.RoundTripTime = time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
+	}
+	path.DeliveryRate = int64(info.Delivery_rate)
+	path.PeakDeliveryRate = max(path.PeakDeliveryRate, path.DeliveryRate)
+	// unix.TCPInfo omits the bit field tcpi_delivery_rate_app_limited, which is in byte 7.
+	path.IsApplicationLimited = (*[8]byte)(unsafe.Pointer(&info))[7]&1 != 0
+
+	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
+	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
+	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)
+	counters.BytesRetransmitted.Add(int64(info.Bytes_retrans) - path.retransmittedBytes)
+	path.acknowledgedBytes, path.retransmittedBytes = acknowledgedBytes, int64(info.Bytes_retrans)
+
+	acknowledgedAt := c.loop.now.Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
+	for len(path.deliveries) > 0 && path.deliveries[0].endOffset <= acknowledgedBytes {
+		c.reportDelivery(path.deliveries[0], acknowledgedAt, true)
+		path.deliveries = slices.Delete(path.deliveries, 0, 1)
+	}
+}
+
+// endDeliveries reports every remaining response before the socket closes.
+func (c *connection) endDeliveries() {
+	c.samplePath()
+	for _, delivery := range c.path.deliveries {
+		c.reportDelivery(delivery, c.loop.now, false)
+	}
+	c.loop.counters.UnacknowledgedBytes.Add(c.path.acknowledgedBytes - c.path.writtenBytes)
+}
+
+// readPeerAddress returns the remote address of the socket fd, or the zero value after a reset.
+func readPeerAddress(fd int) netip.Addr {
+	switch address, _ := unix.Getpeername(fd); address := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrFrom4(address.Addr)
+	case *unix.SockaddrInet6:
+		return netip.AddrFrom16(address.Addr).Unmap()
+	}
+	return netip.Addr{}
+}

@@ -1,0 +1,194 @@
+package eventloop
+
+import (
+	"cmp"
+	"io"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
+)
+
+// These bound one turn of a connection, and so the wait of more urgent work.
+const (
+	readsPerTurn    = 4
+	messagesPerTurn = 32
+	// roundsPerTurn lets HTTP/1.1 look for its next request in the turn that ends a response.
+	roundsPerTurn = 2
+	// maxWriteBytes keeps the ciphertext of one system call in the processor's cache.
+	maxWriteBytes = 256 << 10
+)
+
+// requestTurn queues a turn whatever the state of the socket.
+func (c *connection) requestTurn() {
+	c.isTurnRequested = true
+	c.schedule()
+}
+
+// schedule queues the connection with the priority of its most urgent work, if it has any.
+func (c *connection) schedule() {
+	if c.tls == nil && c.loop.options.TLS != nil {
+		c.scheduleHandshake()
+		return
+	}
+	if c.isTurnRequested || c.isWritable && (len(c.pendingOutput) > 0 || c.canReceive()) {
+		startBy := c.loop.now
+		if !c.class.HasSession() && len(c.exchanges) > 0 && c.exchanges[0].NeedsHandler() {
+			startBy = c.exchanges[0].Request.ReceivedAt // A held join does not wait for the whole class twice.
+		}
+		c.loop.queue.Push(&c.task, scheduler.Priority{Class: c.class, StartBy: startBy.Add(c.meter.GetPenalty(c.loop.now))})
+	}
+	if c.isWritable && c.protocol != nil {
+		if e := c.protocol.FindSendable(); e != nil {
+			if scheduler.Order == "rotation" && !e.DueAt.IsZero() {
+				e.Priority.StartBy = c.loop.now.Add(time.Second)
+			}
+			c.loop.queue.Push(&c.task, e.Priority)
+		}
+	}
+}
+
+func (c *connection) canReceive() bool {
+	return c.hasInput && (c.protocol == nil || c.protocol.IsReceiving())
+}
+
+// runTurn does a bounded amount of the connection's work, and queues the rest.
+func (c *connection) runTurn() {
+	c.isTurnRequested, c.remainingReadCount = false, readsPerTurn
+	c.loop.output.Reset(c.tls)
+	err := c.advance()
+	// The loop's buffers must be free for the next connection.
+	c.retainInput()
+	if flushError := c.flushOutput(false); flushError != nil && flushError != errWouldBlock {
+		err = flushError
+	}
+	if err != nil && err != errWouldBlock {
+		c.close()
+		return
+	}
+	if c.isWritable && c.canReceive() {
+		c.meter.CountRequest(c.loop.now) // A flood need not consist of requests.
+	}
+	c.schedule()
+}
+
+func (c *connection) advance() error {
+	if err := c.advanceExchanges(); err != nil {
+		return err
+	}
+	if err := c.sendPendingOutput(); err != nil {
+		return err
+	}
+	if c.isClosing {
+		return c.continueClosing()
+	}
+	if c.protocol == nil {
+		if err := c.continueHandshake(); err != nil {
+			return err
+		}
+	}
+	for round := 0; round == 0 || round < roundsPerTurn && c.canReceive(); round++ {
+		if err := c.receiveMessages(); err == io.EOF {
+			return c.startClosing()
+		} else if err != nil {
+			return err
+		}
+		if err := c.advanceExchanges(); err != nil {
+			return err
+		}
+		if c.loop.isDraining {
+			c.protocol.Drain()
+		}
+		if err := c.sendResponses(); err != nil {
+			return err
+		}
+	}
+	// A protocol that is not receiving does not reach the end of its input.
+	isAbandoned := c.hasPeerClosed && !c.protocol.IsReceiving() && c.protocol.FindSendable() == nil
+	if isAbandoned || c.protocol.IsFinished() {
+		return c.startClosing()
+	}
+	return nil
+}
+
+// receiveMessages passes the input that has arrived to the protocol.
+func (c *connection) receiveMessages() error {
+	for count := 0; count < messagesPerTurn && c.canReceive(); count++ {
+		if length := c.protocol.Receive(c.input); length > 0 {
+			c.input = c.input[length:]
+			continue
+		}
+		if c.isBetweenRequests && len(c.input) > 0 {
+			c.isBetweenRequests = false
+			c.markIdle(c.loop.options.HeaderTimeout)
+		}
+		if err := c.readInput(); err == errWouldBlock {
+			c.hasInput = c.isReadable
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	c.inputArrivedAt = time.Time{}
+	return nil
+}
+
+// sendResponses writes the small responses and those whose turn it is, as far as the socket accepts them.
+func (c *connection) sendResponses() error {
+	output := &c.loop.output
+	limit, isMeasured := tlsrecord.MaxPlaintextBytes, false
+	for e := c.protocol.FindSendable(); e != nil; e = c.protocol.FindSendable() {
+		if turn := c.task.Priority(); !e.IsSmall() && (turn.Class != e.Priority.Class || turn.Before(e.Priority)) {
+			break
+		}
+		if c.tls == nil && e.BodyBytes >= largeBodyBytes {
+			return c.sendPlainBody(e)
+		}
+		if !isMeasured && len(output.Wire)+len(e.UnsentBody) > limit {
+			// Send may exceed the limit by one record.
+			limit, isMeasured = max(min(c.measureSendRoom()-tlsrecord.MaxPlaintextBytes, maxWriteBytes), 1), true
+		}
+		if len(output.Wire) >= limit {
+			return c.waitUntilWritable()
+		}
+		c.sendRecords(e, limit-len(output.Wire))
+	}
+	return nil
+}
+
+// sendRecords calls the protocol's Send and keeps the measurements of e.
+func (c *connection) sendRecords(e *exchange.Exchange, maxBodyBytes int) {
+	if !e.IsHeaderSent {
+		e.StartedAt = c.loop.now
+	}
+	unsentBytes := len(e.UnsentBody)
+	c.protocol.Send(e, maxBodyBytes)
+	c.loop.counters.UnsentBytes.Add(int64(len(e.UnsentBody) - unsentBytes))
+}
+
+// waitUntilWritable sends the output and ends the turn. The next one follows when the socket has room.
+func (c *connection) waitUntilWritable() error {
+	if err := c.flushOutput(false); err != nil {
+		return err
+	}
+	c.markBlocked()
+	return cmp.Or(c.loop.poller.Rearm(c.fd, c.id), errWouldBlock)
+}
+
+// sendPlainBody sends the header of e, and then its body without a copy into the output.
+func (c *connection) sendPlainBody(e *exchange.Exchange) error {
+	if !e.IsHeaderSent {
+		c.loop.bodies.countUse(e.Response, c.loop.now)
+		c.sendRecords(e, 0)
+	}
+	if err := c.flushOutput(true); err != nil {
+		return err
+	}
+	count, err := c.loop.bodies.sendBody(c.fd, e.Response, e.BodyBytes-len(e.UnsentBody), c.loop.now)
+	err = c.recordSend(count, err)
+	e.TakeBody(count)
+	c.loop.counters.UnsentBytes.Add(-int64(count))
+	c.protocol.Send(e, 0) // It finishes e after the last byte.
+	return err
+}

@@ -1,0 +1,81 @@
+package scheduler
+
+import (
+	"os"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// Order is "rotation", "arrival" or "slack" in the comparison of journal/order-of-service.md, and otherwise empty.
+var Order = os.Getenv("SEGRELAY_ORDER_OF_SERVICE")
+
+const (
+	// deliveryHorizon is the latest that a response is due, however full the viewer's buffer is. Among
+	// viewers who are in no danger the longest path then starts first, which minimizes the worst delay.
+	deliveryHorizon = time.Second
+	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
+	initialWindowBytes = 14600
+)
+
+// PrioritizeResponse returns the priority of a body of byteCount bytes that is ready at now and must
+// have crossed path at dueAt. A zero dueAt is due at once. The priority does not change while the body is
+// sent, so a response that has begun finishes before those that it preceded.
+func PrioritizeResponse(class Class, now, dueAt time.Time, byteCount int, path transport.Path) Priority {
+	if dueAt.IsZero() {
+		return Priority{class, now}
+	}
+	if Order == "arrival" || Order == "rotation" {
+		return Priority{class, now.Add(deliveryHorizon)}
+	}
+	if Order == "slack" {
+		return Priority{class, dueAt.Add(-estimateTransferTime(byteCount, path))}
+	}
+	return Priority{class, now.Add(min(dueAt.Sub(now), deliveryHorizon) - estimateTransferTime(byteCount, path))}
+}
+
+func estimateTransferTime(byteCount int, path transport.Path) time.Duration {
+	if path.MinRoundTripTime == 0 {
+		return 0
+	}
+	rate := max(float64(path.PeakDeliveryRate), initialWindowBytes/path.MinRoundTripTime.Seconds())
+	return path.MinRoundTripTime + time.Duration(float64(byteCount)/rate*float64(time.Second))
+}
+
+// PrioritizeHandshake returns the priority of a handshake that arrives at now. The oldest is first, which
+// lets the largest surge finish in time. In a lasting overload that would delay every client until its
+// timeout, so the newest is first while the oldest has waited longer than maxDelay.
+func (q *Queue) PrioritizeHandshake(now time.Time, maxDelay time.Duration) Priority {
+	if delay := q.MeasureDelay(ClassHandshake, now); delay > maxDelay {
+		return Priority{ClassHandshake, now.Add(-delay - 1)}
+	}
+	return Priority{ClassHandshake, now}
+}
+
+const (
+	// requestInterval allows 50 requests a second. A viewer of five parts a second, with separate audio
+	// and subtitles, makes 30.
+	requestInterval = 20 * time.Millisecond
+	requestBurst    = 100
+	// maxPenalty places a connection after every response that has no penalty.
+	maxPenalty = 2 * deliveryHorizon
+)
+
+// RequestMeter measures the request rate of one connection. Requests are read before bodies are sent,
+// because their deadlines are unknown until then. Without a penalty, a flood of requests under a valid
+// session would therefore use up the slack of every other viewer.
+type RequestMeter struct {
+	// conformsAt is when the requests so far would have ended at one per requestInterval.
+	conformsAt time.Time
+}
+
+// CountRequest records a request at now.
+func (m *RequestMeter) CountRequest(now time.Time) {
+	m.conformsAt = now.Add(min(max(m.conformsAt.Sub(now), 0)+requestInterval, requestBurst*requestInterval+maxPenalty))
+}
+
+// GetPenalty returns what to add to each StartBy of the connection. It is 0 for any player.
+func (m *RequestMeter) GetPenalty(now time.Time) time.Duration {
+	const allowance = requestBurst * requestInterval
+	return max(m.conformsAt.Sub(now), allowance) - allowance
+}

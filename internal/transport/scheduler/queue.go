@@ -1,0 +1,156 @@
+// Package scheduler decides the order of an event loop's work. It does no I/O and reads no clock.
+//
+// Playing viewers are served in order of slack. The other classes divide the time that those leave.
+// journal/order-of-service.md compares the alternatives.
+package scheduler
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+)
+
+// Class is the kind of client that a task serves.
+type Class int
+
+const (
+	// ClassPlaying is a session that is playing.
+	ClassPlaying Class = iota
+	// ClassStarting is a session that has not begun to play.
+	ClassStarting
+	// ClassJoining is a connection without a session, apart from the next two classes.
+	ClassJoining
+	// ClassHandshake is the key exchange of a TLS handshake.
+	ClassHandshake
+	// ClassRefused is a connection without a session whose last answer was an error.
+	ClassRefused
+	classCount
+)
+
+// HasSession reports whether c is a class of admitted viewers.
+func (c Class) HasSession() bool { return c <= ClassStarting }
+
+// classWeights divides the time among the classes that have work. Connections without a session get under
+// 4% while a playing viewer waits. They need more than nothing, because a health check or a viewer who
+// reconnects is indistinguishable from a join until its request is read.
+var classWeights = [classCount]time.Duration{ClassPlaying: 128, ClassStarting: 8, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
+
+// maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
+const maxCharge = 2 * time.Millisecond
+
+// Priority is the position of a task in a Queue.
+type Priority struct {
+	Class Class
+	// StartBy orders the tasks of a class, the earliest first.
+	StartBy time.Time
+}
+
+// Before reports whether p is more urgent than other.
+func (p Priority) Before(other Priority) bool {
+	return p.Class < other.Class || p.Class == other.Class && p.StartBy.Before(other.StartBy)
+}
+
+// Task is work that is in at most one Queue, at most once.
+type Task struct {
+	// Run is for the caller of Pop.
+	Run      func()
+	priority Priority
+	isQueued bool
+	index    int
+	// sequence orders equal priorities by their arrival.
+	sequence uint64
+}
+
+// Priority returns the priority with which the task was last queued.
+func (t *Task) Priority() Priority { return t.priority }
+
+// Queue holds the tasks of one loop. The zero value is empty.
+type Queue struct {
+	tasks [classCount]taskHeap
+	// virtualTimes holds each class's charged time divided by its weight. The lowest runs next.
+	virtualTimes [classCount]time.Duration
+	// virtualNow is the virtual time of the last Pop. A class saves no credit while it has no work.
+	virtualNow time.Duration
+	taskCount  int
+	pushCount  uint64
+}
+
+// IsEmpty reports whether no task is queued.
+func (q *Queue) IsEmpty() bool { return q.taskCount == 0 }
+
+// Push queues task. A task that is already queued keeps the more urgent of its two priorities.
+func (q *Queue) Push(task *Task, priority Priority) {
+	if task.isQueued && !priority.Before(task.priority) {
+		return
+	}
+	q.Remove(task)
+	q.taskCount++
+	q.pushCount++
+	task.priority, task.isQueued, task.sequence = priority, true, q.pushCount
+	q.virtualTimes[priority.Class] = max(q.virtualTimes[priority.Class], q.virtualNow)
+	heap.Push(&q.tasks[priority.Class], task)
+}
+
+// Remove takes task out of the queue, if it is in it.
+func (q *Queue) Remove(task *Task) {
+	if task.isQueued {
+		heap.Remove(&q.tasks[task.priority.Class], task.index)
+		task.isQueued = false
+		q.taskCount--
+	}
+}
+
+// Pop removes and returns the next task of a queue that is not empty. The caller runs it and calls Charge.
+func (q *Queue) Pop() *Task {
+	next := classCount
+	for class := range classCount {
+		if len(q.tasks[class]) > 0 && (next == classCount || q.virtualTimes[class] < q.virtualTimes[next]) {
+			next = class
+		}
+	}
+	task := q.tasks[next][0]
+	q.virtualNow = q.virtualTimes[next]
+	q.Remove(task)
+	return task
+}
+
+// Charge records that a task of class ran for elapsed.
+func (q *Queue) Charge(class Class, elapsed time.Duration) {
+	q.virtualTimes[class] += min(elapsed, maxCharge) / classWeights[class]
+}
+
+// MeasureDelay returns how far now is past the earliest StartBy of class, or 0.
+func (q *Queue) MeasureDelay(class Class, now time.Time) time.Duration {
+	if len(q.tasks[class]) == 0 {
+		return 0
+	}
+	return max(now.Sub(q.tasks[class][0].priority.StartBy), 0)
+}
+
+// taskHeap implements heap.Interface, the earliest StartBy first.
+type taskHeap []*Task
+
+func (h taskHeap) Len() int { return len(h) }
+
+func (h taskHeap) Less(i, j int) bool {
+	order := h[i].priority.StartBy.Compare(h[j].priority.StartBy)
+	return order < 0 || order == 0 && h[i].sequence < h[j].sequence
+}
+
+func (h taskHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *taskHeap) Push(value any) {
+	task := value.(*Task)
+	task.index = len(*h)
+	*h = append(*h, task)
+}
+
+func (h *taskHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	task := (*h)[lastIndex]
+	*h = slices.Delete(*h, lastIndex, lastIndex+1)
+	return task
+}

@@ -1,0 +1,137 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+var start = time.Unix(1e9, 0)
+
+func TestEachClassRunsInOrderOfItsMostUrgentPriorities(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var queue Queue
+		var tasks [20]Task
+		expected := map[*Task]Priority{}
+		drawTask := func(t *rapid.T) *Task { return &tasks[rapid.IntRange(0, len(tasks)-1).Draw(t, "task")] }
+		t.Repeat(map[string]func(*rapid.T){
+			"push": func(t *rapid.T) {
+				task, class := drawTask(t), Class(rapid.IntRange(0, int(classCount)-1).Draw(t, "class"))
+				priority := Priority{class, start.Add(time.Duration(rapid.IntRange(0, 9).Draw(t, "time")))}
+				if previous, isQueued := expected[task]; !isQueued || priority.Before(previous) {
+					expected[task] = priority
+				}
+				queue.Push(task, priority)
+			},
+			"remove": func(t *rapid.T) {
+				task := drawTask(t)
+				delete(expected, task)
+				queue.Remove(task)
+			},
+			"pop": func(t *rapid.T) {
+				if queue.IsEmpty() != (len(expected) == 0) {
+					t.Fatalf("expected %d tasks, got IsEmpty %t", len(expected), queue.IsEmpty())
+				}
+				if queue.IsEmpty() {
+					return
+				}
+				task := queue.Pop()
+				for _, other := range expected {
+					if actual := task.Priority(); actual != expected[task] || other.Class == actual.Class && other.Before(actual) {
+						t.Fatalf("got %v, which was queued as %v, while %v waited", actual, expected[task], other)
+					}
+				}
+				delete(expected, task)
+				queue.Charge(task.Priority().Class, time.Millisecond)
+			},
+		})
+	})
+}
+
+// measureShares keeps each of classes busy for a second, and returns the share of the time that it got.
+func measureShares(queue *Queue, classes ...Class) (shares [classCount]float64) {
+	turnTimes := [classCount]time.Duration{100e3, 100e3, 10e3, 400e3, 10e3}
+	var tasks [classCount]Task
+	for elapsed := time.Duration(0); elapsed < time.Second; {
+		for _, class := range classes {
+			queue.Push(&tasks[class], Priority{class, start})
+		}
+		class := queue.Pop().Priority().Class
+		queue.Charge(class, turnTimes[class])
+		shares[class] += turnTimes[class].Seconds()
+		elapsed += turnTimes[class]
+	}
+	for class := range tasks {
+		queue.Remove(&tasks[class])
+	}
+	return shares
+}
+
+func TestFloodsGetLittleTimeWhileViewersWaitAndAllOfTheRest(t *testing.T) {
+	var queue Queue
+	measureShares(&queue, ClassPlaying)        // The other classes must save no credit meanwhile.
+	queue.Charge(ClassPlaying, 10*time.Second) // Nor during a pause of the process.
+	if shares := measureShares(&queue, ClassPlaying, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.96 || shares[ClassHandshake] < 0.01 {
+		t.Errorf("expected 96%% for playing viewers and 1%% for handshakes, got %v", shares)
+	}
+	if shares := measureShares(&queue, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.66 || shares[ClassRefused] < 0.33 {
+		t.Errorf("expected 66%% for handshakes and 33%% for refused clients, got %v", shares)
+	}
+}
+
+func TestResponsesAreOrderedBySlack(t *testing.T) {
+	fast := transport.Path{MinRoundTripTime: 10 * time.Millisecond, PeakDeliveryRate: 25e6}
+	slow := transport.Path{MinRoundTripTime: 80 * time.Millisecond, PeakDeliveryRate: 2.5e6}
+	prioritize := func(buffered time.Duration, byteCount int, path transport.Path) Priority {
+		return PrioritizeResponse(ClassPlaying, start, start.Add(buffered), byteCount, path)
+	}
+	expected := []Priority{
+		prioritize(200*time.Millisecond, 750e3, slow),
+		PrioritizeResponse(ClassPlaying, start, time.Time{}, 1000, fast),
+		prioritize(200*time.Millisecond, 750e3, fast),
+		prioritize(time.Hour, 750e3, slow),
+		prioritize(2*time.Second, 100e3, slow),
+		prioritize(2*time.Second, 750e3, fast),
+		prioritize(2*time.Second, 750e3, transport.Path{}),
+	}
+	for index := range len(expected) - 1 {
+		if !expected[index].Before(expected[index+1]) {
+			t.Errorf("expected response %d before the next, got %v and %v", index, expected[index], expected[index+1])
+		}
+	}
+}
+
+func TestLastingHandshakeOverloadServesTheNewestFirst(t *testing.T) {
+	for delay, isNewestExpected := range map[time.Duration]bool{5 * time.Second: false, 6 * time.Second: true} {
+		var queue Queue
+		var oldest, newest Task
+		queue.Push(&oldest, queue.PrioritizeHandshake(start, 5*time.Second))
+		queue.Push(&newest, queue.PrioritizeHandshake(start.Add(delay), 5*time.Second))
+		if isNewest := queue.Pop() == &newest; isNewest != isNewestExpected {
+			t.Errorf("after %v: expected newest first to be %t", delay, isNewestExpected)
+		}
+	}
+}
+
+func TestOnlyAFloodOfRequestsIsPenalized(t *testing.T) {
+	var meter RequestMeter
+	now := start
+	for range 1000 { // Five parts a second in three renditions, each with a playlist request.
+		now = now.Add(200 * time.Millisecond)
+		for range 6 {
+			meter.CountRequest(now)
+		}
+		if actual := meter.GetPenalty(now); actual != 0 {
+			t.Fatalf("expected no penalty for a viewer of parts, got %v", actual)
+		}
+	}
+	for range 10_000 {
+		meter.CountRequest(now)
+	}
+	if during, after := meter.GetPenalty(now), meter.GetPenalty(now.Add(maxPenalty)); during <= deliveryHorizon || after != 0 {
+		t.Errorf("expected a penalty above %v that ends, got %v and %v", deliveryHorizon, during, after)
+	}
+}

@@ -23,9 +23,11 @@ type Delivery struct {
 	BodyBytes  int
 	// DueAt is Result.DueAt. The response was late if EndedAt is after it.
 	DueAt time.Time
-	// ReadyAt is when the handler returned the response. StartedAt and WrittenAt are when its first and
-	// last bytes were written to the socket, so the time from ReadyAt to StartedAt is the wait for the CPU.
-	ReadyAt, StartedAt, WrittenAt time.Time
+	// ReadyAt is when the handler returned the response, and ReleasedAt when the server's send rate let it start.
+	ReadyAt, ReleasedAt time.Time
+	// StartedAt and WrittenAt are when its first and last bytes were written to the socket. The time from
+	// ReleasedAt to StartedAt is the wait for the CPU.
+	StartedAt, WrittenAt time.Time
 	// EndedAt is the time of the last acknowledgement or of the abort. The portable engine reports WrittenAt.
 	EndedAt time.Time
 	// RetransmittedBytes counts the connection's retransmissions since its previous Delivery.

@@ -26,6 +26,7 @@ type Engine struct {
 	options            *transport.Options
 	maxLoopCount       int
 	connectionsPerLoop int64
+	link               *linkQueue
 
 	connectionCount  atomic.Int64
 	runningLoopCount atomic.Int64 // Loops that are not parked.
@@ -39,7 +40,7 @@ type Engine struct {
 
 // Start serves a duplicate of listener's socket. The caller still owns listener.
 func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
-	e := &Engine{options: options, maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
+	e := &Engine{options: options, link: newLinkQueue(), maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
 	}

@@ -92,7 +92,7 @@ func (c *connection) updateClass(result *transport.Result) {
 
 func (c *connection) startResponse(e *exchange.Exchange, result transport.Result) {
 	loop := c.loop
-	e.Result, e.ReadyAt = result, loop.now
+	e.Result, e.ReadyAt, e.ReleasedAt = result, loop.now, loop.now
 	if e.Request.Method != http.MethodHead {
 		e.UnsentBody = e.Response.Body()
 	}
@@ -100,6 +100,9 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 	e.ClosesConnection = e.ClosesConnection || result.Close
 	e.Priority = scheduler.PrioritizeResponse(c.class, loop.now, result.DueAt, e.BodyBytes, c.path.Path)
 	e.Priority.StartBy = e.Priority.StartBy.Add(c.meter.GetPenalty(loop.now))
+	if !result.DueAt.IsZero() {
+		loop.engine.link.add(c, e)
+	}
 	loop.counters.Responses.Add(1)
 	loop.counters.ResponsesInFlight.Add(1)
 	loop.counters.UnsentBytes.Add(int64(e.BodyBytes))
@@ -109,6 +112,10 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 func (c *connection) FinishExchange(e *exchange.Exchange) {
 	loop := c.loop
 	loop.waiters.Remove(e)
+	if e.LinkTask != nil {
+		loop.engine.link.remove(e.LinkTask)
+		e.ReleasedAt = loop.now
+	}
 	if e.Response != nil {
 		loop.counters.ResponsesInFlight.Add(-1)
 		loop.counters.UnsentBytes.Add(-int64(len(e.UnsentBody)))

@@ -49,7 +49,8 @@ func (c *connection) trackDelivery(e *exchange.Exchange, isWritten bool) {
 	}
 	now := time.Now()
 	delivery := pendingDelivery{observer: e.DeliveryObserver, Delivery: transport.Delivery{
-		BodyBytes: e.BodyBytes, DueAt: e.DueAt, ReadyAt: e.ReadyAt, StartedAt: cmp.Or(e.StartedAt, now), WrittenAt: now,
+		BodyBytes: e.BodyBytes, DueAt: e.DueAt,
+		ReadyAt: e.ReadyAt, ReleasedAt: e.ReleasedAt, StartedAt: cmp.Or(e.StartedAt, now), WrittenAt: now,
 	}}
 	if !isWritten {
 		c.reportDelivery(delivery, delivery.WrittenAt, false)

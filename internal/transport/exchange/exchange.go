@@ -47,14 +47,16 @@ type Exchange struct {
 	// Result is zero until the handler has returned a Response.
 	transport.Result
 	Priority scheduler.Priority
+	// LinkTask is set while the response waits for the edge's link.
+	LinkTask *scheduler.Task
 	// UnsentBody is the suffix of the body that remains to be sent.
 	UnsentBody   []byte
 	IsHeaderSent bool
 	// ClosesConnection makes this the connection's last exchange.
 	ClosesConnection bool
-	// BodyBytes, ReadyAt and StartedAt are those of transport.Delivery.
-	BodyBytes          int
-	ReadyAt, StartedAt time.Time
+	// BodyBytes and the times are those of transport.Delivery.
+	BodyBytes                      int
+	ReadyAt, ReleasedAt, StartedAt time.Time
 
 	waiter waiter
 }
@@ -68,6 +70,9 @@ func (e *Exchange) TakeBody(count int) []byte {
 
 // NeedsHandler reports whether the request neither has a response nor waits in a WaiterSet.
 func (e *Exchange) NeedsHandler() bool { return e.Response == nil && !e.waiter.isWaiting }
+
+// IsReleased reports whether there is a response that may be sent.
+func (e *Exchange) IsReleased() bool { return e.Response != nil && e.LinkTask == nil }
 
 // IsSmall reports whether the rest of the body fits one record. Sending that delays nothing noticeably.
 func (e *Exchange) IsSmall() bool { return len(e.UnsentBody) <= tlsrecord.MaxPlaintextBytes }

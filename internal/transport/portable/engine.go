@@ -75,6 +75,9 @@ func (e *Engine) Shutdown(ctx context.Context) error {
 	return err
 }
 
+// SetSendRate does nothing, because this engine does not order its responses.
+func (*Engine) SetSendRate(int64) {}
+
 // ReadStats returns the current measurements.
 func (e *Engine) ReadStats() transport.Stats {
 	stats := transport.Stats{WorkerCount: runtime.GOMAXPROCS(0)}
@@ -134,7 +137,7 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 	err := e.sendResponse(writer, result.Response, source.Method == http.MethodHead, now)
 	if result.DeliveryObserver != nil {
 		end := time.Now()
-		delivery := transport.Delivery{IsComplete: err == nil, DueAt: result.DueAt, ReadyAt: now, StartedAt: now, WrittenAt: end, EndedAt: end}
+		delivery := transport.Delivery{IsComplete: err == nil, DueAt: result.DueAt, ReadyAt: now, ReleasedAt: now, StartedAt: now, WrittenAt: end, EndedAt: end}
 		if source.Method != http.MethodHead {
 			delivery.BodyBytes = len(result.Response.Body())
 		}

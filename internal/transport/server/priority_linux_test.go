@@ -8,10 +8,13 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -261,6 +264,47 @@ func TestResponsesStartInOrderOfSlack(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
+	t.Parallel()
+	deliveries, start := make(deliveryRecorder, 8), time.Now()
+	// The query is the body's length, and its deadline in milliseconds before start.
+	f := variant{transport.EngineEpoll, tlsHTTP2}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, now time.Time) transport.Result {
+		length, _ := strconv.Atoi(request.Query)
+		result := serveBody(make([]byte, length))(request, now)
+		if result.HasSession, result.IsStartup = true, request.Path == "/startup"; length > 0 {
+			result.DueAt, result.DeliveryObserver = start.Add(-time.Duration(length)*time.Millisecond), deliveries
+		}
+		return result
+	})})
+	var clients [6]*http2Client
+	for index := range clients {
+		clients[index] = dialHTTP2(f, 1<<20)
+	}
+	f.SetSendRate(20_000)
+	for index, path := range []string{"/?60000", "/startup?5000", "/?1000", "/?3000", "/?2000", "/?4000"} {
+		clients[index].sendRequest(1, path)
+		f.waitForStats("the response to "+path, func(s transport.Stats) bool { return s.Responses == int64(index+1) })
+	}
+	<-deliveries
+	f.checkBody("/playlist", nil)
+	requireNoError(t, clients[5].WriteRSTStream(1, http2.ErrCodeCancel))
+	if canceled := <-deliveries; canceled.IsComplete || canceled.BodyBytes != 4000 {
+		t.Fatalf("expected the canceled response, got %+v", canceled)
+	}
+	var released []transport.Delivery
+	for range 4 {
+		released = append(released, <-deliveries)
+	}
+	slices.SortFunc(released, func(a, b transport.Delivery) int { return a.StartedAt.Compare(b.StartedAt) })
+	earliest := 2990 * time.Millisecond
+	for index, expected := range []int{3000, 2000, 1000, 5000} {
+		if actual := released[index]; actual.BodyBytes != expected || actual.ReleasedAt.Sub(start) < earliest {
+			t.Errorf("expected %d bytes after %v, got %d after %v", expected, earliest, actual.BodyBytes, actual.ReleasedAt.Sub(start))
+		}
+		earliest += time.Duration(expected) * time.Second / 20_000
 	}
 }
 

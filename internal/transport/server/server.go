@@ -22,6 +22,7 @@ type Server struct {
 // engine serves the connections of one listener.
 type engine interface {
 	Shutdown(ctx context.Context) error
+	SetSendRate(bytesPerSecond int64)
 	ReadStats() transport.Stats
 }
 
@@ -69,6 +70,10 @@ func (s *Server) Addr() net.Addr { return s.address }
 
 // Stats returns the current measurements. It is cheap enough to call many times a second.
 func (s *Server) Stats() transport.Stats { return s.engine.ReadStats() }
+
+// SetSendRate makes the responses that have a DueAt start in order of slack, at bytesPerSecond of their
+// bodies. 0 is no limit, and the default. The portable engine ignores it.
+func (s *Server) SetSendRate(bytesPerSecond int64) { s.engine.SetSendRate(bytesPerSecond) }
 
 // Shutdown stops accepting, closes idle connections and lets requests in progress finish, waiting
 // ones included. When ctx ends first, it closes the remaining connections and returns ctx's error.

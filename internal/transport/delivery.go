@@ -3,7 +3,7 @@ package transport
 import "time"
 
 // PathSampleInterval is how often TCP_INFO is read for a connection that has unacknowledged bytes.
-const PathSampleInterval = 50 * time.Millisecond
+const PathSampleInterval = time.Second / 16
 
 // Path is what TCP has measured of a connection. The portable engine reports zeros.
 type Path struct {

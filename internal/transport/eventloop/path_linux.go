@@ -13,6 +13,10 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 )
 
+// sampleLead is how long before each multiple of PathSampleInterval on the wall clock the loops sample.
+// Readers of Stats on the node's ticks then see the same number of samples in each interval.
+const sampleLead = 10 * time.Millisecond
+
 // pathState follows the bytes of a connection from the socket to their acknowledgement.
 type pathState struct {
 	transport.Path
@@ -76,7 +80,7 @@ func (l *eventLoop) samplePaths() {
 	if l.now.Before(l.sampleAt) {
 		return
 	}
-	l.sampleAt = l.now.Add(transport.PathSampleInterval)
+	l.sampleAt = l.now.Add(transport.PathSampleInterval - (time.Duration(l.now.UnixNano())+sampleLead)%transport.PathSampleInterval)
 	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(c *connection) bool {
 		if c.fd >= 0 {
 			c.samplePath()

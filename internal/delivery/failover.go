@@ -35,7 +35,7 @@ func (h *Handler) serveHealth(requiresRoom bool, now time.Time) transport.Result
 	if cause := h.findUnhealthyReason(); cause != 0 {
 		return respond(h.responses.errors[cause].choose())
 	}
-	if requiresRoom && (h.controller.GetStatus(now).IsFull || h.router.IsRestoringReserve()) {
+	if requiresRoom && (h.controller.GetStatus().IsFull || h.router.IsRestoringReserve()) {
 		return respond(h.responses.errors[reasonFull].choose())
 	}
 	return respond(h.responses.healthy)
@@ -55,7 +55,7 @@ func isHealthPath(path string) bool { return path == "/healthz" || path == "/liv
 
 // refreshLoad passes this node's present load to the router, and returns the report for the other edges.
 func (h *Handler) refreshLoad(now time.Time) routing.Load {
-	status := h.controller.GetStatus(now)
+	status := h.controller.GetStatus()
 	return h.router.SetOwnLoad(routing.Load{
 		// Of two edges that know of no limit, the one with fewer viewers has more room.
 		JoinRoom:    min(status.JoinRoom, admission.MaxHeadroom-status.Viewers),
@@ -91,7 +91,7 @@ func (h *Handler) Drain(ctx context.Context) {
 		} else if backupFoundAt = now; settings.HasBackupVariants && canRedirect && now.Sub(backupMissedAt) > redirectPeriod {
 			return
 		}
-		if len(settings.OtherEdges) == 0 || h.controller.GetStatus(now).Viewers == 0 || now.Sub(backupFoundAt) > backupTimeout {
+		if len(settings.OtherEdges) == 0 || h.controller.GetStatus().Viewers == 0 || now.Sub(backupFoundAt) > backupTimeout {
 			return
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -102,7 +102,7 @@ func getContentType(fileName string) string {
 // preparedSegment is the memo of a cache.Entry.
 type preparedSegment struct {
 	*file
-	media admission.Media
+	media session.Media
 }
 
 func (h *Handler) serveSegment(request *transport.Request, t *target, now time.Time) transport.Result {
@@ -122,25 +122,32 @@ func (h *Handler) serveSegment(request *transport.Request, t *target, now time.T
 		return h.refuse(request, reasonNotFound, now)
 	}
 	prepared := entry.Memo.Load(func() any {
-		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(rendition, entry.Segment)}
+		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(entry.Segment)}
 	}).(*preparedSegment)
 
 	response := prepared.selectResponse(request)
 	if request.Method == http.MethodHead || len(response.Body()) == 0 {
 		return respond(response)
 	}
-	switch verdict, retryDelay := t.session.RequestSegment(&prepared.media, len(response.Body()), msn >= rendition.Head().MSN, request.ReceivedAt, now); verdict {
-	case admission.Admit:
-		return transport.Result{Response: response, Observer: t.session}
-	case admission.Defer:
-		// The minimum keeps the requests of a crowd from being examined at every byte that is repaid.
-		if retryAt := now.Add(max(retryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= maxPacingDelay {
-			return transport.Result{Deadline: retryAt}
-		}
-		return h.refuse(request, reasonTokenRate, now)
-	default:
-		return h.refuseSession(request, verdict, now)
+	schedule := t.session.RequestSegment(&prepared.media, len(response.Body()), request.RoundTripTime, request.ReceivedAt, now)
+	if schedule.RetryDelay == 0 {
+		return transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, DeliveryObserver: (*deliveryObserver)(t.session)}
 	}
+	// The minimum keeps the requests of a crowd from being examined at every byte that becomes available.
+	if retryAt := now.Add(max(schedule.RetryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= maxPacingDelay {
+		return transport.Result{Deadline: retryAt}
+	}
+	return h.refuse(request, reasonTokenRate, now)
+}
+
+// deliveryObserver passes the transport's measurements to a session.
+type deliveryObserver session.Session
+
+func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
+	(*session.Session)(o).RecordDelivery(session.Delivery{
+		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes,
+		ReadyAt: delivery.ReadyAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,
+	})
 }
 
 // findRendition returns t's rendition, or nil, and a channel that closes when that or its content changes.
@@ -194,39 +201,10 @@ func (h *Handler) serveResource(request *transport.Request, t *target, now time.
 	return h.waitOrRefuse(request, changed, missTimeout, reasonNotFound, now)
 }
 
-func (h *Handler) refuseSession(request *transport.Request, verdict admission.Verdict, now time.Time) transport.Result {
-	if verdict == admission.RefuseSwitch {
-		return h.refuse(request, reasonSwitchHeld, now)
-	}
-	return h.refuse(request, reasonReserveFull, now)
-}
-
-// describeMedia returns what admission needs to know about described, a segment of rendition.
-func (h *Handler) describeMedia(rendition *cache.Rendition, described *segment.Segment) admission.Media {
-	media := admission.Media{Rendition: rendition.Name, MSN: described.MSN, IngestedAt: described.IngestedAt}
-	media.Rate, media.Duration = measureRendition(rendition)
+func (h *Handler) describeMedia(described *segment.Segment) session.Media {
+	var renditions map[string]*cache.Rendition
 	if stream := h.options.Store.Stream(described.Stream); stream != nil {
-		for _, other := range stream.Renditions {
-			rate, _ := measureRendition(other)
-			media.StreamRate += rate
-		}
+		renditions = stream.Renditions
 	}
-	return media
-}
-
-// measureRendition returns the mean bytes a second and the mean duration of the recent segments.
-func measureRendition(rendition *cache.Rendition) (rate int64, duration time.Duration) {
-	const sampleCount = 20
-	entries := rendition.Entries()
-	var byteCount, segmentCount int
-	var totalDuration time.Duration
-	for _, entry := range entries[max(len(entries)-sampleCount, 0):] {
-		if entry.Kind == segment.KindMedia {
-			byteCount, segmentCount, totalDuration = byteCount+len(entry.Body), segmentCount+1, totalDuration+entry.Duration
-		}
-	}
-	if totalDuration <= 0 {
-		return 0, time.Second
-	}
-	return int64(float64(byteCount) / totalDuration.Seconds()), max(totalDuration/time.Duration(segmentCount), 100*time.Millisecond)
+	return session.DescribeMedia(described, renditions)
 }

@@ -151,8 +151,8 @@ func (e *exchange) finish(expectedStatus int) *transport.Response {
 		}
 		e.result = e.f.handler.Handle(&e.request, e.f.now)
 	}
-	if e.result.Observer != nil {
-		e.result.Observer.ResponseFinished(e.f.now, true)
+	if e.result.DeliveryObserver != nil {
+		e.result.DeliveryObserver.ObserveDelivery(transport.Delivery{IsComplete: true, EndedAt: e.f.now})
 	}
 	response := e.result.Response
 	if expectedStatus != 0 && response.Status() != expectedStatus {

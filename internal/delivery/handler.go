@@ -20,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -77,7 +78,10 @@ type Options struct {
 type Handler struct {
 	options    Options
 	settings   atomic.Pointer[Settings]
-	controller *admission.Controller
+	controller admission.Controller
+	sessions   *session.Table
+	// ticked wakes the deferred joins.
+	ticked     cache.Notifier
 	router     *routing.Router
 	prober     *prober
 	responses  fixedResponses
@@ -97,7 +101,6 @@ type Handler struct {
 func NewHandler(ctx context.Context, options Options, settings Settings, now time.Time) *Handler {
 	h := &Handler{
 		options:      options,
-		controller:   admission.NewController(settings.Limits),
 		router:       routing.NewRouter(rand.Uint64()),
 		prober:       newProber(ctx),
 		responses:    newFixedResponses(),
@@ -105,7 +108,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 		floodLimiter: rate.NewLimiter(floodErrorRate, floodErrorBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}
-	h.metrics = newMetrics(h)
+	h.sessions, h.metrics = session.NewTable(&h.controller), newMetrics(h)
 	h.Configure(settings, now)
 	return h
 }
@@ -118,8 +121,10 @@ func (h *Handler) Configure(settings Settings, now time.Time) {
 }
 
 // Tick passes the transport's usage to admission. Call it every admission.TickInterval.
-func (h *Handler) Tick(now time.Time, usage admission.Usage) {
-	h.controller.Tick(now, usage, h.metrics.observeDelay)
+// It returns the transport's send rate in bytes a second, or 0 for no limit.
+func (h *Handler) Tick(now time.Time, usage admission.Usage) (sendRate int64) {
+	sendRate = h.sessions.Tick(now, usage, h.metrics.observeDelay)
+	h.ticked.Notify()
 	h.metrics.tick(now, usage)
 	h.incompleteSince.Range(func(key, _ any) bool {
 		if stream := key.(*cache.Stream); h.options.Store.Stream(stream.Name) != stream {
@@ -127,6 +132,7 @@ func (h *Handler) Tick(now time.Time, usage admission.Usage) {
 		}
 		return true
 	})
+	return sendRate
 }
 
 // Handle routes a request. See docs/http.md.
@@ -163,7 +169,7 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 // target is a parsed request under a session token. Its strings belong to the request.
 type target struct {
 	stream, token, rendition, fileName string
-	session                            *admission.Session
+	session                            *session.Session
 }
 
 // serveSession handles the URLs that contain a token. path follows the token.
@@ -171,12 +177,12 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	if path == steeringName {
 		return h.serveSteering(request, stream, token, now)
 	}
-	session := h.controller.Find(token)
+	session := h.sessions.Find(token)
 	if session == nil || session.Stream() != stream {
 		if _, isValid := h.verifyToken(token, stream, now); !isValid {
 			return h.refuse(request, reasonInvalidSession, now)
 		}
-		if session = h.controller.Adopt(strings.Clone(token), strings.Clone(stream), now); session == nil {
+		if session = h.sessions.Adopt(strings.Clone(token), strings.Clone(stream), now); session == nil {
 			return h.refuse(request, reasonReserveFull, now)
 		}
 		h.metrics.transfers.Inc()

@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -65,7 +65,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	var token string
 	var backup routing.Edge
 	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: request.State != nil}
-	verdict := h.controller.Join(stream.Name, highest, now, func() string {
+	join := session.Join{Stream: stream.Name, Highest: highest, ReceivedAt: request.ReceivedAt, RoundTripTime: request.RoundTripTime}
+	verdict := h.sessions.Join(join, now, func() string {
 		if canFailOver(request) {
 			if chosen, exists := h.router.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
 				backup, claims.backup = chosen, routing.ComputeEdgeID(chosen.Name)
@@ -74,10 +75,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		token = signToken(claims, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
-	if waitTime := now.Sub(request.ReceivedAt); verdict == admission.Defer && waitTime < admission.MaxJoinDelay {
-		// The growing interval bounds the work of a surge that does not fit.
-		interval := 5*time.Millisecond + waitTime/8
-		return transport.Result{Deadline: now.Add(min(interval+rand.N(interval), admission.MaxJoinDelay-waitTime))}
+	if verdict == admission.Defer {
+		return transport.Result{Wait: h.ticked.Changed(), Deadline: request.ReceivedAt.Add(admission.MaxJoinDelay)}
 	}
 	if verdict != admission.Admit {
 		return h.forwardJoin(request, streamName, reasonFull, now)
@@ -141,7 +140,7 @@ func findWindow(stream *cache.Stream, name string) *cache.Window {
 
 // inspectRenditions returns the listed variant with the highest rate, or nil, and whether the node
 // lists every rendition of multivariant, which may be nil.
-func (h *Handler) inspectRenditions(stream *cache.Stream, multivariant *segment.Multivariant, now time.Time) (highest *admission.Media, isComplete bool) {
+func (h *Handler) inspectRenditions(stream *cache.Stream, multivariant *segment.Multivariant, now time.Time) (highest *session.Media, isComplete bool) {
 	if multivariant == nil {
 		return nil, false
 	}
@@ -150,7 +149,7 @@ func (h *Handler) inspectRenditions(stream *cache.Stream, multivariant *segment.
 		if window := findWindow(stream, entry.Rendition); window == nil {
 			isComplete = isComplete && entry.Rendition == ""
 		} else if entry.Tag == playlist.TagStreamInf {
-			if media := &h.prepareWindow(stream.Renditions[entry.Rendition], window, now).media; highest == nil || media.Rate > highest.Rate {
+			if media := &h.prepareWindow(stream.Renditions[entry.Rendition], window, now).media; highest == nil || media.Demand.ByteRate > highest.Demand.ByteRate {
 				highest = media
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -53,7 +53,7 @@ func parseReloadDirectives(query string) (directives reloadDirectives, isValid b
 
 // preparedWindow is the memo of a cache.Window.
 type preparedWindow struct {
-	media          admission.Media
+	media          session.Media
 	targetDuration time.Duration
 	// listedAt is the time of the first request that saw the window's last segment.
 	listedAt time.Time
@@ -81,7 +81,7 @@ type playlistForm struct {
 func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window, now time.Time) *preparedWindow {
 	return window.Memo.Load(func() any {
 		prepared := &preparedWindow{
-			media:          h.describeMedia(rendition, window.Last()),
+			media:          h.describeMedia(window.Last()),
 			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
 			listedAt:       window.LiveEdgeMemo.Load(func() any { return now }).(time.Time),
 		}
@@ -145,27 +145,24 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		return h.refuse(request, reasonInvalidReload, now)
 	}
 
-	hasWaited := request.State == admittedReload{}
-	if !hasWaited {
-		awaitedMSN := directives.msn
-		if strings.HasPrefix(request.UserAgent, "Mozilla/") {
-			awaitedMSN = 0 // Shaka Player and video.js send their blocking reloads on a timer.
-		}
-		if verdict := t.session.RequestPlaylist(&prepared.media, awaitedMSN, now); verdict == admission.RefuseFull {
+	if request.State != (admittedReload{}) {
+		if verdict := t.session.RequestPlaylist(&prepared.media, directives.msn, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
 		} else if verdict != admission.Admit {
-			return h.refuseSession(request, verdict, now)
+			return h.refuse(request, reasonSwitchHeld, now)
 		}
 		request.State = admittedReload{}
 	}
 	if directives.msn > prepared.media.MSN {
+		if request.WaitCount > 0 { // The encoder is late, and the viewer is still connected.
+			t.session.RecordPlaylist(&prepared.media, false, now)
+		}
 		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
 		if failsOnTimeout || now.Sub(request.ReceivedAt) < timeout {
 			return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now)
 		}
-	} else if hasWaited {
-		t.session.ReleaseReload(prepared.media.MSN, prepared.listedAt)
 	}
+	t.session.RecordPlaylist(&prepared.media, window.Ended, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	return transport.Result{Response: prepared.selectResponse(request, directives), Close: h.isDraining.Load()}
 }

@@ -197,8 +197,8 @@ func newPlaybackCycle(f *fixture) func() {
 			if index > 0 && result.Response.Status() != 200 {
 				f.t.Fatalf("%s: expected status 200, got %d", path, result.Response.Status())
 			}
-			if result.Observer != nil {
-				result.Observer.ResponseFinished(f.now, true)
+			if result.DeliveryObserver != nil {
+				result.DeliveryObserver.ObserveDelivery(transport.Delivery{IsComplete: true, EndedAt: f.now})
 			}
 		}
 	}

@@ -62,8 +62,9 @@ func newMetrics(h *Handler) *metrics {
 			func() float64 { return float64(m.refusedJoinCount.Load()) }),
 		newGauge("segrelay_viewers", "Sessions that fetched a segment or joined recently.", func(s Status) float64 { return float64(s.Viewers) }),
 		newGauge("segrelay_join_headroom", "Further joins that the node expects to admit. 100000 means that it knows of no limit.", func(s Status) float64 { return float64(s.Headroom) }),
-		newGauge("segrelay_viewer_utilization_ratio", "Measured share of the time in which the CPU or the link is busy with viewers.", func(s Status) float64 { return s.Utilization }),
-		newGauge("segrelay_viewer_demand_bits_per_second", "Sum of the bit rates of the viewers' renditions.", func(s Status) float64 { return float64(s.DemandBitsPerSecond) }),
+		newGauge("segrelay_viewer_utilization_ratio", "Reserved share of the CPU's or the link's measured capacity, whichever is greater.", func(s Status) float64 { return s.Utilization }),
+		newGauge("segrelay_viewer_link_bits_per_second", "Measured capacity of the link to the viewers. 0 means that it has not been saturated.", func(s Status) float64 { return float64(s.LinkBitsPerSecond) }),
+		newGauge("segrelay_viewer_demand_bits_per_second", "Sum of the peak bit rates that the viewers have reserved.", func(s Status) float64 { return float64(s.DemandBitsPerSecond) }),
 	}
 	return m
 }
@@ -94,6 +95,6 @@ func (h *Handler) GetStatus(now time.Time) Status {
 	h.metrics.mu.Lock()
 	status := h.metrics.previousPeriod
 	h.metrics.mu.Unlock()
-	status.Status, status.JoinsRefused = h.controller.GetStatus(now), h.metrics.refusedJoinCount.Load()
+	status.Status, status.JoinsRefused = h.controller.GetStatus(), h.metrics.refusedJoinCount.Load()
 	return status
 }

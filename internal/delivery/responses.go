@@ -76,8 +76,8 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonCrowded:          {"crowded", unavailable, "there is no room for a new viewer, and many are waiting", 20, 60, nil},
 		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
-		// hls.js leaves a level at once on a 4xx status, but retries a 5xx while its buffer drains.
-		reasonSwitchHeld:      {"switch-held", tooMany, "there is no room for a higher rendition; stay on the present one", 5, 15, nil},
+		// On 410 every player changes the variant at once. hls.js would retry a 5xx, and ExoPlayer a 429.
+		reasonSwitchHeld:      {"switch-held", http.StatusGone, "there is no room for this rendition now; play a lower one", 5, 15, nil},
 		reasonTokenRate:       {"token-rate", tooMany, "this session exceeds the byte rate of one viewer", 1, 3, nil},
 		reasonDraining:        {"draining", unavailable, "this node is shutting down", 0, 0, nil},
 		reasonCatchingUp:      {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},

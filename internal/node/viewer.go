@@ -75,7 +75,8 @@ func (v *viewerRole) runTicks(ctx context.Context) {
 		stats := v.server.Stats()
 		workerCount := time.Duration(stats.WorkerCount)
 		usage := admission.Usage{
-			BytesSent: stats.BytesSent, BusyTime: stats.BusyTime / workerCount,
+			BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, UnacknowledgedBytes: stats.UnacknowledgedBytes,
+			BusyTime:        stats.BusyTime / workerCount,
 			SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
 		}
 		v.handler.Tick(time.Now(), usage)

@@ -18,6 +18,7 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		Self: describeEdge(self),
 		Limits: admission.Limits{
 			MaxViewers: viewer.MaxViewers, MaxBitsPerSecond: int64(viewer.MaxBandwidth), IsMeasured: viewer.MeasureSaturation,
+			InterfaceBitsPerSecond: readInterfaceSpeed(),
 		},
 		Verifiers:            map[string]*jwtauth.Verifier{},
 		SessionLifetime:      viewer.SessionLifetime,

@@ -17,10 +17,13 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 const (
 	streamName      = "final"
+	audioStreamName = "radio"
 	metricTimeout   = 30 * time.Second
 	playbackTimeout = time.Minute
 	// referenceBitsPerSecond is the mean rate of a viewer at the reference load.
@@ -29,9 +32,12 @@ const (
 
 type environmentOptions struct {
 	// sizes defaults to one origin and one edge.
-	sizes        config.TierSizes
-	bitrateScale float64
-	configure    func(*config.Cluster)
+	sizes config.TierSizes
+	// path, if not nil, holds the edges.
+	path                          *network.Path
+	bitrateScale, bitrateFraction float64
+	isConstantBitrate             bool
+	configure                     func(*config.Cluster)
 	// prepare runs before the nodes start.
 	prepare func(*localcluster.Cluster)
 }
@@ -39,33 +45,44 @@ type environmentOptions struct {
 // environment is a cluster that carries one synthetic stream.
 type environment struct {
 	*localcluster.Cluster
-	edges   []*localcluster.Node
-	encoder *encoder.Encoder
+	edges     []*localcluster.Node
+	encoder   *encoder.Encoder
+	ingestURL string
 }
 
 func startEnvironment(t *testing.T, options environmentOptions) *environment {
 	t.Helper()
-	cluster := clustertest.Create(t, localcluster.Options{
+	clusterOptions := localcluster.Options{
 		Sizes: cmp.Or(options.sizes, config.TierSizes{Origins: 1, Edges: 1}),
 		Configure: func(settings *config.Cluster) {
-			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
+			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}, {Name: audioStreamName, Prewarm: true}}
 			if options.configure != nil {
 				options.configure(settings)
 			}
 		},
-	})
+	}
+	var cluster *localcluster.Cluster
+	if options.path == nil {
+		cluster = clustertest.Create(t, clusterOptions)
+	} else {
+		cluster = networktest.CreateCluster(t, options.path, clusterOptions)
+	}
 	if options.prepare != nil {
 		options.prepare(cluster)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	clustertest.Must(t, cluster.StartNodes(ctx))
-	encoder := loadtest.StartEncoder(t, encoder.Options{
-		URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{streamName},
-		BitrateScale: options.bitrateScale, SizeVariation: 0.2, InitialSegments: 4,
-	})
-	e := &environment{Cluster: cluster, edges: cluster.ListNodes(config.TierEdge), encoder: encoder}
-	for _, edge := range e.edges {
+	e := &environment{Cluster: cluster, edges: cluster.ListNodes(config.TierEdge), ingestURL: clustertest.StartPublisher(t, cluster).URL + "/ingest"}
+	encoderOptions := encoder.Options{
+		URL: e.ingestURL, Streams: []string{streamName}, BitrateScale: options.bitrateScale, BitrateFraction: options.bitrateFraction, InitialSegments: 4,
+	}
+	if !options.isConstantBitrate {
+		encoderOptions.SizeVariation = 0.2
+	}
+	e.encoder = loadtest.StartEncoder(t, encoderOptions)
+	for _, enabled := range cluster.Config().ListEnabledNodes(config.TierEdge) {
+		edge := cluster.GetNode(enabled.Name)
 		clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
 	}
 	return e

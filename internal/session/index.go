@@ -1,4 +1,4 @@
-package admission
+package session
 
 import (
 	"slices"
@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// maxSessionCount bounds the table, inactive sessions included.
+	// maxSessionCount bounds the index, inactive sessions included.
 	maxSessionCount = 500_000
 	// A tick visits at least minVisitCount sessions, and every session within maxStride ticks.
 	minVisitCount, maxStride = 128, 8
 )
 
-// sessionTable finds sessions by token and lets Tick visit them in turn.
-type sessionTable struct {
+// sessionIndex finds sessions by token and lets Tick visit them in turn.
+type sessionIndex struct {
 	byToken sync.Map
 	// recent is a direct-mapped cache of byToken, whose lookup costs several CPU cache misses.
 	recent [1 << 16]atomic.Pointer[Session]
@@ -30,11 +30,11 @@ type sessionTable struct {
 	nextIndex int
 }
 
-func (t *sessionTable) getSlot(token string) *atomic.Pointer[Session] {
+func (t *sessionIndex) getSlot(token string) *atomic.Pointer[Session] {
 	return &t.recent[xxhash.Sum64String(token)%uint64(len(t.recent))]
 }
 
-func (t *sessionTable) find(token string) *Session {
+func (t *sessionIndex) find(token string) *Session {
 	slot := t.getSlot(token)
 	if session := slot.Load(); session != nil && session.token == token && !session.isRemoved.Load() {
 		return session
@@ -47,10 +47,10 @@ func (t *sessionTable) find(token string) *Session {
 	return found.(*Session)
 }
 
-func (t *sessionTable) isFull() bool { return t.count.Load() >= maxSessionCount }
+func (t *sessionIndex) isFull() bool { return t.count.Load() >= maxSessionCount }
 
 // add returns the table's session for session.token, which is session unless there was one.
-func (t *sessionTable) add(session *Session) *Session {
+func (t *sessionIndex) add(session *Session) *Session {
 	found, exists := t.byToken.LoadOrStore(session.token, session)
 	if !exists {
 		t.count.Add(1)
@@ -62,8 +62,7 @@ func (t *sessionTable) add(session *Session) *Session {
 }
 
 // visitSome calls visit for the next part of the sessions, and removes those that it marks as removed.
-// It returns the ratio of all sessions to the visited ones.
-func (t *sessionTable) visitSome(visit func(*Session)) float64 {
+func (t *sessionIndex) visitSome(visit func(*Session)) {
 	t.mu.Lock()
 	t.visited, t.added = append(t.visited, t.added...), nil
 	t.mu.Unlock()
@@ -85,5 +84,4 @@ func (t *sessionTable) visitSome(visit func(*Session)) float64 {
 	if hasRemoved {
 		t.visited = slices.DeleteFunc(t.visited, func(session *Session) bool { return session == nil })
 	}
-	return float64(stride)
 }

@@ -1,0 +1,88 @@
+package admission
+
+import "time"
+
+// MinPauseDuration is the time between two ticks from which the process counts as having been paused.
+const MinPauseDuration = 4 * TickInterval
+
+// Usage holds the transport's measurements.
+type Usage struct {
+	// These fields are totals since the start. RequestCount covers only the requests of sessions.
+	BytesSent, BytesAcknowledged, RequestCount int64
+	// BusyTime grows by one second per second when every worker is busy. SessionlessTime is its part for
+	// clients that have not been admitted, which the transport serves last.
+	BusyTime, SessionlessTime time.Duration
+
+	// UnacknowledgedBytes is what the sockets hold now.
+	UnacknowledgedBytes int64
+	// HandshakeDelay is the present wait of the oldest queued TLS handshake.
+	HandshakeDelay time.Duration
+}
+
+func (u Usage) subtractTotals(earlier Usage) Usage {
+	return Usage{
+		BytesSent: u.BytesSent - earlier.BytesSent, BytesAcknowledged: u.BytesAcknowledged - earlier.BytesAcknowledged,
+		RequestCount: u.RequestCount - earlier.RequestCount,
+		BusyTime:     u.BusyTime - earlier.BusyTime, SessionlessTime: u.SessionlessTime - earlier.SessionlessTime,
+	}
+}
+
+// Audience describes a sample of the sessions at one tick.
+type Audience struct {
+	// HasRequestedSegments is true if any session has requested a segment recently, and IsPlaying if most have.
+	HasRequestedSegments, IsPlaying bool
+	// NearbyShare is the share of the demand of peers on the node's own network. Such a peer may be a
+	// proxy that acknowledges what it has not delivered, so only its later requests prove a transfer.
+	NearbyShare float64
+	// FetchedShare is the ratio of the fetched to the reserved bytes, among the sessions that have
+	// received a segment or have fallen silent. UnprovenShare is the share of all demand of those among
+	// them that have never been fast.
+	FetchedShare, UnprovenShare float64
+	// FastCount and FastRate are the number and the demand of the sessions that have once received a
+	// segment in half of its duration. SlowRate is the demand of those that now take longer than that,
+	// and LateRate of those that take longer than playback does.
+	FastCount                    int
+	FastRate, SlowRate, LateRate float64
+	// TransferShare is the mean share of real time that their transfers would take at the reserved
+	// rates, without the round trips.
+	TransferShare float64
+}
+
+// ConfirmTransfer records that a nearby peer has proven the receipt of byteCount bytes that it requested at requestedAt.
+func (c *Controller) ConfirmTransfer(byteCount int, requestedAt, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.link.meter.addBytes(float64(byteCount), requestedAt, now)
+}
+
+// Tick updates the capacities, and sheds the newest sessions if the node has lost capacity that it
+// had reserved. It returns the bytes a second at which the transport should start responses, or 0 for no limit.
+func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	increase, previousTick := usage.subtractTotals(c.usage), c.tickedAt
+	c.usage, c.tickedAt = usage, now
+	if now.Sub(previousTick) >= MinPauseDuration {
+		c.overload = overloadDetector{}
+	} else if audience.HasRequestedSegments {
+		c.isAudienceDistant = audience.NearbyShare < 0.5
+		c.cpu.addSample(increase)
+		c.link.addSample(increase.BytesAcknowledged, audience, previousTick, now)
+	}
+	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, audience); isOverloaded && c.limits.IsMeasured {
+		c.link.resetCapacity(rate)
+		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
+	}
+
+	reserved := c.reservations.sumDemand()
+	c.link.updateSaturation(reserved.ByteRate, audience)
+	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= 1 {
+		c.fullTime = 0
+	}
+	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
+	if !c.limits.IsMeasured || !c.link.isSaturated() {
+		return 0
+	}
+	// The lower bound lets the measurement recover quickly from a link that delivered nothing.
+	return int64(max(c.link.computeSendRate(usage.UnacknowledgedBytes), reserved.ByteRate/2))
+}

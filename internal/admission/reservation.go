@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"container/list"
+	"sync/atomic"
+	"time"
+)
+
+// moveTimeout is how long a shed session is expected to leave. One that stays counts again afterwards.
+const moveTimeout = 3 * time.Second
+
+// Demand is what one viewer needs each second.
+type Demand struct {
+	ByteRate, RequestRate float64
+}
+
+func (d Demand) add(other Demand, factor float64) Demand {
+	return Demand{d.ByteRate + factor*other.ByteRate, d.RequestRate + factor*other.RequestRate}
+}
+
+// Phase is the progress of a session.
+type Phase int
+
+const (
+	// PhaseJoined lasts until the session requests a rendition.
+	PhaseJoined Phase = iota
+	// PhaseStarting lasts while the session fills its buffer, which takes more than its demand.
+	PhaseStarting
+	// PhasePlaying is the rest of the session.
+	PhasePlaying
+	phaseCount
+)
+
+// Reservation is one session's share of a node's capacity. The zero value reserves nothing.
+type Reservation struct {
+	// shedAt is set when the controller has reduced Demand to MinDemand, until AdmitSwitch succeeds.
+	shedAt atomic.Pointer[time.Time]
+
+	// Controller.mu guards the remaining fields.
+	Claim
+	element *list.Element
+}
+
+// Claim is the content of a Reservation.
+type Claim struct {
+	Phase Phase
+	// MinDemand is that of the lowest rendition to which the session can switch.
+	Demand, MinDemand Demand
+}
+
+// IsShed reports whether the node has lost capacity and reduced the reservation to its MinDemand.
+func (r *Reservation) IsShed() bool { return r.shedAt.Load() != nil }
+
+// ShouldMove reports whether the session has just been shed, and should use another edge if one has room.
+func (r *Reservation) ShouldMove(now time.Time) bool {
+	shedAt := r.shedAt.Load()
+	return shedAt != nil && now.Sub(*shedAt) < moveTimeout
+}
+
+// reservationList holds a node's reservations, the oldest first, and their totals.
+type reservationList struct {
+	list.List
+	totals [phaseCount]Demand
+}
+
+func (l *reservationList) sumDemand() Demand {
+	return l.totals[PhasePlaying].add(l.sumStartingDemand(), 1)
+}
+
+func (l *reservationList) sumStartingDemand() Demand {
+	return l.totals[PhaseJoined].add(l.totals[PhaseStarting], 1)
+}
+
+// setClaim adds reservation to the list if necessary.
+func (l *reservationList) setClaim(reservation *Reservation, claim Claim) {
+	if reservation.element == nil {
+		reservation.element = l.PushBack(reservation)
+	}
+	l.totals[reservation.Phase] = l.totals[reservation.Phase].add(reservation.Demand, -1)
+	l.totals[claim.Phase] = l.totals[claim.Phase].add(claim.Demand, 1)
+	reservation.Claim = claim
+}
+
+func (l *reservationList) removeReservation(reservation *Reservation) {
+	l.setClaim(reservation, Claim{})
+	l.Remove(reservation.element)
+	reservation.element = nil
+	reservation.shedAt.Store(nil)
+	if l.Len() == 0 {
+		clear(l.totals[:]) // Discards the rounding errors.
+	}
+}
+
+// shedNewest does nothing if the reservations fit in capacity. Otherwise it reduces the newest to their
+// MinDemand, until all fit in watchingShare of it. With canMove, it expects those sessions to leave.
+func (l *reservationList) shedNewest(capacity float64, canMove bool, now time.Time) {
+	if l.sumDemand().ByteRate <= capacity {
+		return
+	}
+	var leavingRate float64
+	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > watchingShare*capacity; element = element.Prev() {
+		reservation := element.Value.(*Reservation)
+		if !reservation.IsShed() {
+			reservation.shedAt.Store(&now)
+			l.setClaim(reservation, Claim{reservation.Phase, reservation.MinDemand, reservation.MinDemand})
+		}
+		if canMove && reservation.ShouldMove(now) {
+			leavingRate += reservation.Demand.ByteRate
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+const (
+	// A session that has received nothing is silent after minSilence plus silenceRoundTrips.
+	minSilence        = 350 * time.Millisecond
+	silenceRoundTrips = 4
+	// initialWindowBytes is what TCP sends in its first round trip. It doubles that in each further one.
+	initialWindowBytes = 14_600
+	// timingError is the part of a transfer's time that scheduling and delayed acknowledgements can explain.
+	timingError = 20 * time.Millisecond
+	// maxExtrapolation bounds the factor by which a small segment's time is scaled to the reserved rate.
+	maxExtrapolation = 3
+)
+
+// audienceSample accumulates an admission.Audience. All sums are weighted by the sessions' reserved rates.
+type audienceSample struct {
+	admission.Audience
+	// Transfers that began before resumedAt are ignored, because a pause of the process delayed them.
+	now, resumedAt time.Time
+
+	// A session is observed once it has received a segment or has fallen silent.
+	totalRate, observedRate, fetchedRate, unprovenRate float64
+	receivingRate, downloadingRate, nearbyRate         float64
+	timedRate, transferShareSum                        float64
+}
+
+func (a *audienceSample) addSession(session *Session) {
+	t, rate, duration := &session.transfers, session.reserved.Demand.ByteRate, session.reserved.Duration
+	a.totalRate += rate
+	if t.receivedCount > 0 {
+		a.receivingRate += rate
+	}
+	isSilent := t.openCount == 0 && a.now.Sub(session.lastActiveAt) > minSilence+silenceRoundTrips*t.roundTripTime
+	if isSilent || t.receivedCount > 0 || a.now.Sub(session.startedAt) > duration+silenceRoundTrips*t.roundTripTime {
+		a.observedRate += rate
+		a.fetchedRate += float64(t.segmentBytes) / duration.Seconds()
+		if !t.wasFast {
+			a.unprovenRate += rate
+		}
+	}
+	if t.openCount == 0 && a.now.Sub(t.progressedAt) > 2*duration {
+		return
+	}
+	if a.downloadingRate += rate; t.isNearby() {
+		a.nearbyRate += rate
+	}
+	if t.wasFast && !session.reservation.IsShed() {
+		a.addFastSession(t, rate, duration)
+	}
+}
+
+func (a *audienceSample) addFastSession(t *transferTimer, rate float64, duration time.Duration) {
+	// transferTime is that of the latest transfer, or of the present one if that has taken longer.
+	var transferTime time.Duration
+	if t.latest.RequestedAt.After(a.resumedAt) && a.now.Sub(t.latest.ReceivedAt) < 2*duration {
+		transferTime = t.latest.ReceivedAt.Sub(t.latest.RequestedAt)
+	}
+	if t.openCount > 0 {
+		transferTime = max(transferTime, min(a.now.Sub(t.progressedAt), a.now.Sub(a.resumedAt)))
+	}
+	a.FastCount++
+	if a.FastRate += rate; !isFast(transferTime, duration) {
+		a.SlowRate += rate
+	}
+	if isDownloading := t.openCount > 0 || t.unconfirmedMedia != nil; isDownloading && transferTime.Seconds() > lateShare*duration.Seconds() {
+		a.LateRate += rate
+	}
+	if transferTime > 0 {
+		extrapolation := min(rate*duration.Seconds()/max(float64(t.segmentBytes), 1), maxExtrapolation)
+		a.timedRate += rate
+		a.transferShareSum += rate * min(extrapolation*t.subtractRoundTrips(transferTime).Seconds()/duration.Seconds(), 1)
+	}
+}
+
+// subtractRoundTrips returns the part of the latest segment's transferTime that a rate explains.
+func (t *transferTimer) subtractRoundTrips(transferTime time.Duration) time.Duration {
+	roundTripCount := 1.0
+	if t.receivedCount <= 1 {
+		roundTripCount += max(math.Log2(float64(t.segmentBytes)/initialWindowBytes)-1, 0)
+	}
+	return max(transferTime-time.Duration(roundTripCount*float64(t.roundTripTime))-timingError, 0)
+}
+
+func (a *audienceSample) getAudience() admission.Audience {
+	a.HasRequestedSegments, a.IsPlaying = a.downloadingRate > 0, 2*a.downloadingRate > a.receivingRate
+	a.NearbyShare = a.nearbyRate / max(a.downloadingRate, 1)
+	a.FetchedShare, a.UnprovenShare = a.fetchedRate/max(a.observedRate, 1), a.unprovenRate/max(a.totalRate, 1)
+	a.TransferShare = a.transferShareSum / max(a.timedRate, 1)
+	return a.Audience
+}

@@ -1,0 +1,136 @@
+package session
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// peakSegmentCount is the number of consecutive segments over which a peak rate is measured. The
+	// viewers' buffers absorb shorter peaks.
+	peakSegmentCount = 10
+	// requestsPerSegment counts the playlist and the segment.
+	requestsPerSegment = 2
+	minSegmentDuration = 100 * time.Millisecond
+)
+
+// Media describes a rendition as of one segment. It is immutable.
+type Media struct {
+	Rendition string
+	MSN       uint64
+	// IsVariant is false for audio, subtitles and I-frames, which players fetch beside a variant.
+	IsVariant bool
+	// Demand is that of a viewer at the peak rate, the greater of the declared and the measured one. For
+	// a variant it includes audio and subtitles. MinDemand is that of the lowest variant with the same codecs.
+	Demand, MinDemand admission.Demand
+	// StreamRate is the measured sum over the stream's renditions, in bytes a second.
+	StreamRate float64
+	// Duration is the rendition's mean segment duration. It is positive.
+	Duration   time.Duration
+	IngestedAt time.Time
+}
+
+// DescribeMedia returns the Media of described. renditions holds those of its stream.
+func DescribeMedia(described *segment.Segment, renditions map[string]*cache.Rendition) Media {
+	media := Media{Rendition: described.Rendition, MSN: described.MSN, IsVariant: true, Duration: time.Second, IngestedAt: described.IngestedAt}
+	measured := make(map[string]admission.Demand, len(renditions))
+	for name, rendition := range renditions {
+		rate, duration := measureRendition(rendition.Entries())
+		measured[name] = admission.Demand{ByteRate: rate, RequestRate: requestsPerSegment / duration.Seconds()}
+		if media.StreamRate += rate; name == media.Rendition {
+			media.Duration = duration
+		}
+	}
+	media.Demand, media.MinDemand = measured[media.Rendition], measured[media.Rendition]
+	if described.Multivariant == nil {
+		return media
+	}
+	variants := listVariants(described.Multivariant, measured)
+	index := slices.IndexFunc(variants, func(candidate variant) bool { return candidate.rendition == media.Rendition })
+	if media.IsVariant = index >= 0; media.IsVariant {
+		media.Demand, media.MinDemand = variants[index].demand, variants[index].demand
+		for _, other := range variants {
+			if other.codecs == variants[index].codecs && other.demand.ByteRate < media.MinDemand.ByteRate {
+				media.MinDemand = other.demand
+			}
+		}
+	}
+	return media
+}
+
+// variant is one EXT-X-STREAM-INF.
+type variant struct {
+	rendition string
+	// codecs is equal among the variants between which any player can switch.
+	codecs string
+	demand admission.Demand
+}
+
+// listVariants takes the measured demand of each rendition.
+func listVariants(multivariant *segment.Multivariant, measured map[string]admission.Demand) []variant {
+	type groupKey struct{ mediaType, id string }
+	largestMembers := map[groupKey]string{}
+	for _, entry := range multivariant.Entries {
+		attributes, _ := playlist.ParseAttributes(entry.Attributes) // The publisher has validated the attributes.
+		if key := (groupKey{attributes.Get("TYPE"), attributes.Get("GROUP-ID")}); measured[entry.Rendition].ByteRate >= measured[largestMembers[key]].ByteRate {
+			largestMembers[key] = entry.Rendition
+		}
+	}
+	var variants []variant
+	for _, entry := range multivariant.Entries {
+		demand, exists := measured[entry.Rendition]
+		if entry.Tag != playlist.TagStreamInf || !exists {
+			continue
+		}
+		attributes, _ := playlist.ParseAttributes(entry.Attributes)
+		for _, mediaType := range []string{"AUDIO", "SUBTITLES"} {
+			if member := largestMembers[groupKey{mediaType, attributes.Get(mediaType)}]; member != entry.Rendition {
+				demand.ByteRate += measured[member].ByteRate
+				demand.RequestRate += measured[member].RequestRate
+			}
+		}
+		declaredBitsPerSecond, _ := strconv.ParseUint(attributes.Get("BANDWIDTH"), 10, 63)
+		demand.ByteRate = max(demand.ByteRate, float64(declaredBitsPerSecond)/8)
+		variants = append(variants, variant{entry.Rendition, describeCodecs(attributes), demand})
+	}
+	return variants
+}
+
+// describeCodecs returns a variant's codecs without their profiles and levels, and whether it declares video.
+func describeCodecs(attributes playlist.Attributes) string {
+	names := []string{strconv.FormatBool(attributes.Has("RESOLUTION"))}
+	for codec := range strings.SplitSeq(attributes.Get("CODECS"), ",") {
+		name, _, _ := strings.Cut(strings.TrimSpace(codec), ".")
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return strings.Join(names, ",")
+}
+
+// measureRendition returns the peak bytes a second and the mean duration of the media segments among entries.
+func measureRendition(entries []*cache.Entry) (peakRate float64, meanDuration time.Duration) {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *cache.Entry) bool { return entry.Kind != segment.KindMedia })
+	if len(entries) == 0 {
+		return 0, time.Second
+	}
+	spanCount := min(len(entries), peakSegmentCount)
+	var byteCount int
+	var duration time.Duration
+	for index, entry := range entries {
+		byteCount, duration = byteCount+len(entry.Body), duration+entry.Duration
+		if index >= spanCount {
+			byteCount, duration = byteCount-len(entries[index-spanCount].Body), duration-entries[index-spanCount].Duration
+		}
+		if index >= spanCount-1 {
+			peakRate = max(peakRate, float64(byteCount)/max(duration, minSegmentDuration).Seconds())
+		}
+	}
+	return peakRate, max(duration/time.Duration(spanCount), minSegmentDuration)
+}

@@ -1,0 +1,181 @@
+package session
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+const (
+	// holdBackCount is the number of segments that a player buffers.
+	holdBackCount = 3
+	// minIdleTimeout, or holdBackCount segment durations, ends a session that fetches no segments.
+	minIdleTimeout = 4 * time.Second
+	// waitingTimeoutFactor multiplies that timeout for a session that waits for a download, for the
+	// encoder or for a paused node. Players lengthen the intervals between their retries.
+	waitingTimeoutFactor = 4
+	// inactiveRetention keeps an inactive session, and with it the byte count of its token.
+	inactiveRetention = 30 * time.Second
+)
+
+// Session is one token's state on this node. Only the token's own requests and Table.Tick take its lock.
+type Session struct {
+	table         *Table
+	token, stream string
+	reservation   *admission.Reservation
+	isRemoved     atomic.Bool // no longer in the table
+
+	mu sync.Mutex
+	// isActive means that the session has a reservation and counts as a viewer.
+	// hasMoved means that Release ended it, and hasExpired that its idle timeout did.
+	isActive, hasMoved, hasExpired bool
+	isWaitingForEncoder            bool
+	startedAt, lastActiveAt        time.Time
+	renditionState
+	buffer    playbackBuffer
+	transfers transferTimer
+	sentBytes byteCounter
+}
+
+// Stream returns the stream that the session's token is valid for.
+func (s *Session) Stream() string { return s.stream }
+
+// IsActive reports whether the session has a reservation on this node.
+func (s *Session) IsActive() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isActive
+}
+
+// ShouldMove reports whether the node has lost capacity, so that the session should use another edge if one has room.
+func (s *Session) ShouldMove(now time.Time) bool { return s.reservation.ShouldMove(now) }
+
+// Release ends the reservation of a session that was sent to another edge. Its segments are still served.
+func (s *Session) Release(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasMoved, s.hasExpired, s.lastActiveAt = true, false, now
+	if s.isActive {
+		s.deactivate(EndMoved)
+	}
+}
+
+// RequestPlaylist decides on a request for the media playlist whose newest segment is media. Call it
+// once per request. awaitedMSN is the MSN that a blocking reload asks for, or 0.
+func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time) admission.Verdict {
+	s.table.requestCount.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isActive && s.hasExpired && s.table.controller.GetStatus().SessionRoom > 0 {
+		s.lastActiveAt = now
+		return admission.Admit // A paused player keeps reloading. It is a viewer again with its next segment.
+	}
+	if !s.isActive && !s.resume(media, now) {
+		return admission.RefuseFull
+	}
+	s.transfers.recordReload(s.table.controller, media, awaitedMSN, now)
+	if !s.selectRendition(media, now) {
+		return admission.RefuseSwitch
+	}
+	return admission.Admit
+}
+
+// RecordPlaylist records that the session gets the playlist whose newest segment is media.
+// hasEnded is true if no segment will follow.
+func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !media.IsVariant {
+		return
+	}
+	s.transfers.listedMSN = media.MSN
+	if s.isActive && s.buffer.requestedMSN >= media.MSN { // The viewer has nothing to fetch.
+		s.lastActiveAt, s.isWaitingForEncoder = now, !hasEnded && now.Sub(s.transfers.progressedAt) > 2*media.Duration
+	}
+}
+
+// Schedule tells when to send a segment.
+type Schedule struct {
+	// RetryDelay is positive if the token is over its byte rate. The caller then asks again.
+	RetryDelay time.Duration
+	// DueAt is when the viewer's buffer empties without the segment.
+	DueAt time.Time
+	// IsLowPriority is true for a viewer who is not playing yet, or who has no reservation for the segment.
+	IsLowPriority bool
+}
+
+// RequestSegment schedules byteCount bytes of media. It refuses nothing, because the node has listed
+// the segment. Unless the result has a RetryDelay, the caller must call RecordDelivery once.
+func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time.Duration, receivedAt, now time.Time) Schedule {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isRemoved.Load() {
+		return Schedule{RetryDelay: time.Millisecond} // The caller will find or adopt another session.
+	}
+	isReserved := (s.isActive || !s.hasMoved && s.resume(media, now)) && s.selectRendition(media, now)
+	if !s.isActive {
+		s.reserved = media
+	}
+	s.lastActiveAt, s.isWaitingForEncoder = now, false
+	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt)
+	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
+		return Schedule{RetryDelay: retryDelay}
+	}
+	s.table.requestCount.Add(1)
+	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
+	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
+	dueAt := s.buffer.addSegment(media, isStarting, now)
+	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
+		s.finishStartup()
+	}
+	return Schedule{DueAt: dueAt, IsLowPriority: !isReserved || isStarting && s.buffer.segmentCount <= 1}
+}
+
+// resume activates a session that was admitted earlier or elsewhere, if media fits.
+func (s *Session) resume(media *Media, now time.Time) bool {
+	s.lastActiveAt = now
+	claim := admission.Claim{Phase: admission.PhasePlaying, Demand: media.Demand, MinDemand: media.MinDemand}
+	fits := !s.isRemoved.Load() && s.table.controller.AdmitWatching(s.reservation, claim)
+	if fits {
+		s.activate(media, claim, now)
+	}
+	return fits
+}
+
+// activate records that the controller has reserved claim for media.
+func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
+	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
+	s.renditionState = renditionState{claim: claim, reserved: media, highestRate: media.Demand.ByteRate}
+	for _, observer := range s.table.observers {
+		observer.ObserveStart(s, claim.Phase == admission.PhaseJoined, now)
+	}
+}
+
+func (s *Session) deactivate(cause EndCause) {
+	s.isActive, s.isWaitingForEncoder, s.hasExpired = false, false, cause == EndIdle
+	s.table.controller.Release(s.reservation)
+	for _, observer := range s.table.observers {
+		observer.ObserveEnd(s, cause, s.lastActiveAt)
+	}
+}
+
+// applyTimeouts does not count the time before resumedAt, when the process was paused, as idle.
+func (s *Session) applyTimeouts(now, resumedAt time.Time) {
+	idleTime := min(now.Sub(s.lastActiveAt), now.Sub(resumedAt))
+	if !s.isActive {
+		s.isRemoved.Store(idleTime > inactiveRetention)
+		return
+	}
+	timeout := max(minIdleTimeout, holdBackCount*s.reserved.Duration)
+	if s.claim.Phase == admission.PhaseStarting && now.Sub(s.startedAt) > timeout {
+		s.finishStartup() // The viewer's own line is too slow to fill a buffer.
+	}
+	if s.isWaitingForEncoder || s.transfers.openCount > 0 || s.lastActiveAt.Before(resumedAt.Add(admission.MinPauseDuration)) {
+		timeout *= waitingTimeoutFactor
+	}
+	if idleTime > timeout {
+		s.deactivate(EndIdle)
+	}
+}

@@ -1,0 +1,351 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+// driver calls a table on virtual time. The encoder makes a segment each second, unless stoppedMSN is set.
+type driver struct {
+	admission.Controller
+	table      *Table
+	now        time.Time
+	usage      admission.Usage
+	tokenCount int
+	stoppedMSN uint64
+	events     []string
+}
+
+func newDriver(limits admission.Limits) *driver {
+	d := &driver{now: time.Unix(1e9, 0)}
+	d.SetLimits(limits)
+	d.table = NewTable(&d.Controller, d)
+	d.advance(time.Second)
+	return d
+}
+
+func (d *driver) ObserveStart(session *Session, isJoin bool, _ time.Time) {
+	d.events = append(d.events, fmt.Sprint("start ", session.token, " ", isJoin))
+}
+
+func (d *driver) ObserveEnd(session *Session, cause EndCause, _ time.Time) {
+	d.events = append(d.events, fmt.Sprint("end ", session.token, " ", cause))
+}
+
+func (d *driver) describeMedia(rate float64) *Media {
+	media := &Media{
+		Rendition: fmt.Sprint(rate), MSN: uint64(d.now.Unix()), IsVariant: true, StreamRate: 1e6, Duration: time.Second,
+		Demand: admission.Demand{ByteRate: rate, RequestRate: 1}, MinDemand: admission.Demand{ByteRate: min(rate, 2e4), RequestRate: 1},
+	}
+	if d.stoppedMSN > 0 {
+		media.MSN = d.stoppedMSN
+	}
+	return media
+}
+
+func (d *driver) issueToken() string {
+	d.tokenCount++
+	return strconv.Itoa(d.tokenCount)
+}
+
+// joinStream returns nil unless the viewer is admitted.
+func (d *driver) joinStream(highest *Media) *Session {
+	if d.table.Join(Join{Stream: "final", Highest: highest, ReceivedAt: d.now}, d.now, d.issueToken) != admission.Admit {
+		return nil
+	}
+	return d.table.Find(strconv.Itoa(d.tokenCount))
+}
+
+func (d *driver) join(rate float64) *Session { return d.joinStream(d.describeMedia(rate)) }
+
+func (d *driver) adopt() *Session { return d.table.Adopt(d.issueToken(), "final", d.now) }
+
+func (d *driver) reload(session *Session, rate float64) admission.Verdict {
+	verdict := session.RequestPlaylist(d.describeMedia(rate), 0, d.now)
+	if verdict == admission.Admit {
+		session.RecordPlaylist(d.describeMedia(rate), false, d.now)
+	}
+	return verdict
+}
+
+func (d *driver) fetchSegment(session *Session, media *Media, byteCount int) Schedule {
+	schedule := session.RequestSegment(media, byteCount, 30*time.Millisecond, d.now, d.now)
+	if schedule.RetryDelay == 0 {
+		session.RecordDelivery(Delivery{IsComplete: true, ByteCount: byteCount, ReadyAt: d.now, WrittenAt: d.now, EndedAt: d.now})
+		d.usage.BytesSent += int64(byteCount)
+		d.usage.BytesAcknowledged += int64(byteCount)
+	}
+	return schedule
+}
+
+// play reloads a rendition and, if that is admitted, fetches its newest segment.
+func (d *driver) play(session *Session, rate float64) admission.Verdict {
+	verdict := d.reload(session, rate)
+	if verdict == admission.Admit {
+		d.fetchSegment(session, d.describeMedia(rate), int(rate))
+	}
+	return verdict
+}
+
+func (d *driver) advance(duration time.Duration) {
+	for range duration / admission.TickInterval {
+		d.now = d.now.Add(admission.TickInterval)
+		d.table.Tick(d.now, d.usage, func(time.Duration) {})
+	}
+}
+
+func countAdmissions(isAdmitted func() bool) int {
+	count := 0
+	for count < 1e4 && isAdmitted() {
+		count++
+	}
+	return count
+}
+
+func TestReserveHoldsAFailedEdgesViewersAndNoJoin(t *testing.T) {
+	for reserveRatio, expectedReserve := range map[float64]int{2: 200, 1: 100, 0.5: 100, 0.25: 50, 0: 25} {
+		d := newDriver(admission.Limits{MaxViewers: 100, ReserveRatio: reserveRatio})
+		first := d.join(1e5)
+		joinCount := 1 + countAdmissions(func() bool { return d.join(1e5) != nil })
+		reserve := countAdmissions(func() bool { return d.reload(d.adopt(), 1e5) == admission.Admit })
+		if status := d.GetStatus(); joinCount != 100 || reserve != expectedReserve || status.JoinRoom != -reserve || status.SessionRoom != 0 {
+			t.Errorf("ratio %g: expected 100 joins and a reserve of %d, got %d and %d with %+v", reserveRatio, expectedReserve, joinCount, reserve, status)
+		}
+		if d.play(first, 1e5) != admission.Admit || !d.fetchSegment(d.adopt(), d.describeMedia(1e5), 1e5).IsLowPriority {
+			t.Error("expected a full edge to serve an active session, and another one's segment last")
+		}
+	}
+}
+
+func TestBandwidthLimitCountsEachJoinAtItsOwnStreamsRate(t *testing.T) {
+	d := newDriver(admission.Limits{MaxBitsPerSecond: 10e6})
+	for range 100 {
+		d.play(d.join(4e3), 4e3)
+	}
+	joinCount := countAdmissions(func() bool { return d.join(1e5) != nil })
+	if demand := d.GetStatus().DemandBitsPerSecond; joinCount != 8 || demand != 9.6e6 {
+		t.Errorf("expected 8 video viewers beside the audio viewers and 9.6 Mbps, got %d and %d", joinCount, demand)
+	}
+}
+
+func TestSessionEndsWhenItStopsFetchingOrMoves(t *testing.T) {
+	d := newDriver(admission.Limits{})
+	watching, polling, moving := d.join(1e5), d.join(1e5), d.join(1e5)
+	moving.Release(d.now)
+	for range 10 {
+		d.advance(time.Second)
+		d.play(watching, 1e5)
+		d.reload(polling, 1e5)
+		d.fetchSegment(moving, d.describeMedia(1e5), 1e5)
+	}
+	d.play(polling, 1e5)
+	expected := []string{"start 1 true", "start 2 true", "start 3 true", fmt.Sprint("end 3 ", EndMoved), fmt.Sprint("end 2 ", EndIdle), "start 2 false"}
+	if !slices.Equal(d.events, expected) {
+		t.Errorf("expected the events %q, got %q", expected, d.events)
+	}
+	if d.advance(time.Minute); d.GetStatus().Viewers != 0 || d.table.Find(watching.token) != nil {
+		t.Errorf("expected an empty table, got %+v", d.GetStatus())
+	}
+}
+
+func TestReservationOutlastsAnEncoderOutageAndAPause(t *testing.T) {
+	d := newDriver(admission.Limits{MaxViewers: 1})
+	session := d.join(1e5)
+	d.play(session, 1e5)
+	d.stoppedMSN = uint64(d.now.Unix())
+	for _, seconds := range []time.Duration{3, 4, 8, 15, 15, 15} {
+		d.advance(seconds * time.Second)
+		d.reload(session, 1e5)
+	}
+	d.stoppedMSN = 0
+	d.play(session, 1e5)
+	d.now = d.now.Add(time.Minute)
+	if d.advance(10 * time.Second); d.join(1e5) != nil || len(d.events) != 1 {
+		t.Errorf("expected the session to keep the only reservation, got %q", d.events)
+	}
+}
+
+func TestOnlySwitchesUpAreHeldBack(t *testing.T) {
+	d := newDriver(admission.Limits{MaxBitsPerSecond: 8e6}) // With its reserve, 1.25 MB a second.
+	var sessions []*Session
+	for index := range 10 {
+		sessions = append(sessions, d.join(1e5))
+		d.play(sessions[index], 1e5)
+	}
+	for index, step := range []struct {
+		session    int
+		rate       float64
+		isAdmitted bool
+	}{{0, 3e5, true}, {1, 3e5, false}, {1, 1e5, true}, {1, 2e4, true}, {1, 1e5, true}, {0, 3e5, true}} {
+		if verdict := d.play(sessions[step.session], step.rate); (verdict == admission.Admit) != step.isAdmitted {
+			t.Errorf("step %d: got verdict %d", index, verdict)
+		}
+	}
+}
+
+func TestOnlyALowerVariantReplacesTheReservation(t *testing.T) {
+	for isVariant, expectedDemand := range map[bool]int64{false: 8 * 75e4, true: 8 * 2e4} {
+		d := newDriver(admission.Limits{})
+		session := d.join(75e4)
+		d.play(session, 75e4)
+		for range 4 {
+			d.advance(time.Second)
+			lower := d.describeMedia(2e4)
+			lower.IsVariant = isVariant
+			d.fetchSegment(session, lower, 2e4)
+		}
+		if actual := d.GetStatus().DemandBitsPerSecond; actual != expectedDemand {
+			t.Errorf("isVariant %v: expected a demand of %d, got %d", isVariant, expectedDemand, actual)
+		}
+	}
+}
+
+func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
+	d := newDriver(admission.Limits{})
+	session, start := d.join(1e5), d.now
+	d.reload(session, 1e5)
+	var dueTimes []time.Duration
+	for index := range uint64(3) {
+		media := d.describeMedia(1e5)
+		media.MSN += index - 2
+		schedule := d.fetchSegment(session, media, 1e5)
+		if dueTimes = append(dueTimes, schedule.DueAt.Sub(start)); schedule.IsLowPriority != (index == 0) {
+			t.Errorf("segment %d: got %+v", index, schedule)
+		}
+		d.advance(250 * time.Millisecond)
+	}
+	if expected := []time.Duration{1250 * time.Millisecond, 2250 * time.Millisecond}; !slices.Equal(dueTimes[1:], expected) {
+		t.Errorf("expected the second and third segments to be due at %v, got %v", expected, dueTimes[1:])
+	}
+}
+
+func TestTokenRateIsCapped(t *testing.T) {
+	d := newDriver(admission.Limits{})
+	session := d.join(1e6)
+	isServed := func() bool { return d.fetchSegment(session, d.describeMedia(1e6), 1e6).RetryDelay == 0 }
+	burst := countAdmissions(isServed)
+	d.advance(2 * time.Second)
+	if sustained := countAdmissions(isServed); burst != 68 || sustained != 6 {
+		t.Errorf("expected a burst of 64 MiB and then three times the stream's rate, got %d and %d segments of 1 MB", burst, sustained)
+	}
+}
+
+// measureCPU plays viewerCount viewers of 100 kB a second for 5 s on a CPU for 1,000, and returns their sessions.
+func (d *driver) measureCPU(viewerCount int) []*Session {
+	sessions := make([]*Session, viewerCount)
+	for index := range sessions {
+		sessions[index] = d.adopt()
+	}
+	for range 5 {
+		for _, session := range sessions {
+			d.play(session, 1e5)
+			d.usage.BusyTime += time.Millisecond
+		}
+		d.advance(time.Second)
+	}
+	return sessions
+}
+
+func TestRequestsCountAgainstTheCPU(t *testing.T) {
+	counts := map[float64]int{}
+	for _, requestRate := range []float64{2, 10} { // Whole segments, and five parts a second.
+		d := newDriver(admission.Limits{IsMeasured: true})
+		d.measureCPU(200)
+		d.advance(time.Minute)
+		media := d.describeMedia(1e5)
+		media.Demand.RequestRate = requestRate
+		counts[requestRate] = countAdmissions(func() bool { return d.adopt().RequestPlaylist(media, 0, d.now) == admission.Admit })
+	}
+	if counts[2] < 900 || counts[2] > 950 || counts[10] > counts[2]*6/10 {
+		t.Errorf("expected an idle edge to remember room for 900 to 950 viewers, and for far fewer viewers of parts, got %v", counts)
+	}
+}
+
+func TestJoinFloodDoesNotHoldBackSwitches(t *testing.T) {
+	d := newDriver(admission.Limits{IsMeasured: true})
+	sessions := d.measureCPU(200)
+	for range 24 {
+		countAdmissions(func() bool { return d.join(3e5) != nil })
+		d.usage.BusyTime += 100 * time.Millisecond
+		d.usage.SessionlessTime += 100 * time.Millisecond
+		d.advance(admission.TickInterval)
+	}
+	for index, session := range sessions {
+		if d.play(session, 5e5) != admission.Admit {
+			t.Fatalf("expected every switch to be admitted, got %d with %+v", index, d.GetStatus())
+		}
+	}
+}
+
+// The first viewers may be silent only because their machine paused, so the limit must not vanish at once.
+func TestClientsThatFetchLittleAreAdmittedInSteps(t *testing.T) {
+	for segmentCount := range uint64(3) {
+		d := newDriver(admission.Limits{IsMeasured: true})
+		var totals [17]int
+		for tick := range totals {
+			countAdmissions(func() bool {
+				session := d.join(1e5)
+				for index := uint64(0); session != nil && index < segmentCount; index++ {
+					d.reload(session, 1e5)
+					media := d.describeMedia(1e5)
+					media.MSN += index - 2
+					at := d.now.Add(time.Duration(index))
+					session.RequestSegment(media, 1e5, 0, at, at)
+					session.RecordDelivery(Delivery{IsComplete: true, ByteCount: 1e5, ReadyAt: at, EndedAt: at})
+				}
+				return session != nil
+			})
+			totals[tick] = d.tokenCount
+			d.advance(admission.TickInterval)
+		}
+		if totals[0] != 10 || segmentCount < 2 && totals[3] > 40 || totals[16] < 2000 {
+			t.Errorf("%d segments: expected 10 joins at once, at most 40 without evidence after 375 ms, and 2000 after 2 s, got %v", segmentCount, totals)
+		}
+	}
+}
+
+func TestTotalsReturnToZero(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		d := newDriver(admission.Limits{MaxViewers: 5, MaxBitsPerSecond: 2e7, IsMeasured: rapid.Bool().Draw(t, "isMeasured")})
+		sessions := []*Session{d.adopt()}
+		drawRate := func(t *rapid.T) float64 { return rapid.SampledFrom([]float64{0, 1e4, 1e5, 75e4}).Draw(t, "rate") }
+		drawSession := func(t *rapid.T) *Session { return rapid.SampledFrom(sessions).Draw(t, "session") }
+		t.Repeat(map[string]func(*rapid.T){
+			"join": func(t *rapid.T) {
+				if session := d.join(drawRate(t)); session != nil {
+					sessions = append(sessions, session)
+				}
+			},
+			"adopt":   func(*rapid.T) { sessions = append(sessions, d.adopt()) },
+			"fetch":   func(t *rapid.T) { d.fetchSegment(drawSession(t), d.describeMedia(drawRate(t)), 1e4) },
+			"reload":  func(t *rapid.T) { d.reload(drawSession(t), drawRate(t)) },
+			"release": func(t *rapid.T) { drawSession(t).Release(d.now) },
+			"advance": func(t *rapid.T) {
+				d.advance(rapid.SampledFrom([]time.Duration{125e6, 1e9, 5e9, 40e9}).Draw(t, "duration"))
+			},
+			"": func(t *rapid.T) {
+				var activeCount int
+				var demand float64
+				for _, session := range sessions {
+					if session.isActive {
+						activeCount, demand = activeCount+1, demand+8*session.claim.Demand.ByteRate
+					}
+				}
+				if status := d.GetStatus(); status.Viewers != activeCount || activeCount > 7 || status.DemandBitsPerSecond != int64(demand+0.5) {
+					t.Fatalf("expected %d viewers, at most 7, with a demand of %.0f, got %+v", activeCount, demand, status)
+				}
+			},
+		})
+		d.advance(time.Minute)
+		if status := d.GetStatus(); status.Viewers != 0 || d.table.sessions.count.Load() != 0 || len(d.events)%2 != 0 {
+			t.Fatalf("expected no session and an end for every start, got %+v and %q", status, d.events)
+		}
+	})
+}

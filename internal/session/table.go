@@ -1,0 +1,107 @@
+// Package session knows who is watching on a node: it finds sessions by their tokens, keeps each
+// one's reservation in step with the rendition that it plays, models its buffer, and ends it when
+// it stops fetching. It does no I/O and reads no clock: callers pass events and the time.
+package session
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+// EndCause tells why a session stopped being a viewer of this node.
+type EndCause int
+
+const (
+	// EndIdle means that the session stopped fetching segments.
+	EndIdle EndCause = iota
+	// EndMoved means that the session was sent to another edge.
+	EndMoved
+)
+
+// Observer learns when a session becomes a viewer of this node, and when it ceases to be one. The two
+// calls alternate for each session. They hold the session's lock, and must not block.
+type Observer interface {
+	// ObserveStart has isJoin false for a session from another edge, or one that returns after its end.
+	ObserveStart(session *Session, isJoin bool, now time.Time)
+	ObserveEnd(session *Session, cause EndCause, lastActiveAt time.Time)
+}
+
+// Table holds the sessions of one node. It is safe for concurrent use.
+type Table struct {
+	controller *admission.Controller
+	observers  []Observer
+	sessions   sessionIndex
+	// requestCount counts the sessions' requests.
+	requestCount atomic.Int64
+	// resumedAt is the end of the latest pause of the process. Only Tick uses the remaining fields.
+	resumedAt, tickedAt time.Time
+}
+
+// NewTable returns a table whose sessions reserve their demand with controller.
+func NewTable(controller *admission.Controller, observers ...Observer) *Table {
+	return &Table{controller: controller, observers: observers}
+}
+
+// Find returns the session of token, or nil. It does not allocate or lock.
+func (t *Table) Find(token string) *Session { return t.sessions.find(token) }
+
+// Join describes the request of a new viewer.
+type Join struct {
+	Stream string
+	// Highest is the stream's variant with the highest demand.
+	Highest    *Media
+	ReceivedAt time.Time
+	// RoundTripTime is 0 if it is unknown.
+	RoundTripTime time.Duration
+}
+
+// Join decides on a new viewer. If it fits, Join creates an active session under the token that issueToken returns.
+func (t *Table) Join(join Join, now time.Time, issueToken func() string) admission.Verdict {
+	if t.sessions.isFull() {
+		return admission.RefuseFull
+	}
+	claim := admission.Claim{Phase: admission.PhaseJoined, Demand: join.Highest.Demand, MinDemand: join.Highest.MinDemand}
+	reservation := &admission.Reservation{}
+	verdict := t.controller.AdmitJoin(reservation, admission.Join{Claim: claim, WaitTime: now.Sub(join.ReceivedAt), RoundTripTime: join.RoundTripTime})
+	if verdict == admission.Admit {
+		session := &Session{table: t, token: issueToken(), stream: join.Stream, reservation: reservation}
+		session.transfers.roundTripTime = join.RoundTripTime
+		session.activate(join.Highest, claim, now)
+		t.sessions.add(session)
+	}
+	return verdict
+}
+
+// Adopt returns the session of a verified token that Find does not know, or nil if the table is
+// full. The session is inactive until a request of it is admitted.
+func (t *Table) Adopt(token, stream string, now time.Time) *Session {
+	if t.sessions.isFull() {
+		return nil
+	}
+	return t.sessions.add(&Session{table: t, token: token, stream: stream, reservation: &admission.Reservation{}, lastActiveAt: now})
+}
+
+// Tick ends idle sessions and passes the measurements to admission.Controller.Tick, whose result it
+// returns. It sets usage.RequestCount. It calls observeDelay about once per viewer and second, with the
+// time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
+func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
+	if now.Sub(t.tickedAt) >= admission.MinPauseDuration {
+		t.resumedAt = now
+	}
+	t.tickedAt = now
+	sample := audienceSample{now: now, resumedAt: t.resumedAt}
+	t.sessions.visitSome(func(session *Session) {
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		// A viewer who reconnects may be waiting for its handshake.
+		session.applyTimeouts(now.Add(-usage.HandshakeDelay), t.resumedAt)
+		if session.isActive {
+			sample.addSession(session)
+			session.transfers.reportDelay(observeDelay)
+		}
+	})
+	usage.RequestCount = t.requestCount.Load()
+	return t.controller.Tick(now, usage, sample.getAudience())
+}

@@ -1,0 +1,78 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+// TestLostCapacityAffectsOnlyTheNewestViewers takes a third of a full edge's CPU or link. A lone edge
+// steps viewers down. One that has learned of a second edge since it filled moves them.
+func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	for _, bottleneck := range listBottlenecks() {
+		for name, edges := range map[string][]network.EdgeOptions{"StepDown": {bottleneck.edge}, "Move": {bottleneck.edge, {CPUCount: 1}}} {
+			t.Run(bottleneck.name+name, func(t *testing.T) {
+				networktest.Run(t, network.Options{Edges: edges}, func(path *network.Path) { runCapacityLoss(t, path, bottleneck) })
+			})
+		}
+	}
+}
+
+func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
+	setOtherEdgeDisabled := func(settings *config.Cluster, isDisabled bool) {
+		if len(path.Edges) > 1 {
+			settings.Nodes[len(settings.Nodes)-1].Disabled = isDisabled
+		}
+	}
+	m := startMatch(t, path, environmentOptions{configure: func(settings *config.Cluster) { setOtherEdgeDisabled(settings, true) }})
+	// The viewers join at a steady rate until the edge has no room, so that their order is known and nobody waits.
+	for isFull := false; !isFull; time.Sleep(100 * time.Millisecond) {
+		m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: 10, JoinRate: 50}), 10)
+		isFull = m.viewerCount > 100 && clustertest.ReadMetric(t, m.edges[0], "segrelay_join_headroom") < 17
+	}
+	clustertest.Must(t, m.EditConfig(func(settings *config.Cluster) { setOtherEdgeDisabled(settings, false) }))
+	for _, node := range m.ListNodes() {
+		clustertest.Must(t, node.Reload())
+	}
+	time.Sleep(10 * time.Second)
+	before, utilization := m.summarize(), clustertest.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio")
+	if bottleneck.edge.CPUShare > 0 {
+		clustertest.Must(t, path.Edges[0].SetCPUShare(bottleneck.edge.CPUShare*2/3))
+	} else {
+		clustertest.Must(t, path.Edges[0].SetLinkRate(bottleneck.edge.LinkBitsPerSecond*2/3))
+	}
+	t.Logf("lost at %s: utilization %.2f, %v", time.Now().Format("15:04:05.000"), utilization, before)
+	time.Sleep(25 * time.Second)
+
+	result, sessions := m.summarize(), m.listSessions()
+	slices.SortFunc(sessions, func(a, b report.Session) int { return a.JoinTime.Compare(b.JoinTime) })
+	var keptBitsPerSecond float64
+	var affectedCount int
+	var oldestAffected time.Time
+	for _, session := range sessions {
+		if !session.IsDisplaced() {
+			keptBitsPerSecond += float64(session.Bandwidth)
+		}
+		if session.IsDisplaced() || len(session.StepDowns) > 0 {
+			if affectedCount++; affectedCount == 1 {
+				oldestAffected = session.JoinTime
+			}
+		} else if affectedCount > 0 && session.Bandwidth > 800_000 && session.JoinTime.Sub(oldestAffected) > time.Second {
+			t.Errorf("viewer %d was spared, but joined %v after one that was not", session.Index, session.JoinTime.Sub(oldestAffected))
+		}
+	}
+	// Two thirds of an audience that fitted still fit.
+	keptShare := keptBitsPerSecond / before.bitsPerSecond
+	t.Logf("result: %d moved or stepped down, %.0f%% of the demand kept, %v", affectedCount, 100*keptShare, result)
+	if result.stalled+result.failed > 0 || affectedCount == 0 || keptShare < 2.0/3 || len(path.Edges) > 1 && result.steppedDown > 0 {
+		t.Error("expected some viewers, with at most a third of the demand, to move or else step down, and no stall or failure")
+	}
+}

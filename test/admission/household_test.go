@@ -1,0 +1,172 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+const (
+	// fillDuration is the time in which an edge must fill, and recoveryDuration the time for which it is watched after the last event.
+	fillDuration, recoveryDuration = 15 * time.Second, 15 * time.Second
+	combinationCount               = 16
+)
+
+// overloadCase is what happens to an edge that is offered three times its capacity.
+type overloadCase struct {
+	name                                 string
+	stillPicture, audioStream            bool
+	retryWithoutPause, adaptive, polling bool
+	switchUp, displaced                  bool
+	outage, pause                        time.Duration
+	// seed spreads the starts of the events over 10 s. With 0 they start together.
+	seed uint64
+}
+
+func listOverloadCases(firstSeed uint64) []overloadCase {
+	cases := []overloadCase{
+		{name: "Plain"},
+		{name: "Adaptive", adaptive: true},
+		{name: "Polling", polling: true},
+		{name: "RetryWithoutPause", retryWithoutPause: true},
+		{name: "Outage1s", outage: time.Second},
+		{name: "Outage10s", outage: 10 * time.Second, retryWithoutPause: true},
+		{name: "Outage30s", outage: 30 * time.Second},
+		{name: "Outage60s", outage: time.Minute},
+		{name: "StillPicture", stillPicture: true},
+		{name: "AudioStream", audioStream: true},
+		{name: "SwitchUp", switchUp: true},
+		{name: "Pause", pause: 5 * time.Second, retryWithoutPause: true},
+		{name: "Displaced", displaced: true},
+	}
+	for seed := firstSeed; seed < firstSeed+combinationCount; seed++ {
+		random := rand.New(rand.NewPCG(seed, 0))
+		isChosen := func() bool { return random.IntN(2) == 0 }
+		drawDuration := func(maxSeconds int) time.Duration {
+			return time.Duration(random.IntN(2)*(1+random.IntN(maxSeconds))) * time.Second
+		}
+		cases = append(cases, overloadCase{
+			name: fmt.Sprint("Seed", seed), seed: seed, stillPicture: isChosen(), audioStream: isChosen(), retryWithoutPause: isChosen(),
+			adaptive: isChosen() && isChosen(), switchUp: isChosen(), displaced: isChosen(), outage: drawDuration(60), pause: drawDuration(8),
+		})
+	}
+	return cases
+}
+
+// runOverloadCase fails the test unless the edge keeps its promise and fills 80% of capacity, in viewers of the reference load.
+func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity int) {
+	t.Logf("%+v", c)
+	var options environmentOptions
+	if c.stillPicture {
+		options.bitrateFraction = 0.4
+	}
+	m, displace := startMatch(t, path, options), func() {}
+	if c.audioStream {
+		m.addAudioViewers(100)
+	}
+	if c.displaced {
+		displace = m.addViewersElsewhere(capacity / 25)
+	}
+	audience := viewer.Options{Viewers: 3 * capacity, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
+	if c.polling {
+		audience.PollingFraction = 1
+	}
+	load := m.addViewers(audience)
+	time.Sleep(fillDuration)
+	t.Logf("filled at %s: %v", time.Now().Format("15:04:05.000"), m.summarize())
+
+	var group sync.WaitGroup
+	random := rand.New(rand.NewPCG(c.seed, 1))
+	scheduleEvent := func(isEnabled bool, event func()) {
+		delay := time.Duration(min(c.seed, 1) * random.Uint64N(uint64(10*time.Second)))
+		if isEnabled {
+			group.Go(func() { time.Sleep(delay); event() })
+		}
+	}
+	scheduleEvent(c.stillPicture, func() { m.encoder.SetBitrateFraction(1) })
+	scheduleEvent(c.switchUp, load.SwitchToHighest)
+	scheduleEvent(c.displaced, displace)
+	scheduleEvent(c.outage > 0, func() { m.encoder.Pause(); time.Sleep(c.outage); m.encoder.Resume() })
+	scheduleEvent(c.pause > 0, func() { m.pauseEdge(c.pause) })
+	group.Wait()
+	time.Sleep(recoveryDuration)
+
+	result := m.summarize()
+	usedShare := result.bitsPerSecond / referenceBitsPerSecond / float64(capacity)
+	if t.Logf("result: %.0f%% used, %v", 100*usedShare, result); !result.isPromiseKept() || usedShare < 0.8 {
+		t.Error("expected at least 80% of the capacity in use, and no effect but refused joins and held switches")
+	}
+}
+
+// measureCapacity returns an upper bound of the edge's largest stall-free audience. It adds viewers
+// slowly with admission off until one stalls, and takes the highest rate that they received for 4 s.
+// SEGRELAY_CAPACITY replaces the measurement.
+func measureCapacity(t *testing.T, path *network.Path, joinRate float64) (capacity int) {
+	if capacity, err := strconv.Atoi(os.Getenv("SEGRELAY_CAPACITY")); err == nil {
+		return capacity
+	}
+	t.Run("Capacity", func(t *testing.T) {
+		const spanSeconds, maxSeconds = 4, 180
+		m := startMatch(t, path, environmentOptions{isConstantBitrate: true, configure: func(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }})
+		load := m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate})
+		byteCounts := make([]int64, spanSeconds)
+		for tick := time.Tick(time.Second); load.Progress().Stalls == 0; <-tick {
+			if byteCounts = append(byteCounts, load.Progress().Bytes); len(byteCounts) > maxSeconds {
+				t.Fatalf("expected a stall within %d s", maxSeconds)
+			}
+			spanBytes := byteCounts[len(byteCounts)-1] - byteCounts[len(byteCounts)-1-spanSeconds]
+			capacity = max(capacity, int(8*float64(spanBytes)/spanSeconds/referenceBitsPerSecond))
+		}
+		t.Logf("result: capacity of %d viewers, first stall at %d", capacity, load.Progress().Playing)
+	})
+	return capacity
+}
+
+// runSelected runs a subtest unless its name fails the regular expression in SEGRELAY_CASES. The
+// flag -run does not reach the subtests of networktest.Run.
+func runSelected(t *testing.T, name string, body func(*testing.T)) {
+	if regexp.MustCompile(os.Getenv("SEGRELAY_CASES")).MatchString(name) {
+		t.Run(name, body)
+	}
+}
+
+// TestHouseholdOverload needs 8 idle cores and takes about half an hour for each bottleneck.
+func TestHouseholdOverload(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	for index, bottleneck := range listBottlenecks() {
+		t.Run(bottleneck.name, func(t *testing.T) {
+			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
+				capacity := measureCapacity(t, path, bottleneck.rampRate)
+				for _, c := range listOverloadCases(1 + uint64(index)*combinationCount) {
+					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity) })
+				}
+			})
+		})
+	}
+}
+
+// bottleneck is an edge that one machine can offer three times its capacity.
+type bottleneck struct {
+	name string
+	edge network.EdgeOptions
+	// rampRate is the joins a second of the measurement of its capacity.
+	rampRate float64
+}
+
+func listBottlenecks() []bottleneck {
+	return []bottleneck{
+		{"Link", network.EdgeOptions{CPUCount: 1, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4},
+		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.45}, 8},
+	}
+}

@@ -79,7 +79,7 @@ func (v *viewerRole) runTicks(ctx context.Context) {
 			BusyTime:        stats.BusyTime / workerCount,
 			SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
 		}
-		v.handler.Tick(time.Now(), usage)
+		v.server.SetSendRate(v.handler.Tick(time.Now(), usage))
 	}
 }
 

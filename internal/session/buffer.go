@@ -10,7 +10,8 @@ type playbackBuffer struct {
 	dueAt        time.Time
 }
 
-// addSegment returns the time at which the player needs media. Audio, subtitles and repeated requests
+// addSegment returns the time at which the player needs media, less half a segment for the error of the model.
+// Audio, subtitles and repeated requests
 // are due with the newest segment. A player that arrives from another edge may have an empty buffer.
 func (b *playbackBuffer) addSegment(media *Media, isStarting bool, now time.Time) time.Time {
 	bufferedTime := max(b.dueAt.Sub(now), -media.Duration)
@@ -21,5 +22,5 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, now time.Time
 		b.segmentCount, b.requestedMSN, bufferedTime = b.segmentCount+1, media.MSN, bufferedTime+media.Duration
 		b.dueAt = now.Add(min(bufferedTime, holdBackCount*media.Duration))
 	}
-	return now.Add(min(max(bufferedTime, 0), holdBackCount*media.Duration))
+	return now.Add(min(max(bufferedTime-media.Duration/2, 0), holdBackCount*media.Duration))
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -20,12 +21,13 @@ const (
 
 // loadExchange connects a node's routing.Table to those of its parents and children.
 type loadExchange struct {
-	table         routing.Table
-	healthChanged chan struct{}
+	table routing.Table
+	// reportDue and digestDue signal that the health of an edge has changed.
+	reportDue, digestDue chan struct{}
 }
 
 func newLoadExchange(cluster *config.Cluster) *loadExchange {
-	exchange := &loadExchange{healthChanged: make(chan struct{}, 1)}
+	exchange := &loadExchange{reportDue: make(chan struct{}, 1), digestDue: make(chan struct{}, 1)}
 	exchange.table.SetEdges(listEdges(cluster))
 	return exchange
 }
@@ -41,7 +43,8 @@ func (e *loadExchange) receiveDigest(topic string, value json.RawMessage) {
 func (e *loadExchange) receiveMessage(topic string, value json.RawMessage, merge func([]byte, time.Time) bool) {
 	var message []byte
 	if topic == loadTopic && json.Unmarshal(value, &message) == nil && merge(message, time.Now()) {
-		wakeup.Send(e.healthChanged)
+		wakeup.Send(e.reportDue)
+		wakeup.Send(e.digestDue)
 	}
 }
 
@@ -53,29 +56,36 @@ func encodeLoads(message []byte) json.RawMessage {
 	return value
 }
 
-// startLoadExchange sends the table's messages at every interval, and at once when an edge's health changes.
+// startLoadExchange sends the table's messages until the node closes.
 func (n *Node) startLoadExchange() {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.onClose(cancel)
-	go func() {
-		for ctx.Err() == nil {
-			n.exchangeLoads(time.Now())
-			select {
-			case <-tick.After(routing.ExchangeInterval):
-			case <-n.loads.healthChanged:
-				time.Sleep(minExchangeInterval)
-			}
-		}
-	}()
+	tiers := config.ListTiers()
+	reportPhase, digestPhase := routing.ComputePhases(len(tiers) - 1 - slices.Index(tiers, n.self.Tier))
+	go runAtPhase(ctx, reportPhase, n.loads.reportDue, n.sendLoadReport)
+	if n.self.Tier != config.TierEdge {
+		go runAtPhase(ctx, digestPhase, n.loads.digestDue, func() { n.peers.Publish(loadTopic, encodeLoads(n.loads.table.BuildDigest())) })
+	}
 }
 
-func (n *Node) exchangeLoads(now time.Time) {
-	table := &n.loads.table
+// runAtPhase calls send at phase in every routing.ExchangeInterval, and shortly after a wake-up on due.
+func runAtPhase(ctx context.Context, phase time.Duration, due <-chan struct{}, send func()) {
+	for ctx.Err() == nil {
+		send()
+		select {
+		case <-time.After((tick.Until(routing.ExchangeInterval) + phase) % routing.ExchangeInterval):
+		case <-due:
+			time.Sleep(minExchangeInterval)
+		}
+	}
+}
+
+func (n *Node) sendLoadReport() {
+	table, now := &n.loads.table, time.Now()
 	if n.self.Tier == config.TierEdge {
 		n.viewer.handler.ExchangeLoads(table, now)
 	} else {
 		table.ExpireSilentEdges(now)
-		n.peers.Publish(loadTopic, encodeLoads(table.BuildDigest()))
 	}
 	if n.upstream != nil {
 		n.upstream.Report(loadTopic, encodeLoads(table.BuildReport(now)))

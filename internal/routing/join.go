@@ -51,9 +51,9 @@ func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duratio
 		rankZone = func(*zoneState) int { return 0 } // The last attempt goes where the room is most certain.
 	}
 	for _, zones := range r.groupZones(rankZone) {
-		candidates := listEdges(zones, func(edge *edgeState) bool {
+		candidates := listEdges(slices.DeleteFunc(zones, func(zone *zoneState) bool { return !r.hasJoinRoom(zone) }), func(edge *edgeState) bool {
 			hasRefused := len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
-			return edge.load.JoinRoom > 0 && r.hasJoinRoom(edge.zone) && !hasRefused
+			return edge.load.JoinRoom > 0 && !hasRefused
 		})
 		if len(candidates) == 0 {
 			continue

@@ -12,14 +12,19 @@ import (
 // reportDelay is the usual time until an edge's Load, as other edges see it, includes a viewer that was sent to it.
 const reportDelay = time.Second
 
+// failoverTime is how long a failed edge's viewers above its join limit still count against its zone. They are
+// in no other report until their players time out.
+const failoverTime = 3 * time.Second
+
 // edgeState is what a Router knows about one edge.
 type edgeState struct {
 	Edge
 	id   EdgeID
 	zone *zoneState
-	// load is zero unless the edge is healthy.
+	// load has no room unless the edge is healthy.
 	load       Load
 	isReported bool
+	healthyAt  time.Time
 	// expectedJoinRoom holds two overlapping estimates: an earlier JoinRoom, less the viewers sent to the edge since.
 	expectedJoinRoom [2]estimate
 	// nextTargetIndex rotates the forwarded sessions whose multivariant playlist lists this edge over the other edges.
@@ -125,7 +130,7 @@ func (r *Router) SetEdges(self Edge, others []Edge) {
 // setLoad keeps the sums current. The caller holds r.mu.
 func (r *Router) setLoad(edge *edgeState, load Load) {
 	if !load.IsHealthy {
-		load = Load{}
+		load = Load{JoinRoom: min(load.JoinRoom, 0)}
 	}
 	r.addToSums(edge, -1)
 	edge.load, edge.isReported = load, true
@@ -160,7 +165,14 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 		if edge := r.byID[entry.id]; edge != nil && edge != r.self && entry.version > 0 {
 			hasChangedHealth = hasChangedHealth || !edge.isReported || edge.load.IsHealthy != entry.load.IsHealthy
 			hasLostEdge = hasLostEdge || edge.load.IsHealthy && !entry.load.IsHealthy
-			r.setLoad(edge, entry.load)
+			if entry.load.IsHealthy {
+				edge.healthyAt = now
+			}
+			if now.Sub(edge.healthyAt) < failoverTime {
+				r.setLoad(edge, entry.load)
+			} else {
+				r.setLoad(edge, Load{})
+			}
 		}
 	}
 	table.mu.Unlock()
@@ -215,6 +227,7 @@ func (r *Router) groupZones(rankZone func(*zoneState) int) (groups [][]*zoneStat
 // listEdges returns the edges of zones that isEligible accepts.
 func listEdges(zones []*zoneState, isEligible func(*edgeState) bool) (edges []*edgeState) {
 	for _, zone := range zones {
+		edges = slices.Grow(edges, len(zone.edges))
 		for _, edge := range zone.edges {
 			if isEligible(edge) {
 				edges = append(edges, edge)

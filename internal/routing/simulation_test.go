@@ -3,6 +3,7 @@ package routing
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,19 +15,21 @@ import (
 const (
 	simulatedZoneCount = 10
 	simulatedJoinLimit = 1300
-	// simulationStep is the one-way delay between two tiers. A viewer's round trip takes two steps.
-	simulationStep = 25 * time.Millisecond
+	simulationStep     = 10 * time.Millisecond
+	// linkDelay is the time from one node's message to its merging by another.
+	linkDelay, viewerRoundTrip = 30 * time.Millisecond, 50 * time.Millisecond
 )
 
 // simulatedNode runs a Table, and on an edge a Router, in the way that package node does.
 type simulatedNode struct {
 	Edge
-	table             Table
-	router            *Router
-	parents, children []*simulatedNode
-	isDown            bool
-	isExchangeDue     bool
-	viewerCount       int
+	table                    Table
+	router                   *Router
+	parents, children        []*simulatedNode
+	reportPhase, digestPhase time.Duration
+	isDown                   bool
+	isExchangeDue            bool
+	viewerCount              int
 	// joinRequestCount and receivedBytes cover the present second.
 	joinRequestCount, receivedBytes int
 }
@@ -50,6 +53,7 @@ func newSimulation(sizes config.TierSizes) *simulation {
 		entry := &cluster.Nodes[index]
 		entry.Zone = formatZone(index % simulatedZoneCount)
 		node := &simulatedNode{Edge: Edge{Name: entry.Name, URL: entry.Name, Host: entry.Name, Zone: entry.Zone}}
+		node.reportPhase, node.digestPhase = ComputePhases(3 - slices.Index(config.ListTiers(), entry.Tier))
 		if s.nodes, s.byName[node.Name] = append(s.nodes, node), node; entry.Tier == config.TierEdge {
 			edges, s.edges, s.zoneEdges[node.Zone] = append(edges, node.Edge), append(s.edges, node), append(s.zoneEdges[node.Zone], node)
 		}
@@ -77,9 +81,14 @@ func (s *simulation) schedule(delay time.Duration, event func()) {
 // run advances the time by duration, and calls onStep after each step.
 func (s *simulation) run(duration time.Duration, onStep func()) {
 	for range duration / simulationStep {
-		if s.now = s.now.Add(simulationStep); s.now.Sub(testStart)%ExchangeInterval == 0 {
-			for _, node := range s.nodes {
-				s.exchangeLoads(node)
+		s.now = s.now.Add(simulationStep)
+		phase := s.now.Sub(testStart) % ExchangeInterval
+		for _, node := range s.nodes {
+			if node.reportPhase == phase {
+				s.sendReport(node)
+			}
+			if node.digestPhase == phase {
+				s.sendDigest(node)
 			}
 		}
 		for _, event := range s.events[s.now] {
@@ -94,8 +103,8 @@ func (n *simulatedNode) refreshLoad() Load {
 	return n.router.SetOwnLoad(Load{JoinRoom: simulatedJoinLimit - n.viewerCount, SessionRoom: simulatedJoinLimit*5/4 - n.viewerCount, IsHealthy: true})
 }
 
-func (s *simulation) exchangeLoads(node *simulatedNode) {
-	if node.isExchangeDue = false; node.isDown {
+func (s *simulation) sendReport(node *simulatedNode) {
+	if node.isDown {
 		return
 	}
 	if node.router != nil {
@@ -103,17 +112,26 @@ func (s *simulation) exchangeLoads(node *simulatedNode) {
 		node.router.Update(&node.table, s.now)
 	} else {
 		node.table.ExpireSilentEdges(s.now)
-		s.sendMessage(node.children, node.table.BuildDigest(), (*Table).MergeDigest)
 	}
 	s.sendMessage(node.parents, node.table.BuildReport(s.now), (*Table).MergeReport)
 }
 
+func (s *simulation) sendDigest(node *simulatedNode) {
+	if !node.isDown && node.router == nil {
+		s.sendMessage(node.children, node.table.BuildDigest(), (*Table).MergeDigest)
+	}
+}
+
 func (s *simulation) sendMessage(receivers []*simulatedNode, message []byte, merge func(*Table, []byte, time.Time) bool) {
-	s.schedule(simulationStep, func() {
+	s.schedule(linkDelay, func() {
 		for _, receiver := range receivers {
 			if receiver.receivedBytes += len(message); !receiver.isDown && merge(&receiver.table, message, s.now) && !receiver.isExchangeDue {
 				receiver.isExchangeDue = true
-				s.schedule(simulationStep, func() { s.exchangeLoads(receiver) })
+				s.schedule(linkDelay, func() {
+					receiver.isExchangeDue = false
+					s.sendReport(receiver)
+					s.sendDigest(receiver)
+				})
 			}
 		}
 	})
@@ -125,6 +143,7 @@ type joinSurge struct {
 	zoneViewerCounts                          map[string]int
 	offeredCount, admittedCount, refusedCount int
 	refusedWithRoomCount, leftWithRoomCount   int
+	maxRoomLeft, maxRoomRefused               int
 	totalWaitTime                             time.Duration
 	redirectCounts                            [maxHopCount + 1]int
 	maxJoinRequestCount, maxEdgeReceivedBytes int
@@ -133,13 +152,14 @@ type joinSurge struct {
 func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTime time.Duration) {
 	node.refreshLoad()
 	if route := node.router.ChooseForJoin(zone, via, waitTime); route.Hop != nil {
-		s.schedule(2*simulationStep, func() { s.requestJoin(s.byName[route.Hop.Edge.Name], zone, route.Hop.Via) })
+		s.schedule(viewerRoundTrip, func() { s.requestJoin(s.byName[route.Hop.Edge.Name], zone, route.Hop.Via) })
 	} else if route.RetryDelay > 0 {
 		s.totalWaitTime += route.RetryDelay
 		s.schedule(route.RetryDelay, func() { s.routeJoin(node, zone, via, waitTime+route.RetryDelay) })
 	} else if s.refusedCount++; s.offeredCount-s.refusedCount < len(s.edges)*simulatedJoinLimit {
 		// Room for which other joins are still waiting does not count.
 		s.refusedWithRoomCount++
+		s.maxRoomRefused = max(s.maxRoomRefused, len(s.edges)*simulatedJoinLimit-s.offeredCount+s.refusedCount)
 	}
 }
 
@@ -151,6 +171,7 @@ func (s *joinSurge) requestJoin(node *simulatedNode, zone string, via Via) {
 	}
 	if node.Zone != zone && s.zoneViewerCounts[zone] < len(s.zoneEdges[zone])*simulatedJoinLimit {
 		s.leftWithRoomCount++
+		s.maxRoomLeft = max(s.maxRoomLeft, len(s.zoneEdges[zone])*simulatedJoinLimit-s.zoneViewerCounts[zone])
 	}
 	node.viewerCount++
 	s.zoneViewerCounts[node.Zone]++
@@ -206,7 +227,8 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 			t.Logf("result: %d admitted, by redirects %v, mean wait %v; %d refused; at most %d joins and %d bytes a second at an edge",
 				s.admittedCount, s.redirectCounts[1:], s.totalWaitTime/time.Duration(s.admittedCount+s.refusedCount), s.refusedCount, s.maxJoinRequestCount, s.maxEdgeReceivedBytes)
 			if s.refusedWithRoomCount != 0 || s.leftWithRoomCount != 0 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
-				t.Errorf("expected refusals only in a full network: %d joins were refused with room, and %d left a zone with room", s.refusedWithRoomCount, s.leftWithRoomCount)
+				t.Errorf("expected refusals only in a full network: %d joins were refused with room for up to %d, and %d left a zone with room for up to %d",
+					s.refusedWithRoomCount, s.maxRoomRefused, s.leftWithRoomCount, s.maxRoomLeft)
 			}
 			if s.maxJoinRequestCount > 1000 || s.maxEdgeReceivedBytes > idle.maxEdgeReceivedBytes {
 				t.Errorf("expected at most 1000 joins and the idle network's %d bytes a second at an edge", idle.maxEdgeReceivedBytes)
@@ -235,7 +257,7 @@ func TestSimulatedSilentZoneIsKnownEverywhereBeforeAPlayerTimesOut(t *testing.T)
 	}
 	failedAt := s.now
 	for s.countWrongViews() > 0 && s.now.Sub(failedAt) < 10*time.Second {
-		s.run(2*simulationStep, func() {})
+		s.run(viewerRoundTrip, func() {})
 	}
 	t.Logf("result: every edge knew after %v", s.now.Sub(failedAt))
 	if elapsed := s.now.Sub(failedAt); elapsed == 0 || elapsed > 1500*time.Millisecond {

@@ -23,6 +23,14 @@ const (
 	maxRoom    = 1<<23 - 1
 )
 
+// ComputePhases returns the offsets within an ExchangeInterval at which a node sends its report and its digest.
+// height is 0 for an edge and 3 for an origin. Between nodes with similar clocks and short links, a load then
+// travels up and down the whole tree in one interval instead of six.
+func ComputePhases(height int) (reportPhase, digestPhase time.Duration) {
+	const hopTime = 40 * time.Millisecond
+	return time.Duration(height) * hopTime, time.Duration(6-height) * hopTime
+}
+
 // record is one version of an edge's Load.
 type record struct {
 	id EdgeID
@@ -165,7 +173,7 @@ func (t *Table) ExpireSilentEdges(now time.Time) {
 		if entry.load.IsHealthy && entry.isBelow(now) && now.Sub(entry.updatedAt) > silenceTimeout-ExchangeInterval/2 {
 			// The new version is above a last report that took another path, and below those of an edge that still runs.
 			entry.version += uint64((silenceTimeout / 2).Milliseconds())
-			entry.load, entry.updatedAt = Load{}, now
+			entry.load.IsHealthy, entry.updatedAt = false, now
 		}
 	}
 }

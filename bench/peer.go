@@ -65,7 +65,7 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 	if err != nil {
 		return err
 	}
-	origin := &http.Server{Handler: memoryorigin.New(time.Second)}
+	origin := &http.Server{Handler: memoryorigin.New(t.SegmentDuration)}
 	go origin.Serve(listener)
 	d.addCleanup(func() { origin.Close() })
 	d.ingestURL = fmt.Sprintf("http://127.0.0.1:%d/ingest", port)

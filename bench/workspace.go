@@ -41,6 +41,14 @@ type trialFlags struct {
 	Workload  workloadFlags `embed:"" group:"Workload"`
 }
 
+// Validate is called by the command line parser.
+func (f trialFlags) Validate() error {
+	if f.Viewers < 1 || f.Seconds < 1 || f.Workload.SegmentDuration <= 0 || f.Workload.LinkRate < 0 {
+		return errors.New("--viewers, --seconds, --segment-duration and --link-rate: expected positive values")
+	}
+	return nil
+}
+
 func (f trialFlags) buildTrial(w *workspace) trial {
 	return trial{
 		workloadFlags: f.Workload, protocol: plainHTTP, viewerCount: f.Viewers,

@@ -126,7 +126,7 @@ func TestWindowIsAppendOnlyDeliverableAndBounded(t *testing.T) {
 				if count := len(rendition.Entries()); count > 2*limits.RetainedSegments {
 					t.Fatalf("holds %d entries", count)
 				}
-				if limits.MaxBytes > 0 && store.ByteCount() > limits.MaxBytes && rendition.countRetained() > MinListedSegments {
+				if limits.MaxBytes > 0 && store.ByteCount() > limits.MaxBytes && rendition.countRetained() > CountReservedSegments(limits.ListedSegments) {
 					t.Fatalf("holds %d bytes", store.ByteCount())
 				}
 				window := rendition.Window()
@@ -153,4 +153,14 @@ func TestWindowIsAppendOnlyDeliverableAndBounded(t *testing.T) {
 			t.Fatalf("%d bytes remain after removal", store.ByteCount())
 		}
 	})
+}
+
+func TestByteLimitNeverShortensAPlaylist(t *testing.T) {
+	store := NewStore(Limits{ListedSegments: 8, RetainedSegments: 12, MaxBytes: 1})
+	for msn := range uint64(20) {
+		insertMedia(store, msn).StartListing()
+	}
+	if rendition := insertMedia(store, 20); len(rendition.Window().Segments) != 8 || len(rendition.Entries()) != 9 {
+		t.Errorf("lists %d and holds %d segments, expected 8 and 9", len(rendition.Window().Segments), len(rendition.Entries()))
+	}
 }

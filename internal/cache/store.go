@@ -10,7 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// MinListedSegments is the number of listed segments per rendition that the byte limit never evicts.
+// MinListedSegments is the length of a playlist that restarts near the live edge.
 const MinListedSegments = 6
 
 // Limits bound a Store.
@@ -21,9 +21,13 @@ type Limits struct {
 	RetainedSegments int
 	// OmitsExpired removes expired entries from the playlists. It is set on edges.
 	OmitsExpired bool
-	// MaxBytes bounds the frames of all streams together. Zero means no bound.
+	// MaxBytes is the size of all frames above which unreserved segments are evicted. Zero means no bound.
 	MaxBytes int64
 }
+
+// CountReservedSegments returns the number of segments per rendition that MaxBytes never evicts: a playlist,
+// and one that has just left it or an end record. Package budget admits only streams for which they fit.
+func CountReservedSegments(listedSegments int) int { return listedSegments + 1 }
 
 // Store holds every stream of one node.
 type Store struct {
@@ -157,22 +161,22 @@ func (s *Store) replaceRendition(streamName, name string, rendition *Rendition) 
 	s.advanced.Notify()
 }
 
-// enforceByteLimit evicts the oldest segment of the rendition that retains the most, until the store
-// fits. Unlisted segments therefore go before any playlist shortens. The caller holds s.mu.
+// enforceByteLimit evicts the oldest segment of the largest rendition that has unreserved ones, until the
+// store fits. The caller holds s.mu.
 func (s *Store) enforceByteLimit() {
 	for s.limits.MaxBytes > 0 && s.ByteCount() > s.limits.MaxBytes {
-		var longest *Rendition
-		longestCount := MinListedSegments
+		var largest *Rendition
 		for _, stream := range s.Streams() {
 			for _, rendition := range stream.Renditions {
-				if count := rendition.countRetained(); count > longestCount {
-					longest, longestCount = rendition, count
+				hasUnreserved := rendition.countRetained() > CountReservedSegments(s.limits.ListedSegments)
+				if hasUnreserved && (largest == nil || rendition.byteCount > largest.byteCount) {
+					largest = rendition
 				}
 			}
 		}
-		if longest == nil {
+		if largest == nil {
 			return
 		}
-		longest.evictOldest()
+		largest.evictOldest()
 	}
 }

@@ -89,9 +89,9 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 	if held := o.options.Store.Rendition(uploaded.Stream, uploaded.Rendition); held != nil && held.Head() == uploaded && !uploaded.IngestedAt.IsZero() {
 		o.options.IngestDelay.Observe(time.Since(uploaded.IngestedAt).Seconds())
 	}
-	if response.Outcome == replication.OutcomeConflict {
+	if response.Outcome == replication.OutcomeConflict || response.Outcome == replication.OutcomeOverBudget {
 		o.rejectedCount.Add(1)
-		o.options.Logger.Error("rejected other bytes for a stored segment", "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
+		o.options.Logger.Error("rejected an upload", "outcome", response.Outcome, "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
 	}
 	writeJSON(w, response)
 }
@@ -225,8 +225,9 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	o.mu.Lock()
 	o.publishers.addReport(report, time.Now())
+	response := protocol.ReportResponse{Reservations: o.replica.ListReservations()}
 	o.mu.Unlock()
-	writeJSON(w, struct{}{})
+	writeJSON(w, response)
 }
 
 // readClaim answers 400 and returns false if the request is invalid.

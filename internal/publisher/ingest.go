@@ -89,6 +89,8 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	var parsed hlspush.Playlist
 	if isPlaylist {
 		parsed, err = hlspush.ParsePlaylist(name, path, data)
+	} else if err == nil {
+		err = p.replicator.CheckSize(name, int64(len(data)))
 	}
 	err = input.Update(func(_ *sequencer.Sequencer, now time.Time) error {
 		if err != nil {

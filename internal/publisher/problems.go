@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
@@ -24,6 +25,7 @@ const (
 	reasonMalformed    reason = "malformed"
 	reasonUnsupported  reason = "unsupported"
 	reasonOverload     reason = "overload"
+	reasonOverBudget   reason = "over_budget"
 	// reasonUnusable marks input that was accepted and later could not be published.
 	reasonUnusable reason = "unusable"
 )
@@ -38,6 +40,9 @@ type refusal struct {
 func asRefusal(err error) *refusal {
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return refused
+	}
+	if errors.Is(err, budget.ErrExceeded) {
+		return &refusal{http.StatusInsufficientStorage, reasonOverBudget, err}
 	}
 	return &refusal{http.StatusBadRequest, reasonMalformed, err}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -33,6 +34,8 @@ const (
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
+	ReserveBytes(budget.Segment) error
+	CheckSize(stream string, size int64) error
 	Changed() <-chan struct{}
 	Publish(*segment.Segment) error
 	Takeover(ctx context.Context, stream string) error

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
@@ -58,6 +59,8 @@ func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	return nil
 }
 
+func (o *memoryOrigins) ReserveBytes(budget.Segment) error                     { return nil }
+func (o *memoryOrigins) CheckSize(string, int64) error                         { return nil }
 func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}
 
 func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }

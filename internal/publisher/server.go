@@ -123,7 +123,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 	problems := newProblemLog(options.Logger)
 	s.origins, err = spool.Open(spool.Options{
 		Directory: options.DataDirectory, Origins: s.listOrigins(cluster),
-		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments,
+		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments, WindowBytes: int64(cluster.Window.MaxBytes),
 		BuildReport: problems.buildReport, ReportLoss: problems.reportProblem, Logger: options.Logger, Registerer: registry,
 	})
 	if err != nil {

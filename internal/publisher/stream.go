@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -77,6 +79,13 @@ func newStream(name string, publisher *Publisher) *stream {
 // admitMedia sees all media that an adapter appends, also on the standby. The caller holds s.mu.
 func (s *stream) admitMedia(media *sequencer.Media) error {
 	s.hasInput.Store(true)
+	err := s.publisher.replicator.ReserveBytes(budget.Segment{
+		Stream: s.name, Rendition: media.Rendition, Size: int64(len(media.Body)),
+		DeclaredSize: budget.ComputeDeclaredSize(s.timeline.GetMultivariant(), media.Rendition, cmp.Or(media.TargetDuration, media.Duration)),
+	})
+	if err != nil {
+		return err
+	}
 	s.publisher.replicator.ObserveSupply(s.name, media.Rendition, media.Duration, s.timeline.ListAudioVideoRenditions())
 	return nil
 }

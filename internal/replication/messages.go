@@ -134,6 +134,8 @@ const (
 	OutcomeObsolete Outcome = "obsolete"
 	// OutcomeConflict means that the origin holds other bytes under the same MSN and epoch.
 	OutcomeConflict Outcome = "conflict"
+	// OutcomeOverBudget means that the window of such segments does not fit beside the other reservations.
+	OutcomeOverBudget Outcome = "over_budget"
 	// OutcomeFenced means that the origin knows a higher epoch than the request's.
 	OutcomeFenced Outcome = "fenced"
 	// OutcomeUnavailable means that the origin is recovering or at its limit of streams or renditions.

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
@@ -65,6 +66,8 @@ type Options struct {
 	// ListedSegments and RetainedSegments are the cluster's window limits. The defaults are 30 and 61.
 	ListedSegments   int
 	RetainedSegments int
+	// WindowBytes is the cluster's window.max_bytes. Zero means no bound.
+	WindowBytes int64
 	// MaxBytes bounds the spools of all streams together, in memory and on disk. The default is 2 GiB.
 	MaxBytes int64
 	// BuildReport, if set, returns the monitoring data for the origins. The client adds what it knows.
@@ -98,13 +101,17 @@ type Client struct {
 	mu      sync.Mutex
 	origins []*originLink
 	streams map[string]*stream
+	ledger  *budget.Ledger
+	// reservedAt holds the time of the last ReserveBytes, by stream and rendition.
+	reservedAt map[[2]string]time.Time
 }
 
-// originLink is the connection to one origin. Client.mu guards status.
+// originLink is the connection to one origin. Client.mu guards status and reservations.
 type originLink struct {
 	*protocol.Connection
 	Origin
-	status OriginStatus
+	status       OriginStatus
+	reservations map[string]int64
 	// ctx ends when the origin leaves the configuration.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -142,10 +149,11 @@ func Open(options Options) (*Client, error) {
 		spool.SaveState(state)
 	}
 	c := &Client{
+		ledger: budget.NewLedger(options.WindowBytes, cache.CountReservedSegments(options.ListedSegments)), reservedAt: map[[2]string]time.Time{},
 		options: options, spool: spool, streams: map[string]*stream{},
 		publisher: segment.FormatPublisher(state.PublisherID, generateID()),
 		uploads: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "segrelay_publisher_origin_uploads_total", Help: "Uploads to each origin, by outcome: stored, obsolete, conflict, fenced, unavailable or error.",
+			Name: "segrelay_publisher_origin_uploads_total", Help: "Uploads to each origin, by outcome: stored, obsolete, conflict, over_budget, fenced, unavailable or error.",
 		}, []string{"origin", "outcome"}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -111,7 +111,7 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 		response, outcome = nil, "error"
 	}
 	c.uploads.WithLabelValues(upload.Origin, outcome).Inc()
-	if origin.ctx.Err() == nil && (err != nil || response.Outcome == replication.OutcomeConflict) {
+	if origin.ctx.Err() == nil && (err != nil || response.Outcome == replication.OutcomeConflict || response.Outcome == replication.OutcomeOverBudget) {
 		c.options.Logger.Warn("upload failed", "origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition,
 			"msn", upload.Segment.MSN, "outcome", outcome, "error", err)
 	}
@@ -141,12 +141,15 @@ func (c *Client) watchInventory(s *stream, origin *originLink) {
 func (c *Client) sendReports(origin *originLink) {
 	for origin.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
-		err := origin.PostJSON(ctx, protocol.ReportPath, c.buildReport(), &struct{}{})
+		var response protocol.ReportResponse
+		err := origin.PostJSON(ctx, protocol.ReportPath, c.buildReport(), &response)
 		cancel()
 		if origin.ctx.Err() != nil {
 			return
 		}
 		c.mu.Lock()
+		origin.reservations = response.Reservations
+		c.refreshLedger()
 		previous := origin.status
 		origin.status.Reachable, origin.status.LastError = err == nil, ""
 		if err != nil {

@@ -30,7 +30,7 @@ const (
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	InventoriesPath = "/v1/publish/inventories"
-	// ReportPath takes a Report by POST.
+	// ReportPath takes a Report by POST and returns a ReportResponse.
 	ReportPath = "/v1/publish/reports"
 )
 
@@ -52,6 +52,12 @@ type InventoryUpdate struct {
 	// IsComplete is true if Streams does not depend on an earlier update: an absent stream is unknown.
 	IsComplete bool                             `json:"complete,omitempty"`
 	Streams    map[string]replication.Inventory `json:"streams,omitempty"`
+}
+
+// ReportResponse answers a Report.
+type ReportResponse struct {
+	// Reservations holds the bytes of window.max_bytes that each stream has reserved.
+	Reservations map[string]int64 `json:"reservations,omitempty"`
 }
 
 // Report carries a publisher's monitoring data to the origins, which show it in the cluster's status.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
@@ -42,6 +43,7 @@ type StreamState struct {
 type Replica struct {
 	options Options
 	streams map[string]*replicaStream
+	ledger  *budget.Ledger
 	repairs map[repairKey]*pendingRepair
 	// fetchCounts holds the number of repairs in flight from each neighbor.
 	fetchCounts map[string]int
@@ -86,7 +88,9 @@ type replicaRendition struct {
 
 // New returns a replica that has begun its recovery.
 func New(options Options) *Replica {
+	limits := options.Cache.Limits()
 	return &Replica{
+		ledger:      budget.NewLedger(limits.MaxBytes, cache.CountReservedSegments(limits.ListedSegments)),
 		options:     options,
 		streams:     map[string]*replicaStream{},
 		repairs:     map[repairKey]*pendingRepair{},
@@ -135,6 +139,8 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 		response.Outcome = replication.OutcomeFenced
 	case rendition != nil && rendition.segments.Supersedes(replication.DescribeSegment(uploaded)):
 		response.Outcome = replication.OutcomeObsolete
+	case rendition.needs(replication.DescribeSegment(uploaded)) && r.ledger.Check(budget.Describe(uploaded)) != nil:
+		response.Outcome = replication.OutcomeOverBudget
 	default:
 		stream.isConfirmed, stream.isSoleOrigin = true, header.IsSoleOrigin
 		if rendition.needs(replication.DescribeSegment(uploaded)) {
@@ -163,6 +169,9 @@ func (r *Replica) FindSegment(streamName, renditionName, fileName string) *segme
 	}
 	return nil
 }
+
+// ListReservations returns the bytes of the cache's limit that each stream has reserved.
+func (r *Replica) ListReservations() map[string]int64 { return r.ledger.ListReservations() }
 
 // Version returns a number that rises with every change to an inventory.
 func (r *Replica) Version() uint64 { return r.version }
@@ -241,6 +250,10 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch}, now)
 	stream.renewLease(added, now)
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: replication.DescribeSegment(added).GetPosition(added.Rendition)}, now)
+	isReserved := rendition.segments[len(rendition.segments)-1].MSN-added.MSN <= uint64(r.options.Cache.Limits().ListedSegments)
+	if added.Kind == segment.KindMedia && isReserved {
+		r.ledger.Record(budget.Describe(added))
+	}
 	r.options.Disk.Put(added)
 	r.MarkChanged(added.Stream)
 	if r.IsRecovered() {

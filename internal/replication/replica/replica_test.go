@@ -103,7 +103,7 @@ func TestIdleStreamExpiresButKeepsItsFenceAndNumbering(t *testing.T) {
 }
 
 func TestDiskFollowsTheCacheLimits(t *testing.T) {
-	for maxBytes, expected := range map[int64]int{0: 20, 8*replicationtest.SealSegment(epochA, 100).FrameSize() + 1: 8} {
+	for maxBytes, expected := range map[int64]int{0: 20, 13*replicationtest.SealSegment(epochA, 100).FrameSize() + 1: 13} {
 		r := newTestReplica(maxBytes, nil)
 		for msn := uint64(100); msn < 200; msn++ {
 			r.uploadSegment(replicationtest.SealSegment(epochA, msn))
@@ -238,5 +238,25 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 	r.FinishRepair(repairs[0], newest, r.now)
 	if refusal := r.BeginClaim("final", replication.Claim{Epoch: epochB}, r.now).Refusal; refusal != "" {
 		t.Fatalf("refused with the head at MSN 102: %s", refusal)
+	}
+}
+
+func TestStreamThatDoesNotFitIsRefused(t *testing.T) {
+	first := replicationtest.SealSegment(epochA, 100)
+	r := newTestReplica(11*1500, nil)
+	for _, test := range []struct {
+		stream   string
+		size     int
+		expected replication.Outcome
+	}{
+		{"final", 1000, replication.OutcomeStored}, {"other", 501, replication.OutcomeOverBudget}, {"other", 500, replication.OutcomeStored},
+		{"other", 501, replication.OutcomeOverBudget}, {"final", 1000, replication.OutcomeStored},
+	} {
+		first.Stream = test.stream
+		first.MSN++
+		sealed, _ := segment.Seal(first.Record, make([]byte, test.size))
+		if actual := r.uploadSegment(sealed); actual != test.expected {
+			t.Errorf("%d bytes in stream %s: expected %s, got %s", test.size, test.stream, test.expected, actual)
+		}
 	}
 }

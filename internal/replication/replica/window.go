@@ -154,5 +154,6 @@ func (r *Replica) expireRendition(streamName, renditionName string, rendition *r
 	rendition.segments.Remove(r.options.Disk, func(*segment.Segment) bool { return true })
 	*rendition = replicaRendition{floor: floor}
 	r.options.Cache.RemoveRendition(streamName, renditionName)
+	r.ledger.ReleaseRendition(streamName, renditionName)
 	r.MarkChanged(streamName)
 }

@@ -1,0 +1,44 @@
+package spool
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/budget"
+)
+
+// ReserveBytes reserves the window of candidate's rendition, or returns an error that wraps budget.ErrExceeded.
+// It judges by the origins' last reports, so that the encoder gets the refusal. The origins check again.
+func (c *Client) ReserveBytes(candidate budget.Segment) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.ledger.Check(candidate); err != nil {
+		return err
+	}
+	c.ledger.Record(candidate)
+	c.reservedAt[[2]string{candidate.Stream, candidate.Rendition}] = time.Now()
+	return nil
+}
+
+// CheckSize returns an error if ReserveBytes would refuse a segment of size bytes in every rendition of the stream.
+func (c *Client) CheckSize(streamName string, size int64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ledger.CheckAnyRendition(streamName, size)
+}
+
+// refreshLedger applies the origins' reservations and releases idle renditions. The caller holds c.mu.
+func (c *Client) refreshLedger() {
+	reservations := map[string]int64{}
+	for _, origin := range c.origins {
+		for name, reservedBytes := range origin.reservations {
+			reservations[name] = max(reservations[name], reservedBytes)
+		}
+	}
+	c.ledger.SetReported(reservations)
+	for names, reservedAt := range c.reservedAt {
+		if time.Since(reservedAt) > spoolIdleTimeout {
+			c.ledger.ReleaseRendition(names[0], names[1])
+			delete(c.reservedAt, names)
+		}
+	}
+}

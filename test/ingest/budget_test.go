@@ -1,0 +1,80 @@
+package ingest
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/publisher"
+)
+
+func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
+	small := startFixture(t, func(settings *config.Cluster) {
+		settings.Window.ListedSegments, settings.Window.MaxBytes, settings.Ingest.MaxSegmentSize = 30, 8*config.MiB, 4*config.MiB
+	})
+	// The streams have separate publishers, so only the origins know both.
+	huge := *small
+	huge.publisher = clustertest.StartPublisher(t, small.cluster)
+	huge.ingestURL = huge.publisher.GetIngestURL("huge")
+	pushSegment := func(f *fixture, index, size int) int {
+		status := f.put(fmt.Sprintf("%d.ts", index), fmt.Sprint(index, strings.Repeat("x", size)))
+		f.put("main.m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:1,\n%d.ts\n", index, index))
+		return status
+	}
+	for index := range 40 {
+		if statuses := [2]int{pushSegment(small, index, 50<<10), pushSegment(&huge, index, 200<<10)}; statuses != [2]int{200, 200} {
+			t.Fatalf("segment %d: expected both streams to fit, got statuses %v", index, statuses)
+		}
+	}
+	clustertest.WaitUntil(t, waitTimeout, func() error {
+		if status := huge.put("probe.ts", strings.Repeat("x", 240<<10)); status != http.StatusInsufficientStorage {
+			return fmt.Errorf("expected 507 for a stream that fits only without the other, got %d", status)
+		}
+		return nil
+	})
+	for index := 40; index < 70; index++ {
+		if statuses := [2]int{pushSegment(small, index, 50<<10), pushSegment(&huge, index, 2<<20)}; statuses != [2]int{200, 507} {
+			t.Fatalf("segment %d: expected statuses 200 and 507, got %v", index, statuses)
+		}
+	}
+	if problems := readStatus(t, huge.publisher).Problems; !slices.ContainsFunc(problems, func(problem publisher.Problem) bool {
+		return problem.Reason == "over_budget" && strings.Contains(problem.Message, "window.max_bytes")
+	}) {
+		t.Errorf("expected a problem that names window.max_bytes, got %v", problems)
+	}
+	for _, node := range small.cluster.ListNodes(config.TierOrigin) {
+		clustertest.WaitUntil(t, waitTimeout, func() error {
+			uris, err := fetchURIs(node.GetJoinURL(streamName))
+			if err == nil {
+				uris, err = fetchURIs(uris[0])
+			}
+			if len(uris) != 30 {
+				return fmt.Errorf("%s: expected 30 listed segments, got %d: %v", node.Name, len(uris), err)
+			}
+			for index, uri := range uris {
+				if body, err := fetchBody(uri); !strings.HasPrefix(string(body), fmt.Sprint(40+index, "x")) {
+					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", uri, 40+index, body, err)
+				}
+			}
+			return nil
+		})
+		clustertest.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual <= float64(8*config.MiB) })
+	}
+}
+
+// fetchURIs returns the absolute URIs of a playlist's entries.
+func fetchURIs(playlistURL string) (uris []string, err error) {
+	body, err := fetchBody(playlistURL)
+	base, _ := url.Parse(playlistURL)
+	for line := range strings.Lines(string(body)) {
+		if resolved, err := base.Parse(strings.TrimSpace(line)); err == nil && !strings.ContainsAny(line[:1], "#\n") {
+			uris = append(uris, resolved.String())
+		}
+	}
+	return uris, err
+}

@@ -89,13 +89,8 @@ func TestPlayersFailOverToBackupEdge(t *testing.T) {
 			waitUntilPlaying(t, viewers)
 			faultTime := injectFault(t, testCase.fault, live.home, viewers)
 
-			for index, observed := range viewers {
-				maxDelay := promisedDelay
-				if index < len(documentedPlayers) {
-					maxDelay = testCase.fault.maxDelay
-				}
-				requireDelivery(t, live, observed, faultTime, maxDelay)
-				requirePlayback(t, observed, faultTime, computeMaxFreeze(maxDelay))
+			requireFailover(t, live, viewers, testCase.fault, faultTime)
+			for _, observed := range viewers {
 				if !slices.ContainsFunc(observed.getReceipts(), func(receipt segmentReceipt) bool {
 					return receipt.isFrom(live.home.URL) && receipt.time.After(faultTime.Add(-steadyDuration))
 				}) {

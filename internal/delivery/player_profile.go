@@ -16,6 +16,10 @@ func isChromiumNative(request *transport.Request) bool {
 	return request.Range != "" && strings.Contains(request.UserAgent, "Chrome/")
 }
 
+func isBrowserScript(request *transport.Request) bool {
+	return request.Range == "" && strings.HasPrefix(request.UserAgent, "Mozilla/")
+}
+
 func isGStreamer(request *transport.Request) bool {
 	return strings.HasPrefix(request.UserAgent, "GStreamer")
 }

@@ -3,7 +3,6 @@ package delivery
 import (
 	"encoding/json"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/routing"
@@ -11,9 +10,6 @@ import (
 )
 
 const (
-	homePathway   = "home"
-	backupPathway = "backup"
-
 	// steeringTTL is a player's pause between steering requests, in seconds. singleEdgeTTL replaces it
 	// while the player has no healthy edge to move to.
 	steeringTTL, singleEdgeTTL = 1, 5
@@ -24,10 +20,11 @@ const (
 
 // steeringManifest is the response of a steering server (HLS section 7.1).
 type steeringManifest struct {
-	Version         int      `json:"VERSION"`
-	TTL             int      `json:"TTL"`
-	ReloadURI       string   `json:"RELOAD-URI,omitempty"`
-	PathwayPriority []string `json:"PATHWAY-PRIORITY"`
+	Version         int            `json:"VERSION"`
+	TTL             int            `json:"TTL"`
+	ReloadURI       string         `json:"RELOAD-URI,omitempty"`
+	PathwayPriority []string       `json:"PATHWAY-PRIORITY"`
+	PathwayClones   []pathwayClone `json:"PATHWAY-CLONES,omitempty"`
 }
 
 // serveSteering tells a player which of its two edges to use. The home edge answers the first
@@ -39,12 +36,13 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		return h.refuse(request, reasonInvalidSession, now)
 	}
 	isHome := claims.home == routing.ComputeEdgeID(h.settings.Load().Self.Name)
-	ownPathway, otherPathway, otherID := backupPathway, homePathway, claims.home
+	otherID := claims.home
 	if isHome {
-		ownPathway, otherPathway, otherID = homePathway, backupPathway, claims.backup
+		otherID = claims.backup
 	}
-	pathway, _ := findQueryValue(request.Query, "_HLS_pathway")
-	playsFromHere := isHome != strings.Contains(pathway, backupPathway) // Players differ in how they quote the value.
+	pathwayID, _ := findQueryValue(request.Query, "_HLS_pathway")
+	current := parsePathway(pathwayID)
+	playsFromHere := isHome != current.isBackup
 	h.router.RecordSteering(computeSessionKey(token), now)
 	changed := h.prober.changed.Changed()
 	isHealthy := h.findUnhealthyReason() == 0
@@ -54,11 +52,10 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 
-	manifest := steeringManifest{Version: 1, TTL: steeringTTL, PathwayPriority: []string{otherPathway, ownPathway}}
+	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
+	prefersBackup := isHome != (prefersSelf || isReturning)
+	manifest.PathwayPriority, manifest.PathwayClones = listPathways(current, prefersBackup, isBrowserScript(request))
 	nextServer := h.settings.Load().Self
-	if prefersSelf || isReturning {
-		manifest.PathwayPriority = []string{ownPathway, otherPathway}
-	}
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
 		if other, load, exists := h.router.Find(otherID); load.IsHealthy || exists && isHome {

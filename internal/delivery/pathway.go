@@ -1,0 +1,63 @@
+package delivery
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	homePathway   = "home"
+	backupPathway = "backup"
+)
+
+// pathway is one of a session's two pathways, or a clone with the same URIs. hls.js avoids a pathway for
+// 300 s after an error, so only a clone with a new ID takes it back to an edge that has recovered.
+type pathway struct {
+	isBackup bool
+	// cloneNumber is 0 for a pathway of the multivariant playlist.
+	cloneNumber uint64
+}
+
+// pathwayClone is an element of PATHWAY-CLONES (HLS section 7.2).
+type pathwayClone struct {
+	BaseID         string   `json:"BASE-ID"`
+	ID             string   `json:"ID"`
+	URIReplacement struct{} `json:"URI-REPLACEMENT"`
+}
+
+// parsePathway reads the value of _HLS_pathway, which some players quote. An unknown value is the home pathway.
+func parsePathway(value string) pathway {
+	_, suffix, _ := strings.Cut(strings.TrimSuffix(strings.TrimSuffix(value, "%22"), `"`), "-")
+	cloneNumber, _ := strconv.ParseUint(suffix, 10, 32)
+	return pathway{strings.Contains(value, backupPathway), cloneNumber}
+}
+
+func (p pathway) String() string {
+	id := homePathway
+	if p.isBackup {
+		id = backupPathway
+	}
+	if p.cloneNumber != 0 {
+		id += "-" + strconv.FormatUint(p.cloneNumber, 10)
+	}
+	return id
+}
+
+// listPathways returns a steering manifest's pathways for a player that plays from current.
+func listPathways(current pathway, prefersBackup, offersClone bool) (priority []string, clones []pathwayClone) {
+	staying, moving := []pathway{current}, []pathway{{isBackup: !current.isBackup}}
+	if offersClone && current != (pathway{}) {
+		moving = append(moving, pathway{!current.isBackup, current.cloneNumber + 1})
+	}
+	ordered := slices.Concat(staying, moving)
+	if prefersBackup != current.isBackup {
+		ordered = slices.Concat(moving, staying)
+	}
+	for _, listed := range ordered {
+		if priority = append(priority, listed.String()); listed.cloneNumber != 0 {
+			clones = append(clones, pathwayClone{BaseID: pathway{isBackup: listed.isBackup}.String(), ID: listed.String()})
+		}
+	}
+	return priority, clones
+}

@@ -78,7 +78,8 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	a.skipEntries(owner, current, next.number)
 	media := a.buildMedia(owner, current, next, start)
 	if !media.IsAbsent {
-		media.DateRanges, current.announcedDateRanges = slices.Concat(next.dateRanges, current.announcedDateRanges), nil
+		media.DateRanges = slices.Concat(next.dateRanges, current.announcedDateRanges)
+		current.announcedDateRanges = slices.Clone(current.trailingDateRanges)
 	}
 	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
 	return a.output.Append(media, now)

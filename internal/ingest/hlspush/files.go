@@ -126,7 +126,7 @@ func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
 		}
 	}
 	wasResource := previous != nil && previous.isResource
-	stored.isResource = wasResource && len(data) <= maxResourceSize || len(data) == keySize
+	stored.isResource = wasResource && len(data) <= maxResourceSize || len(data) == keySize && !hasMediaExtension(upload.path)
 	if stored.isResource && (!wasResource || previous.checksum != stored.checksum) {
 		s.revision++
 	}

@@ -10,10 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-const (
-	firstMSN     = 1000
-	tickInterval = 25 * time.Millisecond
-)
+const firstMSN = 1000
 
 // failer is the part of testing.T and rapid.T that the fixture needs.
 type failer interface {
@@ -23,11 +20,12 @@ type failer interface {
 
 // fixture drives an Adapter and its sequencer on virtual time, and stands in for the origins.
 type fixture struct {
-	t        failer
-	now      time.Time
-	adapter  *Adapter
-	timeline *sequencer.Sequencer
-	grant    sequencer.Grant
+	t            failer
+	now          time.Time
+	adapter      *Adapter
+	timeline     *sequencer.Sequencer
+	grant        sequencer.Grant
+	tickInterval time.Duration
 	// isStandby refuses every claim.
 	isStandby bool
 	// published holds every segment by rendition. Fixtures that model two publishers share it.
@@ -39,7 +37,7 @@ type fixture struct {
 }
 
 func newFixture(t failer) *fixture {
-	f := &fixture{t: t, now: time.Date(2030, 5, 18, 15, 0, 0, 0, time.UTC), published: map[string][]*segment.Segment{}}
+	f := &fixture{t: t, tickInterval: 25 * time.Millisecond, now: time.Date(2030, 5, 18, 15, 0, 0, 0, time.UTC), published: map[string][]*segment.Segment{}}
 	f.startEmptyPublisher()
 	f.grantEpoch("primary")
 	return f
@@ -104,7 +102,7 @@ func (f *fixture) step() {
 
 func (f *fixture) advance(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); {
-		f.now = f.now.Add(min(tickInterval, end.Sub(f.now)))
+		f.now = f.now.Add(min(f.tickInterval, end.Sub(f.now)))
 		f.step()
 	}
 }
@@ -155,7 +153,7 @@ func (f *fixture) expect(expected string, renditions ...string) {
 		}
 	}
 	if err := checkAlignment(f.published); err != nil {
-		f.t.Fatalf("%v", err)
+		f.t.Fatalf("%v\n%s\n%s\n%s", err, f.describe("a"), f.describe("b"), f.describe("c"))
 	}
 }
 

@@ -70,7 +70,8 @@ type history struct {
 	playlistTags []string
 	holdBack     time.Duration
 	// announcedDateRanges followed the last entry of a listing. The next segment carries them.
-	announcedDateRanges []string
+	// trailingDateRanges are those of the newest listing.
+	announcedDateRanges, trailingDateRanges []string
 	// floor is the least number that may still be appended.
 	floor uint64
 	// listedCount is the entry count of the newest listing, and lastOrder its upload order.
@@ -184,7 +185,7 @@ func (h *history) merge(received *listing) {
 		h.listedCount, h.lastOrder = len(received.entries), max(h.lastOrder, received.order)
 	}
 	if len(h.entries) == 0 || received.getLastNumber() >= h.getLastNumber() {
-		h.isEnded = h.isEnded || received.isEnded
+		h.isEnded, h.trailingDateRanges = h.isEnded || received.isEnded, received.trailingDateRanges
 	}
 	var followingDuration time.Duration
 	for _, listed := range slices.Backward(received.entries) {

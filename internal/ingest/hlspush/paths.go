@@ -76,19 +76,20 @@ func HasPlaylistExtension(uploadPath string) bool {
 
 func hasMediaExtension(uploadPath string) bool {
 	switch strings.ToLower(getExtension(uploadPath)) {
-	case "ts", "m4s", "mp4", "m4a", "m4v", "cmfv", "cmfa", "cmft", "aac", "ac3", "ec3", "mp3", "vtt", "webvtt", "jpg", "png", "key", "bin":
+	case "ts", "m4s", "mp4", "m4a", "m4v", "cmfv", "cmfa", "cmft", "aac", "ac3", "ec3", "mp3", "vtt", "webvtt", "jpg", "png":
 		return true
 	}
 	return false
 }
 
 func hasKnownExtension(uploadPath string) bool {
-	return hasMediaExtension(uploadPath) || HasPlaylistExtension(uploadPath)
+	extension := strings.ToLower(getExtension(uploadPath))
+	return hasMediaExtension(uploadPath) || HasPlaylistExtension(uploadPath) || extension == "key" || extension == "bin"
 }
 
 // IsPlaylist classifies an upload by its extension or, if that is unknown, by its first line.
 func IsPlaylist(uploadPath string, data []byte) bool {
-	return HasPlaylistExtension(uploadPath) || !hasMediaExtension(uploadPath) && playlist.HasHeader(data)
+	return HasPlaylistExtension(uploadPath) || !hasKnownExtension(uploadPath) && playlist.HasHeader(data)
 }
 
 // getExtension returns the extension for the public name of uploadPath, or "".

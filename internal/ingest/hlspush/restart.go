@@ -18,6 +18,8 @@ type comparison struct {
 	isDistant bool
 	// resumesAfterEnd: the history has EXT-X-ENDLIST and the listing does not.
 	resumesAfterEnd bool
+	// followsRestart: another source has already started the next run.
+	followsRestart bool
 
 	// hasConflict: a number has another path, duration or time than in the history.
 	hasConflict, hasPathConflict bool
@@ -43,6 +45,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		hasShrunk:       len(received.entries) < current.listedCount,
 		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
 		resumesAfterEnd: current.isEnded && !received.isEnded,
+		followsRestart:  current.run.hasSuccessor,
 	}
 	for _, listed := range received.entries {
 		body, known := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
@@ -94,7 +97,7 @@ func (c comparison) isRestart() bool {
 	case c.hasConflictingBody:
 		return true
 	case c.hasChangedBody:
-		return c.regresses || c.reuploadCount == c.matchCount
+		return c.regresses || c.followsRestart || c.reuploadCount == c.matchCount
 	case c.regresses:
 		// A deterministic encoder repeats its bytes.
 		return c.reuploadCount >= min(2, c.listedCount)
@@ -108,5 +111,5 @@ func (c comparison) isRestart() bool {
 // mayBeRestart reports whether a body that arrives later can make isRestart true.
 // It is false for a repeat of the current listing, whose names a restart may reuse.
 func (c comparison) mayBeRestart() bool {
-	return c.regresses || c.hasConflict || c.listedCount == 1
+	return c.regresses || c.hasConflict || c.listedCount == 1 || c.followsRestart
 }

@@ -85,9 +85,10 @@ func TestKeyThatWasReplacedAfterTheSnapshotComesFromTheHeads(t *testing.T) {
 
 func TestResourcesOfAnEarlierEncoderProcessAreNotUsed(t *testing.T) {
 	for name, test := range map[string]struct{ first, missedCount int }{
-		"numbers from 0":                  {0, 1},
-		"numbers beyond the previous run": {0, 20},
-		"epoch numbers":                   {1_900_000_000, 2},
+		"numbers from 0":                    {0, 1},
+		"numbers beyond the previous run":   {0, 20},
+		"epoch numbers":                     {1_900_000_000, 2},
+		"epoch numbers and a full playlist": {1_900_000_000, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -13,9 +13,9 @@ const discoveryDelay = 500 * time.Millisecond
 
 // run is one encoder process. The first source that restarts starts the next run, and the others join it.
 type run struct {
-	output    *sequencer.Run
-	startedAt time.Time
-	hasMedia  bool
+	output                 *sequencer.Run
+	startedAt              time.Time
+	hasMedia, hasSuccessor bool
 	// isReplaced is true once a source under another path has taken the name of one of its renditions.
 	isReplaced bool
 	// restartTime is the media time at which the source that started the next run left this one.
@@ -43,6 +43,9 @@ func (a *Adapter) assignRun(started *history) {
 
 // startRun starts a run with first and with the histories that began at about the same time.
 func (a *Adapter) startRun(first *history, isResumed bool) {
+	if a.newestRun != nil {
+		a.newestRun.hasSuccessor = true
+	}
 	a.newestRun = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
 	first.run = a.newestRun
 	for _, owner := range a.sources {
@@ -64,7 +67,9 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	if a.assignNames(now); a.names[owner.path] == "" {
 		return false
 	}
-	if current.restart == nil && current.run == a.newestRun && !owner.isSubtitles && current.hasJoinedLate() && a.hasRunStopped(owner, now) {
+	_, isKnown := a.restored.ListedCounts[owner.path]
+	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || !isKnown && !current.isEnded && current.listsRunStart())
+	if isNewProcess && current.run == a.newestRun && !owner.isSubtitles && current.hasJoinedLate() && a.hasRunStopped(owner, now) {
 		a.startRun(current, false) // The encoder restarted with other playlist names.
 	}
 	return true

@@ -51,7 +51,13 @@ func (s *Sequencer) fillStoppedTracks(now time.Time) {
 		if current.behindSince.IsZero() {
 			current.behindSince = now
 		}
-		if now.Sub(current.behindSince) <= stopTimeouts[current.mediaType]*current.getSegmentInterval()+current.lateness {
+		var missedDuration time.Duration
+		for _, other := range missed {
+			missedDuration += other.duration
+		}
+		// Media time alone would run out in a burst, and the clock alone while the whole encoder pauses.
+		timeout := stopTimeouts[current.mediaType]*current.getSegmentInterval() + 2*current.getLateness()
+		if now.Sub(current.behindSince) <= timeout || missedDuration <= timeout && len(missed) < historyLength && !current.isStopped() {
 			continue
 		}
 		for _, other := range missed[:len(missed)-1] {

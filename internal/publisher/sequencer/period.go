@@ -16,7 +16,7 @@ type period struct {
 	start, end time.Duration
 	// discontinuities holds the period's start and then the encoder's own discontinuities, in ascending order.
 	discontinuities []discontinuity
-	// firstMSN is above every record of earlier periods. A track without a record starts there.
+	// firstMSN is above every record of earlier periods. A track without a record or siblings starts there.
 	firstMSN uint64
 }
 
@@ -94,19 +94,19 @@ func compareFirstMedia(trackA *track, a *queuedMedia, trackB *track, b *queuedMe
 
 func (s *Sequencer) startPeriod(first *Media) {
 	run, sequence := first.Run, s.grant.MinimumDiscontinuitySequence
-	if run.dateOrigin.IsZero() {
-		run.dateOrigin = first.IngestedAt.Add(-first.getEnd()).UTC().Truncate(time.Millisecond)
-	}
+	latestStart := first.Start
 	for _, current := range s.listTracks() {
 		if current.head != nil {
 			sequence = max(sequence, current.head.DiscontinuitySequence+1)
 		}
-		present := current.findPresent()
-		if present == nil || present.Run != run {
-			continue
+		current.siblings, current.behindSince = s.listSiblings(current), time.Time{}
+		if present := current.findPresent(); present != nil && present.Run == run {
+			latestStart = max(latestStart, present.Start)
 		}
-		if run.adoptEncoderDate(&present.Media); !run.hasEncoderDates && current.head != nil {
-			run.dateOrigin = getLaterTime(run.dateOrigin, getEndDate(current.head).Add(-present.Start))
+	}
+	for _, current := range s.listQueuedTracks() {
+		if present := current.findPresent(); present != nil && present.Run == run {
+			current.recordLateness(latestStart - present.Start) // Its first batch may have arrived before any other media.
 		}
 	}
 	s.isEnded, s.isEndedByOperator = false, false
@@ -115,12 +115,6 @@ func (s *Sequencer) startPeriod(first *Media) {
 		index: s.periodCount, run: run, start: first.Start, end: first.Start,
 		discontinuities: []discontinuity{{first.Start, sequence}}, firstMSN: s.unusedMSN,
 	}, historyLength)
+	s.chooseDateOrigin(first)
 	s.chooseTargetDuration(run)
-}
-
-// adoptEncoderDate makes renditions without dates, such as ffmpeg's subtitles, follow the date of media.
-func (r *Run) adoptEncoderDate(media *Media) {
-	if !media.ProgramDateTime.IsZero() && !media.IsAbsent {
-		r.dateOrigin, r.hasEncoderDates = media.ProgramDateTime.Add(-media.Start), true
-	}
 }

@@ -7,8 +7,6 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-func getEndDate(record *segment.Record) time.Time { return record.ProgramDateTime.Add(record.Duration) }
-
 // sealMedia drafts media as the next record of owner in target. Absent media becomes a gap, and needs a head.
 func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now time.Time) {
 	sequence := owner.computeDiscontinuitySequence(media, target)
@@ -61,21 +59,9 @@ func (t *track) computeDiscontinuitySequence(media *Media, target *period) uint6
 	return sequence
 }
 
-// computeDate returns the program date-time of media. A date that the encoder did not supply never goes back.
-func (t *track) computeDate(media *Media) time.Time {
-	media.Run.adoptEncoderDate(media)
-	date := media.Run.dateOrigin.Add(media.Start)
-	switch {
-	case !media.ProgramDateTime.IsZero():
-		return media.ProgramDateTime
-	case t.head != nil && !media.Run.hasEncoderDates:
-		return getLaterTime(date, getEndDate(t.head))
-	}
-	return date
-}
-
 // extendTimeline records that the head of t holds media in target.
 func (t *track) extendTimeline(media *Media, target *period) {
+	startsPeriod := t.period != target
 	t.period, t.end = target, media.getEnd()
 	if t.mediaType.isAudioOrVideo() {
 		target.end = max(target.end, t.end)
@@ -89,7 +75,7 @@ func (t *track) extendTimeline(media *Media, target *period) {
 		return
 	}
 	t.history = appendBounded(t.history, sealedSegment{
-		msn: t.head.MSN, discontinuitySequence: sequence, period: target,
+		msn: t.head.MSN, discontinuitySequence: sequence, period: target, startsPeriod: startsPeriod,
 		start: media.Start, duration: media.Duration, programDateTime: t.head.ProgramDateTime,
 	}, historyLength)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
+const reasonMissingPart = "an earlier part of its segment is missing"
+
 // Sequencer holds the timeline of one stream. It is not safe for concurrent use.
 type Sequencer struct {
 	// AdmitMedia, if set, is called by Append for all media that is not absent. An error refuses the media.
@@ -68,11 +70,21 @@ func (s *Sequencer) Describe(multivariant *segment.Multivariant) {
 
 // Append queues media for the next Seal. After an error from AdmitMedia, the media is reported and counts as absent.
 func (s *Sequencer) Append(media Media, now time.Time) (err error) {
+	if !s.IsSupplied(now) {
+		for _, current := range s.tracks {
+			current.behindSince = time.Time{} // A burst may follow the silence.
+		}
+	}
 	if !media.IsAbsent {
 		s.suppliedAt = now
 	}
 	if media.Run.isSuppressed {
 		return nil
+	}
+	owner := s.ensureTrack(media.Rendition)
+	if media.Part > 0 && owner.wasAbsent {
+		s.reportLoss(&media, reasonMissingPart)
+		media.IsAbsent, media.Body = true, nil
 	}
 	if !media.IsAbsent && s.AdmitMedia != nil {
 		if err = s.AdmitMedia(&media); err != nil {
@@ -80,8 +92,21 @@ func (s *Sequencer) Append(media Media, now time.Time) (err error) {
 			media.IsAbsent, media.Body = true, nil
 		}
 	}
-	s.ensureTrack(media.Rendition).enqueue(&queuedMedia{Media: media, appendedAt: now}, s.getNewestPeriod())
+	owner.enqueue(&queuedMedia{Media: media, appendedAt: now})
+	if !media.IsAbsent {
+		owner.recordLateness(s.measureLateness(owner, &media))
+	}
 	return err
+}
+
+// measureLateness returns the media time by which another audio or video track is ahead of media, which owner supplied.
+func (s *Sequencer) measureLateness(owner *track, media *Media) (lateness time.Duration) {
+	for _, other := range s.tracks {
+		if other != owner && other.mediaType.isAudioOrVideo() && other.suppliedRun == media.Run {
+			lateness = max(lateness, other.suppliedEnd-media.getEnd())
+		}
+	}
+	return lateness
 }
 
 // Seal numbers everything that can be numbered now. The drafts of one rendition are in the order of their
@@ -154,7 +179,7 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	newest := s.getNewestPeriod()
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
-		return "an earlier part of its segment is missing"
+		return reasonMissingPart
 	case media.Part == 0 && media.Run.takeoverTime != nil && media.getMidpoint() < *media.Run.takeoverTime:
 		return "it precedes the takeover by this publisher"
 	case target == nil && newest != nil && media.Run.index < newest.run.index,
@@ -162,6 +187,8 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 		return "it arrived after a later encoder run had been published"
 	case owner.isStopped() && media.Run == owner.period.run && media.getMidpoint() < owner.end:
 		return "it arrived after its time had been published as a gap"
+	case target != nil && owner.isSkippedBySiblings(media, target):
+		return "it arrived after the other variants had continued past its time with a discontinuity"
 	}
 	return ""
 }

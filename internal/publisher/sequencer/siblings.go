@@ -13,19 +13,28 @@ const (
 	maxPaddingCount = 10
 	// durationTolerance covers the rounding of EXTINF, and is less than the difference between 30 and 29.97 frames a second.
 	durationTolerance = 600 * time.Microsecond
+	// maxSiblingSkew is the difference in MSNs that the order of arrival explains.
+	maxSiblingSkew = 2
+	// minSegmentDuration bounds the divisor that converts a time into a number of segments.
+	minSegmentDuration = 100 * time.Millisecond
 )
 
-// isSiblingOf reports whether the encoder cuts t and other at the same times. That shows in equal durations or, if
-// these vary and few are known, in MSNs that have stayed together.
+// isSiblingOf reports whether the encoder cuts t and other at the same times, and their MSNs differ only by the media
+// that one of them lacks. Variant streams count as siblings until their MSNs show otherwise.
 func (t *track) isSiblingOf(other *track) bool {
 	if t == other || t.mediaType != other.mediaType || !t.mediaType.isAudioOrVideo() {
 		return false
 	}
+	var distance uint64
 	if t.head != nil && other.head != nil {
-		distance := max(t.head.MSN, other.head.MSN) - min(t.head.MSN, other.head.MSN)
-		if distance > historyLength || distance <= 2 && t.mediaType == typeVideo {
-			return distance <= historyLength
+		distance = max(t.head.MSN, other.head.MSN) - min(t.head.MSN, other.head.MSN)
+		missingCount := t.head.ProgramDateTime.Sub(other.head.ProgramDateTime).Abs() / max(t.getMedianDuration(), minSegmentDuration)
+		if distance > min(2*uint64(missingCount)+maxSiblingSkew, historyLength) { // Doubled, because durations may vary.
+			return false
 		}
+	}
+	if t.mediaType == typeVideo && distance <= maxSiblingSkew {
+		return true
 	}
 	matchCount := 0
 	for _, own := range t.durations {
@@ -36,10 +45,29 @@ func (t *track) isSiblingOf(other *track) bool {
 	return matchCount > 0 && 2*matchCount >= min(len(t.durations), len(other.durations))
 }
 
-// getLowestMSN returns the least MSN that the next segment of owner may have in target.
-func (s *Sequencer) getLowestMSN(owner *track, target *period) uint64 {
+// listSiblings returns the siblings of owner that have a record.
+func (s *Sequencer) listSiblings(owner *track) []*track {
+	return slices.DeleteFunc(s.listTracks(), func(other *track) bool { return other.head == nil || !owner.isSiblingOf(other) })
+}
+
+// isSkippedBySiblings reports whether another variant has passed the time of media, which belongs to target, with a
+// discontinuity. The timeline then has no position for media: its MSN already stands for a later time.
+func (t *track) isSkippedBySiblings(media *Media, target *period) bool {
+	return t.mediaType == typeVideo && t.head != nil && media.Part == 0 && slices.ContainsFunc(t.siblings, func(sibling *track) bool {
+		for _, other := range sibling.history {
+			if other.msn > t.head.MSN && other.period.index >= target.index {
+				isLater := other.period != target || t.period != target && media.getEnd()-media.Duration/4 < other.start
+				return other.startsPeriod && isLater
+			}
+		}
+		return false
+	})
+}
+
+// getLowestMSN returns the least MSN that the next segment of owner may have.
+func (s *Sequencer) getLowestMSN(owner *track) uint64 {
 	if owner.head == nil {
-		return max(target.firstMSN, s.grant.GetMinimumMSN(owner.name))
+		return s.grant.GetMinimumMSN(owner.name)
 	}
 	return max(owner.head.MSN+1, s.grant.GetMinimumMSN(owner.name))
 }
@@ -47,14 +75,18 @@ func (s *Sequencer) getLowestMSN(owner *track, target *period) uint64 {
 // alignWithSiblings moves owner.next to the MSN that the siblings of owner have at the time of media. The MSNs in
 // between belong to segments that owner never supplied, and become gaps.
 func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period, now time.Time) {
-	lowestMSN := s.getLowestMSN(owner, target)
+	lowestMSN, siblings := s.getLowestMSN(owner), owner.siblings
+	if owner.head == nil || owner.isStopped() {
+		siblings = s.listSiblings(owner)
+	}
 	msn, history := lowestMSN, []sealedSegment(nil)
-	for _, other := range s.listTracks() {
-		if other.head != nil && owner.isSiblingOf(other) {
-			history = append(history, other.history...)
-			if other.period == nil || other.period.index < target.index {
-				msn = max(msn, s.getLowestMSN(other, target))
-			}
+	if owner.head == nil && len(siblings) == 0 {
+		msn = max(msn, target.firstMSN)
+	}
+	for _, other := range siblings {
+		history = append(history, other.history...)
+		if other.period == nil || other.period.index < target.index {
+			msn = max(msn, s.getLowestMSN(other)-other.countOverlap(media))
 		}
 	}
 	if siblingMSN, isFound := extrapolateMSN(history, media, target); isFound {
@@ -68,6 +100,25 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 		}
 	}
 	owner.next = Position{MSN: msn}
+}
+
+// countOverlap returns how many segments t published, before its next period, from the time of media on. A late sibling
+// supplies such media after a restart of the publisher, and gives it the same MSNs instead of gaps. An overlap of
+// one segment counts as none: one gap then keeps the discontinuity at the same MSN in both.
+func (t *track) countOverlap(media *Media) uint64 {
+	next := t.findPresent()
+	if next == nil || next.Run != media.Run || !media.Run.isResumed || media.Run.takeoverTime != nil {
+		return 0
+	}
+	overlap := min(next.Start-media.Start, getEndDate(t.head).Sub(media.Run.dateOrigin.Add(media.Start)))
+	if count := countSegments(overlap, media.Duration); count > 1 {
+		return min(uint64(count), t.head.MSN)
+	}
+	return 0
+}
+
+func countSegments(interval, segmentDuration time.Duration) int64 {
+	return int64(math.Round(float64(interval) / float64(max(segmentDuration, minSegmentDuration))))
 }
 
 // extrapolateMSN returns the MSN of media according to the nearest segment of history in target.
@@ -85,8 +136,7 @@ func extrapolateMSN(history []sealedSegment, media *Media, target *period) (msn 
 	if media.Start < nearest.start {
 		earlierDuration = media.Duration
 	}
-	segmentCount := math.Round(float64(media.Start-nearest.start) / float64(max(earlierDuration, time.Millisecond)))
-	return uint64(max(0, int64(nearest.msn)+int64(segmentCount))), true
+	return uint64(max(0, int64(nearest.msn)+countSegments(media.Start-nearest.start, earlierDuration))), true
 }
 
 // sealPadding seals a gap after the head of owner, like the segment of history with that MSN if there is one.

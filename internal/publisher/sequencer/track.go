@@ -17,8 +17,9 @@ const (
 	durationSampleCount = 9
 	// maxCarriedTagCount bounds the ad markers and date ranges that wait for the next record.
 	maxCarriedTagCount = 8
-	// maxLateness bounds track.lateness.
-	maxLateness = 30 * time.Second
+	// latenessSampleCount and maxLateness bound track.latenesses.
+	latenessSampleCount = 16
+	maxLateness         = 30 * time.Second
 )
 
 // mediaType classifies a rendition. A variant stream counts as video, whatever it contains.
@@ -75,8 +76,12 @@ type track struct {
 	suppliedRun            *Run
 	durations              []time.Duration
 	declaredTargetDuration time.Duration
-	// lateness is the most media time by which a segment has trailed the other tracks on arrival.
-	lateness    time.Duration
+	// wasAbsent is true if the last media was.
+	wasAbsent bool
+	// suppliedEnd is the media time at which the last segment ends.
+	suppliedEnd time.Duration
+	// latenesses holds the media times by which the newest segments trailed the other tracks on arrival.
+	latenesses  []time.Duration
 	carriedTags []string
 	trackOutput
 }
@@ -90,6 +95,8 @@ type trackOutput struct {
 	period  *period
 	end     time.Duration
 	history []sealedSegment
+	// siblings dates from the start of the newest period, when the heads could be compared.
+	siblings []*track
 	// behindSince is when the other tracks were first a segment ahead since this one last supplied media, or zero.
 	behindSince time.Time
 	// filledCount is the number of gaps from fillStoppedTracks since the last media record.
@@ -101,6 +108,7 @@ type trackOutput struct {
 type sealedSegment struct {
 	msn, discontinuitySequence uint64
 	period                     *period
+	startsPeriod               bool
 	start, duration            time.Duration
 	programDateTime            time.Time
 }
@@ -109,9 +117,8 @@ type sealedSegment struct {
 func (t *track) isOpen() bool    { return t.head != nil && t.head.Kind != segment.KindEnd }
 func (t *track) isStopped() bool { return t.filledCount > 0 }
 
-// enqueue adds media to the queue. newest is the newest period, or nil.
-func (t *track) enqueue(media *queuedMedia, newest *period) {
-	t.queue = append(t.queue, media)
+func (t *track) enqueue(media *queuedMedia) {
+	t.queue, t.wasAbsent = append(t.queue, media), media.IsAbsent
 	switch {
 	case media.IsAbsent:
 		return
@@ -123,9 +130,20 @@ func (t *track) enqueue(media *queuedMedia, newest *period) {
 		t.durations = appendBounded(t.durations, media.Duration, durationSampleCount)
 	}
 	t.suppliedRun, t.declaredTargetDuration, t.behindSince = media.Run, media.TargetDuration, time.Time{}
-	if newest != nil && newest.run == media.Run {
-		t.lateness = min(max(t.lateness, newest.end-media.getEnd()), maxLateness)
+	t.suppliedEnd = media.getEnd()
+}
+
+func (t *track) recordLateness(lateness time.Duration) {
+	t.latenesses = appendBounded(t.latenesses, min(lateness, maxLateness), latenessSampleCount)
+}
+
+// getLateness returns how far the track has recently trailed the others, as it does if the encoder sends it in batches.
+// A track that has supplied nothing may be in its first batch.
+func (t *track) getLateness() time.Duration {
+	if len(t.latenesses) == 0 {
+		return 2 * t.getSegmentInterval()
 	}
+	return slices.Max(t.latenesses)
 }
 
 func (t *track) dequeue() *Media {

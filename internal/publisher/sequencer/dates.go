@@ -1,0 +1,59 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// A program date-time is the run's date origin plus the media time, so it stands for the same moment in all tracks.
+
+func getEndDate(record *segment.Record) time.Time { return record.ProgramDateTime.Add(record.Duration) }
+
+// chooseDateOrigin sets the date origin for the period that first starts. Without dates from the encoder, the media
+// that arrived soonest after its end shows the origin. It rises if a track's date would otherwise go back.
+func (s *Sequencer) chooseDateOrigin(first *Media) {
+	run := first.Run
+	isFirstPeriod := run.dateOrigin.IsZero()
+	for _, current := range s.listQueuedTracks() {
+		for _, queued := range current.queue {
+			if queued.Run != run || queued.IsAbsent {
+				continue
+			}
+			origin := queued.IngestedAt.Add(-queued.getEnd()).UTC().Truncate(time.Millisecond)
+			if run.adoptEncoderDate(&queued.Media); isFirstPeriod && !run.hasEncoderDates && (run.dateOrigin.IsZero() || origin.Before(run.dateOrigin)) {
+				run.dateOrigin = origin
+			}
+		}
+	}
+	for _, current := range s.tracks {
+		if run.hasEncoderDates || current.head == nil || !current.mediaType.isAudioOrVideo() || current.period != nil && current.period.run == run {
+			continue
+		}
+		start := first.Start
+		if present := current.findPresent(); present != nil && present.Run == run {
+			start = present.Start
+		}
+		run.dateOrigin = getLaterTime(run.dateOrigin, getEndDate(current.head).Add(-start))
+	}
+}
+
+// adoptEncoderDate makes renditions without dates, such as ffmpeg's subtitles, follow the date of media.
+func (r *Run) adoptEncoderDate(media *Media) {
+	if !media.ProgramDateTime.IsZero() && !media.IsAbsent {
+		r.dateOrigin, r.hasEncoderDates = media.ProgramDateTime.Add(-media.Start), true
+	}
+}
+
+// computeDate returns the program date-time of media. A date that the encoder did not supply never goes back.
+func (t *track) computeDate(media *Media) time.Time {
+	media.Run.adoptEncoderDate(media)
+	date := media.Run.dateOrigin.Add(media.Start)
+	switch {
+	case !media.ProgramDateTime.IsZero():
+		return media.ProgramDateTime
+	case t.head != nil && !media.Run.hasEncoderDates:
+		return getLaterTime(date, t.head.ProgramDateTime.Add(time.Millisecond))
+	}
+	return date
+}

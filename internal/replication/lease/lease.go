@@ -152,7 +152,7 @@ func (l *Lease) endSilence(now time.Time) {
 	for _, rendition := range l.meters {
 		if rendition.isStopped(now) && rendition.expiryCount == 0 {
 			rendition.restart(now)
-			rendition.expiryCount++
+			rendition.expiryCount, rendition.expiredAt = 1, now
 		}
 	}
 }

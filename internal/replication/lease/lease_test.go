@@ -136,3 +136,13 @@ func TestConditionNamesRenditionsUntilTheyRecover(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceThatUploadsInBatchesReplacesNoLateOne(t *testing.T) {
+	batch := append([]step{{interval: 5, duration: 1}}, repeatStep(4, step{duration: 1})...)
+	tested := newSource(0, slices.Repeat(batch, 10))
+	for now := startTime.Add(10 * time.Second); len(tested.steps) > 0; now = now.Add(100 * time.Millisecond) {
+		if tested.advanceTo(now); !tested.GetDeficit(now).IsBehind {
+			t.Fatalf("not behind at %v, so two such sources would replace each other at every batch", now.Sub(startTime))
+		}
+	}
+}

@@ -29,9 +29,10 @@ type meter struct {
 	// deficit is the media time that was missing at updatedAt, the time of the last arrival or restart.
 	deficit   time.Duration
 	updatedAt time.Time
-	// expiryCount counts the times that the deficit reached its limit since the history was last on time.
-	expiryCount  int
-	expiredUntil time.Time
+	// expiryCount counts the times that the deficit reached its limit since a whole history was last
+	// on time and without an expiry. Segments that arrive in batches are on time, but expire repeatedly.
+	expiryCount             int
+	expiredAt, expiredUntil time.Time
 }
 
 func (m *meter) scale(periodCount float64) time.Duration {
@@ -68,7 +69,7 @@ func (m *meter) addArrival(number uint64, duration time.Duration, now time.Time)
 	}
 	if !now.Before(m.getDeadline()) {
 		m.expiryCount++
-		m.expiredUntil = now.Add(m.scale(expiryHoldPeriods))
+		m.expiredAt, m.expiredUntil = now, now.Add(m.scale(expiryHoldPeriods))
 	}
 	if len(m.arrivals) == historyLength {
 		m.deficitBefore = m.arrivals[0].deficit
@@ -108,6 +109,8 @@ func (m *meter) recalculate(targetDuration time.Duration) {
 	first, last := m.arrivals[0], m.arrivals[len(m.arrivals)-1]
 	if len(m.arrivals) == historyLength && float64(last.at.Sub(first.at)) <= (1+clockTolerance)*float64(mediaTime-first.duration) {
 		m.restart(m.updatedAt)
-		m.expiryCount = 0
+		if m.updatedAt.Sub(m.expiredAt) >= m.scale(historyLength-1) {
+			m.expiryCount = 0
+		}
 	}
 }

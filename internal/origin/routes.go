@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -69,9 +68,7 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
 	header := replication.UploadHeader{Epoch: segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, IsSoleOrigin: query.Get("sole") == "true"}
-	uploaded, err := segment.Read(&progressReader{r.Body, time.Now(), func() {
-		o.update(func(now time.Time) { o.replica.ObserveUploadBytes(query.Get("stream"), header.Epoch, now) })
-	}})
+	uploaded, err := segment.Read(r.Body)
 	if err != nil {
 		if errors.Is(err, segment.ErrCorrupt) {
 			o.rejectedCount.Add(1)
@@ -94,22 +91,6 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		o.options.Logger.Error("rejected an upload", "outcome", response.Outcome, "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
 	}
 	writeJSON(w, response)
-}
-
-// progressReader calls onProgress while bytes arrive, at most once per replication.TickInterval.
-type progressReader struct {
-	source     io.Reader
-	reportedAt time.Time
-	onProgress func()
-}
-
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.source.Read(buffer)
-	if byteCount > 0 && time.Since(r.reportedAt) >= replication.TickInterval {
-		r.reportedAt = time.Now()
-		r.onProgress()
-	}
-	return byteCount, err
 }
 
 func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
@@ -226,6 +207,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
 	o.publishers.addReport(report, time.Now())
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations()}
+	o.replica.ObservePublisher(report.Publisher, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)
 }

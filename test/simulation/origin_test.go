@@ -268,14 +268,6 @@ func (o *originProcess) serveInventories(previous protocol.InventoryUpdate, repl
 	})
 }
 
-// receiveBytes reports the progress of a slow upload for remaining, or until its sender dies.
-func (o *originProcess) receiveBytes(sender *publisherProcess, epoch segment.Epoch, remaining time.Duration) {
-	if remaining > 0 && !sender.isDead && o.cluster.plantedFault != plantUploadBytesIgnored {
-		o.replica.ObserveUploadBytes(streamName, epoch, o.now())
-		o.runAfter(retransmissionInterval, func() { o.receiveBytes(sender, epoch, remaining-retransmissionInterval) })
-	}
-}
-
 func (o *originProcess) serveUpload(sender *publisherProcess, upload writer.Upload, reply func(*replication.UploadResponse)) {
 	o.update(func() {
 		if o.cluster.plantedFault == plantNoFence {

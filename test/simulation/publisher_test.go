@@ -14,7 +14,7 @@ import (
 
 const spoolTimeout = 200 * time.Millisecond
 
-// publisherProcess does for a writer.Writer what package replication does, and numbers an encoder's segments.
+// publisherProcess does for a writer.Writer what package spool does, and numbers an encoder's segments.
 type publisherProcess struct {
 	*process
 	cluster *cluster
@@ -39,8 +39,9 @@ func (c *cluster) startPublisher(self *host) {
 		self.disk.publisherID = fmt.Sprintf("%x%s", c.random.IntN(256), self.name)
 	}
 	p.disk = newDiskWriter(p.process, func() { p.waiters.wake(p.process) })
+	name := segment.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32()))
 	p.writer = writer.New(writer.Options{
-		Publisher: segment.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32())), Disk: p.disk,
+		Publisher: name, Disk: p.disk,
 		ListedSegments: listedSegments, RetainedSegments: retainedSegments,
 	})
 	for _, restored := range self.disk.listFiles() {
@@ -49,6 +50,7 @@ func (c *cluster) startPublisher(self *host) {
 	}
 	for _, origin := range c.originHosts {
 		p.writer.AddOrigin(origin.name)
+		p.runEvery(time.Second, func() { p.sendReport(origin, name) })
 		p.watchInventory(origin, protocol.InventoryUpdate{})
 	}
 	p.runEvery(replication.TickInterval, p.dispatch)
@@ -85,7 +87,6 @@ func (p *publisherProcess) dispatch() {
 			if serving := p.cluster.origins[origin]; transferDuration == 0 {
 				serving.serveUpload(p, upload, reply)
 			} else {
-				serving.receiveBytes(p, upload.Epoch, transferDuration)
 				serving.runAfter(transferDuration, func() { serving.serveUpload(p, upload, reply) })
 			}
 		}, func(response *replication.UploadResponse) {
@@ -210,4 +211,12 @@ func (p *publisherProcess) watchInventory(origin *host, previous protocol.Invent
 		}
 		p.watchInventory(origin, *update)
 	})
+}
+
+// sendReport draws no random number, so it leaves the schedule of every seed unchanged.
+func (p *publisherProcess) sendReport(origin *host, publisher string) {
+	if path := p.getLink(p.host, origin); path.cutCount == 0 && p.cluster.plantedFault != plantReportsIgnored {
+		serving := p.cluster.origins[origin]
+		serving.runAfter(path.delay+path.extraDelay, func() { serving.replica.ObservePublisher(publisher, serving.now()) })
+	}
 }

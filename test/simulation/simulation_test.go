@@ -47,7 +47,7 @@ const (
 	plantLateClaimForced     plantedFault = "an origin replaces a late writer without consent and copies"
 	plantOwnDeficitIgnored   plantedFault = "a standby that is late itself replaces a late writer"
 	plantConsentAlwaysNeeded plantedFault = "an origin never replaces a late writer without its peer"
-	plantUploadBytesIgnored  plantedFault = "an origin takes its own slow link for the writer's silence"
+	plantReportsIgnored      plantedFault = "an origin takes its own slow link for the writer's silence"
 	plantCommonMinimum       plantedFault = "a new writer continues every rendition above the highest MSN of any"
 )
 
@@ -131,7 +131,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantSilenceOnly:         invariantTakeover,
 		plantOwnDeficitIgnored:   invariantNoFlapping,
 		plantConsentAlwaysNeeded: invariantTakeover,
-		plantUploadBytesIgnored:  invariantNoFork,
+		plantReportsIgnored:      invariantNoFork,
 	})
 	requireDetection(t, selectDrifting, map[plantedFault]invariant{plantCommonMinimum: invariantNoFork})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{

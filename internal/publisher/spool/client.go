@@ -112,6 +112,8 @@ type originLink struct {
 	Origin
 	status       OriginStatus
 	reservations map[string]int64
+	// reportConnection is separate, because a report would wait behind the uploads on a slow link.
+	reportConnection *protocol.Connection
 	// ctx ends when the origin leaves the configuration.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -187,7 +189,9 @@ func (c *Client) SetOrigins(configured []Origin) {
 		}
 		added := &originLink{Connection: protocol.NewConnection(origin.Address, origin.TLS), Origin: origin, status: OriginStatus{Name: origin.Name}}
 		added.ctx, added.cancel = context.WithCancel(c.ctx)
+		added.reportConnection = protocol.NewConnection(origin.Address, origin.TLS)
 		context.AfterFunc(added.ctx, added.Close)
+		context.AfterFunc(added.ctx, added.reportConnection.Close)
 		c.origins = append(c.origins, added)
 		c.group.Go(func() { c.sendReports(added) })
 		for _, s := range c.streams {

@@ -102,7 +102,7 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 	defer cancel()
 	query := url.Values{
 		"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher},
-		"sole": {strconv.FormatBool(upload.IsSoleOrigin)}, "stream": {s.name},
+		"sole": {strconv.FormatBool(upload.IsSoleOrigin)},
 	}
 	response := new(replication.UploadResponse)
 	err := origin.Call(ctx, http.MethodPut, protocol.UploadPath+"?"+query.Encode(), bytes.NewReader(upload.Segment.Frame()), response)
@@ -137,12 +137,12 @@ func (c *Client) watchInventory(s *stream, origin *originLink) {
 	}
 }
 
-// sendReports also opens the connection before the first stream needs it, and tracks the origin's status.
+// sendReports shows an origin that this process runs, and tracks the origin's status.
 func (c *Client) sendReports(origin *originLink) {
 	for origin.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
 		var response protocol.ReportResponse
-		err := origin.PostJSON(ctx, protocol.ReportPath, c.buildReport(), &response)
+		err := origin.reportConnection.PostJSON(ctx, protocol.ReportPath, c.buildReport(), &response)
 		cancel()
 		if origin.ctx.Err() != nil {
 			return

@@ -25,7 +25,7 @@ const (
 	// ClaimPath is followed by the stream name. POST sends a replication.Claim and returns a replication.ClaimResponse.
 	ClaimPath = "/v1/publish/claims/"
 	// UploadPath takes one frame by PUT, with its replication.UploadHeader in the query parameters "counter",
-	// "publisher" and "sole", and its stream in "stream". It returns a replication.UploadResponse.
+	// "publisher" and "sole". It returns a replication.UploadResponse.
 	UploadPath = "/v1/publish/segments"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.

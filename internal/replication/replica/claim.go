@@ -117,11 +117,11 @@ func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Ti
 	// The slow link may be this origin's own. The writer then has the only reachable copies of what the peer listed.
 	timeout := s.lease.GetSilenceTimeout()
 	isDelivering := !s.lease.IsSilent(now) || now.Sub(s.uploadedAt) < timeout
-	isSendingListed := now.Sub(s.receivedAt) < timeout && (s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
+	hasOnlyCopy := now.Sub(s.reportedAt) < timeout && (s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
 	if s.unconsentedAt.IsZero() {
 		s.unconsentedAt = now
 	}
-	if (isDelivering || isSendingListed) && now.Sub(s.unconsentedAt) < maxUnconsentedWait {
+	if (isDelivering || hasOnlyCopy) && now.Sub(s.unconsentedAt) < maxUnconsentedWait {
 		return "the writer may be further ahead on the other origin, which this origin does not reach"
 	}
 	return ""
@@ -133,7 +133,7 @@ func (s *replicaStream) lacksRecordOf(known replication.Progress) bool {
 		return false
 	}
 	for name, msn := range known.Current.MSNs {
-		if rendition := s.renditions[name]; rendition == nil || len(rendition.segments) == 0 || rendition.segments.GetNewest().MSN < msn {
+		if rendition := s.renditions[name]; rendition != nil && len(rendition.segments) > 0 && rendition.segments.GetNewest().MSN < msn {
 			return true
 		}
 	}

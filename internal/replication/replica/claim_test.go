@@ -43,7 +43,7 @@ func TestLateWriterIsReplacedOnlyIfThePeerCannotBeAhead(t *testing.T) {
 	}
 }
 
-func TestUnfinishedUploadDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
+func TestRunningWriterDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
 	for peerMSN, expected := range map[uint64]time.Duration{100: 12 * time.Second, 101: 12*time.Second + maxUnconsentedWait} {
 		r := newTestReplica(0, nil)
 		r.uploadSegment(replicationtest.SealSegment(epochA, 100))
@@ -51,7 +51,7 @@ func TestUnfinishedUploadDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
 		var actual time.Duration
 		for ; actual < idleTimeout && r.ConcludeClaim("final", claim, nil, r.now).Refusal != ""; actual += time.Second {
 			r.advanceTime(time.Second)
-			r.ObserveUploadBytes("final", epochA, r.now)
+			r.ObservePublisher(epochA.Publisher, r.now)
 		}
 		if actual != expected {
 			t.Errorf("the peer listed MSN %d: adopted after %v, expected %v", peerMSN, actual, expected)

@@ -61,8 +61,8 @@ type replicaStream struct {
 	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
 	activeAt time.Time
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
-	// receivedAt is when bytes of an unfinished upload last arrived.
-	uploadedAt, receivedAt time.Time
+	// reportedAt is when the writer's process was last heard.
+	uploadedAt, reportedAt time.Time
 	// unconsentedAt is when an expired lease was first kept for lack of the peer's consent. It is zero otherwise.
 	unconsentedAt time.Time
 	// isSoleOrigin is the replication.UploadHeader.IsSoleOrigin of the present writer's latest upload.
@@ -151,10 +151,12 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 	return response
 }
 
-// ObserveUploadBytes records that part of an upload in epoch has arrived.
-func (r *Replica) ObserveUploadBytes(streamName string, epoch segment.Epoch, now time.Time) {
-	if stream := r.streams[streamName]; stream != nil && stream.progress.Epoch == epoch {
-		stream.receivedAt = now
+// ObservePublisher records that the process named publisher, as in segment.Epoch, runs and reaches this origin.
+func (r *Replica) ObservePublisher(publisher string, now time.Time) {
+	for _, stream := range r.streams {
+		if stream.progress.Epoch.Publisher == publisher {
+			stream.reportedAt = now
+		}
 	}
 }
 

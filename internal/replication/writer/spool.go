@@ -80,7 +80,7 @@ func (w *Writer) removeSegments(name string, isRemoved func(*segment.Segment) bo
 
 func (w *Writer) dropOldest(rendition *spooledRendition, reason string) {
 	oldest := rendition.segments[0]
-	if !w.isFenced() {
+	if w.IsActive() {
 		w.reportUnpublished(rendition, rendition.segments[:1], reason)
 	}
 	w.removeSegments(oldest.Rendition, func(spooled *segment.Segment) bool { return spooled == oldest })

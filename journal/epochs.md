@@ -47,6 +47,8 @@ not sending would still let a delayed claim through.
 
 ## A writer that is late but never silent
 
+The [lease](lease.md) has replaced this mechanism.
+
 In seed 3728677188 of the promise check, the writer's links carried 1 MB/s of a 1.43 MB/s stream for 8 s. A higher MSN arrived every 1.4 s,
 so the standby was refused, and the delay reached 4.26 s. It had no bound.
 

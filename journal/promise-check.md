@@ -182,7 +182,7 @@ Twelve runs were too few: later rounds kept finding faults that show once in ten
 | `023bdaa` | 8 of 10 | 3728677188, a slow publisher that was never replaced; 1903890361, viewers refused after an outage | [epochs](epochs.md), [admission](admission-controller.md) |
 | `df78d58` | 9 of 11 | The same two, in seeds 3009266690 and 2769669231 | |
 | `2472513`, `ba752a3` | 12 of 13 | 1759280550, a grant with stale heads | [epochs](epochs.md) |
-| `3a7c16c` | 10 of 12 | 349476672, a spool from before another epoch; 3331393743, a permitted fork whose second origin failed 1.3 s after the first listing | [epochs](epochs.md); the exemption now covers that order |
+| `3a7c16c` | 10 of 12 | 349476672, a spool from before another epoch; 3331393743, a permitted fork whose second origin failed 1.3 s after the first listing | [epochs](epochs.md); the exemption was widened to that order, and restored after the fix in [lease](lease.md#the-fork-of-seed-3331393743) |
 | `2f9df37` | 11 of 11 | None, in the last three seeds and eight new ones | |
 
 The last three findings all needed both origins to be faulty or cut off from each other, and concerned only unsaved segments. That is where

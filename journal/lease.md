@@ -1,0 +1,96 @@
+# A lease renewed by delivered media
+
+## Problem
+
+Two rules decided when a standby took over. An origin replaced a writer whose highest MSN stood still for two target durations, and a
+writer reported its own upload backlog ([epochs](epochs.md)). Neither measured media. A slow encoder has no backlog and a rising MSN. The gaps
+of a stopped rendition raise the MSN too. One long segment raises the target duration for good.
+
+## Model
+
+The origin compares the media time of each audio and video rendition with its monotonic clock, and the publisher does the same for its encoder,
+with the same code. A claim carries the standby's result. [Storage](../docs/storage.md#the-lease) states the rule.
+
+`test/durability`, 1 s segments, loopback, a shared 32-core machine. Times run from the fault to the standby's first listed segment.
+"None" means none within the test's 20 s.
+
+| Fault | Two rules, one run | Lease, three runs |
+|---|---|---|
+| One 1 s segment every 1.7 s | None; "No problems." | 4.57 to 4.61 s, when two segments are missing |
+| Three of four renditions stop | None; "No problems." | 2.57 to 2.70 s |
+| A crash after one 5 s segment | 10.1 s | 2.02 to 2.10 s |
+| The writer's links carry 75% of the stream | 7.2 s | 2.4 to 4.1 s, in this row and the next |
+| The same, while one origin dies or hangs | None | |
+| A crash while one origin dies, or hangs | 1.74 to 2.04 s, or 2.49 to 2.70 s, in [epochs](epochs.md) | 1.94 to 2.06 s, or 2.61 to 2.63 s |
+
+| Lines of code, without tests | Two rules | Lease |
+|---|---|---|
+| The rule | 171 (`lateness.go`), a route, and the silence check | 358 (`lease`), 57 on the origin and 76 on the writer |
+| The status of encoders | none | 190 |
+
+The lease is more code, not less. It measures what the old rules did not, on both sides.
+
+## Options
+
+These were judged on paper unless they name a seed of `test/simulation`.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who measures | The writer. A paused or dead one reports nothing, so the silence rule stays separate. | The origin. It counts a segment when any node is known to hold it, so its own slow link does not depose the writer. The duration is the median until the record arrives. |
+| The limit | 2 periods for everything. The deficit of a healthy writer runs from 0 to 1 between two segments, so one lost upload peaks at exactly 2, and jitter would decide. 3 has the same tie for two losses, and delays a crash by a whole segment. | 2 when nothing arrives at all, as before, and otherwise 2.5. |
+| Forgetting | A credit of 1% per segment takes 100 s to forget one lost upload. A window of 30 segments never notices an encoder that is 4% slow. | The deficit accumulates until ten segments arrive in real time, within 1%. An encoder that is 5% slow is replaced after 32.55 s, and one that is 0.5% slow never. |
+| After an expiry | Keeping the deficit deposes a writer that has recovered, which repairs nothing. Cancelling it leaves a window of 0.1 s for the claim. | The deficit falls to 1 period, and the expiry holds for 3. |
+| A pause or long segment in both encoders | The first to resume wins. | The claim carries how long the standby's own segment is or was overdue, and the lease lasts that much longer. |
+| A late writer while one origin is down | Granting alone forks if the slow link is this origin's and the peer has listed more. | Each upload says whether the writer has sent any other origin something that this one lacks. |
+
+## What the simulation found
+
+- **Two slow links exchanged the epoch twice** (4 of 400 schedules). The replaced writer blamed its link only if two segments were unpublished, and
+  the lease can expire with one. It now blames the link whenever its encoder kept up.
+- **An encoder with one segment every 2.2 s was replaced too late** (12 of 3,000). The first guess was that each interval counted as an outage and was
+  forgiven. That was true, and only a single outage is forgiven now, but the seed still failed. The writer had declined a grant that was 25 ms ahead of
+  the origin's inventory, and the next claim waited for the hung peer again. A declined grant is now kept and re-examined at every event.
+- **A fork with the origins cut from each other** (1 of 3,000). One origin adopted the claim and the other still saw a valid lease. The new epoch
+  expired while its writer waited, and the old writer was granted another. An origin now adopts a claim that the other has adopted.
+
+## Drifting renditions
+
+A stream's position was one MSN, the highest of any rendition. With audio 20 numbers ahead, a new writer had to skip 20 numbers of video, and a fork in
+the trailing rendition was invisible. Positions now hold one MSN per rendition, in summaries and in the state file too. A position without
+names, from an older file or node, applies to every rendition. Nothing compares the MSNs of two renditions.
+
+`TestDriftingRenditionSchedules` runs every scenario with audio of 0.8 to 1 s and subtitles of 1 to 2 s that start up to 100 numbers apart.
+The old common minimum is a planted fault there.
+
+## The first MSN
+
+Unix time in seconds falls behind a stream of 0.5 s segments, so the numbers fell after every node lost its state.
+
+| Clock | Verdict |
+|---|---|
+| Milliseconds for every stream | GStreamer parses the number as a 32-bit integer and ignores a larger one. Both demuxers of 1.22 still played 23 consecutive segments and one early switch from 1.8 × 10¹², but they then match variants without the number. Every stream would carry that risk for a rare event. |
+| Four per second from a recent date | Fits 31 bits, but is below the numbers of existing streams, and fails for shorter segments. |
+| Seconds, or milliseconds if the first segments are under 0.97 s | Chosen. Streams of 1 s and more keep their numbers. |
+
+Two cases remain, and both need the loss of every disk and every node's memory: a stream that was pushed faster than real time, and one that
+changes from short to long segments at that moment.
+
+## The fork of seed 3331393743
+
+The checker's exemption had been widened for this seed. With the earlier rule and the old binary it fails again: 1,117 violations of `stable-entry` and 8 of
+`stays-fetchable`, from episode 15. There, both shields die, origin-2 is slowed to 100 kB/s, and 2.4 s later origin-1 stops receiving. Origin-1 has listed three
+more segments. Origin-2 completes no upload, takes that for silence, and grants alone. The standby fills the three numbers with gaps.
+
+The takeover gained nothing, because the slow link was origin-2's, and it removed the only reachable copy, which was in the running writer's spool.
+So a design without this fork exists, and it stops nothing that was playing. A claim now carries the positions that the standby saw on either origin. An origin without
+consent keeps a writer that is running while it lacks a record that is known to be listed, for at most 30 s.
+
+| Evidence that the writer runs | Episode 15 alone, once at each of 4, 20, 100, 250 and 1,000 kB/s |
+|---|---|
+| Bytes of an unfinished upload | 777 violations, the first at 4 kB/s, where one 64 KiB HTTP/2 frame takes 16 s. The seed's own rate passed four times of four. |
+| The publisher's report, once a second on a connection of its own | None |
+
+The price: if only the path from the writer to the remaining origin is slow, and the other origin then dies, viewers wait for those segments although
+the standby could deliver. That is two failures, and `segrelay stream takeover` ends the wait.
+
+The earlier rule is restored.

@@ -65,6 +65,8 @@ type connection struct {
 	task  scheduler.Task
 	class scheduler.Class
 	meter scheduler.RequestMeter
+	// hasSession is set by the first Result.HasSession.
+	hasSession bool
 	// isTurnRequested is set for work that needs neither input nor a writable socket.
 	isTurnRequested bool
 	// remainingReadCount is what is left of the turn's readsPerTurn.

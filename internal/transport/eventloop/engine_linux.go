@@ -3,6 +3,7 @@ package eventloop
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"runtime"
 	"sync"
@@ -27,6 +28,7 @@ type Engine struct {
 	maxLoopCount       int
 	connectionsPerLoop int64
 	link               *linkQueue
+	returning          *returningViewers
 
 	connectionCount  atomic.Int64
 	runningLoopCount atomic.Int64 // Loops that are not parked.
@@ -41,6 +43,7 @@ type Engine struct {
 // Start serves a duplicate of listener's socket. The caller still owns listener.
 func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
 	e := &Engine{options: options, link: newLinkQueue(), maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
+	e.returning = &returningViewers{seed: maphash.MakeSeed()}
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
 	}

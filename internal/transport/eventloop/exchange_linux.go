@@ -77,12 +77,16 @@ func (c *connection) callHandler(e *exchange.Exchange) (err error) {
 
 // updateClass classifies the connection by its latest result. It never loses its session.
 func (c *connection) updateClass(result *transport.Result) {
+	if result.HasSession && !c.hasSession {
+		c.hasSession = true
+		c.loop.engine.returning.addAddress(c.peerAddress)
+	}
 	switch {
 	case result.HasSession && result.IsStartup:
 		c.class = scheduler.ClassStarting
 	case result.HasSession:
 		c.class = scheduler.ClassPlaying
-	case c.class.HasSession() || result.Response == nil:
+	case c.hasSession || result.Response == nil:
 	case result.Response.Status() >= http.StatusBadRequest:
 		c.class = scheduler.ClassRefused
 	default:

@@ -3,7 +3,6 @@ package eventloop
 import (
 	"github.com/segrelay/segrelay/internal/transport/http1"
 	"github.com/segrelay/segrelay/internal/transport/http2"
-	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -11,16 +10,15 @@ import (
 // is the server's, so HeaderTimeout starts again after it.
 const handshakeQueueFactor = 3
 
-// scheduleHandshake queues the first step of the TLS handshake. The later steps are cheap and belong to
-// ClassJoining, so that a handshake that has begun ends soon.
+// scheduleHandshake queues the first step of the TLS handshake. The later steps are cheap and have the
+// connection's class, so that a handshake that has begun ends soon.
 func (c *connection) scheduleHandshake() {
 	switch loop := c.loop; {
 	case c.hasPeerClosed || loop.isDraining:
 		c.close() // The handshake cannot finish, so it is not worth a key exchange.
-	case c.hasInput && c.class != scheduler.ClassHandshake:
-		c.class = scheduler.ClassHandshake
+	case c.hasInput && !c.task.IsQueued():
 		c.markIdle(handshakeQueueFactor * loop.options.HeaderTimeout)
-		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(loop.now, loop.options.HeaderTimeout/2))
+		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(c.class, loop.now, loop.options.HeaderTimeout/2))
 	}
 }
 
@@ -31,7 +29,6 @@ func (c *connection) continueHandshake() error {
 		return errClosed
 	}
 	if c.tls == nil {
-		c.class = scheduler.ClassJoining
 		c.markIdle(loop.options.HeaderTimeout)
 		c.tls = tlsrecord.NewConn(loop.options.TLS, c.readSocket, &loop.output.Wire)
 		loop.output.Reset(c.tls)

@@ -264,6 +264,9 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	c := newConnection(l, fd, id)
 	l.connections[id] = c
 	c.peerAddress = readPeerAddress(fd)
+	if l.engine.returning.takeAddress(c.peerAddress) {
+		c.class = scheduler.ClassPlaying
+	}
 	c.samplePath()
 	if err := l.poller.Add(fd, id); err != nil {
 		l.options.Logger.Warn("adding a viewer's socket to epoll failed", "error", err)

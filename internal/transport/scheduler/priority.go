@@ -42,10 +42,15 @@ func estimateTransferTime(byteCount int, path transport.Path) time.Duration {
 	return path.MinRoundTripTime + time.Duration(float64(byteCount)/rate*float64(time.Second))
 }
 
-// PrioritizeHandshake returns the priority of a handshake that arrives at now. The oldest is first, which
+// PrioritizeHandshake returns the priority of the handshake of a connection of class, which arrives at now.
+//
+// A viewer who reconnects follows the responses that are ready. Of the others the oldest is first, which
 // lets the largest surge finish in time. In a lasting overload that would delay every client until its
 // timeout, so the newest is first while the oldest has waited longer than maxDelay.
-func (q *Queue) PrioritizeHandshake(now time.Time, maxDelay time.Duration) Priority {
+func (q *Queue) PrioritizeHandshake(class Class, now time.Time, maxDelay time.Duration) Priority {
+	if class.HasSession() {
+		return Priority{class, now.Add(deliveryHorizon)}
+	}
 	if delay := q.MeasureDelay(ClassHandshake, now); delay > maxDelay {
 		return Priority{ClassHandshake, now.Add(-delay - 1)}
 	}

@@ -31,8 +31,8 @@ const (
 func (c Class) HasSession() bool { return c <= ClassStarting }
 
 // classWeights divides the time among the classes that have work. Connections without a session get under
-// 4% while a playing viewer waits. They need more than nothing, because a health check or a viewer who
-// reconnects is indistinguishable from a join until its request is read.
+// 4% while a playing viewer waits. They need more than nothing, because a health check or a viewer from
+// another edge is indistinguishable from a join until its request is read.
 var classWeights = [classCount]time.Duration{ClassPlaying: 128, ClassStarting: 8, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
 
 // maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
@@ -61,6 +61,9 @@ type Task struct {
 	sequence uint64
 }
 
+// IsQueued reports whether the task is in a Queue.
+func (t *Task) IsQueued() bool { return t.isQueued }
+
 // Priority returns the priority with which the task was last queued.
 func (t *Task) Priority() Priority { return t.priority }
 
@@ -69,7 +72,7 @@ type Queue struct {
 	tasks [classCount]taskHeap
 	// virtualTimes holds each class's charged time divided by its weight. The lowest runs next.
 	virtualTimes [classCount]time.Duration
-	// virtualNow is the virtual time of the last Pop. A class saves no credit while it has no work.
+	// virtualNow is the virtual time of the last task. A class saves no credit while it has no work.
 	virtualNow time.Duration
 	taskCount  int
 	pushCount  uint64
@@ -117,6 +120,9 @@ func (q *Queue) Pop() *Task {
 // Charge records that a task of class ran for elapsed.
 func (q *Queue) Charge(class Class, elapsed time.Duration) {
 	q.virtualTimes[class] += min(elapsed, maxCharge) / classWeights[class]
+	if class == ClassPlaying { // A class that gets work next does not start ahead of it.
+		q.virtualNow = q.virtualTimes[class]
+	}
 }
 
 // MeasureDelay returns how far now is past the earliest StartBy of class, or 0.

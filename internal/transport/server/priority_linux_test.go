@@ -134,6 +134,51 @@ func TestStartedHandshakeFinishesBeforeQueuedOnes(t *testing.T) {
 	f.waitForStats("no queued handshake", func(s transport.Stats) bool { return s.HandshakeDelay == 0 })
 }
 
+func TestReturningViewersHandshakePrecedesQueuedJoins(t *testing.T) {
+	t.Parallel()
+	const joinCount = 30
+	blocker, certificate, names := newLoopBlocker(), createCertificate(t, 1), make(chan string, joinCount+4)
+	f := variant{transport.EngineEpoll, tlsHTTP1}.start(t, transport.Options{
+		Handler: transport.HandlerFunc(func(*transport.Request, time.Time) transport.Result {
+			return transport.Result{Response: transport.NewResponse(http.StatusOK, nil, nil), HasSession: true}
+		}),
+		TLS: &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if names <- hello.ServerName; hello.ServerName == "block" {
+				blocker.blockLoop()
+			}
+			return certificate, nil
+		}},
+	})
+	dialFromViewer := func() net.Conn {
+		connection, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, f.Addr().(*net.TCPAddr))
+		requireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+	sendHello := func(connection net.Conn, name string) { // The handshake stops at its first read.
+		_ = tls.Client(&interceptedConnection{Conn: connection, readError: errors.ErrUnsupported}, &tls.Config{ServerName: name}).Handshake()
+	}
+	viewer := tls.Client(dialFromViewer(), &tls.Config{InsecureSkipVerify: true})
+	sendText(t, viewer, minimalRequest)
+	readResponse(t, bufio.NewReader(viewer))
+	sendHello(f.dialTCP(), "block")
+	<-blocker.entered
+	for range joinCount {
+		f.sendClientHello()
+	}
+	sendHello(dialFromViewer(), "returning")
+	sendHello(dialFromViewer(), "excess")
+	f.dialTCP() // A round trip through the kernel, after the last ClientHello.
+	close(blocker.released)
+	var order []string
+	for range cap(names) {
+		order = append(order, <-names)
+	}
+	if slices.Index(order, "returning") > joinCount/2 || slices.Index(order, "excess") < joinCount {
+		t.Errorf("expected the returning handshake early and the excess one last, got %q", order)
+	}
+}
+
 func TestRefusedClientIsServedAfterViewers(t *testing.T) {
 	t.Parallel()
 	blocker, paths := newLoopBlocker(), make(chan string, 8)

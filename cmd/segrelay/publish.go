@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/coreos/go-systemd/v22/activation"
+
 	"github.com/segrelay/segrelay/internal/publisher"
 )
 
@@ -21,8 +23,13 @@ type publishCommand struct {
 
 func (c publishCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	reloads := notifyReload()
+	inherited, err := activation.Listeners()
+	if err != nil {
+		return err
+	}
 	server, err := publisher.Start(publisher.Options{
 		ConfigPath: c.Config, ListenAddress: c.Listen, DataDirectory: c.DataDirectory, RequireToken: c.RequireToken, Logger: logger,
+		InheritedListeners: inherited,
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ contents:
   - {src: "${PACKAGE_BINARY}", dst: /usr/bin/segrelay, expand: true}
   - {src: deploy/debian/segrelay@.service, dst: /lib/systemd/system/segrelay@.service}
   - {src: deploy/debian/segrelay-publisher.service, dst: /lib/systemd/system/segrelay-publisher.service}
+  - {src: deploy/debian/segrelay-publisher.socket, dst: /lib/systemd/system/segrelay-publisher.socket}
   - {src: deploy/debian/60-segrelay.conf, dst: /usr/lib/sysctl.d/60-segrelay.conf}
   - {src: deploy/debian/modules-load.conf, dst: /usr/lib/modules-load.d/segrelay.conf}
   - {src: deploy/monitoring/alerts.yml, dst: /usr/share/segrelay/alerts.yml}

@@ -31,7 +31,9 @@ const (
 type Options struct {
 	ConfigPath    string
 	ListenAddress string
-	DataDirectory string
+	// InheritedListeners, from socket activation, is empty or holds one TCP listener that replaces ListenAddress.
+	InheritedListeners []net.Listener
+	DataDirectory      string
 	// RequireToken demands ingest tokens, and TLS if the cluster file names a certificate, on loopback too.
 	// Any other address always demands both.
 	RequireToken bool
@@ -52,11 +54,17 @@ type Server struct {
 
 // Start loads the cluster file and the spool, and serves options.ListenAddress in the background.
 func Start(options Options) (*Server, error) {
-	server, cluster, err := loadServer(options)
-	if err != nil {
-		return nil, err
+	var listener *net.TCPListener
+	if count := len(options.InheritedListeners); count > 0 {
+		if listener, _ = options.InheritedListeners[0].(*net.TCPListener); listener == nil || count > 1 {
+			return nil, fmt.Errorf("socket activation passed %d sockets, expected one TCP listener", count)
+		}
+		options.ListenAddress = listener.Addr().String()
 	}
-	listener, err := net.ListenTCP("tcp", server.address)
+	server, cluster, err := loadServer(options)
+	if err == nil && listener == nil {
+		listener, err = net.ListenTCP("tcp", server.address)
+	}
 	if err != nil {
 		return nil, err
 	}

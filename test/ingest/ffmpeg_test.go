@@ -68,13 +68,7 @@ func TestSeparateAudioAndNewInitializationSectionAcrossARestart(t *testing.T) {
 func TestEmbeddedAudioAndSubtitlesAcrossAKill(t *testing.T) {
 	f := startFixture(t, nil)
 	start := func(label string) *ffmpeg {
-		var cues strings.Builder
-		for second := range 59 {
-			fmt.Fprintf(&cues, "%d\n00:00:%02d,100 --> 00:00:%02[2]d,900\n%s-%[2]d\n\n", second+1, second, label)
-		}
-		path := filepath.Join(t.TempDir(), "cues.srt")
-		clustertest.Must(t, os.WriteFile(path, []byte(cues.String()), 0o600))
-		return startFFmpeg(t, liveInput+"-i "+path+" -map 0:v -map 0:a -map 1:s -c:s webvtt"+pushOutput+
+		return startFFmpeg(t, liveInput+"-i "+writeCues(t, label, 59)+" -map 0:v -map 0:a -map 1:s -c:s webvtt"+pushOutput+
 			"-hls_time 1 -hls_flags program_date_time -master_pl_name master.m3u8 -var_stream_map v:0,a:0,s:0,sgroup:subtitles "+f.ingestURL+"/out_%v.m3u8")
 	}
 	encoder := start("before")

@@ -18,6 +18,8 @@ const (
 	// MaxJoinDelay is the longest time for which a join is deferred.
 	MaxJoinDelay = 4 * time.Second
 
+	// minFullTime is how long the measured capacity must lack room before that is no noise.
+	minFullTime = 2 * time.Second
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
 	minViewerCount = 10
 	// maxHandshakeDelay is the queue of TLS handshakes from which joins wait. Sessions are served
@@ -48,10 +50,13 @@ type Controller struct {
 	reservations reservationList
 	cpu          cpuEstimator
 	link         linkEstimator
+	slowStart    slowStart
 	overload     overloadDetector
 	// joinDemand is that of the latest join. fullTime is how long it has not fitted in the measured capacity.
 	joinDemand Demand
 	fullTime   time.Duration
+	// deferredDemand is that of the joins that were deferred since the latest Tick.
+	deferredDemand Demand
 	// The remaining fields are from the latest Tick.
 	isAudienceDistant bool
 	usage             Usage
@@ -80,16 +85,19 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	defer c.mu.Unlock()
 	c.joinDemand = join.Demand
 	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
-	canWait := join.WaitTime < MaxJoinDelay
-	switch fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= 1; {
-	case c.countConfiguredRoom(join.Demand, priority) < 1, !fits && c.fullTime >= MaxJoinDelay:
+	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= 1
+	// Most viewers choose less than the highest rendition, so the joins ahead of this one count half.
+	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, 0.5), join.Demand, priority.measuredShare) >= 1
+	hasTime := join.WaitTime < MaxJoinDelay
+	yieldsToHandshakes := c.limits.IsMeasured && hasTime && c.usage.HandshakeDelay > maxHandshakeDelay
+	switch {
+	case c.countConfiguredRoom(join.Demand, priority) < 1:
 		return RefuseFull
-	case c.limits.IsMeasured && canWait && c.usage.HandshakeDelay > maxHandshakeDelay:
-		return Defer
-	case fits && c.canStart(join):
+	case fits && !yieldsToHandshakes && c.canStart(join):
 		c.reservations.setClaim(reservation, join.Claim)
 		return Admit
-	case canWait:
+	case hasTime && (mayFit || max(join.WaitTime, c.fullTime) < minFullTime):
+		c.deferredDemand = c.deferredDemand.add(join.Demand, 1)
 		return Defer
 	}
 	return RefuseFull
@@ -102,7 +110,7 @@ func (c *Controller) canStart(join Join) bool {
 	}
 	reserved := c.reservations.sumDemand()
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
-		c.link.paceJoin(join, reserved.ByteRate)
+		(c.link.isSaturated() || c.slowStart.admitJoin(join, reserved.ByteRate))
 }
 
 // AdmitWatching fills reservation, if claim fits, for a session from another edge or one that returns after a pause.

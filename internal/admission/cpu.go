@@ -8,7 +8,7 @@ import (
 const (
 	// requestCostBytes is the number of bytes whose sending costs as much CPU as one request. Its error
 	// matters only until the mix of bytes and requests has been measured.
-	requestCostBytes = 16 << 10
+	requestCostBytes = 32 << 10
 	// cpuAveragingTime is the time constant of the cost's moving average. It is in busy time, so that
 	// idleness changes nothing.
 	cpuAveragingTime = 2 * time.Second
@@ -26,8 +26,12 @@ type cpuEstimator struct {
 	work, busySeconds float64
 }
 
-// addSample takes the increase of the transport's totals during one tick.
+// addSample takes the increase of the transport's totals during one tick. It ignores a tick with many
+// handshakes, whose interrupts and garbage the sessions would be charged for, and one that includes a pause.
 func (e *cpuEstimator) addSample(increase Usage) {
+	if increase.SessionlessTime > increase.BusyTime/4 || increase.BusyTime >= MinPauseDuration {
+		return
+	}
 	busySeconds := max(increase.BusyTime-increase.SessionlessTime, 0).Seconds()
 	weight := math.Exp(-busySeconds / cpuAveragingTime.Seconds())
 	e.work = weight*e.work + computeWork(Demand{float64(increase.BytesSent), float64(increase.RequestCount)})

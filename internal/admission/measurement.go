@@ -39,14 +39,16 @@ type Audience struct {
 	// them that have never been fast.
 	FetchedShare, UnprovenShare float64
 	// FastCount and FastRate are the number and the demand of the sessions that have once received a
-	// segment in half of its duration. SlowRate is the demand of those that now take longer than that,
-	// and LateRate of those that take longer than playback does.
-	FastCount                    int
-	FastRate, SlowRate, LateRate float64
+	// segment in half of its duration. Of that demand, DownloadingRate has a response in progress,
+	// SlowRate now takes longer than half, and LateRate is falling behind playback.
+	FastCount                                     int
+	FastRate, DownloadingRate, SlowRate, LateRate float64
 	// TransferShare is the mean share of real time that their transfers would take at the reserved
 	// rates, without the round trips.
 	TransferShare float64
 }
+
+func (a *Audience) isDistant() bool { return a.NearbyShare < 0.5 }
 
 // ConfirmTransfer records that a nearby peer has proven the receipt of byteCount bytes that it requested at requestedAt.
 func (c *Controller) ConfirmTransfer(byteCount int, requestedAt, now time.Time) {
@@ -61,21 +63,23 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	increase, previousTick := usage.subtractTotals(c.usage), c.tickedAt
-	c.usage, c.tickedAt = usage, now
+	c.usage, c.tickedAt, c.deferredDemand = usage, now, Demand{}
 	if now.Sub(previousTick) >= MinPauseDuration {
 		c.overload = overloadDetector{}
 	} else if audience.HasRequestedSegments {
-		c.isAudienceDistant = audience.NearbyShare < 0.5
+		c.isAudienceDistant = audience.isDistant()
 		c.cpu.addSample(increase)
 		c.link.addSample(increase.BytesAcknowledged, audience, previousTick, now)
 	}
-	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, audience); isOverloaded && c.limits.IsMeasured {
+	mayHaveIdled := audience.isDistant() && c.link.busyStreak < busyTickCount
+	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, audience); isOverloaded && !mayHaveIdled && c.limits.IsMeasured {
 		c.link.resetCapacity(rate)
 		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
 	}
 
 	reserved := c.reservations.sumDemand()
 	c.link.updateSaturation(reserved.ByteRate, audience)
+	c.slowStart.updateLimit(&c.reservations, &c.link, audience)
 	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= 1 {
 		c.fullTime = 0
 	}

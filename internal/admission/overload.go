@@ -5,10 +5,10 @@ import "time"
 const (
 	// Among the viewers who were fast, an overloaded node makes minSlowShare of the demand slow and
 	// minLateShare late. A fault in some viewers' network leaves the others fast.
-	minSlowShare, minLateShare = 0.5, 0.2
+	minSlowShare, minLateShare = 0.5, 0.1
 	// overloadTickCount consecutive ticks of that are an overload. The capacity is measured over
 	// measuredTickCount ticks, during which the late viewers were waiting.
-	overloadTickCount, measuredTickCount = 3, 10
+	overloadTickCount, measuredTickCount = 2, 12
 )
 
 // overloadDetector notices that a node has lost capacity: its link has degraded, or another process has taken its CPU.

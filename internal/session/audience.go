@@ -27,7 +27,7 @@ type audienceSample struct {
 
 	// A session is observed once it has received a segment or has fallen silent.
 	totalRate, observedRate, fetchedRate, unprovenRate float64
-	receivingRate, downloadingRate, nearbyRate         float64
+	receivingRate, requestingRate, nearbyRate          float64
 	timedRate, transferShareSum                        float64
 }
 
@@ -48,7 +48,7 @@ func (a *audienceSample) addSession(session *Session) {
 	if t.openCount == 0 && a.now.Sub(t.progressedAt) > 2*duration {
 		return
 	}
-	if a.downloadingRate += rate; t.isNearby() {
+	if a.requestingRate += rate; t.isNearby() {
 		a.nearbyRate += rate
 	}
 	if t.wasFast && !session.reservation.IsShed() {
@@ -58,18 +58,23 @@ func (a *audienceSample) addSession(session *Session) {
 
 func (a *audienceSample) addFastSession(t *transferTimer, rate float64, duration time.Duration) {
 	// transferTime is that of the latest transfer, or of the present one if that has taken longer.
-	var transferTime time.Duration
-	if t.latest.RequestedAt.After(a.resumedAt) && a.now.Sub(t.latest.ReceivedAt) < 2*duration {
-		transferTime = t.latest.ReceivedAt.Sub(t.latest.RequestedAt)
+	var transferTime, lateness time.Duration
+	if !t.latest.RequestedAt.After(a.resumedAt) {
+		t.lateness = 0
+	} else if a.now.Sub(t.latest.ReceivedAt) < 2*duration {
+		transferTime, lateness = t.latest.ReceivedAt.Sub(t.latest.RequestedAt), t.lateness
 	}
 	if t.openCount > 0 {
-		transferTime = max(transferTime, min(a.now.Sub(t.progressedAt), a.now.Sub(a.resumedAt)))
+		openTime := min(a.now.Sub(t.progressedAt), a.now.Sub(a.resumedAt))
+		transferTime, lateness = max(transferTime, openTime), lateness+max(openTime-duration, 0)
 	}
-	a.FastCount++
+	if a.FastCount++; t.openCount > 0 {
+		a.DownloadingRate += rate
+	}
 	if a.FastRate += rate; !isFast(transferTime, duration) {
 		a.SlowRate += rate
 	}
-	if isDownloading := t.openCount > 0 || t.unconfirmedMedia != nil; isDownloading && transferTime.Seconds() > lateShare*duration.Seconds() {
+	if isDownloading := t.openCount > 0 || t.unconfirmedMedia != nil; isDownloading && lateness.Seconds() > lateShare*duration.Seconds() {
 		a.LateRate += rate
 	}
 	if transferTime > 0 {
@@ -89,8 +94,8 @@ func (t *transferTimer) subtractRoundTrips(transferTime time.Duration) time.Dura
 }
 
 func (a *audienceSample) getAudience() admission.Audience {
-	a.HasRequestedSegments, a.IsPlaying = a.downloadingRate > 0, 2*a.downloadingRate > a.receivingRate
-	a.NearbyShare = a.nearbyRate / max(a.downloadingRate, 1)
+	a.HasRequestedSegments, a.IsPlaying = a.requestingRate > 0, 2*a.requestingRate > a.receivingRate
+	a.NearbyShare = a.nearbyRate / max(a.requestingRate, 1)
 	a.FetchedShare, a.UnprovenShare = a.fetchedRate/max(a.observedRate, 1), a.unprovenRate/max(a.totalRate, 1)
 	a.TransferShare = a.transferShareSum / max(a.timedRate, 1)
 	return a.Audience

@@ -50,7 +50,7 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 	claim := s.computeClaim(media, phase)
 	increase := claim.Demand.ByteRate - s.claim.Demand.ByteRate
 	if !isLowest && (isHigher && increase > 0 || s.reservation.IsShed()) {
-		if !s.table.controller.AdmitSwitch(s.reservation, claim) {
+		if s.ShouldMove(now) || !s.table.controller.AdmitSwitch(s.reservation, claim) {
 			return false
 		}
 		s.claim = claim

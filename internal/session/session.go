@@ -33,6 +33,7 @@ type Session struct {
 	isActive, hasMoved, hasExpired bool
 	isWaitingForEncoder            bool
 	startedAt, lastActiveAt        time.Time
+	startMSN                       uint64
 	renditionState
 	buffer    playbackBuffer
 	transfers transferTimer
@@ -91,7 +92,7 @@ func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 		return
 	}
 	s.transfers.listedMSN = media.MSN
-	if s.isActive && s.buffer.requestedMSN >= media.MSN { // The viewer has nothing to fetch.
+	if s.isActive && media.MSN <= max(s.buffer.requestedMSN, s.startMSN) { // The viewer has nothing to fetch.
 		s.lastActiveAt, s.isWaitingForEncoder = now, !hasEnded && now.Sub(s.transfers.progressedAt) > 2*media.Duration
 	}
 }
@@ -117,6 +118,9 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	isReserved := (s.isActive || !s.hasMoved && s.resume(media, now)) && s.selectRendition(media, now)
 	if !s.isActive {
 		s.reserved = media
+	}
+	if s.isWaitingForEncoder {
+		s.buffer.dueAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
 	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt)
@@ -147,6 +151,7 @@ func (s *Session) resume(media *Media, now time.Time) bool {
 // activate records that the controller has reserved claim for media.
 func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
+	s.startMSN = media.MSN
 	s.renditionState = renditionState{claim: claim, reserved: media, highestRate: media.Demand.ByteRate}
 	for _, observer := range s.table.observers {
 		observer.ObserveStart(s, claim.Phase == admission.PhaseJoined, now)

@@ -9,8 +9,9 @@ import (
 const (
 	// nearbyRoundTripTime separates peers on the node's own network from others. See admission.Audience.NearbyShare.
 	nearbyRoundTripTime = time.Millisecond
-	// A transfer is fast up to fastShare of its segment's duration, and late from lateShare.
-	fastShare, lateShare = 0.5, 1.1
+	// A transfer is fast up to fastShare of its segment's duration. A session is late when its
+	// transfers have fallen lateShare of a duration behind playback. One large segment does not cause that.
+	fastShare, lateShare = 0.5, 0.35
 	// minPromptReloadCount fast confirmations in a row show that a player does not reload on a timer.
 	minPromptReloadCount = 2
 )
@@ -45,6 +46,8 @@ type transferTimer struct {
 	// latest is the latest timed transfer. wasFast is true if any was fast.
 	latest  transfer
 	wasFast bool
+	// lateness is the time by which the recent transfers have together exceeded their segments' durations.
+	lateness time.Duration
 	// receivedCount counts the segments that are known to have arrived. segmentBytes is the size of the latest request for a variant.
 	receivedCount, segmentBytes int
 
@@ -114,7 +117,11 @@ func (t *transferTimer) addTransfer(transfer transfer, duration time.Duration) {
 	t.receivedCount++
 	// The small segments of audio and subtitles do not show what the line can carry.
 	if transfer.IsTimed && (2*transfer.ByteCount >= t.latest.ByteCount || transfer.RequestedAt.Sub(t.latest.ReceivedAt) > duration) {
-		t.latest, t.wasFast = transfer, t.wasFast || isFast(transfer.ReceivedAt.Sub(transfer.RequestedAt), duration)
+		transferTime := transfer.ReceivedAt.Sub(transfer.RequestedAt)
+		if t.lateness += transferTime - duration; transferTime < duration {
+			t.lateness = 0
+		}
+		t.latest, t.wasFast = transfer, t.wasFast || isFast(transferTime, duration)
 	}
 }
 

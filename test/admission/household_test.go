@@ -166,7 +166,7 @@ type bottleneck struct {
 
 func listBottlenecks() []bottleneck {
 	return []bottleneck{
-		{"Link", network.EdgeOptions{CPUCount: 1, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4},
+		{"Link", network.EdgeOptions{CPUCount: 3, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4},
 		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.45}, 8},
 	}
 }

@@ -36,7 +36,7 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 		{name: "LossyLines", lines: lossyLines},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			edges := []network.EdgeOptions{{CPUCount: 3, LinkBitsPerSecond: 25e9}}
+			edges := []network.EdgeOptions{{CPUCount: 4}}
 			networktest.Run(t, network.Options{Lines: test.lines, Edges: edges}, func(path *network.Path) {
 				m := startMatch(t, path, test.environment)
 				test.audience.Viewers = 1000

@@ -37,7 +37,7 @@ type commandLine struct {
 
 	AddNodes    addNodesCommand    `cmd:"" help:"Append an inventory's nodes to a cluster file and issue their credentials."`
 	Credentials credentialsCommand `cmd:"" help:"Issue and rotate credential bundles."`
-	Token       tokenCommand       `cmd:"" help:"Generate an ingest token and print its digest for the cluster file."`
+	Token       tokenCommand       `cmd:"" help:"Generate a token for an encoder or a CDN, and print its digest for the cluster file."`
 	Stream      streamCommand      `cmd:"" help:"End a stream or switch it to the standby encoder."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`

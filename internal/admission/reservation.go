@@ -61,10 +61,12 @@ func (r *Reservation) ShouldMove(now time.Time) bool {
 type reservationList struct {
 	list.List
 	totals [phaseCount]Demand
+	// fixedDemand is reserved for clients without a session.
+	fixedDemand Demand
 }
 
 func (l *reservationList) sumDemand() Demand {
-	return l.totals[PhasePlaying].add(l.sumStartingDemand(), 1)
+	return l.totals[PhasePlaying].add(l.sumStartingDemand(), 1).add(l.fixedDemand, 1)
 }
 
 func (l *reservationList) sumStartingDemand() Demand {

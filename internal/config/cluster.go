@@ -45,6 +45,7 @@ type Cluster struct {
 	Ingest     Ingest  `yaml:"ingest"`
 	Viewer     Viewer  `yaml:"viewer"`
 	Routing    Routing `yaml:"routing"`
+	CDN        CDN     `yaml:"cdn"`
 	// Streams holds per-stream settings. A stream does not need an entry.
 	Streams []Stream `yaml:"streams"`
 	Nodes   []Node   `yaml:"nodes"`
@@ -132,6 +133,7 @@ func NewDefaultCluster() *Cluster {
 		Ingest:               Ingest{MaxSegmentSize: 64 * MiB, EndGracePeriod: time.Minute},
 		Viewer:               newDefaultViewer(),
 		Routing:              Routing{Reserve: ReserveEdge, TrustedProxies: []Network{}},
+		CDN:                  CDN{Copies: 4},
 	}
 }
 
@@ -172,8 +174,12 @@ func (i Ingest) AllowsStream(name string) bool {
 
 // AcceptsIngestToken reports whether the digest of token is in IngestTokenSHA256.
 func (s Stream) AcceptsIngestToken(token string) bool {
+	return containsDigest(s.IngestTokenSHA256, token)
+}
+
+func containsDigest(digests []string, token string) bool {
 	actual := []byte(HashIngestToken(token))
-	return token != "" && slices.ContainsFunc(s.IngestTokenSHA256, func(expected string) bool {
+	return token != "" && slices.ContainsFunc(digests, func(expected string) bool {
 		return subtle.ConstantTimeCompare([]byte(expected), actual) == 1
 	})
 }

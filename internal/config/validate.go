@@ -33,6 +33,7 @@ func (c *Cluster) validate(report *errorReport) {
 	c.validateStreams(report)
 	c.validateNodes(report)
 	c.validateRouting(report)
+	c.validateCDN(report)
 }
 
 func (w Window) validate(report *errorReport, key keyPath) {
@@ -65,15 +66,19 @@ func (c *Cluster) validateStreams(report *errorReport) {
 		} else {
 			firstIndexes[stream.Name] = index
 		}
-		for digestIndex, digest := range stream.IngestTokenSHA256 {
-			stream.IngestTokenSHA256[digestIndex] = strings.ToLower(digest)
-			if !sha256Pattern.MatchString(stream.IngestTokenSHA256[digestIndex]) {
-				// The value is omitted because it may be the token itself.
-				report.add(key.join("ingest_token_sha256", digestIndex), "expected the 64 hexadecimal digits that segrelay token prints")
-			}
-		}
+		validateDigests(report, key.join("ingest_token_sha256"), stream.IngestTokenSHA256)
 		if stream.JWT != nil {
 			stream.JWT.validate(report, key.join("jwt"))
+		}
+	}
+}
+
+// validateDigests also converts digests to lowercase.
+func validateDigests(report *errorReport, key keyPath, digests []string) {
+	for index, digest := range digests {
+		if digests[index] = strings.ToLower(digest); !sha256Pattern.MatchString(digests[index]) {
+			// The value is omitted because it may be the token itself.
+			report.add(key.join(index), "expected the 64 hexadecimal digits that segrelay token prints")
 		}
 	}
 }

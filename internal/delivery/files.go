@@ -21,7 +21,7 @@ const (
 	// maxPacingDelay is how long a request may wait for its token's byte rate.
 	maxPacingDelay = 2 * time.Second
 
-	// One URL never has two bodies. Keys must stay out of shared caches.
+	// One URL never has two bodies. A session's keys must stay out of shared caches.
 	segmentCacheControl  = "public, max-age=3600, immutable"
 	resourceCacheControl = "private, max-age=3600, immutable"
 )
@@ -126,7 +126,7 @@ func (h *Handler) serveSegment(request *transport.Request, t *target, now time.T
 	}).(*preparedSegment)
 
 	response := prepared.selectResponse(request)
-	if request.Method == http.MethodHead || len(response.Body()) == 0 {
+	if t.session == nil || request.Method == http.MethodHead || len(response.Body()) == 0 {
 		return respond(response)
 	}
 	schedule := t.session.RequestSegment(&prepared.media, len(response.Body()), request.RoundTripTime, request.ReceivedAt, now)
@@ -185,11 +185,11 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 }
 
 // serveResource serves an initialization section or a key. Each viewer fetches few, so they are not memoized.
-func (h *Handler) serveResource(request *transport.Request, t *target, now time.Time) transport.Result {
+func (h *Handler) serveResource(request *transport.Request, t *target, cacheControl string, now time.Time) transport.Result {
 	rendition, changed := h.findRendition(t)
 	if rendition != nil {
 		if resource := rendition.FindResource(t.fileName); resource != nil {
-			return respond(newFile(strings.Clone(t.fileName), resource.Data, resourceCacheControl).selectResponse(request))
+			return respond(newFile(strings.Clone(t.fileName), resource.Data, cacheControl).selectResponse(request))
 		}
 	}
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {

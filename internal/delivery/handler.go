@@ -43,6 +43,8 @@ type Settings struct {
 	Locator    routing.Locator
 	Limits     admission.Limits
 
+	CDN CDNSettings
+
 	// Verifiers holds the verifier of each stream that requires a JWT.
 	Verifiers map[string]*jwtauth.Verifier
 	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
@@ -84,6 +86,7 @@ type Handler struct {
 	ticked     cache.Notifier
 	router     *routing.Router
 	prober     *prober
+	cdn        cdnReservation
 	responses  fixedResponses
 	metrics    *metrics
 	compressor compressor
@@ -124,6 +127,7 @@ func (h *Handler) Configure(settings Settings, now time.Time) {
 // It returns the transport's send rate in bytes a second, or 0 for no limit.
 func (h *Handler) Tick(now time.Time, usage admission.Usage) (sendRate int64) {
 	sendRate = h.sessions.Tick(now, usage, h.metrics.observeDelay)
+	h.reserveForCDN(now)
 	h.ticked.Notify()
 	h.metrics.tick(now, usage)
 	h.incompleteSince.Range(func(key, _ any) bool {
@@ -160,13 +164,15 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 		if stream, isPlaylist := strings.CutSuffix(rest, ".m3u8"); isPlaylist {
 			return h.redirectJoin(request, stream, now)
 		}
+	} else if rest, isCDN := strings.CutPrefix(request.Path, cdnDirectory); isCDN {
+		return h.serveCDN(request, rest, now)
 	} else if isHealthPath(request.Path) {
 		return h.serveHealth(request.Path == "/healthz", now)
 	}
 	return h.refuse(request, reasonNotFound, now)
 }
 
-// target is a parsed request under a session token. Its strings belong to the request.
+// target is a parsed request for a rendition. Under /cdn/ it has no token and no session. Its strings belong to the request.
 type target struct {
 	stream, token, rendition, fileName string
 	session                            *session.Session
@@ -194,7 +200,7 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	case fileName == playlist.MediaPlaylistName:
 		result = h.serveMediaPlaylist(request, &parsed, now)
 	case segment.IsResourceFileName(fileName):
-		result = h.serveResource(request, &parsed, now)
+		result = h.serveResource(request, &parsed, resourceCacheControl, now)
 	default:
 		result = h.serveSegment(request, &parsed, now)
 	}

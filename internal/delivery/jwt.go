@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -10,10 +11,15 @@ import (
 // findJWT returns the JWT in the query or the Authorization header of request, or "".
 func findJWT(request *transport.Request) string {
 	token, _ := findQueryValue(request.Query, "token")
-	if scheme, credentials, _ := strings.Cut(request.Authorization, " "); token == "" && strings.EqualFold(scheme, "Bearer") {
-		token = strings.TrimSpace(credentials)
+	return cmp.Or(token, findBearerToken(request))
+}
+
+// findBearerToken returns the Bearer token in the Authorization header of request, or "".
+func findBearerToken(request *transport.Request) string {
+	if scheme, credentials, _ := strings.Cut(request.Authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(credentials)
 	}
-	return token
+	return ""
 }
 
 // refuseJWT answers 401 with the message of cause, an error of jwtauth.Verifier.Verify.

@@ -116,16 +116,20 @@ func (h *Handler) newPlaylistResponse(body []byte, cacheControl string, isGzip b
 	return newResponse(http.StatusOK, contentTypePlaylist, cacheControl, body, extra...)
 }
 
-// admittedReload is the Request.State of a playlist request that admission has accepted.
-type admittedReload struct{}
+// reload is a valid request for a media playlist that the node lists.
+type reload struct {
+	reloadDirectives
+	prepared *preparedWindow
+	hasEnded bool
+	// changed closes when the rendition changes.
+	changed <-chan struct{}
+}
 
-func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
-	if redirect := h.redirectSession(request, t, now); redirect != nil {
-		return respond(redirect)
-	}
+// findReload returns the reload that request asks for. If its prepared is nil, the result is the answer to the request.
+func (h *Handler) findReload(request *transport.Request, t *target, now time.Time) (reload, transport.Result) {
 	rendition, changed := h.findRendition(t)
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
-		return result
+		return reload{}, result
 	}
 	var window *cache.Window
 	if rendition != nil {
@@ -133,18 +137,32 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	}
 	if window == nil {
 		if rendition == nil && h.isUndeclared(t) {
-			return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
+			return reload{}, h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 		}
-		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+		return reload{}, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
 	prepared := h.prepareWindow(rendition, window, now)
 	directives, isValid := parseReloadDirectives(request.Query)
 	if window.Ended {
 		directives = reloadDirectives{}
 	} else if !isValid || directives.msn > prepared.media.MSN+maxReloadAdvance {
-		return h.refuse(request, reasonInvalidReload, now)
+		return reload{}, h.refuse(request, reasonInvalidReload, now)
 	}
+	return reload{directives, prepared, window.Ended, changed}, transport.Result{}
+}
 
+// admittedReload is the Request.State of a playlist request that admission has accepted.
+type admittedReload struct{}
+
+func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
+	if redirect := h.redirectSession(request, t, now); redirect != nil {
+		return respond(redirect)
+	}
+	reload, result := h.findReload(request, t, now)
+	if reload.prepared == nil {
+		return result
+	}
+	prepared, directives := reload.prepared, reload.reloadDirectives
 	if request.State != (admittedReload{}) {
 		if verdict := t.session.RequestPlaylist(&prepared.media, directives.msn, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
@@ -159,10 +177,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
 		if failsOnTimeout || now.Sub(request.ReceivedAt) < timeout {
-			return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now)
+			return h.waitOrRefuse(request, reload.changed, timeout, reasonReloadTimeout, now)
 		}
 	}
-	t.session.RecordPlaylist(&prepared.media, window.Ended, now)
+	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	return transport.Result{Response: prepared.selectResponse(request, directives), Close: h.isDraining.Load()}
 }
@@ -174,8 +192,13 @@ func (p *preparedWindow) getReloadTimeout(request *transport.Request, settings *
 	if !failsOnTimeout && !isBrowserWithoutAVPlayer(request) {
 		targetDurationCount, failsOnTimeout = max(targetDurationCount, standardReloadTimeout), true
 	}
-	// Each new segment restarts the timeout, so that a reload for a later MSN succeeds on a healthy stream.
-	return max(p.listedAt.Sub(request.ReceivedAt), 0) + time.Duration(targetDurationCount*float64(p.targetDuration)), failsOnTimeout
+	return p.computeHoldTime(request, targetDurationCount), failsOnTimeout
+}
+
+// computeHoldTime returns the timeout of a blocking reload. Each new segment restarts it, so that a reload for
+// a later MSN succeeds on a healthy stream.
+func (p *preparedWindow) computeHoldTime(request *transport.Request, targetDurationCount float64) time.Duration {
+	return max(p.listedAt.Sub(request.ReceivedAt), 0) + time.Duration(targetDurationCount*float64(p.targetDuration))
 }
 
 func (p *preparedWindow) selectResponse(request *transport.Request, directives reloadDirectives) *transport.Response {

@@ -48,6 +48,9 @@ const (
 	reasonIsolated
 	reasonUpstreamTimeout
 	reasonReloadTimeout
+	reasonInvalidCDNToken
+	reasonCDNUnverified
+	reasonCDNRate
 	reasonCount
 )
 
@@ -84,6 +87,9 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonIsolated:        {"isolated", unavailable, "this node cannot get new segments from a parent", 0, 0, nil},
 		reasonUpstreamTimeout: {"upstream-timeout", unavailable, "the file did not arrive from upstream in time", 0, 0, nil},
 		reasonReloadTimeout:   {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
+		reasonInvalidCDNToken: {"invalid-cdn-token", http.StatusUnauthorized, "expected Authorization: Bearer with a token whose digest is in cdn.token_sha256", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
+		reasonCDNUnverified:   {"cdn-unverified", http.StatusForbidden, "this stream requires a JWT and is not in cdn.verified_streams", 0, 0, nil},
+		reasonCDNRate:         {"cdn-rate", unavailable, "the caches fetch more than cdn.copies times the stream's rate", 1, 3, nil},
 	}
 }
 

@@ -87,7 +87,7 @@ func (h *Handler) canRedirect() bool {
 	return hasOwnURL && h.settings.Load().HasBackupVariants
 }
 
-// routeJoin redirects a join that came through via, or refuses it with cause if no edge has room.
+// routeJoin redirects a join that came through via. cause is the reason for a refusal.
 func (h *Handler) routeJoin(request *transport.Request, stream string, via routing.Via, cause reason, now time.Time) transport.Result {
 	h.refreshLoad(now)
 	route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt))
@@ -95,7 +95,21 @@ func (h *Handler) routeJoin(request *transport.Request, stream string, via routi
 		return transport.Result{Deadline: now.Add(route.RetryDelay)}
 	}
 	if route.Hop == nil {
-		return h.refuseJoin(request, cause, now)
+		return h.overflowJoin(request, stream, cause, now)
 	}
-	return respond(newHopRedirect(request, route.Hop.Edge.URL+"/live/"+stream+"/"+multivariantName, route.Hop.Via))
+	return respond(newJoinRedirect(request, stream, route.Hop))
+}
+
+// redirectDeferredJoin returns a redirect for a routed join that waits at an edge that is probably full, or nil.
+func (h *Handler) redirectDeferredJoin(request *transport.Request, stream string, now time.Time) *transport.Response {
+	if via := readVia(request); via != nil && h.refreshLoad(now).JoinRoom <= 1 {
+		if route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt)); route.Hop != nil {
+			return newJoinRedirect(request, stream, route.Hop)
+		}
+	}
+	return nil
+}
+
+func newJoinRedirect(request *transport.Request, stream string, hop *routing.Hop) *transport.Response {
+	return newHopRedirect(request, hop.Edge.URL+"/live/"+stream+"/"+multivariantName, hop.Via)
 }

@@ -63,7 +63,7 @@ func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now tim
 			return respond(h.moveSession(request, t, hop, now))
 		}
 	}
-	return h.refuse(request, reasonReserveFull, now)
+	return h.overflowSession(request, t, now)
 }
 
 func (h *Handler) moveSession(request *transport.Request, t *target, hop routing.Hop, now time.Time) *transport.Response {

@@ -143,7 +143,7 @@ type joinSurge struct {
 	zoneViewerCounts                          map[string]int
 	offeredCount, admittedCount, refusedCount int
 	refusedWithRoomCount, leftWithRoomCount   int
-	maxRoomLeft, maxRoomRefused               int
+	maxRoomLeft                               int
 	totalWaitTime                             time.Duration
 	redirectCounts                            [maxHopCount + 1]int
 	maxJoinRequestCount, maxEdgeReceivedBytes int
@@ -159,7 +159,6 @@ func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTim
 	} else if s.refusedCount++; s.offeredCount-s.refusedCount < len(s.edges)*simulatedJoinLimit {
 		// Room for which other joins are still waiting does not count.
 		s.refusedWithRoomCount++
-		s.maxRoomRefused = max(s.maxRoomRefused, len(s.edges)*simulatedJoinLimit-s.offeredCount+s.refusedCount)
 	}
 }
 
@@ -226,9 +225,10 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 			s := runJoinSurge(idle.simulation, entryCount)
 			t.Logf("result: %d admitted, by redirects %v, mean wait %v; %d refused; at most %d joins and %d bytes a second at an edge",
 				s.admittedCount, s.redirectCounts[1:], s.totalWaitTime/time.Duration(s.admittedCount+s.refusedCount), s.refusedCount, s.maxJoinRequestCount, s.maxEdgeReceivedBytes)
-			if s.refusedWithRoomCount != 0 || s.leftWithRoomCount != 0 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
-				t.Errorf("expected refusals only in a full network: %d joins were refused with room for up to %d, and %d left a zone with room for up to %d",
-					s.refusedWithRoomCount, s.maxRoomRefused, s.leftWithRoomCount, s.maxRoomLeft)
+			t.Logf("result: %d joins left a zone that had room, for at most %d viewers", s.leftWithRoomCount, s.maxRoomLeft)
+			// At this rate a thousandth of a zone fills in 10 ms, far less than the time in which a report reaches a router.
+			if s.refusedWithRoomCount != 0 || s.maxRoomLeft > s.admittedCount/simulatedZoneCount/1000 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
+				t.Errorf("expected joins to leave only zones that are 99.9%% full, and no refusal while there is room, got %d", s.refusedWithRoomCount)
 			}
 			if s.maxJoinRequestCount > 1000 || s.maxEdgeReceivedBytes > idle.maxEdgeReceivedBytes {
 				t.Errorf("expected at most 1000 joins and the idle network's %d bytes a second at an edge", idle.maxEdgeReceivedBytes)

@@ -1,0 +1,134 @@
+package delivery
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+const cdnDirectory = "/cdn/"
+
+// CDNSettings configure /cdn/ and the overflow to it. The zero value disables both.
+type CDNSettings struct {
+	// AcceptsToken reports whether a Bearer token is that of a downstream cache.
+	AcceptsToken func(token string) bool
+	// URL is the base URL for viewers for whom no edge has room, or empty.
+	URL string
+	// Copies is the reserved bandwidth, as a multiple of each stream's rate.
+	Copies int
+	// VerifiedStreams lists the streams whose JWTs the CDN verifies.
+	VerifiedStreams []string
+}
+
+func (s *Settings) allowsCDN(stream string) bool {
+	return s.Verifiers[stream] == nil || slices.Contains(s.CDN.VerifiedStreams, stream)
+}
+
+// serveCDN answers a downstream cache. path follows /cdn/. A response depends only on the URL, and is the same on every edge.
+func (h *Handler) serveCDN(request *transport.Request, path string, now time.Time) transport.Result {
+	settings := h.settings.Load()
+	if settings.CDN.AcceptsToken == nil || !settings.CDN.AcceptsToken(findBearerToken(request)) {
+		return h.refuse(request, reasonInvalidCDNToken, now)
+	}
+	stream, path, _ := strings.Cut(path, "/")
+	if segment.ValidateName(stream) != nil {
+		return h.refuse(request, reasonUnknownStream, now)
+	}
+	if !settings.allowsCDN(stream) {
+		return h.refuse(request, reasonCDNUnverified, now)
+	}
+	rendition, fileName, _ := strings.Cut(path, "/")
+	parsed := target{stream: stream, rendition: rendition, fileName: fileName}
+	var result transport.Result
+	switch {
+	case path == multivariantName:
+		result = h.serveSharedMultivariant(request, stream, now)
+	case fileName == playlist.MediaPlaylistName:
+		result = h.serveSharedMediaPlaylist(request, &parsed, now)
+	case segment.IsResourceFileName(fileName):
+		result = h.serveResource(request, &parsed, segmentCacheControl, now)
+	default:
+		result = h.serveSegment(request, &parsed, now)
+	}
+	result = h.limitCDNRate(request, stream, result, now)
+	result.HasSession, result.Close = true, h.isDraining.Load()
+	return result
+}
+
+func (h *Handler) serveSharedMultivariant(request *transport.Request, streamName string, now time.Time) transport.Result {
+	offer, result := h.findStreamOffer(request, streamName, now)
+	if offer == nil {
+		return result
+	}
+	body := playlist.RenderMultivariant(offer.multivariant, playlist.MultivariantOptions{Pathways: []playlist.Pathway{{}}, IsAvailable: offer.listsRendition})
+	if body == nil {
+		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
+	}
+	return respond(newResponse(http.StatusOK, contentTypePlaylist, formatSharedLifetime(time.Second), body))
+}
+
+func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
+	reload, result := h.findReload(request, t, now)
+	if reload.prepared == nil {
+		return result
+	}
+	// The lifetimes are those of HLS appendix B.1.
+	prepared, lifetime := reload.prepared, reload.prepared.targetDuration/2
+	if reload.msn > prepared.media.MSN {
+		// The timeout ends in the present playlist. A cache would not share an error, and would forward every waiting request.
+		deadline := request.ReceivedAt.Add(prepared.computeHoldTime(request, h.settings.Load().ReloadTimeout))
+		if now.Before(deadline) {
+			return transport.Result{Wait: reload.changed, Deadline: deadline}
+		}
+	} else if reload.msn > 0 {
+		lifetime = 6 * prepared.targetDuration
+	}
+	formIndex := 0
+	if reload.isDelta {
+		formIndex = formDelta
+	}
+	return respond(newResponse(http.StatusOK, contentTypePlaylist, formatSharedLifetime(lifetime), prepared.forms[formIndex]().whole.Body()))
+}
+
+// formatSharedLifetime returns a playlist's Cache-Control, with at least one second for shared caches. Browsers
+// keep no copy, because players that repeat a URL would spin on it. nginx reads only the first lifetime.
+func formatSharedLifetime(lifetime time.Duration) string {
+	return fmt.Sprintf("public, s-maxage=%d, max-age=0", max(lifetime/time.Second, 1))
+}
+
+// overflowJoin redirects a join for which no edge has room to the CDN, or refuses it with cause. A JWT moves
+// into the path, where relative URIs inherit it.
+func (h *Handler) overflowJoin(request *transport.Request, stream string, cause reason, now time.Time) transport.Result {
+	settings := h.settings.Load()
+	if settings.CDN.URL == "" || !settings.allowsCDN(stream) {
+		return h.refuseJoin(request, cause, now)
+	}
+	baseURL := settings.CDN.URL
+	if verifier := settings.Verifiers[stream]; verifier != nil {
+		token := findJWT(request)
+		if _, err := verifier.Verify(token, stream, now); err != nil {
+			return h.refuseJWT(request, err, now)
+		}
+		baseURL += "/jwt/" + url.PathEscape(token)
+	}
+	h.metrics.overflows.Inc()
+	return respond(newRedirect(baseURL + cdnDirectory + stream + "/" + multivariantName))
+}
+
+// overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or
+// refuses it. A session holds no JWT that the CDN could verify.
+func (h *Handler) overflowSession(request *transport.Request, t *target, now time.Time) transport.Result {
+	settings := h.settings.Load()
+	if settings.CDN.URL == "" || settings.Verifiers[t.stream] != nil {
+		return h.refuse(request, reasonReserveFull, now)
+	}
+	h.metrics.overflows.Inc()
+	return respond(newHopRedirect(request, settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, nil))
+}

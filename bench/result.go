@@ -34,6 +34,8 @@ type result struct {
 	SocketMemoryMB float64           `json:"socket_memory_mb"`
 	Refusals       int64             `json:"refusals"`
 	Emulator       emulator.Counters `json:"emulator,omitzero"`
+	// StolenShare is the fraction of the edge cores' time that the hypervisor took.
+	StolenShare float64 `json:"stolen_share"`
 	// Failure says why the run does not count, or is empty.
 	Failure string `json:"failure,omitempty"`
 }
@@ -48,6 +50,7 @@ func (r *result) addReport(t trial, report *report.Report, interval *report.Meas
 		return float64(total.Microseconds()) / viewerSeconds
 	}
 	r.EdgeCPU, r.EdgeCoreCPU, r.GeneratorCPU = divide(used.edge), divide(used.edgeCores), divide(used.generator)
+	r.StolenShare = used.stolen.Seconds() / t.duration.Seconds() / float64(t.edgeCores)
 	r.Delay, r.ListingDelay, r.Refusals = interval.Delay, interval.ListingDelay, report.Refusals
 	expectedCount := float64(t.viewerCount) * t.duration.Seconds() / t.SegmentDuration.Seconds()
 	if t.uneven {
@@ -93,6 +96,9 @@ func (r result) printRow() {
 	}
 	if r.Emulator.DownstreamPackets > 0 {
 		notes += fmt.Sprintf("  %.2f%% packet loss", 100*float64(r.Emulator.DroppedPackets)/float64(r.Emulator.DownstreamPackets))
+	}
+	if r.StolenShare > 0.01 {
+		notes += fmt.Sprintf("  the hypervisor took %.0f%% of the edge's cores", 100*r.StolenShare)
 	}
 	if r.Refusals > 0 {
 		notes += fmt.Sprintf("  %d refusals", r.Refusals)

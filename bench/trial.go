@@ -164,7 +164,7 @@ func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout,
 }
 
 // cpuTimes is CPU time including the kernel's.
-type cpuTimes struct{ edge, edgeCores, generator time.Duration }
+type cpuTimes struct{ edge, edgeCores, generator, stolen time.Duration }
 
 // sampleInterval returns the CPU time used from start for duration, and stores
 // the memory figures in measured.
@@ -174,10 +174,11 @@ func sampleInterval(ctx context.Context, start time.Time, duration time.Duration
 	generator, generatorErr := usage.OpenProcess(generatorPID)
 	failures := []error{edgeErr, generatorErr}
 	readTimes := func() (times cpuTimes) {
-		var errs [3]error
+		var errs [4]error
 		times.edge, errs[0] = edge.ReadCPUTime()
 		times.edgeCores, errs[1] = edgeCores.ReadBusyTime()
 		times.generator, errs[2] = generator.ReadCPUTime()
+		times.stolen, errs[3] = edgeCores.ReadStolenTime()
 		failures = append(failures, errs[:]...)
 		return times
 	}
@@ -210,5 +211,5 @@ func sampleInterval(ctx context.Context, start time.Time, duration time.Duration
 	after := readTimes()
 	measured.Emulator = readCounters().Sub(earlierCounters)
 	readMemory()
-	return cpuTimes{after.edge - before.edge, after.edgeCores - before.edgeCores, after.generator - before.generator}, errors.Join(failures...)
+	return cpuTimes{after.edge - before.edge, after.edgeCores - before.edgeCores, after.generator - before.generator, after.stolen - before.stolen}, errors.Join(failures...)
 }

@@ -26,7 +26,7 @@ func (f *fixture) waitForSessions(load *Load, description string, condition func
 
 func TestAdaptiveViewersSwitchUpAndAbandonASlowSegment(t *testing.T) {
 	f := startFixture(t)
-	var isSlow atomic.Bool
+	var isSlow, wasCancelled atomic.Bool
 	var connections sync.Map
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connections.Store(request.RemoteAddr, true); !isSlow.Load() || !isSegmentRequest(request) {
@@ -38,7 +38,9 @@ func TestAdaptiveViewersSwitchUpAndAbandonASlowSegment(t *testing.T) {
 		for chunk := range slices.Chunk(body, 4000) { // 640 kbit/s
 			writer.Write(chunk)
 			writer.(http.Flusher).Flush()
-			tick.SleepUntil(request.Context(), time.Now().Add(50*time.Millisecond))
+			if !tick.SleepUntil(request.Context(), time.Now().Add(50*time.Millisecond)) && len(chunk) == 4000 {
+				wasCancelled.Store(true)
+			}
 		}
 	}))
 	server.EnableHTTP2 = true
@@ -48,9 +50,8 @@ func TestAdaptiveViewersSwitchUpAndAbandonASlowSegment(t *testing.T) {
 	f.waitForSessions(load, "the highest rendition", func(s report.Session) bool { return s.Bandwidth == 3_000_000 })
 	isSlow.Store(true)
 	f.waitForSessions(load, "the lowest rendition", func(s report.Session) bool { return s.Bandwidth == 400_000 })
-	// A whole segment of the highest rendition would leave the estimate too high, and the next one would break P5.
-	if result := load.Stop(); result.Errors > 0 || result.Violations[report.BoundedDelay].Count > 0 || len(maps.Collect(connections.Range)) != 10 {
-		t.Errorf("expected no error, late segment or second connection, got:\n%v", result)
+	if result := load.Stop(); !wasCancelled.Load() || result.Errors > 0 || result.Violations[report.BoundedDelay].Count > 0 || len(maps.Collect(connections.Range)) != 10 {
+		t.Errorf("expected a cancelled request and no error, late segment or second connection, got:\n%v", result)
 	}
 }
 

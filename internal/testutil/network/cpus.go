@@ -68,15 +68,24 @@ var clockOrigin = time.Now()
 // hypervisor. Only differences are meaningful. The kernel times idle periods exactly, whereas it
 // samples the other states at its timer tick, and a process's CPU time omits interrupts.
 func (s CPUSet) ReadBusyTime() (time.Duration, error) {
+	unusedTime, err := s.sumTimes(func(times procfs.CPUStat) float64 { return times.Idle + times.Iowait + times.Steal })
+	return time.Duration(len(s))*time.Since(clockOrigin) - unusedTime, err
+}
+
+// ReadStolenTime returns the time for which a hypervisor has kept the CPUs waiting.
+func (s CPUSet) ReadStolenTime() (time.Duration, error) {
+	return s.sumTimes(func(times procfs.CPUStat) float64 { return times.Steal })
+}
+
+func (s CPUSet) sumTimes(selectSeconds func(procfs.CPUStat) float64) (time.Duration, error) {
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, err
 	}
 	stat, err := filesystem.Stat()
-	busyTime := time.Duration(len(s)) * time.Since(clockOrigin)
+	var seconds float64
 	for _, cpu := range s {
-		times := stat.CPU[int64(cpu)]
-		busyTime -= time.Duration((times.Idle + times.Iowait + times.Steal) * float64(time.Second))
+		seconds += selectSeconds(stat.CPU[int64(cpu)])
 	}
-	return busyTime, err
+	return time.Duration(seconds * float64(time.Second)), err
 }

@@ -129,13 +129,13 @@ func TestViewersPlayAndFailOverOnTheHouseholdPath(t *testing.T) {
 		}})
 		clustertest.Must(t, cluster.StartNodes(t.Context()))
 		loadtest.StartEncoder(t, encoder.Options{
-			URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{"final"}, BitrateScale: 0.2, InitialSegments: 4,
+			URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{"final"}, BitrateScale: 0.2, InitialSegments: 4, SeparateAudio: true,
 		})
 		edge := cluster.GetNode("edge-1")
-		clustertest.WaitForMetric(t, time.Minute, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 20 })
-		load := loadtest.StartPlaying(t, time.Minute, ConfigureViewers(viewer.Options{URLs: []string{edge.GetJoinURL("final")}, Viewers: 10}))
+		clustertest.WaitForMetric(t, time.Minute, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 25 })
+		load := loadtest.StartPlaying(t, time.Minute, ConfigureViewers(viewer.Options{URLs: []string{edge.GetJoinURL("final")}, Viewers: 10, Adaptive: true}))
 		edge.Kill()
-		expected := load.Progress().Segments + 50
+		expected := load.Progress().Segments + 120
 		clustertest.WaitUntil(t, time.Minute, func() error {
 			if progress := load.Progress(); progress.Segments < expected {
 				return fmt.Errorf("expected %d segments, got %+v", expected, progress)
@@ -144,8 +144,8 @@ func TestViewersPlayAndFailOverOnTheHouseholdPath(t *testing.T) {
 		})
 		result := load.Stop()
 		counters, err := path.ReadCounters()
-		if t.Logf("%+v\n%v", counters, result); err != nil || result.Err() != nil || counters.DownstreamPackets < result.Bytes/1500 {
-			t.Errorf("expected every byte to cross the emulator and no violation; error %v", err)
+		if t.Logf("%+v\n%v", counters, result); err != nil || result.Err() != nil || result.Switches == 0 || !load.ListSessions()[0].IsDisplaced() || counters.DownstreamPackets < result.Bytes/1500 {
+			t.Errorf("expected switches, a move, every byte through the emulator and no violation; error %v", err)
 		}
 	})
 }

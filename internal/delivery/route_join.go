@@ -75,10 +75,16 @@ func (h *Handler) redirectJoin(request *transport.Request, stream string, now ti
 // forwardJoin answers a join that this edge cannot admit. A viewer who chose this edge is refused, unless it drains.
 func (h *Handler) forwardJoin(request *transport.Request, stream string, cause reason, now time.Time) transport.Result {
 	via := readVia(request)
-	if via == nil && !(h.isDraining.Load() && h.canRedirect()) {
+	if isRouted := via != nil && h.hasOverflow(); !isRouted && !(h.isDraining.Load() && h.canRedirect()) {
 		return h.refuseJoin(request, cause, now)
 	}
 	return h.routeJoin(request, stream, via, cause, now)
+}
+
+// hasOverflow reports whether there is another zone or a CDN. Without either, a join is redirected only once,
+// with an unchanged query, and a full edge always refuses it.
+func (h *Handler) hasOverflow() bool {
+	return h.router.CountZones() > 1 || h.settings.Load().CDN.URL != ""
 }
 
 // canRedirect reports whether viewers may be sent to another healthy edge.
@@ -97,12 +103,15 @@ func (h *Handler) routeJoin(request *transport.Request, stream string, via routi
 	if route.Hop == nil {
 		return h.overflowJoin(request, stream, cause, now)
 	}
+	if !h.hasOverflow() && !h.isDraining.Load() {
+		route.Hop.Via = nil
+	}
 	return respond(newJoinRedirect(request, stream, route.Hop))
 }
 
 // redirectDeferredJoin returns a redirect for a routed join that waits at an edge that is probably full, or nil.
 func (h *Handler) redirectDeferredJoin(request *transport.Request, stream string, now time.Time) *transport.Response {
-	if via := readVia(request); via != nil && h.refreshLoad(now).JoinRoom <= 1 {
+	if via := readVia(request); via != nil && h.hasOverflow() && h.refreshLoad(now).JoinRoom <= 1 {
 		if route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt)); route.Hop != nil {
 			return newJoinRedirect(request, stream, route.Hop)
 		}

@@ -69,6 +69,8 @@ func TestJoinFindsTheViewersZone(t *testing.T) {
 func TestFullEdgeForwardsOnlyJoinsThatWereRoutedToIt(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
+	requireHeader(t, f.get("/join/final.m3u8?a=b", 302), "Location", f.settings.Self.URL+joinPath+"?a=b")
+	f.configure(func(s *Settings) { s.Self.Zone = "a" })
 	routed := parseLocation(t, f.get("/join/final.m3u8?a=b", 302))
 	f.join("")
 	f.get(routed.RequestURI(), 503)

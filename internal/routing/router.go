@@ -211,6 +211,13 @@ func (r *Router) Find(id EdgeID) (edge Edge, load Load, exists bool) {
 	return state.Edge, state.load, true
 }
 
+// CountZones returns the number of zones that have edges.
+func (r *Router) CountZones() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.zones)
+}
+
 // groupZones returns the zones in groups of equal rank, the highest first. The caller holds r.mu.
 func (r *Router) groupZones(rankZone func(*zoneState) int) (groups [][]*zoneState) {
 	byRank := map[int][]*zoneState{}

@@ -124,7 +124,7 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 		URLs: []string{full.GetJoinURL(streamName), halfFull.GetJoinURL(streamName)}, Weights: []float64{2, 1}, Viewers: maxViewers * 3 / 2,
 	})
 	// Nobody follows this redirect, but it reserves a slot for a little over 2 s. It must expire before the edges are filled exactly.
-	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.Contains(location, "/master.m3u8?token=abc&segrelay-via=") {
+	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.HasSuffix(location, "/master.m3u8?token=abc") {
 		t.Errorf("expected the redirect to keep the query, got %q", location)
 	}
 	clustertest.Must(t, paused.Pause())

@@ -56,11 +56,15 @@ func isHealthPath(path string) bool { return path == "/healthz" || path == "/liv
 // refreshLoad passes this node's present load to the router, and returns the report for the other edges.
 func (h *Handler) refreshLoad(now time.Time) routing.Load {
 	status := h.controller.GetStatus()
-	return h.router.SetOwnLoad(routing.Load{
+	load := routing.Load{
 		// Of two edges that know of no limit, the one with fewer viewers has more room.
 		JoinRoom:    min(status.JoinRoom, admission.MaxHeadroom-status.Viewers),
 		SessionRoom: status.SessionRoom, IsHealthy: h.findUnhealthyReason() == 0,
-	})
+	}
+	if status.JoinRoom < admission.MaxHeadroom || !h.settings.Load().Limits.IsMeasured {
+		load.JoinLimit = max(load.JoinRoom+status.Viewers, 1)
+	}
+	return h.router.SetOwnLoad(load)
 }
 
 // ExchangeLoads writes this edge's load to table, and reads those of the others. Call it at least every routing.ExchangeInterval.

@@ -40,6 +40,8 @@ type Edge struct {
 type Load struct {
 	// JoinRoom is the join limit minus the viewers. It is negative while the edge uses its reserve.
 	JoinRoom int
+	// JoinLimit is zero while the edge has too few viewers to measure it.
+	JoinLimit int
 	// SessionRoom is the number of further sessions from other edges that fit, the reserve included.
 	SessionRoom int
 	// IsHealthy is true if the edge serves playlists and is not draining.

@@ -16,6 +16,9 @@ const reportDelay = time.Second
 // in no other report until their players time out.
 const failoverTime = 3 * time.Second
 
+// minAssumedJoinRoom keeps the small limits of other edges from delaying the joins of an edge that has not measured its own.
+const minAssumedJoinRoom = 100
+
 // edgeState is what a Router knows about one edge.
 type edgeState struct {
 	Edge
@@ -91,6 +94,7 @@ type Router struct {
 	byID               map[EdgeID]*edgeState
 	zones              []*zoneState
 	joinRoom, joinRate int // the sums over edges
+	meanJoinLimit      int // over the other edges that know theirs
 	backups            []*edgeState
 	backupIndex        int
 	placementCount     int
@@ -148,6 +152,10 @@ func (r *Router) addToSums(edge *edgeState, sign int) {
 func (r *Router) SetOwnLoad(load Load) Load {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if load.JoinLimit == 0 && r.meanJoinLimit > 0 {
+		// An unlimited room would draw every join of the zone, and cancel any deficit of its reserve.
+		load.JoinRoom = min(load.JoinRoom, max(r.meanJoinLimit, minAssumedJoinRoom))
+	}
 	load.JoinRoom -= r.departures.previous + r.departures.present
 	load.JoinRate = r.joins.getRate()
 	r.setLoad(r.self, load)
@@ -159,7 +167,7 @@ func (r *Router) SetOwnLoad(load Load) Load {
 func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	hasChangedHealth := false
+	hasChangedHealth, limitSum, limitCount := false, 0, 0
 	table.mu.Lock()
 	for _, entry := range table.entries {
 		if edge := r.byID[entry.id]; edge != nil && edge != r.self && entry.version > 0 {
@@ -173,9 +181,11 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 			} else {
 				r.setLoad(edge, Load{})
 			}
+			limitSum, limitCount = limitSum+edge.load.JoinLimit, limitCount+min(edge.load.JoinLimit, 1)
 		}
 	}
 	table.mu.Unlock()
+	r.meanJoinLimit = limitSum / max(limitCount, 1)
 	if hasChangedHealth {
 		r.selectBackups()
 	}

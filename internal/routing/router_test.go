@@ -89,6 +89,13 @@ func TestJoinsLeaveRoomForViewersDisplacedToAnotherZone(t *testing.T) {
 	}
 }
 
+func TestRestartedEdgeAssumesTheLimitOfTheOthers(t *testing.T) {
+	n := newTestNetwork(Load{JoinRoom: -500, JoinLimit: 1000, IsHealthy: true}, "a", "a", "a")
+	if n.setLoad(newHealthyLoad(100_000, 100_000), "0"); !n.routers["0"].IsRestoringReserve() {
+		t.Error("expected the edge without a measurement to refuse joins")
+	}
+}
+
 func TestBackupIsOutsideTheFailureDomain(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(5, 10), "eu/paris", "eu/paris", "eu/paris", "eu/rome", "us/east")
 	n.edges[1].Host = n.edges[0].Host

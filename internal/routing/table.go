@@ -18,8 +18,9 @@ const (
 	// maxDigestRecords bounds a message to the children, whatever the number of edges.
 	maxDigestRecords = 160
 
-	// A record on the wire is the ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3) and JoinRate (2).
-	recordSize = 18
+	// A record on the wire is the ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3),
+	// JoinRate (2) and JoinLimit (2).
+	recordSize = 20
 	maxRoom    = 1<<23 - 1
 )
 
@@ -48,7 +49,8 @@ func (r record) appendTo(message []byte) []byte {
 	message = binary.BigEndian.AppendUint32(message, uint32(r.id))
 	message = binary.BigEndian.AppendUint32(message, uint32(state>>16))
 	message = binary.BigEndian.AppendUint64(message, state<<48|encodeRoom(r.load.JoinRoom)<<24|encodeRoom(r.load.SessionRoom))
-	return binary.BigEndian.AppendUint16(message, uint16(min(r.load.JoinRate, math.MaxUint16)))
+	message = binary.BigEndian.AppendUint16(message, uint16(min(r.load.JoinRate, math.MaxUint16)))
+	return binary.BigEndian.AppendUint16(message, uint16(min(r.load.JoinLimit, math.MaxUint16)))
 }
 
 func decodeRecord(encoded []byte) record {
@@ -57,7 +59,10 @@ func decodeRecord(encoded []byte) record {
 	state := uint64(binary.BigEndian.Uint32(encoded[4:]))<<16 | tail>>48
 	return record{
 		id: EdgeID(binary.BigEndian.Uint32(encoded)), version: state >> 1,
-		load: Load{JoinRoom: decodeRoom(tail >> 24), SessionRoom: decodeRoom(tail), IsHealthy: state&1 != 0, JoinRate: int(binary.BigEndian.Uint16(encoded[16:]))},
+		load: Load{
+			JoinRoom: decodeRoom(tail >> 24), SessionRoom: decodeRoom(tail), IsHealthy: state&1 != 0,
+			JoinRate: int(binary.BigEndian.Uint16(encoded[16:])), JoinLimit: int(binary.BigEndian.Uint16(encoded[18:])),
+		},
 	}
 }
 

@@ -22,7 +22,8 @@ func TestRecordSurvivesEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rooms := rapid.IntRange(-maxRoom, maxRoom)
 		expected := record{EdgeID(rapid.Uint32().Draw(t, "id")), rapid.Uint64Max(1<<47-1).Draw(t, "version"),
-			Load{rooms.Draw(t, "joinRoom"), rooms.Draw(t, "sessionRoom"), rapid.Bool().Draw(t, "isHealthy"), int(rapid.Uint16().Draw(t, "joinRate"))}}
+			Load{rooms.Draw(t, "joinRoom"), int(rapid.Uint16().Draw(t, "joinLimit")),
+				rooms.Draw(t, "sessionRoom"), rapid.Bool().Draw(t, "isHealthy"), int(rapid.Uint16().Draw(t, "joinRate"))}}
 		if encoded := expected.appendTo(nil); len(encoded) != recordSize || decodeRecord(encoded) != expected {
 			t.Fatalf("expected %+v, got %+v", expected, decodeRecord(encoded))
 		}

@@ -5,16 +5,59 @@ import (
 	"time"
 )
 
+const (
+	// isolationTimeout is how long a node serves playlists after its last contact with any parent.
+	isolationTimeout = 2 * time.Second
+	// reconnectTimeout replaces isolationTimeout while a connection attempt is running. A host without the process
+	// refuses at once, but one that has just restarted it has a queue of handshakes.
+	reconnectTimeout = 2500 * time.Millisecond
+)
+
 // stream holds what the policy decides for each followed stream by itself, so that a stream which
-// cannot be fetched changes neither the timeouts nor the playlists of the others.
+// cannot be fetched changes neither the deadlines nor the playlists of the others.
 type stream struct {
 	lag streamLag // of the present Update
 
-	lagBackoff int
-	lateAt     time.Duration
+	backoff    int // the factor of its deadlines
 	isIsolated bool
 	// hasSlowLink is true if a body arrived too slowly during the present isolation.
 	hasSlowLink bool
+}
+
+// streamLag is the worst state among one stream's renditions.
+type streamLag struct {
+	renditionCount int
+	// byteRate is the sum over the renditions that advance or have a due record.
+	byteRate int64
+	// isOverdue is true if a record has missed its deadline.
+	isOverdue bool
+	// isLate is true if a record has been due for longer than it plays.
+	isLate bool
+	// isBehind is true if a record has been available for 2.5 times its duration, which a player's buffer just covers.
+	isBehind bool
+	// isCatchingUp is true if more than one record of a rendition is available, or if one is late and the parent is not ready.
+	isCatchingUp      bool
+	isReceivingSlowly bool
+	// isStalled is true if a rendition has not advanced in time, and isAdvancing if one has.
+	isStalled, isAdvancing bool
+}
+
+// addLag adds one rendition to the lag of its stream.
+func (p *Policy) addLag(state *progress) {
+	lag, head := &state.stream.lag, state.head
+	duration := max(head.TargetDuration, state.recordDuration, time.Second)
+	isHeld, isRecent := head.NextMSN > 0, p.clock-state.advancedAt <= duration*3/2+p.overloadMargin
+	lag.renditionCount++
+	if state.dueAge >= 0 || isRecent && !head.Ended {
+		lag.byteRate += state.byteRate
+	}
+	lag.isLate = lag.isLate || state.dueAge > duration
+	lag.isBehind = lag.isBehind || isHeld && state.announcedEnd > head.NextMSN && state.heldAge > duration*5/2+p.overloadMargin
+	lag.isCatchingUp = lag.isCatchingUp || isHeld && state.announcedEnd > head.NextMSN+1 ||
+		state.highestEnd > head.NextMSN && !isRecent && p.current != nil && !p.current.isReady
+	lag.isReceivingSlowly = lag.isReceivingSlowly || head.IsReceiving && p.clock-state.requestedAt > duration
+	lag.isStalled = lag.isStalled || !head.Ended && !isRecent
+	lag.isAdvancing = lag.isAdvancing || isHeld && !head.Ended && isRecent
 }
 
 // isTimely reports whether the stream shows that the parent and the link to it work.
@@ -25,10 +68,9 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	hasHealthyParent := len(decision.Healthy) > 0
 	timeout := isolationTimeout
 	if slices.ContainsFunc(p.watched, func(watched *parent) bool { return watched.observation.Reconnecting }) {
-		// A host without the process refuses at once. One that has just restarted it has a queue of handshakes.
-		timeout = behindTimeout
+		timeout = reconnectTimeout
 	}
-	p.isDisconnected = p.clock-p.healthyAt > timeout+p.overloadMargin || p.isDisconnected && !hasHealthyParent
+	p.isDisconnected = !hasHealthyParent && (p.isDisconnected || p.clock-p.contactAt > timeout+p.overloadMargin)
 	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.
@@ -49,6 +91,15 @@ func (p *Policy) updateIsolation(decision *Decision) {
 func (p *Policy) hasTimelyStream() bool {
 	for _, state := range p.streams {
 		if state.isTimely() {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Policy) hasStalledStream() bool {
+	for _, state := range p.streams {
+		if state.lag.isStalled {
 			return true
 		}
 	}

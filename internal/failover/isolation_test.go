@@ -8,6 +8,8 @@ import (
 	"github.com/segrelay/segrelay/internal/peer"
 )
 
+const behindTimeout = 2500 * time.Millisecond // with records of 1 s
+
 // addLiveStream adds the stream "live", which has a new segment every second. The node receives each
 // at once, unless its parent is *laggingParent.
 func (h *harness) addLiveStream(laggingParent *string) {
@@ -44,12 +46,12 @@ func TestUnfetchableStreamLeavesTheOthersTheirParentAndTimeout(t *testing.T) {
 	h.announce(11)
 	h.run(10 * time.Second)
 	h.expectIsolation(false, map[string]bool{testKey.Stream: true})
-	if len(h.switches) != maxLagBackoff {
-		t.Fatalf("switches %v, expected %d", h.switches, maxLagBackoff)
+	if len(h.switches) != 3 {
+		t.Fatalf("switches %v, expected 3", h.switches)
 	}
 
 	h.switches, laggingParent = nil, h.decision.Parent
-	h.run(time.Second + GetLagTimeout(3) + UpdateInterval)
+	h.run(time.Second + minDeadline + UpdateInterval)
 	if len(h.switches) != 1 || h.switches[0].Reason != ReasonLag {
 		t.Fatalf("switches %v, expected one for lag within the base timeout", h.switches)
 	}
@@ -92,7 +94,7 @@ func TestRunningReconnectDefersIsolationForABoundedTime(t *testing.T) {
 		parent.isBroken = true
 	}
 	h.editInput = func(input Input) { input.Watches["b"] = Observation{Broken: true, Reconnecting: true} }
-	h.run(behindTimeout)
+	h.run(reconnectTimeout + UpdateInterval)
 	h.expectIsolation(false, nil)
 	if h.run(UpdateInterval); !h.decision.Disconnected {
 		t.Fatalf("decision %+v, expected Disconnected", h.decision)

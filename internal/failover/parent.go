@@ -8,13 +8,19 @@ type parent struct {
 	observation Observation
 
 	activeAt     time.Duration // when bytes last arrived, or the watch started
-	timedOutAt   time.Duration // when failure was last empty
+	isSilent     bool          // it missed a deadline without sending anything, and has sent nothing since
 	isHealthy    bool          // connected and not silent
 	failure      Reason        // empty while healthy or within the grace period
 	isReady      bool          // healthy, announces readiness and is not draining
 	readinessAt  time.Duration // when isReady last changed
 	penalty      time.Duration
 	penaltyUntil time.Duration
+
+	// The remaining fields describe the present Update.
+	newByteCount, newProgressBytes int64
+	isSource                       bool // a fetch of a next record is running at it
+	isAhead                        bool // it could replace the source of a due record
+	isBetter                       bool // it could replace the parent for an overdue record
 }
 
 // startWatch resets everything but the penalty.
@@ -22,32 +28,37 @@ func (p *parent) startWatch(clock time.Duration) {
 	*p = parent{name: p.name, penalty: p.penalty, penaltyUntil: p.penaltyUntil, activeAt: clock, readinessAt: clock}
 }
 
-// observe derives the parent's health, with the timeouts doubled backoff times. isResuming excuses a
-// broken connection, because a parent closes the connection of a child that was paused. It reports
-// whether the parent answered soon after a timeout.
-func (p *parent) observe(observation Observation, clock time.Duration, backoff int, margin time.Duration, isResuming bool) (wasSlow bool) {
-	if observation.Connected && (observation.ActivityCount != p.observation.ActivityCount || !p.observation.Connected) {
-		wasSlow = p.failure != "" && !p.observation.Broken && clock-p.timedOutAt < 2*SilenceTimeout<<backoff
-		p.activeAt = clock
+// observe derives the parent's health, with margin added to the timeouts. isResuming excuses a
+// broken connection, because a parent closes the connection of a child that was paused.
+func (p *parent) observe(observation Observation, clock, margin time.Duration, isResuming bool) {
+	previous := p.observation
+	p.observation, p.newByteCount, p.newProgressBytes = observation, 0, 0
+	if observation.Connected && previous.Connected {
+		p.newByteCount = max(int64(observation.ByteCount-previous.ByteCount), 0)
+		p.newProgressBytes = max(observation.Announcement.ProgressBytes-previous.Announcement.ProgressBytes, 0)
 	}
-	if p.failure == "" {
-		p.timedOutAt = clock
+	if observation.Connected && (observation.ByteCount != previous.ByteCount || !previous.Connected) {
+		p.activeAt, p.isSilent = max(p.activeAt, clock-observation.IdleTime), false
+	} else if p.isHealthy && !observation.Connected {
+		p.activeAt = clock // The end of the connection has just arrived.
 	}
-	p.observation = observation
-	p.isHealthy, p.failure = false, ""
+	p.isHealthy, p.failure, p.isSource, p.isAhead, p.isBetter = false, "", false, false, false
 	switch {
-	case observation.Connected && clock-p.activeAt >= SilenceTimeout<<backoff+margin:
+	case observation.Connected && clock-p.activeAt >= SilenceTimeout+margin:
+		if p.failure = ReasonSilent; p.isSilent {
+			p.penalty, p.penaltyUntil = 0, 0 // The watch shows this failure, so it will show the recovery too.
+		}
+	case observation.Connected && p.isSilent:
 		p.failure = ReasonSilent
 	case observation.Connected:
 		p.isHealthy = true
 	case isResuming:
-	case observation.Broken || clock-p.activeAt >= connectTimeout<<backoff+margin:
+	case observation.Broken || clock-p.activeAt >= connectTimeout+margin:
 		p.failure = ReasonConnection
 	}
 	if isReady := p.isHealthy && observation.Announcement.Ready && !observation.Announcement.Draining; isReady != p.isReady {
 		p.isReady, p.readinessAt = isReady, clock
 	}
-	return wasSlow
 }
 
 // penalize doubles the penalty, unless the last one ended more than maxPenalty ago.

@@ -1,8 +1,11 @@
 package failover
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
 )
 
 // Policy holds one node's choice of parent. It is not safe for concurrent use.
@@ -16,9 +19,10 @@ type Policy struct {
 	clock       time.Duration
 	updatedAt   time.Time
 	resumeUntil time.Duration
-	settleUntil time.Duration
 	switchedAt  time.Duration
-	healthyAt   time.Duration
+	contactAt   time.Duration // when a watched node was last heard
+	// deliveredDueAt is the latest time at which a record became due that has since arrived.
+	deliveredDueAt time.Duration
 
 	progress       map[Key]*progress
 	streams        map[string]*stream
@@ -26,9 +30,9 @@ type Policy struct {
 	isCorrupt      bool // the current parent sent a wrong segment since the last Update
 
 	// overloadMargin is added to the timeouts for leaving a parent, for probing another and for isolation.
-	overloadMargin   time.Duration
-	silenceBackoff   int
-	silenceBackoffAt time.Duration
+	overloadMargin time.Duration
+	// lateness is the decaying maximum of Input.Lateness.
+	lateness time.Duration
 
 	probeIndex    int
 	probeUntil    time.Duration
@@ -37,18 +41,18 @@ type Policy struct {
 
 // New returns a policy that has no parent yet.
 func New(options Options) *Policy {
-	policy := &Policy{options: options, progress: map[Key]*progress{}}
-	policy.SetRanking(options.Ranking, options.LagTimeout)
+	policy := &Policy{options: options, progress: map[Key]*progress{}, streams: map[string]*stream{}}
+	policy.SetRanking(options.Ranking, options.Depth)
 	return policy
 }
 
 // SetRanking applies a reloaded cluster file. The node keeps its parent until a better one is connected.
-func (p *Policy) SetRanking(names []string, lagTimeout time.Duration) {
+func (p *Policy) SetRanking(names []string, depth int) {
 	known := map[string]*parent{}
 	for _, candidate := range slices.Concat(p.ranking, p.watched) {
 		known[candidate.name] = candidate
 	}
-	p.options.LagTimeout, p.ranking = lagTimeout, nil
+	p.options.Depth, p.ranking = depth, nil
 	for _, name := range names {
 		if known[name] == nil {
 			known[name] = &parent{name: name}
@@ -69,15 +73,19 @@ func (p *Policy) ReportCorruption(name string) {
 
 // Update returns the decision for input at time now.
 func (p *Policy) Update(now time.Time, input Input) Decision {
-	p.advanceClock(now)
+	step := p.advanceClock(now, input.Lateness)
 	p.observeWatches(input.Watches)
-	decision := Decision{Abandoned: p.measureLag(input.Heads), OverloadMargin: p.overloadMargin}
-	if next, reason := p.chooseParent(input.Heads); next != nil {
+	decision := Decision{OverloadMargin: p.overloadMargin, NextUpdate: peer.HeartbeatInterval}
+	p.measureProgress(input.Heads, step, &decision)
+	if next, reason := p.chooseParent(); next != nil {
 		decision.Switch = p.switchTo(next, reason)
 	}
 	p.isCorrupt = false
 	p.chooseWatches(p.hasStalledStream() || p.current != nil && !p.current.isReady && p.clock-p.current.readinessAt >= p.overloadMargin)
 
+	if p.current == nil || !p.current.isReady || p.clock-p.current.activeAt > peer.HeartbeatInterval+UpdateInterval {
+		decision.NextUpdate = min(decision.NextUpdate, UpdateInterval)
+	}
 	if p.current != nil {
 		decision.Parent = p.current.name
 	}
@@ -93,53 +101,38 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 	return decision
 }
 
-func (p *Policy) advanceClock(now time.Time) {
+// advanceClock adds the time since the last update in which the node was running, and returns it.
+func (p *Policy) advanceClock(now time.Time, lateness time.Duration) (step time.Duration) {
 	if !p.updatedAt.IsZero() {
 		elapsed := now.Sub(p.updatedAt)
-		p.clock += min(elapsed, maxClockStep)
-		if elapsed > SilenceTimeout+UpdateInterval {
-			p.resumeUntil, p.healthyAt = p.clock+connectTimeout, p.clock
+		lateness = max(lateness, elapsed-peer.HeartbeatInterval, 0)
+		step = max(elapsed-lateness, 0)
+		p.clock += step
+		p.lateness = time.Duration(float64(p.lateness) * math.Exp2(-float64(step)/float64(latenessHalfLife)))
+		if lateness < pauseThreshold {
+			p.lateness = max(p.lateness, lateness)
+		} else {
+			p.resumeUntil, p.contactAt = p.clock+connectTimeout, p.clock
 			clear(p.progress)
 		}
 	}
 	p.updatedAt = now
+	return step
 }
 
 func (p *Policy) observeWatches(observations map[string]Observation) {
-	p.overloadMargin = p.computeOverloadMargin(observations)
-	isAnySlow := false
+	p.updateOverloadMargin(observations)
 	for _, watched := range p.watched {
-		margin := p.overloadMargin
-		if watched == p.current && p.clock < p.settleUntil {
-			margin = max(margin, SilenceTimeout)
-		}
-		isAnySlow = watched.observe(observations[watched.name], p.clock, p.silenceBackoff, margin, p.clock < p.resumeUntil) || isAnySlow
-		if watched.isHealthy {
-			p.healthyAt = p.clock
+		wasHealthy := watched.isHealthy
+		watched.observe(observations[watched.name], p.clock, p.overloadMargin, p.clock < p.resumeUntil)
+		if wasHealthy || watched.isHealthy {
+			p.contactAt = max(p.contactAt, watched.activeAt)
 		}
 	}
-	switch {
-	case isAnySlow:
-		p.silenceBackoff, p.silenceBackoffAt = min(p.silenceBackoff+1, maxSilenceBackoff), p.clock
-	case p.clock-p.silenceBackoffAt > silenceBackoffDuration:
-		p.silenceBackoff, p.silenceBackoffAt = max(p.silenceBackoff-1, 0), p.clock
-	}
-}
-
-// computeOverloadMargin returns a multiple of the second largest scheduling delay among the watched nodes.
-// One node that lacks CPU time has failed, and its children leave it. If two do, a switch gains nothing,
-// and its handshake and repeated fetches take more of their time.
-func (p *Policy) computeOverloadMargin(observations map[string]Observation) time.Duration {
-	var largest, second time.Duration
-	for _, observation := range observations {
-		delay := observation.Announcement.SchedulingDelay
-		largest, second = max(largest, delay), max(second, min(largest, delay))
-	}
-	return min(second*overloadFactor, maxOverloadMargin)
 }
 
 // chooseParent returns the parent to switch to and why, or nil.
-func (p *Policy) chooseParent(heads map[Key]Head) (*parent, Reason) {
+func (p *Policy) chooseParent() (*parent, Reason) {
 	if p.current == nil {
 		// Wait for the best-ranked node that has not failed, so that a healthy tree starts as it is ranked.
 		for _, candidate := range p.watched {
@@ -161,8 +154,12 @@ func (p *Policy) chooseParent(heads map[Key]Head) (*parent, Reason) {
 	case p.isCorrupt:
 		return fallback, ReasonCorrupt
 	}
-	if holder := p.findBest(p.findLagHolders()); holder != nil {
-		return holder, ReasonLag
+	betterNodes := slices.DeleteFunc(slices.Clone(p.watched), func(watched *parent) bool { return !watched.isBetter })
+	if better := p.findBest(betterNodes); better != nil && p.clock >= p.resumeUntil {
+		if p.clock-p.current.activeAt >= minDeadline-UpdateInterval {
+			return better, ReasonSilent
+		}
+		return better, ReasonLag
 	}
 	switch {
 	case !fallback.isReady:
@@ -171,7 +168,7 @@ func (p *Policy) chooseParent(heads map[Key]Head) (*parent, Reason) {
 		return fallback, ReasonDraining
 	case !p.current.isReady && p.clock-max(p.current.readinessAt, fallback.readinessAt, p.resumeUntil) > readinessTimeout+p.overloadMargin:
 		return fallback, ReasonNotReady
-	case !p.mayFailBack(fallback, heads):
+	case !p.mayFailBack(fallback):
 		return nil, ""
 	case !slices.Contains(p.ranking, p.current):
 		return fallback, ReasonRemoved
@@ -203,19 +200,23 @@ func (p *Policy) findBest(candidates []*parent) *parent {
 }
 
 // mayFailBack reports whether candidate outranks the current parent, is stable, and holds
-// everything that this node or any watch holds.
-func (p *Policy) mayFailBack(candidate *parent, heads map[Key]Head) bool {
+// everything that a watched node has held for minDeadline.
+func (p *Policy) mayFailBack(candidate *parent) bool {
 	rank, currentRank := slices.Index(p.ranking, candidate), slices.Index(p.ranking, p.current)
 	if rank < 0 || currentRank >= 0 && rank > currentRank ||
 		p.clock < max(max(candidate.readinessAt, p.switchedAt)+stableDuration, candidate.penaltyUntil)+p.options.FailbackJitter {
 		return false
 	}
-	for key, head := range heads {
-		offered, isOffered := candidate.getRange(key, head)
-		for _, watched := range p.watched {
-			if other, ok := watched.getRange(key, head); ok && (!isOffered || offered.Last < other.Last || offered.Last+1 < head.NextMSN) {
-				return false
-			}
+	for key, state := range p.progress {
+		if state.stream.lag.isLate && currentRank >= 0 {
+			return false // The search for a better parent is still running.
+		}
+		requiredEnd := max(state.announcedEnd, state.head.NextMSN)
+		if p.clock-state.highestEndAt < minDeadline || requiredEnd > state.highestEnd {
+			requiredEnd-- // With many streams, some announcement is always on its way.
+		}
+		if offered, isOffered := candidate.getRange(key, state.head); state.announcedEnd > 0 && (!isOffered || offered.Last+1 < requiredEnd) {
+			return false
 		}
 	}
 	return true
@@ -226,29 +227,26 @@ func (p *Policy) switchTo(next *parent, reason Reason) *Switch {
 	if p.current != nil {
 		change.From = p.current.name
 	}
-	if reason.IsFailure() {
-		p.settleUntil = p.clock + settleDuration
-	}
-	if reason == ReasonLag {
+	hasMissedDeadline := reason == ReasonLag || reason == ReasonSilent && p.current.isHealthy
+	if hasMissedDeadline {
 		p.current.penalize(p.clock)
+	}
+	if reason == ReasonSilent {
+		p.current.isSilent = true
 	}
 	for _, state := range p.streams {
 		switch {
-		case reason == ReasonLag && len(state.lag.holders) > 0:
-			// If segments are still late after the switch, the cause may be the stream or this node's own link.
-			state.lagBackoff = min(state.lagBackoff+1, maxLagBackoff)
-		case reason != ReasonLag && reason != ReasonFailback:
-			state.lagBackoff = 0 // The parent that was left explains the lateness.
+		case hasMissedDeadline && state.lag.isOverdue:
+			state.backoff = min(state.backoff*backoffFactor, maxBackoff)
+		case p.current != nil && p.current.failure != "":
+			state.backoff = backoffFactor // The parent that was left explains any lateness so far.
 		}
 	}
 	p.current, p.switchedAt = next, p.clock
-	for _, state := range p.progress {
-		state.heldByParent = nil
-	}
 	return change
 }
 
-// chooseWatches keeps the current parent and the ranking's prefix that contains two usable nodes. The
+// chooseWatches keeps the current parent, the sources of running fetches, and the ranking's prefix that contains two usable nodes. The
 // unusable ones in it stay watched for failback. While isStalled, one further node is probed in rotation.
 func (p *Policy) chooseWatches(isStalled bool) {
 	previous := p.watched
@@ -269,12 +267,14 @@ func (p *Policy) chooseWatches(isStalled bool) {
 	rest := p.ranking[prefixLength:]
 	probe := p.chooseProbe(rest, isStalled)
 	for _, candidate := range rest {
-		if candidate == p.current || candidate == probe {
+		if candidate == p.current || candidate == probe || candidate.isSource {
 			watch(candidate)
 		}
 	}
-	if p.current != nil && !slices.Contains(p.watched, p.current) {
-		watch(p.current)
+	for _, removed := range previous {
+		if (removed == p.current || removed.isSource) && !slices.Contains(p.watched, removed) {
+			watch(removed)
+		}
 	}
 }
 
@@ -283,14 +283,10 @@ func (p *Policy) chooseProbe(candidates []*parent, isStalled bool) *parent {
 		p.probeIndex, p.probeUntil, p.probeDuration = -1, 0, 0
 		return nil
 	}
-	if p.clock >= p.probeUntil {
-		// The duration covers one lag timeout, so that a probed node with a newer MSN becomes the parent.
+	// A probed node that is ahead stays until the record arrives or its deadline passes.
+	if p.clock >= p.probeUntil && (p.probeIndex < 0 || !candidates[p.probeIndex%len(candidates)].isAhead) {
 		p.probeDuration = min(max(p.probeDuration*5/4, minProbeDuration), maxProbeDuration)
-		lagBackoff := 0
-		for _, state := range p.streams {
-			lagBackoff = max(lagBackoff, state.lagBackoff)
-		}
-		p.probeIndex, p.probeUntil = p.probeIndex+1, p.clock+max(p.probeDuration, p.options.LagTimeout<<lagBackoff+connectTimeout)
+		p.probeIndex, p.probeUntil = p.probeIndex+1, p.clock+p.probeDuration
 	}
 	return candidates[p.probeIndex%len(candidates)]
 }

@@ -12,7 +12,7 @@ var testKey = Key{"s", "r"}
 
 type mockParent struct {
 	isBroken, isSilent, isDraining, isIsolated bool
-	last, newest, activityCount                uint64
+	last, newest, byteCount                    uint64
 	schedulingDelay                            time.Duration
 }
 
@@ -23,6 +23,7 @@ type harness struct {
 	now      time.Time
 	parents  map[string]*mockParent
 	nextMSN  uint64
+	lateness time.Duration // of each update
 	decision Decision
 	switches []Switch
 	// editInput changes the input of each update. It may be nil.
@@ -35,7 +36,7 @@ func startHarness(t *testing.T) *harness {
 	for _, name := range ranking {
 		h.parents[name] = &mockParent{last: 10}
 	}
-	h.policy = New(Options{Ranking: ranking, LagTimeout: GetLagTimeout(3)})
+	h.policy = New(Options{Ranking: ranking, Depth: 3})
 	h.run(300 * time.Millisecond)
 	h.expectSwitches(Switch{"", "a", ReasonStart})
 	return h
@@ -48,15 +49,16 @@ func (h *harness) run(duration time.Duration) {
 		for _, name := range h.decision.Watches {
 			parent := h.parents[name]
 			if !parent.isSilent {
-				parent.activityCount++
+				parent.byteCount++
 			}
-			input.Watches[name] = Observation{Connected: !parent.isBroken, Broken: parent.isBroken, ActivityCount: parent.activityCount,
+			input.Watches[name] = Observation{Connected: !parent.isBroken, Broken: parent.isBroken, ByteCount: parent.byteCount,
 				Announcement: peer.Announcement{Ready: !parent.isIsolated, Draining: parent.isDraining, SchedulingDelay: parent.schedulingDelay,
 					Streams: peer.Catalog{"s": {"r": {Last: parent.last, Newest: max(parent.last, parent.newest)}}}}}
 		}
 		if h.editInput != nil {
 			h.editInput(input)
 		}
+		h.now, input.Lateness = h.now.Add(h.lateness), h.lateness
 		if h.decision = h.policy.Update(h.now, input); h.decision.Switch != nil {
 			h.switches = append(h.switches, *h.decision.Switch)
 		}
@@ -100,12 +102,14 @@ func TestSilentParentFailsOverAfterTheTimeout(t *testing.T) {
 func TestPausedNodeDoesNotBlameItsParent(t *testing.T) {
 	h := startHarness(t)
 	h.parents["b"].last = 11
-	h.run(time.Second)
+	h.run(minDeadline - UpdateInterval)
 	h.now = h.now.Add(time.Minute)
 	h.parents["a"].isBroken = true
 	h.run(500 * time.Millisecond)
 	h.parents["a"].isBroken = false
-	h.run(500 * time.Millisecond)
+	h.run(minDeadline)
+	h.nextMSN = 12
+	h.run(time.Second)
 	h.expectSwitches()
 }
 
@@ -131,36 +135,14 @@ func TestStalledEncoderCausesProbesButNoFailover(t *testing.T) {
 	h.expectSwitches(Switch{"a", "d", ReasonLag})
 }
 
-func TestLagTimeoutRunsFromTheFirstNewsOfASegment(t *testing.T) {
-	h := startHarness(t)
-	h.parents["a"].newest = 11
-	h.run(time.Second)
-	h.parents["b"].last = 11
-	h.run(transferGrace)
-	h.expectSwitches()
-	h.run(UpdateInterval)
-	h.expectSwitches(Switch{"a", "b", ReasonLag})
-}
-
-func TestParentThatWasJustRepairedGetsTimeToDeliver(t *testing.T) {
-	h := startHarness(t)
-	h.parents["b"].last = 11
-	h.run(1200 * time.Millisecond)
-	h.parents["a"].last = 11
-	h.run(transferGrace)
-	h.nextMSN = 12
-	h.run(time.Second)
-	h.expectSwitches()
-}
-
 func TestSlowOwnLinkBacksOffAndIsolates(t *testing.T) {
 	h := startHarness(t)
 	for _, parent := range h.parents {
 		parent.last = 11
 	}
 	h.run(time.Minute)
-	if len(h.switches) > 9 || !h.decision.Isolated {
-		t.Fatalf("%d switches, isolated %v; expected at most 9 and true", len(h.switches), h.decision.Isolated)
+	if len(h.switches) > 4 || !h.decision.Isolated {
+		t.Fatalf("%d switches, isolated %v; expected at most 4 and true", len(h.switches), h.decision.Isolated)
 	}
 }
 
@@ -177,7 +159,7 @@ func TestDrainAndRemovalArePlannedSwitches(t *testing.T) {
 	h := startHarness(t)
 	h.parents["a"].isDraining = true
 	h.run(time.Second)
-	h.policy.SetRanking([]string{"d", "c"}, GetLagTimeout(3))
+	h.policy.SetRanking([]string{"d", "c"}, 3)
 	h.run(5 * time.Second)
 	h.expectSwitches(Switch{"a", "b", ReasonDraining}, Switch{"b", "d", ReasonRemoved})
 }
@@ -187,7 +169,7 @@ func TestNodeWithoutAnyParentIsIsolatedUntilOneReturns(t *testing.T) {
 	for _, parent := range h.parents {
 		parent.isBroken = true
 	}
-	if h.run(2 * time.Second); !h.decision.Isolated {
+	if h.run(isolationTimeout + 2*UpdateInterval); !h.decision.Isolated {
 		t.Fatal("expected isolation")
 	}
 	h.parents["d"].isBroken = false
@@ -217,24 +199,6 @@ func TestIsolationLastsUntilTheNodeHasCaughtUp(t *testing.T) {
 	}
 }
 
-func TestBusyParentsRaiseTheSilenceTimeoutUntilTheyAreTimelyAgain(t *testing.T) {
-	h := startHarness(t)
-	for range 20 {
-		parent := h.parents[h.decision.Parent]
-		parent.isSilent = true
-		h.run(750 * time.Millisecond)
-		parent.isSilent = false
-		h.run(250 * time.Millisecond)
-	}
-	if failoverCount := len(slices.DeleteFunc(h.switches, func(s Switch) bool { return !s.Reason.IsFailure() })); failoverCount > 2 {
-		t.Fatalf("%d failovers in 20 short silences, expected at most 2", failoverCount)
-	}
-	h.run(silenceBackoffDuration + time.Second)
-	h.switches, h.parents["a"].isSilent = nil, true
-	h.run(SilenceTimeout)
-	h.expectSwitches(Switch{"a", "b", ReasonSilent})
-}
-
 func TestNoFailbackToAParentThatLacksTheNewestSegment(t *testing.T) {
 	h := startHarness(t)
 	h.parents["a"].isBroken = true
@@ -260,23 +224,10 @@ func TestParentThatIsItselfIsolatedDoesNotEndIsolation(t *testing.T) {
 	}
 }
 
-func TestSwitchForAnotherReasonResetsTheLagBackoff(t *testing.T) {
-	h := startHarness(t)
-	for _, parent := range h.parents {
-		parent.last = 11
-	}
-	h.run(GetLagTimeout(3) + 2*UpdateInterval)
-	h.parents["b"].isBroken = true
-	h.run(UpdateInterval)
-	h.expectSwitches(Switch{"a", "b", ReasonLag}, Switch{"b", "c", ReasonConnection})
-	h.run(GetLagTimeout(3) + UpdateInterval)
-	h.expectSwitches(Switch{"c", "d", ReasonLag})
-}
-
 func TestOverloadedParentsCauseNoFailoverWatchOrIsolation(t *testing.T) {
 	h := startHarness(t)
 	for _, parent := range h.parents {
-		parent.schedulingDelay = 250 * time.Millisecond
+		parent.schedulingDelay = 600 * time.Millisecond
 	}
 	for range 5 {
 		h.announce(h.nextMSN)
@@ -301,41 +252,4 @@ func TestOneOverloadedNodeDoesNotDelayAFailover(t *testing.T) {
 		h.run(SilenceTimeout)
 		h.expectSwitches(Switch{"a", "b", ReasonSilent})
 	}
-}
-
-func TestColdNodeLeavesASlowParentAfterTheShortestLagTimeout(t *testing.T) {
-	h := startHarness(t)
-	h.nextMSN = 0
-	h.run(GetLagTimeout(1) + 2*UpdateInterval)
-	h.expectSwitches(Switch{"a", "b", ReasonLag})
-}
-
-func TestOverdueFetchAtAFormerParentIsAbandonedWithoutAFailover(t *testing.T) {
-	h := startHarness(t)
-	isAtFormerParent := true
-	h.editInput = func(input Input) {
-		isAtFormerParent = isAtFormerParent && !h.decision.Abandoned[testKey]
-		input.Heads[testKey] = Head{NextMSN: 11, IsAtFormerParent: isAtFormerParent}
-	}
-	h.announce(11)
-	if h.run(GetLagTimeout(3)); !isAtFormerParent {
-		t.Fatal("the fetch was abandoned before the lag timeout")
-	}
-	if h.run(time.Second); isAtFormerParent {
-		t.Fatal("the fetch was not abandoned")
-	}
-	h.expectSwitches()
-	h.run(time.Second)
-	h.expectSwitches(Switch{"a", "b", ReasonLag})
-}
-
-func TestNewParentMayBeSilentLongerJustAfterAFailover(t *testing.T) {
-	h := startHarness(t)
-	h.parents["a"].isBroken = true
-	h.run(UpdateInterval)
-	h.parents["b"].isSilent = true
-	h.run(2*SilenceTimeout - UpdateInterval)
-	h.expectSwitches(Switch{"a", "b", ReasonConnection})
-	h.run(UpdateInterval)
-	h.expectSwitches(Switch{"b", "c", ReasonSilent})
 }

@@ -1,6 +1,9 @@
 // Package failover decides which parent a node uses and which it watches. It does no I/O and reads no
-// clock: the caller passes its observations and the time to Update after every event, and at least
-// every UpdateInterval.
+// clock: the caller passes its observations and the time to Update after every event, and at the latest
+// after Decision.NextUpdate.
+//
+// A parent has failed when it stops making progress on a record that is due, and another would do better.
+// progress.go measures that, deadline.go says how much is tolerated, and policy.go chooses the parent.
 package failover
 
 import (
@@ -11,45 +14,19 @@ import (
 )
 
 const (
-	// UpdateInterval is the longest time between two calls of Update on a node that is running.
-	UpdateInterval = peer.HeartbeatInterval
-	// SilenceTimeout is how long a parent may send nothing.
-	SilenceTimeout = 500 * time.Millisecond
+	// UpdateInterval is the longest Decision.NextUpdate while a record is due or the parent is in doubt.
+	UpdateInterval = peer.ProgressInterval
+	// SilenceTimeout is how long a parent may send nothing while no record is due.
+	SilenceTimeout = peer.HeartbeatInterval * 5 / 2
 
-	// maxClockStep bounds what one Update adds to the policy's clock, so that time in which this node
-	// did not run is not held against a parent.
-	maxClockStep = UpdateInterval * 3 / 2
 	// connectTimeout is how long a new watch, or any watch after a pause, may take to connect.
 	connectTimeout = time.Second
-	// transferGrace is how long a parent must have held a segment before its absence here is a failure.
-	transferGrace = 300 * time.Millisecond
-	// isolationTimeout is how long a node serves playlists with no healthy parent.
-	isolationTimeout = 1500 * time.Millisecond
-	// behindTimeout is how long a node serves the playlists of a stream that lacks a segment which a parent holds.
-	behindTimeout = 2500 * time.Millisecond
-	// slowTransferDuration is how long one body may be arriving before an isolation is blamed on the link.
-	slowTransferDuration = time.Second
+	// pauseThreshold is the lateness of an update from which the node counts as paused instead of busy.
+	pauseThreshold = time.Second
 	// readinessTimeout is how long a parent may be not ready while a fallback is ready.
 	readinessTimeout = time.Second
-	// settleDuration is how long the silence timeout of the new parent is doubled after a failover. The
-	// failed node's other children arrive there at the same time, and it may have to load the stream.
-	settleDuration = 2 * time.Second
 	// stableDuration is how long a parent must be healthy and ready before failback.
 	stableDuration = 3 * time.Second
-	// timelyDuration is how long every segment must be on time before the lag timeout returns to its base.
-	timelyDuration = 1500 * time.Millisecond
-	maxLagBackoff  = 3
-
-	// A node that answers just after it was declared silent or unreachable shows that the machines are busy.
-	// The silence and connect timeouts then double, so that new watches and repeated fetches do not add to
-	// the load. They halve after each silenceBackoffDuration without that. The lag rule still applies.
-	maxSilenceBackoff      = 3
-	silenceBackoffDuration = 15 * time.Second
-
-	// overloadFactor turns a scheduling delay into a margin. A segment waits for the CPU several times on each
-	// tier. See journal/overload.md.
-	overloadFactor    = 16
-	maxOverloadMargin = 8 * time.Second
 
 	// A parent that lagged or corrupted a segment looks healthy on its watch, so failback waits for a penalty.
 	minPenalty = 10 * time.Second
@@ -58,12 +35,6 @@ const (
 	minProbeDuration = 2 * time.Second
 	maxProbeDuration = 16 * time.Second
 )
-
-// GetLagTimeout returns how long a node at depth (1 below the origins) waits for a segment that it has
-// heard of. The timeout grows with depth, so that the tier just below a failure repairs it first.
-func GetLagTimeout(depth int) time.Duration {
-	return 400*time.Millisecond + time.Duration(depth)*300*time.Millisecond
-}
 
 // Reason is why a node left a parent.
 type Reason string
@@ -100,10 +71,10 @@ type Head struct {
 	Epoch          segment.Epoch
 	TargetDuration time.Duration
 	Ended          bool
-	// IsReceiving is true while the body of NextMSN is arriving.
+	// Source is the node at which the fetch of the next record is running, or empty.
+	Source string
+	// IsReceiving is true while the bytes of that record are arriving.
 	IsReceiving bool
-	// IsAtFormerParent is true if the fetch of NextMSN began before a planned switch.
-	IsAtFormerParent bool
 }
 
 // Observation is the state of one watch. Its zero value means that the first connection attempt is running.
@@ -113,9 +84,10 @@ type Observation struct {
 	Broken bool
 	// Reconnecting is true while the watch is Broken and another attempt is running.
 	Reconnecting bool
-	// ActivityCount changes whenever bytes arrive.
-	ActivityCount uint64
-	Announcement  peer.Announcement
+	// ByteCount is the number of bytes that have arrived on the connection, the last of them IdleTime ago.
+	ByteCount               uint64
+	IdleTime, RoundTripTime time.Duration
+	Announcement            peer.Announcement
 }
 
 // Input is what the node knows at one instant.
@@ -124,6 +96,8 @@ type Input struct {
 	Watches map[string]Observation
 	// Heads has an entry for each rendition that the node follows.
 	Heads map[Key]Head
+	// Lateness is how long after its scheduled time this update runs.
+	Lateness time.Duration
 }
 
 // Switch describes a change of parent.
@@ -138,13 +112,20 @@ type Decision struct {
 	Parent string
 	// Switch is set if Parent has just changed. After a failover the caller aborts every fetch from another node.
 	Switch *Switch
-	// Abandoned are the renditions whose overdue fetches at a former parent the caller aborts.
-	Abandoned map[Key]bool
+	// Abandoned are the renditions whose overdue fetches at another node than Parent the caller aborts.
+	Abandoned []Key
+	// IsBacklogged is true while the live edge occupies the node's link.
+	IsBacklogged bool
+	// ProgressBytes is what has arrived since the last update, here or further up, while the node waited for a record.
+	// The caller announces it, so that the node's children wait too.
+	ProgressBytes int64
+	// NextUpdate is the longest time until the next call of Update.
+	NextUpdate time.Duration
 	// Watches are the nodes to watch, best first. They include Parent.
 	Watches []string
 	// Healthy are the watched nodes that are connected and not silent, Parent first.
 	Healthy []string
-	// OverloadMargin is what the timeouts have gained because several watched nodes lack CPU time.
+	// OverloadMargin is what the timeouts have gained because this node or several watched nodes lack CPU time.
 	OverloadMargin time.Duration
 	// Disconnected is true if the node reaches no parent. It can then serve no stream.
 	Disconnected bool
@@ -159,8 +140,8 @@ type Decision struct {
 type Options struct {
 	// Ranking lists the whole tier above, best first.
 	Ranking []string
-	// LagTimeout is the result of GetLagTimeout.
-	LagTimeout time.Duration
+	// Depth is the number of tiers above the node.
+	Depth int
 	// FailbackJitter is this node's random addition to the time before failback.
 	FailbackJitter time.Duration
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
@@ -11,9 +10,8 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 	return upstream.New(upstream.Options{
 		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
-		GetLoad:         func() *peer.Load { return nil },
-		OnPublished:     n.loads.receiveDigest,
 		GetSummaries:    n.collectSummaries,
+		OnProgress:      n.peers.AnnounceProgress,
 		OnCatalogChange: n.peers.Refresh,
 	})
 }

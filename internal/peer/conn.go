@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,8 +12,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
@@ -31,13 +28,6 @@ const (
 	maxInventoryBytes = 256 << 20
 )
 
-var (
-	// ErrNotFound means that the node does not hold the segment and cannot get it.
-	ErrNotFound = errors.New("segment not found")
-	// ErrNotYet means that a blocking fetch ended before the segment existed. The caller asks again.
-	ErrNotYet = errors.New("segment does not exist yet")
-)
-
 // newHTTP2Config lets a whole burst of segments flow without waiting for a window update.
 func newHTTP2Config(pingTimeout time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
@@ -47,15 +37,18 @@ func newHTTP2Config(pingTimeout time.Duration) *http.HTTP2Config {
 		MaxReceiveBufferPerStream:     16 << 20,
 		SendPingTimeout:               pingInterval,
 		PingTimeout:                   pingTimeout,
-		WriteByteTimeout:              5 * time.Second,
+		WriteByteTimeout:              max(pingTimeout, 5*time.Second),
 	}
 }
 
 // Conn is one HTTP/2 connection to a node. It never reconnects.
 type Conn struct {
-	address    string
-	connection *http.ClientConn
-	byteCount  atomic.Uint64
+	address       string
+	connection    *http.ClientConn
+	dialedAt      time.Time
+	byteCount     atomic.Uint64
+	readAt        atomic.Int64 // the time from dialedAt to the last read
+	roundTripTime atomic.Int64 // the shortest time of the handshakes or of a request
 }
 
 // Dial connects to the node at address, for a caller that has no other way to detect a hung node: the
@@ -67,7 +60,7 @@ func Dial(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, er
 func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config, handshakeTimeout, pingTimeout time.Duration) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn := &Conn{address: address}
+	conn := &Conn{address: address, dialedAt: time.Now()}
 	transport := &http.Transport{
 		TLSClientConfig:    tlsConfig.Clone(),
 		Protocols:          new(http.Protocols),
@@ -78,7 +71,7 @@ func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config
 			if err != nil {
 				return nil, err
 			}
-			return &countingConn{Conn: &burstConn{Conn: socket}, byteCount: &conn.byteCount}, nil
+			return &countingConn{Conn: &burstConn{Conn: socket}, owner: conn}, nil
 		},
 	}
 	transport.Protocols.SetHTTP2(true)
@@ -86,6 +79,7 @@ func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config
 	if conn.connection, err = transport.NewClientConn(ctx, "https", address); err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
+	conn.roundTripTime.Store(int64(time.Since(conn.dialedAt)))
 	return conn, nil
 }
 
@@ -101,27 +95,12 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 	if err != nil {
 		return nil, err
 	}
-	return c.connection.RoundTrip(request)
-}
-
-// Fetch returns the verified segment msn, blocking for a bounded time until the node holds it.
-// It calls onBody when the body begins to arrive, and onProgress as segment.ReadWithProgress does.
-// A wrong frame gives an error that wraps segment.ErrCorrupt.
-func (c *Conn) Fetch(ctx context.Context, stream, rendition string, msn uint64, onBody func(), onProgress func([]byte)) (*segment.Segment, error) {
-	fetched, err := c.readSegment(ctx, fmt.Sprintf("/v1/segments/%s/%s/%d", stream, rendition, msn), onBody, onProgress)
-	if err == nil && (fetched.Stream != stream || fetched.Rendition != rendition || fetched.MSN != msn) {
-		return nil, newSwapError(fetched)
+	sentAt := time.Now()
+	response, err := c.connection.RoundTrip(request)
+	if shortest := c.roundTripTime.Load(); err == nil {
+		c.roundTripTime.CompareAndSwap(shortest, min(shortest, int64(time.Since(sentAt))))
 	}
-	return fetched, err
-}
-
-// FetchHeld returns the verified segment of one inventory entry. It is otherwise like Fetch.
-func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (*segment.Segment, error) {
-	fetched, err := c.readSegment(ctx, "/v1/held/"+entry.Stream+"/"+entry.Rendition+"/"+entry.FileName, onBody, func([]byte) {})
-	if err == nil && DescribeSegment(fetched) != entry {
-		return nil, newSwapError(fetched)
-	}
-	return fetched, err
+	return response, err
 }
 
 // GetInventory lists what the node holds of one stream, or of all if stream is empty.
@@ -144,47 +123,21 @@ func (c *Conn) GetJSON(ctx context.Context, path string, result any) error {
 	return json.NewDecoder(io.LimitReader(response.Body, maxInventoryBytes)).Decode(result)
 }
 
-func (c *Conn) readSegment(ctx context.Context, path string, onBody func(), onProgress func([]byte)) (*segment.Segment, error) {
-	response, err := c.Do(ctx, http.MethodGet, path, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-		onBody()
-		fetched, err := segment.ReadWithProgress(response.Body, onProgress)
-		if err != nil && !errors.Is(err, segment.ErrCorrupt) && ctx.Err() == nil && c.Err() == nil {
-			// A body that ends early on a live connection is as wrong as one with a bad digest.
-			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
-		}
-		return fetched, err
-	case http.StatusNoContent:
-		return nil, ErrNotYet
-	case http.StatusNotFound:
-		return nil, ErrNotFound
-	}
-	return nil, NewStatusError(response)
-}
-
 // NewStatusError describes an unexpected response by its status and the start of its body.
 func NewStatusError(response *http.Response) error {
 	message, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 	return fmt.Errorf("unexpected status %d: %q", response.StatusCode, strings.TrimSpace(string(message)))
 }
 
-func newSwapError(received *segment.Segment) error {
-	return fmt.Errorf("%w: received %s/%s/%s, which was not requested", segment.ErrCorrupt, received.Stream, received.Rendition, received.FileName())
-}
-
 // countingConn counts received bytes, so that a heartbeat queued behind a segment is not taken for silence.
 type countingConn struct {
 	net.Conn
-	byteCount *atomic.Uint64
+	owner *Conn
 }
 
 func (c *countingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.byteCount.Add(uint64(count))
+	c.owner.readAt.Store(int64(time.Since(c.owner.dialedAt)))
+	c.owner.byteCount.Add(uint64(count))
 	return count, err
 }

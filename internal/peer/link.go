@@ -42,12 +42,24 @@ type LinkState struct {
 	// IsReconnecting is true while Err is set and another attempt is running.
 	IsReconnecting bool
 	Announcement   Announcement
-	// Siblings are the loads of the edges that watch the same node, this one included.
-	Siblings []Load
 	// Topics are what the node has published.
 	Topics Topics
-	// ActivityCount changes whenever bytes arrive.
-	ActivityCount uint64
+	// ByteCount is the number of bytes that have arrived on Conn, the last of them IdleTime ago.
+	ByteCount uint64
+	IdleTime  time.Duration
+	// RoundTripTime is the shortest time in which the node has answered on Conn.
+	RoundTripTime time.Duration
+}
+
+func (s *LinkState) apply(message watchMessage) {
+	if message.Announcement != nil {
+		s.Announcement = *message.Announcement
+	}
+	if update := message.Update; update != nil {
+		update.Streams = s.Announcement.Streams.apply(update.Streams)
+		s.Announcement = *update
+	}
+	s.Topics = s.Topics.apply(message.Topics)
 }
 
 // Link keeps a connection and a watch open to one node, and reconnects until Close.
@@ -71,7 +83,8 @@ func OpenLink(options LinkOptions) *Link {
 func (l *Link) State() LinkState {
 	state := *l.state.Load()
 	if state.Conn != nil {
-		state.ActivityCount = state.Conn.byteCount.Load()
+		state.ByteCount, state.RoundTripTime = state.Conn.byteCount.Load(), time.Duration(state.Conn.roundTripTime.Load())
+		state.IdleTime = time.Since(state.Conn.dialedAt) - time.Duration(state.Conn.readAt.Load())
 	}
 	return state
 }
@@ -126,13 +139,7 @@ func (l *Link) watch(ctx context.Context) error {
 	}
 	state := LinkState{Conn: conn}
 	err = readLines(response.Body, func(message watchMessage) {
-		if message.Announcement != nil {
-			state.Announcement = *message.Announcement
-		}
-		if message.Siblings != nil {
-			state.Siblings = *message.Siblings
-		}
-		state.Topics = state.Topics.apply(message.Topics)
+		state.apply(message)
 		l.publish(state)
 		message.Topics.notify(l.options.OnPublished)
 	})

@@ -9,7 +9,7 @@ const (
 	// schedulingWindow is how long a late heartbeat counts.
 	schedulingWindow = 5 * time.Second
 	// schedulingStep is the resolution of the announced delay, so that noise does not change the announcement.
-	schedulingStep = 50 * time.Millisecond
+	schedulingStep = 10 * time.Millisecond
 )
 
 // schedulingMeter measures how late a node sends its heartbeats. The zero value is ready to use.

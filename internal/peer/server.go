@@ -59,17 +59,19 @@ type Server struct {
 	bytesSent    prometheus.Counter
 	controlBytes prometheus.Counter
 
-	isDraining atomic.Bool
-	fetchCount atomic.Int64
-	stop       context.CancelFunc
+	isDraining    atomic.Bool
+	fetchCount    atomic.Int64
+	progressBytes atomic.Int64
+	stop          context.CancelFunc
 
 	feed        atomic.Pointer[feed]
 	feedChanged cache.Notifier
 	refreshDue  chan struct{}
 
-	mu       sync.Mutex
-	watchers map[*watcher]struct{}
-	topics   Topics
+	mu             sync.Mutex
+	watchers       map[*watcher]struct{}
+	newestWatchers map[string]*watcher // by name
+	topics         Topics
 }
 
 // Listen binds the address. Connections wait until Start.
@@ -84,7 +86,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
 		store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
-		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{},
+		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
 		stop: func() {}, onReported: options.OnReported,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
@@ -99,7 +101,7 @@ func Listen(options ServerOptions) (*Server, error) {
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
-	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegment)
+	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	return s, nil
@@ -108,9 +110,13 @@ func Listen(options ServerOptions) (*Server, error) {
 // Handle adds a route that only certificates with one of roles may use.
 func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.HandlerFunc) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if identity, err := credentials.IdentifyPeer(r.TLS); err != nil || !slices.Contains(roles, identity.Role) {
+		identity, err := credentials.IdentifyPeer(r.TLS)
+		if err != nil || !slices.Contains(roles, identity.Role) {
 			http.Error(w, fmt.Sprintf("%s requires a certificate with one of the roles %v", pattern, roles), http.StatusForbidden)
 			return
+		}
+		if identity.Role == credentials.RolePublisher {
+			r.Body = &uploadReader{ReadCloser: r.Body, server: s, announcedAt: time.Now()}
 		}
 		handler(w, r)
 	})
@@ -132,7 +138,7 @@ func (s *Server) Addr() net.Addr { return s.listener.Addr() }
 func (s *Server) Drain(ctx context.Context) {
 	s.isDraining.Store(true)
 	s.Refresh()
-	ticker := time.NewTicker(HeartbeatInterval)
+	ticker := time.NewTicker(ProgressInterval)
 	defer ticker.Stop()
 	for s.CountChildren() > 0 || s.fetchCount.Load() > 0 {
 		select {

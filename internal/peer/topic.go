@@ -2,11 +2,8 @@ package peer
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"maps"
-	"slices"
-	"time"
 )
 
 // Topics are named JSON values that a watch carries for other packages, in either direction. The newest
@@ -59,17 +56,6 @@ func (t Topics) notify(receive func(topic string, value json.RawMessage)) {
 	}
 }
 
-// Reported is one watcher's value of a topic.
-type Reported struct {
-	// Name is the watcher's name, from its certificate.
-	Name string
-	// IsParent is true if the watcher uses this node as its parent. It reports to its fallback too.
-	IsParent bool
-	// Age is the time since the watcher's last report.
-	Age   time.Duration
-	Value json.RawMessage
-}
-
 // Publish sets the value of a topic for all watchers and sends it at once. value
 // must be valid JSON, or nil to remove the topic.
 func (s *Server) Publish(topic string, value json.RawMessage) {
@@ -77,15 +63,4 @@ func (s *Server) Publish(topic string, value json.RawMessage) {
 	defer s.mu.Unlock()
 	s.topics = s.topics.apply(Topics{topic: value})
 	s.Refresh()
-}
-
-// GetReported returns the values of topic from the watchers that reported in the last siblingTimeout, sorted by name.
-func (s *Server) GetReported(topic string) (values []Reported) {
-	s.forEachWatcher(func(w *watcher) {
-		if value, age := w.report.Topics[topic], time.Since(w.reportedAt); value != nil && age < siblingTimeout {
-			values = append(values, Reported{Name: w.identity.Name, IsParent: w.report.IsParent, Age: age, Value: value})
-		}
-	})
-	slices.SortFunc(values, func(a, b Reported) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Age, b.Age)) })
-	return slices.CompactFunc(values, func(a, b Reported) bool { return a.Name == b.Name })
 }

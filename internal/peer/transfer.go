@@ -2,56 +2,74 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
-// serveSegment waits for a segment at or below the head. A record above the head may still be superseded.
-func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
-	stream, renditionName := r.PathValue("stream"), r.PathValue("rendition")
-	msn, err := strconv.ParseUint(r.PathValue("msn"), 10, 64)
-	if err != nil {
-		http.Error(w, "invalid MSN", http.StatusBadRequest)
+// serveSegments sends consecutive records. The response ends early if one does not arrive, if the node is
+// draining, or if the child has moved on, so that a planned switch repeats no byte.
+func (s *Server) serveSegments(w http.ResponseWriter, r *http.Request) {
+	msn, msnError := strconv.ParseUint(r.PathValue("msn"), 10, 63)
+	count, countError := strconv.ParseUint(cmp.Or(r.URL.Query().Get("count"), "1"), 10, 16)
+	if msnError != nil || countError != nil || count == 0 {
+		http.Error(w, "expected a decimal MSN and a count from 1 to 65535", http.StatusBadRequest)
 		return
 	}
 	s.fetchCount.Add(1)
 	defer s.fetchCount.Add(-1)
+	child, _ := credentials.IdentifyPeer(r.TLS)
+	for index := range count {
+		response := transfer{server: s, writer: w, needsFlush: index > 0}
+		status := s.sendRecord(r, &response, msn+index)
+		if status != http.StatusOK && index == 0 && len(response.sent) == 0 {
+			w.WriteHeader(status)
+		}
+		if status != http.StatusOK || s.isDraining.Load() || r.Context().Err() != nil || !s.isParentOf(child.Name, r.PathValue("stream")) {
+			return
+		}
+	}
+}
+
+// sendRecord waits until msn is at or below the head, because a record above it may still be superseded. It returns
+// 200 if it sent the whole frame, 404 if the node cannot get it, and otherwise 204.
+func (s *Server) sendRecord(r *http.Request, response *transfer, msn uint64) (status int) {
+	stream, renditionName := r.PathValue("stream"), r.PathValue("rendition")
 	timeout := time.NewTimer(blockingTimeout)
 	defer timeout.Stop()
-	response := transfer{server: s, writer: w}
 	for {
 		changed := s.store.Changed()
 		if rendition := s.store.Rendition(stream, renditionName); rendition != nil {
 			changed = rendition.Changed()
 			if head, entry := rendition.Head(), rendition.GetHighestEpoch(msn); entry != nil && msn <= head.MSN {
-				response.finish(entry.Segment)
-				return
+				if !response.finish(entry.Segment) {
+					return http.StatusNoContent
+				}
+				return http.StatusOK
 			}
 		}
 		mayArrive := s.source.Follow(stream) && s.source.Fetch(stream, renditionName, msn)
 		if !mayArrive && s.source.State() != cache.StateCatchingUp && !wakeup.IsClosed(changed) {
-			if len(response.sent) == 0 {
-				http.NotFound(w, r)
-			}
-			return
+			return http.StatusNotFound
 		}
 		prefix, prefixChanged := s.Arrivals.find(stream, renditionName).getPrefix(msn)
 		if response.forward(prefix) {
 			timeout.Stop() // If this node's fetch fails, the transfer resumes from its retry.
 		}
+		response.flush()
 		select {
 		case <-changed:
 		case <-prefixChanged:
 		case <-r.Context().Done():
-			return
+			return http.StatusNoContent
 		case <-timeout.C:
-			w.WriteHeader(http.StatusNoContent)
-			return
+			return http.StatusNoContent
 		}
 	}
 }
@@ -61,12 +79,13 @@ func (s *Server) SendSegment(w http.ResponseWriter, sent *segment.Segment) {
 	(&transfer{server: s, writer: w}).finish(sent)
 }
 
-// transfer is one response with a frame. The frame delimits itself, so a response that ends early is
+// transfer is one frame of a response. The frame delimits itself, so a response that ends inside it is
 // an error at the receiver.
 type transfer struct {
-	server *Server
-	writer http.ResponseWriter
-	sent   []byte
+	server     *Server
+	writer     http.ResponseWriter
+	sent       []byte
+	needsFlush bool
 }
 
 // forward sends what prefix adds to the bytes sent so far, and reports whether there was any.
@@ -75,22 +94,30 @@ func (t *transfer) forward(prefix []byte) bool {
 		return false
 	}
 	t.write(prefix[len(t.sent):])
-	t.sent = prefix
-	_ = http.NewResponseController(t.writer).Flush()
+	t.sent, t.needsFlush = prefix, true
 	return true
 }
 
-// finish sends the rest of verified, unless the bytes sent so far were not its own.
-func (t *transfer) finish(verified *segment.Segment) {
-	if frame := verified.Frame(); startsWith(frame, t.sent) {
-		t.write(frame[len(t.sent):])
+func (t *transfer) flush() {
+	if t.needsFlush {
+		t.needsFlush = false
+		_ = http.NewResponseController(t.writer).Flush()
 	}
+}
+
+// finish sends the rest of verified and returns true, unless the bytes sent so far were not its own.
+func (t *transfer) finish(verified *segment.Segment) bool {
+	frame := verified.Frame()
+	if !startsWith(frame, t.sent) {
+		return false
+	}
+	t.write(frame[len(t.sent):])
+	return true
 }
 
 func (t *transfer) write(data []byte) {
 	if len(t.sent) == 0 {
 		t.server.segmentsSent.Inc()
-		_ = http.NewResponseController(t.writer).SetWriteDeadline(time.Now().Add(FetchTimeout))
 		t.writer.Header().Set("Content-Type", "application/octet-stream")
 	}
 	count, _ := t.writer.Write(data)

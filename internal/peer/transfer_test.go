@@ -45,7 +45,7 @@ func TestForwardedPrefixIsCompletedOnlyByTheVerifiedFrame(t *testing.T) {
 		server.source = waitingSource{}
 		synctest.Test(t, func(t *testing.T) {
 			mux, recorder := http.NewServeMux(), httptest.NewRecorder()
-			mux.HandleFunc("/{stream}/{rendition}/{msn}", server.serveSegment)
+			mux.HandleFunc("/{stream}/{rendition}/{msn}", server.serveSegments)
 			arrival := server.Arrivals.Open("s", "r")
 			go mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/s/r/7", nil))
 			for _, published := range scenario.prefixes {
@@ -105,7 +105,7 @@ func TestBurstConnDeliversEveryRecordInOrder(t *testing.T) {
 }
 
 func FuzzReadLines(f *testing.F) {
-	f.Add("\n{\"announcement\":{\"ready\":true,\"streams\":{\"s\":{\"r\":{\"last\":1}}}}}\n{\"siblings\":[]}\n")
+	f.Add("\n{\"announcement\":{\"ready\":true,\"streams\":{\"s\":{\"r\":{\"last\":1}}}}}\n{\"update\":{\"streams\":{\"s\":null}}}\n")
 	f.Fuzz(func(t *testing.T, input string) {
 		messageCount := 0
 		if err := readLines(strings.NewReader(input), func(watchMessage) { messageCount++ }); err == nil || messageCount > strings.Count(input, "\n")+1 {

@@ -1,10 +1,8 @@
 package peer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"io"
 	"maps"
 	"net/http"
@@ -13,29 +11,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/credentials"
-	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
-const (
-	// announcementDelay lets the renditions of one segment share an announcement, after their bytes have left.
-	announcementDelay = 15 * time.Millisecond
-	// An announcement holds the whole catalog, so its size and its rate both grow with the streams. One
-	// above maxPromptAnnouncementBytes, about 35 streams of four renditions, waits for the heartbeat.
-	maxPromptAnnouncementBytes = 16 << 10
-
-	siblingInterval = 500 * time.Millisecond
-	siblingTimeout  = 1250 * time.Millisecond
-	summaryTimeout  = 3 * time.Second
-)
-
-// feed holds the two lines that every watcher receives, encoded once.
-type feed struct {
-	announcement, siblings []byte
-	topics                 Topics
-}
+const summaryTimeout = 3 * time.Second
 
 // watcher is one open watch. Server.mu guards its fields.
 type watcher struct {
@@ -58,6 +38,18 @@ func (s *Server) CountChildren() int {
 		}
 	})
 	return count
+}
+
+// isParentOf reports whether the named node last reported that it follows stream through this node.
+func (s *Server) isParentOf(name, stream string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := s.newestWatchers[name]
+	if w == nil {
+		return false
+	}
+	_, isFollowed := slices.BinarySearch(w.report.Follow, stream)
+	return w.report.IsParent && isFollowed
 }
 
 // GetSummaries returns the newest summary of each node below this one, sorted by name. With
@@ -90,12 +82,15 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	self := &watcher{identity: identity}
 	changed := s.feedChanged.Changed()
 	s.mu.Lock()
-	s.watchers[self] = struct{}{}
+	s.watchers[self], s.newestWatchers[identity.Name] = struct{}{}, self
 	s.mu.Unlock()
 	s.Refresh()
 	defer func() {
 		s.mu.Lock()
 		delete(s.watchers, self)
+		if s.newestWatchers[identity.Name] == self {
+			delete(s.newestWatchers, identity.Name)
+		}
 		s.mu.Unlock()
 		s.Refresh()
 	}()
@@ -109,7 +104,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 
 	w.Header().Set("Content-Type", "application/jsonl")
 	controller := http.NewResponseController(w)
-	var sent feed
+	var sent *feed
 	for {
 		select {
 		case <-ctx.Done():
@@ -117,19 +112,9 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		case <-changed:
 		}
 		changed = s.feedChanged.Changed()
-		current := *s.feed.Load()
-		var lines []byte
-		if !bytes.Equal(current.announcement, sent.announcement) {
-			lines = append(lines, current.announcement...)
-		}
-		if !bytes.Equal(current.siblings, sent.siblings) {
-			lines = append(lines, current.siblings...)
-		}
-		if changes := current.topics.diff(sent.topics); changes != nil {
-			lines = append(lines, encodeLine(watchMessage{Topics: changes})...)
-		}
+		current := s.feed.Load()
+		count, err := w.Write(current.getLines(sent))
 		sent = current
-		count, err := w.Write(append(lines, '\n'))
 		if err != nil || controller.Flush() != nil {
 			return
 		}
@@ -142,9 +127,6 @@ func (s *Server) recordReport(w *watcher, report Report) {
 		s.source.Follow(stream)
 	}
 	defer report.Topics.notify(s.onReported)
-	if report.Load != nil {
-		report.Load.Name = w.identity.Name
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report.Topics = w.report.Topics.apply(report.Topics)
@@ -152,74 +134,6 @@ func (s *Server) recordReport(w *watcher, report Report) {
 	if len(report.Summaries) > 0 {
 		w.summaries, w.summariesAt = report.Summaries, w.reportedAt
 	}
-}
-
-// runFeed wakes all watchers together: shortly after a change, and otherwise at each heartbeat.
-func (s *Server) runFeed(ctx context.Context) {
-	var current feed
-	var siblings []Load
-	var siblingsAt time.Time
-	var advanced <-chan struct{}
-	refreshDue := s.refreshDue
-	var meter schedulingMeter
-	heartbeat, dueAt := time.NewTimer(HeartbeatInterval), time.Now().Add(HeartbeatInterval)
-	defer heartbeat.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-heartbeat.C:
-		case <-advanced:
-			time.Sleep(announcementDelay)
-		case <-refreshDue:
-			time.Sleep(announcementDelay)
-		}
-		advanced, refreshDue = s.store.Advanced(), s.refreshDue
-		loads, watcherCount := s.collectLoads()
-		if watcherCount == 0 {
-			advanced, dueAt = nil, time.Time{}
-			continue
-		}
-		now := time.Now()
-		current.announcement = encodeLine(watchMessage{Announcement: &Announcement{
-			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
-			SchedulingDelay: meter.observe(cmp.Or(dueAt, now), now),
-		}})
-		if len(current.announcement) > maxPromptAnnouncementBytes {
-			advanced, refreshDue = nil, nil
-		}
-		// Counts may wait for the interval. A change of membership or health may not.
-		hasSameHealth := func(a, b Load) bool { return a.Name == b.Name && a.Healthy == b.Healthy }
-		if time.Since(siblingsAt) >= siblingInterval-HeartbeatInterval/2 || !slices.EqualFunc(loads, siblings, hasSameHealth) {
-			siblings, siblingsAt = loads, time.Now()
-			current.siblings = encodeLine(watchMessage{Siblings: &loads})
-		}
-		s.mu.Lock()
-		current.topics = s.topics
-		s.mu.Unlock()
-		s.feed.Store(new(current))
-		s.feedChanged.Notify()
-		dueAt = time.Now().Add(tick.Until(HeartbeatInterval))
-		heartbeat.Reset(time.Until(dueAt))
-	}
-}
-
-// collectLoads returns the loads of the responsive watchers, sorted by name, and the number of all watchers.
-func (s *Server) collectLoads() (loads []Load, watcherCount int) {
-	loads = []Load{}
-	s.forEachWatcher(func(w *watcher) {
-		watcherCount++
-		if w.report.Load != nil && time.Since(w.reportedAt) < siblingTimeout {
-			loads = append(loads, *w.report.Load)
-		}
-	})
-	slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(loads, func(a, b Load) bool { return a.Name == b.Name }), watcherCount
-}
-
-func encodeLine(message watchMessage) []byte {
-	line, _ := json.Marshal(message) // The message has only types that always encode.
-	return append(line, '\n')
 }
 
 type countingReader struct {

@@ -1,50 +1,45 @@
 package peer
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"reflect"
 	"strconv"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/cache"
 )
 
-// catalogSource counts the announcements that are built from its catalog.
-type catalogSource struct {
-	Source
-	catalog    Catalog
-	buildCount atomic.Int64
+func TestWatcherThatSkipsVersionsRebuildsTheAnnouncement(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var state LinkState
+	var sent *feed
+	previous := &feed{}
+	for range 500 {
+		current := &feed{version: previous.version + 1, announcement: Announcement{Ready: random.IntN(4) > 0, Streams: Catalog{"main": {}}}}
+		for range random.IntN(4) {
+			current.announcement.Streams[strconv.Itoa(random.IntN(3))] = map[string]Range{"720p": {Last: random.Uint64N(2)}}
+		}
+		current.lines, previous = current.encodeChanges(previous), current
+		if random.IntN(3) == 0 {
+			continue
+		}
+		err := readLines(bytes.NewReader(current.getLines(sent)), state.apply)
+		if sent = current; !errors.Is(err, io.EOF) || !reflect.DeepEqual(state.Announcement, current.announcement) {
+			t.Fatalf("announcement %+v, expected %+v; error %v", state.Announcement, current.announcement, err)
+		}
+	}
 }
 
-func (*catalogSource) State() cache.State { return cache.StateServing }
-
-func (s *catalogSource) BuildCatalog() Catalog {
-	s.buildCount.Add(1)
-	return s.catalog
-}
-
-func TestLargeCatalogIsAnnouncedOnlyAtHeartbeats(t *testing.T) {
-	for streamCount, expected := range map[int]struct{ min, max int64 }{1: {60, 70}, 800: {8, 9}} {
-		synctest.Test(t, func(t *testing.T) {
-			source := &catalogSource{catalog: Catalog{}}
-			for index := range streamCount {
-				source.catalog[strconv.Itoa(index)] = map[string]Range{"720p": {}}
-			}
-			server := &Server{
-				store: cache.NewStore(cache.Limits{}), source: source,
-				refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{{}: {}},
-			}
-			go server.runFeed(t.Context())
-			for range 1000 {
-				server.Refresh()
-				time.Sleep(time.Millisecond)
-			}
-			if count := source.buildCount.Load(); count < expected.min || count > expected.max {
-				t.Errorf("%d streams: %d announcements in 1 s, expected %d to %d", streamCount, count, expected.min, expected.max)
-			}
-			time.Sleep(time.Second) // runFeed must not be asleep when the test ends.
-		})
+func TestUpdateHoldsOnlyTheChangedStream(t *testing.T) {
+	previous := &feed{announcement: Announcement{Streams: Catalog{}}}
+	for index := range 800 {
+		previous.announcement.Streams[strconv.Itoa(index)] = map[string]Range{"720p": {}}
+	}
+	current := &feed{announcement: Announcement{Streams: previous.announcement.Streams.apply(Catalog{"7": {"720p": {Last: 1}}})}}
+	if update, heartbeat := current.encodeChanges(previous), current.encodeChanges(current); len(update) > 200 || len(heartbeat) != 1 {
+		t.Errorf("update %q and heartbeat %q, expected at most 200 bytes and 1", update, heartbeat)
 	}
 }
 
@@ -54,7 +49,7 @@ func TestSchedulingDelayNeedsTwoLateHeartbeatsAndExpires(t *testing.T) {
 	for index, step := range []struct{ interval, delay, expected time.Duration }{
 		{time.Minute, time.Minute, 0},
 		{time.Second, schedulingStep - 1, 0},
-		{time.Second, 230 * time.Millisecond, 200 * time.Millisecond},
+		{time.Second, 203 * time.Millisecond, 200 * time.Millisecond},
 		{time.Second, -time.Millisecond, 200 * time.Millisecond},
 		{schedulingWindow, 0, 0},
 	} {

@@ -35,23 +35,30 @@ type fetchKey struct {
 type purpose int
 
 const (
-	purposeLive      purpose = iota // the next segment after the head
-	purposeStart                    // the first segment, or the one after a hole
-	purposeRequested                // below the head, with a waiter
-	purposeBackfill                 // below the head, without a waiter
-	purposeCount
+	purposeLive     purpose = iota // the next segment after the head
+	purposeStart                   // the first segment, or the one after a hole
+	purposeBackfill                // below the head
 )
 
-// fetch is one running upstream request.
+// fetch is one running upstream request for consecutive records.
 type fetch struct {
+	peer.Span
 	rendition   *rendition
 	parent      string
 	purpose     purpose
 	cancel      context.CancelFunc
 	abortReason failover.Reason
-	hasBegun    atomic.Bool // the body began to arrive
-	// isAtFormerParent is true if a planned switch away from parent let the fetch continue.
-	isAtFormerParent bool
+	startedAt   time.Time
+
+	// The fetch's goroutine writes the remaining fields.
+	isReceiving atomic.Bool // a body is arriving
+	storedCount atomic.Uint64
+	storedBytes atomic.Int64
+	activeAt    atomic.Int64 // the time from startedAt until bytes last arrived
+}
+
+func (f *fetch) getIdleTime(now time.Time) time.Duration {
+	return now.Sub(f.startedAt) - time.Duration(f.activeAt.Load())
 }
 
 func (f *fetch) abort(reason failover.Reason) {
@@ -62,8 +69,8 @@ func (f *fetch) abort(reason failover.Reason) {
 }
 
 type fetchResult struct {
-	key fetchKey
-	err error
+	fetch *fetch
+	err   error
 }
 
 func (r fetchResult) hasFailed() bool { return r.err != nil && !errors.Is(r.err, peer.ErrNotYet) }
@@ -74,45 +81,94 @@ type failure struct {
 	retryDelay time.Duration
 	retryAt    time.Time
 	isAbsent   bool
+	isCorrupt  bool
 }
 
 func (f failure) isDenied(now time.Time) bool { return f.isAbsent && now.Before(f.retryAt) }
 
-// startFetch starts the only fetch of a segment, and reports whether it did. u.fetches keeps the key
-// until a later pass, which is after the insertion, so there is no instant at which the segment is
-// neither held nor being fetched.
-func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn uint64, purpose purpose, now time.Time) bool {
-	key, held := fetchKey{followed.key, msn}, followed.held
-	if u.fetches[key] != nil || held != nil && held.Get(msn) != nil {
-		return false
+// findFetch returns the running fetch whose span contains key, or nil.
+func (u *Upstream) findFetch(key fetchKey) *fetch {
+	for _, running := range u.fetches[key.Key] {
+		if running.MSN <= key.msn && key.msn < running.MSN+running.Count {
+			return running
+		}
+	}
+	return nil
+}
+
+func (u *Upstream) findStartFetch(key failover.Key) *fetch {
+	for _, running := range u.fetches[key] {
+		if running.purpose == purposeStart {
+			return running
+		}
+	}
+	return nil
+}
+
+// startFetch starts the only fetch of msn and of the missing records after it, at most maxCount in all. It returns
+// nil if msn cannot be fetched now. u.fetches keeps the span until a later pass, which is after the insertions,
+// so there is no instant at which a record is neither held nor being fetched.
+func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, maxCount uint64, purpose purpose, now time.Time) *fetch {
+	key := followed.key
+	span := peer.Span{Stream: key.Stream, Rendition: key.Rendition, MSN: msn}
+	for span.Count < maxCount && u.isMissing(followed, msn+span.Count) {
+		span.Count++
+	}
+	if span.Count == 0 {
+		return nil
 	}
 	parent := u.chooseSource(followed, msn)
-	if failed := u.failures[key]; parent == "" || failed.parent == parent && now.Before(failed.retryAt) {
-		return false
+	if failed := u.failures[fetchKey{key, msn}]; parent == "" || failed.parent == parent && now.Before(failed.retryAt) {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, peer.FetchTimeout)
-	started := &fetch{rendition: followed, parent: parent, purpose: purpose, cancel: cancel}
-	u.fetches[key] = started
-	followed.runningCounts[purpose]++
-	conn := u.links[parent].state.Conn
-	onProgress := func([]byte) {}
-	if u.settings.CutThrough && purpose == purposeLive && msn == held.Head().MSN+1 {
-		arrival := u.options.Arrivals.Open(key.Stream, key.Rendition)
-		onProgress = func(prefix []byte) { arrival.Publish(msn, prefix) }
+	if parent != u.decision.Parent {
+		span.Count = 1
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	started := &fetch{Span: span, rendition: followed, parent: parent, purpose: purpose, cancel: cancel, startedAt: time.Now()}
+	u.fetches[key] = append(u.fetches[key], started)
+	conn, receiver := u.links[parent].state.Conn, u.newReceiver(started)
 	go func() {
 		defer cancel()
-		result := fetchResult{key: key}
-		fetched, err := conn.Fetch(ctx, key.Stream, key.Rendition, msn, func() {
-			started.hasBegun.Store(true)
-			u.options.Fetches.Inc()
-		}, onProgress)
-		if result.err = err; err == nil {
-			result.err = u.insert(fetched, purpose)
-		}
+		result := fetchResult{started, conn.Fetch(ctx, span, receiver)}
 		u.post(func() { u.results = append(u.results, result) })
 	}()
-	return true
+	return started
+}
+
+// isMissing reports whether msn is neither held nor being fetched.
+func (u *Upstream) isMissing(followed *rendition, msn uint64) bool {
+	return u.findFetch(fetchKey{followed.key, msn}) == nil && (followed.held == nil || followed.held.Get(msn) == nil)
+}
+
+func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
+	var arrival *peer.Arrival
+	held := running.rendition.held
+	if u.settings.CutThrough && running.purpose == purposeLive {
+		arrival = u.options.Arrivals.Open(running.Stream, running.Rendition)
+	}
+	return peer.Receiver{
+		OnBody: func() {
+			running.isReceiving.Store(true)
+			running.activeAt.Store(int64(time.Since(running.startedAt)))
+			u.options.Fetches.Inc()
+		},
+		OnProgress: func(prefix []byte) {
+			running.activeAt.Store(int64(time.Since(running.startedAt)))
+			if msn := running.MSN + running.storedCount.Load(); arrival != nil && msn == held.Head().MSN+1 {
+				arrival.Publish(msn, prefix)
+			}
+		},
+		OnRecord: func(fetched *segment.Segment) error {
+			if err := u.insert(fetched, running.purpose); err != nil {
+				return err
+			}
+			running.isReceiving.Store(false)
+			running.storedCount.Add(1)
+			running.storedBytes.Add(fetched.FrameSize())
+			return nil
+		},
+	}
 }
 
 // insert stores a fetched segment at once, without waiting for a pass.
@@ -161,12 +217,18 @@ func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 }
 
 func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
-	finished, previous := u.fetches[result.key], u.failures[result.key]
-	finished.rendition.runningCounts[finished.purpose]--
-	delete(u.fetches, result.key)
-	delete(u.failures, result.key)
-	if result.err == nil {
+	finished := result.fetch
+	key := fetchKey{finished.rendition.key, finished.MSN + finished.storedCount.Load()}
+	u.fetches[key.Key] = slices.DeleteFunc(u.fetches[key.Key], func(running *fetch) bool { return running == finished })
+	if len(u.fetches[key.Key]) == 0 {
+		delete(u.fetches, key.Key)
+	}
+	u.backfill.finish(finished, u.getBackfillInterval(), time.Now())
+	previous := u.failures[key]
+	delete(u.failures, key)
+	if key.msn > finished.MSN {
 		finished.rendition.isCorrupt = false
+		delete(u.failures, fetchKey{key.Key, finished.MSN})
 	}
 	if !result.hasFailed() {
 		return
@@ -176,29 +238,27 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 	reason := failover.ReasonConnection
 	switch {
 	case errors.Is(result.err, peer.ErrNotFound):
-		if finished.purpose == purposeRequested || finished.purpose == purposeBackfill {
+		if finished.purpose == purposeBackfill {
 			failed.isAbsent, failed.retryAt = true, now.Add(denialDuration)
 		}
-		u.failures[result.key] = failed
+		u.failures[key] = failed
 		return
 	case finished.abortReason != "":
 		reason = finished.abortReason
-	case errors.Is(result.err, context.DeadlineExceeded):
-		reason = reasonTimeout
 	case errors.Is(result.err, errSuperseded):
 		reason = failover.ReasonLag
 	case errors.Is(result.err, segment.ErrCorrupt):
 		reason = failover.ReasonCorrupt
-		// If the next parent sends wrong bytes too, the fault is the stream's. The lag rule then decides, and backs off.
-		if !finished.rendition.isCorrupt {
+		// If the next parent sends wrong bytes too, the fault is the stream's. The deadline then decides, and backs off.
+		if !finished.rendition.isCorrupt && !previous.isCorrupt {
 			u.policy.ReportCorruption(finished.parent)
 		}
-		finished.rendition.isCorrupt = true
+		finished.rendition.isCorrupt, failed.isCorrupt = true, true
 	}
-	u.failures[result.key] = failed
+	u.failures[key] = failed
 	u.metrics.retries.WithLabelValues(string(reason)).Inc()
-	if finished.hasBegun.Load() || reason == reasonTimeout {
-		u.options.Logger.Warn("fetch failed and will be retried", "stream", result.key.Stream, "rendition", result.key.Rendition,
-			"msn", result.key.msn, "parent", finished.parent, "reason", reason, "error", result.err)
+	if finished.isReceiving.Load() || reason == reasonTimeout {
+		u.options.Logger.Warn("fetch failed and will be retried", "stream", key.Stream, "rendition", key.Rendition,
+			"msn", key.msn, "parent", finished.parent, "reason", reason, "error", result.err)
 	}
 }

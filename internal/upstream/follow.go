@@ -3,6 +3,7 @@ package upstream
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,28 +26,35 @@ type stream struct {
 	demandedAt  time.Time
 	announcedAt time.Time
 	isFollowed  bool
-	renditions  map[string]*rendition // empty unless isFollowed
-	requested   map[fetchKey]struct{} // the segments below a head that requests wait for
+	// keptUntil is when the segments that the store holds of a stream that is not followed have left every window.
+	keptUntil  time.Time
+	isLoading  bool                  // it is in Upstream.loading
+	renditions map[string]*rendition // empty unless isFollowed
+	requested  map[fetchKey]struct{} // the segments below a head that requests wait for
 }
 
 // rendition is one followed rendition.
 type rendition struct {
 	key         failover.Key
 	announcedAt time.Time
-	// held is nil until the first segment has arrived, at heldAt.
-	held   *cache.Rendition
-	heldAt time.Time
+	// held is nil until the head has reached startMSN, at heldAt.
+	held     *cache.Rendition
+	heldAt   time.Time
+	startMSN *uint64  // the parent's head when the node asked for its first segment
+	missing  []uint64 // the MSNs of a full window that are offered and not held, ascending
 	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
-	offer         peer.Range
-	isOffered     bool
-	runningCounts [purposeCount]int // of fetches
-	isCorrupt     bool              // a wrong segment has arrived since the last right one
+	offer     peer.Range
+	isOffered bool
+	isCorrupt bool // a wrong segment has arrived since the last right one
 }
 
-// findHeld sets r.held once the first segment is in store.
+// findHeld sets r.held once store has the live edge. Until then it may have segments from an earlier audience.
 func (r *rendition) findHeld(store *cache.Store, now time.Time) {
-	if r.held == nil {
-		r.held, r.heldAt = store.Rendition(r.key.Stream, r.key.Rendition), now
+	if r.held != nil || r.startMSN == nil {
+		return
+	}
+	if stored := store.Rendition(r.key.Stream, r.key.Rendition); stored != nil && stored.Head().MSN >= *r.startMSN {
+		r.held, r.heldAt = stored, now
 	}
 }
 
@@ -106,22 +114,44 @@ func (u *Upstream) updateStreams(now time.Time) {
 			if !isAnyParentReady {
 				followed.announcedAt = now
 			}
-			if !known.isFollowed || now.Sub(followed.announcedAt) > withdrawalTimeout {
-				u.options.Arrivals.Remove(name, renditionName)
-				delete(known.renditions, renditionName)
+			switch {
+			case now.Sub(followed.announcedAt) > withdrawalTimeout:
+				u.stopFollowing(known, followed, now)
 				u.options.Store.RemoveRendition(name, renditionName)
-			} else {
+			case !known.isFollowed:
+				u.stopFollowing(known, followed, now)
+			default:
 				followed.findHeld(u.options.Store, now)
 			}
 		}
-		if !known.isFollowed {
-			u.options.Store.RemoveStream(name) // A fetch may have finished after its rendition was removed.
+		if stored := u.options.Store.Stream(name); stored != nil && now.After(known.keptUntil) {
+			for renditionName := range stored.Renditions {
+				if known.renditions[renditionName] == nil {
+					u.options.Store.RemoveRendition(name, renditionName)
+				}
+			}
 		}
 		if len(known.renditions) == 0 && now.Sub(known.announcedAt) > demandTimeout {
 			delete(u.streams, name)
 			u.options.Store.RemoveStream(name)
 		}
 	}
+	maps.DeleteFunc(u.kept, func(key failover.Key, _ struct{}) bool {
+		return u.options.Store.Rendition(key.Stream, key.Rendition) == nil
+	})
+}
+
+// stopFollowing keeps the rendition's segments unlisted for as long as a new viewer could need them.
+func (u *Upstream) stopFollowing(known *stream, followed *rendition, now time.Time) {
+	u.options.Arrivals.Remove(followed.key.Stream, followed.key.Rendition)
+	delete(known.renditions, followed.key.Rendition)
+	if followed.held == nil {
+		return
+	}
+	followed.held.StopListing()
+	u.kept[followed.key] = struct{}{}
+	retention := time.Duration(u.options.Store.Limits().RetainedSegments) * followed.getHead().TargetDuration
+	known.keptUntil = now.Add(max(retention, known.keptUntil.Sub(now)))
 }
 
 func (u *Upstream) mergeCatalog(catalog peer.Catalog, now time.Time) {
@@ -161,8 +191,10 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 	heads := map[failover.Key]failover.Head{}
 	for followed := range u.iterateRenditions() {
 		head := followed.getHead()
-		if running := u.fetches[fetchKey{followed.key, head.NextMSN}]; running != nil {
-			head.IsReceiving, head.IsAtFormerParent = running.hasBegun.Load(), running.isAtFormerParent
+		if running := u.findFetch(fetchKey{followed.key, head.NextMSN}); running != nil {
+			head.Source, head.IsReceiving = running.parent, running.MSN+running.storedCount.Load() == head.NextMSN && running.isReceiving.Load()
+		} else if running := u.findStartFetch(followed.key); running != nil {
+			head.Source, head.IsReceiving = running.parent, running.MSN >= head.NextMSN && running.isReceiving.Load()
 		}
 		heads[followed.key] = head
 	}

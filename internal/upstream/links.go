@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (u *Upstream) applySettings(settings Settings) {
 			u.openLink(parent.Name)
 		}
 	}
-	u.policy.SetRanking(names, failover.GetLagTimeout(settings.Depth))
+	u.policy.SetRanking(names, settings.Depth)
 }
 
 func (u *Upstream) observeLinks() map[string]failover.Observation {
@@ -42,7 +43,8 @@ func (u *Upstream) observeLinks() map[string]failover.Observation {
 		}
 		observations[name] = failover.Observation{
 			Connected: open.state.Conn != nil, Broken: open.state.Err != nil, Reconnecting: open.state.IsReconnecting,
-			ActivityCount: open.state.ActivityCount, Announcement: open.state.Announcement,
+			ByteCount: open.state.ByteCount, IdleTime: open.state.IdleTime, RoundTripTime: open.state.RoundTripTime,
+			Announcement: open.state.Announcement,
 		}
 	}
 	return observations
@@ -62,18 +64,18 @@ func (u *Upstream) applyDecision() {
 		}
 	}
 	isFetchingFrom := map[string]bool{}
-	for key, running := range u.fetches {
+	now := time.Now()
+	for _, running := range slices.Concat(slices.Collect(maps.Values(u.fetches))...) {
 		isFetchingFrom[running.parent] = true
-		if change != nil {
-			running.isAtFormerParent = running.parent != change.To
-		}
 		switch {
+		case running.getIdleTime(now) > peer.FetchTimeout && !u.isCatchingUp():
+			running.abort(reasonTimeout)
 		case running.parent == u.decision.Parent:
-		case change != nil && change.Reason.IsFailure():
+		case change != nil && change.Reason.IsFailure() && change.Reason != failover.ReasonCorrupt:
 			running.abort(change.Reason)
 		case slices.Contains(u.decision.Watches, running.parent) && !slices.Contains(u.decision.Healthy, running.parent):
 			running.abort(failover.ReasonSilent)
-		case running.isAtFormerParent && u.decision.Abandoned[key.Key]:
+		case running.purpose != purposeBackfill && slices.Contains(u.decision.Abandoned, running.rendition.key):
 			running.abort(failover.ReasonLag)
 		}
 	}
@@ -102,7 +104,7 @@ func (u *Upstream) openLink(name string) {
 		Address: u.settings.Parents[rank].Address, TLS: u.options.ClientTLS(name), OnChange: u.schedulePass, OnPublished: u.options.OnPublished,
 		BuildReport: func(withSummaries bool) peer.Report {
 			current := u.view.Load()
-			report := peer.Report{IsParent: current.parent == name, Follow: current.followed, Load: u.options.GetLoad()}
+			report := peer.Report{IsParent: current.parent == name, Follow: current.followed}
 			u.mu.Lock()
 			report.Topics = u.topics
 			u.mu.Unlock()

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,10 +17,6 @@ const (
 	liveEdgeTimeout = 2 * time.Second
 	// liveEdgeSegments before the head are awaited without a timeout, so that no viewer skips a number.
 	liveEdgeSegments = 8
-	// maxBackfillFetches bounds one stream's fetches that nobody is waiting for.
-	maxBackfillFetches = 4
-	// maxForwardFetches is the number of consecutive segments that a rendition which is behind fetches at once.
-	maxForwardFetches = 3
 )
 
 // planFetches starts the missing fetches of every stream.
@@ -30,103 +25,104 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 	for _, known := range u.streams {
 		u.planStream(ctx, known, now)
 	}
+	u.planBackfill(ctx, now)
 }
 
-// planStream starts one stream's missing fetches: the live edge, then what requests wait for, then backfill.
+// planStream starts one stream's fetches at the live edge, lists what is loaded, and queues the rest for planBackfill.
 func (u *Upstream) planStream(ctx context.Context, known *stream, now time.Time) {
-	var backfill []backfillCandidate
-	isLiveEdgeInFlight, runningCount := false, 0
 	for _, followed := range known.renditions {
 		followed.findHeld(u.options.Store, now)
 		u.updateOffer(followed)
-		isLiveEdgeInFlight = u.planLiveEdge(ctx, followed, now) || isLiveEdgeInFlight
+		u.planLiveEdge(ctx, followed, now)
 		if followed.held == nil {
 			continue
 		}
+		delete(u.kept, followed.key)
 		followed.held.AdoptExpiryFloor(followed.offer.ExpiryFloor)
-		missing, age := u.findMissing(followed), now.Sub(followed.heldAt)
-		isBackfilled := len(missing) == 0 || age >= backfillTimeout && missing[len(missing)-1].distance > liveEdgeSegments
+		followed.missing = u.findMissing(followed)
+		age := now.Sub(followed.heldAt)
+		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
 		if followed.isOffered && isBackfilled && (followed.isCaughtUp() || age >= liveEdgeTimeout) {
 			followed.held.StartListing()
 		}
-		backfill, runningCount = append(backfill, missing...), runningCount+followed.runningCounts[purposeBackfill]
 	}
-	u.planRequested(ctx, known, now)
-	slices.SortFunc(backfill, func(a, b backfillCandidate) int { return cmp.Compare(a.distance, b.distance) })
-	for _, candidate := range backfill {
-		if runningCount == maxBackfillFetches || isLiveEdgeInFlight && candidate.distance > liveEdgeSegments {
-			return
-		}
-		if u.startFetch(ctx, candidate.rendition, candidate.msn, purposeBackfill, now) {
-			runningCount++
-		}
+	// A request stays until its segment is held, denied or out of range, so one retry serves all its waiters.
+	maps.DeleteFunc(known.requested, func(key fetchKey, _ struct{}) bool {
+		followed := known.renditions[key.Rendition]
+		return followed == nil || followed.held != nil &&
+			(followed.held.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(followed.held, followed.offer))
+	})
+	if !known.isLoading && !known.isLoaded() {
+		known.isLoading, u.loading = true, append(u.loading, known)
 	}
 }
 
-// planLiveEdge keeps a blocking fetch open for the segment after the head. A rendition that is cold, or
-// that cannot get that segment from any watch, starts again near the parent's head. It reports whether
-// the parent holds something newer than the rendition.
-func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now time.Time) bool {
+// isLoaded reports whether the stream lists every offered rendition and lacks nothing below their heads.
+func (s *stream) isLoaded() bool {
+	for _, followed := range s.renditions {
+		if len(followed.missing) > 0 || followed.isOffered && (followed.held == nil || followed.held.Window() == nil) {
+			return false
+		}
+	}
+	return len(s.requested) == 0
+}
+
+// getFirstRequired returns the lowest MSN without which the rendition is not listed.
+func (r *rendition) getFirstRequired() uint64 {
+	return subtractSaturating(r.held.Head().MSN, liveEdgeSegments)
+}
+
+// planLiveEdge keeps a blocking fetch open for the records after the head. A rendition that is cold, or
+// that cannot get the next record from any watch, starts again near the parent's head.
+func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now time.Time) {
 	if !slices.Contains(u.decision.Healthy, u.decision.Parent) {
-		return false
+		return
 	}
 	atParent, isAtParent := u.getRange(u.decision.Parent, followed)
-	next := followed.getHead().NextMSN
-	isTooFarBehind := isAtParent && atParent.Last >= next+uint64(u.options.Store.Limits().ListedSegments)
+	isStarting := u.findStartFetch(followed.key) != nil
+	if followed.held == nil && isAtParent && !isStarting {
+		u.planStart(ctx, followed, atParent.Last, now)
+	}
+	next, listedCount := followed.getHead().NextMSN, uint64(u.options.Store.Limits().ListedSegments)
 	switch {
 	case followed.held == nil:
-		if isAtParent && followed.runningCounts[purposeStart] == 0 {
-			u.startFetch(ctx, followed, atParent.Last, purposeStart, now)
-		}
-	case isTooFarBehind || isAtParent && next < followed.offer.First:
-		if followed.runningCounts[purposeStart] == 0 {
+	case isAtParent && (atParent.Last >= next+listedCount || next < followed.offer.First):
+		if !isStarting {
 			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
 			if followed.held.Get(target) == nil {
-				u.startFetch(ctx, followed, target, purposeStart, now)
+				u.startFetch(ctx, followed, target, 1, purposeStart, now)
 			} else if !followed.held.SkipTo(target) {
-				u.startFetch(ctx, followed, atParent.Last, purposeStart, now)
+				u.startFetch(ctx, followed, atParent.Last, 1, purposeStart, now)
 			}
 		}
 	default:
-		u.startFetch(ctx, followed, next, purposeLive, now)
-		for msn := next + 1; isAtParent && msn <= atParent.Last && msn < next+maxForwardFetches; msn++ {
-			u.startFetch(ctx, followed, msn, purposeLive, now)
-		}
-	}
-	return isAtParent && atParent.Last >= next
-}
-
-// planRequested starts the fetches that requests wait for. A request stays until its segment is held,
-// denied or out of range, so one retry serves all its waiters.
-func (u *Upstream) planRequested(ctx context.Context, known *stream, now time.Time) {
-	for key := range known.requested {
-		followed := known.renditions[key.Rendition]
-		if followed == nil || followed.held == nil || followed.held.Get(key.msn) != nil || u.failures[key].isDenied(now) ||
-			key.msn < u.getFirstFetchable(followed.held, followed.offer) {
-			delete(known.requested, key)
-			continue
-		}
-		u.startFetch(ctx, followed, key.msn, purposeRequested, now)
+		// The span ends well before the record at which a node that falls a window behind starts again.
+		u.startFetch(ctx, followed, next, max(listedCount/2, 1), purposeLive, now)
 	}
 }
 
-type backfillCandidate struct {
-	rendition *rendition
-	msn       uint64
-	distance  uint64 // from the head
+// planStart makes msn the head of a cold rendition, unless the segments kept from an earlier audience reach it.
+func (u *Upstream) planStart(ctx context.Context, followed *rendition, msn uint64, now time.Time) {
+	store, key := u.options.Store, followed.key
+	if kept := store.Rendition(key.Stream, key.Rendition); kept != nil && kept.Head().MSN < msn && kept.Get(msn) != nil && !kept.SkipTo(msn) {
+		store.RemoveRendition(key.Stream, key.Rendition) // The kept segments are from the other side of a fork.
+	}
+	followed.startMSN = &msn
+	if followed.findHeld(store, now); followed.held == nil {
+		u.startFetch(ctx, followed, msn, 1, purposeStart, now)
+	}
 }
 
-// findMissing returns the segments of a full window that followed lacks and a watch offers, oldest first.
-func (u *Upstream) findMissing(followed *rendition) []backfillCandidate {
+// findMissing returns the value of followed.missing.
+func (u *Upstream) findMissing(followed *rendition) (missing []uint64) {
 	runStart, head := followed.held.Range()
 	listed := uint64(u.options.Store.Limits().ListedSegments)
 	if !followed.isOffered {
 		return nil
 	}
-	var missing []backfillCandidate
 	for msn := max(u.getFirstFetchable(followed.held, followed.offer), subtractSaturating(head.MSN+1, listed)); msn < runStart; msn++ {
 		if followed.held.Get(msn) == nil && !u.failures[fetchKey{followed.key, msn}].isAbsent {
-			missing = append(missing, backfillCandidate{followed, msn, head.MSN - msn})
+			missing = append(missing, msn)
 		}
 	}
 	return missing

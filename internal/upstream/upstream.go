@@ -33,7 +33,9 @@ const (
 	// fills forward for at most maxCatchUpDuration before it answers playlists.
 	settleDuration     = 150 * time.Millisecond
 	maxCatchUpDuration = 1500 * time.Millisecond
-	maxFailbackJitter  = 2 * time.Second
+	// minLoggedMargin is the overload margin from which a hang would be noticed by viewers.
+	minLoggedMargin   = time.Second
+	maxFailbackJitter = 2 * time.Second
 )
 
 // Parent is one node of the tier above.
@@ -63,12 +65,12 @@ type Options struct {
 	Failovers  prometheus.Counter
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
-	// GetLoad returns the load to report to every watched node, or nil.
-	GetLoad func() *peer.Load
 	// OnPublished receives each changed topic of a watched node. It is called concurrently, must not block, and may be nil.
 	OnPublished func(topic string, value json.RawMessage)
 	// GetSummaries returns the summaries to report to the parent.
 	GetSummaries func() []peer.Summary
+	// OnProgress receives failover.Decision.ProgressBytes. It must not block.
+	OnProgress func(byteCount int64)
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
 	// an insertion into Store. It must not block.
 	OnCatalogChange func()
@@ -99,7 +101,11 @@ type Upstream struct {
 	decision     failover.Decision
 	links        map[string]*link
 	streams      map[string]*stream
-	fetches      map[fetchKey]*fetch
+	fetches      map[failover.Key][]*fetch
+	backfill     backfillWindow
+	kept         map[failover.Key]struct{} // see view.kept
+	loading      []*stream                 // the streams that are not loaded, in their order of arrival
+	passDueAt    time.Time
 	failures     map[fetchKey]failure
 	state        cache.State
 	resumedAt    time.Time // zero unless the node is filling forward after a pause
@@ -114,8 +120,8 @@ func New(options Options) *Upstream {
 		passDue: make(chan struct{}, 1), messagesDue: make(chan struct{}, 1), stopped: make(chan struct{}),
 		requested: map[fetchKey]struct{}{}, newSettings: &options.Settings,
 		policy: failover.New(failover.Options{FailbackJitter: rand.N(maxFailbackJitter)}),
-		links:  map[string]*link{}, streams: map[string]*stream{},
-		fetches: map[fetchKey]*fetch{}, failures: map[fetchKey]failure{},
+		links:  map[string]*link{}, streams: map[string]*stream{}, kept: map[failover.Key]struct{}{},
+		fetches: map[failover.Key][]*fetch{}, failures: map[fetchKey]failure{},
 	}
 	u.view.Store(&view{})
 	return u
@@ -163,6 +169,7 @@ func (u *Upstream) run(ctx context.Context) {
 	defer close(u.stopped)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var earliestPassAt time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -177,9 +184,26 @@ func (u *Upstream) run(ctx context.Context) {
 		case <-u.passDue:
 		case <-timer.C:
 		}
+		if time.Now().Before(earliestPassAt) {
+			u.passDueAt = earliestPassAt
+			timer.Reset(time.Until(earliestPassAt))
+			continue
+		}
 		u.runPass(ctx, time.Now())
-		timer.Reset(tick.Until(failover.UpdateInterval))
+		earliestPassAt = time.Now().Add(time.Duration(len(u.view.Load().offers)) * peer.BatchDelayPerRendition)
+		delay := u.computePassDelay()
+		u.passDueAt = time.Now().Add(delay)
+		timer.Reset(delay)
 	}
+}
+
+// computePassDelay returns the time until the next pass if nothing happens. An idle node has one per heartbeat.
+func (u *Upstream) computePassDelay() time.Duration {
+	delay := min(u.decision.NextUpdate, tick.Until(peer.HeartbeatInterval))
+	if len(u.loading) > 0 || len(u.failures) > 0 || !u.resumedAt.IsZero() {
+		delay = min(delay, failover.UpdateInterval)
+	}
+	return delay
 }
 
 // takeMessages applies what post has written. It returns the streams that this concerns, and whether
@@ -203,7 +227,7 @@ func (u *Upstream) takeMessages(now time.Time) (concerned map[*stream]struct{}, 
 	for _, result := range results {
 		u.finishFetch(result, now)
 		needsPass = needsPass || result.hasFailed()
-		if known := u.streams[result.key.Stream]; known != nil {
+		if known := u.streams[result.fetch.Stream]; known != nil {
 			concerned[known] = struct{}{}
 		}
 	}
@@ -233,12 +257,18 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 		u.resumedAt = now
 	}
 	input := failover.Input{Watches: u.observeLinks()}
+	if !u.passDueAt.IsZero() {
+		input.Lateness = now.Sub(u.passDueAt)
+	}
 	u.updateStreams(now)
 	input.Heads = u.collectHeads()
-	wasOverloaded := u.decision.OverloadMargin > 0
+	wasOverloaded := u.decision.OverloadMargin > minLoggedMargin
 	u.decision = u.policy.Update(now, input)
-	if isOverloaded := u.decision.OverloadMargin > 0; isOverloaded != wasOverloaded {
+	if isOverloaded := u.decision.OverloadMargin > minLoggedMargin; isOverloaded != wasOverloaded {
 		u.options.Logger.Warn("overload of the parents changed", "is_overloaded", isOverloaded, "timeout_margin", u.decision.OverloadMargin)
+	}
+	if u.decision.ProgressBytes > 0 {
+		u.options.OnProgress(u.decision.ProgressBytes)
 	}
 	u.applyDecision()
 	u.planFetches(ctx, now)

@@ -47,9 +47,9 @@ func TestNodeFarBehindRestartsNearTheLiveEdge(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 5)
 	f.followUntilListed(5)
-	f.insertMedia(6, 50)
+	f.insertMedia(6, 60)
 	time.Sleep(time.Second) // No pass runs, as in a pause, until both announcements have arrived.
-	clustertest.Must(t, compareValues("listed segment count", len(f.followUntilListed(50).Segments), cache.MinListedSegments))
+	clustertest.Must(t, compareValues("listed segment count", len(f.followUntilListed(60).Segments), cache.MinListedSegments))
 }
 
 func TestColdNodeListsAnEndedStreamAndItsRestart(t *testing.T) {
@@ -78,6 +78,25 @@ func TestStreamWithoutDemandIsDroppedAndFollowedAgain(t *testing.T) {
 	clustertest.Must(t, compareValues("first listed MSN", f.followUntilListed(7).First().MSN, 1))
 }
 
+func TestStreamThatIsFollowedAgainReusesItsSegments(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 20)
+	f.followUntilListed(20)
+	held := f.store.Rendition(streamName, renditionName)
+	f.runUntil(func() error {
+		f.clockOffset += demandTimeout / 4
+		return compareValues("window without demand", held.Window(), nil)
+	})
+	clustertest.Must(t, compareValues("announced rendition count", len(f.upstream.BuildCatalog()[streamName]), 0))
+	f.insertMedia(21, 40)
+	clustertest.Must(t, errors.Join(
+		compareValues("listed segments include the live edge", len(f.followUntilListed(40).Segments) > liveEdgeSegments, true),
+		compareValues("rendition", f.store.Rendition(streamName, renditionName), held)))
+	f.runUntil(func() error {
+		return errors.Join(compareValues("held segment count", len(held.Entries()), 40), compareValues("fetch count", f.fetches.count.Load(), 40))
+	})
+}
+
 func TestWithdrawnStreamIsForgottenDespiteDemand(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 5)
@@ -86,7 +105,7 @@ func TestWithdrawnStreamIsForgottenDespiteDemand(t *testing.T) {
 		origin.store.RemoveStream(streamName)
 	}
 	f.runUntil(func() error {
-		f.clockOffset += demandTimeout / 4
+		f.clockOffset += 2 * withdrawalTimeout
 		return errors.Join(
 			compareValues("result of Follow", f.upstream.Follow(streamName), false),
 			compareValues("cached byte count", f.store.ByteCount(), 0))
@@ -107,7 +126,8 @@ func TestReloadReplacesEveryParentWithoutASecondFetch(t *testing.T) {
 	reason, _ := f.upstream.LastFailover()
 	clustertest.Must(t, errors.Join(
 		compareValues("first listed MSN", window.First().MSN, 1), compareValues("fetch count", f.fetches.count.Load(), 8),
-		compareValues("failover reason", reason, ""), compareValues("open link count", len(f.upstream.links), 1)))
+		compareValues("failover reason", reason, "")))
+	f.runUntil(func() error { return compareValues("open link count", len(f.upstream.links), 1) })
 }
 
 func TestDroppedRenditionIsNotRequestedUntilItReturns(t *testing.T) {

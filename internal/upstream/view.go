@@ -1,10 +1,8 @@
 package upstream
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +24,10 @@ type view struct {
 	demands                                      map[string]*demand // one per stream in the catalog
 	// offers holds rendition.offer for each followed rendition that is offered.
 	offers map[failover.Key]peer.Range
+	// kept holds the stored renditions whose heads are from an earlier audience.
+	kept map[failover.Key]struct{}
 	// absent holds the segments that a parent has just denied.
-	absent   map[fetchKey]struct{}
-	siblings [][]peer.Load
-	topics   []peer.Topics // of the healthy watches, the parent first
+	absent map[fetchKey]struct{}
 }
 
 // demand is set by requests for a stream and cleared by the goroutine.
@@ -62,7 +60,8 @@ func (u *Upstream) Fetch(stream, renditionName string, msn uint64) bool {
 	key := fetchKey{failover.Key{Stream: head.Stream, Rendition: head.Rendition}, msn}
 	offer, isOffered := current.offers[key.Key]
 	// Until a parent is ready to say what exists, or the node gives up on all of them, the request waits.
-	isWithdrawn := !isOffered && (current.hasReadyParent || current.isDisconnected)
+	_, isKept := current.kept[key.Key]
+	isWithdrawn := !isOffered && !isKept && (current.hasReadyParent || current.isDisconnected)
 	if _, isAbsent := current.absent[key]; isAbsent || isWithdrawn || msn < u.getFirstFetchable(rendition, offer) {
 		return false
 	}
@@ -106,6 +105,9 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 			catalog[name] = map[string]peer.Range{}
 		}
 	}
+	for key := range current.kept {
+		delete(catalog[key.Stream], key.Rendition)
+	}
 	for key, offer := range current.offers {
 		held, isHeld := catalog[key.Stream][key.Rendition]
 		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
@@ -126,24 +128,6 @@ func (u *Upstream) Watches() []string { return u.view.Load().watches }
 // IsWarm reports whether the node lists every rendition of the prewarmed streams that exist.
 func (u *Upstream) IsWarm() bool { return u.view.Load().isWarm }
 
-// Siblings returns the loads of the edges that share a healthy watched node with this one, sorted by
-// name. This edge is among them.
-func (u *Upstream) Siblings() []peer.Load {
-	loads := slices.Concat(u.view.Load().siblings...)
-	slices.SortStableFunc(loads, func(a, b peer.Load) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(loads, func(a, b peer.Load) bool { return a.Name == b.Name })
-}
-
-// GetPublished returns the value of topic at each healthy watched node that publishes it, the parent first.
-func (u *Upstream) GetPublished(topic string) (values []json.RawMessage) {
-	for _, topics := range u.view.Load().topics {
-		if value := topics[topic]; value != nil {
-			values = append(values, value)
-		}
-	}
-	return values
-}
-
 // getFirstFetchable returns the lowest MSN that offer contains and rendition would retain.
 func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, offer peer.Range) uint64 {
 	retained := uint64(u.options.Store.Limits().RetainedSegments)
@@ -156,6 +140,7 @@ func (u *Upstream) publishView(now time.Time) {
 		state: u.state, parent: u.decision.Parent, watches: u.decision.Healthy, isWarm: true, lastFailover: u.lastFailover,
 		isCatchingUp: u.isCatchingUp(), isDisconnected: u.decision.Disconnected, isolatedStreams: u.decision.IsolatedStreams,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
+		kept: maps.Clone(u.kept),
 	}
 	for name, known := range u.streams {
 		next.demands[name] = known.demand
@@ -179,8 +164,6 @@ func (u *Upstream) publishView(now time.Time) {
 	}
 	for _, name := range u.decision.Healthy {
 		next.hasReadyParent = next.hasReadyParent || u.links[name].state.Announcement.Ready
-		next.topics = append(next.topics, u.links[name].state.Topics)
-		next.siblings = append(next.siblings, u.links[name].state.Siblings)
 	}
 
 	previous := u.view.Swap(next)
@@ -193,7 +176,7 @@ func (u *Upstream) publishView(now time.Time) {
 	if isCatalogChanged || isStreamStateChanged || !maps.Equal(previous.absent, next.absent) {
 		u.options.Store.Notify()
 	}
-	if isCatalogChanged || !maps.Equal(previous.offers, next.offers) {
+	if isCatalogChanged || !maps.Equal(previous.offers, next.offers) || !maps.Equal(previous.kept, next.kept) {
 		u.options.OnCatalogChange()
 	}
 	if previous.parent != next.parent || previous.state != next.state || !slices.Equal(previous.followed, next.followed) {

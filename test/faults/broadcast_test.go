@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +32,7 @@ const (
 
 var (
 	standardSizes = config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 6}
+	bitrateScale  = clustertest.SelectByMode(0.1, 1)
 	relayTiers    = []config.Tier{config.TierShield, config.TierRegional, config.TierEdge}
 )
 
@@ -37,42 +40,20 @@ var (
 // bitrates and 2,600 viewers, and the short mode a tenth of the bitrates and 90 viewers.
 type broadcast struct {
 	*testing.T
-	cluster *localcluster.Cluster
-	network *network
-	encoder *encoder.Encoder
-	load    *viewer.Load
+	cluster   *localcluster.Cluster
+	network   *network
+	publisher *localcluster.Publisher
+	encoder   *encoder.Encoder
+	load      *viewer.Load
 	// uploads receives a value at the start of an upload if somebody is waiting.
 	uploads     chan struct{}
 	uploadCount atomic.Int64
 }
 
+// startBroadcast starts a cluster behind proxies in which every edge follows the stream.
 func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Options, edits ...func(*config.Cluster)) *broadcast {
-	b := &broadcast{T: t, network: newNetwork(), uploads: make(chan struct{})}
-	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
-	for _, edit := range edits {
-		clustertest.Must(t, b.cluster.EditConfig(edit))
-	}
-	for _, node := range b.cluster.ListNodes() {
-		b.network.attach(t, b.cluster, node.Name, node.Process)
-	}
-	publisher := b.cluster.AddPublisher()
-	b.network.attach(t, b.cluster, publisher.Name, publisher.Process)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	clustertest.Must(t, b.cluster.StartNodes(ctx))
-	clustertest.Restart(t, publisher.Process)
-
-	options.URL, options.Streams, options.InitialSegments = publisher.URL+"/ingest", []string{streamName}, 3
-	options.BitrateScale, options.SizeVariation, options.Seed = clustertest.SelectByMode(0.1, 1), 0.3, 1
-	onUpload := options.OnUpload
-	options.OnUpload = func(info encoder.SegmentInfo, body []byte) {
-		b.uploadCount.Add(1)
-		if onUpload != nil {
-			onUpload(info, body)
-		}
-		wakeup.Send(b.uploads)
-	}
-	b.encoder = loadtest.StartEncoder(t, options)
+	b := startTree(t, sizes, newNetwork(), edits...)
+	b.startEncoder(options)
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
 		clustertest.WaitUntil(t, 20*time.Second, func() error {
 			_, err := findMediaPlaylists(edge)
@@ -81,6 +62,42 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Option
 	}
 	b.waitUntilRanked()
 	return b
+}
+
+// startTree starts the nodes and a publisher. They connect directly if proxies is nil.
+func startTree(t *testing.T, sizes config.TierSizes, proxies *network, edits ...func(*config.Cluster)) *broadcast {
+	b := &broadcast{T: t, network: proxies, uploads: make(chan struct{})}
+	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
+	for _, edit := range edits {
+		clustertest.Must(t, b.cluster.EditConfig(edit))
+	}
+	b.publisher = b.cluster.AddPublisher()
+	if proxies != nil {
+		for _, node := range b.cluster.ListNodes() {
+			proxies.attach(t, b.cluster, node.Name, node.Process)
+		}
+		proxies.attach(t, b.cluster, b.publisher.Name, b.publisher.Process)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	clustertest.Must(t, b.cluster.StartNodes(ctx))
+	clustertest.Restart(t, b.publisher.Process)
+	return b
+}
+
+// startEncoder starts the main stream.
+func (b *broadcast) startEncoder(options encoder.Options) {
+	options.URL, options.Streams, options.InitialSegments = b.publisher.URL+"/ingest", []string{streamName}, max(options.InitialSegments, 3)
+	options.BitrateScale, options.SizeVariation, options.Seed = cmp.Or(options.BitrateScale, bitrateScale), 0.3, 1
+	onUpload := options.OnUpload
+	options.OnUpload = func(info encoder.SegmentInfo, body []byte) {
+		b.uploadCount.Add(1)
+		if onUpload != nil {
+			onUpload(info, body)
+		}
+		wakeup.Send(b.uploads)
+	}
+	b.encoder = loadtest.StartEncoder(b, options)
 }
 
 // waitUntilRanked waits until every relay uses its best-ranked parent.
@@ -98,12 +115,19 @@ func (b *broadcast) waitUntilRanked() {
 
 // startViewers plays viewers that never change edge, so that only the tree can repair a fault.
 func (b *broadcast) startViewers() {
-	options := viewer.Options{Viewers: clustertest.SelectByMode(90, 2600), DisableFailover: true, Seed: 1}
-	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
-		options.URLs = append(options.URLs, edge.GetJoinURL(streamName))
-	}
-	b.load = loadtest.StartPlaying(b, time.Minute, options)
+	b.load = loadtest.StartPlaying(b, time.Minute, b.newViewerOptions(clustertest.SelectByMode(90, 2600), streamName))
 	time.Sleep(2 * time.Second)
+}
+
+// newViewerOptions spreads viewerCount viewers evenly over streams and all edges.
+func (b *broadcast) newViewerOptions(viewerCount int, streams ...string) viewer.Options {
+	options := viewer.Options{Viewers: viewerCount, DisableFailover: true, Seed: 1}
+	for _, stream := range streams {
+		for _, edge := range b.cluster.ListNodes(config.TierEdge) {
+			options.URLs = append(options.URLs, edge.GetJoinURL(stream))
+		}
+	}
+	return options
 }
 
 // stopViewers checks the promises, and returns the worst delay of the segments uploaded since start.
@@ -172,6 +196,30 @@ func (b *broadcast) expectSingleFetches(scrapes map[string]localcluster.Metrics)
 	for name, metrics := range scrapes {
 		if fetches, stored, retries := metrics.Sum(fetchesMetric), metrics.Sum(storedMetric), metrics.Sum(retriesMetric); fetches > stored+retries {
 			b.Errorf("%s fetched %v bodies for %v segments and %v retries", name, fetches, stored, retries)
+		}
+	}
+}
+
+// expectNoFailover checks that no node has failed over or retried since the scrapes in before.
+func (b *broadcast) expectNoFailover(before, after map[string]localcluster.Metrics) {
+	b.Helper()
+	var failoverCount, retryCount float64
+	for name, metrics := range after {
+		failoverCount += metrics.Sum(failoversMetric) - before[name].Sum(failoversMetric)
+		retryCount += metrics.Sum(retriesMetric) - before[name].Sum(retriesMetric)
+	}
+	if failoverCount > 0 || retryCount > 0 {
+		b.Errorf("%v failovers and %v retries, expected none", failoverCount, retryCount)
+		b.logFailovers()
+	}
+}
+
+func (b *broadcast) logFailovers() {
+	for _, node := range b.cluster.ListNodes() {
+		for line := range strings.Lines(node.ReadLog()) {
+			if strings.Contains(line, "msg=failover") {
+				b.Log(strings.TrimSpace(line))
+			}
 		}
 	}
 }

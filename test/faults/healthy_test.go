@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"net/http"
 	"os/exec"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
@@ -17,12 +19,7 @@ import (
 func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 	b := startBroadcast(t, standardSizes, encoder.Options{Jitter: 400 * time.Millisecond})
 	b.startViewers()
-	for range runtime.NumCPU() {
-		spinner := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
-		spinner.SysProcAttr = localcluster.NewChildAttributes()
-		clustertest.Must(t, spinner.Start())
-		t.Cleanup(func() { _ = spinner.Wait() })
-	}
+	startBusyLoops(t.Context(), t, runtime.NumCPU())
 	start := time.Now()
 	time.Sleep(clustertest.SelectByMode(8*time.Second, 10*time.Minute))
 	t.Logf("worst delivery delay %v", b.stopViewers(start))
@@ -48,6 +45,34 @@ func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 	if sent != fetched || sent == 0 {
 		t.Errorf("the nodes sent %v bodies and received %v", sent, fetched)
 	}
+}
+
+// startBusyLoops starts count processes that use a CPU each until ctx ends.
+func startBusyLoops(ctx context.Context, t *testing.T, count int) {
+	for range count {
+		spinner := exec.CommandContext(ctx, "sh", "-c", "sleep 1; while :; do :; done")
+		spinner.SysProcAttr = localcluster.NewChildAttributes()
+		clustertest.Must(t, spinner.Start())
+		t.Cleanup(func() { _ = spinner.Wait() })
+	}
+	time.Sleep(time.Second) // The loops wait that long, so that the first do not delay the start of the last.
+}
+
+// TestStarvedTreeKeepsItsShape lets 25 busy loops per CPU start at once beside a quarter of the reference tree.
+func TestStarvedTreeKeepsItsShape(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	b := startTree(t, config.TierSizes{Origins: 2, Shields: 4, Regionals: 15, Edges: 225}, nil)
+	b.startEncoder(encoder.Options{BitrateScale: 0.01})
+	b.load = loadtest.StartPlaying(t, time.Minute, b.newViewerOptions(900, streamName))
+	before, start := b.scrapeNodes(), time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 21*time.Second)
+	defer cancel()
+	startBusyLoops(ctx, t, 25*runtime.NumCPU())
+	<-ctx.Done()
+	time.Sleep(5 * time.Second)
+	report := b.load.Stop()
+	t.Logf("worst delivery delay %v, %d stalls", report.MergeSeconds(start, report.End).Delay.Max(), report.Stalls)
+	b.expectNoFailover(before, b.scrapeNodes())
 }
 
 func TestPausedEdgeFillsForwardAndKeepsItsParent(t *testing.T) {

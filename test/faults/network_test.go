@@ -78,6 +78,7 @@ func (n *network) forward(t *testing.T, from, to net.Conn, sender, receiver stri
 			}
 		}
 	}()
+	idleAt := time.Now() // when the link will have carried everything written so far
 	for next := range chunks {
 		for isFirst := true; isFirst || len(next.data) > 0; isFirst = false {
 			current := n.getCondition(sender, receiver)
@@ -88,7 +89,8 @@ func (n *network) forward(t *testing.T, from, to net.Conn, sender, receiver stri
 			count := len(next.data)
 			if current.bytesPerSecond > 0 {
 				count = min(count, current.bytesPerSecond/50)
-				time.Sleep(time.Duration(count) * time.Second / time.Duration(current.bytesPerSecond))
+				idleAt = idleAt.Add(max(next.readAt.Sub(idleAt), 0) + time.Duration(count)*time.Second/time.Duration(current.bytesPerSecond))
+				time.Sleep(time.Until(idleAt))
 			}
 			if _, err := to.Write(next.data[:count]); err != nil {
 				from.Close()

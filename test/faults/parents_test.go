@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,33 +12,65 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
-// TestOneParentPerTierFails fails the origin, shield and regional on one edge's path. Only the long
-// mode asserts the delay targets.
-func TestOneParentPerTierFails(t *testing.T) {
-	clustertest.RunInParallel(t)
+// pathFault is one kind of failure, with the worst delivery delay allowed when it hits three tiers at once and in turn.
+type pathFault struct {
+	name                string
+	inject              func(*broadcast, *localcluster.Node)
+	together, staggered time.Duration
+}
+
+func listPathFaults() []pathFault {
 	setConditions := func(outgoing, incoming condition) func(*broadcast, *localcluster.Node) {
 		return func(b *broadcast, node *localcluster.Node) { b.network.setConditions(node.Name, outgoing, incoming) }
 	}
 	blocked, trickle := condition{isBlocked: true}, condition{bytesPerSecond: 20_000}
-	for _, fault := range []struct {
-		name                string
-		inject              func(*broadcast, *localcluster.Node)
-		together, staggered time.Duration
-	}{
-		{"killed", func(_ *broadcast, node *localcluster.Node) { node.Kill() }, 500 * time.Millisecond, 500 * time.Millisecond},
-		{"paused", func(b *broadcast, node *localcluster.Node) { clustertest.Must(b, node.Pause()) }, time.Second, 2 * time.Second},
-		{"partitioned", setConditions(blocked, blocked), 2 * time.Second, 2 * time.Second},
-		{"cannot_send", setConditions(blocked, condition{}), 2 * time.Second, 2 * time.Second},
-		{"cannot_receive", setConditions(condition{}, blocked), 2 * time.Second, 2 * time.Second},
-		{"slow", setConditions(trickle, trickle), 2 * time.Second, 2 * time.Second},
-		{"sends_slowly", setConditions(trickle, condition{}), 2 * time.Second, 2 * time.Second},
-	} {
+	return []pathFault{
+		{"killed", func(_ *broadcast, node *localcluster.Node) { node.Kill() }, 250 * time.Millisecond, 250 * time.Millisecond},
+		{"paused", func(b *broadcast, node *localcluster.Node) { clustertest.Must(b, node.Pause()) }, 500 * time.Millisecond, time.Second},
+		{"partitioned", setConditions(blocked, blocked), time.Second, time.Second},
+		{"cannot_send", setConditions(blocked, condition{}), time.Second, time.Second},
+		{"cannot_receive", setConditions(condition{}, blocked), time.Second, time.Second},
+		{"slow", setConditions(trickle, trickle), time.Second, time.Second},
+		{"sends_slowly", setConditions(trickle, condition{}), time.Second, time.Second},
+		{"receives_slowly", setConditions(condition{}, trickle), time.Second, time.Second},
+	}
+}
+
+// TestOneParentPerTierFails fails the origin, shield and regional on one edge's path. Only the long
+// mode asserts the delay targets.
+func TestOneParentPerTierFails(t *testing.T) {
+	clustertest.RunInParallel(t)
+	for _, fault := range listPathFaults() {
 		t.Run(fault.name+"/together", func(t *testing.T) { runPathFault(t, fault.inject, 0, fault.together) })
 		if fault.name == "killed" || fault.name == "slow" {
 			t.Run(fault.name+"/cut_through", func(t *testing.T) { runPathFault(t, fault.inject, 0, fault.together, enableCutThrough) })
 		}
-		// Each fault starts just before the tier below would have repaired the previous one.
 		t.Run(fault.name+"/staggered", func(t *testing.T) { runPathFault(t, fault.inject, 450*time.Millisecond, fault.staggered) })
+		// Each fault starts just before its node would have repaired the previous one.
+		t.Run(fault.name+"/before_repair", func(t *testing.T) {
+			clustertest.RequireLongMode(t)
+			runPathFault(t, fault.inject, 200*time.Millisecond, fault.staggered)
+		})
+	}
+}
+
+// TestMixedFaultsAtRandomTimes draws the kind and the time of each tier's failure.
+func TestMixedFaultsAtRandomTimes(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	faults := listPathFaults()
+	for seed := range uint64(12) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			runPathFault(t, func(b *broadcast, node *localcluster.Node) {
+				fault, delay := faults[random.IntN(len(faults))], time.Duration(random.IntN(400))*time.Millisecond
+				if node.Tier == config.TierOrigin {
+					delay /= 20 // During the upload and the first transfers.
+				}
+				time.Sleep(delay)
+				fault.inject(b, node)
+				t.Logf("%s: %s after %v", node.Name, fault.name, delay)
+			}, 0, time.Second)
+		})
 	}
 }
 
@@ -59,6 +93,7 @@ func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), int
 	time.Sleep(clustertest.SelectByMode(5*time.Second, 15*time.Second))
 	worst := b.stopViewers(start)
 	t.Logf("worst delivery delay %v, target %v", worst, target)
+	b.logFailovers()
 	if clustertest.IsLongMode() && worst > target {
 		t.Errorf("worst delivery delay %v exceeds %v", worst, target)
 	}

@@ -12,6 +12,7 @@ import (
 
 const (
 	blockingFetchTimeout = 3 * time.Second
+	announcementInterval = 125 * time.Millisecond
 	summaryInterval      = time.Second
 )
 
@@ -43,16 +44,16 @@ func (c *cluster) startShield(self *host) {
 	}
 	s := &shieldProcess{
 		process: c.newProcess(self), cluster: c, store: newStore(), watches: map[string]failover.Observation{}, fetches: map[string]*shieldFetch{},
-		policy: failover.New(failover.Options{Ranking: ranking, LagTimeout: failover.GetLagTimeout(1), FailbackJitter: c.drawDuration(0, 2*time.Second)}),
+		policy: failover.New(failover.Options{Ranking: ranking, Depth: 1, FailbackJitter: c.drawDuration(0, 2*time.Second)}),
 	}
 	c.shields[self] = s
 	for _, name := range ranking {
 		s.watchOrigin(c.hosts[name], 0)
 	}
-	s.runEvery(failover.UpdateInterval, s.update)
+	s.runEvery(announcementInterval, s.update)
 }
 
-// watchOrigin models the watch as one request per heartbeat.
+// watchOrigin models the watch as one request per announcementInterval.
 func (s *shieldProcess) watchOrigin(origin *host, reportedAt time.Duration) {
 	var positions map[string]peer.Position
 	if s.decision.Parent == origin.name && s.elapsed-reportedAt >= summaryInterval {
@@ -63,10 +64,10 @@ func (s *shieldProcess) watchOrigin(origin *host, reportedAt time.Duration) {
 	}, func(announcement *peer.Announcement) {
 		observation := failover.Observation{Broken: true}
 		if announcement != nil {
-			observation = failover.Observation{Connected: true, ActivityCount: s.eventCount, Announcement: *announcement}
+			observation = failover.Observation{Connected: true, ByteCount: s.eventCount, Announcement: *announcement}
 		}
 		s.watches[origin.name] = observation
-		interval := peer.HeartbeatInterval
+		interval := announcementInterval
 		if s.cluster.plantedFault == plantRareHeartbeats {
 			interval = s.drawDuration(0, 2*failover.SilenceTimeout)
 		}

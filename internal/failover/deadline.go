@@ -1,0 +1,52 @@
+package failover
+
+import (
+	"time"
+)
+
+const (
+	// minDeadline exceeds TCP's shortest retransmission timeout, 200 ms, so that one lost packet is no failure.
+	minDeadline = 250 * time.Millisecond
+	// deadlinesPerRecord divides a record's duration, so that a failure on each of three tiers costs less than one record.
+	deadlinesPerRecord = 4
+	// roundTripsPerDeadline covers a request and TCP's slow start.
+	roundTripsPerDeadline = 5
+	// schedulingDelaysPerDeadline covers the times that a record waits for a CPU on one hop. See journal/failover.md.
+	schedulingDelaysPerDeadline = 8
+	// maxSchedulingDelayRatio is how far the scheduling delays of equally busy machines differ.
+	maxSchedulingDelayRatio = 4
+	maxOverloadMargin       = 8 * time.Second
+	// latenessHalfLife is how fast the node forgets that one of its own updates was late.
+	latenessHalfLife = 2 * time.Second
+
+	// backoffFactor multiplies a stream's deadline with each failover until the stream has caught up, because the cause
+	// may be the stream or the node's own link. It also applies to a first record, which no playing viewer waits for.
+	backoffFactor = 4
+	maxBackoff    = 1024
+	// settleDuration is the shortest time for which a backoff lasts. The failed node's other children arrive at the
+	// new parent at the same time, and it may have to load the stream.
+	settleDuration = 2 * time.Second
+)
+
+// computeDeadline returns the deficit at which source has failed to deliver a record of recordDuration.
+func (p *Policy) computeDeadline(source *parent, recordDuration time.Duration, backoff int) time.Duration {
+	return max(minDeadline, recordDuration/deadlinesPerRecord, source.observation.RoundTripTime*roundTripsPerDeadline)*time.Duration(backoff) + p.overloadMargin
+}
+
+// extendForRepair returns the deadline of a parent that is itself waiting for a record. It grows by 60% of deadline for
+// each relay tier above, so that only the tier just below a failure fails over.
+func (p *Policy) extendForRepair(deadline time.Duration) time.Duration {
+	return deadline + deadline*time.Duration(p.options.Depth-1)*3/5
+}
+
+// updateOverloadMargin sets what every timeout gains from a lack of CPU time. One watched node that lacks it has failed,
+// and its children leave it. If another does too, or this node does, a switch gains nothing and takes more of that time.
+func (p *Policy) updateOverloadMargin(observations map[string]Observation) {
+	largest, second := p.lateness, time.Duration(0)
+	for _, observation := range observations {
+		delay := observation.Announcement.SchedulingDelay
+		largest, second = max(largest, delay), max(second, min(largest, delay))
+	}
+	delay := max(min(largest, second*maxSchedulingDelayRatio), p.lateness)
+	p.overloadMargin = min(max(delay*schedulingDelaysPerDeadline-minDeadline, 0), maxOverloadMargin)
+}

@@ -1,0 +1,220 @@
+package failover
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+// progress tracks the next record of one followed rendition. The record is due once a watched node has heard of it.
+type progress struct {
+	head   Head
+	stream *stream
+	// source is the node that is asked for the record. It is nil before the first parent is chosen.
+	source *parent
+	// byteRate and recordDuration are the rendition's announced means.
+	byteRate       int64
+	recordDuration time.Duration
+
+	// announcedEnd is one more than the highest MSN that a watched node holds. highestEnd is its maximum, reached at highestEndAt.
+	announcedEnd, highestEnd uint64
+	highestEndAt             time.Duration
+
+	known, held timeline
+	// dueAge and heldAge are the times since a watched node first heard of the record and first held it, or -1.
+	dueAge, heldAge time.Duration
+	dueAt           time.Duration
+	advancedAt      time.Duration // when the previous record arrived
+	requestedAt     time.Duration // when the record or its source last changed
+
+	// A deficit is the time for which the record has been due, less the playing time of the bytes that arrived meanwhile.
+	// repairDeficit counts while source is itself waiting for the record, and deficit otherwise.
+	deficit, repairDeficit time.Duration
+}
+
+// stage is how far a record has come at a watched node.
+type stage int
+
+const (
+	stageLoading stage = iota // the node does not announce the rendition yet
+	stageUnknown              // it has not heard of the record
+	stageKnown                // it has heard of the record from above
+	stageHeld
+)
+
+// getRange returns a healthy parent's range, unless a higher epoch has superseded it here.
+func (p *parent) getRange(key Key, head Head) (peer.Range, bool) {
+	announced, ok := p.observation.Announcement.Streams[key.Stream][key.Rendition]
+	return announced, ok && p.isHealthy && announced.Epoch.Compare(head.Epoch) >= 0
+}
+
+func (p *parent) getStage(key Key, head Head) stage {
+	switch announced, ok := p.getRange(key, head); {
+	case ok && announced.Last >= head.NextMSN, head.IsReceiving && head.Source == p.name:
+		return stageHeld
+	case !ok:
+		return stageLoading
+	case announced.Newest >= head.NextMSN:
+		return stageKnown
+	}
+	return stageUnknown
+}
+
+// measureProgress compares the node's heads with the announcements. It sets isAhead and isBetter of the watched nodes,
+// the lag of each stream, and the fields of decision that describe transfers. step is the time since the last update.
+func (p *Policy) measureProgress(heads map[Key]Head, step time.Duration, decision *Decision) {
+	p.trackRenditions(heads)
+	var byteRate, byteCount int64
+	for _, owner := range p.streams {
+		byteRate += owner.lag.byteRate
+	}
+	for _, watched := range p.watched {
+		if watched.isSource || watched == p.current {
+			byteCount += watched.newByteCount
+		}
+	}
+	isWaiting := false
+	for key, state := range p.progress {
+		if state.dueAge < 0 || state.source == nil {
+			continue
+		}
+		p.updateDeficit(key, state, step, computePlayingTime(byteCount, byteRate))
+		p.checkDeadline(key, state, decision)
+		if state.dueAge >= peer.ProgressInterval {
+			isWaiting = true
+			isArriving := state.head.IsReceiving || state.source.getStage(key, state.head) == stageHeld && state.deficit < minDeadline
+			decision.IsBacklogged = decision.IsBacklogged || isArriving
+		}
+	}
+	if decision.IsBacklogged {
+		decision.ProgressBytes = byteCount
+	} else if isWaiting {
+		decision.ProgressBytes = max(byteCount, p.current.newProgressBytes)
+	}
+}
+
+func computePlayingTime(byteCount, byteRate int64) time.Duration {
+	if byteRate <= 0 {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / float64(byteRate) * float64(time.Second))
+}
+
+// trackRenditions makes p.progress and p.streams describe heads.
+func (p *Policy) trackRenditions(heads map[Key]Head) {
+	maps.DeleteFunc(p.progress, func(key Key, _ *progress) bool {
+		_, isFollowed := heads[key]
+		return !isFollowed
+	})
+	for _, owner := range p.streams {
+		owner.lag = streamLag{}
+	}
+	for key, head := range heads {
+		state := p.progress[key]
+		if state == nil {
+			if p.streams[key.Stream] == nil {
+				p.streams[key.Stream] = &stream{backoff: 1}
+			}
+			state = &progress{head: head, stream: p.streams[key.Stream], advancedAt: p.clock}
+			p.progress[key] = state
+		}
+		p.trackRendition(key, head, state)
+		p.addLag(state)
+	}
+	for name, owner := range p.streams {
+		if owner.lag.renditionCount == 0 {
+			delete(p.streams, name)
+		} else if !owner.lag.isLate && p.clock-p.switchedAt >= settleDuration {
+			owner.backoff = 1
+		}
+	}
+}
+
+func (p *Policy) trackRendition(key Key, head Head, state *progress) {
+	var knownEnd, heldEnd uint64
+	source := p.current
+	for _, watched := range slices.Backward(p.watched) {
+		if announced, ok := watched.getRange(key, head); ok {
+			knownEnd, heldEnd = max(knownEnd, announced.Newest+1), max(heldEnd, announced.Last+1)
+			state.byteRate, state.recordDuration = announced.ByteRate, cmp.Or(announced.RecordDuration, head.TargetDuration)
+		}
+		if watched.name == head.Source {
+			source, watched.isSource = watched, true
+		}
+	}
+	if state.announcedEnd = heldEnd; heldEnd > state.highestEnd {
+		state.highestEnd, state.highestEndAt = heldEnd, p.clock
+	}
+	if head.IsReceiving {
+		// On a slow link, the announcement of a record is queued behind its bytes.
+		knownEnd, heldEnd = max(knownEnd, head.NextMSN+1), max(heldEnd, head.NextMSN+1)
+	}
+	state.dueAge, state.heldAge = state.known.update(head.NextMSN, knownEnd, p.clock), state.held.update(head.NextMSN, heldEnd, p.clock)
+	if head.NextMSN != state.head.NextMSN {
+		p.deliveredDueAt = max(p.deliveredDueAt, state.dueAt)
+		state.advancedAt, state.requestedAt = p.clock, p.clock
+	}
+	if source != state.source || state.dueAge < 0 {
+		state.requestedAt, state.deficit, state.repairDeficit = p.clock, 0, 0
+	}
+	state.head, state.source, state.dueAt = head, source, p.clock-max(state.dueAge, 0)
+}
+
+// updateDeficit adds step to a deficit of a due record, and subtracts the progress. receivedTime is the playing time of
+// all bytes that the node has received in step.
+func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time.Duration) {
+	// Bytes of other records count, because the node asked for them and the record may be queued behind them. It is not
+	// queued if one that became due much later has arrived.
+	if state.head.IsReceiving || p.deliveredDueAt <= max(state.dueAt, state.requestedAt)+minDeadline {
+		step -= receivedTime
+	}
+	reached := state.source.getStage(key, state.head)
+	// A link further up that carries the stream delivers a record within its duration.
+	if reached != stageHeld && state.heldAge <= state.recordDuration {
+		step -= computePlayingTime(state.source.newProgressBytes, state.stream.lag.byteRate)
+	}
+	if reached == stageLoading || reached == stageKnown {
+		state.repairDeficit += step
+	} else {
+		state.deficit += step
+	}
+	// A deficit passes to the next record as far as that is already due, so a source that is slightly too slow fails too.
+	state.deficit, state.repairDeficit = min(max(state.deficit, 0), state.dueAge), min(max(state.repairDeficit, 0), state.dueAge)
+}
+
+// checkDeadline marks the nodes that would do better than the source of an overdue record.
+func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
+	backoff := state.stream.backoff
+	if state.head.NextMSN == 0 {
+		backoff = max(backoff, backoffFactor)
+	}
+	deadline := p.computeDeadline(state.source, state.recordDuration, backoff)
+	remaining, betterStage := deadline-state.deficit, stageKnown
+	if reached := state.source.getStage(key, state.head); reached == stageLoading || reached == stageKnown {
+		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, deadline-state.heldAge), stageHeld
+	}
+	decision.NextUpdate = min(decision.NextUpdate, UpdateInterval)
+	if remaining > 0 {
+		decision.NextUpdate = min(decision.NextUpdate, remaining)
+	} else {
+		state.stream.lag.isOverdue = true
+	}
+	for _, watched := range p.watched {
+		if watched == state.source || watched.getStage(key, state.head) < betterStage {
+			continue
+		}
+		watched.isAhead = true
+		watched.isBetter = watched.isBetter || remaining <= 0 && state.isAt(p.current)
+		if remaining <= 0 && !state.isAt(p.current) {
+			decision.Abandoned = append(decision.Abandoned, key)
+		}
+	}
+}
+
+// isAt reports whether the record's fetch, if one is running, is at asked.
+func (s *progress) isAt(asked *parent) bool {
+	return s.head.Source == "" || s.head.Source == asked.name
+}

@@ -1,0 +1,174 @@
+package failover
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+const testByteRate = 1_000_000
+
+// expectSwitchAfter checks that exactly the expected switch happens, delay after the next update.
+func (h *harness) expectSwitchAfter(delay time.Duration, expected Switch) {
+	h.Helper()
+	h.run(delay)
+	h.expectSwitches()
+	h.run(UpdateInterval)
+	h.expectSwitches(expected)
+}
+
+// playStream lets every parent hold a new record each recordDuration. The node receives them from the named parent
+// at getSpeed times the rate of the stream.
+func (h *harness) playStream(recordDuration time.Duration, getSpeed func(parent string) float64) {
+	startedAt, receivedBytes, source := h.now, 0.0, h.decision.Parent
+	h.editInput = func(input Input) {
+		last := 11 + uint64(h.now.Sub(startedAt)/recordDuration)
+		if h.announce(last); source != h.decision.Parent {
+			source, receivedBytes = h.decision.Parent, 0
+		}
+		if byteCount := getSpeed(source) * testByteRate * UpdateInterval.Seconds(); h.nextMSN <= last {
+			h.parents[source].byteCount += uint64(byteCount)
+			if receivedBytes += byteCount; receivedBytes >= testByteRate*recordDuration.Seconds() {
+				h.nextMSN, receivedBytes = h.nextMSN+1, 0
+			}
+		}
+		for _, observation := range input.Watches {
+			announced := observation.Announcement.Streams["s"]["r"]
+			announced.ByteRate, announced.RecordDuration = testByteRate, recordDuration
+			observation.Announcement.Streams["s"]["r"] = announced
+		}
+		input.Heads[testKey] = Head{NextMSN: h.nextMSN, TargetDuration: recordDuration, Source: source, IsReceiving: receivedBytes > 0}
+	}
+}
+
+func TestOnlyAParentSlowerThanTheStreamFails(t *testing.T) {
+	for _, recordDuration := range []time.Duration{200 * time.Millisecond, time.Second, 6 * time.Second, 10 * time.Second} {
+		for _, speed := range []float64{0.01, 0.5, 0.9, 1.1, 2, 100} {
+			t.Run(fmt.Sprint(recordDuration, "/", speed), func(t *testing.T) {
+				h := startHarness(t)
+				h.playStream(recordDuration, func(parent string) float64 { return map[string]float64{"a": speed, "b": 100}[parent] })
+				if speed > 1 {
+					h.run(time.Minute)
+					h.expectSwitches()
+				} else {
+					h.run(time.Duration(float64(max(minDeadline, recordDuration/4)+2*UpdateInterval)/(1-speed)) + UpdateInterval)
+					h.expectSwitches(Switch{"a", "b", ReasonLag})
+				}
+				h.expectIsolation(false, nil)
+			})
+		}
+	}
+}
+
+func TestParentThatMissesTheNewsOfARecordFailsAtTheDeadline(t *testing.T) {
+	for isSilent, reason := range map[bool]Reason{true: ReasonSilent, false: ReasonLag} {
+		h := startHarness(t)
+		h.parents["a"].isSilent, h.parents["b"].newest = isSilent, 11
+		h.expectSwitchAfter(minDeadline, Switch{"a", "b", reason})
+	}
+}
+
+func TestWaitingParentHasTimeForARepairAbove(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].newest, h.parents["b"].last = 11, 11
+	h.expectSwitchAfter(550*time.Millisecond, Switch{"a", "b", ReasonLag})
+}
+
+func TestWaitingParentIsLeftOnlyForANodeThatHoldsTheRecord(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].newest, h.parents["b"].newest = 11, 11
+	h.run(2 * time.Second)
+	h.parents["b"].last = 11
+	h.expectSwitchAfter(minDeadline, Switch{"a", "b", ReasonLag})
+}
+
+func TestParentThatWasJustRepairedGetsTimeToDeliver(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].newest, h.parents["b"].last = 11, 11
+	h.run(500 * time.Millisecond)
+	h.parents["a"].last = 11
+	h.expectSwitchAfter(minDeadline-UpdateInterval, Switch{"a", "b", ReasonLag})
+}
+
+func TestProgressAboveTheParentCountsForOneRecordDuration(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].newest, h.parents["b"].last = 11, 11
+	h.editInput = func(input Input) {
+		observation := input.Watches["a"]
+		announced := observation.Announcement.Streams["s"]["r"]
+		announced.ByteRate, observation.Announcement.ProgressBytes = testByteRate, h.now.UnixMilli()*testByteRate/1000
+		observation.Announcement.Streams["s"]["r"], input.Watches["a"] = announced, observation
+	}
+	if h.run(time.Second); h.decision.ProgressBytes == 0 || h.decision.IsBacklogged {
+		t.Errorf("decision %+v, expected progress to pass on and a free link", h.decision)
+	}
+	h.run(UpdateInterval)
+	h.expectSwitchAfter(550*time.Millisecond, Switch{"a", "b", ReasonLag})
+}
+
+func TestOtherBytesExcuseARecordUntilALaterOneOvertakesIt(t *testing.T) {
+	h := startHarness(t)
+	h.announce(11)
+	otherMSN := uint64(1)
+	h.editInput = func(input Input) {
+		h.parents["a"].byteCount += testByteRate
+		announced := input.Watches["a"].Announcement.Streams["s"]["r"]
+		announced.ByteRate = testByteRate
+		input.Watches["a"].Announcement.Streams["s"]["r"], input.Heads[Key{"other", "r"}] = announced, Head{NextMSN: otherMSN}
+	}
+	if h.run(2 * time.Second); !h.decision.IsBacklogged {
+		t.Errorf("decision %+v, expected IsBacklogged", h.decision)
+	}
+	otherMSN++
+	h.expectSwitchAfter(minDeadline-UpdateInterval, Switch{"a", "b", ReasonLag})
+}
+
+func TestDeadlineGrowsWithRoundTripTimeAndOwnLateness(t *testing.T) {
+	for name, edit := range map[string]func(*harness, Input){
+		"round trip": func(_ *harness, input Input) {
+			observation := input.Watches["a"]
+			observation.RoundTripTime = 200 * time.Millisecond
+			input.Watches["a"] = observation
+		},
+		"lateness": func(h *harness, _ Input) { h.lateness = 125 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			h.editInput = func(input Input) { edit(h, input) }
+			h.announce(11)
+			for range time.Second / UpdateInterval {
+				h.run(UpdateInterval)
+			}
+			h.expectSwitchAfter(0, Switch{"a", "b", ReasonLag})
+		})
+	}
+}
+
+func TestFirstRecordHasALongerDeadline(t *testing.T) {
+	h := startHarness(t)
+	h.nextMSN = 0
+	h.expectSwitchAfter(backoffFactor*minDeadline, Switch{"a", "b", ReasonLag})
+}
+
+func TestBrokenConnectionResetsTheBackoffToOneStep(t *testing.T) {
+	h := startHarness(t)
+	h.announce(11)
+	h.run(1500 * time.Millisecond)
+	h.parents["c"].isBroken = true
+	h.run(UpdateInterval)
+	h.expectSwitches(Switch{"a", "b", ReasonLag}, Switch{"b", "c", ReasonLag}, Switch{"c", "d", ReasonConnection})
+	h.expectSwitchAfter(backoffFactor*minDeadline-UpdateInterval, Switch{"d", "a", ReasonLag})
+}
+
+func TestOverdueFetchAtAFormerParentIsAbandonedWithoutAFailover(t *testing.T) {
+	h := startHarness(t)
+	h.editInput = func(input Input) { input.Heads[testKey] = Head{NextMSN: 11, Source: "b"} }
+	h.announce(11)
+	if h.run(minDeadline); len(h.decision.Abandoned) > 0 {
+		t.Fatal("the fetch was abandoned before its deadline")
+	}
+	if h.run(UpdateInterval); len(h.decision.Abandoned) == 0 {
+		t.Fatal("the fetch was not abandoned")
+	}
+	h.expectSwitches()
+}

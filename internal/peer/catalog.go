@@ -1,0 +1,89 @@
+package peer
+
+import (
+	"maps"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// meanRecordCount is the number of records over which a Range states its means.
+const meanRecordCount = 16
+
+// Range is what a node can deliver of one rendition.
+type Range struct {
+	// First is the lowest MSN from which the node holds, or can fetch, every record up to Last.
+	First uint64 `json:"first"`
+	// Last is the node's head, which it holds.
+	Last uint64 `json:"last"`
+	// Newest is the highest MSN that the node holds or has heard of from above.
+	Newest uint64 `json:"newest"`
+	// ExpiryFloor is the MSN below which playlist entries have expired in an outage, or 0.
+	ExpiryFloor uint64 `json:"expiry_floor,omitempty"`
+	// Epoch is the head's epoch.
+	Epoch segment.Epoch `json:"epoch"`
+	// ByteRate, in frame bytes per second of media, and RecordDuration are means over the newest records.
+	ByteRate       int64         `json:"byte_rate,omitempty"`
+	RecordDuration time.Duration `json:"record_duration,omitempty"`
+}
+
+// Catalog maps each existing stream to the ranges of its renditions. A stream that the node does not
+// follow has no renditions.
+type Catalog map[string]map[string]Range
+
+// BuildCatalog returns the ranges that store holds.
+func BuildCatalog(store *cache.Store) Catalog {
+	catalog := Catalog{}
+	for name, stream := range store.Streams() {
+		catalog[name] = make(map[string]Range, len(stream.Renditions))
+		for _, rendition := range stream.Renditions {
+			catalog[name][rendition.Name] = describeRendition(rendition)
+		}
+	}
+	return catalog
+}
+
+func describeRendition(rendition *cache.Rendition) Range {
+	first, head := rendition.Range()
+	described := Range{First: first, Last: head.MSN, Newest: head.MSN, Epoch: head.Epoch}
+	entries := rendition.Entries()
+	entries = entries[max(len(entries)-meanRecordCount, 0):]
+	var byteCount int64
+	var duration time.Duration
+	for _, entry := range entries {
+		byteCount, duration = byteCount+entry.FrameSize(), duration+entry.Duration
+	}
+	if duration > 0 {
+		described.ByteRate, described.RecordDuration = int64(float64(byteCount)/duration.Seconds()), duration/time.Duration(len(entries))
+	}
+	return described
+}
+
+// diff returns the streams of c that differ from previous, and nil for each stream that c lacks.
+func (c Catalog) diff(previous Catalog) Catalog {
+	changes := Catalog{}
+	for name, ranges := range c {
+		if previousRanges, exists := previous[name]; !exists || !maps.Equal(ranges, previousRanges) {
+			changes[name] = ranges
+		}
+	}
+	for name := range previous {
+		if _, exists := c[name]; !exists {
+			changes[name] = nil
+		}
+	}
+	return changes
+}
+
+// apply returns a copy of c with the result of diff applied.
+func (c Catalog) apply(changes Catalog) Catalog {
+	merged := make(Catalog, len(c))
+	maps.Copy(merged, c)
+	for name, ranges := range changes {
+		if merged[name] = ranges; ranges == nil {
+			delete(merged, name)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+var (
+	// ErrNotFound means that the node does not hold the segment and cannot get it.
+	ErrNotFound = errors.New("segment not found")
+	// ErrNotYet means that a blocking fetch ended before the segment existed. The caller asks again.
+	ErrNotYet = errors.New("segment does not exist yet")
+)
+
+// Span names Count consecutive records of a rendition, from MSN.
+type Span struct {
+	Stream, Rendition string
+	MSN, Count        uint64
+}
+
+// Receiver has the functions that a fetch calls for each record, in this order.
+type Receiver struct {
+	// OnBody is called when the frame begins to arrive.
+	OnBody func()
+	// OnProgress is called as by segment.ReadWithProgress.
+	OnProgress func(prefix []byte)
+	// OnRecord receives the verified record. An error ends the fetch.
+	OnRecord func(*segment.Segment) error
+}
+
+// Fetch passes the records of span to receiver, each as soon as the node holds it. The node may end the response
+// after any record, which is no error. A wrong frame gives an error that wraps segment.ErrCorrupt.
+func (c *Conn) Fetch(ctx context.Context, span Span, receiver Receiver) error {
+	onRecord, expectedMSN := receiver.OnRecord, span.MSN
+	receiver.OnRecord = func(fetched *segment.Segment) error {
+		if fetched.Stream != span.Stream || fetched.Rendition != span.Rendition || fetched.MSN != expectedMSN {
+			return newSwapError(fetched)
+		}
+		expectedMSN++
+		return onRecord(fetched)
+	}
+	return c.readFrames(ctx, fmt.Sprintf("/v1/segments/%s/%s/%d?count=%d", span.Stream, span.Rendition, span.MSN, span.Count), span.Count, receiver)
+}
+
+// FetchHeld returns the verified segment of one inventory entry. It is otherwise like Fetch.
+func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (held *segment.Segment, err error) {
+	err = c.readFrames(ctx, "/v1/held/"+entry.Stream+"/"+entry.Rendition+"/"+entry.FileName, 1, Receiver{
+		OnBody: onBody, OnProgress: func([]byte) {},
+		OnRecord: func(fetched *segment.Segment) error {
+			if DescribeSegment(fetched) != entry {
+				return newSwapError(fetched)
+			}
+			held = fetched
+			return nil
+		},
+	})
+	return held, err
+}
+
+// readFrames requests path and reads between one and maxCount frames.
+func (c *Conn) readFrames(ctx context.Context, path string, maxCount uint64, receiver Receiver) error {
+	response, err := c.Do(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+	case http.StatusNoContent:
+		return ErrNotYet
+	case http.StatusNotFound:
+		return ErrNotFound
+	default:
+		return NewStatusError(response)
+	}
+	body := bufio.NewReaderSize(response.Body, 1)
+	for remaining := maxCount; ; remaining-- {
+		receiver.OnBody()
+		fetched, err := segment.ReadWithProgress(body, receiver.OnProgress)
+		if err == nil {
+			err = receiver.OnRecord(fetched)
+		} else if !errors.Is(err, segment.ErrCorrupt) && ctx.Err() == nil && c.Err() == nil {
+			// A body that ends early on a live connection is as wrong as one with a bad digest.
+			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := body.Peek(1); remaining <= 1 || errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func newSwapError(received *segment.Segment) error {
+	return fmt.Errorf("%w: received %s/%s/%s, which was not requested", segment.ErrCorrupt, received.Stream, received.Rendition, received.FileName())
+}

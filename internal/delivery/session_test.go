@@ -72,7 +72,7 @@ func TestJoinDoesNotOmitARenditionThatIsBeingFetched(t *testing.T) {
 	f := newColdFixture(t, "edge-1")
 	f.source.mayArrive = true
 	f.publish("low", 100)
-	f.start(joinPath, transport.Request{}).finishAfter(missTimeout, 503)
+	f.start(joinPath, transport.Request{}).finishAfter(loadTimeout, 503)
 	retry := f.start(joinPath, transport.Request{}).requireHeld()
 	f.publish("high", 100)
 	requireContains(t, retry.finishAfter(0, 200), "/low/", "/high/")

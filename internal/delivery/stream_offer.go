@@ -18,6 +18,9 @@ const renditionTimeout = 1500 * time.Millisecond
 // offeredRenditionTimeout replaces renditionTimeout for a rendition that a parent offers.
 const offeredRenditionTimeout = 15 * time.Second
 
+// loadTimeout is how long one join waits for renditions that the node is loading. Players wait 10 s or more.
+const loadTimeout = 8 * time.Second
+
 // streamOffer is what a multivariant playlist can list of a stream.
 type streamOffer struct {
 	stream       *cache.Stream
@@ -37,6 +40,9 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 	stream := h.options.Store.Stream(streamName)
 	multivariant := findMultivariant(stream)
 	highest, isComplete := h.inspectRenditions(stream, multivariant, now)
+	if highest == nil && multivariant != nil && h.awaitsRendition(stream, multivariant) {
+		return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
+	}
 	if highest == nil {
 		return nil, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
@@ -47,7 +53,7 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 		}
 		// A viewer never learns of a rendition that its join omitted, so a slow fetch is worth a retry.
 		if now.Sub(since.(time.Time)) < offeredRenditionTimeout && h.awaitsRendition(stream, multivariant) {
-			return nil, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
+			return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
 		}
 	}
 	return &streamOffer{stream, multivariant, highest}, transport.Result{}

@@ -24,13 +24,12 @@ const (
 	rampTickCount, busyTickCount = 2, 10
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.
 	maxPeakError = 1.2
-	// sendWindowTime of the link's capacity is the target for the bytes that the sockets hold.
-	sendWindowTime = 200 * time.Millisecond
 )
 
 // linkEstimator measures the path that all viewers share.
 type linkEstimator struct {
 	meter throughputMeter
+	sendRateController
 	// provenRate is a lower bound of the capacity, in bytes a second. It is the capacity while saturationTime is positive.
 	provenRate     float64
 	saturationTime time.Duration
@@ -47,9 +46,16 @@ func (e *linkEstimator) addSample(acknowledgedBytes int64, audience Audience, pr
 	if e.busyStreak++; audience.DownloadingRate <= busyDownloadShare*audience.FastRate {
 		e.busyStreak = 0
 	}
-	if e.busyStreak > rampTickCount && e.isSaturated() && audience.isDistant() {
+	isBusy, rate := e.busyStreak > rampTickCount, float64(acknowledgedBytes)/now.Sub(previousTick).Seconds()
+	if e.gain > 0 && e.gain < 1 { // What the send rate withheld is no loss of capacity.
+		rate = max(rate, min(rate/e.gain, e.provenRate))
+	}
+	e.updateGain(isBusy)
+	// Without a queue, a rate near the send rate shows only that limit.
+	isSelfLimited := e.sharedDelay == 0 && e.gain > 0 && e.gain < maxPeakError
+	if isBusy && !isSelfLimited && e.isSaturated() && audience.isDistant() {
 		e.busyWeight = min(e.busyWeight+1, busyTickCount)
-		e.busyRate += (float64(acknowledgedBytes)/now.Sub(previousTick).Seconds() - e.busyRate) / e.busyWeight
+		e.busyRate += (rate - e.busyRate) / e.busyWeight
 		if e.busyWeight == busyTickCount {
 			e.meter.resetPeaks(e.busyRate)
 		}
@@ -68,9 +74,9 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 	}
 	switch isSignificant := audience.FastCount >= minViewerCount; {
 	// A link that has proven far more than is reserved does not explain slow transfers.
-	case isSignificant && audience.TransferShare >= threshold && reservedRate >= saturatedTransferShare*e.provenRate:
+	case isSignificant && (audience.TransferShare >= threshold || e.sharedDelay > 0) && reservedRate >= saturatedTransferShare*e.provenRate:
 		e.saturationTime = min(e.saturationTime+saturationWeight*TickInterval, maxSaturationTime)
-	case audience.IsPlaying && audience.TransferShare < min(e.usualShare+transferShareNoise, threshold):
+	case audience.IsPlaying && e.gain == 0 && audience.TransferShare < threshold-transferShareNoise:
 		if e.saturationTime = max(e.saturationTime-TickInterval, 0); e.saturationTime == 0 {
 			e.busyWeight = 0
 		}
@@ -97,11 +103,4 @@ func (e *linkEstimator) getCapacity() float64 {
 		return math.Inf(1)
 	}
 	return e.provenRate
-}
-
-// computeSendRate returns the bytes a second at which the transport should start responses on a saturated
-// link. The queue then forms in the transport, which serves it by deadline, and not in the network.
-// The rate is up to twice the capacity while the sockets hold little, so that a higher capacity shows.
-func (e *linkEstimator) computeSendRate(unacknowledgedBytes int64) float64 {
-	return e.provenRate + max(e.provenRate-float64(unacknowledgedBytes)/sendWindowTime.Seconds(), 0)
 }

@@ -5,6 +5,9 @@ import "time"
 // MinPauseDuration is the time between two ticks from which the process counts as having been paused.
 const MinPauseDuration = 4 * TickInterval
 
+// NearbyRoundTripTime separates peers on the node's own network from others. See Audience.NearbyShare.
+const NearbyRoundTripTime = time.Millisecond
+
 // Usage holds the transport's measurements.
 type Usage struct {
 	// These fields are totals since the start. RequestCount covers only the requests of sessions.
@@ -13,8 +16,6 @@ type Usage struct {
 	// clients that have not been admitted, which the transport serves last.
 	BusyTime, SessionlessTime time.Duration
 
-	// UnacknowledgedBytes is what the sockets hold now.
-	UnacknowledgedBytes int64
 	// HandshakeDelay is the present wait of the oldest queued TLS handshake.
 	HandshakeDelay time.Duration
 }
@@ -57,6 +58,13 @@ func (c *Controller) ConfirmTransfer(byteCount int, requestedAt, now time.Time) 
 	c.link.meter.addBytes(float64(byteCount), requestedAt, now)
 }
 
+// AddQueueingDelay records by how much a distant peer's round-trip time exceeded its lowest at the end of a transfer.
+func (c *Controller) AddQueueingDelay(delay time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.link.delays = append(c.link.delays, delay)
+}
+
 // Tick updates the capacities, and sheds the newest sessions if the node has lost capacity that it
 // had reserved. It returns the bytes a second at which the transport should start responses, or 0 for no limit.
 func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64) {
@@ -88,5 +96,5 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		return 0
 	}
 	// The lower bound lets the measurement recover quickly from a link that delivered nothing.
-	return int64(max(c.link.computeSendRate(usage.UnacknowledgedBytes), reserved.ByteRate/2))
+	return int64(c.link.gain * max(c.link.provenRate, reserved.ByteRate/2))
 }

@@ -9,6 +9,9 @@ const (
 	maxInitialCount     = 24
 	// Reservations may always take provenShare of the link's proven rate.
 	provenShare = 0.8
+	// The limit rises by waitingGrowth for each second after the first that a distant join has waited.
+	// A full link would have shown its queue by then, so it is the viewers' lines that prove little.
+	waitingGrowth = 0.15
 	// stillPictureShare of the proven rate is what a burst of small segments must leave unused to prove more.
 	stillPictureShare = 0.38
 	// evidenceTickCount ticks include a burst of 1 s segments, and so the effect of every earlier join.
@@ -35,7 +38,11 @@ type slowStart struct {
 // admitJoin reports whether join may add to reservedRate now.
 func (s *slowStart) admitJoin(join Join, reservedRate float64) bool {
 	initialCount := min(minViewerCount+int(join.RoundTripTime/initialJoinInterval), maxInitialCount)
-	fits := reservedRate+join.Demand.ByteRate <= max(s.limit, float64(initialCount)*join.Demand.ByteRate)
+	limit := s.limit
+	if join.RoundTripTime >= NearbyRoundTripTime {
+		limit *= 1 + waitingGrowth*max(join.WaitTime.Seconds()-1, 0)
+	}
+	fits := reservedRate+join.Demand.ByteRate <= max(limit, float64(initialCount)*join.Demand.ByteRate)
 	s.hasDeferredJoin = s.hasDeferredJoin || !fits
 	return fits
 }

@@ -147,6 +147,7 @@ func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
 	(*session.Session)(o).RecordDelivery(session.Delivery{
 		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes,
 		ReadyAt: delivery.ReadyAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,
+		QueueingDelay: delivery.Path.RoundTripTime - delivery.Path.MinRoundTripTime,
 	})
 }
 

@@ -75,7 +75,7 @@ func (v *viewerRole) runTicks(ctx context.Context) {
 		stats := v.server.Stats()
 		workerCount := time.Duration(stats.WorkerCount)
 		usage := admission.Usage{
-			BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, UnacknowledgedBytes: stats.UnacknowledgedBytes,
+			BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged,
 			BusyTime:        stats.BusyTime / workerCount,
 			SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
 		}

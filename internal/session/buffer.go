@@ -4,23 +4,27 @@ import "time"
 
 // playbackBuffer models the buffer of a player that starts with its first segment and never pauses.
 type playbackBuffer struct {
-	// segmentCount counts the requested segments of variants. The newest has requestedMSN, and plays from dueAt.
+	// segmentCount counts the requested segments of variants. The newest has requestedMSN. It plays
+	// from playsAt, unless it arrives later.
 	segmentCount int
 	requestedMSN uint64
-	dueAt        time.Time
+	playsAt      time.Time
 }
 
-// addSegment returns the time at which the player needs media, less half a segment for the error of the model.
-// Audio, subtitles and repeated requests
-// are due with the newest segment. A player that arrives from another edge may have an empty buffer.
-func (b *playbackBuffer) addSegment(media *Media, isStarting bool, now time.Time) time.Time {
-	bufferedTime := max(b.dueAt.Sub(now), -media.Duration)
-	if media.IsVariant && (media.MSN > b.requestedMSN || b.segmentCount == 0) {
-		if isStarting && b.segmentCount == 1 {
-			bufferedTime = 0 // The first segment has just arrived.
-		}
-		b.segmentCount, b.requestedMSN, bufferedTime = b.segmentCount+1, media.MSN, bufferedTime+media.Duration
-		b.dueAt = now.Add(min(bufferedTime, holdBackCount*media.Duration))
+// addSegment returns the time at which media is due. The previous segment arrived at receivedAt.
+// Audio, subtitles and repeated requests are due with the newest segment.
+func (b *playbackBuffer) addSegment(media *Media, receivedAt, now time.Time) time.Time {
+	if b.segmentCount == 0 {
+		b.playsAt = now
 	}
-	return now.Add(min(max(bufferedTime-media.Duration/2, 0), holdBackCount*media.Duration))
+	if media.IsVariant && (media.MSN > b.requestedMSN || b.segmentCount == 0) {
+		if b.segmentCount++; b.segmentCount > 1 {
+			b.playsAt = now.Add(min(max(b.playsAt.Sub(now), receivedAt.Sub(now))+media.Duration, holdBackCount*media.Duration))
+		}
+		b.requestedMSN = media.MSN
+	}
+	if now.Sub(b.playsAt) > media.Duration/2 {
+		return now.Add(media.Duration) // The player has stalled already, so those that are about to stall come first.
+	}
+	return b.playsAt.Add(-media.Duration / 2) // The margin covers the error of the model.
 }

@@ -120,7 +120,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		s.reserved = media
 	}
 	if s.isWaitingForEncoder {
-		s.buffer.dueAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
+		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
 	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt)
@@ -129,8 +129,8 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.table.requestCount.Add(1)
 	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
+	dueAt := s.buffer.addSegment(media, s.transfers.estimateReceipt(now), now)
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
-	dueAt := s.buffer.addSegment(media, isStarting, now)
 	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
 		s.finishStartup()
 	}

@@ -221,7 +221,7 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 		}
 		d.advance(250 * time.Millisecond)
 	}
-	if expected := []time.Duration{750 * time.Millisecond, 1750 * time.Millisecond}; !slices.Equal(dueTimes[1:], expected) {
+	if expected := []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond}; !slices.Equal(dueTimes[1:], expected) {
 		t.Errorf("expected the second and third segments to be due at %v, got %v", expected, dueTimes[1:])
 	}
 }

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// nearbyRoundTripTime separates peers on the node's own network from others. See admission.Audience.NearbyShare.
-	nearbyRoundTripTime = time.Millisecond
 	// A transfer is fast up to fastShare of its segment's duration. A session is late when its
 	// transfers have fallen lateShare of a duration behind playback. One large segment does not cause that.
 	fastShare, lateShare = 0.5, 0.35
@@ -56,7 +54,18 @@ type transferTimer struct {
 	delay      time.Duration
 }
 
-func (t *transferTimer) isNearby() bool { return t.roundTripTime < nearbyRoundTripTime }
+func (t *transferTimer) isNearby() bool { return t.roundTripTime < admission.NearbyRoundTripTime }
+
+// estimateReceipt returns when the latest segment arrived, for a session that requests another one now.
+func (t *transferTimer) estimateReceipt(now time.Time) time.Time {
+	switch {
+	case t.openCount > 0: // The transport reports an acknowledgement a little later.
+		return now
+	case t.latest.ReceivedAt.After(t.progressedAt):
+		return t.latest.ReceivedAt
+	}
+	return t.progressedAt
+}
 
 func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime time.Duration, isStarting bool, now time.Time) {
 	t.roundTripTime = roundTripTime
@@ -143,6 +152,8 @@ type Delivery struct {
 	ByteCount  int
 	// The response was scheduled at ReadyAt. Its last byte was written at WrittenAt and acknowledged at EndedAt.
 	ReadyAt, WrittenAt, EndedAt time.Time
+	// QueueingDelay is the connection's smoothed round-trip time less its lowest.
+	QueueingDelay time.Duration
 }
 
 // RecordDelivery records the end of a response that RequestSegment scheduled.
@@ -161,6 +172,7 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 		t.delay = max(delivery.WrittenAt.Sub(t.ingestedAt), 1)
 	}
 	if !t.isNearby() {
+		s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
 		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, s.reserved.Duration)
 	}
 }

@@ -65,7 +65,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 }
 
 // runOverloadCase fails the test unless the edge keeps its promise and fills 80% of capacity, in viewers of the reference load.
-func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity int) {
+func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity int, joinRate float64) {
 	t.Logf("%+v", c)
 	var options environmentOptions
 	if c.stillPicture {
@@ -78,7 +78,7 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if c.displaced {
 		displace = m.addViewersElsewhere(capacity / 25)
 	}
-	audience := viewer.Options{Viewers: 3 * capacity, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
+	audience := viewer.Options{Viewers: 3 * capacity, JoinRate: joinRate, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
 	if c.polling {
 		audience.PollingFraction = 1
 	}
@@ -149,7 +149,7 @@ func TestHouseholdOverload(t *testing.T) {
 			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
 				capacity := measureCapacity(t, path, bottleneck.rampRate)
 				for _, c := range listOverloadCases(1 + uint64(index)*combinationCount) {
-					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity) })
+					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity, bottleneck.joinRate) })
 				}
 			})
 		})
@@ -160,13 +160,13 @@ func TestHouseholdOverload(t *testing.T) {
 type bottleneck struct {
 	name string
 	edge network.EdgeOptions
-	// rampRate is the joins a second of the measurement of its capacity.
-	rampRate float64
+	// rampRate is the joins a second of the measurement of its capacity, and joinRate of an overload: 1,000 for a core or more.
+	rampRate, joinRate float64
 }
 
 func listBottlenecks() []bottleneck {
 	return []bottleneck{
-		{"Link", network.EdgeOptions{CPUCount: 3, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4},
-		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.45}, 8},
+		{"Link", network.EdgeOptions{CPUCount: 3, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
+		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35}, 12, 350},
 	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net/http"
@@ -113,6 +114,7 @@ type outcome struct {
 	bitsPerSecond                      float64
 	admitted, refused, unanswered      int
 	stalled, steppedDown, failed, held int
+	longestStall                       time.Duration
 	example                            string
 }
 
@@ -144,7 +146,11 @@ func summarizeSessions(sessions []report.Session, outages, pauses []report.Inter
 		o.admitted, o.bitsPerSecond = o.admitted+1, o.bitsPerSecond+float64(session.Bandwidth)
 		session.Stalls = append(slices.Clone(session.Stalls), report.Interval{Start: session.BufferEnd, End: now})
 		if stalls := session.ListStallsOutside(slices.Concat(outages, pauses)...); len(stalls) > 0 {
-			o.stalled, o.example = o.stalled+1, fmt.Sprintf("(stall of %v at %d bit/s, started %s)", stalls[0], session.Bandwidth, session.StartTime.Format("15:04:05.000"))
+			o.stalled++
+			if stall := slices.MaxFunc(stalls, func(a, b report.Interval) int { return cmp.Compare(a.Duration(), b.Duration()) }); stall.Duration() > o.longestStall {
+				o.longestStall = stall.Duration()
+				o.example = fmt.Sprintf("(longest stall %v, %.1f s into a session at %d bit/s)", stall, stall.Start.Sub(session.StartTime).Seconds(), session.Bandwidth)
+			}
 		}
 		if len(session.StepDowns) > 0 {
 			o.steppedDown++

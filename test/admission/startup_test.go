@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
-// TestColdEdgeWithRoomRefusesNobody needs 8 idle cores. Unless a case says otherwise, 1,000 viewers join in one second.
+// TestColdEdgeWithRoomRefusesNobody needs 16 idle cores, of which the edge gets 6. Unless a case says otherwise, 1,000 viewers join in one second.
 func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 	clustertest.RequireLongMode(t)
 	distantLines, lossyLines := network.HouseholdLines, network.HouseholdLines
@@ -36,7 +37,7 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 		{name: "LossyLines", lines: lossyLines},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			edges := []network.EdgeOptions{{CPUCount: 4}}
+			edges := []network.EdgeOptions{{CPUCount: runtime.NumCPU() * 3 / 8}}
 			networktest.Run(t, network.Options{Lines: test.lines, Edges: edges}, func(path *network.Path) {
 				m := startMatch(t, path, test.environment)
 				test.audience.Viewers = 1000

@@ -13,6 +13,7 @@ import (
 // Engine has the methods of the Linux implementation.
 type Engine interface {
 	Shutdown(ctx context.Context) error
+	SetSendRate(bytesPerSecond int64)
 	ReadStats() transport.Stats
 }
 

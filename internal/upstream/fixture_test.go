@@ -30,6 +30,7 @@ type fakeOrigin struct {
 	Parent
 	t     *testing.T
 	store *cache.Store
+	body  []byte // of each new record
 }
 
 func (o *fakeOrigin) Follow(stream string) bool  { return o.store.Stream(stream) != nil }
@@ -44,7 +45,7 @@ func (o *fakeOrigin) Fetch(stream, rendition string, msn uint64) bool {
 // insertRecords stores the MSNs first to last, and moves the head over a hole before them.
 func (o *fakeOrigin) insertRecords(kind segment.Kind, first, last uint64) {
 	for msn := first; msn <= last; msn++ {
-		sealed, err := segment.Seal(segment.Record{Stream: streamName, Rendition: renditionName, MSN: msn, Kind: kind, TargetDuration: 1}, nil)
+		sealed, err := segment.Seal(segment.Record{Stream: streamName, Rendition: renditionName, MSN: msn, Kind: kind, TargetDuration: 1}, o.body)
 		clustertest.Must(o.t, err)
 		o.store.Insert(sealed)
 	}

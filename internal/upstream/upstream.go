@@ -248,6 +248,7 @@ func (u *Upstream) continueStreams(ctx context.Context, now time.Time) bool {
 	for known := range concerned {
 		u.planStream(ctx, known, now)
 	}
+	u.planBackfill(ctx, now)
 	return true
 }
 

@@ -168,6 +168,23 @@ func TestSuccessfulFetchesContinueWithoutAPass(t *testing.T) {
 		compareValues("view", f.upstream.view.Load(), published), compareValues("fetch count", f.fetches.count.Load(), 20)))
 }
 
+func TestBackfillContinuesWithoutAPass(t *testing.T) {
+	f := newFixture(t)
+	for _, origin := range f.origins {
+		origin.body = make([]byte, minBackfillBytes)
+	}
+	f.insertMedia(1, 30)
+	f.runUntil(func() error {
+		f.upstream.Follow(streamName)
+		return compareValues("any fetch is running", len(f.upstream.fetches) > 0 && !f.upstream.isCatchingUp(), true)
+	})
+	now := time.Now()
+	clustertest.WaitUntil(t, 10*time.Second, func() error {
+		f.upstream.continueStreams(t.Context(), now)
+		return compareValues("stored segment count", f.store.StoredCount(), 30)
+	})
+}
+
 func TestRenditionIsOfferedBeforeItsFirstSegmentArrives(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 5)

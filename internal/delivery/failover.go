@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"context"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
@@ -9,13 +8,6 @@ import (
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
-
-// redirectPeriod ends a drain for players that follow a playlist's redirect but keep fetching
-// segments here. They fail over when the listener closes.
-const redirectPeriod = 8 * time.Second
-
-// backupTimeout is how long a drain waits for a healthy edge. The report of one that has just started lags.
-const backupTimeout = 2 * time.Second
 
 // findUnhealthyReason returns why viewers should use another node, or 0 if they need not.
 func (h *Handler) findUnhealthyReason() reason {
@@ -78,25 +70,4 @@ func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
 // canSendViewersTo is false for an edge that shares this one's URL, behind a load balancer.
 func (s *Settings) canSendViewersTo(edge routing.Edge) bool {
 	return s.HasBackupVariants && edge.URL != s.Self.URL
-}
-
-// Drain fails the health checks, and redirects joins and media playlists to other edges. It returns
-// when ctx ends, the viewers have moved, or they have no edge to move to. Tick must keep running.
-func (h *Handler) Drain(ctx context.Context) {
-	h.isDraining.Store(true)
-	h.options.Store.Notify()
-	ticker := time.NewTicker(admission.TickInterval)
-	defer ticker.Stop()
-	backupFoundAt, backupMissedAt := time.Now(), time.Now()
-	for ; ctx.Err() == nil; <-ticker.C {
-		now, settings := time.Now(), h.settings.Load()
-		if exists, canRedirect := h.router.HasHealthyEdge(); !exists {
-			backupMissedAt = now
-		} else if backupFoundAt = now; settings.HasBackupVariants && canRedirect && now.Sub(backupMissedAt) > redirectPeriod {
-			return
-		}
-		if len(settings.OtherEdges) == 0 || h.controller.GetStatus().Viewers == 0 || now.Sub(backupFoundAt) > backupTimeout {
-			return
-		}
-	}
 }

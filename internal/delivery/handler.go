@@ -52,6 +52,8 @@ type Settings struct {
 
 	// HasBackupVariants lists each variant again on another edge. HasContentSteering adds steering between the two.
 	HasBackupVariants, HasContentSteering bool
+	// SharedURL is the node's shared_url, or "".
+	SharedURL string
 	// ReloadTimeout is the longest hold of a blocking reload, in target durations.
 	ReloadTimeout float64
 	// FailsReloadOnTimeout answers a reload that timed out with 503 instead of the present playlist.
@@ -96,6 +98,8 @@ type Handler struct {
 	// retryLimiter bounds the rate of refused joins that are invited to retry soon.
 	retryLimiter *rate.Limiter
 	isDraining   atomic.Bool
+	drain        drainState
+	steered      steeredSessions
 	// incompleteSince maps a *cache.Stream to the time at which a join first found a rendition missing.
 	incompleteSince sync.Map
 }
@@ -202,6 +206,7 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	case segment.IsResourceFileName(fileName):
 		result = h.serveResource(request, &parsed, resourceCacheControl, now)
 	default:
+		h.steered.recordSegmentRequest(token, rendition)
 		result = h.serveSegment(request, &parsed, now)
 	}
 	result.HasSession = true

@@ -72,6 +72,9 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 			options.SteeringURI = options.Pathways[0].Prefix + steeringName
 		}
 	}
+	if settings.SharedURL != "" && !isBrowserScript(request) && !mayBeAVPlayer(request) {
+		options.Pathways[0].Prefix = formatSessionURL(routing.Edge{URL: settings.SharedURL}, stream.Name, token)
+	}
 	body := playlist.RenderMultivariant(offer.multivariant, options)
 	if body == nil {
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.

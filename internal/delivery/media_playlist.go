@@ -166,10 +166,15 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	if request.State != (admittedReload{}) {
 		if verdict := t.session.RequestPlaylist(&prepared.media, directives.msn, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
-		} else if verdict != admission.Admit {
+		} else if verdict != admission.Admit && canFailOver(request) { // The other players end playback on any error.
 			return h.refuse(request, reasonSwitchHeld, now)
 		}
 		request.State = admittedReload{}
+	}
+	if prepared.media.IsVariant {
+		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {
+			return result
+		}
 	}
 	if directives.msn > prepared.media.MSN {
 		if request.WaitCount > 0 { // The encoder is late, and the viewer is still connected.

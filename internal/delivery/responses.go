@@ -51,6 +51,7 @@ const (
 	reasonInvalidCDNToken
 	reasonCDNUnverified
 	reasonCDNRate
+	reasonStalledRequest
 	reasonCount
 )
 
@@ -86,6 +87,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonCatchingUp:      {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},
 		reasonIsolated:        {"isolated", unavailable, "this node cannot get new segments from a parent", 0, 0, nil},
 		reasonUpstreamTimeout: {"upstream-timeout", unavailable, "the file did not arrive from upstream in time", 0, 0, nil},
+		reasonStalledRequest:  {"stalled-request", http.StatusGone, "a segment request may be waiting at a failed edge; switch to another variant", 0, 0, nil},
 		reasonReloadTimeout:   {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
 		reasonInvalidCDNToken: {"invalid-cdn-token", http.StatusUnauthorized, "expected Authorization: Bearer with a token whose digest is in cdn.token_sha256", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
 		reasonCDNUnverified:   {"cdn-unverified", http.StatusForbidden, "this stream requires a JWT and is not in cdn.verified_streams", 0, 0, nil},

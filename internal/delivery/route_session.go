@@ -53,7 +53,11 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	if !exists {
 		return nil
 	}
-	return h.moveSession(request, t, hop, now)
+	redirect := h.moveSession(request, t, hop, now)
+	if h.isDraining.Load() {
+		return h.adaptDrainRedirect(request, redirect, claims.backup != 0, reload.SegmentDuration, now)
+	}
+	return redirect
 }
 
 // forwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.

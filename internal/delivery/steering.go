@@ -52,6 +52,9 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 
+	if prefersSelf && !playsFromHere && isBrowserScript(request) {
+		h.steered.add(token)
+	}
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
 	manifest.PathwayPriority, manifest.PathwayClones = listPathways(current, prefersBackup, isBrowserScript(request))

@@ -22,6 +22,7 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		},
 		Verifiers:            map[string]*jwtauth.Verifier{},
 		SessionLifetime:      viewer.SessionLifetime,
+		SharedURL:            self.SharedURL,
 		HasBackupVariants:    viewer.BackupVariants,
 		HasContentSteering:   viewer.ContentSteering,
 		ReloadTimeout:        viewer.ReloadTimeout,

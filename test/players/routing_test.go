@@ -79,11 +79,23 @@ func TestPlayersSurviveLossOfTheirZone(t *testing.T) {
 func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
 	clustertest.RequireLongMode(t)
 	t.Parallel()
-	for _, fault := range []edgeFault{killFault, hangFault, drainFault} {
-		t.Run(fault.name, func(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		fault   edgeFault
+		players []player
+		// interval is the time from an edge's restart to the next failure.
+		interval time.Duration
+	}{
+		"kill":  {killFault, listScriptPlayers(hangFault), 6 * time.Second},
+		"hang":  {hangFault, listScriptPlayers(hangFault), 6 * time.Second},
+		"drain": {drainFault, listScriptPlayers(drainFault), 6 * time.Second},
+		// Default Shaka Player bans a failed host for 60 s.
+		"kill once a minute": {killFault, []player{defaultHLSJS, defaultShaka}, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fault := testCase.fault
 			runInParallel(t)
 			live := startBroadcast(t, broadcastOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, configure: assignHostNames})
-			viewers := startViewers(t, live.getJoinURL(), listScriptPlayers(fault)...)
+			viewers := startViewers(t, live.getJoinURL(), testCase.players...)
 			for _, observed := range viewers {
 				waitUntilPlaying(t, viewers)
 				receipts := observed.getReceipts()

@@ -85,7 +85,11 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 				clustertest.RequireLongMode(t)
 			}
 			runInParallel(t)
-			players := addSharedHostName(t, []player{chromiumNative, ffmpeg, gstreamer, mpv, exoPlayer})
+			players := []player{chromiumNative, gstreamer, exoPlayer}
+			if fault.name != pauseFault.name { // docs/players.md gives the defect.
+				players = append(players, ffmpeg, mpv)
+			}
+			players = addSharedHostName(t, players)
 			live := startBroadcast(t, broadcastOptions{configure: configureSharedURL})
 			restartWithWatchdog(t, live.home)
 			viewers := startViewers(t, live.getJoinURL(), players...)
@@ -110,7 +114,7 @@ func TestPlayersOutlastDrainWithoutSharedHostName(t *testing.T) {
 	faultTime := injectFault(t, drainFault, live.home, viewers)
 	for _, observed := range viewers {
 		end := time.Now()
-		if observed.player.name == ffmpeg.name || observed.player.name == mpv.name {
+		if observed.player.name != gstreamer.name && observed.player.name != exoPlayer.name {
 			end = faultTime.Add(live.cluster.Config().DrainTimeout) // They need the edge for every redirect.
 		}
 		if err := observed.checkPlayback(faultTime, end, maxSteadyFreeze); err != nil {

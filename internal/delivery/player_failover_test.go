@@ -1,0 +1,89 @@
+package delivery
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func TestEachPlayerGetsItsJoinAndDrainAnswers(t *testing.T) {
+	const sharedURL = "http://shared.invalid"
+	for name, testCase := range map[string]struct {
+		request                 transport.Request
+		hasBackup, hasSharedURL bool
+		finalStatus             int
+	}{
+		"script":    {transport.Request{UserAgent: chromeUserAgent}, true, false, 302},
+		"Chromium":  {transport.Request{UserAgent: chromeUserAgent, Range: "bytes=0-"}, false, true, 302},
+		"mpv":       {transport.Request{UserAgent: "libmpv"}, false, true, 302},
+		"Kodi":      {transport.Request{UserAgent: "Kodi/20", Range: "bytes=0-"}, false, true, 302},
+		"GStreamer": {transport.Request{UserAgent: "GStreamer souphttpsrc"}, false, true, 301},
+		"ExoPlayer": {transport.Request{UserAgent: "Dalvik/2.1.0"}, true, true, 503},
+		"AVPlayer":  {transport.Request{UserAgent: "AppleCoreMedia/1.0.0", Range: "bytes=0-1"}, true, false, 503},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.configure(func(s *Settings) { s.SharedURL = sharedURL })
+			f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
+			joined := f.start(joinPath, testCase.request).finish(200)
+			if body := string(joined.Body()); strings.Contains(body, "http://edge-") != testCase.hasBackup || strings.Contains(body, sharedURL) != testCase.hasSharedURL {
+				t.Errorf("expected backup %t and shared URL %t in\n%s", testCase.hasBackup, testCase.hasSharedURL, body)
+			}
+			path := "/live/final/s/" + joined.HeaderValue("Segrelay-Session") + "/low/index.m3u8"
+			f.handler.isDraining.Store(true)
+			if f.start(path, testCase.request).finish(0).HeaderValue("Location") == "" {
+				t.Error("expected a redirect at the start of the drain")
+			}
+			if expected := name != "script"; f.handler.drain.isRequired(f.now) != expected {
+				t.Errorf("expected the redirect to prolong the drain: %t", expected)
+			}
+			f.handler.drain.hasRedirectPeriodEnded.Store(true)
+			f.start(path, testCase.request).finish(testCase.finalStatus)
+		})
+	}
+}
+
+func TestOnlyAStalledSteeredPlayerIsInterrupted(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		reloadDelay     time.Duration
+		requestsSegment bool
+		expectedStatus  int
+	}{
+		"stalled hls.js": {0, false, 410},
+		"playing hls.js": {0, true, 200},
+		"Shaka Player":   {time.Second, false, 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			directory := f.join("")
+			f.handler.steered.add(strings.Split(directory, "/")[4])
+			f.get(directory+"high/index.m3u8", 200)
+			f.now = f.now.Add(testCase.reloadDelay)
+			reloadPath, request := directory+"high/index.m3u8?_HLS_msn=110", transport.Request{UserAgent: chromeUserAgent}
+			reload := f.start(reloadPath, request).requireHeld()
+			if testCase.requestsSegment {
+				f.get(f.getSegmentPath(directory, "high", 109), 200)
+			}
+			reload.finish(testCase.expectedStatus)
+			f.now = f.now.Add(testCase.reloadDelay)
+			f.start(reloadPath, request).finish(200)
+		})
+	}
+}
+
+func TestEachMoveIsOfferedANewPathwayClone(t *testing.T) {
+	for current, expected := range map[string][]string{
+		"":             {"home", "backup"},
+		"backup":       {"home", "home-1", "backup"},
+		"%22home-1%22": {"home-1", "backup", "backup-2"},
+		"backup-2":     {"home", "home-3", "backup-2"},
+	} {
+		if actual, _ := listPathways(parsePathway(current), false, true); !slices.Equal(actual, expected) {
+			t.Errorf("from %q: expected %v, got %v", current, expected, actual)
+		}
+	}
+}

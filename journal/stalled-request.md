@@ -1,0 +1,49 @@
+# Default hls.js on a hung edge, repeated failures, and a status that no player dies of
+
+Method as in [encoder-outage.md](encoder-outage.md). A delay is from a segment's publication to its receipt.
+
+## A hang during a segment
+
+`TestPlayersFailOverToBackupEdge` failed whenever the pause fell between a playlist and the end of its segment. A proxy that
+pauses the edge at a segment request makes that certain: hls.js followed steering, and had not received the segment 7 s
+later, when the run ended. Its source shows why. A pathway change stops the timer that abandons slow requests, and a loaded
+playlist aborts the request only if it has another level index, which the same variant on the backup has not.
+
+| Option | Result |
+|---|---|
+| Steer later, after hls.js has stepped down by itself | By reading: that happens when the buffer is empty, and delays every other viewer. |
+| List fewer variants on the backup | By reading: helps only the top variant, and ExoPlayer rejects it. |
+| The watchdog | Covers a frozen process under systemd, but no partition. |
+| The backup answers one reload with 410 if no segment request follows it in 300 ms (chosen) | Delay 2.7 s and a freeze of 0.2 s before the header; 2.8 s and 0.1 s in the body. |
+
+Shaka would ban the healthy host for that 410, and its steering requests look the same. But only hls.js sends a blocking
+reload immediately after a playlist. A stream with one variant is not helped.
+
+## A second crash
+
+With edges killed 18 s apart, default hls.js and default Shaka never resumed after the second. hls.js penalizes a
+pathway's ID for 300 s. Steering now also offers a clone of the other pathway, with the same URIs and a new ID, and the delay
+at the second crash became 0.0 s. Shaka bans the host name for 60 s, which no clone avoids; the documented settings do.
+
+Worst delay in seconds. "Hang" is SIGSTOP of every process. No freeze exceeded 0.2 s.
+
+| Fault | hls.js | with settings | Shaka | with settings | video.js | with settings |
+|---|---|---|---|---|---|---|
+| One of three zones killed | 0.1 | 0.3 | 2.1 | 1.2 | 0.8 | 1.1 |
+| The zone hangs | 1.9 | 1.1 | Not run | 2.6 | 1.8 | 1.7 |
+| Five edges hang in turn | 1.1 | 1.1 | Not run | 2.7 | 2.3 | 2.3 |
+| Six edges drain in turn | 0.1 | 0.1 | 0.9 | 0.5 | 0.9 | 1.0 |
+
+## The status of a held-back switch
+
+A proxy answered every media playlist but the lowest with one status for 12 s. Freeze in seconds:
+
+| Status | hls.js | with settings | Shaka | video.js | ExoPlayer model | Chromium, ffmpeg, GStreamer |
+|---|---|---|---|---|---|---|
+| 429 (old) | 0.0 | 0.0 | 0.5 | 0.1 | **Ends** | **End** |
+| 503 | **4.9** | **Never resumes** | 0.1 | 0.1 | 1.0 | **End** |
+| 404 | 0.0 | 0.1 | 0.3 | 0.1 | 0.5 | **End** |
+| 410 (chosen) | 0.2 | 0.1 | 0.0 | 0.1 | 0.1 | **End** |
+
+404 would hide a broken listing among the refusals. No status is safe for the last three players, so an edge serves them
+the playlist even without a reservation.

@@ -63,7 +63,11 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 // forwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.
 func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now time.Time) transport.Result {
 	if h.settings.Load().HasBackupVariants {
-		if hop, exists := h.router.Forward(describeSession(request, t), false, now); exists {
+		session := describeSession(request, t)
+		if deadline := request.ReceivedAt.Add(routing.ComputeForwardDelay(session.Via)); now.Before(deadline) {
+			return transport.Result{Deadline: deadline}
+		}
+		if hop, exists := h.router.Forward(session, false, now); exists {
 			return respond(h.moveSession(request, t, hop, now))
 		}
 	}

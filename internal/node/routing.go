@@ -27,8 +27,12 @@ func listEdges(cluster *config.Cluster) (edges []routing.Edge) {
 // loadRoutingSettings adds the other edges, the reserve, the CDN and the locator to the settings of an edge.
 func loadRoutingSettings(cluster *config.Cluster, settings *delivery.Settings) (err error) {
 	settings.OtherEdges = slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.Name == settings.Self.Name })
+	hasZoneReserve := cluster.Routing.Reserve == config.ReserveZone
+	for index := range settings.OtherEdges {
+		settings.OtherEdges[index].HasZoneReserve = hasZoneReserve
+	}
 	sizes := listEdgeSizes(cluster)
-	settings.Limits.ReserveRatio = routing.ComputeReserveRatio(settings.Self, settings.OtherEdges, cluster.Routing.Reserve == config.ReserveZone,
+	settings.Limits.ReserveRatio = routing.ComputeReserveRatio(settings.Self, settings.OtherEdges, hasZoneReserve,
 		func(edge routing.Edge) float64 { return cmp.Or(sizes[edge.Name], 1) })
 	if cdn := cluster.CDN; len(cdn.TokenSHA256) > 0 {
 		settings.CDN = delivery.CDNSettings{AcceptsToken: cdn.AcceptsToken, URL: cdn.URL, Copies: cdn.Copies, VerifiedStreams: cdn.VerifiedStreams}

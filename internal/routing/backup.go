@@ -26,10 +26,13 @@ func (r *Router) rankBackup(edge *edgeState) []int {
 			rank[len(rank)-1] = 1
 		}
 	}
+	if edge.HasZoneReserve {
+		return rank // The reserve lies in all other zones, so backups in all of them save the redirects.
+	}
 	return append(rank, measureProximity(r.self.Zone, edge.Zone))
 }
 
-// ChooseBackup returns an edge outside this one's failure domain: in the nearest other zone, or else on another
+// ChooseBackup returns an edge outside this one's failure domain: in another zone, or else on another
 // machine. It takes them in turn, so that the viewers spread evenly. It returns false only if there is no other edge.
 func (r *Router) ChooseBackup() (Edge, bool) {
 	r.mu.Lock()

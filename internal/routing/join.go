@@ -85,7 +85,7 @@ func (r *Router) isOversubscribed(zone *zoneState) bool {
 func (r *Router) chooseByJoinRoom(candidates []*edgeState) *edgeState {
 	var best *edgeState
 	for range min(joinSampleCount, len(candidates)) {
-		index := r.drawByJoinRoom(candidates)
+		index := r.drawByRoom(candidates, func(load Load) int { return load.JoinRoom })
 		if best == nil || candidates[index].estimateJoinRoom() > best.estimateJoinRoom() {
 			best = candidates[index]
 		}
@@ -94,15 +94,15 @@ func (r *Router) chooseByJoinRoom(candidates []*edgeState) *edgeState {
 	return best
 }
 
-// drawByJoinRoom returns an index of edges with a probability proportional to JoinRoom, which is positive.
-func (r *Router) drawByJoinRoom(edges []*edgeState) int {
+// drawByRoom returns an index of edges with a probability proportional to getRoom, which is positive.
+func (r *Router) drawByRoom(edges []*edgeState, getRoom func(Load) int) int {
 	totalRoom := 0
 	for _, edge := range edges {
-		totalRoom += edge.load.JoinRoom
+		totalRoom += getRoom(edge.load)
 	}
 	remainder := r.random.IntN(totalRoom)
 	return slices.IndexFunc(edges, func(edge *edgeState) bool {
-		remainder -= edge.load.JoinRoom
+		remainder -= getRoom(edge.load)
 		return remainder < 0
 	})
 }

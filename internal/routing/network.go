@@ -34,6 +34,8 @@ type Edge struct {
 	Host string
 	// Zone is a slash-separated location. A longer common prefix is nearer.
 	Zone string
+	// HasZoneReserve is true if the edge's reserve is its share of the largest zone.
+	HasZoneReserve bool
 }
 
 // Load is an edge's report of itself.

@@ -75,6 +75,15 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	return r.buildHop(target, session.Via), true
 }
 
+// ComputeForwardDelay returns how long an edge without room holds a session that came through via before it
+// calls Forward. The last hops wait for newer figures.
+func ComputeForwardDelay(via Via) time.Duration {
+	if len(via) >= maxHopCount {
+		return 0
+	}
+	return time.Duration(max(len(via)-1, 0)) * ExchangeInterval * 3 / 2
+}
+
 // Forward chooses another edge for a session that this one cannot serve, and remembers it for FindForward.
 // isPlaying is true if the session has played here until now. It returns false if no edge has room.
 func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, bool) {
@@ -113,15 +122,24 @@ func (r *Router) findAlternate(session Session) *edgeState {
 	return r.self
 }
 
-// chooseTarget returns an edge with room in the nearest zone, or nil. The caller holds r.mu.
+// rankZone returns the preference for zone as the target of session. Higher is better. The caller holds r.mu.
+func (r *Router) rankZone(zone *zoneState, session Session, isPlaying bool) int {
+	isVisited := func(id EdgeID) bool { return r.byID[id] != nil && r.byID[id].zone == zone }
+	switch {
+	case !isPlaying && zone != r.self.zone && zone == r.findAlternate(session).zone:
+		return -2 // The player has just left that zone, and its failure may not be reported yet.
+	case isPlaying || len(session.Via) == 0:
+		return measureProximity(r.self.Zone, zone.name)
+	case zone == r.self.zone || slices.ContainsFunc(session.Via, isVisited):
+		return -1 // A second full edge shows that zones fill faster than they report, so any other zone is better.
+	}
+	return 0
+}
+
+// chooseTarget returns an edge with room in the best zone, or nil. The caller holds r.mu.
 func (r *Router) chooseTarget(session Session, isPlaying bool) *edgeState {
 	alternate := r.findAlternate(session)
-	rankZone := func(zone *zoneState) int {
-		if !isPlaying && zone == alternate.zone && zone != r.self.zone {
-			return -1 // The player has just left that zone, and its failure may not be reported yet.
-		}
-		return measureProximity(r.self.Zone, zone.name)
-	}
+	zoneGroups := r.groupZones(func(zone *zoneState) int { return r.rankZone(zone, session, isPlaying) })
 	hasRoom := func(edge *edgeState) bool {
 		return edge.load.SessionRoom > 0 && edge.URL != r.self.URL && !slices.Contains(session.Via, edge.id)
 	}
@@ -133,8 +151,11 @@ func (r *Router) chooseTarget(session Session, isPlaying bool) *edgeState {
 		func(edge *edgeState) bool { return hasRoom(edge) && edge.estimateSessionRoom() > 0 },
 		hasRoom,
 	} {
-		for _, zones := range r.groupZones(rankZone) {
-			if candidates := listEdges(zones, isEligible); len(candidates) > 0 {
+		for _, zones := range zoneGroups {
+			if candidates := listEdges(zones, isEligible); len(candidates) > 0 && len(session.Via) > 0 {
+				// The square avoids the edges whose little room is gone by now.
+				return candidates[r.drawByRoom(candidates, func(load Load) int { return load.SessionRoom * load.SessionRoom })]
+			} else if len(candidates) > 0 {
 				return chooseInTurn(candidates, alternate)
 			}
 		}

@@ -100,7 +100,7 @@ func (s *simulation) run(duration time.Duration, onStep func()) {
 }
 
 func (n *simulatedNode) refreshLoad() Load {
-	return n.router.SetOwnLoad(Load{JoinRoom: simulatedJoinLimit - n.viewerCount, SessionRoom: simulatedJoinLimit*5/4 - n.viewerCount, IsHealthy: true})
+	return n.router.SetOwnLoad(Load{JoinRoom: simulatedJoinLimit - n.viewerCount, SessionRoom: simulatedJoinLimit*simulatedZoneCount/(simulatedZoneCount-1) - n.viewerCount, IsHealthy: true})
 }
 
 func (s *simulation) sendReport(node *simulatedNode) {
@@ -237,6 +237,12 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 	}
 }
 
+func (s *simulation) failZone(zone string) {
+	for _, node := range s.nodes {
+		node.isDown = node.Zone == zone
+	}
+}
+
 // countWrongViews returns the number of pairs of a running edge and another edge whose health it misjudges.
 func (s *simulation) countWrongViews() (count int) {
 	for _, observer := range s.edges {
@@ -252,9 +258,7 @@ func (s *simulation) countWrongViews() (count int) {
 func TestSimulatedSilentZoneIsKnownEverywhereBeforeAPlayerTimesOut(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(selectSimulationSizes())
-	for _, node := range s.nodes {
-		node.isDown = node.Zone == formatZone(2)
-	}
+	s.failZone(formatZone(2))
 	failedAt := s.now
 	for s.countWrongViews() > 0 && s.now.Sub(failedAt) < 10*time.Second {
 		s.run(viewerRoundTrip, func() {})

@@ -126,7 +126,6 @@ func TestViewersOfALostZoneContinueElsewhereAndReturn(t *testing.T) {
 	clustertest.RunInParallel(t)
 	for _, injected := range []fault{crash, hang} {
 		t.Run(injected.name, func(t *testing.T) {
-			// All backups of eu/paris are in eu/rome, whose own backups are then gone.
 			n := startNetwork(t, networkOptions{
 				zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: clustertest.SelectByMode(2, 4), maxViewers: clustertest.SelectByMode(20, 100),
 				configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },

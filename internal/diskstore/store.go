@@ -55,8 +55,9 @@ type Store struct {
 	stop      context.CancelFunc
 	stopped   chan struct{}
 	changed   cache.Notifier
-	// isPathDurable belongs to the writer goroutine.
+	// isPathDurable and auditQueue belong to the writer goroutine.
 	isPathDurable bool
+	auditQueue    []segment.Digest
 
 	mu    sync.Mutex
 	files map[segment.Digest]*file

@@ -23,6 +23,8 @@ const (
 	retryDelay              = 250 * time.Millisecond
 	// auditInterval is the period at which files that were deleted or truncated by someone else are noticed.
 	auditInterval = time.Second
+	// maxAuditedFiles bounds the time by which one audit delays writes. A larger set takes several intervals.
+	maxAuditedFiles = 1024
 )
 
 // batch is one pass of the writer.
@@ -54,7 +56,8 @@ func (s *Store) runWriter(ctx context.Context) {
 			return
 		case <-s.wake:
 		case <-audit.C:
-			s.auditFiles()
+			for s.auditFiles() { // One loss suggests more.
+			}
 		}
 		if s.writeBatch(s.takeBatch()) != nil {
 			select {
@@ -243,11 +246,15 @@ func (s *Store) syncPath(path string) error {
 
 // auditFiles schedules a new write of each durable file that is missing or has the wrong size, so that
 // IsDurable stays true to the disk when a volume is emptied or replaced under a running process.
-func (s *Store) auditFiles() {
+// It reports whether it found one.
+func (s *Store) auditFiles() bool {
 	s.mu.Lock()
+	if len(s.auditQueue) == 0 {
+		s.auditQueue = slices.Collect(maps.Keys(s.files))
+	}
 	var durable []*file
-	for digest, member := range s.files {
-		if s.pending[digest] == nil {
+	for ; len(s.auditQueue) > 0 && len(durable) < maxAuditedFiles; s.auditQueue = s.auditQueue[1:] {
+		if member := s.files[s.auditQueue[0]]; member != nil && s.pending[s.auditQueue[0]] == nil {
 			durable = append(durable, member)
 		}
 	}
@@ -257,7 +264,7 @@ func (s *Store) auditFiles() {
 		return err == nil && info.Size() == member.segment.FrameSize()
 	})
 	if len(lost) == 0 {
-		return
+		return false
 	}
 	s.options.Logger.Error("stored segments are missing or truncated; writing them again", "directory", s.directory, "file_count", len(lost))
 	s.mu.Lock()
@@ -273,4 +280,5 @@ func (s *Store) auditFiles() {
 	for _, member := range lost {
 		s.options.OnChange(member.segment)
 	}
+	return true
 }

@@ -10,6 +10,7 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 	return upstream.New(upstream.Options{
 		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
+		OnPublished:     n.loads.receiveDigest,
 		GetSummaries:    n.collectSummaries,
 		OnProgress:      n.peers.AnnounceProgress,
 		OnCatalogChange: n.peers.Refresh,

@@ -20,7 +20,7 @@ const (
 	latenessHalfLife = 2 * time.Second
 
 	// backoffFactor multiplies a stream's deadline with each failover until the stream has caught up, because the cause
-	// may be the stream or the node's own link. It also applies to a first record, which no playing viewer waits for.
+	// may be the stream or the node's own link. It also applies while the stream is loading, as it may be on the whole tier.
 	backoffFactor = 4
 	maxBackoff    = 1024
 	// settleDuration is the shortest time for which a backoff lasts. The failed node's other children arrive at the
@@ -49,4 +49,13 @@ func (p *Policy) updateOverloadMargin(observations map[string]Observation) {
 	}
 	delay := max(min(largest, second*maxSchedulingDelayRatio), p.lateness)
 	p.overloadMargin = min(max(delay*schedulingDelaysPerDeadline-minDeadline, 0), maxOverloadMargin)
+}
+
+// settleBackoff raises the backoff of a stream that is loading, and ends it once the stream has been timely for a while.
+func (p *Policy) settleBackoff(owner *stream) {
+	if owner.lag.isLoading {
+		owner.backoff, owner.loadedAt = max(owner.backoff, backoffFactor), p.clock
+	} else if !owner.lag.isLate && p.clock-max(p.switchedAt, owner.loadedAt) >= settleDuration {
+		owner.backoff = 1
+	}
 }

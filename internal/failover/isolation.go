@@ -18,7 +18,8 @@ const (
 type stream struct {
 	lag streamLag // of the present Update
 
-	backoff    int // the factor of its deadlines
+	backoff    int           // the factor of its deadlines
+	loadedAt   time.Duration // when it was last loading
 	isIsolated bool
 	// hasSlowLink is true if a body arrived too slowly during the present isolation.
 	hasSlowLink bool
@@ -28,7 +29,8 @@ type stream struct {
 type streamLag struct {
 	renditionCount int
 	// byteRate is the sum over the renditions that advance or have a due record.
-	byteRate int64
+	byteRate  int64
+	isLoading bool
 	// isOverdue is true if a record has missed its deadline.
 	isOverdue bool
 	// isLate is true if a record has been due for longer than it plays.
@@ -51,6 +53,7 @@ func (p *Policy) addLag(state *progress) {
 	if state.dueAge >= 0 || isRecent && !head.Ended {
 		lag.byteRate += state.byteRate
 	}
+	lag.isLoading = lag.isLoading || head.IsLoading
 	lag.isLate = lag.isLate || state.dueAge > duration
 	lag.isBehind = lag.isBehind || isHeld && state.announcedEnd > head.NextMSN && state.heldAge > duration*5/2+p.overloadMargin
 	lag.isCatchingUp = lag.isCatchingUp || isHeld && state.announcedEnd > head.NextMSN+1 ||

@@ -116,7 +116,7 @@ func (p *Policy) trackRenditions(heads map[Key]Head) {
 		state := p.progress[key]
 		if state == nil {
 			if p.streams[key.Stream] == nil {
-				p.streams[key.Stream] = &stream{backoff: 1}
+				p.streams[key.Stream] = &stream{backoff: 1, loadedAt: -settleDuration}
 			}
 			state = &progress{head: head, stream: p.streams[key.Stream], advancedAt: p.clock}
 			p.progress[key] = state
@@ -127,8 +127,8 @@ func (p *Policy) trackRenditions(heads map[Key]Head) {
 	for name, owner := range p.streams {
 		if owner.lag.renditionCount == 0 {
 			delete(p.streams, name)
-		} else if !owner.lag.isLate && p.clock-p.switchedAt >= settleDuration {
-			owner.backoff = 1
+		} else {
+			p.settleBackoff(owner)
 		}
 	}
 }
@@ -187,11 +187,7 @@ func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time
 
 // checkDeadline marks the nodes that would do better than the source of an overdue record.
 func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
-	backoff := state.stream.backoff
-	if state.head.NextMSN == 0 {
-		backoff = max(backoff, backoffFactor)
-	}
-	deadline := p.computeDeadline(state.source, state.recordDuration, backoff)
+	deadline := p.computeDeadline(state.source, state.recordDuration, state.stream.backoff)
 	remaining, betterStage := deadline-state.deficit, stageKnown
 	if reached := state.source.getStage(key, state.head); reached == stageLoading || reached == stageKnown {
 		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, deadline-state.heldAge), stageHeld
@@ -207,8 +203,11 @@ func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
 			continue
 		}
 		watched.isAhead = true
-		watched.isBetter = watched.isBetter || remaining <= 0 && state.isAt(p.current)
-		if remaining <= 0 && !state.isAt(p.current) {
+		switch {
+		case remaining > 0:
+		case state.isAt(p.current):
+			watched.isBetter, decision.Miss = true, Miss{key, state.head.NextMSN, state.dueAge, deadline}
+		default:
 			decision.Abandoned = append(decision.Abandoned, key)
 		}
 	}

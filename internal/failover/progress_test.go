@@ -144,9 +144,9 @@ func TestDeadlineGrowsWithRoundTripTimeAndOwnLateness(t *testing.T) {
 	}
 }
 
-func TestFirstRecordHasALongerDeadline(t *testing.T) {
+func TestLoadingStreamHasALongerDeadline(t *testing.T) {
 	h := startHarness(t)
-	h.nextMSN = 0
+	h.editInput = func(input Input) { input.Heads[testKey] = Head{IsLoading: true} }
 	h.expectSwitchAfter(backoffFactor*minDeadline, Switch{"a", "b", ReasonLag})
 }
 

@@ -71,6 +71,8 @@ type Head struct {
 	Epoch          segment.Epoch
 	TargetDuration time.Duration
 	Ended          bool
+	// IsLoading is true until the node lists the rendition and has backfilled its window.
+	IsLoading bool
 	// Source is the node at which the fetch of the next record is running, or empty.
 	Source string
 	// IsReceiving is true while the bytes of that record are arriving.
@@ -106,12 +108,22 @@ type Switch struct {
 	Reason   Reason
 }
 
+// Miss describes a record that the parent did not deliver in time.
+type Miss struct {
+	Key
+	MSN uint64 // 0 for the first record of a rendition
+	// DueAge is how long the record has been due, and Deadline the deficit that was allowed.
+	DueAge, Deadline time.Duration
+}
+
 // Decision is the result of Update.
 type Decision struct {
 	// Parent is empty until the first watch has connected.
 	Parent string
 	// Switch is set if Parent has just changed. After a failover the caller aborts every fetch from another node.
 	Switch *Switch
+	// Miss is the zero value unless another node would do better for a record.
+	Miss Miss
 	// Abandoned are the renditions whose overdue fetches at another node than Parent the caller aborts.
 	Abandoned []Key
 	// IsBacklogged is true while the live edge occupies the node's link.

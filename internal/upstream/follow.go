@@ -191,6 +191,7 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 	heads := map[failover.Key]failover.Head{}
 	for followed := range u.iterateRenditions() {
 		head := followed.getHead()
+		head.IsLoading = followed.isLoading()
 		if running := u.findFetch(fetchKey{followed.key, head.NextMSN}); running != nil {
 			head.Source, head.IsReceiving = running.parent, running.MSN+running.storedCount.Load() == head.NextMSN && running.isReceiving.Load()
 		} else if running := u.findStartFetch(followed.key); running != nil {

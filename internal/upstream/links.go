@@ -58,7 +58,12 @@ func (u *Upstream) applyDecision() {
 		u.metrics.countSwitch(change.Reason)
 		if change.Reason.IsFailure() {
 			u.lastFailover = failoverEvent{change.Reason, time.Now()}
-			u.options.Logger.Warn("failover", "from", change.From, "to", change.To, "reason", change.Reason)
+			logger := u.options.Logger
+			if miss := u.decision.Miss; miss.Deadline > 0 {
+				logger = logger.With("stream", miss.Stream, "rendition", miss.Rendition, "msn", miss.MSN,
+					"due_for", miss.DueAge.Round(time.Millisecond), "deadline", miss.Deadline.Round(time.Millisecond))
+			}
+			logger.Warn("failover", "from", change.From, "to", change.To, "reason", change.Reason)
 		} else {
 			u.options.Logger.Info("parent changed", "from", change.From, "to", change.To, "reason", change.Reason)
 		}

@@ -60,11 +60,15 @@ func (u *Upstream) planStream(ctx context.Context, known *stream, now time.Time)
 // isLoaded reports whether the stream lists every offered rendition and lacks nothing below their heads.
 func (s *stream) isLoaded() bool {
 	for _, followed := range s.renditions {
-		if len(followed.missing) > 0 || followed.isOffered && (followed.held == nil || followed.held.Window() == nil) {
+		if followed.isLoading() {
 			return false
 		}
 	}
 	return len(s.requested) == 0
+}
+
+func (r *rendition) isLoading() bool {
+	return len(r.missing) > 0 || r.isOffered && (r.held == nil || r.held.Window() == nil)
 }
 
 // getFirstRequired returns the lowest MSN without which the rendition is not listed.

@@ -18,8 +18,8 @@ const (
 	// Evidence of saturation outweighs contrary evidence of saturationWeight times its duration, up to maxSaturationTime.
 	saturationWeight  = 8
 	maxSaturationTime = 10 * time.Minute
-	// A saturated link is busy once busyDownloadShare of the demand has been downloading at more than
-	// rampTickCount ticks in a row. Its rate is then averaged over about busyTickCount ticks.
+	// A link is busy while busyDownloadShare of the demand is downloading, apart from the first and last
+	// rampTickCount ticks. The rate of a saturated, busy link is averaged over about busyTickCount ticks.
 	busyDownloadShare            = 0.3
 	rampTickCount, busyTickCount = 2, 10
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.
@@ -39,21 +39,27 @@ type linkEstimator struct {
 	// busyRate is the mean rate of the busy link over busyWeight ticks. busyStreak counts the latest ticks with many downloads.
 	busyRate, busyWeight float64
 	busyStreak           int
+	// pendingRates holds the rates of the latest ticks, which count only if the link stays busy. 0 is no measurement.
+	pendingRates [rampTickCount]float64
+	// queuedStreak counts the latest ticks with a shared queue and a high rate.
+	queuedStreak int
 }
 
 // addSample takes the bytes that peers have acknowledged since previousTick.
-func (e *linkEstimator) addSample(acknowledgedBytes int64, audience Audience, previousTick, now time.Time) {
+func (e *linkEstimator) addSample(acknowledgedBytes int64, reservedRate float64, audience Audience, previousTick, now time.Time) {
 	if e.busyStreak++; audience.DownloadingRate <= busyDownloadShare*audience.FastRate {
 		e.busyStreak = 0
 	}
-	isBusy, rate := e.busyStreak > rampTickCount, float64(acknowledgedBytes)/now.Sub(previousTick).Seconds()
-	if e.gain > 0 && e.gain < 1 { // What the send rate withheld is no loss of capacity.
-		rate = max(rate, min(rate/e.gain, e.provenRate))
+	rate := float64(acknowledgedBytes) / now.Sub(previousTick).Seconds()
+	e.updateGain(e.busyStreak > 0)
+	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
+		e.queuedStreak = 0
 	}
-	e.updateGain(isBusy)
-	// Without a queue, a rate near the send rate shows only that limit.
-	isSelfLimited := e.sharedDelay == 0 && e.gain > 0 && e.gain < maxPeakError
-	if isBusy && !isSelfLimited && e.isSaturated() && audience.isDistant() {
+	if isSelfLimited := e.gain > 0 && e.gain < maxPeakError && e.sharedDelay < 2*minSharedDelay; isSelfLimited {
+		rate = 0
+	}
+	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
+	if e.busyStreak > 2*rampTickCount && rate > 0 && e.isSaturated() && audience.isDistant() {
 		e.busyWeight = min(e.busyWeight+1, busyTickCount)
 		e.busyRate += (rate - e.busyRate) / e.busyWeight
 		if e.busyWeight == busyTickCount {
@@ -61,7 +67,7 @@ func (e *linkEstimator) addSample(acknowledgedBytes int64, audience Audience, pr
 		}
 	}
 	e.meter.addBytes(float64(acknowledgedBytes)*(1-audience.NearbyShare), previousTick.Add(-acknowledgementJitter), now)
-	if e.provenRate = e.meter.measurePeakRate(now); e.busyWeight == busyTickCount && e.provenRate < maxPeakError*e.busyRate {
+	if e.provenRate = e.meter.measurePeakRate(reservedRate*audience.FetchedShare, now); e.busyWeight == busyTickCount && e.provenRate < maxPeakError*e.busyRate {
 		e.provenRate = e.busyRate
 	}
 }
@@ -74,7 +80,7 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 	}
 	switch isSignificant := audience.FastCount >= minViewerCount; {
 	// A link that has proven far more than is reserved does not explain slow transfers.
-	case isSignificant && (audience.TransferShare >= threshold || e.sharedDelay > 0) && reservedRate >= saturatedTransferShare*e.provenRate:
+	case isSignificant && (audience.TransferShare >= threshold || e.queuedStreak > rampTickCount) && reservedRate >= saturatedTransferShare*e.provenRate:
 		e.saturationTime = min(e.saturationTime+saturationWeight*TickInterval, maxSaturationTime)
 	case audience.IsPlaying && e.gain == 0 && audience.TransferShare < threshold-transferShareNoise:
 		if e.saturationTime = max(e.saturationTime-TickInterval, 0); e.saturationTime == 0 {

@@ -77,7 +77,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	} else if audience.HasRequestedSegments {
 		c.isAudienceDistant = audience.isDistant()
 		c.cpu.addSample(increase)
-		c.link.addSample(increase.BytesAcknowledged, audience, previousTick, now)
+		c.link.addSample(increase.BytesAcknowledged, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
 	mayHaveIdled := audience.isDistant() && c.link.busyStreak < busyTickCount
 	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, audience); isOverloaded && !mayHaveIdled && c.limits.IsMeasured {

@@ -10,6 +10,8 @@ const (
 	// A rate counts only if it delivered minVolumeShare of the bytes of the busiest second. A smaller
 	// volume would show the burst of a traffic shaper, and a larger one the slowest viewers.
 	minVolumeShare = 0.6
+	// One second of the present demand replaces the busiest second if it is smaller, down to largeVolume.
+	largeVolume = 16 << 20
 )
 
 // throughputMeter finds the highest rates that viewers have provably received: the bytes that were
@@ -48,7 +50,8 @@ func (m *throughputMeter) addBytes(byteCount float64, startedAt, now time.Time) 
 }
 
 // measurePeakRate examines the intervals that end at now, and returns the highest rate so far in bytes a second.
-func (m *throughputMeter) measurePeakRate(now time.Time) float64 {
+// fetchedRate is what the present viewers fetch in a second.
+func (m *throughputMeter) measurePeakRate(fetchedRate float64, now time.Time) float64 {
 	m.advanceTo(now)
 	var byteCount float64
 	for age, interval := 0, now.Sub(m.newestStart); age < binCount; age, interval = age+1, interval+binDuration {
@@ -56,7 +59,7 @@ func (m *throughputMeter) measurePeakRate(now time.Time) float64 {
 		m.peakRates[age] = max(m.peakRates[age], byteCount/max(interval, TickInterval).Seconds())
 	}
 	var peakRate float64
-	minByteCount := minVolumeShare * m.peakRates[time.Second/binDuration]
+	minByteCount := minVolumeShare * min(m.peakRates[time.Second/binDuration], max(fetchedRate, largeVolume))
 	for age, rate := range m.peakRates {
 		if rate*(time.Duration(age)*binDuration).Seconds() >= minByteCount {
 			peakRate = max(peakRate, rate)

@@ -24,7 +24,7 @@ func (b *playbackBuffer) addSegment(media *Media, receivedAt, now time.Time) tim
 		b.requestedMSN = media.MSN
 	}
 	if now.Sub(b.playsAt) > media.Duration/2 {
-		return now.Add(media.Duration) // The player has stalled already, so those that are about to stall come first.
+		return now.Add(media.Duration * 3 / 4) // The player has stalled already, so those that are about to stall come first.
 	}
 	return b.playsAt.Add(-media.Duration / 2) // The margin covers the error of the model.
 }

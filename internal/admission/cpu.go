@@ -12,6 +12,9 @@ const (
 	// The time constants of the cost's two moving averages are in busy time, so that idleness changes
 	// nothing. The higher cost counts: a CPU's speed varies, and waiting joins would fill each of its peaks.
 	shortAveragingTime, longAveragingTime = 2 * time.Second, 20 * time.Second
+	// Interrupts do interruptShare of the work for a distant peer's bytes, as it acknowledges them. The
+	// busy time includes only those that hit a busy worker, so only those count as work done.
+	interruptShare = 0.4
 	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
 	minBusyTime = 250 * time.Millisecond
 )
@@ -35,20 +38,28 @@ func (a *workAverage) addWork(work float64, busyTime, averagingTime time.Duratio
 	a.work, a.busySeconds = weight*a.work+work, weight*a.busySeconds+busyTime.Seconds()
 }
 
-// addSample takes the increase of the transport's totals during one tick. It ignores a tick with many
-// handshakes, whose interrupts and garbage the sessions would be charged for, and one that includes a pause.
-func (e *cpuEstimator) addSample(increase Usage) {
-	if increase.SessionlessTime > increase.BusyTime/4 || increase.BusyTime >= MinPauseDuration {
+// addSample takes the increase of the transport's totals during a tick of length elapsed. It ignores a
+// tick that includes a pause, and prefers those with few handshakes, whose interrupts and garbage the
+// sessions would be charged for.
+func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time.Duration) {
+	if increase.BusyTime >= MinPauseDuration || e.isMeasured() && increase.SessionlessTime > increase.BusyTime/4 {
 		return
 	}
-	work, busyTime := computeWork(Demand{float64(increase.BytesSent), float64(increase.RequestCount)}), increase.BusyTime-increase.SessionlessTime
+	byteCount, busyTime := float64(increase.BytesSent), max(increase.BusyTime-increase.SessionlessTime, 0)
+	if audience.isDistant() {
+		busyShare := min(busyTime.Seconds()/elapsed.Seconds(), 1)
+		byteCount += interruptShare * (busyShare*float64(increase.BytesAcknowledged) - byteCount)
+	}
+	work := computeWork(Demand{byteCount, float64(increase.RequestCount)})
 	e.short.addWork(work, busyTime, shortAveragingTime)
 	e.long.addWork(work, busyTime, longAveragingTime)
 }
 
+func (e *cpuEstimator) isMeasured() bool { return e.long.busySeconds >= minBusyTime.Seconds() }
+
 // getCapacity returns the work per second, or infinity before the first measurement.
 func (e *cpuEstimator) getCapacity() float64 {
-	if e.long.busySeconds < minBusyTime.Seconds() {
+	if !e.isMeasured() {
 		return math.Inf(1)
 	}
 	return max(min(e.short.work/e.short.busySeconds, e.long.work/e.long.busySeconds), 1)

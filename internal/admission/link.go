@@ -10,8 +10,8 @@ const (
 	acknowledgementJitter = 10 * time.Millisecond
 	// The link is saturated when the transfers of viewers who were fast take saturatedTransferShare of real time.
 	saturatedTransferShare = 0.45
-	// Viewers who spread their requests evenly queue only when the link is nearly full. Near the proven
-	// rate, twice the usual transfer share plus transferShareNoise is therefore saturation too.
+	// Viewers who spread their requests evenly queue only when the link is nearly full. Behind a proxy, which
+	// hides that queue, twice the usual transfer share plus transferShareNoise is therefore saturation too.
 	transferShareNoise = 0.08
 	// usualShareDrift lets the usual transfer share follow a slower audience, per second.
 	usualShareDrift = 0.01
@@ -55,7 +55,7 @@ func (e *linkEstimator) addSample(acknowledgedBytes int64, reservedRate float64,
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}
-	if isSelfLimited := e.gain > 0 && e.gain < maxPeakError && e.sharedDelay < 2*minSharedDelay; isSelfLimited {
+	if isSelfLimited := e.gain > 0 && e.gain < maxPeakError && !e.hasLongQueue(); isSelfLimited {
 		rate = 0
 	}
 	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
@@ -74,8 +74,8 @@ func (e *linkEstimator) addSample(acknowledgedBytes int64, reservedRate float64,
 
 // updateSaturation decides whether provenRate is the capacity.
 func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience) {
-	threshold := saturatedTransferShare
-	if e.hasUsualShare && reservedRate*audience.FetchedShare > provenShare*e.provenRate {
+	threshold := max(saturatedTransferShare, e.usualShare+saturatedTransferShare/2)
+	if e.hasUsualShare && !audience.isDistant() && reservedRate*audience.FetchedShare > provenShare*e.provenRate {
 		threshold = min(threshold, 2*e.usualShare+transferShareNoise)
 	}
 	switch isSignificant := audience.FastCount >= minViewerCount; {

@@ -76,7 +76,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		c.overload = overloadDetector{}
 	} else if audience.HasRequestedSegments {
 		c.isAudienceDistant = audience.isDistant()
-		c.cpu.addSample(increase)
+		c.cpu.addSample(increase, audience, now.Sub(previousTick))
 		c.link.addSample(increase.BytesAcknowledged, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
 	mayHaveIdled := audience.isDistant() && c.link.busyStreak < busyTickCount

@@ -16,7 +16,9 @@ const (
 	usualDelayCount = 8
 	// A queue is drained within drainTime, but at no less than minGain of the capacity.
 	drainTime = 400 * time.Millisecond
-	minGain   = 0.85
+	minGain   = 0.6
+	// A long queue that outlasts twice that time lowers the gain by standingQueueStep at each tick.
+	standingQueueStep = 0.05
 	// Without a queue, each tick adds gainStep, and multiplies the excess over 1 by gainGrowth. At maxGain the limit ends.
 	gainStep, gainGrowth, maxGain = 0.004, 1.1, 2
 )
@@ -30,10 +32,14 @@ type sendRateController struct {
 	// usualDelay is the mean measurement without a queue, or 0 before the first.
 	usualDelay time.Duration
 	// sharedDelay is the present queue of the shared path, or 0.
-	sharedDelay time.Duration
+	sharedDelay       time.Duration
+	standingTickCount int
 	// gain is the ratio of the send rate to the capacity, or 0 for no limit.
 	gain float64
 }
+
+// hasLongQueue reports whether the shared path has certainly been busy.
+func (s *sendRateController) hasLongQueue() bool { return s.sharedDelay >= 2*minSharedDelay }
 
 // updateGain is called at each tick. isBusy is true if the link has had work throughout.
 func (s *sendRateController) updateGain(isBusy bool) {
@@ -49,8 +55,11 @@ func (s *sendRateController) updateGain(isBusy bool) {
 	} else if !isBusy {
 		s.sharedDelay = 0
 	}
+	if s.standingTickCount++; !s.hasLongQueue() {
+		s.standingTickCount = 0
+	}
 	if s.sharedDelay > 0 {
-		s.gain = max(1-s.sharedDelay.Seconds()/drainTime.Seconds(), minGain)
+		s.gain = max(1-s.sharedDelay.Seconds()/drainTime.Seconds()-standingQueueStep*max(float64(s.standingTickCount)-float64(2*drainTime/TickInterval), 0), minGain)
 	} else if s.gain > 0 {
 		if s.gain = 1 + max(s.gain-1, 0)*gainGrowth + gainStep; s.gain > maxGain {
 			s.gain = 0

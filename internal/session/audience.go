@@ -24,6 +24,8 @@ type audienceSample struct {
 	admission.Audience
 	// Transfers that began before resumedAt are ignored, because a pause of the process delayed them.
 	now, resumedAt time.Time
+	// handshakeDelay may also delay the first requests of a session.
+	handshakeDelay time.Duration
 
 	// A session is observed once it has received a segment or has fallen silent.
 	totalRate, observedRate, fetchedRate, unprovenRate float64
@@ -37,8 +39,9 @@ func (a *audienceSample) addSession(session *Session) {
 	if t.receivedCount > 0 {
 		a.receivingRate += rate
 	}
-	isSilent := t.openCount == 0 && a.now.Sub(session.lastActiveAt) > minSilence+silenceRoundTrips*t.roundTripTime
-	if isSilent || t.receivedCount > 0 || a.now.Sub(session.startedAt) > duration+silenceRoundTrips*t.roundTripTime {
+	pathDelay := silenceRoundTrips*t.roundTripTime + a.handshakeDelay
+	isSilent := t.openCount == 0 && a.now.Sub(session.lastActiveAt) > minSilence+pathDelay
+	if isSilent || t.receivedCount > 0 || a.now.Sub(session.startedAt) > duration+pathDelay {
 		a.observedRate += rate
 		a.fetchedRate += float64(t.segmentBytes) / duration.Seconds()
 		if !t.wasFast {

@@ -13,7 +13,7 @@ type playbackBuffer struct {
 
 // addSegment returns the time at which media is due. The previous segment arrived at receivedAt.
 // Audio, subtitles and repeated requests are due with the newest segment.
-func (b *playbackBuffer) addSegment(media *Media, receivedAt, now time.Time) time.Time {
+func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, now time.Time) time.Time {
 	if b.segmentCount == 0 {
 		b.playsAt = now
 	}
@@ -22,6 +22,9 @@ func (b *playbackBuffer) addSegment(media *Media, receivedAt, now time.Time) tim
 			b.playsAt = now.Add(min(max(b.playsAt.Sub(now), receivedAt.Sub(now))+media.Duration, holdBackCount*media.Duration))
 		}
 		b.requestedMSN = media.MSN
+	}
+	if isStarting && b.segmentCount <= 1 {
+		return now.Add(media.Duration) // A player that has not started cannot stall.
 	}
 	if now.Sub(b.playsAt) > media.Duration/2 {
 		return now.Add(media.Duration * 3 / 4) // The player has stalled already, so those that are about to stall come first.

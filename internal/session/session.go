@@ -103,7 +103,7 @@ type Schedule struct {
 	RetryDelay time.Duration
 	// DueAt is when the viewer's buffer empties without the segment.
 	DueAt time.Time
-	// IsLowPriority is true for a viewer who is not playing yet, or who has no reservation for the segment.
+	// IsLowPriority is true for a viewer who fetches a rendition although its playlist was refused.
 	IsLowPriority bool
 }
 
@@ -129,12 +129,12 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.table.requestCount.Add(1)
 	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
-	dueAt := s.buffer.addSegment(media, s.transfers.estimateReceipt(now), now)
+	dueAt := s.buffer.addSegment(media, isStarting, s.transfers.estimateReceipt(now), now)
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
 	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
 		s.finishStartup()
 	}
-	return Schedule{DueAt: dueAt, IsLowPriority: !isReserved || isStarting && s.buffer.segmentCount <= 1}
+	return Schedule{DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !s.ShouldMove(now)}
 }
 
 // resume activates a session that was admitted earlier or elsewhere, if media fits.

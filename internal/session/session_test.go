@@ -216,13 +216,13 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 		media := d.describeMedia(1e5)
 		media.MSN += index - 2
 		schedule := d.fetchSegment(session, media, 1e5)
-		if dueTimes = append(dueTimes, schedule.DueAt.Sub(start)); schedule.IsLowPriority != (index == 0) {
+		if dueTimes = append(dueTimes, schedule.DueAt.Sub(start)); schedule.IsLowPriority {
 			t.Errorf("segment %d: got %+v", index, schedule)
 		}
 		d.advance(250 * time.Millisecond)
 	}
-	if expected := []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond}; !slices.Equal(dueTimes[1:], expected) {
-		t.Errorf("expected the second and third segments to be due at %v, got %v", expected, dueTimes[1:])
+	if expected := []time.Duration{time.Second, 500 * time.Millisecond, 1500 * time.Millisecond}; !slices.Equal(dueTimes, expected) {
+		t.Errorf("expected the first three segments to be due at %v, got %v", expected, dueTimes)
 	}
 }
 

@@ -91,7 +91,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 		t.resumedAt = now
 	}
 	t.tickedAt = now
-	sample := audienceSample{now: now, resumedAt: t.resumedAt}
+	sample := audienceSample{now: now, resumedAt: t.resumedAt, handshakeDelay: usage.HandshakeDelay}
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()

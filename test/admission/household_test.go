@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// fillDuration is the time in which an edge must fill, and recoveryDuration the time for which it is watched after the last event.
+	// fillDuration is the time from the last arrival to the events, and recoveryDuration the time for which the edge is watched after the last event.
 	fillDuration, recoveryDuration = 15 * time.Second, 15 * time.Second
 	combinationCount               = 16
 )
@@ -83,7 +83,7 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 		audience.PollingFraction = 1
 	}
 	load := m.addViewers(audience)
-	time.Sleep(fillDuration)
+	time.Sleep(time.Duration(float64(audience.Viewers)/joinRate*float64(time.Second)) + fillDuration)
 	t.Logf("filled at %s: %v", time.Now().Format("15:04:05.000"), m.summarize())
 
 	var group sync.WaitGroup
@@ -160,13 +160,13 @@ func TestHouseholdOverload(t *testing.T) {
 type bottleneck struct {
 	name string
 	edge network.EdgeOptions
-	// rampRate is the joins a second of the measurement of its capacity, and joinRate of an overload: 1,000 for a core or more.
+	// rampRate is the joins a second of the measurement of its capacity, and joinRate of an overload: about 1,000 for 2.5 cores.
 	rampRate, joinRate float64
 }
 
 func listBottlenecks() []bottleneck {
 	return []bottleneck{
 		{"Link", network.EdgeOptions{CPUCount: 3, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
-		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35}, 12, 350},
+		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35}, 12, 150},
 	}
 }

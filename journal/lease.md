@@ -52,6 +52,8 @@ These were judged on paper unless they name a seed of `test/simulation`.
   the origin's inventory, and the next claim waited for the hung peer again. A declined grant is now kept and re-examined at every event.
 - **A fork with the origins cut from each other** (1 of 3,000). One origin adopted the claim and the other still saw a valid lease. The new epoch
   expired while its writer waited, and the old writer was granted another. An origin now adopts a claim that the other has adopted.
+- **Two encoders with one segment every 2.5 s exchanged the epoch twice** (1 of 10,000). The standby's audio and video were interleaved, so it was never
+  silent and claimed no allowance. The allowance is now the least that any of its renditions was overdue.
 
 ## Drifting renditions
 
@@ -93,4 +95,6 @@ consent keeps a writer that is running while it lacks a record that is known to 
 The price: if only the path from the writer to the remaining origin is slow, and the other origin then dies, viewers wait for those segments although
 the standby could deliver. That is two failures, and `segrelay stream takeover` ends the wait.
 
-The earlier rule is restored.
+The earlier rule is restored. Under it, the whole seed (30 episodes, 200 viewers) had no fork and no violation of P1 to P5,
+P7 or the speed targets, in one run with each kind of evidence. Both runs broke `refusal-form`, because full edges had meanwhile begun to redirect joins.
+The first 14 episodes of seeds 3173305145 and 349476672, and the first 6 of 1759280550, passed with 30 viewers.

@@ -1,8 +1,11 @@
 package origin
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -63,4 +66,50 @@ func BenchmarkPublishRound(b *testing.B) {
 		b.ReportMetric(samples[len(samples)/2].Seconds()*1000, stage+"-p50-ms")
 		b.ReportMetric(samples[len(samples)*99/100].Seconds()*1000, stage+"-p99-ms")
 	}
+}
+
+// BenchmarkManyStreams publishes one small segment per second in each of 4 renditions of 50 streams with full
+// windows, and reports the CPU time that the publisher and two origins spend on one segment together.
+func BenchmarkManyStreams(b *testing.B) {
+	const streamCount, renditionCount, retainedSegments = 50, 4, 61
+	f := newFixture(b)
+	origins := []testOrigin{f.startOrigin("origin-1"), f.startOrigin("origin-2")}
+	f.connectOrigins(origins[0], origins[1])
+	client := f.openClient(b.TempDir(), origins...)
+	var roundCount uint64
+	publishRound := func(duration time.Duration) {
+		var group sync.WaitGroup
+		for index := range streamCount * renditionCount {
+			group.Go(func() {
+				time.Sleep(duration * time.Duration(1+index%streamCount) / streamCount)
+				stream := fmt.Sprint(index % streamCount)
+				grant, isGranted := client.Claim(stream)
+				for ; !isGranted; grant, isGranted = client.Claim(stream) {
+					time.Sleep(10 * time.Millisecond)
+				}
+				sealed, err := segment.Seal(segment.Record{
+					Stream: stream, Rendition: fmt.Sprint(index / streamCount), MSN: grant.MinimumMSN + roundCount, Epoch: grant.Epoch, Kind: segment.KindMedia, Duration: time.Second,
+				}, make([]byte, 2000))
+				if err = errors.Join(err, client.Publish(sealed)); err != nil {
+					b.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		roundCount++
+	}
+	for range retainedSegments {
+		publishRound(200 * time.Millisecond)
+	}
+	publishRound(3 * time.Second)
+	readCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		clustertest.Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	startCPUTime := readCPUTime()
+	for b.Loop() {
+		publishRound(time.Second)
+	}
+	b.ReportMetric((readCPUTime()-startCPUTime).Seconds()*1000/float64(b.N*streamCount*renditionCount), "cpu-ms/segment")
 }

@@ -111,7 +111,7 @@ func Open(options Options) (*Origin, error) {
 	o.disk, err = diskstore.Open(diskstore.Options{
 		Directory: options.Directory, Logger: options.Logger, SyncFile: options.SyncFile,
 		OnChange: func(changed *segment.Segment) {
-			o.update(func(_ time.Time) { o.replica.MarkChanged(changed.Stream) })
+			o.update(func(_ time.Time) { o.replica.MarkSegmentChanged(changed) })
 		},
 	})
 	if err != nil {

@@ -179,10 +179,14 @@ func (o *Origin) serveInventories(w http.ResponseWriter, r *http.Request) {
 	if !update.IsComplete && o.waitUntil(r.Context(), o.getNotifier(selected), protocol.InventoryWaitTimeout, func() bool { return len(listChanged()) > 0 }) {
 		protocol.Sleep(r.Context(), inventoryDelay)
 	}
+	var baseVersion uint64
+	if query.Get("incremental") == "true" {
+		baseVersion = after
+	}
 	o.mu.Lock()
 	update.Version = o.replica.Version()
 	for _, name := range listChanged() {
-		update.Streams[name] = o.replica.BuildInventory(name)
+		update.Streams[name] = o.replica.BuildInventoryAfter(name, baseVersion)
 	}
 	o.mu.Unlock()
 	writeJSON(w, update)

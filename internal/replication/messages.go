@@ -8,6 +8,7 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication/lease"
@@ -49,6 +50,15 @@ type RenditionInventory struct {
 	// Floor is the lowest MSN that the node still accepts.
 	Floor   uint64  `json:"floor,omitempty"`
 	Entries []Entry `json:"entries,omitempty"`
+	// Unchanged stands for entries of the receiver's previous inventory that precede Entries. Inventory.Expand resolves it.
+	Unchanged EntryRange `json:"unchanged,omitzero"`
+}
+
+// EntryRange identifies Count consecutive entries of an inventory.
+type EntryRange struct {
+	FirstMSN uint64 `json:"first_msn"`
+	LastMSN  uint64 `json:"last_msn"`
+	Count    int    `json:"count"`
 }
 
 // Inventory is what one node knows and holds of one stream.
@@ -64,6 +74,32 @@ func (i *Inventory) AddEntry(rendition string, entry Entry) {
 	}
 	i.Renditions[rendition] = RenditionInventory{Entries: append(i.Renditions[rendition].Entries, entry)}
 	i.ObservePosition(entry.Epoch, *entry.GetPosition(rendition))
+}
+
+// HasEntries reports whether any rendition has an entry.
+func (i *Inventory) HasEntries() bool {
+	for _, rendition := range i.Renditions {
+		if len(rendition.Entries) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Expand replaces each Unchanged range of i with those entries of previous.
+func (i *Inventory) Expand(previous Inventory) error {
+	for name, rendition := range i.Renditions {
+		unchanged, known := rendition.Unchanged, previous.Renditions[name].Entries
+		if unchanged.Count <= 0 {
+			continue
+		}
+		start := slices.IndexFunc(known, func(entry Entry) bool { return entry.MSN == unchanged.FirstMSN })
+		if start < 0 || unchanged.Count > len(known)-start || known[start+unchanged.Count-1].MSN != unchanged.LastMSN {
+			return fmt.Errorf("expand inventory of rendition %s: the previous one lacks the range %+v", name, unchanged)
+		}
+		i.Renditions[name] = RenditionInventory{Floor: rendition.Floor, Entries: slices.Concat(known[start:start+unchanged.Count], rendition.Entries)}
+	}
+	return nil
 }
 
 // Claim asks for a stream's next epoch. The publisher proposes the epoch, so one claim can go to every

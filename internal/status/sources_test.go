@@ -3,10 +3,12 @@ package status
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/replication/lease"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 func TestFailingSourcesAreNamed(t *testing.T) {
@@ -41,6 +43,23 @@ func TestFailingSourcesAreNamed(t *testing.T) {
 		}
 		if actual != test.expected {
 			t.Errorf("expected %q, got %q", test.expected, actual)
+		}
+	}
+}
+
+func TestRemovedRenditionDoesNotDescribeTheStream(t *testing.T) {
+	var tracker IngestTracker
+	now, epoch := time.Now(), segment.Epoch{Counter: 2, Publisher: "b.1"}
+	video := &segment.Record{MSN: 100, Epoch: epoch, TargetDuration: 1}
+	heads := map[string][]*segment.Record{"final": {
+		{MSN: 500, Epoch: segment.Epoch{Counter: 1, Publisher: "a.1"}, Kind: segment.KindEnd}, video,
+		{MSN: 20, Epoch: epoch, TargetDuration: 6, IngestedAt: now},
+	}}
+	tracker.Observe(now, heads, 0)
+	video.MSN++
+	for index, expected := range []StreamState{StreamLive, StreamStalled} {
+		if actual := tracker.Observe(now.Add(time.Duration(index+1)*4*time.Second), heads, 0).Streams[0]; actual.State != expected || actual.Publisher != "b.1" {
+			t.Errorf("expected a %s stream of publisher b.1, got %+v", expected, actual)
 		}
 	}
 }

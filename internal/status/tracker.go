@@ -87,10 +87,17 @@ func (t *IngestTracker) Observe(now time.Time, heads map[string][]*segment.Recor
 	previous := t.progress
 	t.progress = make(map[string]streamProgress, len(heads))
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		newest := slices.MaxFunc(heads[name], func(a, b *segment.Record) int { return cmp.Compare(a.MSN, b.MSN) })
-		var msnSum uint64
+		newest := slices.MaxFunc(heads[name], func(a, b *segment.Record) int {
+			return cmp.Or(a.Epoch.Compare(b.Epoch), a.IngestedAt.Compare(b.IngestedAt), cmp.Compare(a.MSN, b.MSN))
+		})
+		var msnSum, newestMSN uint64
+		targetDuration := newest.TargetDuration
 		for _, head := range heads[name] {
-			msnSum += head.MSN
+			msnSum, newestMSN = msnSum+head.MSN, max(newestMSN, head.MSN)
+			// Subtitles may have a longer target duration, and a removed rendition an outdated one.
+			if head.Epoch == newest.Epoch && head.DiscontinuitySequence == newest.DiscontinuitySequence {
+				targetDuration = min(targetDuration, head.TargetDuration)
+			}
 		}
 		progress, found := previous[name]
 		if !found || progress.msnSum != msnSum {
@@ -99,12 +106,12 @@ func (t *IngestTracker) Observe(now time.Time, heads map[string][]*segment.Recor
 		t.progress[name] = progress
 		idleTime := now.Sub(progress.advancedAt)
 		stream := Stream{
-			Name: name, State: StreamLive, RenditionCount: len(heads[name]), NewestMSN: newest.MSN,
+			Name: name, State: StreamLive, RenditionCount: len(heads[name]), NewestMSN: newestMSN,
 			Publisher: newest.Epoch.Publisher, IdleSeconds: int(idleTime.Seconds()),
 		}
 		if newest.Kind == segment.KindEnd {
 			stream.State = StreamEnded
-		} else if idleTime > maxIdleTargetDurations*time.Duration(newest.TargetDuration)*time.Second {
+		} else if idleTime > maxIdleTargetDurations*time.Duration(targetDuration)*time.Second {
 			stream.State = StreamStalled
 		}
 		ingest.Streams = append(ingest.Streams, stream)

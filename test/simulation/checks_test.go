@@ -23,6 +23,7 @@ const (
 	invariantSavedIsTrue   invariant = "a segment reported as saved was durable on both origins"
 	invariantSavedSurvives invariant = "a saved segment stays fetchable on an origin whose disk is intact"
 	invariantSavedIsFinal  invariant = "no new epoch reuses a saved MSN while both disks are intact"
+	invariantIncrement     invariant = "an expanded incremental inventory equals the complete one"
 	invariantCatchUp       invariant = "an origin holds what its healthy peer held before it is ready"
 	invariantConvergence   invariant = "after the faults, one writer's segments reach every node and are saved"
 )

@@ -59,13 +59,14 @@ type diskWriter struct {
 	disk     *disk
 	isSynced map[*segment.Segment]bool // has a key for every member of the set
 	// isLying is the planted fault of reporting durability before the fsync.
-	isLying           bool
-	onChange          func()
+	isLying bool
+	// onChange receives nil after a write of the state.
+	onChange          func(*segment.Segment)
 	savedStateVersion int
 	stateVersion      int
 }
 
-func newDiskWriter(owner *process, onChange func()) *diskWriter {
+func newDiskWriter(owner *process, onChange func(*segment.Segment)) *diskWriter {
 	return &diskWriter{owner: owner, disk: owner.host.disk, isSynced: map[*segment.Segment]bool{}, onChange: onChange}
 }
 
@@ -82,6 +83,7 @@ func (w *diskWriter) Put(added *segment.Segment) {
 		if _, isMember := w.isSynced[added]; isMember {
 			w.isSynced[added], w.disk.isDurable[added], w.disk.everDurable[added] = true, true, true
 		}
+		w.onChange(added)
 	})
 }
 
@@ -99,6 +101,7 @@ func (w *diskWriter) saveState(state replica.State) {
 		if version > w.savedStateVersion {
 			w.savedStateVersion, w.disk.state = version, state
 		}
+		w.onChange(nil)
 	})
 }
 
@@ -111,6 +114,5 @@ func (w *diskWriter) syncLater(commit func()) {
 			return
 		}
 		commit()
-		w.onChange()
 	})
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -31,6 +32,8 @@ type originProcess struct {
 	peer        *host
 	waiters     waiters
 	playlists   playlistChecker
+	// sentInventories holds the inventories of the versions that a receiver may have.
+	sentInventories map[uint64]replication.Inventory
 	// checkRecovery runs when the replica starts to serve.
 	checkRecovery func()
 	// needsCompleteUpdate is set after a failed repair.
@@ -39,8 +42,14 @@ type originProcess struct {
 
 func (c *cluster) startOrigin(self, peerOrigin *host) {
 	o := &originProcess{process: c.newProcess(self), cluster: c, store: newStore(), peer: peerOrigin, incarnation: fmt.Sprint(c.eventCount, self.name)}
-	c.origins[self] = o
-	o.disk = newDiskWriter(o.process, func() { o.update(func() { o.replica.MarkChanged(streamName) }) })
+	c.origins[self], o.sentInventories = o, map[uint64]replication.Inventory{}
+	o.disk = newDiskWriter(o.process, func(synced *segment.Segment) {
+		o.update(func() {
+			if synced != nil {
+				o.replica.MarkSegmentChanged(synced)
+			}
+		})
+	})
 	o.disk.isLying = c.plantedFault == plantNoFsync
 	o.replica = replica.New(replica.Options{Cache: o.store, Disk: o.disk, SaveState: o.disk.saveState, Incarnation: o.incarnation, IdleTimeout: time.Hour})
 	o.replica.RestoreState(self.disk.state, o.now())
@@ -261,11 +270,30 @@ func (o *originProcess) serveInventories(previous protocol.InventoryUpdate, repl
 		}
 		o.runAfter(delay, func() {
 			if update.Version = o.replica.Version(); hasChanged() {
-				update.Streams = map[string]replication.Inventory{streamName: o.replica.BuildInventory(streamName)}
+				update.Streams = map[string]replication.Inventory{streamName: o.buildIncrementally(previous, update)}
 			}
 			reply(update)
 		})
 	})
+}
+
+// buildIncrementally returns the inventory of update as its receiver, which has previous, expands it.
+func (o *originProcess) buildIncrementally(previous protocol.InventoryUpdate, update *protocol.InventoryUpdate) replication.Inventory {
+	if update.IsComplete {
+		previous.Version = 0
+	}
+	actual := o.replica.BuildInventoryAfter(streamName, previous.Version)
+	if o.cluster.plantedFault == plantStaleIncrement {
+		previous.Version--
+	}
+	err := actual.Expand(o.sentInventories[previous.Version])
+	for name, expected := range o.replica.BuildInventory(streamName).Renditions {
+		if err != nil || !slices.Equal(actual.Renditions[name].Entries, expected.Entries) {
+			o.cluster.reportViolation(invariantIncrement, "%s, version %d after %d: %v", o.host.name, update.Version, previous.Version, err)
+		}
+	}
+	o.sentInventories[update.Version] = actual
+	return actual
 }
 
 func (o *originProcess) serveUpload(sender *publisherProcess, upload writer.Upload, reply func(*replication.UploadResponse)) {

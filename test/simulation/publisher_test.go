@@ -38,7 +38,7 @@ func (c *cluster) startPublisher(self *host) {
 	if self.disk.publisherID == "" {
 		self.disk.publisherID = fmt.Sprintf("%x%s", c.random.IntN(256), self.name)
 	}
-	p.disk = newDiskWriter(p.process, func() { p.waiters.wake(p.process) })
+	p.disk = newDiskWriter(p.process, func(*segment.Segment) { p.waiters.wake(p.process) })
 	name := segment.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32()))
 	p.writer = writer.New(writer.Options{
 		Publisher: name, Disk: p.disk,
@@ -123,6 +123,7 @@ func (p *publisherProcess) sealSegments(grant writer.Grant, group *renditionGrou
 		}
 		minimumMSN = max(minimumMSN, grant.GetMinimumMSN(name))
 	}
+	groupNextMSN := msn
 	if msn == 0 {
 		minimumMSN += group.initialLead
 	}
@@ -158,7 +159,7 @@ func (p *publisherProcess) sealSegments(grant writer.Grant, group *renditionGrou
 			TargetDuration: p.targetDuration, Duration: encoded.duration, Multivariant: p.cluster.multivariant,
 		}
 		var records []segment.Record
-		if head, hasHead := grant.Heads[name]; hasHead && msn-head.MSN <= listedSegments {
+		if head, hasHead := grant.Heads[name]; hasHead && (msn-head.MSN <= listedSegments || msn == groupNextMSN && msn-head.MSN <= retainedSegments) {
 			for record.MSN, record.DiscontinuitySequence = head.MSN+1, head.DiscontinuitySequence; record.MSN < msn; record.MSN++ {
 				records = append(records, record)
 			}

@@ -36,6 +36,7 @@ const (
 	plantReusedMSN        plantedFault = "a writer uses an MSN twice"
 	plantSkippedMSN       plantedFault = "a new writer skips MSNs"
 	plantRareHeartbeats   plantedFault = "an origin sends too few heartbeats"
+	plantStaleIncrement   plantedFault = "a receiver expands an inventory with the wrong version"
 	plantCacheReset       plantedFault = "a shield starts its playlist again after a failover"
 
 	plantEarlyReadiness     plantedFault = "an origin is ready as soon as it serves"
@@ -148,6 +149,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantReusedMSN:        invariantWriteOnce,
 		plantSkippedMSN:       invariantNoFork,
 		plantRareHeartbeats:   invariantNoFailover,
+		plantStaleIncrement:   invariantIncrement,
 		plantCacheReset:       invariantAppendOnly,
 	})
 }

@@ -60,9 +60,6 @@ type Lease struct {
 	// startedAt and initialPeriod apply until there is a meter.
 	startedAt     time.Time
 	initialPeriod time.Duration
-	// lastOverdue is the Deficit.Overdue at resumedAt, when a silence ended.
-	lastOverdue time.Duration
-	resumedAt   time.Time
 }
 
 // Transfer starts the lease of another source, which inherits only the period.
@@ -148,7 +145,6 @@ func (l *Lease) endSilence(now time.Time) {
 	if !l.IsSilent(now) {
 		return
 	}
-	l.lastOverdue, l.resumedAt = now.Sub(l.getLastRenewal(1)), now
 	for _, rendition := range l.meters {
 		if rendition.isStopped(now) && rendition.expiryCount == 0 {
 			rendition.restart(now)
@@ -157,13 +153,13 @@ func (l *Lease) endSilence(now time.Time) {
 	}
 }
 
-// getLastRenewal returns the time at which every rendition's last segment is periodCount periods old.
-func (l *Lease) getLastRenewal(periodCount time.Duration) (latest time.Time) {
+// GetSilenceDeadline returns when the source counts as silent unless a segment arrives.
+func (l *Lease) GetSilenceDeadline() (latest time.Time) {
 	if len(l.meters) == 0 {
-		return l.startedAt.Add(periodCount * l.getLongestPeriod())
+		return l.startedAt.Add(silencePeriods * l.getLongestPeriod())
 	}
 	for _, rendition := range l.meters {
-		if candidate := rendition.updatedAt.Add(periodCount * rendition.period); candidate.After(latest) {
+		if candidate := rendition.updatedAt.Add(silencePeriods * rendition.period); candidate.After(latest) {
 			latest = candidate
 		}
 	}
@@ -183,9 +179,6 @@ func (l *Lease) getLongestPeriod() (longest time.Duration) {
 // GetSilenceTimeout returns silencePeriods as a duration.
 func (l *Lease) GetSilenceTimeout() time.Duration { return silencePeriods * l.getLongestPeriod() }
 
-// GetSilenceDeadline returns when the source counts as silent unless a segment arrives.
-func (l *Lease) GetSilenceDeadline() time.Time { return l.getLastRenewal(silencePeriods) }
-
 // IsSilent reports whether no rendition has been renewed for silencePeriods.
 func (l *Lease) IsSilent(now time.Time) bool { return !now.Before(l.GetSilenceDeadline()) }
 
@@ -203,15 +196,13 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 	if len(l.meters) == 0 {
 		return deficit
 	}
+	deficit.Overdue = historyLength * l.getLongestPeriod()
 	for _, rendition := range l.meters {
 		overdue := max(now.Sub(rendition.updatedAt)-rendition.period, 0)
 		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) ||
 			overdue > rendition.scale(maxClaimantOverduePeriods) || rendition.deficit+overdue > rendition.scale(maxClaimantDeficitPeriods)
+		deficit.Overdue = min(deficit.Overdue, max(overdue, rendition.getRecentOverdue()))
 	}
-	if deficit.Overdue = max(now.Sub(l.getLastRenewal(1)), 0); now.Sub(l.resumedAt) < l.GetSilenceTimeout() {
-		deficit.Overdue = max(deficit.Overdue, l.lastOverdue)
-	}
-	deficit.Overdue = min(deficit.Overdue, historyLength*l.getLongestPeriod())
 	return deficit
 }
 

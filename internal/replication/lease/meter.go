@@ -55,6 +55,15 @@ func (m *meter) isExpired(now time.Time) bool {
 // isBehind also covers the time between the expiries of a rendition that expires repeatedly.
 func (m *meter) isBehind(now time.Time) bool { return m.isExpired(now) || m.expiryCount > 1 }
 
+// getRecentOverdue returns the longest time by which a segment was overdue, among those that arrived less than
+// silencePeriods before the last one.
+func (m *meter) getRecentOverdue() (overdue time.Duration) {
+	for index := len(m.arrivals) - 1; index > 0 && m.updatedAt.Sub(m.arrivals[index].at) < m.scale(silencePeriods); index-- {
+		overdue = max(overdue, m.arrivals[index].at.Sub(m.arrivals[index-1].at)-m.period)
+	}
+	return overdue
+}
+
 // restart cancels the deficit.
 func (m *meter) restart(now time.Time) {
 	m.deficit, m.deficitBefore, m.updatedAt, m.expiredUntil = 0, 0, now, time.Time{}

@@ -29,6 +29,7 @@ const (
 	UploadPath = "/v1/publish/segments"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
+	// With "incremental", the answer omits the entries that the version "after" had too.
 	InventoriesPath = "/v1/publish/inventories"
 	// ReportPath takes a Report by POST and returns a ReportResponse.
 	ReportPath = "/v1/publish/reports"
@@ -52,6 +53,9 @@ type InventoryUpdate struct {
 	// IsComplete is true if Streams does not depend on an earlier update: an absent stream is unknown.
 	IsComplete bool                             `json:"complete,omitempty"`
 	Streams    map[string]replication.Inventory `json:"streams,omitempty"`
+
+	// known holds the latest inventory of every stream in this sequence of updates.
+	known map[string]replication.Inventory
 }
 
 // ReportResponse answers a Report.
@@ -145,10 +149,21 @@ func (c *Connection) GetInventories(ctx context.Context, path, stream string, pr
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	query := url.Values{"stream": {stream}, "incarnation": {previous.Incarnation}, "after": {strconv.FormatUint(previous.Version, 10)}}
+	query := url.Values{"incremental": {"true"}, "stream": {stream}, "incarnation": {previous.Incarnation}, "after": {strconv.FormatUint(previous.Version, 10)}}
 	var update InventoryUpdate
 	if err := c.Call(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &update); err != nil {
 		return InventoryUpdate{}, err
+	}
+	if update.known = previous.known; update.IsComplete || update.known == nil {
+		update.known = map[string]replication.Inventory{}
+	}
+	for name, inventory := range update.Streams {
+		if err := inventory.Expand(update.known[name]); err != nil {
+			return InventoryUpdate{}, err
+		}
+		if update.known[name] = inventory; !inventory.HasEntries() {
+			delete(update.known, name)
+		}
 	}
 	return update, nil
 }

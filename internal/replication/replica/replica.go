@@ -2,7 +2,6 @@ package replica
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
@@ -84,6 +83,7 @@ type replicaRendition struct {
 	createdAt time.Time
 	isListed  bool
 	hole      hole
+	changes   changeLog
 }
 
 // New returns a replica that has begun its recovery.
@@ -111,7 +111,7 @@ func (r *Replica) RestoreState(state State, now time.Time) {
 			for renditionName, floor := range saved.Floors {
 				stream.renditions[renditionName] = &replicaRendition{floor: floor}
 			}
-			r.MarkChanged(name)
+			r.markChanged(name)
 		}
 	}
 }
@@ -175,54 +175,6 @@ func (r *Replica) FindSegment(streamName, renditionName, fileName string) *segme
 // ListReservations returns the bytes of the cache's limit that each stream has reserved.
 func (r *Replica) ListReservations() map[string]int64 { return r.ledger.ListReservations() }
 
-// Version returns a number that rises with every change to an inventory.
-func (r *Replica) Version() uint64 { return r.version }
-
-// MarkChanged records a change to a stream's inventory. The owner calls it when Disk.IsDurable changes.
-func (r *Replica) MarkChanged(streamName string) {
-	if stream := r.streams[streamName]; stream != nil {
-		r.version++
-		stream.version = r.version
-	}
-}
-
-// ListChangedStreams returns the names of the streams whose inventories changed after version.
-func (r *Replica) ListChangedStreams(version uint64) []string {
-	var names []string
-	for name, stream := range r.streams {
-		if stream.version > version {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
-// HasChanged reports whether the stream's inventory changed after version.
-func (r *Replica) HasChanged(streamName string, version uint64) bool {
-	stream := r.streams[streamName]
-	return stream != nil && stream.version > version
-}
-
-// BuildInventory returns a stream's inventory, which is empty for an unknown stream.
-func (r *Replica) BuildInventory(streamName string) replication.Inventory {
-	stream := r.streams[streamName]
-	if stream == nil {
-		return replication.Inventory{}
-	}
-	inventory := replication.Inventory{Progress: stream.progress, Renditions: map[string]replication.RenditionInventory{}}
-	for name, rendition := range stream.renditions {
-		entries := make([]replication.Entry, 0, len(rendition.segments))
-		for held := range rendition.segments.IterateCurrent() {
-			entry := replication.DescribeSegment(held)
-			entry.IsDurable = r.options.Disk.IsDurable(held)
-			entries = append(entries, entry)
-		}
-		inventory.Renditions[name] = replication.RenditionInventory{Floor: rendition.floor, Entries: entries}
-	}
-	return inventory
-}
-
 // storeSegment adds a verified segment from any source. It enters the cache at once and reaches the disk
 // in the background, so the disk's state never delays delivery.
 func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replication.Outcome {
@@ -257,7 +209,7 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 		r.ledger.Record(budget.Describe(added))
 	}
 	r.options.Disk.Put(added)
-	r.MarkChanged(added.Stream)
+	r.MarkSegmentChanged(added)
 	if r.IsRecovered() {
 		r.options.Cache.Insert(added)
 		r.dropEvicted(added.Stream, added.Rendition, rendition)
@@ -276,7 +228,7 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed rep
 	if stream.progress == previous {
 		return
 	}
-	r.MarkChanged(name)
+	r.markChanged(name)
 	if stream.progress.Epoch != previous.Epoch || stream.progress.Current != previous.Current {
 		stream.activeAt = now
 	}

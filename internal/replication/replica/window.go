@@ -137,6 +137,8 @@ func (r *Replica) dropEvicted(streamName, renditionName string, rendition *repli
 	if len(entries) >= retainedCount && entries[retainedCount-1].MSN <= cached.Head().MSN {
 		rendition.floor = max(rendition.floor, entries[0].MSN)
 	}
+	// Removing the oldest record leaves the other entries unchanged, unless it has superseded one.
+	hasSuperseded := !slices.IsSortedFunc(rendition.segments, func(a, b *segment.Segment) int { return a.Epoch.Compare(b.Epoch) })
 	rendition.segments = rendition.segments.Remove(r.options.Disk, func(held *segment.Segment) bool {
 		if cached.Find(held.MSN, held.FileName()) != nil {
 			return false
@@ -144,7 +146,11 @@ func (r *Replica) dropEvicted(streamName, renditionName string, rendition *repli
 		if held.MSN < entries[0].MSN {
 			rendition.floor = max(rendition.floor, held.MSN+1)
 		}
-		r.MarkChanged(streamName)
+		if held.MSN < entries[0].MSN && !hasSuperseded {
+			r.markChanged(streamName)
+		} else {
+			r.MarkSegmentChanged(held)
+		}
 		return true
 	})
 }
@@ -155,5 +161,5 @@ func (r *Replica) expireRendition(streamName, renditionName string, rendition *r
 	*rendition = replicaRendition{floor: floor}
 	r.options.Cache.RemoveRendition(streamName, renditionName)
 	r.ledger.ReleaseRendition(streamName, renditionName)
-	r.MarkChanged(streamName)
+	r.markChanged(streamName)
 }

@@ -65,6 +65,9 @@ func (w *Writer) updateStatus() {
 			}
 		}
 		for spooled := range rendition.segments.IterateCurrent() {
+			if rendition.isPublished(spooled) {
+				continue
+			}
 			for _, inventory := range inventories {
 				if _, isHeld := inventory.Find(replication.DescribeSegment(spooled)); isHeld {
 					rendition.markPublished(spooled.MSN)

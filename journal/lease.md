@@ -50,6 +50,8 @@ These were judged on paper unless they name a seed of `test/simulation`.
 - **An encoder with one segment every 2.2 s was replaced too late** (12 of 3,000). The first guess was that each interval counted as an outage and was
   forgiven. That was true, and only a single outage is forgiven now, but the seed still failed. The writer had declined a grant that was 25 ms ahead of
   the origin's inventory, and the next claim waited for the hung peer again. A declined grant is now kept and re-examined at every event.
+- **A silence of 2.55 s was forgiven while the claim still waited for a hung peer** (1 of 300). An outage is now forgiven only from 3 periods on, when a
+  standby has had the time to take over and did not.
 - **A fork with the origins cut from each other** (1 of 3,000). One origin adopted the claim and the other still saw a valid lease. The new epoch
   expired while its writer waited, and the old writer was granted another. An origin now adopts a claim that the other has adopted.
 - **Two encoders with one segment every 2.5 s exchanged the epoch twice** (1 of 10,000). The standby's audio and video were interleaved, so it was never

@@ -126,8 +126,7 @@ type stream struct {
 	// isDiscarded ends the stream's inventory requests.
 	isDiscarded bool
 	// notified is the grant of which the waiters on Client.Changed were last told, without its heads.
-	notified         Grant
-	latenessLoggedAt time.Time
+	notified Grant
 }
 
 // spoolState is what a publisher persists besides segments.

@@ -15,6 +15,8 @@ import (
 const (
 	// silencePeriods after the last arrival, two segments are missing from every rendition.
 	silencePeriods = 2
+	// outagePeriods of silence leave a standby one period, more than a claim needs, to replace the source.
+	outagePeriods = silencePeriods + 1
 	// maxDeficitPeriods lies between the peak deficit after one missing segment, 2, and after two, 3.
 	maxDeficitPeriods = 2.5
 	// A source that replaces a late one may have missed one segment, but may not be waiting for one.
@@ -146,7 +148,7 @@ func (l *Lease) endSilence(now time.Time) {
 		return
 	}
 	for _, rendition := range l.meters {
-		if rendition.isStopped(now) && rendition.expiryCount == 0 {
+		if now.Sub(rendition.updatedAt) >= rendition.scale(outagePeriods) && rendition.expiryCount == 0 {
 			rendition.restart(now)
 			rendition.expiryCount, rendition.expiredAt = 1, now
 		}

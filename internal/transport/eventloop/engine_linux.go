@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
 // Another loop is started when every loop has this many connections, which is a burst of about
@@ -25,6 +26,7 @@ const (
 // Engine serves a Handler on up to GOMAXPROCS event loops. The first loop also accepts.
 type Engine struct {
 	options            *transport.Options
+	tlsConfig          *tlsrecord.Config
 	maxLoopCount       int
 	connectionsPerLoop int64
 	link               *linkQueue
@@ -46,6 +48,7 @@ func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
 	e.returning = &returningViewers{seed: maphash.MakeSeed()}
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
+		e.tlsConfig = tlsrecord.NewConfig(options.TLS)
 	}
 	listenerFD, err := duplicateListener(listener.(*net.TCPListener))
 	if err != nil {

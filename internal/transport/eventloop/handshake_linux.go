@@ -30,7 +30,7 @@ func (c *connection) continueHandshake() error {
 	}
 	if c.tls == nil {
 		c.markIdle(loop.options.HeaderTimeout)
-		c.tls = tlsrecord.NewConn(loop.options.TLS, c.readSocket, &loop.output.Wire)
+		c.tls = tlsrecord.NewConn(loop.engine.tlsConfig, c.readSocket, &loop.output.Wire)
 		loop.output.Reset(c.tls)
 	}
 	switch err := c.tls.ContinueHandshake(); {

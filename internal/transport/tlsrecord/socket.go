@@ -1,6 +1,7 @@
 package tlsrecord
 
 import (
+	"io"
 	"net"
 	"time"
 )
@@ -8,7 +9,8 @@ import (
 // socket is the net.Conn under a tls.Conn.
 type socket struct {
 	read   func([]byte) (int, error)
-	output *[]byte
+	write  func([]byte) error
+	keyLog io.Writer
 	// yield suspends the handshake. It is nil afterwards.
 	yield func(struct{}) bool
 }
@@ -27,8 +29,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	*s.output = append(*s.output, data...)
-	return len(data), nil
+	return len(data), s.write(data)
 }
 
 // The event loop owns the descriptor, its addresses and its deadlines.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a static Linux binary and a Debian package.
-# Usage: [VERSION=1.2.3] [GOARCH=arm64] deploy/build.sh [OUTPUT_DIRECTORY]
+# Usage: [VERSION=1.2.3] [GOARCH=arm64] [CIPHER=go] deploy/build.sh [OUTPUT_DIRECTORY]
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 mkdir -p "${1:-$repository/dist}"
@@ -10,8 +10,14 @@ cd "$repository"
 architecture=$(go env GOARCH)
 version=${VERSION:-0.0.0+git$(git log -1 --format=%cd.%h --date=format:%Y%m%d%H%M)}
 binary=$output_directory/segrelay-linux-$architecture
+linker_flags="-s -w -X main.releaseVersion=$version"
 
-CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version" -o "$binary" ./cmd/segrelay
+# OpenSSL's advantage is VAES, which only amd64 has.
+if [[ $architecture == amd64 && ${CIPHER:-openssl} != go ]]; then
+  deploy/with-openssl.sh go build -trimpath -tags openssl,netgo,osusergo -ldflags "$linker_flags -extldflags -static" -o "$binary" ./cmd/segrelay
+else
+  CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags "$linker_flags" -o "$binary" ./cmd/segrelay
+fi
 echo "$binary"
 
 # nfpm runs on this machine, so it is built for this machine's architecture.

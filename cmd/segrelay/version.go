@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
 // releaseVersion is set by deploy/build.sh with -ldflags "-X main.releaseVersion=...".
@@ -25,5 +27,5 @@ func getVersion() string {
 }
 
 func formatVersion() string {
-	return fmt.Sprintf("segrelay %s %s %s/%s", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("segrelay %s %s %s/%s (cipher: %s)", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH, tlsrecord.GetCipherName())
 }

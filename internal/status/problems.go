@@ -110,6 +110,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")
+	check(len(n.MissingKernelSettings) > 0, HealthWarning, "kernel settings missing: "+strings.Join(n.MissingKernelSettings, ", "))
 	check(n.RefusesJoins, HealthWarning, "refusing joins")
 	check(n.isOnFallback(), HealthWarning, "on a fallback instead of "+n.PreferredParent)
 	check(n.RecentFailover != "" && !n.isOnFallback(), HealthWarning, "failed over in the last minute: "+n.RecentFailover)

@@ -40,6 +40,10 @@ type Report struct {
 
 	Version      string `json:"version,omitempty"`
 	ConfigDigest string `json:"config,omitempty"`
+	// Cipher names the library that encrypts TLS 1.3 for viewers. It is empty without TLS.
+	Cipher string `json:"cipher,omitempty"`
+	// MissingKernelSettings lists the packaged sysctl keys that are not in force on an edge for remote viewers.
+	MissingKernelSettings []string `json:"missing_kernel_settings,omitempty"`
 	// ReloadError is the error of the last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
 	// Generations is credentials.Bundle.Generations.

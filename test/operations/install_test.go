@@ -33,6 +33,9 @@ func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
 	if version, err := exec.Command(staticBinary, "version").Output(); err != nil || !strings.HasPrefix(string(version), "segrelay 1.2.3 ") || executable.Section(".interp") != nil {
 		t.Errorf("expected a static binary of version 1.2.3, got %s, %v", version, err)
 	}
+	if version, err := exec.Command(filepath.Join(directory, "root/usr/bin/segrelay"), "version").Output(); runtime.GOARCH == "amd64" && !strings.Contains(string(version), "cipher: OpenSSL") {
+		t.Errorf("expected OpenSSL's cipher in the package, got %s, %v", version, err)
+	}
 	_, err = os.Stat(filepath.Join(directory, "root/lib/systemd/system/segrelay@.service"))
 	must(t, err)
 	dependencies, err := exec.Command(unpack, "--field", filepath.Join(directory, "segrelay_1.2.3_"+runtime.GOARCH+".deb"), "Depends").Output()

@@ -22,9 +22,12 @@ const (
 	minFullTime = 2 * time.Second
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
 	minViewerCount = 10
-	// maxHandshakeDelay is the queue of TLS handshakes from which joins wait. Sessions are served
-	// before handshakes, so admitting them first would leave the other clients without an answer.
+	// Sessions are served before TLS handshakes, so admitting too early leaves the other clients without
+	// an answer. While handshakes wait longer than maxHandshakeDelay, joins therefore wait too, and then
+	// fill only surgeShare of the capacity. A queue that lasts maxSurgeTime is a flood, and is ignored.
 	maxHandshakeDelay = 500 * time.Millisecond
+	surgeShare        = 0.25
+	maxSurgeTime      = 20 * time.Second
 )
 
 // Verdict is the answer to a request for capacity.
@@ -53,8 +56,9 @@ type Controller struct {
 	slowStart    slowStart
 	overload     overloadDetector
 	// joinDemand is that of the latest join. fullTime is how long it has not fitted in the measured capacity.
-	joinDemand Demand
-	fullTime   time.Duration
+	joinDemand         Demand
+	fullTime           time.Duration
+	handshakeQueueTime time.Duration
 	// deferredDemand is that of the joins that were deferred since the latest Tick.
 	deferredDemand Demand
 	// The remaining fields are from the latest Tick.
@@ -89,11 +93,10 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	// Most viewers choose less than the highest rendition, so the joins ahead of this one count half.
 	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, 0.5), join.Demand, priority.measuredShare) >= 1
 	hasTime := join.WaitTime < MaxJoinDelay
-	yieldsToHandshakes := c.limits.IsMeasured && hasTime && c.usage.HandshakeDelay > maxHandshakeDelay
 	switch {
 	case c.countConfiguredRoom(join.Demand, priority) < 1:
 		return RefuseFull
-	case fits && !yieldsToHandshakes && c.canStart(join):
+	case fits && c.canStart(join):
 		c.reservations.setClaim(reservation, join.Claim)
 		return Admit
 	case hasTime && (mayFit || max(join.WaitTime, c.fullTime) < minFullTime):
@@ -109,6 +112,10 @@ func (c *Controller) canStart(join Join) bool {
 		return true
 	}
 	reserved := c.reservations.sumDemand()
+	isSurge := c.handshakeQueueTime > 0 && c.handshakeQueueTime < maxSurgeTime
+	if isSurge && (join.WaitTime < MaxJoinDelay || computeWork(reserved) > surgeShare*c.cpu.getCapacity()) {
+		return false
+	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
 		(c.link.isSaturated() || c.slowStart.admitJoin(join, reserved.ByteRate))
 }

@@ -45,17 +45,17 @@ type linkEstimator struct {
 	queuedStreak int
 }
 
-// addSample takes the bytes that peers have acknowledged since previousTick.
-func (e *linkEstimator) addSample(acknowledgedBytes int64, reservedRate float64, audience Audience, previousTick, now time.Time) {
+// addSample takes the increase of the transport's totals since previousTick.
+func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience Audience, previousTick, now time.Time) {
 	if e.busyStreak++; audience.DownloadingRate <= busyDownloadShare*audience.FastRate {
 		e.busyStreak = 0
 	}
-	rate := float64(acknowledgedBytes) / now.Sub(previousTick).Seconds()
-	e.updateGain(e.busyStreak > 0)
+	rate := float64(increase.BytesAcknowledged) / now.Sub(previousTick).Seconds()
+	e.updateGain(rate, e.busyStreak > 0, increase.BusyTime-increase.SessionlessTime > now.Sub(previousTick)*9/10)
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}
-	if isSelfLimited := e.gain > 0 && e.gain < maxPeakError && !e.hasLongQueue(); isSelfLimited {
+	if isSelfLimited := e.hasQueuedRecently() && e.gain < maxPeakError && !e.hasLongQueue(); isSelfLimited {
 		rate = 0
 	}
 	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
@@ -66,7 +66,7 @@ func (e *linkEstimator) addSample(acknowledgedBytes int64, reservedRate float64,
 			e.meter.resetPeaks(e.busyRate)
 		}
 	}
-	e.meter.addBytes(float64(acknowledgedBytes)*(1-audience.NearbyShare), previousTick.Add(-acknowledgementJitter), now)
+	e.meter.addBytes(float64(increase.BytesAcknowledged)*(1-audience.NearbyShare), previousTick.Add(-acknowledgementJitter), now)
 	if e.provenRate = e.meter.measurePeakRate(reservedRate*audience.FetchedShare, now); e.busyWeight == busyTickCount && e.provenRate < maxPeakError*e.busyRate {
 		e.provenRate = e.busyRate
 	}
@@ -82,7 +82,7 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 	// A link that has proven far more than is reserved does not explain slow transfers.
 	case isSignificant && (audience.TransferShare >= threshold || e.queuedStreak > rampTickCount) && reservedRate >= saturatedTransferShare*e.provenRate:
 		e.saturationTime = min(e.saturationTime+saturationWeight*TickInterval, maxSaturationTime)
-	case audience.IsPlaying && e.gain == 0 && audience.TransferShare < threshold-transferShareNoise:
+	case audience.IsPlaying && !e.hasQueuedRecently() && audience.TransferShare < threshold-transferShareNoise:
 		if e.saturationTime = max(e.saturationTime-TickInterval, 0); e.saturationTime == 0 {
 			e.busyWeight = 0
 		}

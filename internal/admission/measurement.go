@@ -77,7 +77,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	} else if audience.HasRequestedSegments {
 		c.isAudienceDistant = audience.isDistant()
 		c.cpu.addSample(increase, audience, now.Sub(previousTick))
-		c.link.addSample(increase.BytesAcknowledged, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
+		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
 	mayHaveIdled := audience.isDistant() && c.link.busyStreak < busyTickCount
 	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, audience); isOverloaded && !mayHaveIdled && c.limits.IsMeasured {
@@ -88,13 +88,16 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	reserved := c.reservations.sumDemand()
 	c.link.updateSaturation(reserved.ByteRate, audience)
 	c.slowStart.updateLimit(&c.reservations, &c.link, audience)
+	if c.handshakeQueueTime += TickInterval; usage.HandshakeDelay <= maxHandshakeDelay {
+		c.handshakeQueueTime = 0
+	}
 	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= 1 {
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
-	if !c.limits.IsMeasured || !c.link.isSaturated() {
+	if !c.limits.IsMeasured || !c.link.isSaturated() || !c.link.hasQueuedRecently() {
 		return 0
 	}
 	// The lower bound lets the measurement recover quickly from a link that delivered nothing.
-	return int64(c.link.gain * max(c.link.provenRate, reserved.ByteRate/2))
+	return int64(max(c.link.computeSendRate(c.link.provenRate), reserved.ByteRate/2))
 }

@@ -16,9 +16,9 @@ const (
 	usualDelayCount = 8
 	// A queue is drained within drainTime, but at no less than minGain of the capacity.
 	drainTime = 400 * time.Millisecond
-	minGain   = 0.6
-	// A long queue that outlasts twice that time lowers the gain by standingQueueStep at each tick.
-	standingQueueStep = 0.05
+	minGain   = 0.85
+	// A long queue that lasts standingTickLimit ticks shows that the capacity has fallen to the recent rate.
+	standingTickLimit = 5
 	// Without a queue, each tick adds gainStep, and multiplies the excess over 1 by gainGrowth. At maxGain the limit ends.
 	gainStep, gainGrowth, maxGain = 0.004, 1.1, 2
 )
@@ -32,17 +32,35 @@ type sendRateController struct {
 	// usualDelay is the mean measurement without a queue, or 0 before the first.
 	usualDelay time.Duration
 	// sharedDelay is the present queue of the shared path, or 0.
-	sharedDelay       time.Duration
+	sharedDelay time.Duration
+	// standingTickCount counts the latest ticks with a long queue. recentRate is a short average of the delivered rate.
 	standingTickCount int
+	recentRate        float64
 	// gain is the ratio of the send rate to the capacity, or 0 for no limit.
 	gain float64
 }
 
+func (s *sendRateController) hasQueuedRecently() bool { return s.gain > 0 }
+
 // hasLongQueue reports whether the shared path has certainly been busy.
 func (s *sendRateController) hasLongQueue() bool { return s.sharedDelay >= 2*minSharedDelay }
 
-// updateGain is called at each tick. isBusy is true if the link has had work throughout.
-func (s *sendRateController) updateGain(isBusy bool) {
+// computeSendRate returns bytes a second, or 0 for no limit.
+func (s *sendRateController) computeSendRate(capacity float64) float64 {
+	if s.standingTickCount >= standingTickLimit {
+		capacity = min(capacity, s.recentRate)
+	}
+	return s.gain * capacity
+}
+
+// updateGain takes the delivered rate of one tick. isBusy is true if the link had work. With
+// isCPUBound, it is the CPU that delays the acknowledgements, and the queue is in the transport already.
+func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
+	if isCPUBound {
+		*s = sendRateController{delays: s.delays[:0], usualDelay: s.usualDelay, recentRate: rate}
+		return
+	}
+	s.recentRate += (rate - s.recentRate) * 2 / standingTickLimit
 	if newCount := len(s.delays) - s.oldDelayCount; newCount > 0 && len(s.delays) >= minDelayCount {
 		s.delays = slices.Delete(s.delays, 0, len(s.delays)-max(newCount, minDelayCount))
 		s.oldDelayCount, s.usualDelay = len(s.delays), cmp.Or(s.usualDelay, minSharedDelay)
@@ -59,7 +77,7 @@ func (s *sendRateController) updateGain(isBusy bool) {
 		s.standingTickCount = 0
 	}
 	if s.sharedDelay > 0 {
-		s.gain = max(1-s.sharedDelay.Seconds()/drainTime.Seconds()-standingQueueStep*max(float64(s.standingTickCount)-float64(2*drainTime/TickInterval), 0), minGain)
+		s.gain = max(1-s.sharedDelay.Seconds()/drainTime.Seconds(), minGain)
 	} else if s.gain > 0 {
 		if s.gain = 1 + max(s.gain-1, 0)*gainGrowth + gainStep; s.gain > maxGain {
 			s.gain = 0

@@ -13,7 +13,7 @@ const (
 	// A full link would have shown its queue by then, so it is the viewers' lines that prove little.
 	waitingGrowth = 0.15
 	// stillPictureShare of the proven rate is what a burst of small segments must leave unused to prove more.
-	stillPictureShare = 0.38
+	stillPictureShare = 0.34
 	// evidenceTickCount ticks include a burst of 1 s segments, and so the effect of every earlier join.
 	evidenceTickCount = 12
 	maxExtrapolation  = 3
@@ -31,6 +31,8 @@ type slowStart struct {
 	limit           float64
 	hasDeferredJoin bool
 	probeShare      float64
+	// growthPerSecond is waitingGrowth, scaled for a still picture, or 0 after a queue.
+	growthPerSecond float64
 	// reservedRates holds the reservations at the latest ticks, the oldest first.
 	reservedRates [evidenceTickCount]float64
 }
@@ -40,7 +42,7 @@ func (s *slowStart) admitJoin(join Join, reservedRate float64) bool {
 	initialCount := min(minViewerCount+int(join.RoundTripTime/initialJoinInterval), maxInitialCount)
 	limit := s.limit
 	if join.RoundTripTime >= NearbyRoundTripTime {
-		limit *= 1 + waitingGrowth*max(join.WaitTime.Seconds()-1, 0)
+		limit *= 1 + s.growthPerSecond*max(join.WaitTime.Seconds()-1, 0)
 	}
 	fits := reservedRate+join.Demand.ByteRate <= max(limit, float64(initialCount)*join.Demand.ByteRate)
 	s.hasDeferredJoin = s.hasDeferredJoin || !fits
@@ -63,7 +65,8 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	s.limit, s.hasDeferredJoin = provenRate*(provenShare+s.probeShare), false
 
 	// A still picture cannot prove its declared rate, but the time of its bursts shows how many more fit.
-	if audience.FetchedShare > 0 {
+	if s.growthPerSecond = 0; audience.FetchedShare > 0 && !link.hasQueuedRecently() {
+		s.growthPerSecond = waitingGrowth * min(1/audience.FetchedShare, maxExtrapolation)
 		fullRate := provenRate / audience.FetchedShare
 		growth := min(saturatedTransferShare/(max(audience.TransferShare-link.usualShare, 0)+transferShareNoise), maxExtrapolation)
 		s.limit = max(s.limit, stillPictureShare*fullRate, min(growth*observedRate, provenShare*fullRate))

@@ -16,6 +16,8 @@ type Status struct {
 	// Utilization is the reserved share of the CPU's or the link's capacity, whichever is greater.
 	Utilization         float64 `json:"utilization"`
 	DemandBitsPerSecond int64   `json:"demand_bits_per_second"`
+	// HasHandshakeQueue is true while clients connect faster than the CPU can answer.
+	HasHandshakeQueue bool `json:"-"`
 	// LinkBitsPerSecond is the link's measured capacity, or 0 if the link has not been saturated.
 	LinkBitsPerSecond int64 `json:"-"`
 }
@@ -35,6 +37,7 @@ func (c *Controller) GetStatus() Status {
 		JoinRoom:            roundRoom(c.countRoom(meanDemand, priority)),
 		SessionRoom:         max(roundRoom(c.countRoom(meanDemand, c.limits.getWatchingPriority())), 0),
 		IsFull:              c.countConfiguredRoom(c.joinDemand, priority) < 1 || c.fullTime >= minFullTime,
+		HasHandshakeQueue:   c.handshakeQueueTime > 0,
 		Utilization:         c.computeUtilization(reserved),
 		DemandBitsPerSecond: int64(math.Round(8 * reserved.ByteRate)),
 	}

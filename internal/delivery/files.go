@@ -146,7 +146,7 @@ type deliveryObserver session.Session
 func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
 	(*session.Session)(o).RecordDelivery(session.Delivery{
 		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes,
-		ReadyAt: delivery.ReadyAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,
+		ReadyAt: delivery.ReadyAt, StartedAt: delivery.StartedAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,
 		QueueingDelay: delivery.Path.RoundTripTime - delivery.Path.MinRoundTripTime,
 	})
 }

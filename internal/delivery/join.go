@@ -85,7 +85,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 
 func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {
 	h.metrics.refusedJoinCount.Add(1)
-	if !h.retryLimiter.AllowN(now, 1) {
+	if h.controller.GetStatus().HasHandshakeQueue || !h.retryLimiter.AllowN(now, 1) {
 		cause = reasonCrowded
 	}
 	return h.refuse(request, cause, now)

@@ -9,6 +9,12 @@ type playbackBuffer struct {
 	segmentCount int
 	requestedMSN uint64
 	playsAt      time.Time
+	// pathTime is the longest recent time that a segment spent in the network.
+	pathTime time.Duration
+}
+
+func (b *playbackBuffer) recordPathTime(pathTime time.Duration) {
+	b.pathTime = max(pathTime, b.pathTime-b.pathTime/8)
 }
 
 // addSegment returns the time at which media is due. The previous segment arrived at receivedAt.
@@ -29,5 +35,5 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, n
 	if now.Sub(b.playsAt) > media.Duration/2 {
 		return now.Add(media.Duration * 3 / 4) // The player has stalled already, so those that are about to stall come first.
 	}
-	return b.playsAt.Add(-media.Duration / 2) // The margin covers the error of the model.
+	return b.playsAt.Add(-min(media.Duration/3+b.pathTime, media.Duration)) // The margin covers the error of the model, and packet loss.
 }

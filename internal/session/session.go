@@ -119,7 +119,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if !s.isActive {
 		s.reserved = media
 	}
-	if s.isWaitingForEncoder {
+	if s.isWaitingForEncoder && now.Sub(s.buffer.playsAt) > media.Duration {
 		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false

@@ -78,7 +78,7 @@ func (d *driver) reload(session *Session, rate float64) admission.Verdict {
 func (d *driver) fetchSegment(session *Session, media *Media, byteCount int) Schedule {
 	schedule := session.RequestSegment(media, byteCount, 30*time.Millisecond, d.now, d.now)
 	if schedule.RetryDelay == 0 {
-		session.RecordDelivery(Delivery{IsComplete: true, ByteCount: byteCount, ReadyAt: d.now, WrittenAt: d.now, EndedAt: d.now})
+		session.RecordDelivery(Delivery{IsComplete: true, ByteCount: byteCount, ReadyAt: d.now, StartedAt: d.now, WrittenAt: d.now, EndedAt: d.now})
 		d.usage.BytesSent += int64(byteCount)
 		d.usage.BytesAcknowledged += int64(byteCount)
 	}
@@ -221,7 +221,7 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 		}
 		d.advance(250 * time.Millisecond)
 	}
-	if expected := []time.Duration{time.Second, 500 * time.Millisecond, 1500 * time.Millisecond}; !slices.Equal(dueTimes, expected) {
+	if expected := []time.Duration{time.Second, time.Second - time.Second/3, 2*time.Second - time.Second/3}; !slices.Equal(dueTimes, expected) {
 		t.Errorf("expected the first three segments to be due at %v, got %v", expected, dueTimes)
 	}
 }

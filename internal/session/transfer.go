@@ -150,8 +150,8 @@ type Delivery struct {
 	// IsComplete is false if the response was aborted.
 	IsComplete bool
 	ByteCount  int
-	// The response was scheduled at ReadyAt. Its last byte was written at WrittenAt and acknowledged at EndedAt.
-	ReadyAt, WrittenAt, EndedAt time.Time
+	// The response was scheduled at ReadyAt and began at StartedAt. Its last byte was written at WrittenAt and acknowledged at EndedAt.
+	ReadyAt, StartedAt, WrittenAt, EndedAt time.Time
 	// QueueingDelay is the connection's smoothed round-trip time less its lowest.
 	QueueingDelay time.Duration
 }
@@ -172,6 +172,7 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 		t.delay = max(delivery.WrittenAt.Sub(t.ingestedAt), 1)
 	}
 	if !t.isNearby() {
+		s.buffer.recordPathTime(delivery.EndedAt.Sub(delivery.StartedAt))
 		s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
 		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, s.reserved.Duration)
 	}

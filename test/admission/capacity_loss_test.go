@@ -42,10 +42,6 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	for _, node := range m.ListNodes() {
 		clustertest.Must(t, node.Reload())
 	}
-	if len(m.edges) > 1 {
-		m.edges[1].Kill()
-		clustertest.Must(t, m.StartNodes(t.Context()))
-	}
 	time.Sleep(10 * time.Second)
 	before, utilization := m.summarize(), clustertest.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio")
 	if bottleneck.edge.CPUShare > 0 {

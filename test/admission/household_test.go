@@ -109,15 +109,15 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	}
 }
 
-// measureCapacity returns an upper bound of the edge's largest stall-free audience. It adds viewers
-// slowly with admission off until one stalls, and takes the highest rate that they received for 4 s.
+// measureCapacity returns the largest audience that the edge can carry. It adds viewers
+// slowly with admission off until one stalls, and takes the rate of the last 6 s, when the edge was saturated.
 // SEGRELAY_CAPACITY replaces the measurement.
 func measureCapacity(t *testing.T, path *network.Path, joinRate float64) (capacity int) {
 	if capacity, err := strconv.Atoi(os.Getenv("SEGRELAY_CAPACITY")); err == nil {
 		return capacity
 	}
 	t.Run("Capacity", func(t *testing.T) {
-		const spanSeconds, maxSeconds = 4, 180
+		const spanSeconds, maxSeconds = 6, 180
 		m := startMatch(t, path, environmentOptions{isConstantBitrate: true, configure: func(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }})
 		load := m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate})
 		byteCounts := make([]int64, spanSeconds)
@@ -126,7 +126,7 @@ func measureCapacity(t *testing.T, path *network.Path, joinRate float64) (capaci
 				t.Fatalf("expected a stall within %d s", maxSeconds)
 			}
 			spanBytes := byteCounts[len(byteCounts)-1] - byteCounts[len(byteCounts)-1-spanSeconds]
-			capacity = max(capacity, int(8*float64(spanBytes)/spanSeconds/referenceBitsPerSecond))
+			capacity = int(8 * float64(spanBytes) / spanSeconds / referenceBitsPerSecond)
 		}
 		t.Logf("result: capacity of %d viewers, first stall at %d", capacity, load.Progress().Playing)
 	})

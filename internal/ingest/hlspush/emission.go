@@ -82,6 +82,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 		current.announcedDateRanges = slices.Clone(current.trailingDateRanges)
 	}
 	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
+	a.recordProgress(current.run, start, now)
 	return a.output.Append(media, now)
 }
 

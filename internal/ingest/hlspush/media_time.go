@@ -8,8 +8,14 @@ import (
 // A playlist has durations and perhaps dates, but no media time. Within a history the durations add up. A history's
 // first segment, and its first after unlisted ones, is located relative to the other sources of its run.
 
-// maxArrivalError is how far a source may trail or lead the others for its numbers to count as evidence of its time.
-const maxArrivalError = 10 * time.Second
+const (
+	// maxArrivalError is how far a source may trail or lead the others for its numbers to count as evidence of its time.
+	maxArrivalError = 10 * time.Second
+	// maxExtrapolatedCount bounds the unlisted entries after a restored anchor.
+	maxExtrapolatedCount = 16
+	// maxFrameDuration is how much regular durations vary, because segments hold whole frames.
+	maxFrameDuration = 50 * time.Millisecond
+)
 
 // Anchor gives the media time of one entry of a history.
 type Anchor struct {
@@ -25,9 +31,14 @@ func (a *Anchor) convertDate(date time.Time) (time.Duration, bool) {
 	return a.Start + date.Sub(a.Date), !date.IsZero() && !a.Date.IsZero()
 }
 
-// matches reports whether listed can be the anchor's entry.
-func (a *Anchor) matches(listed *entry) bool {
-	return listed != nil && listed.duration == a.Duration && listed.programDateTime.Equal(a.Date)
+// reaches reports whether the time from the anchor to the entries of h is known: h lists the anchor's entry or,
+// if mayExtrapolate, follows it closely with regular durations.
+func (a *Anchor) reaches(h *history, mayExtrapolate bool) bool {
+	if listed := h.findEntry(a.Number); listed != nil {
+		return listed.duration == a.Duration && listed.programDateTime.Equal(a.Date)
+	}
+	return mayExtrapolate && a.Number < h.entries[0].number && h.entries[0].number-a.Number <= maxExtrapolatedCount &&
+		!slices.ContainsFunc(h.entries, func(listed *entry) bool { return (listed.duration - a.Duration).Abs() > maxFrameDuration })
 }
 
 // measureInterval returns the media time from the start of the entry number from to that of to.
@@ -124,7 +135,7 @@ func (h *history) listsRunStart() bool {
 // findSavedStart returns the media time that next would have had in the previous process of the publisher.
 func (a *Adapter) findSavedStart(owner *source, current *history, next *entry) (time.Duration, bool) {
 	saved, isSaved := a.restored.Anchors[owner.path]
-	if !isSaved || current.restart != nil || current.hasChangedRun || !saved.matches(current.findEntry(saved.Number)) {
+	if !isSaved || current.restart != nil || current.hasChangedRun || !saved.reaches(current, a.restored.IsBurst) {
 		return 0, false
 	}
 	return saved.Start + current.measureInterval(saved.Number, next.number), true

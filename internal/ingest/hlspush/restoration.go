@@ -33,6 +33,8 @@ type restoration struct {
 	// restored is the snapshot from which the adapter continues, if isRestored.
 	restored   Snapshot
 	isRestored bool
+	// isBurst becomes Snapshot.IsBurst.
+	isBurst bool
 	// wasIdle is true if this process took the snapshot, and so has missed no upload since.
 	wasIdle bool
 	// isUnverified is true from the restoration until verifyRestoredFiles.
@@ -53,6 +55,15 @@ func (a *Adapter) recordObservation(now time.Time) {
 	a.observedAt = now
 	if now.Sub(a.savedObservedAt) >= observationInterval {
 		a.savedObservedAt = now
+		a.files.revision++
+	}
+}
+
+// recordProgress has the anchors persisted after each observationInterval of media time in advanced.
+func (a *Adapter) recordProgress(advanced *run, mediaTime time.Duration, now time.Time) {
+	if mediaTime-advanced.savedTime >= observationInterval {
+		advanced.savedTime, a.savedObservedAt = mediaTime, now
+		a.isBurst = mediaTime > 2*now.Sub(advanced.startedAt)+maxArrivalError
 		a.files.revision++
 	}
 }

@@ -20,6 +20,8 @@ type run struct {
 	isReplaced bool
 	// restartTime is the media time at which the source that started the next run left this one.
 	restartTime time.Duration
+	// savedTime is the media time at which the anchors were last persisted.
+	savedTime time.Duration
 	// snapshotOffset converts the media times of the restored snapshot into those of this run. It is nil until known.
 	snapshotOffset *time.Duration
 }

@@ -21,6 +21,8 @@ type Snapshot struct {
 	ListedCounts map[string]int `json:"listed_counts,omitempty"`
 	// Anchors maps media playlist paths to the media time of their newest segment, in one run.
 	Anchors map[string]Anchor `json:"anchors,omitempty"`
+	// IsBurst is true if media arrived much faster than real time, so that its time of arrival tells little.
+	IsBurst bool `json:"burst,omitempty"`
 	// Resources maps upload paths to initialization sections and keys.
 	Resources map[string][]byte `json:"resources,omitempty"`
 	// Names maps media playlist paths to rendition names.
@@ -33,7 +35,7 @@ func (a *Adapter) GetRevision() uint64 { return a.files.revision }
 // TakeSnapshot returns the persistent state. It shares only immutable data with a.
 func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
-		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names),
+		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst,
 		ListedCounts: map[string]int{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
 	}
 	for path := range a.names {

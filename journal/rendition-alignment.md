@@ -1,5 +1,7 @@
 # Keeping renditions aligned without making them wait
 
+[One media timeline](media-timeline.md) has replaced this model.
+
 ## Problem
 
 One MSN must hold the same media and the same discontinuity sequence in every rendition, across restarts, holes

@@ -106,7 +106,8 @@ func TestFFmpegSubtitlesWithABearerToken(t *testing.T) {
 func TestTakeoverWithSeparateAudioAndSubtitlesHasNoGap(t *testing.T) {
 	f := startFixture(t, nil)
 	arguments := liveInput + "-i " + writeCues(t, "cue", 59) + pushOutput
-	startFFmpeg(t, arguments, listSeparateOutputs(f.ingestURL)...)
+	// With a keyframe every 1.3 s, the audio is soon a segment ahead, as it is after 17 minutes at 29.97 fps.
+	startFFmpeg(t, arguments+"-g 13", listSeparateOutputs(f.ingestURL)...)
 	watcher := startViewer(t, f.joinURL, 3)
 	standby := clustertest.StartPublisher(t, f.cluster)
 	startFFmpeg(t, arguments, listSeparateOutputs(standby.GetIngestURL(streamName))...)

@@ -45,11 +45,17 @@ Real ffmpeg and players, longest freeze in three runs (`TestUnequalRenditionsPla
 The old publisher's gaps at a takeover need audio that is a number ahead; with that, `TestTakeoverWithSeparateAudioAndSubtitlesHasNoGap`
 fails on it and passes now.
 
-LONGRUN
+Three hours of ffmpeg's media through two origins and an edge, in about four minutes, with an encoder restart and a takeover
+(`TestHoursOfDriftingMediaLoseNothing`). The other faults are publisher crashes and restarts, lost uploads and network failures.
+
+| Media | Other faults | Accepted segments | Lost | Audio from video, by dates against timestamps |
+|---|---|---|---|---|
+| 29.97 fps without dates | 61 | 31,908 | 0 | At most 53 ms |
+| 59.94 fps with dates | 57 | 31,939 | 0 | At most 1 ms |
 
 | | Old | New |
 |---|---|---|
-| Lines without tests | 2,823 | LINES |
+| Lines without tests | 2,823 | 2,695 in the adapter and 1,582 in the sequencer |
 | `BenchmarkRound`, alternately, on a busy AMD EPYC | 431, 462, 478 µs | 425, 458, 471 µs |
 
 The code grew. The sequencer has no rule about uploads any more, but the adapter gained media time, repeated files, public
@@ -66,6 +72,9 @@ addresses, derived subtitle playlists and a report for every unused upload.
 | Subtitles missed a restart, because their first playlist equalled the old one | Once one source has restarted, a changed body in any other is enough. |
 | A segment of 16 bytes was taken for a key, so its loss was not reported | A media extension rules that out. |
 | A variant's segment arrived after the others had passed its time with a discontinuity, and shifted its numbers for good | It is reported as lost. Unequal variants would break every later switch. |
+
+The promise check found two more. The first batch of subtitles after a restart waited 3 s for proof that the run already had, and
+segments that a writer had accepted just before it lost the stream were not reported.
 
 ## Wrong guesses
 

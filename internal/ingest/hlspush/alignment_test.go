@@ -117,3 +117,18 @@ func TestLongSubtitlesHaveTheirOwnTargetDurationAndAreReported(t *testing.T) {
 		t.Errorf("expected one problem with %q, got %q", expected, problems)
 	}
 }
+
+func TestFirstBatchAfterARestartWaitsForSettleDelayOnly(t *testing.T) {
+	f := newFixture(t)
+	f.startEncoder("x", 0, "a", "subtitles").run(3)
+	e := f.startEncoder("y", 0, "a", "subtitles")
+	for number := range 2 {
+		f.advance(time.Second)
+		e.putBoth("a", number)
+	}
+	e.putBody("subtitles", 0)
+	e.putPlaylist("subtitles", 1)
+	e.putBody("subtitles", 1)
+	f.advance(settleDelay)
+	f.expect("x%0 x%1 x%2 | y%0 y%1", "a", "subtitles")
+}

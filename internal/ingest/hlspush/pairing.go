@@ -87,7 +87,8 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
 		return 0, false // An encoder process of which this publisher saw no listing sent it.
 	}
-	if current.restart == nil || body.order > current.firstOrder {
+	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
+	if current.restart == nil || body.order > current.firstOrder || followsRunStart {
 		if (isEarlyBody(pending, body) || isLateBody(pending, body)) && current.irregularCount < maxIrregularCount {
 			return settleDelay, true
 		}

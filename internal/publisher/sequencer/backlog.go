@@ -16,6 +16,14 @@ const (
 
 // Tick drops the oldest media until the backlog is within its limits. The caller calls it at least once a second.
 func (s *Sequencer) Tick(now time.Time) {
+	for _, current := range s.listQueuedTracks() {
+		for _, queued := range current.queue {
+			// The delay lets a writer whose grant only expired while it was idle get a new one.
+			if !s.isWriter && queued.needsReport && (s.isDraining || now.Sub(queued.appendedAt) > 3*s.getSegmentInterval()) {
+				s.reportDemotion(queued)
+			}
+		}
+	}
 	for byteCount := s.CountQueuedBytes(); ; {
 		queued := s.listQueuedTracks()
 		if len(queued) == 0 {
@@ -32,6 +40,14 @@ func (s *Sequencer) Tick(now time.Time) {
 		if oldest.period != nil && oldest.mediaType.isAudioOrVideo() {
 			s.periods = nil // The next media does not continue the track.
 		}
+	}
+}
+
+// reportDemotion reports, once, media that the publisher accepted as the writer and cannot publish as the standby.
+func (s *Sequencer) reportDemotion(queued *queuedMedia) {
+	if queued.needsReport {
+		s.reportLoss(&queued.Media, "this publisher became the standby")
+		queued.needsReport = false
 	}
 }
 
@@ -74,6 +90,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, now time.Time) {
 	first.Run.takeoverTime = new(first.Start)
 	for _, current := range s.tracks {
 		for len(current.queue) > 0 && current.queue[0].precedesTakeover(first) {
+			s.reportDemotion(current.queue[0])
 			current.dequeue()
 		}
 	}

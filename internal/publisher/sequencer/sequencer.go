@@ -92,7 +92,7 @@ func (s *Sequencer) Append(media Media, now time.Time) (err error) {
 			media.IsAbsent, media.Body = true, nil
 		}
 	}
-	owner.enqueue(&queuedMedia{Media: media, appendedAt: now})
+	owner.enqueue(&queuedMedia{Media: media, appendedAt: now, needsReport: s.isWriter})
 	if !media.IsAbsent {
 		owner.recordLateness(s.measureLateness(owner, &media))
 	}

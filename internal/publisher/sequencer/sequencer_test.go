@@ -108,3 +108,16 @@ func TestNewRunWithLongerSegmentsRaisesTheTargetDuration(t *testing.T) {
 	f.Append(Media{Run: f.StartRun(false, f.now), Rendition: "a", Duration: 4 * time.Second, IngestedAt: f.now}, f.now)
 	f.expectSealed("| 12.0=", "raises EXT-X-TARGETDURATION to 4")
 }
+
+func TestMediaThatTheWriterAcceptedBeforeItsDemotionIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.appendParts(0, 1)
+	f.expectSealed("10.0=0 10.1=1", "")
+	f.appendParts(2)
+	f.Suspend()
+	f.appendParts(3, 4, 5, 6, 7, 8, 9, 10, 11)
+	const expected = "[part 2 of rendition a was not published: this publisher became the standby]"
+	if actual := fmt.Sprint(f.TakeProblems()); actual != expected {
+		t.Fatalf("expected %s, got %s", expected, actual)
+	}
+}

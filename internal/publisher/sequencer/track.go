@@ -61,6 +61,8 @@ type queuedMedia struct {
 	appendedAt time.Time
 	// isGap makes absent media a gap although no other track has its time.
 	isGap bool
+	// needsReport is true if the publisher was the writer at appendedAt, until the loss of the media has been reported.
+	needsReport bool
 }
 
 func compareMedia(a, b *queuedMedia) int {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -55,6 +56,9 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 		if now.Sub(since.(time.Time)) < offeredRenditionTimeout && h.awaitsRendition(stream, multivariant) {
 			return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
 		}
+	}
+	if h.router.IsLoadingReports(now) && h.findUnhealthyReason() == 0 {
+		return nil, transport.Result{Deadline: now.Add(routing.ExchangeInterval / 2)}
 	}
 	return &streamOffer{stream, multivariant, highest}, transport.Result{}
 }

@@ -11,6 +11,9 @@ const (
 	returnDelay = 3 * time.Second
 	// returnRetryDelay follows a return that failed. The viewer's own path to its zone is the likely cause.
 	returnRetryDelay = 5 * time.Minute
+	// returnReserveShare of the home zone's reserve is open to sessions that occupy the reserve here. Otherwise
+	// the last of them would compete with joins for the last room.
+	returnReserveShare = 0.1
 )
 
 // Reload describes a media playlist request.
@@ -90,8 +93,13 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 // same room in it, so each takes an equal share per reportDelay, rounded at random. The caller holds r.mu.
 func (r *Router) hasReturnBudget(home *zoneState) bool {
 	if _, exists := r.returnBudgets[home]; !exists && home != r.self.zone {
-		outsideCount := len(r.edges) - len(home.edges)
-		r.returnBudgets[home] = (home.joinRoom + r.random.IntN(outsideCount)) / outsideCount
+		outsideCount, sessionRoom := len(r.edges)-len(home.edges), 0
+		for _, edge := range home.edges {
+			if r.self.load.JoinRoom < 0 {
+				sessionRoom += edge.load.SessionRoom
+			}
+		}
+		r.returnBudgets[home] = (home.joinRoom + int(returnReserveShare*float64(sessionRoom)) + r.random.IntN(outsideCount)) / outsideCount
 	}
 	return r.returnBudgets[home] > 0
 }

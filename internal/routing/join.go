@@ -16,6 +16,16 @@ const maxJoinWait = 3 * time.Second
 // who was displaced to another zone needs the room. The caller holds r.mu.
 func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 && r.joinRoom > 0 }
 
+// loadingTimeout is how long an edge that has become healthy waits for the reports of edges that may not be running.
+const loadingTimeout = fullDigestCount * ExchangeInterval
+
+// IsLoadingReports reports whether this edge has just started and cannot tell yet whether its room is free for joins.
+func (r *Router) IsLoadingReports(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return now.Before(r.loadingUntil)
+}
+
 // IsRestoringReserve reports whether this edge must refuse joins although it has room, because other edges
 // are further above their join limits than it is below its own.
 func (r *Router) IsRestoringReserve() bool {

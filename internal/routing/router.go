@@ -103,6 +103,8 @@ type Router struct {
 	// returnBudgets holds the number of sessions that may still return to each zone in the present reportDelay.
 	returnBudgets   map[*zoneState]int
 	periodStartedAt time.Time
+	// loadingUntil is the end of the wait for the first reports of the other edges.
+	loadingUntil time.Time
 }
 
 // NewRouter returns a router whose random choices follow from seed. Call SetEdges before any other method.
@@ -186,6 +188,11 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	}
 	table.mu.Unlock()
 	r.meanJoinLimit = limitSum / max(limitCount, 1)
+	if !slices.ContainsFunc(r.edges, func(edge *edgeState) bool { return !edge.isReported }) {
+		r.loadingUntil = time.Time{}
+	} else if !r.self.load.IsHealthy {
+		r.loadingUntil = now.Add(loadingTimeout)
+	}
 	if hasChangedHealth {
 		r.selectBackups()
 	}

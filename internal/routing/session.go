@@ -153,8 +153,7 @@ func (r *Router) chooseTarget(session Session, isPlaying bool) *edgeState {
 	} {
 		for _, zones := range zoneGroups {
 			if candidates := listEdges(zones, isEligible); len(candidates) > 0 && len(session.Via) > 0 {
-				// The square avoids the edges whose little room is gone by now.
-				return candidates[r.drawByRoom(candidates, func(load Load) int { return load.SessionRoom * load.SessionRoom })]
+				return candidates[r.drawByRoom(candidates, func(load Load) int { return load.SessionRoom })]
 			} else if len(candidates) > 0 {
 				return chooseInTurn(candidates, alternate)
 			}

@@ -230,8 +230,9 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 			if s.refusedWithRoomCount != 0 || s.maxRoomLeft > s.admittedCount/simulatedZoneCount/1000 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
 				t.Errorf("expected joins to leave only zones that are 99.9%% full, and no refusal while there is room, got %d", s.refusedWithRoomCount)
 			}
-			if s.maxJoinRequestCount > 1000 || s.maxEdgeReceivedBytes > idle.maxEdgeReceivedBytes {
-				t.Errorf("expected at most 1000 joins and the idle network's %d bytes a second at an edge", idle.maxEdgeReceivedBytes)
+			const maxBytes = 2 * int(time.Second/ExchangeInterval) * maxDigestRecords * recordSize
+			if s.maxJoinRequestCount > 1000 || s.maxEdgeReceivedBytes > maxBytes || idle.maxEdgeReceivedBytes > maxBytes/10 {
+				t.Errorf("expected at most 1000 joins and %d bytes a second at an edge, and a tenth of that when idle, got %d", maxBytes, idle.maxEdgeReceivedBytes)
 			}
 		})
 	}

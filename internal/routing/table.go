@@ -17,6 +17,10 @@ const (
 	silenceTimeout = 4 * ExchangeInterval
 	// maxDigestRecords bounds a message to the children, whatever the number of edges.
 	maxDigestRecords = 160
+	// A digest has only minDigestRecords while the loads that have changed by minRelativeError fill at most half of that.
+	minRelativeError, minDigestRecords = 0.02, 16
+	// fullDigestCount digests of the maximum size follow a change of health, so that an edge that has started learns every load.
+	fullDigestCount = 6
 
 	// A record on the wire is the ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3),
 	// JoinRate (2) and JoinLimit (2).
@@ -80,14 +84,18 @@ type tableEntry struct {
 // computePriority ranks the entry for the next digest: by the error of what the children know, and by age.
 // rotationLength is the number of digests that hold all entries.
 func (e *tableEntry) computePriority(rotationLength float64) float64 {
-	measureError := func(known, actual int) float64 {
-		return math.Abs(float64(known-actual)) / (math.Abs(float64(known)) + math.Abs(float64(actual)) + 1)
-	}
 	if e.load.IsHealthy != e.publishedLoad.IsHealthy {
 		return math.Inf(1)
 	}
-	relativeError := max(measureError(e.publishedLoad.JoinRoom, e.load.JoinRoom), measureError(e.publishedLoad.SessionRoom, e.load.SessionRoom))
-	return 2*relativeError + float64(e.skipCount)/rotationLength
+	return 2*e.measureRoomError() + float64(e.skipCount)/rotationLength
+}
+
+func measureRelativeError(known, actual int) float64 {
+	return math.Abs(float64(known-actual)) / (math.Abs(float64(known)) + math.Abs(float64(actual)) + 1)
+}
+
+func (e *tableEntry) measureRoomError() float64 {
+	return max(measureRelativeError(e.publishedLoad.JoinRoom, e.load.JoinRoom), measureRelativeError(e.publishedLoad.SessionRoom, e.load.SessionRoom))
 }
 
 // Table holds the newest Load of every edge. Nodes merge each other's messages in any order, and the higher
@@ -97,6 +105,8 @@ type Table struct {
 	mu      sync.Mutex
 	entries []*tableEntry
 	byID    map[EdgeID]*tableEntry
+	// remainingFullDigests counts down from fullDigestCount.
+	remainingFullDigests int
 	// The node has run without a pause from resumedAt until checkedAt, the last call of ExpireSilentEdges.
 	resumedAt, checkedAt time.Time
 }
@@ -195,7 +205,7 @@ func (t *Table) BuildReport(now time.Time) (message []byte) {
 	return message
 }
 
-// BuildDigest returns the next message for the children: the maxDigestRecords records with the highest priority.
+// BuildDigest returns the next message for the children: the records with the highest priority.
 func (t *Table) BuildDigest() (message []byte) {
 	type candidate struct {
 		*tableEntry
@@ -203,14 +213,25 @@ func (t *Table) BuildDigest() (message []byte) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	recordCount, changedCount := minDigestRecords, 0
 	candidates := make([]candidate, 0, len(t.entries))
 	for _, entry := range t.entries {
 		if entry.skipCount++; entry.version > 0 {
 			candidates = append(candidates, candidate{entry, entry.computePriority(float64(len(t.entries)) / maxDigestRecords)})
 		}
+		if entry.load.IsHealthy != entry.publishedLoad.IsHealthy {
+			t.remainingFullDigests = fullDigestCount
+		} else if max(entry.measureRoomError(), measureRelativeError(entry.publishedLoad.JoinRate, entry.load.JoinRate)) >= minRelativeError {
+			changedCount++
+		}
+	}
+	if t.remainingFullDigests > 0 {
+		t.remainingFullDigests, recordCount = t.remainingFullDigests-1, maxDigestRecords
+	} else if changedCount > minDigestRecords/2 {
+		recordCount = maxDigestRecords
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })
-	for _, entry := range candidates[:min(len(candidates), maxDigestRecords)] {
+	for _, entry := range candidates[:min(len(candidates), recordCount)] {
 		message, entry.publishedLoad, entry.skipCount = entry.appendTo(message), entry.load, 0
 	}
 	return message

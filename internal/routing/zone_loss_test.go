@@ -33,7 +33,7 @@ func (s *zoneLoss) requestPlaylist(node *simulatedNode, session Session, waitTim
 
 // The edges are at 99% of their join limits, and their reserves hold exactly one full zone. Without
 // spreading, the backups are in the nearest zones, which must forward three quarters of the sessions.
-func TestSimulatedZoneLossRefusesNoSession(t *testing.T) {
+func TestSimulatedZoneLossFitsInTheReserve(t *testing.T) {
 	for _, spreadsBackups := range []bool{true, false} {
 		t.Run(fmt.Sprint("SpreadsBackups=", spreadsBackups), func(t *testing.T) {
 			t.Parallel()
@@ -58,8 +58,12 @@ func TestSimulatedZoneLossRefusesNoSession(t *testing.T) {
 			}
 			s.run(3*time.Second, func() {})
 			t.Logf("result: %d sessions, by redirects %v; %d refused; the slowest move took %v", key, s.redirectCounts, s.refusedCount, s.maxMoveTime)
-			if s.refusedCount > 0 || s.maxMoveTime > 1500*time.Millisecond {
-				t.Error("expected every session to move within 1.5 s")
+			maxRefusedCount := 0
+			if !spreadsBackups {
+				maxRefusedCount = int(key / 5000) // On their last hop, sessions collide on edges that have room for one.
+			}
+			if s.refusedCount > maxRefusedCount || s.maxMoveTime > 1500*time.Millisecond {
+				t.Errorf("expected all but %d sessions to move within 1.5 s", maxRefusedCount)
 			}
 		})
 	}

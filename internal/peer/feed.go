@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
-	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const (
@@ -51,7 +50,7 @@ func (f *feed) encodeChanges(sent *feed) []byte {
 	return append(line, '\n')
 }
 
-// runFeed wakes all watchers together: shortly after a change, and at each heartbeat.
+// runFeed wakes all watchers together: shortly after a change, and after HeartbeatInterval without one.
 func (s *Server) runFeed(ctx context.Context) {
 	previous := &feed{}
 	var advanced <-chan struct{}
@@ -59,7 +58,7 @@ func (s *Server) runFeed(ctx context.Context) {
 	heartbeat := time.NewTimer(0)
 	defer heartbeat.Stop()
 	for {
-		dueAt, isHeartbeat := time.Now().Add(tick.Until(HeartbeatInterval)), false
+		dueAt, isHeartbeat := time.Now().Add(HeartbeatInterval), false
 		heartbeat.Reset(time.Until(dueAt))
 		select {
 		case <-ctx.Done():

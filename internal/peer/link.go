@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
@@ -42,8 +41,6 @@ type LinkState struct {
 	// IsReconnecting is true while Err is set and another attempt is running.
 	IsReconnecting bool
 	Announcement   Announcement
-	// Topics are what the node has published.
-	Topics Topics
 	// ByteCount is the number of bytes that have arrived on Conn, the last of them IdleTime ago.
 	ByteCount uint64
 	IdleTime  time.Duration
@@ -59,7 +56,6 @@ func (s *LinkState) apply(message watchMessage) {
 		update.Streams = s.Announcement.Streams.apply(update.Streams)
 		s.Announcement = *update
 	}
-	s.Topics = s.Topics.apply(message.Topics)
 }
 
 // Link keeps a connection and a watch open to one node, and reconnects until Close.
@@ -140,7 +136,9 @@ func (l *Link) watch(ctx context.Context) error {
 	state := LinkState{Conn: conn}
 	err = readLines(response.Body, func(message watchMessage) {
 		state.apply(message)
-		l.publish(state)
+		if message.Announcement != nil || message.Update != nil {
+			l.publish(state)
+		}
 		message.Topics.notify(l.options.OnPublished)
 	})
 	return fmt.Errorf("watch: %w", err)
@@ -151,23 +149,26 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 		return
 	}
 	encoder := json.NewEncoder(writer)
-	var summariesSentAt time.Time
 	var sentTopics Topics
+	var summariesSentAt time.Time
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
-		report := l.options.BuildReport(time.Since(summariesSentAt) > summaryInterval-reportInterval/2)
-		if len(report.Summaries) > 0 {
-			summariesSentAt = time.Now()
-		}
-		report.Topics, sentTopics = report.Topics.diff(sentTopics), report.Topics
-		if encoder.Encode(report) != nil {
-			return
-		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.After(reportInterval):
+		case <-timer.C:
 		case <-l.reportDue:
 		}
+		report := l.options.BuildReport(time.Since(summariesSentAt) > reportInterval*7/8)
+		report.Topics, sentTopics = report.Topics.diff(sentTopics), report.Topics
+		if len(report.Summaries) > 0 {
+			summariesSentAt = time.Now()
+		}
+		if encoder.Encode(report) != nil {
+			return
+		}
+		timer.Reset(reportInterval)
 	}
 }
 

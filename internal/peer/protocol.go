@@ -21,8 +21,8 @@ const (
 	// FetchTimeout bounds the time in which a fetch receives nothing.
 	FetchTimeout = 30 * time.Second
 
-	reportInterval    = 500 * time.Millisecond
-	summaryInterval   = time.Second
+	// reportInterval is the longest time between two reports, and the time between two that hold summaries.
+	reportInterval    = time.Second
 	blockingTimeout   = 5 * time.Second
 	maxWatchLineBytes = 32 << 20
 )

@@ -129,7 +129,6 @@ func (s *Server) recordReport(w *watcher, report Report) {
 	defer report.Topics.notify(s.onReported)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	report.Topics = w.report.Topics.apply(report.Topics)
 	w.report, w.reportedAt = report, time.Now()
 	if len(report.Summaries) > 0 {
 		w.summaries, w.summariesAt = report.Summaries, w.reportedAt

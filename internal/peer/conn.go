@@ -25,19 +25,23 @@ const (
 	// pingInterval is the silence after which either end sends a ping.
 	pingInterval = 2 * time.Second
 
+	// Each HTTP/2 frame costs the receiver a wake-up and a window update. Uploads use smaller ones, because an origin
+	// sees their progress only frame by frame.
+	maxResponseFrameSize = 256 << 10
+	maxRequestFrameSize  = 64 << 10
+
 	maxInventoryBytes = 256 << 20
 )
 
 // newHTTP2Config lets a whole burst of segments flow without waiting for a window update.
-func newHTTP2Config(pingTimeout time.Duration) *http.HTTP2Config {
+func newHTTP2Config(maxFrameSize int, pingTimeout time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          10_000,
-		MaxReadFrameSize:              64 << 10,
+		MaxReadFrameSize:              maxFrameSize,
 		MaxReceiveBufferPerConnection: 64 << 20,
 		MaxReceiveBufferPerStream:     16 << 20,
 		SendPingTimeout:               pingInterval,
 		PingTimeout:                   pingTimeout,
-		WriteByteTimeout:              max(pingTimeout, 5*time.Second),
 	}
 }
 
@@ -64,7 +68,7 @@ func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config
 	transport := &http.Transport{
 		TLSClientConfig:    tlsConfig.Clone(),
 		Protocols:          new(http.Protocols),
-		HTTP2:              newHTTP2Config(pingTimeout),
+		HTTP2:              newHTTP2Config(maxResponseFrameSize, pingTimeout),
 		DisableCompression: true,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			socket, err := (&net.Dialer{Timeout: connectTimeout, Control: configureSocket}).DialContext(ctx, network, address)

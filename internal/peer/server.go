@@ -96,7 +96,7 @@ func Listen(options ServerOptions) (*Server, error) {
 			Name: "segrelay_peer_watch_bytes_total", Help: "Bytes of the watches that other nodes hold on this node, in both directions."}),
 	}
 	s.server = &http.Server{
-		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(processTimeout),
+		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(maxRequestFrameSize, processTimeout),
 		ReadHeaderTimeout: processTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}

@@ -22,6 +22,8 @@ const (
 	// ClaimRepairTimeout bounds the wait for newer records that neighbors hold.
 	ClaimRepairTimeout = 600 * time.Millisecond
 
+	// maxLateCopyWait bounds the wait for a late writer's newest records. That writer is fenced meanwhile.
+	maxLateCopyWait = 3 * time.Second
 	// maxUnconsentedWait bounds the wait for a live writer's copies of the records on a failed peer. It is one window of
 	// 1 s segments, after which no viewer needs them.
 	maxUnconsentedWait = 30 * time.Second
@@ -141,12 +143,16 @@ func (s *replicaStream) lacksRecordOf(known replication.Progress) bool {
 }
 
 // BuildGrant returns the final answer to a concluded claim, or a refusal if a higher epoch has appeared since.
+// It also refuses to replace a late writer before HasNewestRecords: the new writer would supersede those records.
 func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	response := r.AcceptClaim(streamName, claim, now)
 	if response.Refusal != "" {
 		return response
 	}
 	stream := r.streams[streamName]
+	if stream.lateEpoch != (segment.Epoch{}) && now.Sub(stream.activeAt) < maxLateCopyWait && !r.HasNewestRecords(streamName) {
+		return replication.ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
+	}
 	response.IsUnconfirmed = !stream.isConfirmed
 	response.Heads = map[string]segment.Record{}
 	for name, rendition := range stream.renditions {

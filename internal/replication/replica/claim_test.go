@@ -58,3 +58,25 @@ func TestRunningWriterDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
 		}
 	}
 }
+
+func TestGrantWaitsForALateWritersNewestRecords(t *testing.T) {
+	for _, isCopied := range []bool{true, false} {
+		r, claim, newest := startLateWriter(false), replication.Claim{Epoch: epochB}, replicationtest.SealSegment(epochA, 103)
+		var offered replication.Inventory
+		offered.AddEntry("720p", replication.DescribeSegment(newest))
+		r.ObserveInventory(Neighbor{Name: "peer", IsOrigin: true}, "final", offered, 0, r.now)
+		if refusal := r.ConcludeClaim("final", claim, []replication.ClaimResponse{{}}, r.now).Refusal; refusal != "" || r.BuildGrant("final", claim, r.now).Refusal == "" {
+			t.Fatalf("expected adoption without a grant while the peer lists MSN 103, got %q", refusal)
+		}
+		expectedMSN := uint64(102)
+		if isCopied {
+			r.FinishRepair(r.StartRepairs(r.now)[0], newest, r.now)
+			expectedMSN = 103
+		} else {
+			r.advanceTime(maxLateCopyWait)
+		}
+		if response := r.BuildGrant("final", claim, r.now); response.Heads["720p"].MSN != expectedMSN {
+			t.Errorf("expected a grant with the head at MSN %d, got %+v", expectedMSN, response)
+		}
+	}
+}

@@ -59,3 +59,21 @@ func TestSpoolIsSupersededByAnEpochThatDeliveredOnlyAnotherRendition(t *testing.
 		t.Errorf("expected the head 100, still in the spool, got %d and %v", actual, disk[head])
 	}
 }
+
+func TestLateWriterIsFencedOnEveryReachableOriginBeforeItsSuccessorStarts(t *testing.T) {
+	w := New(Options{Publisher: "b.1"})
+	for _, name := range []string{"origin-1", "origin-2"} {
+		w.AddOrigin(name)
+		w.ObserveInventory(name, "1", replication.Inventory{Progress: replication.Progress{Epoch: epochA}})
+	}
+	w.RecordDemand(startTime)
+	claim, _ := w.StartClaim("origin-1", startTime)
+	adopted := replication.Inventory{Progress: replication.Progress{Epoch: claim.Epoch}}
+	w.FinishClaim("origin-1", claim, &replication.ClaimResponse{Inventory: adopted, LateEpoch: epochA}, startTime)
+	for _, name := range []string{"origin-1", "origin-2"} {
+		w.ObserveInventory(name, "1", adopted)
+		if w.StartClaim(name, startTime); w.IsActive() != (name == "origin-2") {
+			t.Errorf("active is %t after %s has adopted the epoch", w.IsActive(), name)
+		}
+	}
+}

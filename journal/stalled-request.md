@@ -24,6 +24,8 @@ reload immediately after a playlist. A stream with one variant is not helped.
 With edges killed 18 s apart, default hls.js and default Shaka never resumed after the second. hls.js penalizes a
 pathway's ID for 300 s. Steering now also offers a clone of the other pathway, with the same URIs and a new ID, and the delay
 at the second crash became 0.0 s. Shaka bans the host name for 60 s, which no clone avoids; the documented settings do.
+The first clones had an empty `URI-REPLACEMENT`, which is valid, and made video.js throw an exception and freeze. They now
+repeat the host name and have empty parameters.
 
 Worst delay in seconds. "Hang" is SIGSTOP of every process. No freeze exceeded 0.2 s.
 

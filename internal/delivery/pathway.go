@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,9 +22,13 @@ type pathway struct {
 
 // pathwayClone is an element of PATHWAY-CLONES (HLS section 7.2).
 type pathwayClone struct {
-	BaseID         string   `json:"BASE-ID"`
-	ID             string   `json:"ID"`
-	URIReplacement struct{} `json:"URI-REPLACEMENT"`
+	BaseID string `json:"BASE-ID"`
+	ID     string `json:"ID"`
+	// URIReplacement changes nothing, but video.js fails without either of its fields.
+	URIReplacement struct {
+		Host       string   `json:"HOST"`
+		Parameters struct{} `json:"PARAMS"`
+	} `json:"URI-REPLACEMENT"`
 }
 
 // parsePathway reads the value of _HLS_pathway, which some players quote. An unknown value is the home pathway.
@@ -45,19 +50,21 @@ func (p pathway) String() string {
 }
 
 // listPathways returns a steering manifest's pathways for a player that plays from current.
-func listPathways(current pathway, prefersBackup, offersClone bool) (priority []string, clones []pathwayClone) {
+func listPathways(current pathway, prefersBackup, offersClone bool) []pathway {
 	staying, moving := []pathway{current}, []pathway{{isBackup: !current.isBackup}}
 	if offersClone && current != (pathway{}) {
 		moving = append(moving, pathway{!current.isBackup, current.cloneNumber + 1})
 	}
-	ordered := slices.Concat(staying, moving)
 	if prefersBackup != current.isBackup {
-		ordered = slices.Concat(moving, staying)
+		return slices.Concat(moving, staying)
 	}
-	for _, listed := range ordered {
-		if priority = append(priority, listed.String()); listed.cloneNumber != 0 {
-			clones = append(clones, pathwayClone{BaseID: pathway{isBackup: listed.isBackup}.String(), ID: listed.String()})
-		}
-	}
-	return priority, clones
+	return slices.Concat(staying, moving)
+}
+
+// describeClone returns the definition of p, a clone of the pathway to the edge at edgeURL.
+func (p pathway) describeClone(edgeURL string) pathwayClone {
+	clone := pathwayClone{BaseID: pathway{isBackup: p.isBackup}.String(), ID: p.String()}
+	parsed, _ := url.Parse(edgeURL) // The cluster file is validated.
+	clone.URIReplacement.Host = strings.TrimSuffix(parsed.Host, ":"+parsed.Port())
+	return clone
 }

@@ -1,7 +1,7 @@
 package delivery
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -82,7 +82,7 @@ func TestEachMoveIsOfferedANewPathwayClone(t *testing.T) {
 		"%22home-1%22": {"home-1", "backup", "backup-2"},
 		"backup-2":     {"home", "home-3", "backup-2"},
 	} {
-		if actual, _ := listPathways(parsePathway(current), false, true); !slices.Equal(actual, expected) {
+		if actual := listPathways(parsePathway(current), false, true); fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Errorf("from %q: expected %v, got %v", current, expected, actual)
 		}
 	}

@@ -57,11 +57,20 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	}
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
-	manifest.PathwayPriority, manifest.PathwayClones = listPathways(current, prefersBackup, isBrowserScript(request))
+	other, load, exists := h.router.Find(otherID)
+	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request)) {
+		edge := other
+		if listed.isBackup != isHome {
+			edge = h.settings.Load().Self
+		}
+		if manifest.PathwayPriority = append(manifest.PathwayPriority, listed.String()); listed.cloneNumber != 0 {
+			manifest.PathwayClones = append(manifest.PathwayClones, listed.describeClone(edge.URL))
+		}
+	}
 	nextServer := h.settings.Load().Self
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
-		if other, load, exists := h.router.Find(otherID); load.IsHealthy || exists && isHome {
+		if load.IsHealthy || exists && isHome {
 			nextServer = other
 		} else {
 			manifest.TTL = singleEdgeTTL

@@ -46,7 +46,7 @@ func BuildCatalog(store *cache.Store) Catalog {
 
 func describeRendition(rendition *cache.Rendition) Range {
 	first, head := rendition.Range()
-	described := Range{First: first, Last: head.MSN, Newest: head.MSN, Epoch: head.Epoch}
+	described := Range{First: first, Last: head.MSN, Newest: head.MSN, ExpiryFloor: rendition.ExpiryFloor(), Epoch: head.Epoch}
 	entries := rendition.Entries()
 	entries = entries[max(len(entries)-meanRecordCount, 0):]
 	var byteCount int64

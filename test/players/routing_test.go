@@ -84,17 +84,19 @@ func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
 		players []player
 		// interval is the time from an edge's restart to the next failure.
 		interval time.Duration
+		format   streamFormat
 	}{
-		"kill":  {killFault, listScriptPlayers(hangFault), 6 * time.Second},
-		"hang":  {hangFault, listScriptPlayers(hangFault), 6 * time.Second},
-		"drain": {drainFault, listScriptPlayers(drainFault), 6 * time.Second},
+		"kill":  {killFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{}},
+		"hang":  {hangFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{}},
+		"drain": {drainFault, listScriptPlayers(drainFault), 6 * time.Second, streamFormat{}},
 		// Default Shaka Player bans a failed host for 60 s.
-		"kill once a minute": {killFault, []player{defaultHLSJS, defaultShaka}, time.Minute},
+		"kill once a minute":    {killFault, []player{defaultHLSJS, defaultShaka}, time.Minute, streamFormat{}},
+		"kill with audio group": {killFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fault := testCase.fault
 			runInParallel(t)
-			live := startBroadcast(t, broadcastOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, configure: assignHostNames})
+			live := startBroadcast(t, broadcastOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, format: testCase.format, configure: assignHostNames})
 			viewers := startViewers(t, live.getJoinURL(), testCase.players...)
 			for _, observed := range viewers {
 				waitUntilPlaying(t, viewers)
@@ -104,7 +106,7 @@ func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
 						t.Logf("%s %s, the edge of %s", fault.name, name, observed.player.name)
 						requireFailover(t, live, viewers, fault, injectFault(t, fault, edge, viewers))
 						clustertest.Restart(t, edge.Process)
-						time.Sleep(observationDuration / 2) // Players learn of the recovery with their next steering requests.
+						time.Sleep(testCase.interval) // Players learn of the recovery with their next steering requests.
 					}
 				}
 			}

@@ -200,5 +200,12 @@ func (c *Controller) computeUtilization(demand Demand) float64 {
 	return max(demand.ByteRate/c.getLinkCapacity(), computeWork(demand)/c.cpu.getCapacity())
 }
 
+// HasOtherEdges reports whether the node's viewers can use another edge.
+func (c *Controller) HasOtherEdges() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.limits.ReserveRatio > 0
+}
+
 // IsConstrained reports whether more than half of a measured capacity or of the bandwidth limit is reserved.
 func (c *Controller) IsConstrained() bool { return c.isConstrained.Load() }

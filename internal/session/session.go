@@ -166,9 +166,9 @@ func (s *Session) deactivate(cause EndCause) {
 	}
 }
 
-// applyTimeouts does not count the time before resumedAt, when the process was paused, as idle.
-func (s *Session) applyTimeouts(now, resumedAt time.Time) {
-	idleTime := min(now.Sub(s.lastActiveAt), now.Sub(resumedAt))
+// applyTimeouts does not count a pause of the process as idle time.
+func (s *Session) applyTimeouts(now time.Time) {
+	idleTime := min(now.Sub(s.lastActiveAt), now.Sub(s.table.resumedAt))
 	if !s.isActive {
 		s.isRemoved.Store(idleTime > inactiveRetention)
 		return
@@ -177,7 +177,7 @@ func (s *Session) applyTimeouts(now, resumedAt time.Time) {
 	if s.claim.Phase == admission.PhaseStarting && now.Sub(s.startedAt) > timeout {
 		s.finishStartup() // The viewer's own line is too slow to fill a buffer.
 	}
-	if s.isWaitingForEncoder || s.transfers.openCount > 0 || s.lastActiveAt.Before(resumedAt.Add(admission.MinPauseDuration)) {
+	if s.isWaitingForEncoder || s.transfers.openCount > 0 || s.lastActiveAt.Before(s.table.interruptedUntil) {
 		timeout *= waitingTimeoutFactor
 	}
 	if idleTime > timeout {

@@ -37,6 +37,8 @@ type Table struct {
 	requestCount atomic.Int64
 	// resumedAt is the end of the latest pause of the process. Only Tick uses the remaining fields.
 	resumedAt, tickedAt time.Time
+	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge.
+	interruptedUntil time.Time
 }
 
 // NewTable returns a table whose sessions reserve their demand with controller.
@@ -88,7 +90,9 @@ func (t *Table) Adopt(token, stream string, now time.Time) *Session {
 // time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
 func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
 	if now.Sub(t.tickedAt) >= admission.MinPauseDuration {
-		t.resumedAt = now
+		if t.resumedAt = now; !t.controller.HasOtherEdges() {
+			t.interruptedUntil = now.Add(admission.MinPauseDuration)
+		}
 	}
 	t.tickedAt = now
 	sample := audienceSample{now: now, resumedAt: t.resumedAt, handshakeDelay: usage.HandshakeDelay}
@@ -96,7 +100,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 		session.mu.Lock()
 		defer session.mu.Unlock()
 		// A viewer who reconnects may be waiting for its handshake.
-		session.applyTimeouts(now.Add(-usage.HandshakeDelay), t.resumedAt)
+		session.applyTimeouts(now.Add(-usage.HandshakeDelay))
 		if session.isActive {
 			sample.addSession(session)
 			session.transfers.reportDelay(observeDelay)

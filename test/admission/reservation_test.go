@@ -1,0 +1,36 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+func TestBandwidthLimitHoldsThroughAStillPictureAnOutageAndAPause(t *testing.T) {
+	clustertest.RunInParallel(t)
+	networktest.Run(t, network.Options{}, func(path *network.Path) {
+		const maxBandwidth = 10_000_000
+		m := startMatch(t, path, environmentOptions{
+			bitrateScale: 0.1, bitrateFraction: 0.4, isConstantBitrate: true,
+			configure: func(settings *config.Cluster) { settings.Viewer.MaxBandwidth = maxBandwidth },
+		})
+		m.addAudioViewers(clustertest.SelectByMode(30, 100))
+		m.addViewers(viewer.Options{Viewers: 60, JoinRate: 100, IgnoreRetryAfter: true})
+		time.Sleep(3 * time.Second)
+		m.encoder.SetBitrateFraction(1)
+		m.encoder.Pause()
+		time.Sleep(7 * time.Second)
+		m.encoder.Resume()
+		time.Sleep(3 * time.Second)
+		m.pauseEdge(5 * time.Second)
+		time.Sleep(5 * time.Second)
+		if result := m.summarize(); !result.isPromiseKept() || result.bitsPerSecond > maxBandwidth || result.bitsPerSecond < 0.9*maxBandwidth {
+			t.Errorf("expected a demand of 9 to 10 Mbps and no effect but refused joins, got %v", result)
+		}
+	})
+}

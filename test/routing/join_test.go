@@ -22,19 +22,24 @@ func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
 	}
 	var viewers audience
 	zoneSize := n.options.edgesPerZone * n.options.maxViewers
-	for _, expectedCounts := range []map[string]int{
-		{"eu/paris": zoneSize, "eu/rome": zoneSize / 2},
-		{"eu/paris": zoneSize, "eu/rome": zoneSize, "us/east": zoneSize},
+	for _, surge := range []struct {
+		viewerCount    int
+		expectedCounts map[string]int
+	}{
+		{zoneSize * 3 / 2, map[string]int{"eu/paris": zoneSize, "eu/rome": zoneSize / 2}},
+		{zoneSize * 5 / 4, map[string]int{"eu/paris": zoneSize, "eu/rome": zoneSize, "us/east": zoneSize * 3 / 4}},
 	} {
-		viewers = append(viewers, loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: zoneSize * 3 / 2}))
+		viewers = append(viewers, loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: surge.viewerCount}))
 		actualCounts := map[string]int{}
 		for _, session := range viewers.listSessions() {
 			actualCounts[n.findZone(session.Server)]++
 		}
-		if !maps.Equal(actualCounts, expectedCounts) {
-			t.Errorf("expected the viewers in %v, got %v", expectedCounts, actualCounts)
+		if !maps.Equal(actualCounts, surge.expectedCounts) {
+			t.Errorf("expected the viewers in %v, got %v", surge.expectedCounts, actualCounts)
 		}
 	}
+	// Joins for the last slots of the whole network can collide on every redirect, so these may need a retry.
+	loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: zoneSize / 4, IgnoreRetryAfter: true})
 	time.Sleep(2 * time.Second)
 	if response, _ := fetchURL(t, entryURLs[0], ""); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
 		t.Errorf("expected 503 with Retry-After from the full network, got %s", response.Status)

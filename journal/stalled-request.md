@@ -17,7 +17,7 @@ playlist aborts the request only if it has another level index, which the same v
 | The backup answers one reload with 410 if no segment request follows it in 300 ms (chosen) | Delay 2.7 s and a freeze of 0.2 s before the header; 2.8 s and 0.1 s in the body. |
 
 Shaka would ban the healthy host for that 410, and its steering requests look the same. But only hls.js sends a blocking
-reload immediately after a playlist. A stream with one variant is not helped.
+reload immediately after a plain one. Our first rule accepted any earlier reload, and caught Shaka once (4.8 s). A stream with one variant is not helped.
 
 ## A second crash
 
@@ -27,7 +27,11 @@ at the second crash became 0.0 s. Shaka bans the host name for 60 s, which no cl
 The first clones had an empty `URI-REPLACEMENT`, which is valid, and made video.js throw an exception and freeze. They now
 repeat the host name and have empty parameters.
 
-Worst delay in seconds. "Hang" is SIGSTOP of every process. No freeze exceeded 0.2 s.
+Repeated failures showed two more faults. video.js, back on a pathway after 38 s, asked for a delta update of its old audio
+playlist and never loaded audio again; a client that lacks skipped entries now gets the whole playlist. And a steering
+answer just before the end of the direct check cost video.js another TTL (3.1 s), so the hold now covers that check.
+
+Worst delay in seconds, before those two changes. "Hang" is SIGSTOP of every process. No freeze exceeded 0.2 s.
 
 | Fault | hls.js | with settings | Shaka | with settings | video.js | with settings |
 |---|---|---|---|---|---|---|

@@ -24,6 +24,9 @@ const maxReloadAdvance = 8
 // standardReloadTimeout is the hold, in target durations, after which a blocking reload gets 503 (HLS section 6.2.5.2).
 const standardReloadTimeout = 3
 
+// unskippedEntryCount is the length of a delta update whose segments last one target duration.
+const unskippedEntryCount = 6
+
 // reloadDirectives are the delivery directives of a playlist request (HLS section 6.2.5).
 type reloadDirectives struct {
 	isDelta bool
@@ -208,7 +211,8 @@ func (p *preparedWindow) computeHoldTime(request *transport.Request, targetDurat
 
 func (p *preparedWindow) selectResponse(request *transport.Request, directives reloadDirectives) *transport.Response {
 	index := 0
-	if directives.isDelta {
+	// video.js asks for a delta even if it lacks the skipped entries, after it returns to a pathway.
+	if directives.isDelta && (directives.msn == 0 || directives.msn+unskippedEntryCount > p.media.MSN) {
 		index |= formDelta
 	}
 	if acceptsGzip(request.AcceptEncoding) {

@@ -87,3 +87,10 @@ func TestEachMoveIsOfferedANewPathwayClone(t *testing.T) {
 		}
 	}
 }
+
+func TestClientThatLacksSkippedEntriesGetsTheWholePlaylist(t *testing.T) {
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8?_HLS_skip=YES&_HLS_msn="
+	requireContains(t, f.get(path+"104", 200), "#EXT-X-SKIP:", "\n104-")
+	requireContains(t, f.get(path+"103", 200), "\n103-")
+}

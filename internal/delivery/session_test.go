@@ -190,7 +190,7 @@ func TestSteeringPrefersTheBackupOnlyWhenHomeFailsACheck(t *testing.T) {
 	homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer homeServer.Close()
 	backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
-	requireContains(t, backup.start(path, transport.Request{}).finishAfter(steeringHoldTime, 200), `["home","backup"]`)
+	requireContains(t, backup.start(path, transport.Request{}).finishAfter(extendedHoldTime, 200), `["home","backup"]`)
 	requireContains(t, backup.start(path+`?_HLS_pathway=%22backup%22`, transport.Request{}).finishAfter(0, 200), `["backup","home"]`)
 
 	held := backup.start(path, transport.Request{}).requireHeld()

@@ -15,7 +15,7 @@ import (
 // timeout of 10 s or more. Only a change of variant aborts it. So the new edge answers one reload with an
 // error if the player reloads as hls.js does but requests no segment. See journal/stalled-request.md.
 const (
-	// maxImmediateReloadDelay separates hls.js, which sends a blocking reload as soon as it has a playlist,
+	// maxImmediateReloadDelay separates hls.js, which sends a blocking reload as soon as it has its first playlist,
 	// from Shaka Player and video.js, which wait for a target duration.
 	maxImmediateReloadDelay = 450 * time.Millisecond
 	// segmentRequestTimeout is the time from that reload within which hls.js requests a segment if it can.
@@ -31,7 +31,7 @@ type steeredSessions struct {
 
 type steeredSession struct {
 	mu sync.Mutex
-	// variant is the one whose playlist request was handled last, at handledAt.
+	// variant is the one whose playlist was last requested without blocking, at handledAt.
 	variant   string
 	handledAt time.Time
 	// deadline is zero until an immediate reload has arrived.
@@ -61,7 +61,7 @@ func (s *steeredSessions) recordSegmentRequest(token, rendition string) {
 
 // recordReload records a request for a variant's playlist. It returns the time by which the session must
 // request a segment, or zero.
-func (s *steeredSessions) recordReload(token, variant string, isNewBlockingReload bool, now time.Time) time.Time {
+func (s *steeredSessions) recordReload(token, variant string, isBlocking bool, now time.Time) time.Time {
 	stored, exists := s.byKey.Load(computeSessionKey(token))
 	if !exists {
 		return time.Time{}
@@ -69,17 +69,20 @@ func (s *steeredSessions) recordReload(token, variant string, isNewBlockingReloa
 	steered := stored.(*steeredSession)
 	steered.mu.Lock()
 	defer steered.mu.Unlock()
-	if isNewBlockingReload && steered.deadline.IsZero() && now.Sub(steered.handledAt) < maxImmediateReloadDelay {
+	if !isBlocking {
+		steered.variant, steered.handledAt, steered.deadline = variant, now, time.Time{}
+	} else if variant != steered.variant {
+		return time.Time{}
+	} else if steered.deadline.IsZero() && now.Sub(steered.handledAt) < maxImmediateReloadDelay {
 		steered.deadline = now.Add(segmentRequestTimeout)
 	}
-	steered.variant, steered.handledAt = variant, now
 	return steered.deadline
 }
 
 // interruptStalledRequest handles a request for a variant's playlist if its player may be waiting for a
 // segment from a hung edge. media describes the playlist's last segment.
 func (h *Handler) interruptStalledRequest(request *transport.Request, t *target, media *session.Media, isBlocking bool, now time.Time) (result transport.Result, isHandled bool) {
-	switch deadline := h.steered.recordReload(t.token, media.Rendition, isBlocking && request.WaitCount == 0, now); {
+	switch deadline := h.steered.recordReload(t.token, media.Rendition, isBlocking, now); {
 	case deadline.IsZero() || !h.canChangeVariant(t.stream, media):
 		return transport.Result{}, false
 	case now.Before(deadline):

@@ -15,7 +15,10 @@ const (
 	steeringTTL, singleEdgeTTL = 1, 5
 	// steeringHoldTime is how long an edge holds a steering request while the player's edge is
 	// healthy. Holding makes the requests rare and the reaction to a failure quick.
-	steeringHoldTime = 1500 * time.Millisecond
+	steeringHoldTime = 1250 * time.Millisecond
+	// extendedHoldTime replaces it while the edge is not reported healthy, so that the answer has the result of the
+	// direct check. It is below the players' timeout of 2 s.
+	extendedHoldTime = steeringHoldTime + probeTimeout + 50*time.Millisecond
 )
 
 // steeringManifest is the response of a steering server (HLS section 7.1).
@@ -48,7 +51,12 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	isHealthy := h.findUnhealthyReason() == 0
 	prefersSelf := isHealthy && (playsFromHere || h.isEdgeDown(otherID))
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
-	if deadline := request.ReceivedAt.Add(steeringHoldTime); isHealthy && !prefersSelf && now.Before(deadline) {
+	other, load, exists := h.router.Find(otherID)
+	holdTime := steeringHoldTime
+	if !load.IsHealthy {
+		holdTime = extendedHoldTime
+	}
+	if deadline := request.ReceivedAt.Add(holdTime); isHealthy && !prefersSelf && now.Before(deadline) {
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 
@@ -57,7 +65,6 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	}
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
-	other, load, exists := h.router.Find(otherID)
 	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request)) {
 		edge := other
 		if listed.isBackup != isHome {

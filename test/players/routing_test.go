@@ -88,7 +88,7 @@ func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
 	}{
 		"kill":  {killFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{}},
 		"hang":  {hangFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{}},
-		"drain": {drainFault, listScriptPlayers(drainFault), 6 * time.Second, streamFormat{}},
+		"drain": {drainFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{}},
 		// Default Shaka Player bans a failed host for 60 s.
 		"kill once a minute":    {killFault, []player{defaultHLSJS, defaultShaka}, time.Minute, streamFormat{}},
 		"kill with audio group": {killFault, listScriptPlayers(hangFault), 6 * time.Second, streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}},

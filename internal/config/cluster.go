@@ -82,6 +82,10 @@ type Stream struct {
 	Name string `yaml:"name"`
 	// Prewarm makes every node follow the stream before it has viewers.
 	Prewarm bool `yaml:"prewarm"`
+	// Latency applies to a join without the query parameter latency. Empty means LatencyNormal.
+	Latency Latency `yaml:"latency"`
+	// PartDuration is zero unless the file sets it; see GetPartDuration.
+	PartDuration time.Duration `yaml:"part_duration"`
 	// IngestTokenSHA256 lists the hexadecimal SHA-256 digests of the accepted ingest tokens.
 	// The file is copied to every node, so it never holds a token itself.
 	IngestTokenSHA256 []string `yaml:"ingest_token_sha256"`

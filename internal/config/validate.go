@@ -67,6 +67,7 @@ func (c *Cluster) validateStreams(report *errorReport) {
 			firstIndexes[stream.Name] = index
 		}
 		validateDigests(report, key.join("ingest_token_sha256"), stream.IngestTokenSHA256)
+		stream.validateLatency(report, key)
 		if stream.JWT != nil {
 			stream.JWT.validate(report, key.join("jwt"))
 		}

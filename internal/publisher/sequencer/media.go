@@ -52,6 +52,10 @@ type Media struct {
 	// A whole segment has the zero values.
 	Part         int
 	HasMoreParts bool
+	// PartTarget is the rendition's PART-TARGET, which no part should exceed. It is zero for a whole segment.
+	PartTarget time.Duration
+	// IsIndependent is true for a part that starts with a keyframe, or has no video.
+	IsIndependent bool
 	// IsAbsent declares that the media of this interval will never be appended. The adapter reports why.
 	IsAbsent bool
 	// Discontinuity is the encoder's own EXT-X-DISCONTINUITY.

@@ -16,6 +16,8 @@ type Rendition struct {
 	store    *Store
 	snapshot atomic.Pointer[snapshot]
 	changed  Notifier
+	// partsChanged is separate, so that a part wakes no viewer of whole segments.
+	partsChanged Notifier
 
 	// store.mu guards the remaining fields.
 	listingFloor uint64 // no lower MSN may be listed, which keeps the playlist append-only
@@ -38,6 +40,7 @@ type snapshot struct {
 	floor       uint64 // every lower MSN has been evicted and is no longer accepted
 	expiryFloor uint64 // every lower MSN has expired
 	window      *Window
+	partState
 }
 
 func newRendition(store *Store, first *segment.Segment) *Rendition {
@@ -155,7 +158,7 @@ func (r *Rendition) update(modify func(next *snapshot) bool) bool {
 
 // insert implements Store.Insert. The caller holds store.mu.
 func (r *Rendition) insert(inserted *segment.Segment) bool {
-	if inserted.MSN < r.Floor() || r.Find(inserted.MSN, inserted.FileName()) != nil {
+	if inserted.MSN < r.Floor() || r.Find(inserted.MSN, inserted.FileName()) != nil || !r.preserveOpenSegment(inserted) {
 		return false
 	}
 	next, entry := r.snapshot.Load().clone(), newEntry(inserted)
@@ -193,6 +196,7 @@ func (r *Rendition) evictOldest() {
 // The caller holds store.mu.
 func (r *Rendition) publish(next *snapshot) {
 	next.advanceHead()
+	next.dropPassedParts()
 	r.evict(next)
 	headIndex, _ := next.search(next.head.MSN)
 	startIndex := headIndex
@@ -204,8 +208,9 @@ func (r *Rendition) publish(next *snapshot) {
 	if r.isListing {
 		r.slideWindow(next, next.entries[startIndex:headIndex+1])
 	}
+	next.updatePartWindow()
 	r.snapshot.Store(next)
-	r.changed.Notify()
+	r.notifyWaiters()
 	r.store.advanced.Notify()
 	if !wasListed && next.window != nil {
 		r.store.changed.Notify()
@@ -227,7 +232,7 @@ func (r *Rendition) evict(next *snapshot) {
 	next.superseded = slices.DeleteFunc(next.superseded, isEvicted)
 	next.superseded = slices.Delete(next.superseded, 0, max(0, len(next.superseded)-retained))
 
-	var byteCount int64
+	byteCount := next.countPartBytes()
 	for _, entry := range slices.Concat(next.entries, next.superseded) {
 		byteCount += entry.FrameSize()
 	}

@@ -84,7 +84,7 @@ func (s *Store) Notify() {
 	s.changed.Notify()
 	for _, stream := range s.Streams() {
 		for _, rendition := range stream.Renditions {
-			rendition.changed.Notify()
+			rendition.notifyWaiters()
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (s *Store) RemoveRendition(stream, name string) {
 		s.replaceRendition(stream, name, nil)
 		rendition.isRemoved = true
 		s.byteCount.Add(-rendition.byteCount)
-		rendition.changed.Notify()
+		rendition.notifyWaiters()
 	}
 }
 

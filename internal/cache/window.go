@@ -24,10 +24,11 @@ type Entry struct {
 	Memo Memo
 
 	resources map[string]*segment.Resource // by public file name
+	partFiles []*PartFile
 }
 
 func newEntry(held *segment.Segment) *Entry {
-	entry := &Entry{Segment: held}
+	entry := &Entry{Segment: held, partFiles: listPartFiles(held)}
 	for _, resource := range held.Resources() {
 		if entry.resources == nil {
 			entry.resources = map[string]*segment.Resource{}

@@ -32,20 +32,38 @@ type Receiver struct {
 	OnProgress func(prefix []byte)
 	// OnRecord receives the verified record. An error ends the fetch.
 	OnRecord func(*segment.Segment) error
+
+	// OnPart, if set, receives each verified part ahead of its segment. An error ends the fetch.
+	OnPart func(*segment.Part) error
+	// HeldParts are the parts of the first record that the node need not send.
+	HeldParts segment.OpenSegment
 }
 
 // Fetch passes the records of span to receiver, each as soon as the node holds it. The node may end the response
 // after any record, which is no error. A wrong frame gives an error that wraps segment.ErrCorrupt.
 func (c *Conn) Fetch(ctx context.Context, span Span, receiver Receiver) error {
 	onRecord, expectedMSN := receiver.OnRecord, span.MSN
+	isExpected := func(record *segment.Record) bool {
+		return record.Stream == span.Stream && record.Rendition == span.Rendition && record.MSN == expectedMSN
+	}
 	receiver.OnRecord = func(fetched *segment.Segment) error {
-		if fetched.Stream != span.Stream || fetched.Rendition != span.Rendition || fetched.MSN != expectedMSN {
-			return newSwapError(fetched)
+		if !isExpected(&fetched.Record) {
+			return newSwapError(&fetched.Record, fetched.FileName())
 		}
 		expectedMSN++
 		return onRecord(fetched)
 	}
-	return c.readFrames(ctx, fmt.Sprintf("/v1/segments/%s/%s/%d?count=%d", span.Stream, span.Rendition, span.MSN, span.Count), span.Count, receiver)
+	path := fmt.Sprintf("/v1/segments/%s/%s/%d?count=%d", span.Stream, span.Rendition, span.MSN, span.Count)
+	if onPart := receiver.OnPart; onPart != nil {
+		path += "&" + afterPartParameter + "=" + receiver.HeldParts.GetLastName()
+		receiver.OnPart = func(part *segment.Part) error {
+			if !isExpected(&part.Record) {
+				return newSwapError(&part.Record, part.FileName())
+			}
+			return onPart(part)
+		}
+	}
+	return c.readFrames(ctx, path, span.Count, receiver)
 }
 
 // FetchHeld returns the verified segment of one inventory entry. It is otherwise like Fetch.
@@ -54,7 +72,7 @@ func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func(
 		OnBody: onBody, OnProgress: func([]byte) {},
 		OnRecord: func(fetched *segment.Segment) error {
 			if DescribeSegment(fetched) != entry {
-				return newSwapError(fetched)
+				return newSwapError(&fetched.Record, fetched.FileName())
 			}
 			held = fetched
 			return nil
@@ -63,7 +81,7 @@ func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func(
 	return held, err
 }
 
-// readFrames requests path and reads between one and maxCount frames.
+// readFrames requests path and reads frames until the end of the response, or of maxCount segments.
 func (c *Conn) readFrames(ctx context.Context, path string, maxCount uint64, receiver Receiver) error {
 	response, err := c.Do(ctx, http.MethodGet, path, nil)
 	if err != nil {
@@ -80,10 +98,12 @@ func (c *Conn) readFrames(ctx context.Context, path string, maxCount uint64, rec
 		return NewStatusError(response)
 	}
 	body := bufio.NewReaderSize(response.Body, 1)
-	for remaining := maxCount; ; remaining-- {
-		receiver.OnBody()
-		fetched, err := segment.ReadWithProgress(body, receiver.OnProgress)
-		if err == nil {
+	for remaining := maxCount; ; {
+		part, fetched, err := segment.ReadNext(body, receiver.HeldParts, receiver.OnBody, receiver.OnProgress)
+		if part != nil {
+			err = receiver.receivePart(part)
+		} else if err == nil {
+			remaining, receiver.HeldParts = remaining-1, nil
 			err = receiver.OnRecord(fetched)
 		} else if !errors.Is(err, segment.ErrCorrupt) && ctx.Err() == nil && c.Err() == nil {
 			// A body that ends early on a live connection is as wrong as one with a bad digest.
@@ -92,7 +112,7 @@ func (c *Conn) readFrames(ctx context.Context, path string, maxCount uint64, rec
 		if err != nil {
 			return err
 		}
-		if _, err := body.Peek(1); remaining <= 1 || errors.Is(err, io.EOF) {
+		if _, err := body.Peek(1); remaining == 0 || errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -100,6 +120,18 @@ func (c *Conn) readFrames(ctx context.Context, path string, maxCount uint64, rec
 	}
 }
 
-func newSwapError(received *segment.Segment) error {
-	return fmt.Errorf("%w: received %s/%s/%s, which was not requested", segment.ErrCorrupt, received.Stream, received.Rendition, received.FileName())
+// receivePart keeps part for the remainder of its segment. A first part replaces the held parts of another writer.
+func (r *Receiver) receivePart(part *segment.Part) error {
+	if part.Index == 0 {
+		r.HeldParts = nil
+	}
+	if r.OnPart == nil || !r.HeldParts.Accepts(part) {
+		return newSwapError(&part.Record, part.FileName())
+	}
+	r.HeldParts = r.HeldParts.Append(part)
+	return r.OnPart(part)
+}
+
+func newSwapError(received *segment.Record, fileName string) error {
+	return fmt.Errorf("%w: received %s/%s/%s, which was not requested", segment.ErrCorrupt, received.Stream, received.Rendition, fileName)
 }

@@ -2,6 +2,8 @@
 //
 //	POST /v1/watch                                 Reports up, announcements and heartbeats down, as JSON lines.
 //	GET  /v1/segments/{stream}/{rendition}/{msn}   Up to ?count=N consecutive frames, each as soon as the node holds it.
+//	                                               With ?after_part=, each part too, and then the segment's remainder.
+//	GET  /v1/parts/{stream}                        The parts of the open segments. Never blocks or forwards.
 //	GET  /v1/held/{stream}/{rendition}/{file}      One frame by public file name. Never blocks or forwards.
 //	GET  /v1/inventory?stream=NAME                 What the node holds.
 package peer

@@ -103,6 +103,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
 	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
+	s.Handle("GET /v1/parts/{stream}", NodeRoles, s.serveOpenParts)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	return s, nil
 }

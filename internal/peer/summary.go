@@ -34,7 +34,11 @@ func BuildPositions(store *cache.Store) map[string]Position {
 	for name, stream := range store.Streams() {
 		position := Position{MSNs: make(map[string]uint64, len(stream.Renditions))}
 		for _, rendition := range stream.Renditions {
-			head := rendition.Head()
+			head := &rendition.Head().Record
+			// The node refuses the records of a lower epoch than its open segment's, so their writer must learn of it.
+			if open := rendition.OpenSegment(); len(open) > 0 && open[0].Epoch != head.Epoch {
+				head = &open[0].Record
+			}
 			position.MSN, position.MSNs[rendition.Name] = max(position.MSN, head.MSN), head.MSN
 			position.DiscontinuitySequence = max(position.DiscontinuitySequence, head.DiscontinuitySequence)
 			if head.Epoch.Compare(position.Epoch) > 0 {

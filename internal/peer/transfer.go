@@ -25,10 +25,14 @@ func (s *Server) serveSegments(w http.ResponseWriter, r *http.Request) {
 	s.fetchCount.Add(1)
 	defer s.fetchCount.Add(-1)
 	child, _ := credentials.IdentifyPeer(r.TLS)
+	query := r.URL.Query()
 	for index := range count {
-		response := transfer{server: s, writer: w, needsFlush: index > 0}
+		response := transfer{server: s, writer: w, needsFlush: index > 0, acceptsParts: query.Has(afterPartParameter)}
+		if index == 0 {
+			response.heldPartName = query.Get(afterPartParameter)
+		}
 		status := s.sendRecord(r, &response, msn+index)
-		if status != http.StatusOK && index == 0 && len(response.sent) == 0 {
+		if status != http.StatusOK && index == 0 && len(response.sent) == 0 && !response.hasSentPart {
 			w.WriteHeader(status)
 		}
 		if status != http.StatusOK || s.isDraining.Load() || r.Context().Err() != nil || !s.isParentOf(child.Name, r.PathValue("stream")) {
@@ -46,12 +50,15 @@ func (s *Server) sendRecord(r *http.Request, response *transfer, msn uint64) (st
 	for {
 		changed := s.store.Changed()
 		if rendition := s.store.Rendition(stream, renditionName); rendition != nil {
-			changed = rendition.Changed()
+			changed = rendition.PartsChanged()
 			if head, entry := rendition.Head(), rendition.GetHighestEpoch(msn); entry != nil && msn <= head.MSN {
 				if !response.finish(entry.Segment) {
 					return http.StatusNoContent
 				}
 				return http.StatusOK
+			}
+			if open := rendition.OpenSegment(); response.acceptsParts && len(open) > 0 && open[0].MSN == msn && response.sendParts(open) {
+				timeout.Reset(blockingTimeout)
 			}
 		}
 		mayArrive := s.source.Follow(stream) && s.source.Fetch(stream, renditionName, msn)
@@ -79,18 +86,21 @@ func (s *Server) SendSegment(w http.ResponseWriter, sent *segment.Segment) {
 	(&transfer{server: s, writer: w}).finish(sent)
 }
 
-// transfer is one frame of a response. The frame delimits itself, so a response that ends inside it is
+// transfer is one segment of a response, with the parts that precede its frame. The frame delimits itself, so a response that ends inside it is
 // an error at the receiver.
 type transfer struct {
 	server     *Server
 	writer     http.ResponseWriter
 	sent       []byte
 	needsFlush bool
+	// heldPartName names the last part that the receiver holds, or is empty.
+	heldPartName              string
+	acceptsParts, hasSentPart bool
 }
 
 // forward sends what prefix adds to the bytes sent so far, and reports whether there was any.
 func (t *transfer) forward(prefix []byte) bool {
-	if len(prefix) <= len(t.sent) || !startsWith(prefix, t.sent) {
+	if t.heldPartName != "" || len(prefix) <= len(t.sent) || !startsWith(prefix, t.sent) {
 		return false
 	}
 	t.write(prefix[len(t.sent):])
@@ -111,17 +121,28 @@ func (t *transfer) finish(verified *segment.Segment) bool {
 	if !startsWith(frame, t.sent) {
 		return false
 	}
-	t.write(frame[len(t.sent):])
+	if len(t.sent) > 0 {
+		t.write(frame[len(t.sent):])
+	} else {
+		t.write(verified.EncodeRemainder(t.heldPartName)...)
+	}
 	return true
 }
 
-func (t *transfer) write(data []byte) {
+// write sends bytes of a segment's frame.
+func (t *transfer) write(buffers ...[]byte) {
 	if len(t.sent) == 0 {
 		t.server.segmentsSent.Inc()
-		t.writer.Header().Set("Content-Type", "application/octet-stream")
 	}
-	count, _ := t.writer.Write(data)
-	t.server.bytesSent.Add(float64(count))
+	t.writeBuffers(buffers...)
+}
+
+func (t *transfer) writeBuffers(buffers ...[]byte) {
+	t.writer.Header().Set("Content-Type", "application/octet-stream")
+	for _, buffer := range buffers {
+		count, _ := t.writer.Write(buffer)
+		t.server.bytesSent.Add(float64(count))
+	}
 }
 
 // startsWith is bytes.HasPrefix, without the comparison when both slices share their memory.

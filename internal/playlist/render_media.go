@@ -35,6 +35,7 @@ type MediaOptions struct {
 	OmitsDates bool
 	// HasExactDurations lets EXTINF exceed the target duration, contrary to section 4.4.3.1.
 	HasExactDurations bool
+	Parts             PartOptions
 }
 
 // GetTargetDuration returns the EXT-X-TARGETDURATION, in seconds, of a playlist that lists segments.
@@ -78,12 +79,12 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	}
 
 	writer.Grow(256 + 128*(len(segments)-skippedCount))
-	fmt.Fprintf(&writer, "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n", computeVersion(segments, targetDuration, skippedCount), targetDuration)
+	fmt.Fprintf(&writer, "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n", computeVersion(segments, targetDuration, skippedCount, options.Parts.Target > 0), targetDuration)
 	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d", skipBoundaryMultiple*targetDuration)
 	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(minHoldBackMultiple*targetDuration) {
 		writer.WriteString(",HOLD-BACK=" + strconv.FormatFloat(holdBack, 'f', -1, 64))
 	}
-	writer.WriteByte('\n')
+	writer.writePartControl(segments, targetDuration)
 	writer.writeLines(segments[len(segments)-1].PlaylistTags...)
 	fmt.Fprintf(&writer, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.MSN, writer.discontinuitySequence)
 	writer.writeLines(first.OpenDateRanges...)
@@ -95,6 +96,8 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	}
 	if options.Ended {
 		writer.writeLines("#EXT-X-ENDLIST")
+	} else if options.Parts.Target > 0 {
+		writer.writeLiveEdge(segments[len(segments)-1])
 	}
 	return writer.Bytes()
 }
@@ -112,8 +115,8 @@ func countSkippable(segments []*segment.Segment, boundary time.Duration) int {
 }
 
 // computeVersion returns the least protocol version that the playlist needs (section 8).
-func computeVersion(segments []*segment.Segment, targetDuration, skippedCount int) int {
-	if skippedCount > 0 {
+func computeVersion(segments []*segment.Segment, targetDuration, skippedCount int, hasParts bool) int {
+	if skippedCount > 0 || hasParts {
 		return 9
 	}
 	version := 3 // fractional EXTINF
@@ -141,6 +144,8 @@ type mediaWriter struct {
 	discontinuitySequence uint64
 	init                  *segment.Resource
 	keys                  []segment.Key
+	// firstPartMSN is the first segment whose parts are listed.
+	firstPartMSN uint64
 }
 
 func (w *mediaWriter) writeLines(lines ...string) {
@@ -167,7 +172,8 @@ func (w *mediaWriter) writeSkip(skipped []*segment.Segment) {
 	w.discontinuitySequence = skipped[len(skipped)-1].DiscontinuitySequence
 }
 
-func (w *mediaWriter) writeSegment(listed *segment.Segment) {
+// writeLeadingTags writes the tags that precede a segment and its parts.
+func (w *mediaWriter) writeLeadingTags(listed *segment.Record) {
 	if listed.DiscontinuitySequence > w.discontinuitySequence {
 		for range min(listed.DiscontinuitySequence-w.discontinuitySequence, maxDiscontinuityTagCount) {
 			w.writeLines("#EXT-X-DISCONTINUITY")
@@ -190,6 +196,11 @@ func (w *mediaWriter) writeSegment(listed *segment.Segment) {
 		w.writeLines("#EXT-X-PROGRAM-DATE-TIME:" + listed.ProgramDateTime.UTC().Format("2006-01-02T15:04:05.000Z"))
 	}
 	w.writeLines(listed.Tags...)
+}
+
+func (w *mediaWriter) writeSegment(listed *segment.Segment) {
+	w.writeLeadingTags(&listed.Record)
+	w.writeParts(&listed.Record)
 	if listed.Kind == segment.KindGap {
 		w.writeLines("#EXT-X-GAP")
 	}

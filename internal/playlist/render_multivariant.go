@@ -26,6 +26,8 @@ type MultivariantOptions struct {
 	SteeringURI string
 	// IsAvailable reports whether a rendition may be listed.
 	IsAvailable func(rendition string) bool
+	// ListsParts selects the media playlists with parts.
+	ListsParts bool
 }
 
 // RenderMultivariant lists the available entries of source once per pathway, in the encoder's order
@@ -59,6 +61,10 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 		attributes := Attributes{}.WithQuoted("SERVER-URI", options.SteeringURI).WithQuoted("PATHWAY-ID", options.Pathways[0].ID)
 		text.WriteString(Item{Tag: TagContentSteering, Attributes: attributes}.String())
 	}
+	playlistName := MediaPlaylistName
+	if options.ListsParts {
+		playlistName = PartPlaylistName
+	}
 	groups := findGroups(entries, options.SteeringURI != "")
 	for index, pathway := range options.Pathways {
 		groupSuffix := ""
@@ -71,7 +77,7 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 			}
 			item.Attributes = renameGroups(item, groups, groupSuffix)
 			if rendition := item.PlaylistURI(); rendition != "" {
-				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + MediaPlaylistName)
+				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + playlistName)
 			}
 			if options.SteeringURI != "" && item.Tag != TagMedia {
 				item.Attributes = item.Attributes.WithQuoted("PATHWAY-ID", pathway.ID)

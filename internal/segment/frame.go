@@ -63,22 +63,35 @@ type Segment struct {
 
 // Seal computes the digest of record and body. The segment has its own copy of body.
 func Seal(record Record, body []byte) (*Segment, error) {
-	encoded, err := json.Marshal(record)
+	frame, recordSize, err := sealFrame(frameMagic, record, body)
 	if err != nil {
-		return nil, fmt.Errorf("encode record: %w", err)
-	}
-	if err := checkSizes(uint64(len(encoded)), uint64(len(body))); err != nil {
 		return nil, err
 	}
-	frame := slices.Concat(make([]byte, preambleSize), encoded, body)
-	copy(frame, frameMagic)
+	return decodeFrame(frame, recordSize)
+}
+
+// sealFrame returns the frame whose body is the concatenation of bodies.
+func sealFrame(magic string, record any, bodies ...[]byte) (frame []byte, recordSize int, err error) {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return nil, 0, fmt.Errorf("encode record: %w", err)
+	}
+	bodySize := 0
+	for _, body := range bodies {
+		bodySize += len(body)
+	}
+	if err := checkSizes(uint64(len(encoded)), uint64(bodySize)); err != nil {
+		return nil, 0, err
+	}
+	frame = slices.Concat(append([][]byte{make([]byte, preambleSize), encoded}, bodies...)...)
+	copy(frame, magic)
 	binary.BigEndian.PutUint32(frame[4:], uint32(len(encoded)))
-	binary.BigEndian.PutUint32(frame[8:], uint32(len(body)))
+	binary.BigEndian.PutUint32(frame[8:], uint32(bodySize))
 	hash := sha256.New()
 	hash.Write(frame[:digestOffset])
 	hash.Write(frame[preambleSize:])
 	copy(frame[digestOffset:], hash.Sum(nil))
-	return decodeFrame(frame, len(encoded))
+	return frame, len(encoded), nil
 }
 
 // Read reads and verifies one frame. The error wraps ErrCorrupt if the frame is wrong, and is the
@@ -88,12 +101,17 @@ func Read(reader io.Reader) (*Segment, error) { return ReadWithProgress(reader, 
 // ReadWithProgress is Read, and calls onProgress with each growing, unverified prefix of the frame.
 // The prefixes never change, and never include the frame's last byte.
 func ReadWithProgress(reader io.Reader, onProgress func(prefix []byte)) (*Segment, error) {
+	return readFrame(reader, frameMagic, onProgress, decodeFrame)
+}
+
+// readFrame verifies a frame that starts with magic, and returns the result of decode.
+func readFrame[Decoded any](reader io.Reader, magic string, onProgress func(prefix []byte), decode func(frame []byte, recordSize int) (*Decoded, error)) (*Decoded, error) {
 	var preamble [preambleSize]byte
 	if _, err := io.ReadFull(reader, preamble[:]); err != nil {
 		return nil, fmt.Errorf("read frame preamble: %w", err)
 	}
-	if string(preamble[:4]) != frameMagic {
-		return nil, fmt.Errorf("%w: format %q, expected %q", ErrCorrupt, preamble[:4], frameMagic)
+	if string(preamble[:4]) != magic {
+		return nil, fmt.Errorf("%w: format %q, expected %q", ErrCorrupt, preamble[:4], magic)
 	}
 	recordSize, bodySize := binary.BigEndian.Uint32(preamble[4:]), binary.BigEndian.Uint32(preamble[8:])
 	if err := checkSizes(uint64(recordSize), uint64(bodySize)); err != nil {
@@ -118,7 +136,7 @@ func ReadWithProgress(reader io.Reader, onProgress func(prefix []byte)) (*Segmen
 	if expected, actual := Digest(preamble[digestOffset:]), Digest(hash.Sum(nil)); actual != expected {
 		return nil, fmt.Errorf("%w: digest mismatch: expected %.16s, got %.16s", ErrCorrupt, expected, actual)
 	}
-	decoded, err := decodeFrame(frame, int(recordSize))
+	decoded, err := decode(frame, int(recordSize))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

@@ -1,5 +1,5 @@
-// Package segment defines the only object that travels between nodes: an immutable, self-describing
-// segment whose digest covers both its record and its bytes.
+// Package segment defines the objects that travel between nodes: immutable, self-describing segments
+// and parts, whose digests cover both their records and their bytes.
 package segment
 
 import (
@@ -63,6 +63,12 @@ type Record struct {
 	HoldBack time.Duration `json:"hold_back,omitempty"`
 	// IngestedAt is the publisher's clock at the start of the upload. It serves monitoring only.
 	IngestedAt time.Time `json:"ingested_at,omitzero"`
+	// PartTarget is the rendition's PART-TARGET, and Parts divide the body. A segment without parts has neither.
+	PartTarget time.Duration `json:"part_target,omitempty"`
+	Parts      []PartEntry   `json:"parts,omitempty"`
+	// PartEpoch is the parts' epoch if their writer left the segment open and the writer of Epoch closed it.
+	PartEpoch Epoch `json:"part_epoch,omitzero"`
+
 	// DiscontinuitySequence is this segment's absolute discontinuity sequence number.
 	DiscontinuitySequence uint64 `json:"discontinuity_sequence"`
 	// Discontinuity is true on the first record with this DiscontinuitySequence, unless it is the stream's first.
@@ -141,7 +147,7 @@ func (r *Record) Continues(previous *Record) bool {
 	switch {
 	case r.MSN != previous.MSN+1, epochOrder < 0, r.DiscontinuitySequence < previous.DiscontinuitySequence:
 		return false
-	case epochOrder > 0 && r.Kind == KindMedia && previous.Kind == KindMedia:
+	case (r.GetMediaEpoch() != previous.Epoch || previous.PartEpoch != Epoch{}) && r.Kind == KindMedia && previous.Kind == KindMedia:
 		return r.DiscontinuitySequence > previous.DiscontinuitySequence
 	}
 	return true
@@ -171,5 +177,5 @@ func (r *Record) validate(bodySize int) error {
 			return fmt.Errorf("extension %q: expected at most %d letters and digits", extension, maxExtensionLength)
 		}
 	}
-	return nil
+	return r.validateParts(bodySize)
 }

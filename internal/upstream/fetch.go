@@ -147,7 +147,7 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 	if u.settings.CutThrough && running.purpose == purposeLive {
 		arrival = u.options.Arrivals.Open(running.Stream, running.Rendition)
 	}
-	return peer.Receiver{
+	receiver := peer.Receiver{
 		OnBody: func() {
 			running.isReceiving.Store(true)
 			running.activeAt.Store(int64(time.Since(running.startedAt)))
@@ -169,6 +169,14 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 			return nil
 		},
 	}
+	if running.purpose == purposeLive {
+		receiver.HeldParts = held.OpenSegment()
+		receiver.OnPart = func(part *segment.Part) error {
+			u.options.Store.InsertPart(part) // A part that cannot be listed still saves its bytes in the segment's transfer.
+			return nil
+		}
+	}
+	return receiver
 }
 
 // insert stores a fetched segment at once, without waiting for a pass.
@@ -179,8 +187,8 @@ func (u *Upstream) insert(fetched *segment.Segment, purpose purpose) error {
 		return nil // The node no longer follows the rendition.
 	}
 	if held != nil {
-		if head := held.Head(); fetched.MSN > head.MSN && fetched.Epoch.Compare(head.Epoch) < 0 {
-			return fmt.Errorf("%w: %s, head has %s", errSuperseded, fetched.Epoch, head.Epoch)
+		if epoch := held.GetNewestEpoch(); fetched.MSN > held.Head().MSN && fetched.Epoch.Compare(epoch) < 0 {
+			return fmt.Errorf("%w: %s, head has %s", errSuperseded, fetched.Epoch, epoch)
 		}
 	}
 	store.Insert(fetched)

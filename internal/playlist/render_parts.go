@@ -1,0 +1,104 @@
+package playlist
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// PartPlaylistName replaces MediaPlaylistName in the URI of a media playlist that lists parts.
+const PartPlaylistName = "parts.m3u8"
+
+const (
+	// partHoldBackMultiple is PART-HOLD-BACK in part targets, as section 4.4.3.8 recommends.
+	partHoldBackMultiple = 3
+	// partListingMultiple is the distance from the playlist's end, in target durations, within which parts are listed (section 6.2.2).
+	partListingMultiple = 3
+)
+
+// PartOptions add the tags of low-latency HLS to a media playlist. The zero value adds none.
+type PartOptions struct {
+	// Target is the result of GetPartTarget, and StreamTarget its maximum over the stream's renditions.
+	Target, StreamTarget time.Duration
+	// Open follows the last segment.
+	Open    segment.OpenSegment
+	Reports []RenditionReport
+}
+
+// RenditionReport is the live edge of another rendition. LastPart is -1 if segment LastMSN has no parts.
+type RenditionReport struct {
+	Rendition string
+	LastMSN   uint64
+	LastPart  int
+}
+
+// BuildRenditionReport returns the report of the playlist that ends with last and open.
+func BuildRenditionReport(last *segment.Segment, open segment.OpenSegment) RenditionReport {
+	if len(open) > 0 {
+		return RenditionReport{last.Rendition, open[0].MSN, len(open) - 1}
+	}
+	return RenditionReport{last.Rendition, last.MSN, len(last.Parts) - 1}
+}
+
+// GetPartTarget returns the PART-TARGET of a playlist that lists segments and open, or 0 if they have no parts.
+func GetPartTarget(segments []*segment.Segment, open segment.OpenSegment) (target time.Duration) {
+	for _, listed := range segments {
+		target = max(target, listed.PartTarget)
+	}
+	for _, part := range open {
+		target = max(target, part.PartTarget)
+	}
+	return target
+}
+
+func formatSeconds(duration time.Duration) string {
+	return strconv.FormatFloat(float64(duration.Round(time.Microsecond).Microseconds())/1e6, 'f', -1, 64)
+}
+
+// writePartControl ends the line of EXT-X-SERVER-CONTROL, and chooses the segments whose parts are listed.
+func (w *mediaWriter) writePartControl(segments []*segment.Segment, targetDuration int) {
+	parts, count := w.options.Parts, len(segments)
+	if parts.Target > 0 {
+		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s",
+			formatSeconds(partHoldBackMultiple*max(parts.Target, parts.StreamTarget).Round(time.Microsecond)), formatSeconds(parts.Target))
+		for remaining := time.Duration(partListingMultiple*targetDuration) * time.Second; count > 0 && remaining > 0; count-- {
+			remaining -= segments[count-1].Duration
+		}
+	}
+	w.firstPartMSN = segments[0].MSN + uint64(count)
+	w.WriteByte('\n')
+}
+
+func (w *mediaWriter) writeParts(record *segment.Record) {
+	if record.MSN < w.firstPartMSN {
+		return
+	}
+	for index, part := range record.Parts {
+		fmt.Fprintf(w, `#EXT-X-PART:DURATION=%s,URI="%s"`, formatSeconds(part.Duration), record.FormatPartName(index))
+		if part.IsIndependent {
+			w.WriteString(",INDEPENDENT=YES")
+		}
+		w.WriteByte('\n')
+	}
+}
+
+// writeLiveEdge writes what follows last in a live playlist with parts.
+func (w *mediaWriter) writeLiveEdge(last *segment.Segment) {
+	parts, hint := w.options.Parts, last.FormatNextPartName()
+	if len(parts.Open) > 0 {
+		record := parts.Open.BuildRecord()
+		w.writeLeadingTags(&record)
+		w.writeParts(&record)
+		hint = record.FormatPartName(len(parts.Open))
+	}
+	fmt.Fprintf(w, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\"\n", hint)
+	for _, report := range parts.Reports {
+		fmt.Fprintf(w, `#EXT-X-RENDITION-REPORT:URI="../%s/%s",LAST-MSN=%d`, report.Rendition, PartPlaylistName, report.LastMSN)
+		if report.LastPart >= 0 {
+			fmt.Fprintf(w, ",LAST-PART=%d", report.LastPart)
+		}
+		w.WriteByte('\n')
+	}
+}

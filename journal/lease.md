@@ -38,7 +38,7 @@ These were judged on paper unless they name a seed of `test/simulation`.
 |---|---|---|
 | Who measures | The writer. A paused or dead one reports nothing, so the silence rule stays separate. | The origin. It counts a segment when any node is known to hold it, so its own slow link does not depose the writer. The duration is the median until the record arrives. |
 | The limit | 2 periods for everything. The deficit of a healthy writer runs from 0 to 1 between two segments, so one lost upload peaks at exactly 2, and jitter would decide. 3 has the same tie for two losses, and delays a crash by a whole segment. | 2 when nothing arrives at all, as before, and otherwise 2.5. |
-| Forgetting | A credit of 1% per segment takes 100 s to forget one lost upload. A window of 30 segments never notices an encoder that is 4% slow. | The deficit accumulates until ten segments arrive in real time, within 1%. An encoder that is 5% slow is replaced after 32.55 s, and one that is 0.5% slow never. |
+| Forgetting | A credit of 1% per segment takes 100 s to forget one lost upload. A window of 30 segments never notices an encoder that is 4% slow. | The deficit accumulates until ten segments arrive in real time, within 1%. An encoder that is 5% slow is replaced after 31.5 s, and one that is 0.5% slow never. |
 | After an expiry | Keeping the deficit deposes a writer that has recovered, which repairs nothing. Cancelling it leaves a window of 0.1 s for the claim. | The deficit falls to 1 period, and the expiry holds for 3. |
 | A pause or long segment in both encoders | The first to resume wins. | The claim carries how long the standby's own segment is or was overdue, and the lease lasts that much longer. |
 | A late writer while one origin is down | Granting alone forks if the slow link is this origin's and the peer has listed more. | Each upload says whether the writer has sent any other origin something that this one lacks. |
@@ -60,6 +60,19 @@ These were judged on paper unless they name a seed of `test/simulation`.
 A review found what the simulation had not: the rewrite had dropped the origin's wait for a late writer's newest records. The writer's own wait covers
 only the origins that it reaches, so both are needed.
 
+## What the promise check found
+
+Every simulated schedule had one faulty writer. These cases need a second fault within ten seconds of the first.
+
+- **No takeover from a writer without three of four variants** (seed 5006; those viewers fell 9.3 s behind). The standby had lost the lease 5 s earlier
+  because of its encoder. The first guess was a deficit just under the limit. In fact it asked at every refusal whether its link had been the cause, so every
+  encoder that recovered turned into a link fault, and the successor's lateness extended the backoff. The cause is now decided once.
+- **The same with a real link fault, or with a standby whose deficit is not cancelled yet** (found by reading, then simulated). Both restrictions exist to keep two
+  equally late publishers from alternating. A refusal now carries what the writer reports of its own encoder, which shows when they are not equal.
+  The report takes up to 1 s, so such a takeover is up to 1.5 s later than an ordinary one.
+- **A slow writer was replaced after 6.7 s instead of 4.5 s.** One origin had just received seven delayed segments at once. While they were among the last ten,
+  the history was on time as a whole, which cancelled each new deficit, and that origin withheld its consent. Only the deficit up to the history's minimum is cancelled now.
+
 ## Drifting renditions
 
 A stream's position was one MSN, the highest of any rendition. With audio 20 numbers ahead, a new writer had to skip 20 numbers of video, and a fork in
@@ -78,6 +91,10 @@ Unix time in seconds falls behind a stream of 0.5 s segments, so the numbers fel
 | Milliseconds for every stream | GStreamer parses the number as a 32-bit integer and ignores a larger one. Both demuxers of 1.22 still played 23 consecutive segments and one early switch from 1.8 × 10¹², but they then match variants without the number. Every stream would carry that risk for a rare event. |
 | Four per second from a recent date | Fits 31 bits, but is below the numbers of existing streams, and fails for shorter segments. |
 | Seconds, or milliseconds if the first segments are under 0.97 s | Chosen. Streams of 1 s and more keep their numbers. |
+
+One unit for all streams was tried again with a later switch: GStreamer 1.22 against a mock server with two variants and a window of 30, throttled for the first 12 s.
+With seconds, both demuxers fetched 29 consecutive segments in 26 s, and so did `playbin3` with milliseconds. `playbin` with milliseconds fetched 16, nothing from the switch
+until the end of the run, and then skipped 12. It numbers each variant from its first playlist. So milliseconds cannot be the rule, and streams with short segments have this defect.
 
 Two cases remain, and both need the loss of every disk and every node's memory: a stream that was pushed faster than real time, and one that
 changes from short to long segments at that moment.

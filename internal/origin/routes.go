@@ -211,7 +211,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
 	o.publishers.addReport(report, time.Now())
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations()}
-	o.replica.ObservePublisher(report.Publisher, time.Now())
+	o.replica.ObservePublisher(report.Publisher, report.Encoders, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)
 }

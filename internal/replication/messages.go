@@ -141,6 +141,8 @@ type ClaimResponse struct {
 	IsExpired bool `json:"expired,omitempty"`
 	// IsWriterBehind is true if the present writer does not keep up.
 	IsWriterBehind bool `json:"writer_behind,omitempty"`
+	// WriterEncoder is the condition that the present writer last reported of its encoder.
+	WriterEncoder lease.Condition `json:"writer_encoder,omitzero"`
 	// LateEpoch is the previous epoch, if its writer was behind but still delivering when it was replaced.
 	LateEpoch segment.Epoch `json:"late_epoch,omitzero"`
 	// Inventory has no renditions in a refusal.

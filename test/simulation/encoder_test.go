@@ -144,6 +144,20 @@ func scheduleFailingEncoder(c *cluster) {
 	c.requireTakeover(start, start+missingAfter+2*time.Second)
 }
 
+// scheduleConsecutiveWriterFaults stops a rendition of the new writer just after the replaced one has recovered.
+func scheduleConsecutiveWriterFaults(c *cluster) {
+	const firstDuration = 10 * time.Second
+	first := c.findWriter().host
+	c.scheduleFault(faultsStart, firstDuration, drawElement(c, []fault{
+		c.newEncoderDefect(first, encoderDefect{slowdown: 0.7}),
+		c.newEncoderDefect(first, encoderDefect{stoppedNames: []string{"high"}}),
+		c.newSlowUploads(first, c.originHosts, 2*time.Second, 0),
+	}))
+	start := faultsStart + firstDuration + c.drawDuration(2*time.Second, 8*time.Second)
+	c.scheduleFault(start, faultsEnd-start, c.newEncoderDefect(c.findOtherPublisher(first), encoderDefect{stoppedNames: []string{"high"}}))
+	c.schedule(start-c.elapsed, func() { c.requireTakeover(start, start+4500*time.Millisecond) })
+}
+
 func scheduleCommonDefect(c *cluster) {
 	c.isEnabled[invariantNoFork], c.isEnabled[invariantNoFlapping] = true, true
 	defect, _ := c.drawDefect()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -218,6 +219,10 @@ func (p *publisherProcess) watchInventory(origin *host, previous protocol.Invent
 func (p *publisherProcess) sendReport(origin *host, publisher string) {
 	if path := p.getLink(p.host, origin); path.cutCount == 0 && p.cluster.plantedFault != plantReportsIgnored {
 		serving := p.cluster.origins[origin]
-		serving.runAfter(path.delay+path.extraDelay, func() { serving.replica.ObservePublisher(publisher, serving.now()) })
+		encoders := map[string]lease.Condition{}
+		if condition, isSupplying := p.writer.GetEncoderCondition(p.now()); isSupplying {
+			encoders[streamName] = condition
+		}
+		serving.runAfter(path.delay+path.extraDelay, func() { serving.replica.ObservePublisher(publisher, encoders, serving.now()) })
 	}
 }

@@ -71,6 +71,12 @@ func TestSlowPublisherSchedules(t *testing.T) { runSchedules(t, selectSlowPublis
 
 func TestFailingEncoderSchedules(t *testing.T) { runSchedules(t, selectEncoderScenario, 300) }
 
+func TestConsecutiveWriterFaultSchedules(t *testing.T) {
+	runSchedules(t, func(uint64) scenario {
+		return scenario{name: "the writer recovers, and its successor loses a rendition", schedule: scheduleConsecutiveWriterFaults}
+	}, 150)
+}
+
 func TestDriftingRenditionSchedules(t *testing.T) { runSchedules(t, selectDrifting, 300) }
 
 // runSchedules runs defaultCount schedules, or 50 times as many in the long mode, and returns how many had a fork.

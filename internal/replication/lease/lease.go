@@ -22,6 +22,8 @@ const (
 	// A source that replaces a late one may have missed one segment, but may not be waiting for one.
 	maxClaimantOverduePeriods = 0.5
 	maxClaimantDeficitPeriods = 1.25
+	// steadyLength segments on time show that a source has resumed, although its deficit is not cancelled yet.
+	steadyLength = 2
 	// expiryHoldPeriods keeps an expiry in force after the late segment, so that a claim finds it on both origins.
 	expiryHoldPeriods = 3
 	// The deficit is cancelled when historyLength segments have arrived in real time, within clockTolerance.
@@ -206,6 +208,16 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 		deficit.Overdue = min(deficit.Overdue, max(overdue, rendition.getRecentOverdue()))
 	}
 	return deficit
+}
+
+// IsSteady reports whether every rendition supplies one segment after another at present, whatever its deficit.
+func (l *Lease) IsSteady(now time.Time) bool {
+	for _, rendition := range l.meters {
+		if !rendition.isSteady(now) {
+			return false
+		}
+	}
+	return true
 }
 
 // GetRemaining returns the time until a claimant with the given deficit may take the lease, or zero if it may now.

@@ -77,7 +77,8 @@ func TestTakeoverTime(t *testing.T) {
 	}{
 		"crash":                            {crash, healthy, 2},
 		"one segment every 1.7 s":          {slow, healthy, 4.5},
-		"one segment every 1.05 s":         {repeatStep(60, step{interval: 1.05, duration: 1}), healthy, 32.55},
+		"one segment every 1.05 s":         {repeatStep(60, step{interval: 1.05, duration: 1}), healthy, 31.5},
+		"slow after a burst":               {slices.Concat(repeatStep(7, step{duration: 1}), listHealthySteps(1), slow), healthy, 5.5},
 		"one rendition stops":              {withoutVideo, healthy, 2.5},
 		"crash 20 s after one 5 s segment": {slices.Concat(long, listHealthySteps(20), crash), slices.Concat(long, healthy), 27},
 		"one lost upload every 12 s":       {slices.Repeat(append(listHealthySteps(11), step{1, 1, "video"}), 5), healthy, 0},
@@ -141,7 +142,7 @@ func TestSourceThatUploadsInBatchesReplacesNoLateOne(t *testing.T) {
 	batch := append([]step{{interval: 5, duration: 1}}, repeatStep(4, step{duration: 1})...)
 	tested := newSource(0, slices.Repeat(batch, 10))
 	for now := startTime.Add(10 * time.Second); len(tested.steps) > 0; now = now.Add(100 * time.Millisecond) {
-		if tested.advanceTo(now); !tested.GetDeficit(now).IsBehind {
+		if tested.advanceTo(now); !tested.GetDeficit(now).IsBehind || tested.IsSteady(now) {
 			t.Fatalf("not behind at %v, so two such sources would replace each other at every batch", now.Sub(startTime))
 		}
 	}

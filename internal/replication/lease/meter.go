@@ -64,6 +64,18 @@ func (m *meter) getRecentOverdue() (overdue time.Duration) {
 	return overdue
 }
 
+// isSteady reports whether the last steadyLength segments each arrived one duration after the previous one, and the
+// next is not overdue. Batches are not steady.
+func (m *meter) isSteady(now time.Time) bool {
+	tolerance := m.scale(maxClaimantOverduePeriods)
+	for index := len(m.arrivals) - steadyLength; index < len(m.arrivals); index++ {
+		if index < 1 || (m.arrivals[index].at.Sub(m.arrivals[index-1].at)-m.arrivals[index].duration).Abs() > tolerance {
+			return false
+		}
+	}
+	return now.Sub(m.updatedAt) <= m.period+tolerance
+}
+
 // restart cancels the deficit.
 func (m *meter) restart(now time.Time) {
 	m.deficit, m.deficitBefore, m.updatedAt, m.expiredUntil = 0, 0, now, time.Time{}
@@ -106,6 +118,36 @@ func (m *meter) recalculate(targetDuration time.Duration) {
 		m.period = max(m.period, targetDuration)
 	}
 
+	m.accumulateDeficit()
+	first, last := m.arrivals[0], m.arrivals[len(m.arrivals)-1]
+	if len(m.arrivals) == historyLength && float64(last.at.Sub(first.at)) <= (1+clockTolerance)*float64(mediaTime-first.duration) {
+		m.cancelOldDeficit()
+	}
+}
+
+// cancelOldDeficit keeps only what the deficit has grown since its minimum in a history that is on time as a whole.
+// A burst of delayed segments therefore does not compensate for the late ones that follow it.
+func (m *meter) cancelOldDeficit() {
+	minimumIndex := 0
+	for index, arrived := range m.arrivals {
+		if arrived.deficit <= m.arrivals[minimumIndex].deficit {
+			minimumIndex = index
+		}
+	}
+	for index := range minimumIndex + 1 {
+		m.arrivals[index].interval = 0
+	}
+	m.deficitBefore = 0
+	if m.accumulateDeficit(); m.deficit >= m.period {
+		return
+	}
+	if m.expiredUntil = (time.Time{}); m.updatedAt.Sub(m.expiredAt) >= m.scale(historyLength-1) {
+		m.expiryCount = 0
+	}
+}
+
+// accumulateDeficit sets the deficit of each arrival and of the meter.
+func (m *meter) accumulateDeficit() {
 	m.deficit = m.deficitBefore
 	for index, arrived := range m.arrivals {
 		peak := m.deficit + arrived.interval
@@ -114,12 +156,5 @@ func (m *meter) recalculate(targetDuration time.Duration) {
 			m.deficit = min(m.deficit, m.period)
 		}
 		m.arrivals[index].deficit = m.deficit
-	}
-	first, last := m.arrivals[0], m.arrivals[len(m.arrivals)-1]
-	if len(m.arrivals) == historyLength && float64(last.at.Sub(first.at)) <= (1+clockTolerance)*float64(mediaTime-first.duration) {
-		m.restart(m.updatedAt)
-		if m.updatedAt.Sub(m.expiredAt) >= m.scale(historyLength-1) {
-			m.expiryCount = 0
-		}
 	}
 }

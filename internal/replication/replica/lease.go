@@ -24,7 +24,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 
 // transferLease starts the lease of the epoch that has replaced previous.
 func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
-	s.lateEpoch, s.isSoleOrigin, s.unconsentedAt = segment.Epoch{}, false, time.Time{}
+	s.lateEpoch, s.isSoleOrigin, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, time.Time{}, lease.Condition{}
 	if !s.lease.IsSilent(now) && s.lease.GetCondition(now).IsBehind() {
 		s.lateEpoch = previous
 	}

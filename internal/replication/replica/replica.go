@@ -62,6 +62,8 @@ type replicaStream struct {
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
 	// reportedAt is when the writer's process was last heard.
 	uploadedAt, reportedAt time.Time
+	// writerEncoder is the replication.ClaimResponse.WriterEncoder.
+	writerEncoder lease.Condition
 	// unconsentedAt is when an expired lease was first kept for lack of the peer's consent. It is zero otherwise.
 	unconsentedAt time.Time
 	// isSoleOrigin is the replication.UploadHeader.IsSoleOrigin of the present writer's latest upload.
@@ -152,10 +154,11 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 }
 
 // ObservePublisher records that the process named publisher, as in segment.Epoch, runs and reaches this origin.
-func (r *Replica) ObservePublisher(publisher string, now time.Time) {
-	for _, stream := range r.streams {
+// encoders holds the condition of its encoders by stream.
+func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.Condition, now time.Time) {
+	for name, stream := range r.streams {
 		if stream.progress.Epoch.Publisher == publisher {
-			stream.reportedAt = now
+			stream.reportedAt, stream.writerEncoder = now, encoders[name]
 		}
 	}
 }

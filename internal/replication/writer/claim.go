@@ -24,7 +24,7 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 	origin.isClaiming = true
 	claim := replication.Claim{
 		Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsForced: isForced, IsCorroborated: true,
-		Progress: w.progress, Deficit: w.getDeficit(now),
+		Progress: w.progress, Deficit: w.getDeficit(origin.writerEncoder, now),
 	}
 	for _, other := range w.origins {
 		if other != origin {
@@ -52,7 +52,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 	}
 	w.mergeProgress(response.Inventory.Progress)
 	w.updateLinkBackoff(response, now)
-	origin.refusedUntil = now.Add(response.RetryAfter)
+	origin.refusedUntil, origin.writerEncoder = now.Add(response.RetryAfter), response.WriterEncoder
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal

@@ -26,8 +26,8 @@ type supply struct {
 	supplyCount uint64
 	// longestDurations holds the longest supplied segment of each audio and video rendition.
 	longestDurations map[string]time.Duration
-	// backoffEpoch is the last epoch that was lost because of the link.
-	backoffEpoch               segment.Epoch
+	// lateEpoch is the last epoch in which this writer was replaced as late.
+	lateEpoch                  segment.Epoch
 	backoffUntil, backoffLimit time.Time
 }
 
@@ -60,15 +60,25 @@ func (w *Writer) getClockMSN(now time.Time) uint64 {
 	return uint64(max(now.Unix(), 0))
 }
 
-func (w *Writer) getDeficit(now time.Time) lease.Deficit {
+// getDeficit returns the deficit for a claim against a writer whose encoder is in the condition writerEncoder.
+// A failing encoder rules out the origins' links as the cause, and a stopped rendition is worse than a past deficit.
+func (w *Writer) getDeficit(writerEncoder lease.Condition, now time.Time) lease.Deficit {
 	deficit := w.encoder.GetDeficit(now)
-	deficit.IsBehind = deficit.IsBehind || now.Before(w.backoffUntil) && now.Before(w.backoffLimit)
+	switch {
+	case !writerEncoder.IsBehind() && now.Before(w.backoffUntil) && now.Before(w.backoffLimit):
+		deficit.IsBehind = true
+	case len(writerEncoder.Stopped) > 0 && w.encoder.IsSteady(now):
+		deficit.IsBehind = false
+	}
 	return deficit
 }
 
 func (w *Writer) updateLinkBackoff(response *replication.ClaimResponse, now time.Time) {
-	if w.isGranted && response.LateEpoch == w.epoch && w.backoffEpoch != w.epoch && !w.encoder.GetDeficit(now).IsBehind {
-		w.backoffEpoch, w.backoffUntil, w.backoffLimit = w.epoch, now.Add(minLinkBackoff), now.Add(maxLinkBackoff)
+	if w.isGranted && response.LateEpoch == w.epoch && w.lateEpoch != w.epoch {
+		// The cause is decided once. An encoder that recovers later was still the cause.
+		if w.lateEpoch = w.epoch; !w.encoder.GetDeficit(now).IsBehind {
+			w.backoffUntil, w.backoffLimit = now.Add(minLinkBackoff), now.Add(maxLinkBackoff)
+		}
 	}
 	if response.IsWriterBehind && now.Before(w.backoffUntil) {
 		w.backoffUntil = now.Add(minLinkBackoff)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/lease"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -103,6 +104,8 @@ type originView struct {
 	queues       map[string]*uploadQueue
 	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.
 	isExpired bool
+	// writerEncoder is the replication.ClaimResponse.WriterEncoder of the latest answer.
+	writerEncoder lease.Condition
 }
 
 // New returns a standby writer without origins.

@@ -28,10 +28,10 @@ func copyRecord(t *testing.T, original *history.History) mutableRecord {
 	return mutableRecord{copied, t}
 }
 
-// findExchange returns the first successful exchange of role and resource after 7 s.
+// findExchange returns the first successful video exchange of role and resource after 7 s.
 func (r mutableRecord) findExchange(role history.Role, resource history.Resource) *history.Exchange {
 	index := slices.IndexFunc(r.Exchanges, func(e history.Exchange) bool {
-		return e.Role == role && e.Resource == resource && e.Succeeded() && e.Start > 7*time.Second
+		return e.Role == role && e.Resource == resource && e.GetKind() == history.KindVideo && e.Succeeded() && e.Start > 7*time.Second
 	})
 	if index < 0 {
 		r.t.Fatalf("the record has no %s exchange of a %s after 7 s", resource, role)
@@ -46,6 +46,15 @@ func (r mutableRecord) changeUploads(change func(*history.Upload)) {
 			change(&r.Uploads[index])
 		}
 	}
+}
+
+// changeAudioUploads applies change to the audio segments from index 5 on.
+func (r mutableRecord) changeAudioUploads(change func(*history.Upload)) {
+	r.changeUploads(func(upload *history.Upload) {
+		if upload.GetKind() == history.KindAudio {
+			change(upload)
+		}
+	})
 }
 
 // changeEdgeSamples replaces the node samples with regular ones whose counters are
@@ -143,14 +152,49 @@ func listRecordBugs() []recordBug {
 		}},
 		{"early end", "P3", "never-ends", func(r mutableRecord) { r.replaceInPlaylist("#EXTINF", "#EXT-X-ENDLIST\n#EXTINF") }},
 		{"entry changes", "P3", "stable-entry", func(r mutableRecord) { r.replaceInPlaylist("#EXTINF:", "#EXTINF:1") }},
-		{"segments replayed", "P3", "content-order", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Tick -= 2 }) }},
+		{"segments replayed", "P3", "content-order", func(r mutableRecord) {
+			r.changeUploads(func(u *history.Upload) { u.Captured.Start -= 2 * history.TickDuration })
+		}},
 		{"restart without discontinuity", "P3", "one-discontinuity", func(r mutableRecord) {
 			r.addFault(history.FaultEncoder, "publisher-1")
 			r.changeUploads(func(u *history.Upload) { u.Run++ })
 		}},
 		{"segment dropped", "P3", "nothing-dropped", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.Index++ }) }},
-		{"renditions drift apart", "P3", "aligned-renditions", func(r mutableRecord) {
+		{"variants drift apart", "P3", "aligned-variants", func(r mutableRecord) {
 			r.changeUploads(func(u *history.Upload) { u.Index += len(u.Rendition) - len("360p") })
+		}},
+		{"audio dated by its number", "P3", "aligned-dates", func(r mutableRecord) {
+			r.changeAudioUploads(func(u *history.Upload) { u.MediaTime.Start += 41 * time.Millisecond })
+		}},
+		{"audio of another run", "P3", "aligned-discontinuities", func(r mutableRecord) { r.changeAudioUploads(func(u *history.Upload) { u.Run++ }) }},
+		{"discontinuity in subtitles only", "P3", "aligned-discontinuities", func(r mutableRecord) {
+			for index, text := range r.Playlists {
+				if strings.Contains(text, ".vtt") {
+					r.Playlists[index] = strings.Replace(text, "#EXTINF", "#EXT-X-DISCONTINUITY\n#EXTINF", 1)
+				}
+			}
+		}},
+		{"rounded duration", "P3", "true-duration", func(r mutableRecord) {
+			r.changeAudioUploads(func(u *history.Upload) { u.MediaTime.End += 40 * time.Millisecond })
+		}},
+		{"subtitles of a batch dropped", "A", "published-or-reported", func(r mutableRecord) {
+			dropped := r.Uploads[slices.IndexFunc(r.Uploads, func(u history.Upload) bool { return u.GetKind() == history.KindSubtitles })]
+			dropped.Digest++
+			r.Uploads, r.IngestEnd = append(r.Uploads, dropped), max(r.IngestEnd, dropped.End+7*time.Second)
+		}},
+		{"audio freezes", "P5", "six-seconds", func(r mutableRecord) {
+			r.Exchanges = slices.DeleteFunc(r.Exchanges, func(e history.Exchange) bool { return e.GetKind() == history.KindAudio })
+			r.Sessions[0].Kind, r.Sessions[0].Start = history.KindAudio, 0
+		}},
+		{"join without subtitles", "P4", "subtitles-listed", func(r mutableRecord) {
+			join := r.findExchange(viewer, history.ResourcePlaylist)
+			join.Resource, join.Start = history.ResourceJoin, r.IngestEnd
+		}},
+		{"two discontinuities for one restart", "P3", "one-discontinuity", func(r mutableRecord) {
+			uri := r.findExchange(viewer, segment).URI
+			for index, text := range r.Playlists {
+				r.Playlists[index] = strings.Replace(text, uri, "#EXT-X-DISCONTINUITY\n#EXT-X-DISCONTINUITY\n"+uri, 1)
+			}
 		}},
 		{"malformed playlist", "P4", "well-formed", func(r mutableRecord) { r.replaceInPlaylist("#EXTM3U", "") }},
 		{"connection reset", "P4", "deliverable", func(r mutableRecord) { r.findExchange(history.RoleProbe, segment).Error = "connection reset" }},

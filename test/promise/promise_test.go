@@ -38,33 +38,42 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
-	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, JoinLimit: 40, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
-	report := runCheck(t, options, workload.Options{ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
+	runShortCheck(t, func(injector *harness.Injector) {
 		for _, episode := range harness.ListShortEpisodes() {
 			injector.RunEpisode(episode, 2*time.Second)
 		}
 	})
-	if count := report.CountViolations(false); count > 0 {
-		t.Errorf("seed %d: %d violations", options.Seed, count)
-	}
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	if os.Getenv("SEGRELAY_LONG") != "1" {
-		t.Skip("set SEGRELAY_LONG=1 to run")
-	}
-	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 4, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
-	viewerCount, episodeCount := int(readNumber(t, "SEGRELAY_VIEWERS", 200)), readNumber(t, "SEGRELAY_EPISODES", 30)
-	options.JoinLimit, options.UsesTLS = viewerCount/2+20, options.Seed%3 == 0
-	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
-	report := runCheck(t, options, workload.Options{ViewerCount: viewerCount, BitrateScale: 1}, func(injector *harness.Injector) {
-		for range episodeCount {
-			injector.RunEpisode(injector.DrawEpisode(), 5*time.Second)
+	injectEpisodes := func(defaultCount uint64) func(*harness.Injector) {
+		return func(injector *harness.Injector) {
+			for range readNumber(t, "SEGRELAY_EPISODES", defaultCount) {
+				injector.RunEpisode(injector.DrawEpisode(), 5*time.Second)
+			}
 		}
-	})
+	}
+	if os.Getenv("SEGRELAY_LONG") != "1" {
+		runShortCheck(t, injectEpisodes(4))
+		return
+	}
+	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 6, ZoneCount: 3, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
+	load := workload.Options{ViewerCount: int(readNumber(t, "SEGRELAY_VIEWERS", 100)), BitrateScale: float64(readNumber(t, "SEGRELAY_BITRATE_PERCENT", 25)) / 100}
+	options.JoinLimit, options.UsesTLS = load.ViewerCount/3+20, options.Seed%4 != 0
+	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
+	report := runCheck(t, options, load, injectEpisodes(30))
 	if count := report.CountViolations(true); count > 0 {
 		t.Errorf("seed %d: %d violations, of which %d break a promise", options.Seed, count, report.CountViolations(false))
+	}
+}
+
+// runShortCheck checks the promises, but not the speed targets, on a small cluster.
+func runShortCheck(t *testing.T, injectFaults func(*harness.Injector)) {
+	t.Parallel()
+	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, ZoneCount: 3, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
+	report := runCheck(t, options, workload.Options{ViewerCount: 30, BitrateScale: 0.25}, injectFaults)
+	if count := report.CountViolations(false); count > 0 {
+		t.Errorf("seed %d: %d violations", options.Seed, count)
 	}
 }
 
@@ -76,7 +85,7 @@ func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload
 	loadOptions.Stream, loadOptions.SecondStream, loadOptions.GetReceivedBytes = "final", "studio", cluster.GetReceivedBytes
 	loadOptions.TLS = cluster.ClientTLS
 	load := workload.Start(loadOptions, cluster.Recorder)
-	injector := harness.NewInjector(cluster, load)
+	injector := harness.NewInjector(cluster, load, loadOptions.BitrateScale)
 	injector.WarmUp()
 	injectFaults(injector)
 	// P5 applies again 4 s after an outage, and then needs 6 s to expose a stream that never resumed.

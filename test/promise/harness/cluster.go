@@ -30,6 +30,8 @@ type Options struct {
 	ShieldCount, RegionalCount, EdgeCount int
 	JoinLimit                             int
 	Seed                                  uint64
+	// ZoneCount, unless 0, divides the edges into zones, with a reserve for the loss of one.
+	ZoneCount int
 	// UsesTLS makes the edges serve HTTPS.
 	UsesTLS bool
 	// AdmitsByLimitOnly turns the edges' measure_saturation off.
@@ -87,6 +89,9 @@ func (c *Cluster) start() error {
 		arguments = append(arguments, "--tls-cert", certificatePath, "--tls-key", certificatePath)
 	}
 	if _, err := c.runCommand(arguments...); err != nil {
+		return err
+	}
+	if err := editClusterFile(configPath, configPath, c.applyOptions); err != nil {
 		return err
 	}
 	topology, err := c.runCommand("topology", "--config", configPath, "--json")
@@ -153,37 +158,62 @@ func (c *Cluster) runCommand(arguments ...string) ([]byte, error) {
 	return output, err
 }
 
-// addProcess writes a copy of the cluster file in which every other node's
-// peer_address is a proxy for this process alone.
-func (c *Cluster) addProcess(configPath, name, readyURL string, arguments ...string) error {
-	text, err := os.ReadFile(configPath)
+// clusterFile is the YAML document that `segrelay init` writes.
+type clusterFile struct {
+	Nodes []map[string]string `yaml:"nodes"`
+	Rest  map[string]any      `yaml:",inline"`
+}
+
+// editClusterFile reads sourcePath, applies edit and writes the result to targetPath.
+func editClusterFile(sourcePath, targetPath string, edit func(*clusterFile) error) error {
+	text, err := os.ReadFile(sourcePath)
 	if err != nil {
 		return err
 	}
-	var file struct {
-		Nodes []map[string]string `yaml:"nodes"`
-		Rest  map[string]any      `yaml:",inline"`
-	}
+	var file clusterFile
 	if err := yaml.Unmarshal(text, &file); err != nil {
-		return fmt.Errorf("parse %s: %w", configPath, err)
+		return fmt.Errorf("parse %s: %w", sourcePath, err)
 	}
-	file.Rest["viewer"].(map[string]any)["measure_saturation"] = !c.options.AdmitsByLimitOnly
-	for _, node := range file.Nodes {
-		if node["name"] != name {
-			if node["peer_address"], err = c.network.addProxy(name, node["name"], node["peer_listen"]); err != nil {
-				return err
-			}
-		}
+	if err := edit(&file); err != nil {
+		return err
 	}
 	if text, err = yaml.Marshal(file); err != nil {
 		return err
 	}
+	return os.WriteFile(targetPath, text, 0o600)
+}
+
+// applyOptions sets the options for which `segrelay init` has no flag.
+func (c *Cluster) applyOptions(file *clusterFile) error {
+	file.Rest["viewer"].(map[string]any)["measure_saturation"] = !c.options.AdmitsByLimitOnly
+	if c.options.ZoneCount == 0 {
+		return nil
+	}
+	file.Rest["routing"] = map[string]any{"reserve": "zone"}
+	for index, node := range file.Nodes {
+		if node["tier"] == history.TierEdge {
+			node["zone"] = fmt.Sprint("zone-", 1+index%c.options.ZoneCount)
+		}
+	}
+	return nil
+}
+
+// addProcess writes a copy of the cluster file in which every other node's
+// peer_address is a proxy for this process alone.
+func (c *Cluster) addProcess(configPath, name, readyURL string, arguments ...string) error {
 	prefix := filepath.Join(c.options.Directory, name)
 	c.processes[name] = &process{
 		name: name, dataDirectory: prefix + ".data", logPath: prefix + ".log", readyURL: readyURL, recorder: c.Recorder,
 		arguments: slices.Concat([]string{c.options.Binary}, arguments, []string{"--config", prefix + ".yaml", "--data-dir", prefix + ".data"}),
 	}
-	return os.WriteFile(prefix+".yaml", text, 0o600)
+	return editClusterFile(configPath, prefix+".yaml", func(file *clusterFile) (err error) {
+		for _, node := range file.Nodes {
+			if node["name"] != name && err == nil {
+				node["peer_address"], err = c.network.addProxy(name, node["name"], node["peer_listen"])
+			}
+		}
+		return err
+	})
 }
 
 // GetReceivedBytes returns the bytes that node has received on connections that it opened.

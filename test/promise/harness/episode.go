@@ -31,6 +31,9 @@ func ListShortEpisodes() []Episode {
 			i.failPath(history.FaultPartition, history.FaultKill, history.FaultPause, history.FaultPause)
 		},
 		func(i *Injector) { i.killProcess(i.findActivePublisher(), diskIntact, 4*time.Second)() },
+		func(i *Injector) {
+			i.interruptEncoder(i.findActivePublisher(), workload.EncoderSlow, 8*history.TickDuration)()
+		},
 		(*Injector).OverloadEdges,
 		(*Injector).CutPower,
 	}
@@ -42,7 +45,8 @@ func (i *Injector) DrawEpisode() Episode {
 		(*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier,
 		(*Injector).RestartEncoder, (*Injector).RestartEncoder, (*Injector).FailPublisher, (*Injector).FailPublisher,
 		(*Injector).OverloadEdges, (*Injector).CutPower, (*Injector).ReplaceOrigins, (*Injector).FailMany,
-		(*Injector).FailMany, (*Injector).RestartEncoderRepeatedly, (*Injector).RestartAllNodes, (*Injector).SplitNetwork)
+		(*Injector).FailMany, (*Injector).RestartEncoderRepeatedly, (*Injector).RestartAllNodes, (*Injector).SplitNetwork,
+		(*Injector).DegradeEncoder, (*Injector).DegradeEncoder, (*Injector).FailZone, (*Injector).FailEdgesInTurn)
 }
 
 // WarmUp waits for a loaded cluster and takes the first snapshot of each disk.
@@ -57,8 +61,8 @@ func (i *Injector) WarmUp() {
 // cluster without faults for recoveryDuration.
 func (i *Injector) RunEpisode(episode Episode, recoveryDuration time.Duration) {
 	// Half of the episodes start within the burst that follows a tick.
-	phase := i.drawDuration(0, choose(i.random, 40*time.Millisecond, history.SegmentDuration))
-	time.Sleep((history.SegmentDuration + phase - i.cluster.Recorder.Now()%history.SegmentDuration) % history.SegmentDuration)
+	phase := i.drawDuration(0, choose(i.random, 40*time.Millisecond, history.TickDuration))
+	time.Sleep((history.TickDuration + phase - i.cluster.Recorder.Now()%history.TickDuration) % history.TickDuration)
 	episode(i)
 	time.Sleep(recoveryDuration)
 	if i.random.IntN(3) == 0 {
@@ -111,7 +115,14 @@ func (i *Injector) drawFaultDuration() time.Duration {
 // takes over if the interruption is long.
 func (i *Injector) RestartEncoder() {
 	state := choose(i.random, workload.EncoderPaused, workload.EncoderTerminated, workload.EncoderKilled, workload.EncoderKilled)
-	i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 1, 2, 3, 8)*history.SegmentDuration)()
+	i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 1, 2, 3, 8)*history.TickDuration)()
+}
+
+// DegradeEncoder slows the active encoder or stops some of its renditions. One
+// tick without a rendition is a lost upload.
+func (i *Injector) DegradeEncoder() {
+	state := choose(i.random, workload.EncoderSlow, workload.EncoderWithoutVariants, workload.EncoderWithoutAudio)
+	i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 3, 9, 9)*history.TickDuration)()
 }
 
 // RestartEncoderRepeatedly gives both encoders four runs of one to three segments,
@@ -121,8 +132,8 @@ func (i *Injector) RestartEncoderRepeatedly() {
 	for _, publisher := range i.listPublishers() {
 		var steps []step
 		for range 4 {
-			restart := i.interruptEncoder(publisher, choose(i.random, workload.EncoderTerminated, workload.EncoderKilled), history.SegmentDuration)
-			steps = append(steps, delayStep(choose[time.Duration](i.random, 1, 2, 3)*history.SegmentDuration, restart))
+			restart := i.interruptEncoder(publisher, choose(i.random, workload.EncoderTerminated, workload.EncoderKilled), history.TickDuration)
+			steps = append(steps, delayStep(choose[time.Duration](i.random, 1, 2, 3)*history.TickDuration, restart))
 		}
 		sequences = append(sequences, func() { runInOrder(steps) })
 	}
@@ -167,7 +178,38 @@ func (i *Injector) FailPublisher() {
 func (i *Injector) OverloadEdges() {
 	edges := i.cluster.listTier(history.TierEdge)
 	edgeFault := i.drawFault(choose(i.random, history.FaultKill, history.FaultPause), choose(i.random, edges...), 4*time.Second)
-	runTogether(func() { i.workload.Overload(i.cluster.options.JoinLimit) }, delayStep(i.drawDuration(4*time.Second, 5*time.Second), edgeFault))
+	i.runWhileFull(12*time.Second, edgeFault)
+}
+
+// runWhileFull overloads the edges for duration, and runs fault once they are full.
+func (i *Injector) runWhileFull(duration time.Duration, fault step) {
+	runTogether(func() { i.workload.Overload(i.cluster.options.JoinLimit, duration) }, delayStep(i.drawDuration(4*time.Second, 5*time.Second), fault))
+}
+
+// FailZone kills or pauses every edge of one zone while the edges are full.
+func (i *Injector) FailZone() {
+	edges := i.cluster.listTier(history.TierEdge)
+	zone, kind := i.findNode(choose(i.random, edges...)).Zone, choose(i.random, history.FaultKill, history.FaultPause)
+	var steps []step
+	for _, name := range edges {
+		if i.findNode(name).Zone == zone {
+			steps = append(steps, i.drawFault(kind, name, 7*time.Second))
+		}
+	}
+	i.runWhileFull(14*time.Second, func() { runTogether(steps...) })
+}
+
+// FailEdgesInTurn kills, pauses or drains every edge, one after the other, while
+// the edges are full. Each session thus loses both of its listed edges.
+func (i *Injector) FailEdgesInTurn() {
+	const faultDuration, separation = 3 * time.Second, 2 * time.Second
+	edges := i.cluster.listTier(history.TierEdge)
+	var steps []step
+	for _, index := range i.random.Perm(len(edges)) {
+		kind := choose(i.random, history.FaultKill, history.FaultPause, history.FaultDrain)
+		steps = append(steps, i.drawFault(kind, edges[index], faultDuration), func() { time.Sleep(separation) })
+	}
+	i.runWhileFull(time.Duration(len(edges))*(faultDuration+separation), func() { runInOrder(steps) })
 }
 
 // CutPower kills every process at once. The nodes return, with one origin's disk

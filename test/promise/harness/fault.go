@@ -14,15 +14,17 @@ import (
 
 // Injector draws faults from a seed and applies them to a loaded cluster.
 type Injector struct {
-	cluster  *Cluster
-	workload *workload.Workload
+	cluster      *Cluster
+	workload     *workload.Workload
+	bitrateScale float64
 	// random is used only while an episode is drawn, on one goroutine.
 	random *rand.Rand
 }
 
 // NewInjector returns an injector whose draws depend on the cluster's seed.
-func NewInjector(cluster *Cluster, load *workload.Workload) *Injector {
-	return &Injector{cluster: cluster, workload: load, random: rand.New(rand.NewPCG(cluster.options.Seed, 0))}
+// bitrateScale is that of load.
+func NewInjector(cluster *Cluster, load *workload.Workload, bitrateScale float64) *Injector {
+	return &Injector{cluster: cluster, workload: load, bitrateScale: bitrateScale, random: rand.New(rand.NewPCG(cluster.options.Seed, 0))}
 }
 
 // step injects one fault that is already drawn, removes it and records it.
@@ -138,7 +140,7 @@ func (i *Injector) drawFault(kind history.FaultKind, name string, duration time.
 		return i.pauseProcess(name, duration)
 	case history.FaultSlow:
 		// The lowest rate passes little more than heartbeats, and the highest most of a stream.
-		rate := choose(i.random, 4_000, 20_000, 100_000, 250_000, 1_000_000)
+		rate := int(choose(i.random, 4_000, 20_000, 100_000*i.bitrateScale, 250_000*i.bitrateScale, 1_000_000*i.bitrateScale))
 		return i.impairLinks(kind, name, fmt.Sprint(rate, " bytes/s"), Condition{BytesPerSecond: rate}, duration)
 	default:
 		return i.drawPartition(name, duration)
@@ -156,7 +158,7 @@ func (i *Injector) drawKill(name string, duration time.Duration) step {
 	}
 	// Encoders send initialization sections once, so they restart with a publisher that lost its disk.
 	return func() {
-		runTogether(kill, i.interruptEncoder(name, workload.EncoderKilled, duration+2*history.SegmentDuration))
+		runTogether(kill, i.interruptEncoder(name, workload.EncoderKilled, duration+2*history.TickDuration))
 	}
 }
 

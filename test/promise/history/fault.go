@@ -21,7 +21,7 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultSlow limits the rate of the target's peer traffic.
 	FaultSlow FaultKind = "slow"
-	// FaultEncoder stops or pauses the encoders of the target publisher.
+	// FaultEncoder stops, pauses, slows or partly stops the encoders of the target publisher.
 	FaultEncoder FaultKind = "encoder"
 	// FaultOverload offers more viewers than the edges admit. It has no target.
 	FaultOverload FaultKind = "overload"

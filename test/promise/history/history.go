@@ -13,8 +13,12 @@ import (
 	"time"
 )
 
-// SegmentDuration is the duration of every segment that the encoders send.
+// SegmentDuration is the target duration of the audio and video renditions.
 const SegmentDuration = time.Second
+
+// TickDuration is the duration of a video segment: 30 frames at 29.97 fps. Encoders
+// complete one at each tick, which is a multiple of it on the recorder's clock.
+const TickDuration = 1001 * time.Millisecond
 
 // WindowLength is the number of newest segments that must stay fetchable.
 const WindowLength = 30
@@ -40,6 +44,7 @@ type History struct {
 	// Playlists holds each distinct media playlist body once.
 	Playlists        []string
 	PublisherSamples []PublisherSample
+	Problems         []Problem
 	NodeSamples      []NodeSample
 	Faults           []Fault
 	Incidents        []Incident
@@ -60,6 +65,7 @@ func (i Interval) Overlaps(start, end time.Duration) bool {
 type Node struct {
 	Name     string   `json:"name"`
 	Tier     string   `json:"tier"`
+	Zone     string   `json:"zone"`
 	URL      string   `json:"url"`
 	AdminURL string   `json:"admin_url"`
 	Parents  []string `json:"parents"`
@@ -89,6 +95,25 @@ type Track struct{ Stream, Rendition string }
 
 func (t Track) String() string { return t.Stream + "/" + t.Rendition }
 
+// Kind is the media type of a rendition. A stream has at most one audio and one
+// subtitle rendition, each named after its kind.
+type Kind string
+
+// The values of Kind.
+const (
+	KindVideo     Kind = "video"
+	KindAudio     Kind = "audio"
+	KindSubtitles Kind = "subtitles"
+)
+
+// GetKind returns the media type of the track.
+func (t Track) GetKind() Kind {
+	if kind := Kind(t.Rendition); kind == KindAudio || kind == KindSubtitles {
+		return kind
+	}
+	return KindVideo
+}
+
 // Content identifies a body by its length and XXH64 digest.
 type Content struct {
 	Size   int64
@@ -103,11 +128,19 @@ type Upload struct {
 	Publisher string
 	// Run counts the encoder's starts. Index restarts at 0 in each run.
 	Run, Index int
-	// Tick is the second of the broadcast. It is equal for simultaneous
-	// segments of the primary and the standby encoder.
-	Tick           int
+	// Path is the file's name below /ingest/STREAM/.
+	Path string
+	// Captured is the part of the broadcast that the segment shows. It is equal for
+	// corresponding video segments of the primary and the standby encoder.
+	Captured Interval
+	// MediaTime is the segment's range on the timeline that its encoder declared:
+	// Captured if it sends program date-times, or else the run's summed durations.
+	MediaTime Interval
+	// HasDate is true if the encoder sent a program date-time.
+	HasDate        bool
 	Initialization bool
-	Start          time.Duration
+	// Start and End enclose the requests for the segment and its playlist.
+	Start, End time.Duration
 	// Accepted is true if the segment and its playlist both got a 2xx status.
 	Accepted bool
 }
@@ -130,11 +163,13 @@ const (
 	RoleRecoveryAudit Role = "recovery-audit"
 )
 
-// Session is the time between a viewer's admission and its departure.
+// Session is the time between a viewer's admission and its departure. A viewer
+// has one Session and one client for each kind of media that it plays.
 type Session struct {
 	Interval
 	Client string
 	Stream string
+	Kind   Kind
 	Home   string
 	// PollInterval is 0 for a viewer that uses blocking reloads.
 	PollInterval time.Duration
@@ -171,6 +206,16 @@ type Exchange struct {
 	// Message is the start of the body of a response other than 200.
 	Message    string `json:",omitempty"`
 	RetryAfter string `json:",omitempty"`
+	// Zone is the zone that a request for /join named.
+	Zone string `json:",omitempty"`
+	// RedirectCount is the number of redirects that led to this join.
+	RedirectCount int `json:",omitempty"`
+	// RedirectNode is the node that an absolute Location header named.
+	RedirectNode string `json:",omitempty"`
+	// BackupNode is the node of the backup variants that a join returned.
+	BackupNode string `json:",omitempty"`
+	// ListsSubtitles is true if a join returned a subtitle rendition.
+	ListsSubtitles bool `json:",omitempty"`
 	// SwitchHeld is true if the response has "Segrelay-Reason: switch-held".
 	SwitchHeld bool `json:",omitempty"`
 	// CloseDelimited is true if only the end of the connection framed the body.
@@ -197,6 +242,16 @@ type PublisherSample struct {
 	Publisher                string
 	Role                     string
 	Sealed, Published, Saved *uint64
+}
+
+// Problem is one element of "problems" in a publisher's /v1/status.
+type Problem struct {
+	// At is when the element was first read.
+	At                         time.Duration
+	Publisher, Stream, Message string
+	// IsOverflow marks, in place of an element, a reading in which the bounded list
+	// had been replaced entirely, so that elements may have been missed.
+	IsOverflow bool
 }
 
 // NodeSample is one reading of a node's /metrics and /v1/status. Each tick has

@@ -100,7 +100,8 @@ func ParseMedia(text string) (*Media, error) {
 	return &media, nil
 }
 
-// ParseVariantURIs returns the variant URIs of a multivariant playlist in order.
+// ParseVariantURIs returns the URIs of a multivariant playlist's variants and
+// alternative renditions in order.
 func ParseVariantURIs(text string) ([]string, error) {
 	lines, err := splitLines(text)
 	if err != nil {
@@ -110,6 +111,8 @@ func ParseVariantURIs(text string) ([]string, error) {
 	for index, line := range lines {
 		if !strings.HasPrefix(line, "#") && strings.HasPrefix(lines[index-1], "#EXT-X-STREAM-INF:") {
 			uris = append(uris, line)
+		} else if uri := findAttribute(uriAttribute, line); uri != "" && strings.HasPrefix(line, "#EXT-X-MEDIA:") {
+			uris = append(uris, uri)
 		}
 	}
 	if len(uris) == 0 {

@@ -76,7 +76,7 @@ func (c *runCommand) Run() error {
 	recorder := history.NewRecorder(history.History{Seed: options.Seed, JoinLimit: c.JoinLimit, Nodes: options.Nodes})
 	load := workload.Start(options, recorder)
 	if c.JoinLimit > 0 {
-		defer time.AfterFunc(c.Duration/2, func() { load.Overload(c.JoinLimit) }).Stop()
+		defer time.AfterFunc(c.Duration/2, func() { load.Overload(c.JoinLimit, 12*time.Second) }).Stop()
 	}
 	select {
 	case <-ctx.Done():

@@ -19,6 +19,8 @@ type index struct {
 	*history.History
 	nodes            map[string]history.Node
 	uploadsByContent map[history.Content]*history.Upload
+	// isReceived holds the segments that any client received.
+	isReceived map[*history.Upload]bool
 	// streamsByPublisher holds the streams that each publisher's encoders sent.
 	streamsByPublisher map[string]map[string]bool
 	// playlists parallels History.Playlists. A malformed one is nil.
@@ -27,7 +29,7 @@ type index struct {
 	exchangesByClient map[string][]*history.Exchange
 	// published holds the first sighting of each MSN of each track.
 	published map[history.Track]map[uint64]*publication
-	// deliveries holds, for each viewer session, the delay of each tick.
+	// deliveries holds, for each viewer session, the delay of each round of uploads.
 	deliveries []delivery
 }
 
@@ -49,7 +51,7 @@ func buildIndex(h *history.History) *index {
 	x := &index{
 		History: h, nodes: map[string]history.Node{}, uploadsByContent: map[history.Content]*history.Upload{},
 		exchangesByClient: map[string][]*history.Exchange{}, published: map[history.Track]map[uint64]*publication{},
-		streamsByPublisher: map[string]map[string]bool{},
+		streamsByPublisher: map[string]map[string]bool{}, isReceived: map[*history.Upload]bool{},
 	}
 	for _, node := range h.Nodes {
 		x.nodes[node.Name] = node
@@ -71,6 +73,7 @@ func buildIndex(h *history.History) *index {
 		if media := x.getMedia(exchange); media != nil {
 			x.addListing(exchange, media)
 		}
+		x.isReceived[x.getSegmentUpload(exchange)] = true
 		if found := x.published[exchange.Track][exchange.MSN]; found != nil && found.upload == nil && !found.isForked {
 			found.upload = x.getSegmentUpload(exchange)
 		}
@@ -179,6 +182,28 @@ func (x *index) listTracks() []history.Track {
 	return slices.SortedFunc(maps.Keys(x.published), func(a, b history.Track) int { return cmp.Compare(a.String(), b.String()) })
 }
 
+// listPublications returns the publications of track whose upload is known, by MSN.
+func (x *index) listPublications(track history.Track) []*publication {
+	var publications []*publication
+	for _, msn := range sortKeys(x.published[track]) {
+		if found := x.published[track][msn]; found.upload != nil {
+			publications = append(publications, found)
+		}
+	}
+	return publications
+}
+
+// hasStandby reports whether two publishers received stream.
+func (x *index) hasStandby(stream string) bool {
+	publisherCount := 0
+	for _, streams := range x.streamsByPublisher {
+		if streams[stream] {
+			publisherCount++
+		}
+	}
+	return publisherCount > 1
+}
+
 func sortKeys[K cmp.Ordered, V any](values map[K]V) []K { return slices.Sorted(maps.Keys(values)) }
 
 // uploadName formats an upload, which may be nil, only when a message is built.
@@ -188,7 +213,7 @@ func (n uploadName) String() string {
 	if n.upload == nil {
 		return "bytes that no encoder uploaded"
 	}
-	return fmt.Sprintf("%s of %s run %d index %d (tick %d)", n.upload.Track, n.upload.Publisher, n.upload.Run, n.upload.Index, n.upload.Tick)
+	return fmt.Sprintf("%s of %s run %d index %d (captured from %.3fs)", n.upload.Track, n.upload.Publisher, n.upload.Run, n.upload.Index, n.upload.Captured.Start.Seconds())
 }
 
 // isSameRun reports whether one encoder sent a and b without a restart between them.

@@ -35,7 +35,7 @@ func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange
 		// A viewer that received nothing for almost a window has not kept up.
 		if previous != nil && exchange.End-previous.End < (history.WindowLength-5)*history.SegmentDuration {
 			expected := previous.MSN + 1
-			for expected < exchange.MSN && (x.isGapInStream(exchange.Stream, expected) || x.hasReceivedGap(exchanges[:index], expected)) {
+			for expected < exchange.MSN && (x.isGapInAnyVariant(exchange.Track, expected) || x.hasReceivedGap(exchanges[:index], expected)) {
 				expected++
 			}
 			result.require("viewer-sequence", exchange.MSN == expected || exchange.MSN > expected && x.hasSplitHealing(previous.End, exchange.End), exchange.End,
@@ -45,9 +45,10 @@ func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange
 	}
 }
 
-func (x *index) isGapInStream(stream string, msn uint64) bool {
+// isGapInAnyVariant reports whether msn is a gap in played or in a rendition that shares its numbers.
+func (x *index) isGapInAnyVariant(played history.Track, msn uint64) bool {
 	for track, publications := range x.published {
-		if found := publications[msn]; track.Stream == stream && found != nil && found.entry.Gap {
+		if found := publications[msn]; sharesNumbers(track, played) && found != nil && found.entry.Gap {
 			return true
 		}
 	}
@@ -195,13 +196,17 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 			continue
 		}
 		if newest := newestByPublisher[upload.Publisher]; newest != nil {
-			result.require("content-order", upload.Tick > newest.Tick, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
+			result.require("content-order", upload.Captured.Start > newest.Captured.Start, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
 		}
 		newestByPublisher[upload.Publisher] = upload
+		if previous != nil && previous.upload.Publisher != upload.Publisher && !x.hasOutage(previous.listing.End-recoveryAllowance, at) {
+			result.require("no-replay", upload.Captured.End > previous.upload.Captured.End, at,
+				"%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{previous.upload})
+		}
 		if previous != nil && previous.entry.MSN+1 == msn && previous.hasSequence && found.hasSequence {
 			isContinuous := isSameRun(upload, previous.upload) && upload.Index == previous.upload.Index+1
 			increase := int64(found.entry.DiscontinuitySequence - previous.entry.DiscontinuitySequence)
-			result.require("one-discontinuity", increase == 1 || increase == 0 && isContinuous, at,
+			result.require("one-discontinuity", increase == 0 && isContinuous || increase > 0 && x.areSequencesUsed(track.Stream, previous, found), at,
 				"%s MSN %d is %v after %v, and the discontinuity sequence rises by %d", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
 			result.require("nothing-dropped", isContinuous && increase == 0 || x.hasIngestFault(track.Stream, previous.upload.Start-ingestMargin, at), at,
 				"%s MSN %d is %v after %v with %d discontinuities, but no encoder or publisher failed", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
@@ -210,20 +215,19 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 	}
 }
 
-// validateAlignment compares track with each later rendition of its stream.
-func validateAlignment(x *index, result *Result, track history.Track) {
-	for _, other := range x.listTracks() {
-		if other.Stream != track.Stream || other.Rendition <= track.Rendition {
-			continue
-		}
-		for msn, a := range x.published[track] {
-			b := x.published[other][msn]
-			if b == nil || a.upload == nil || b.upload == nil || !a.hasSequence || !b.hasSequence {
-				continue
+// areSequencesUsed reports whether each discontinuity sequence strictly between those of
+// previous and next holds media in some rendition of stream. A run may end before its
+// first segment of one rendition, which must then skip that sequence to stay aligned.
+func (x *index) areSequencesUsed(stream string, previous, next *publication) bool {
+	first, last := previous.entry.DiscontinuitySequence, next.entry.DiscontinuitySequence
+	isUsed := map[uint64]bool{}
+	for track, publications := range x.published {
+		for _, found := range publications {
+			sequence := found.entry.DiscontinuitySequence
+			if track.Stream == stream && found.hasSequence && !found.entry.Gap && first < sequence && sequence < last {
+				isUsed[sequence] = true
 			}
-			isAligned := isSameRun(a.upload, b.upload) && a.upload.Index == b.upload.Index && a.entry.DiscontinuitySequence == b.entry.DiscontinuitySequence
-			result.require("aligned-renditions", isAligned, max(a.listing.End, b.listing.End), "MSN %d is %v with discontinuity sequence %d, and %v with %d",
-				msn, uploadName{a.upload}, a.entry.DiscontinuitySequence, uploadName{b.upload}, b.entry.DiscontinuitySequence)
 		}
 	}
+	return uint64(len(isUsed)) == last-first-1
 }

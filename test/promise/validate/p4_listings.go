@@ -1,6 +1,8 @@
 package validate
 
 import (
+	"time"
+
 	"github.com/segrelay/segrelay/test/promise/history"
 	"github.com/segrelay/segrelay/test/promise/hls"
 )
@@ -9,6 +11,7 @@ import (
 // probe or viewer takes from one returns 200 from the node that listed it.
 func validateListings(x *index, result *Result) {
 	validateStreamsFound(x, result)
+	validateSubtitlesListed(x, result)
 	for _, client := range sortKeys(x.exchangesByClient) {
 		var listing *history.Exchange
 		for _, exchange := range x.exchangesByClient[client] {
@@ -28,6 +31,23 @@ func validateListings(x *index, result *Result) {
 					result.require("deliverable", exchange.Succeeded(), exchange.End, "%v: the node listed it at %.3fs", exchange, listing.End.Seconds())
 				}
 			}
+		}
+	}
+}
+
+// validateSubtitlesListed checks that every join lists the subtitles, from stallDelay
+// after the upload of their first published batch. Before it there is nothing to deliver.
+func validateSubtitlesListed(x *index, result *Result) {
+	dueAt := map[string]time.Duration{}
+	for _, track := range x.listTracks() {
+		if publications := x.listPublications(track); track.GetKind() == history.KindSubtitles && len(publications) > 0 {
+			dueAt[track.Stream] = publications[0].upload.End + stallDelay
+		}
+	}
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if due, found := dueAt[exchange.Stream]; found && exchange.Start > due && exchange.Resource == history.ResourceJoin && exchange.Succeeded() {
+			result.require("subtitles-listed", exchange.ListsSubtitles, exchange.End, "%v: the multivariant playlist lacks the subtitles", exchange)
 		}
 	}
 }

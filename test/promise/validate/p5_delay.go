@@ -1,7 +1,8 @@
 package validate
 
 import (
-	"math"
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -10,18 +11,14 @@ import (
 // maximumDelay is the limit of P5.
 const maximumDelay = 6 * time.Second
 
-// delivery says how far one viewer was behind one tick of ingest.
+// delivery says how far one viewer was behind one round of uploads.
 type delivery struct {
 	session *history.Session
-	tick    int
-	// ingestedAt is the start of the tick's first upload.
-	ingestedAt time.Duration
-	// delay ends when the viewer has received that tick or a later one. If it
+	round
+	// delay ends when the viewer has received media captured after capturedAt. If it
 	// never did, it ends with the session and receipt is nil.
 	delay   time.Duration
 	receipt *history.Exchange
-	// hasStandby is true if the stream has a second encoder.
-	hasStandby bool
 }
 
 func (d delivery) getEnd() time.Duration { return d.ingestedAt + d.delay }
@@ -29,21 +26,18 @@ func (d delivery) getEnd() time.Duration { return d.ingestedAt + d.delay }
 // listDeliveries measures against what the encoders sent, not against what the
 // cluster published, so that a stream that freezes anywhere counts as late.
 func (x *index) listDeliveries() []delivery {
-	ingest := x.indexIngest()
+	rounds := x.listRounds()
 	var deliveries []delivery
 	for i := range x.Sessions {
 		session := &x.Sessions[i]
-		stream, exchanges := ingest[session.Stream], x.exchangesByClient[session.Client]
-		if stream == nil {
-			continue
-		}
-		for _, tick := range stream.ticks {
-			d := delivery{session: session, tick: tick, ingestedAt: stream.ingestedAt[tick], hasStandby: len(stream.publishers) > 1}
-			if d.ingestedAt < session.Start || d.ingestedAt > session.End {
+		exchanges := x.exchangesByClient[session.Client]
+		for _, round := range rounds {
+			if round.stream != session.Stream || round.kind != session.Kind || !session.Overlaps(round.ingestedAt, round.ingestedAt) {
 				continue
 			}
+			d := delivery{session: session, round: round}
 			for ; len(exchanges) > 0; exchanges = exchanges[1:] {
-				if upload := x.getSegmentUpload(exchanges[0]); upload != nil && upload.Tick >= tick {
+				if upload := x.getSegmentUpload(exchanges[0]); upload != nil && upload.Captured.End > round.capturedAt {
 					d.receipt = exchanges[0]
 					break
 				}
@@ -57,74 +51,99 @@ func (x *index) listDeliveries() []delivery {
 	return deliveries
 }
 
-// streamIngest lists the ticks of which a publisher accepted every rendition.
-type streamIngest struct {
-	ticks      []int
-	ingestedAt map[int]time.Duration
-	publishers map[string]bool
+// position identifies the corresponding segments of all renditions of one kind.
+type position struct {
+	stream     string
+	kind       history.Kind
+	capturedAt time.Duration
 }
 
-func (x *index) indexIngest() map[string]*streamIngest {
-	type round struct {
-		stream, publisher string
-		tick              int
+// round is a position of which one publisher accepted every rendition.
+type round struct {
+	position
+	// ingestedAt is the start of the first upload.
+	ingestedAt time.Duration
+}
+
+// listRounds returns the rounds in order of capture. Subtitles count only if they
+// were published, because the standby's batch may precede the writer's by seconds.
+func (x *index) listRounds() []round {
+	type source struct {
+		position
+		publisher string
 	}
-	rounds, renditions := map[round][]time.Duration{}, map[string]map[string]bool{}
-	ingest := map[string]*streamIngest{}
-	for _, upload := range x.Uploads {
-		if ingest[upload.Stream] == nil {
-			ingest[upload.Stream] = &streamIngest{ingestedAt: map[int]time.Duration{}, publishers: map[string]bool{}}
-			renditions[upload.Stream] = map[string]bool{}
+	starts, isCounted, renditionCounts := map[source][]time.Duration{}, map[history.Track]bool{}, map[position]int{}
+	for i, upload := range x.Uploads {
+		kind := upload.GetKind()
+		if !isCounted[upload.Track] {
+			isCounted[upload.Track] = true
+			renditionCounts[position{stream: upload.Stream, kind: kind}]++
 		}
-		ingest[upload.Stream].publishers[upload.Publisher], renditions[upload.Stream][upload.Rendition] = true, true
-		if upload.Accepted && !upload.Initialization {
-			key := round{upload.Stream, upload.Publisher, upload.Tick}
-			rounds[key] = append(rounds[key], upload.Start)
+		if upload.Accepted && !upload.Initialization && (kind != history.KindSubtitles || x.isReceived[&x.Uploads[i]]) {
+			key := source{position{upload.Stream, kind, upload.Captured.Start}, upload.Publisher}
+			starts[key] = append(starts[key], upload.Start)
 		}
 	}
-	for key, starts := range rounds {
-		if len(starts) < len(renditions[key.stream]) {
-			continue
+	var rounds []round
+	for key, instants := range starts {
+		if len(instants) == renditionCounts[position{stream: key.stream, kind: key.kind}] {
+			rounds = append(rounds, round{key.position, slices.Min(instants)})
 		}
-		earliest, found := ingest[key.stream].ingestedAt[key.tick]
-		if !found {
-			earliest = math.MaxInt64
-		}
-		for _, start := range starts {
-			earliest = min(earliest, start)
-		}
-		ingest[key.stream].ingestedAt[key.tick] = earliest
 	}
-	for _, stream := range ingest {
-		stream.ticks = sortKeys(stream.ingestedAt)
-	}
-	return ingest
+	slices.SortFunc(rounds, func(a, b round) int {
+		return cmp.Or(cmp.Compare(a.capturedAt, b.capturedAt), cmp.Compare(a.stream, b.stream), cmp.Compare(a.kind, b.kind), cmp.Compare(a.ingestedAt, b.ingestedAt))
+	})
+	return slices.CompactFunc(rounds, func(a, b round) bool { return a.position == b.position })
 }
 
 // isTolerated reports whether P5 covers d: there is no outage and, unless the
 // stream has a standby, its only encoder and publisher work.
 func (x *index) isTolerated(d delivery) bool {
 	return !x.hasFault(d.ingestedAt-recoveryAllowance, d.ingestedAt+min(d.delay, maximumDelay), func(fault history.Fault) bool {
-		return fault.IsOutage() || !d.hasStandby && fault.Kind != history.FaultUnknown && x.isIngestFault(fault, d.session.Stream)
+		return fault.IsOutage() || !x.hasStandby(d.stream) && fault.Kind != history.FaultUnknown && x.isIngestFault(fault, d.session.Stream)
 	})
 }
 
-// validateDelay checks P5: every viewer is at most 6 s behind every tick.
+// validateDelay checks P5: every viewer is at most 6 s behind every round.
 func validateDelay(x *index, result *Result) {
 	for _, d := range x.deliveries {
 		if x.isTolerated(d) {
 			requireDelay(result, "six-seconds", d, maximumDelay)
 		}
 	}
+	validateTakeovers(x, result)
 	result.require("viewers-played", len(x.deliveries) > 0, x.IngestEnd, "no viewer was admitted while an encoder's uploads were accepted")
 }
 
-func requireDelay(result *Result, rule string, d delivery, limit time.Duration) {
-	result.require(rule, d.delay <= limit, d.ingestedAt, "%s (home %s, poll interval %v) was %.2fs behind tick %d of %s, limit %v; receipt: %v",
-		d.session.Client, d.session.Home, d.session.PollInterval, d.delay.Seconds(), d.tick, d.session.Stream, limit, d.receipt)
+// replacementTimeout is maximumDelay after the tick at which an encoder's fault takes effect.
+const replacementTimeout = history.TickDuration + maximumDelay
+
+// validateTakeovers checks that a healthy standby replaces a failing encoder. A slow
+// one would need longer than its fault lasts to fall maximumDelay behind.
+func validateTakeovers(x *index, result *Result) {
+	for _, fault := range x.Faults {
+		deadline := fault.Start + replacementTimeout
+		if fault.Kind != history.FaultEncoder || fault.End < deadline {
+			continue
+		}
+		for _, track := range x.listTracks() {
+			isStandbyFailing := x.hasFault(fault.Start, deadline, func(other history.Fault) bool {
+				return other.Target != fault.Target && x.isIngestFault(other, track.Stream)
+			})
+			if track.GetKind() != history.KindSubtitles && x.hasStandby(track.Stream) && !isStandbyFailing {
+				result.require("standby-takes-over", x.findNewestPublisher(track, deadline) != fault.Target, deadline,
+					"%s still comes from %s, %v after the start of: %v", track, fault.Target, replacementTimeout, fault)
+			}
+		}
+	}
 }
 
-// findWorstDelay returns the longest delay that P5 covers among the ticks of interval.
+func requireDelay(result *Result, rule string, d delivery, limit time.Duration) {
+	result.require(rule, d.delay <= limit, d.ingestedAt, "%s (home %s, poll interval %v) was %.2fs behind the %s captured from %.3fs of %s, limit %v; receipt: %v",
+		d.session.Client, d.session.Home, d.session.PollInterval, d.delay.Seconds(), d.kind, d.capturedAt.Seconds(), d.session.Stream, limit, d.receipt)
+}
+
+// findWorstDelay returns the longest delay that P5 covers among the rounds of interval.
 func (x *index) findWorstDelay(interval history.Interval) time.Duration {
 	var worst time.Duration
 	for _, d := range x.deliveries {

@@ -28,7 +28,7 @@ func validateAdmission(x *index, result *Result) {
 					"%v: refused as a switch, but the viewer's last segment was: %v", exchange, played)
 			case !x.mayBeUnavailable(exchange) || exchange.Status != http.StatusServiceUnavailable || exchange.RetryAfter != "":
 				// A 400 answers a blocking reload that is too far ahead, and a 404 is a matter of P4.
-				isRefusal := exchange.Status == http.StatusForbidden || exchange.Status == http.StatusTooManyRequests ||
+				isRefusal := exchange.Status == http.StatusForbidden || exchange.Status == http.StatusGone || exchange.Status == http.StatusTooManyRequests ||
 					exchange.Status == http.StatusServiceUnavailable && !x.mayBeReloadTimeout(exchange)
 				result.require("watching-not-refused", !isRefusal, exchange.End, "%v: the viewer was already watching", exchange)
 			}
@@ -47,8 +47,9 @@ func validateAdmission(x *index, result *Result) {
 }
 
 func validateJoin(x *index, result *Result, exchange *history.Exchange) {
-	// A draining edge redirects a join.
-	isRedirected := exchange.Status == http.StatusFound && (exchange.Resource == history.ResourceRedirect || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
+	// A join that asks an edge directly is redirected only if that edge is draining.
+	isRouted := exchange.Resource == history.ResourceRedirect || exchange.RedirectCount > 0
+	isRedirected := exchange.Status == http.StatusFound && (isRouted || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
 	if exchange.Status == http.StatusOK || isRedirected || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
 		return
 	}
@@ -95,6 +96,9 @@ func validateJoinLimit(x *index, result *Result) {
 	}
 	viewerCounts := map[edgeSecond]int{}
 	for _, session := range x.Sessions {
+		if session.Kind != history.KindVideo {
+			continue
+		}
 		end := session.End
 		for _, exchange := range x.exchangesByClient[session.Client] {
 			if exchange.Start >= session.Start && (!exchange.Succeeded() || exchange.Node != session.Home) {

@@ -9,9 +9,9 @@ import (
 
 // The worst delivery delays that the documents state as targets.
 const (
-	parentFaultDelay = 2 * time.Second
+	parentFaultDelay = time.Second
 	edgeCrashDelay   = 2 * time.Second
-	edgeHangDelay    = 4 * time.Second
+	edgeHangDelay    = 3 * time.Second
 	takeoverDelay    = 4 * time.Second
 )
 
@@ -38,6 +38,7 @@ func validateTargets(x *index, result *Result) {
 		}
 		requireDelay(result, rule, d, limit+d.session.PollInterval)
 	}
+	validateJoinZones(x, result)
 	for _, node := range x.Nodes {
 		validateFailoverCauses(x, result, node)
 	}

@@ -60,6 +60,8 @@ func Check(h *history.History) *Report {
 		{Result{Name: "P5", Title: "at most 6 s behind"}, validateDelay},
 		{Result{Name: "P6", Title: "overload refuses joins only"}, validateAdmission},
 		{Result{Name: "P7", Title: "one fetch"}, validateFetches},
+		{Result{Name: "A", Title: "accepted media is published"}, validateAcceptedUploads},
+		{Result{Name: "R", Title: "sessions can move"}, validateRouting},
 		{Result{Name: "H", Title: "processes stay healthy"}, validateHealth},
 		{Result{Name: "T", Title: "speed targets", IsTarget: true}, validateTargets},
 	} {

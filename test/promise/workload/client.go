@@ -72,6 +72,16 @@ type response struct {
 	body []byte
 	// media is nil unless the response is a well-formed media playlist.
 	media *hls.Media
+	// playlistURLs holds the media playlists that a successful join listed.
+	playlistURLs []*url.URL
+}
+
+// findRedirectURL returns the target of a 302 that answered requestURL, or nil.
+func (r *response) findRedirectURL(requestURL *url.URL) *url.URL {
+	if target, err := requestURL.Parse(r.location); err == nil && r.Status == http.StatusFound {
+		return target
+	}
+	return nil
 }
 
 // get requests target and records the outcome in a copy of exchange. It records
@@ -79,7 +89,7 @@ type response struct {
 func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exchange) response {
 	recorder := c.workload.recorder
 	exchange.Client, exchange.Role, exchange.Node = c.name, c.role, c.workload.findNodeName(target)
-	exchange.Start = recorder.Now()
+	exchange.Start, c.isSwitchHeld = recorder.Now(), false
 	result := response{Exchange: exchange}
 	if err := c.transfer(ctx, target, &result); err != nil {
 		result.Error = err.Error()
@@ -89,10 +99,30 @@ func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exch
 		parsed := c.workload.catalog.addPlaylist(playlistKey{result.Track, result.Content}, result.body)
 		result.PlaylistIndex, result.media = parsed.index, parsed.media
 	}
+	if location, err := url.Parse(result.location); err == nil && location.IsAbs() {
+		result.RedirectNode = c.workload.findNodeName(location)
+	}
+	if result.Resource == history.ResourceJoin && result.Succeeded() {
+		c.parseJoin(target, &result)
+	}
 	if ctx.Err() == nil {
 		recorder.Update(func(h *history.History) { h.Exchanges = append(h.Exchanges, result.Exchange) })
 	}
 	return result
+}
+
+// parseJoin sets playlistURLs and BackupNode of result, the answer to joinURL.
+func (c *client) parseJoin(joinURL *url.URL, result *response) {
+	uris, _ := hls.ParseVariantURIs(string(result.body)) // An error leaves every rendition without a URL.
+	for _, uri := range uris {
+		if playlistURL, err := joinURL.Parse(uri); err == nil {
+			result.playlistURLs = append(result.playlistURLs, playlistURL)
+			result.ListsSubtitles = result.ListsSubtitles || namesRendition(playlistURL, subtitleRendition)
+			if node := c.workload.findNodeName(playlistURL); node != result.Node {
+				result.BackupNode = node
+			}
+		}
+	}
 }
 
 func (c *client) transfer(ctx context.Context, target *url.URL, result *response) (err error) {
@@ -173,28 +203,31 @@ func (w observedWriter) Write(data []byte) (int, error) {
 // variants maps a rendition name to its media playlist URLs, home node first.
 type variants map[string][]*url.URL
 
-// join requests the multivariant playlist at joinURL. The variants are nil
-// unless the node admitted the client.
-func (c *client) join(ctx context.Context, joinURL *url.URL, stream stream) (variants, response) {
-	result := c.get(ctx, joinURL, history.Exchange{Resource: history.ResourceJoin, Track: history.Track{Stream: stream.name}})
+// join requests joinURL and records it as request. The variants are nil unless
+// the node admitted the client.
+func (c *client) join(ctx context.Context, joinURL *url.URL, stream stream, request history.Exchange) (variants, response) {
+	request.Stream = stream.name
+	result := c.get(ctx, joinURL, request)
 	if !result.Succeeded() {
 		return nil, result
 	}
-	uris, _ := hls.ParseVariantURIs(string(result.body)) // An error leaves every rendition without a URL.
 	found := variants{}
-	for _, rendition := range stream.renditions {
-		for _, uri := range uris {
-			playlistURL, err := joinURL.Parse(uri)
-			if err == nil && slices.Contains(strings.Split(strings.TrimSuffix(playlistURL.Path, ".m3u8"), "/"), rendition.name) {
+	for _, rendition := range stream.listRenditions() {
+		for _, playlistURL := range result.playlistURLs {
+			if namesRendition(playlistURL, rendition) {
 				found[rendition.name] = append(found[rendition.name], playlistURL)
 			}
 		}
-		if found[rendition.name] == nil {
+		if found[rendition.name] == nil && rendition != subtitleRendition { // Package validate decides whether subtitles are due.
 			c.workload.recorder.AddIncident(result.Node, fmt.Sprintf("multivariant playlist of %s lacks rendition %s: %q", stream.name, rendition.name, result.body))
 			return nil, result
 		}
 	}
 	return found, result
+}
+
+func namesRendition(playlistURL *url.URL, r rendition) bool {
+	return slices.Contains(strings.Split(strings.TrimSuffix(playlistURL.Path, ".m3u8"), "/"), r.name)
 }
 
 // loadPlaylist requests playlistURL with the delivery directives in query.

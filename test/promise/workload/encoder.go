@@ -34,10 +34,20 @@ const (
 	// EncoderKilled ends the run within a round: each rendition's last segment is
 	// complete, truncated or absent.
 	EncoderKilled
+	// EncoderSlow needs slowEncoderFactor times real time, and catches up afterwards.
+	EncoderSlow
+	// EncoderWithoutVariants loses the uploads of every video rendition but the lowest.
+	EncoderWithoutVariants
+	// EncoderWithoutAudio loses the uploads of the audio rendition.
+	EncoderWithoutAudio
 )
 
+const slowEncoderFactor = 1.7
+
+func (s EncoderState) endsRun() bool { return s == EncoderTerminated || s == EncoderKilled }
+
 func (s EncoderState) String() string {
-	return [...]string{"running", "paused", "terminated", "killed"}[s]
+	return [...]string{"running", "paused", "terminated", "killed", "slow", "without variants", "without audio"}[s]
 }
 
 // SetEncoderState changes the state of every encoder of the named publisher. A
@@ -49,9 +59,6 @@ func (w *Workload) SetEncoderState(publisher string, state EncoderState) {
 		}
 	}
 }
-
-// encoderWindowLength is the number of segments in an encoder's playlist.
-const encoderWindowLength = 5
 
 // encoder pushes one stream to one publisher as ffmpeg does: chunked bodies, one
 // connection per file, a playlist that races its newest segment, initialization
@@ -66,8 +73,8 @@ type encoder struct {
 	uploads   sync.WaitGroup
 
 	runNumber int
-	// ticks holds the tick of each segment of the current run. It is nil between runs.
-	ticks []int
+	// timeline is nil between runs.
+	timeline *timeline
 }
 
 func newEncoder(w *Workload, publisher Publisher, stream stream) *encoder {
@@ -79,20 +86,40 @@ func newEncoder(w *Workload, publisher Publisher, stream stream) *encoder {
 	}
 }
 
-// run uploads at every tick, beginning tickOffset ticks from now.
+// run schedules, at every tick, the uploads that are due before the next one. It
+// begins tickOffset ticks from now.
 func (e *encoder) run(ctx context.Context, tickOffset int) {
 	defer e.uploads.Wait()
-	for tick := int(e.workload.recorder.Now()/history.SegmentDuration) + tickOffset; e.workload.sleepUntil(ctx, time.Duration(tick)*history.SegmentDuration); tick++ {
+	first := e.workload.recorder.Now().Truncate(history.TickDuration) + time.Duration(tickOffset)*history.TickDuration
+	for now := first; e.workload.sleepUntil(ctx, now); now += history.TickDuration {
 		state := EncoderState(e.state.Load())
-		if state == EncoderPaused || e.ticks == nil && (state != EncoderRunning || !e.startRun(ctx)) {
+		if e.timeline == nil {
+			if state != EncoderRunning || !e.startRun(ctx) {
+				continue
+			}
+			e.timeline = newTimeline(now)
+		}
+		if e.timeline.advanceTo(now, state); state == EncoderPaused {
 			continue
 		}
-		e.ticks = append(e.ticks, tick)
-		for _, rendition := range e.stream.renditions {
-			e.uploadSegment(ctx, rendition, state)
+		for index, rendition := range e.stream.listRenditions() {
+			batches := e.timeline.cutBatches(rendition)
+			isLost := state == EncoderWithoutAudio && rendition == audioRendition ||
+				state == EncoderWithoutVariants && index > 0 && index < len(e.stream.variants)
+			if isLost {
+				continue
+			}
+			runNumber, random := e.runNumber, rand.New(rand.NewPCG(e.random.Uint64(), 0))
+			e.uploads.Go(func() {
+				for _, batch := range batches {
+					if e.workload.sleepUntil(ctx, batch.dueAt) {
+						e.uploadBatch(ctx, rendition, runNumber, batch, state, random)
+					}
+				}
+			})
 		}
-		if state != EncoderRunning {
-			e.ticks = nil
+		if state.endsRun() {
+			e.timeline = nil
 		}
 	}
 }
@@ -101,13 +128,11 @@ func (e *encoder) run(ctx context.Context, tickOffset int) {
 // is unreachable, in which case ffmpeg would exit and be started again.
 func (e *encoder) startRun(ctx context.Context) bool {
 	e.runNumber++
-	multivariant := "#EXTM3U\n#EXT-X-VERSION:7\n"
-	for _, rendition := range e.stream.renditions {
-		multivariant += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d\n%s/index.m3u8\n", e.getAverageSize(rendition)*8*13/10, rendition.name)
-		if !e.stream.fragmented {
+	for _, rendition := range e.stream.listRenditions() {
+		if !e.stream.hasInitializationSection(rendition) {
 			continue
 		}
-		upload, body := e.generateUpload(rendition, -1, 800)
+		upload, body := e.generateUpload(rendition, e.runNumber, -1, 800)
 		upload.Initialization, upload.Start = true, e.workload.recorder.Now()
 		upload.Accepted = e.put(ctx, rendition.name+"/init.mp4", bytes.NewReader(body))
 		e.record(upload)
@@ -115,79 +140,61 @@ func (e *encoder) startRun(ctx context.Context) bool {
 			return false
 		}
 	}
-	return e.put(ctx, "master.m3u8", strings.NewReader(multivariant))
+	return e.put(ctx, "master.m3u8", strings.NewReader(e.stream.formatMultivariantPlaylist(e.workload.options.BitrateScale)))
 }
 
-// uploadSegment starts the upload of the newest segment and its playlist.
-func (e *encoder) uploadSegment(ctx context.Context, rendition rendition, state EncoderState) {
-	index := len(e.ticks) - 1
-	upload, body := e.generateUpload(rendition, index, e.getAverageSize(rendition)*(70+e.random.IntN(61))/100)
-	upload.Tick = e.ticks[index]
-	segmentPath, playlist := rendition.name+"/"+e.formatSegmentName(index), e.formatPlaylist(state == EncoderTerminated)
-	segmentDelay, playlistDelay := drawDuration(e.random, 0, 10*time.Millisecond), drawDuration(e.random, 0, 15*time.Millisecond)
-	if state == EncoderKilled {
-		switch e.random.IntN(3) {
-		case 0:
-			return
-		case 1:
-			truncated := io.MultiReader(bytes.NewReader(body[:len(body)/2]), iotest.ErrReader(errors.New("encoder killed")))
-			e.uploads.Go(func() { e.put(ctx, segmentPath, truncated) })
-			return
+// uploadBatch uploads the new segments of batch in order. The playlist races the last one.
+func (e *encoder) uploadBatch(ctx context.Context, rendition rendition, runNumber int, batch batch, state EncoderState, random *rand.Rand) {
+	playlist := e.stream.formatMediaPlaylist(rendition, batch.listed, batch.isLast && state == EncoderTerminated, e.workload.recorder.ToTime(0))
+	playlistAccepted := make(chan bool, 1)
+	var uploads []history.Upload
+	for index := batch.firstNewIndex; index < len(batch.listed); index++ {
+		segment := batch.listed[index]
+		averageSize := float64(rendition.bitsPerSecond) / 8 * e.workload.options.BitrateScale * segment.getDuration().Seconds()
+		upload, body := e.generateUpload(rendition, runNumber, index, max(minimumSegmentSize, int(averageSize)*(70+random.IntN(61))/100))
+		upload.Path, upload.Captured, upload.MediaTime = rendition.name+"/"+e.stream.formatSegmentName(rendition, index), segment.captured, segment.summed
+		if upload.HasDate = e.stream.fragmented; upload.HasDate {
+			upload.MediaTime = segment.captured
 		}
-	}
-	e.uploads.Go(func() {
-		playlistAccepted := make(chan bool, 1)
-		time.AfterFunc(playlistDelay, func() { playlistAccepted <- e.put(ctx, rendition.name+"/index.m3u8", strings.NewReader(playlist)) })
-		time.Sleep(segmentDelay)
+		if batch.isLast && state == EncoderKilled && index == batch.firstNewIndex {
+			switch random.IntN(3) {
+			case 0:
+				return
+			case 1:
+				e.put(ctx, upload.Path, io.MultiReader(bytes.NewReader(body[:len(body)/2]), iotest.ErrReader(errors.New("encoder killed"))))
+				return
+			}
+		}
+		if index == len(batch.listed)-1 {
+			time.AfterFunc(drawDuration(random, 0, 15*time.Millisecond), func() {
+				playlistAccepted <- e.put(ctx, rendition.name+"/index.m3u8", strings.NewReader(playlist))
+			})
+			time.Sleep(drawDuration(random, 0, 10*time.Millisecond))
+		}
 		upload.Start = e.workload.recorder.Now()
-		segmentAccepted := e.put(ctx, segmentPath, bytes.NewReader(body))
-		upload.Accepted = <-playlistAccepted && segmentAccepted
+		upload.Accepted = e.put(ctx, upload.Path, bytes.NewReader(body))
+		uploads = append(uploads, upload)
+	}
+	isListed := <-playlistAccepted
+	for _, upload := range uploads {
+		upload.Accepted = upload.Accepted && isListed
 		e.record(upload)
-	})
+	}
 }
 
-func (e *encoder) getAverageSize(rendition rendition) int {
-	return int(float64(rendition.bitsPerSecond) / 8 * e.workload.options.BitrateScale)
-}
+// minimumSegmentSize keeps pseudorandom bodies distinct.
+const minimumSegmentSize = 16
 
 // generateUpload returns a body of size bytes that no other upload shares.
-func (e *encoder) generateUpload(rendition rendition, index, size int) (history.Upload, []byte) {
+func (e *encoder) generateUpload(rendition rendition, runNumber, index, size int) (history.Upload, []byte) {
 	upload := history.Upload{
 		Track:     history.Track{Stream: e.stream.name, Rendition: rendition.name},
-		Publisher: e.publisher.Name, Run: e.runNumber, Index: index,
+		Publisher: e.publisher.Name, Run: runNumber, Index: index,
 	}
 	body := make([]byte, size)
 	rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.workload.options.Seed, upload.Track, upload.Publisher, upload.Run, index))).Read(body)
 	upload.Content = history.Content{Size: int64(size), Digest: xxhash.Sum64(body)}
 	return upload, body
-}
-
-func (e *encoder) formatSegmentName(index int) string {
-	if e.stream.fragmented {
-		return fmt.Sprintf("segment%d.m4s", index)
-	}
-	return fmt.Sprintf("segment%d.ts", index)
-}
-
-func (e *encoder) formatPlaylist(isLast bool) string {
-	var text strings.Builder
-	firstIndex := max(0, len(e.ticks)-encoderWindowLength)
-	fmt.Fprintf(&text, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%d\n", firstIndex)
-	if e.stream.fragmented {
-		text.WriteString("#EXT-X-MAP:URI=\"init.mp4\"\n")
-	}
-	for index := firstIndex; index < len(e.ticks); index++ {
-		text.WriteString("#EXTINF:1.000000,\n")
-		if e.stream.fragmented {
-			capturedAt := e.workload.recorder.ToTime(time.Duration(e.ticks[index]-1) * history.SegmentDuration)
-			fmt.Fprintf(&text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", capturedAt.UTC().Format("2006-01-02T15:04:05.000-0700"))
-		}
-		text.WriteString(e.formatSegmentName(index) + "\n")
-	}
-	if isLast {
-		text.WriteString("#EXT-X-ENDLIST\n")
-	}
-	return text.String()
 }
 
 // put uploads body with chunked framing and reports whether the status was 2xx.
@@ -210,5 +217,6 @@ func (e *encoder) put(ctx context.Context, path string, body io.Reader) bool {
 }
 
 func (e *encoder) record(upload history.Upload) {
+	upload.End = e.workload.recorder.Now()
 	e.workload.recorder.Update(func(h *history.History) { h.Uploads = append(h.Uploads, upload) })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,18 +25,43 @@ type publisherStatus struct {
 			Saved     *uint64 `json:"saved_msn"`
 		} `json:"renditions"`
 	} `json:"streams"`
+	Problems []problem `json:"problems"`
+}
+
+type problem struct{ Time, Stream, Reason, Message string }
+
+// problemListLength is the number of problems of one kind that a status holds.
+const problemListLength = 10
+
+// recordProblems records the elements of current that previous lacks.
+func (w *Workload) recordProblems(publisher string, previous, current []problem) {
+	w.recorder.Update(func(h *history.History) {
+		newCounts := map[string]int{}
+		for _, element := range current {
+			if slices.Contains(previous, element) {
+				continue
+			}
+			h.Problems = append(h.Problems, history.Problem{At: w.recorder.Now(), Publisher: publisher, Stream: element.Stream, Message: element.Message})
+			if newCounts[element.Reason]++; newCounts[element.Reason] == problemListLength {
+				h.Problems = append(h.Problems, history.Problem{At: w.recorder.Now(), Publisher: publisher, IsOverflow: true})
+			}
+		}
+	})
 }
 
 // monitorPublisher records the publisher's status five times a second.
 func (w *Workload) monitorPublisher(ctx context.Context, publisher Publisher) {
 	client := &http.Client{Transport: w.newTransport(), Timeout: monitorTimeout}
 	defer client.CloseIdleConnections()
+	var problems []problem
 	for sleep(ctx, 200*time.Millisecond) {
 		start := w.recorder.Now()
 		var status publisherStatus
 		if body, err := readURL(ctx, client, publisher.URL+"/v1/status", w.options.IngestToken); err != nil || json.Unmarshal(body, &status) != nil {
 			continue
 		}
+		w.recordProblems(publisher.Name, problems, status.Problems)
+		problems = status.Problems
 		for _, track := range w.listTracks() {
 			stream := status.Streams[track.Stream]
 			rendition, found := stream.Renditions[track.Rendition]
@@ -60,7 +86,7 @@ func (w *Workload) monitorNode(ctx context.Context, node history.Node) {
 	client := &http.Client{Transport: w.newTransport(), Timeout: monitorTimeout}
 	defer client.CloseIdleConnections()
 	for round := 0; ; round++ {
-		due := time.Duration(round/2)*history.SegmentDuration + time.Duration(600+200*(round%2))*time.Millisecond
+		due := time.Duration(round/2)*history.TickDuration + time.Duration(600+200*(round%2))*time.Millisecond
 		if w.recorder.Now() > due {
 			continue
 		}

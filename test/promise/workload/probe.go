@@ -21,11 +21,15 @@ func (w *Workload) probeTrack(ctx context.Context, node history.Node, track hist
 	defer c.close()
 	stream := w.streams[slices.IndexFunc(w.streams, func(s stream) bool { return s.name == track.Stream })]
 	var found variants
-	for found == nil {
-		if !sleep(ctx, 2*retryDelay) {
+	for found[track.Rendition] == nil {
+		delay := 2 * retryDelay
+		if found != nil {
+			delay = history.SegmentDuration // Each join that precedes the first subtitles leaves an idle session.
+		}
+		if !sleep(ctx, delay) {
 			return
 		}
-		found, _ = c.join(ctx, buildJoinURL(node, track.Stream), stream)
+		found, _ = c.join(ctx, buildJoinURL(node, track.Stream), stream, history.Exchange{Resource: history.ResourceJoin})
 	}
 	playlistURL := found[track.Rendition][0]
 	w.catalog.setProbeURL(probeKey{node.Name, track}, playlistURL)

@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -21,6 +20,8 @@ const (
 	slowDownloadDuration = 800 * time.Millisecond
 	// holdBackCount is how many segments from the live edge a player starts.
 	holdBackCount = 3
+	// redirectLimit is the number of consecutive redirects that a browser follows.
+	redirectLimit = 20
 )
 
 // viewerProfile is the behaviour of one session.
@@ -34,6 +35,8 @@ type viewerProfile struct {
 	// and separately of a reconnect and of a cache-busting query.
 	changeProbability float64
 	ignoresRetryAfter bool
+	// alternatives holds the audio and subtitle renditions that the viewer plays.
+	alternatives []rendition
 }
 
 func (w *Workload) drawViewerProfile(random *rand.Rand) viewerProfile {
@@ -50,38 +53,61 @@ func (w *Workload) drawViewerProfile(random *rand.Rand) viewerProfile {
 	if random.IntN(5) == 0 {
 		profile.pollInterval = pollInterval
 	}
+	profile.alternatives = profile.stream.alternatives[:random.IntN(len(profile.stream.alternatives)+1)]
 	return profile
 }
 
-// viewer is a player. It knows only what its own responses say, and it moves to
-// the next listed host after any error, timeout or status other than 200.
+// viewer plays one kind of media of a session. It knows only what its session's
+// responses say, and fails over after any error, timeout or status other than 200.
 type viewer struct {
 	*client
 	viewerProfile
 	random   *rand.Rand
-	variants variants
-	// hostIndex selects one of a rendition's URLs, modulo their count.
-	hostIndex int
+	pathways *pathways
+	// renditions holds the renditions that renditionIndex selects from.
+	renditions []rendition
 	// playedRenditionIndex is the rendition of the last segment received.
 	playedRenditionIndex int
 	// nextMSN is 0 until the first playlist has arrived.
 	nextMSN           uint64
 	initializationURI string
+	// playlistURL is the media playlist that was requested last.
+	playlistURL *url.URL
 }
 
 // playSession joins, retrying until an edge admits it, and plays until ctx or
 // the profile's lifetime ends.
 func (w *Workload) playSession(ctx context.Context, random *rand.Rand, profile viewerProfile) {
-	v := &viewer{client: w.newClient(history.RoleViewer), viewerProfile: profile, random: random}
-	defer v.close()
-	home := v.joinAnyEdge(ctx)
-	if v.variants == nil {
+	video := &viewer{client: w.newClient(history.RoleViewer), viewerProfile: profile, random: random, renditions: profile.stream.variants}
+	defer video.close()
+	listed, home := video.joinAnyEdge(ctx)
+	if listed == nil {
 		return
 	}
-	session := history.Session{Client: v.name, Stream: profile.stream.name, Home: home, PollInterval: profile.pollInterval}
-	session.Start = w.recorder.Now()
+	video.pathways = newPathways(listed)
 	ctx, cancel := context.WithTimeout(ctx, profile.lifetime)
 	defer cancel()
+	var alternatives sync.WaitGroup
+	for _, alternative := range profile.alternatives {
+		v := &viewer{
+			client: w.newClient(history.RoleViewer), viewerProfile: profile, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+			pathways: video.pathways, renditions: []rendition{alternative},
+		}
+		v.transport, v.renditionIndex = video.transport, 0
+		if alternative.batchLength > 1 {
+			v.pollInterval = pollInterval // A blocking reload would time out between two batches.
+		}
+		alternatives.Go(func() { v.playMedia(ctx, home) })
+	}
+	video.playMedia(ctx, home)
+	alternatives.Wait()
+}
+
+// playMedia plays until ctx ends, and records a session that the edge home admitted.
+func (v *viewer) playMedia(ctx context.Context, home string) {
+	recorder := v.workload.recorder
+	session := history.Session{Client: v.name, Stream: v.stream.name, Kind: v.getTrack().GetKind(), Home: home, PollInterval: v.pollInterval}
+	session.Start = recorder.Now()
 	for failureCount := 0; ctx.Err() == nil; {
 		if v.playNextSegments(ctx) {
 			failureCount = 0
@@ -91,35 +117,39 @@ func (w *Workload) playSession(ctx context.Context, random *rand.Rand, profile v
 			v.renditionIndex = v.playedRenditionIndex
 			continue
 		}
-		v.hostIndex++
+		v.pathways.failOver(v.getTrack().Rendition, v.playlistURL)
 		if failureCount++; failureCount > 1 {
 			sleep(ctx, retryDelay)
 		}
 	}
-	session.End = w.recorder.Now()
-	w.recorder.Update(func(h *history.History) { h.Sessions = append(h.Sessions, session) })
+	session.End = recorder.Now()
+	recorder.Update(func(h *history.History) { h.Sessions = append(h.Sessions, session) })
 }
 
-// joinAnyEdge sets v.variants and returns the admitting edge, unless ctx ends.
-func (v *viewer) joinAnyEdge(ctx context.Context) string {
+func (v *viewer) getTrack() history.Track {
+	return history.Track{Stream: v.stream.name, Rendition: v.renditions[v.renditionIndex].name}
+}
+
+// joinAnyEdge returns the variants and the name of the admitting edge, or nil if ctx ends.
+func (v *viewer) joinAnyEdge(ctx context.Context) (variants, string) {
 	edges := v.workload.edges
+	// The minimum of two draws makes the first edges and zones busier than the last.
+	drawEdge := func() history.Node { return edges[min(v.random.IntN(len(edges)), v.random.IntN(len(edges)))] }
 	for ctx.Err() == nil {
-		// The minimum of two draws makes the first edges busier than the last.
-		edge := edges[min(v.random.IntN(len(edges)), v.random.IntN(len(edges)))]
-		joinURL := buildJoinURL(edge, v.stream.name)
-		var result response
+		target, request := buildJoinURL(drawEdge(), v.stream.name), history.Exchange{Resource: history.ResourceJoin}
 		if v.random.IntN(2) == 0 {
-			entryURL := buildURL(edge, "/join/"+v.stream.name+".m3u8")
-			result = v.get(ctx, entryURL, history.Exchange{Resource: history.ResourceRedirect, Track: history.Track{Stream: v.stream.name}})
-			joinURL = nil
-			if result.Status == http.StatusFound {
-				joinURL, _ = entryURL.Parse(result.location)
+			target.Path, request.Resource = "/join/"+v.stream.name+".m3u8", history.ResourceRedirect
+			if zone := drawEdge().Zone; zone != "" && v.random.IntN(2) == 0 {
+				request.Zone, target.RawQuery = zone, "zone="+url.QueryEscape(zone)
 			}
 		}
-		if joinURL != nil {
-			if v.variants, result = v.join(ctx, joinURL, v.stream); v.variants != nil {
-				return result.Node
-			}
+		listed, result := v.join(ctx, target, v.stream, request)
+		for count := 1; count <= redirectLimit && result.findRedirectURL(target) != nil; count++ {
+			target = result.findRedirectURL(target)
+			listed, result = v.join(ctx, target, v.stream, history.Exchange{Resource: history.ResourceJoin, RedirectCount: count})
+		}
+		if listed != nil {
+			return listed, result.Node
 		}
 		delay := 2 * retryDelay
 		if seconds, err := strconv.Atoi(result.RetryAfter); err == nil && !v.ignoresRetryAfter {
@@ -127,15 +157,29 @@ func (v *viewer) joinAnyEdge(ctx context.Context) string {
 		}
 		sleep(ctx, delay)
 	}
-	return ""
+	return nil, ""
+}
+
+// reloadPlaylist requests the playlist of track with query and follows redirects.
+// It sets v.playlistURL, and returns nil after a failure.
+func (v *viewer) reloadPlaylist(ctx context.Context, track history.Track, query string) *hls.Media {
+	v.playlistURL = v.pathways.getURL(track.Rendition)
+	for range redirectLimit {
+		result := v.loadPlaylist(ctx, v.playlistURL, track, query)
+		target := result.findRedirectURL(v.playlistURL)
+		if target == nil {
+			return result.media
+		}
+		v.playlistURL = target
+		v.pathways.setRedirect(track.Rendition, target)
+	}
+	return nil
 }
 
 // playNextSegments reloads the playlist once and fetches its new segments. It
 // reports whether the current host answered everything.
 func (v *viewer) playNextSegments(ctx context.Context) bool {
-	track := history.Track{Stream: v.stream.name, Rendition: v.stream.renditions[v.renditionIndex].name}
-	hosts := v.variants[track.Rendition]
-	playlistURL := hosts[v.hostIndex%len(hosts)]
+	track := v.getTrack()
 	query := ""
 	if v.nextMSN != 0 && v.pollInterval == 0 {
 		query = fmt.Sprint("_HLS_msn=", v.nextMSN)
@@ -143,14 +187,9 @@ func (v *viewer) playNextSegments(ctx context.Context) bool {
 			query += "&_HLS_skip=YES"
 		}
 	}
-	result := v.loadPlaylist(ctx, playlistURL, track, query)
-	if target, err := playlistURL.Parse(result.location); result.Status == http.StatusFound && err == nil {
-		v.selectNextHost(target)
-		return false
-	}
-	media := result.media
+	media := v.reloadPlaylist(ctx, track, query)
 	if media != nil && media.Delta && media.Entries[0].MSN > v.nextMSN {
-		media = v.loadPlaylist(ctx, playlistURL, track, "").media
+		media = v.reloadPlaylist(ctx, track, "")
 	}
 	if media == nil {
 		return false
@@ -163,11 +202,11 @@ func (v *viewer) playNextSegments(ctx context.Context) bool {
 		if entry.MSN < v.nextMSN {
 			continue
 		}
-		if !entry.Gap && !v.fetchInitializationSection(ctx, playlistURL, track, entry, &v.initializationURI) {
+		if !entry.Gap && !v.fetchInitializationSection(ctx, v.playlistURL, track, entry, &v.initializationURI) {
 			return false
 		}
 		start := time.Now()
-		if !entry.Gap && !v.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, v.drawQuery(entry)) {
+		if !entry.Gap && !v.fetchEntry(ctx, v.playlistURL, track, entry, history.ResourceSegment, v.drawQuery(entry)) {
 			return false
 		}
 		v.nextMSN, v.playedRenditionIndex = entry.MSN+1, v.renditionIndex
@@ -180,7 +219,7 @@ func (v *viewer) playNextSegments(ctx context.Context) bool {
 		}
 	}
 	if hasAdvanced && v.random.Float64() < v.changeProbability {
-		v.renditionIndex = v.random.IntN(len(v.stream.renditions))
+		v.renditionIndex = v.random.IntN(len(v.renditions))
 	}
 	if hasAdvanced && v.random.Float64() < v.changeProbability {
 		v.close()
@@ -189,19 +228,6 @@ func (v *viewer) playNextSegments(ctx context.Context) bool {
 		sleep(ctx, max(v.pollInterval, retryDelay))
 	}
 	return true
-}
-
-// selectNextHost makes the host of target, to which a draining edge redirected,
-// the one that the next failover moves to.
-func (v *viewer) selectNextHost(target *url.URL) {
-	for name, hosts := range v.variants {
-		index := slices.IndexFunc(hosts, func(host *url.URL) bool { return host.Host == target.Host })
-		if index < 0 {
-			index = len(hosts)
-			v.variants[name] = append(hosts, &url.URL{Scheme: target.Scheme, Host: target.Host, Path: hosts[0].Path})
-		}
-		v.hostIndex = index - 1
-	}
 }
 
 // drawQuery sometimes returns a unique query, which must not cause an upstream fetch.

@@ -24,10 +24,11 @@ type Options struct {
 	Nodes []history.Node
 	// Publishers lists the primary publisher and then any standby.
 	Publishers []Publisher
-	// Stream names the main stream: four fMP4 renditions, sent to every publisher.
+	// Stream names the main stream, which is sent to every publisher: four fMP4
+	// variants, separate audio and subtitles.
 	Stream string
-	// SecondStream, unless empty, names a stream of two MPEG-TS renditions
-	// without program date-times that is sent to the primary publisher only.
+	// SecondStream, unless empty, names a stream that is sent to the primary publisher
+	// only: two MPEG-TS variants and separate audio, without program date-times.
 	SecondStream string
 	ViewerCount  int
 	// BitrateScale multiplies the reference bitrates of 0.8, 1.6, 3 and 6 Mbps.
@@ -37,18 +38,6 @@ type Options struct {
 	TLS         *tls.Config
 	// GetReceivedBytes, unless nil, supplies history.NodeSample.ReceivedBytes.
 	GetReceivedBytes func(node string) int64
-}
-
-// stream describes what the encoders of one stream produce.
-type stream struct {
-	name       string
-	fragmented bool
-	renditions []rendition
-}
-
-type rendition struct {
-	name          string
-	bitsPerSecond int
 }
 
 // Workload is a running set of encoders, viewers, probes and monitors.
@@ -71,10 +60,10 @@ type Workload struct {
 // Start starts the workload. The caller must call Stop.
 func Start(options Options, recorder *history.Recorder) *Workload {
 	w := &Workload{options: options, recorder: recorder, catalog: newCatalog(recorder)}
-	w.streams = []stream{{options.Stream, true, []rendition{{"360p", 800e3}, {"540p", 1600e3}, {"720p", 3000e3}, {"1080p", 6000e3}}}}
+	w.streams = []stream{{options.Stream, true, videoRenditions, []rendition{audioRendition, subtitleRendition}}}
 	if options.SecondStream != "" {
 		// The names equal the main stream's, so that a cache key without the stream collides.
-		w.streams = append(w.streams, stream{options.SecondStream, false, w.streams[0].renditions[:2]})
+		w.streams = append(w.streams, stream{options.SecondStream, false, videoRenditions[:2], []rendition{audioRendition}})
 	}
 	var monitorContext context.Context
 	monitorContext, w.stopMonitors = context.WithCancel(context.Background())
@@ -127,10 +116,9 @@ func (w *Workload) Stop() {
 }
 
 // Overload offers the edges 1.5 times their joinLimit in further viewers of the
-// lowest rendition within one second, and removes them after 12 s. Half of them
+// lowest rendition within one second, and removes them after duration. Half of them
 // ignore Retry-After.
-func (w *Workload) Overload(joinLimit int) {
-	const duration = 12 * time.Second
+func (w *Workload) Overload(joinLimit int, duration time.Duration) {
 	viewerCount := len(w.edges) * joinLimit * 3 / 2
 	start := w.recorder.Now()
 	ctx, cancel := context.WithTimeout(w.clientContext, duration)
@@ -153,7 +141,7 @@ func (w *Workload) Overload(joinLimit int) {
 func (w *Workload) listTracks() []history.Track {
 	var tracks []history.Track
 	for _, stream := range w.streams {
-		for _, rendition := range stream.renditions {
+		for _, rendition := range stream.listRenditions() {
 			tracks = append(tracks, history.Track{Stream: stream.name, Rendition: rendition.name})
 		}
 	}

@@ -1,0 +1,125 @@
+package validate
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// ruleCase changes a history and says whether the result violates the rule under test.
+type ruleCase struct {
+	name       string
+	isViolated bool
+	change     func(testHistory)
+}
+
+// runRuleCases applies prepare and then each case to a new testHistory.
+func runRuleCases(t *testing.T, rule string, prepare func(testHistory), cases []ruleCase) {
+	for _, test := range cases {
+		t.Run(rule+"/"+test.name, func(t *testing.T) {
+			h := newTestHistory()
+			prepare(h)
+			test.change(h)
+			h.expectRule(t, rule, test.isViolated)
+		})
+	}
+}
+
+func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
+	const second = time.Second
+	addLostUpload := func(h testHistory) {
+		h.Uploads = append(h.Uploads, history.Upload{
+			Track: testTrack, Publisher: "publisher-1", Path: "1080p/segment7.ts", Start: 12 * second, End: 12 * second, Accepted: true,
+		})
+	}
+	addProblem := func(message string, at time.Duration) func(testHistory) {
+		return func(h testHistory) {
+			h.Problems = append(h.Problems, history.Problem{At: at, Publisher: "publisher-1", Stream: testTrack.Stream, Message: message})
+		}
+	}
+	reportRange := addProblem("MSNs 101 to 101 of rendition 1080p are lost: fenced", 20*second)
+	runRuleCases(t, "published-or-reported", func(h testHistory) {
+		h.IngestEnd = time.Minute
+		h.Uploads = append(h.Uploads, history.Upload{Track: testTrack, Publisher: "publisher-2"})
+		addLostUpload(h)
+		for index, at := range []time.Duration{11 * second, 13 * second} {
+			h.markSaved(at)
+			h.PublisherSamples[index].Publisher, h.PublisherSamples[index].Role = "publisher-1", "active"
+		}
+	}, []ruleCase{
+		{"dropped silently", true, func(testHistory) {}},
+		{"dropped by the standby", false, func(h testHistory) { h.PublisherSamples[1].Role = "standby" }},
+		{"reported by name", false, addProblem("segment 1080p/segment7.ts was not published", 13*second)},
+		{"another file is reported", true, addProblem("segment 1080p/segment8.ts was not published", 13*second)},
+		{"an earlier run's file is reported", true, addProblem("segment 1080p/segment7.ts was not published", 5*second)},
+		{"reported by number", false, reportRange},
+		{"an older number is reported", true, addProblem("MSNs 99 to 100 of rendition 1080p are lost: fenced", 20*second)},
+		{"one report for two uploads", true, func(h testHistory) { reportRange(h); addLostUpload(h) }},
+		{"a crash follows at once", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 13*second, 14*second) }},
+		{"a crash follows later", true, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 14*second, 15*second) }},
+		{"a drain follows at once", true, func(h testHistory) { h.addFault(history.FaultDrain, "publisher-1", 13*second, 14*second) }},
+	})
+}
+
+func TestTakeoverRules(t *testing.T) {
+	// addStandbySegment publishes, after testMSN, a segment of publisher-2 whose capture ends at capturedEnd.
+	addStandbySegment := func(at, capturedEnd time.Duration) func(testHistory) {
+		return func(h testHistory) {
+			h.addSegment("origin-1", testTrack, at)
+			h.Uploads[2].Publisher, h.Uploads[2].Captured.End = "publisher-2", capturedEnd
+			h.Playlists[1] += "#EXT-X-DISCONTINUITY\n#EXTINF:1,\nsecond.ts\n"
+			h.getLastExchange().MSN++
+		}
+	}
+	failEncoder := func(h testHistory) {
+		h.Uploads[0].Captured.End = 11 * time.Second
+		h.Uploads = append(h.Uploads, history.Upload{Track: testTrack, Publisher: "publisher-2"})
+		h.addFault(history.FaultEncoder, "publisher-1", 10*time.Second, 19*time.Second)
+	}
+	runRuleCases(t, "standby-takes-over", failEncoder, []ruleCase{
+		{"never", true, func(testHistory) {}},
+		{"late", true, addStandbySegment(18*time.Second, 18*time.Second)},
+		{"in time", false, addStandbySegment(16*time.Second, 16*time.Second)},
+		{"the standby fails too", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-2", 12*time.Second, 19*time.Second) }},
+	})
+	runRuleCases(t, "no-replay", failEncoder, []ruleCase{
+		{"the same media again", true, addStandbySegment(14*time.Second, 11*time.Second)},
+		{"the next media", false, addStandbySegment(14*time.Second, 12*time.Second)},
+	})
+}
+
+func (h testHistory) getLastExchange() *history.Exchange { return &h.Exchanges[len(h.Exchanges)-1] }
+
+func TestRoutingRules(t *testing.T) {
+	addZones := func(h testHistory) {
+		h.JoinLimit, h.Nodes[3].Zone = 30, "a"
+		h.Nodes = append(h.Nodes, history.Node{Name: "edge-2", Tier: history.TierEdge, Zone: "a"}, history.Node{Name: "edge-3", Tier: history.TierEdge, Zone: "b"})
+	}
+	// addResponse makes edge-1 answer a viewer, with node as the redirect's target or the backup.
+	addResponse := func(resource history.Resource, status int, node string, redirectCount int) func(testHistory) {
+		return func(h testHistory) {
+			exchange := h.addExchange("edge-1", resource, status, 20*time.Second)
+			exchange.Role, exchange.RedirectNode, exchange.BackupNode, exchange.RedirectCount = history.RoleViewer, node, node, redirectCount
+		}
+	}
+	runRuleCases(t, "redirect-form", addZones, []ruleCase{
+		{"playlist to another edge", false, addResponse(history.ResourcePlaylist, http.StatusFound, "edge-2", 0)},
+		{"playlist to a relative URL", true, addResponse(history.ResourcePlaylist, http.StatusFound, "", 0)},
+		{"playlist to the same edge", true, addResponse(history.ResourcePlaylist, http.StatusFound, "edge-1", 0)},
+		{"segment", true, addResponse(history.ResourceSegment, http.StatusFound, "edge-2", 0)},
+		{"fourth redirect of a join", false, addResponse(history.ResourceJoin, http.StatusFound, "edge-2", 3)},
+		{"fifth redirect of a join", true, addResponse(history.ResourceJoin, http.StatusFound, "edge-2", 4)},
+	})
+	runRuleCases(t, "independent-backup", addZones, []ruleCase{
+		{"another zone", false, addResponse(history.ResourceJoin, http.StatusOK, "edge-3", 0)},
+		{"the same zone", true, addResponse(history.ResourceJoin, http.StatusOK, "edge-2", 0)},
+		{"none", true, addResponse(history.ResourceJoin, http.StatusOK, "", 0)},
+	})
+	runRuleCases(t, "join-stays-in-zone", addZones, []ruleCase{
+		{"the same zone", false, addResponse(history.ResourceRedirect, http.StatusFound, "edge-2", 0)},
+		{"another zone", true, addResponse(history.ResourceRedirect, http.StatusFound, "edge-3", 0)},
+		{"refused", true, addResponse(history.ResourceRedirect, http.StatusServiceUnavailable, "", 0)},
+	})
+}

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +44,7 @@ type client struct {
 }
 
 // newClient returns a client with a unique name. Over TLS, every second client
-// uses HTTP/2. The caller must call close.
+// uses HTTP/2, and all resume their TLS sessions. The caller must call close.
 func (w *Workload) newClient(role history.Role) *client {
 	limits := timeouts{playlistHeader: 8 * time.Second, segmentHeader: 6 * time.Second, stall: 6 * time.Second, total: 10 * time.Second}
 	if role == history.RoleViewer {
@@ -52,6 +53,9 @@ func (w *Workload) newClient(role history.Role) *client {
 	}
 	number, transport := w.clientCount.Add(1), w.newTransport()
 	transport.ForceAttemptHTTP2 = number%2 == 0
+	if config := transport.TLSClientConfig; config != nil {
+		config.ClientSessionCache, config.CurvePreferences = tls.NewLRUClientSessionCache(2), []tls.CurveID{tls.X25519}
+	}
 	return &client{
 		workload: w, name: fmt.Sprint(role, "-", number), role: role, timeouts: limits,
 		transport: transport, buffer: make([]byte, 64<<10),

@@ -49,9 +49,16 @@ func (w *Workload) recordProblems(publisher string, previous, current []problem)
 	})
 }
 
+// newMonitorClient returns a client that spares the processes the CPU time of gzip.
+func (w *Workload) newMonitorClient() *http.Client {
+	transport := w.newTransport()
+	transport.DisableCompression = true
+	return &http.Client{Transport: transport, Timeout: monitorTimeout}
+}
+
 // monitorPublisher records the publisher's status five times a second.
 func (w *Workload) monitorPublisher(ctx context.Context, publisher Publisher) {
-	client := &http.Client{Transport: w.newTransport(), Timeout: monitorTimeout}
+	client := w.newMonitorClient()
 	defer client.CloseIdleConnections()
 	var problems []problem
 	for sleep(ctx, 200*time.Millisecond) {
@@ -83,7 +90,7 @@ func (w *Workload) monitorPublisher(ctx context.Context, publisher Publisher) {
 // monitorNode reads the node's counters 0.6 s and 0.8 s after each tick. If both
 // rounds agree on every node, they are a consistent snapshot of the cluster.
 func (w *Workload) monitorNode(ctx context.Context, node history.Node) {
-	client := &http.Client{Transport: w.newTransport(), Timeout: monitorTimeout}
+	client := w.newMonitorClient()
 	defer client.CloseIdleConnections()
 	for round := 0; ; round++ {
 		due := time.Duration(round/2)*history.TickDuration + time.Duration(600+200*(round%2))*time.Millisecond

@@ -89,6 +89,9 @@ func (w *Workload) playSession(ctx context.Context, random *rand.Rand, profile v
 	defer cancel()
 	var alternatives sync.WaitGroup
 	for _, alternative := range profile.alternatives {
+		if listed[alternative.name] == nil {
+			continue
+		}
 		v := &viewer{
 			client: w.newClient(history.RoleViewer), viewerProfile: profile, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 			pathways: video.pathways, renditions: []rendition{alternative},

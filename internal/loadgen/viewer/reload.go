@@ -50,7 +50,7 @@ func (v *viewer) reloadPlaylist(t *track) error {
 
 // isReloadTimeout reports whether err can be the client's or the server's timeout of a blocking reload.
 func isReloadTimeout(err error) bool {
-	return errors.Is(err, httpclient.ErrResponseTimeout) || getStatus(err) == http.StatusServiceUnavailable
+	return errors.Is(err, httpclient.ErrResponseTimeout) || getStatus(err) == http.StatusServiceUnavailable && findRefusal(err) == nil
 }
 
 // planReload returns the delivery directives of t's next reload and the time to request it.

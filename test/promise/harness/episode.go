@@ -119,10 +119,15 @@ func (i *Injector) RestartEncoder() {
 }
 
 // DegradeEncoder slows the active encoder or stops some of its renditions. One
-// tick without a rendition is a lost upload.
+// tick without a rendition is a lost upload. In half of the episodes an origin fails too.
 func (i *Injector) DegradeEncoder() {
 	state := choose(i.random, workload.EncoderSlow, workload.EncoderWithoutVariants, workload.EncoderWithoutAudio)
-	i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 3, 9, 9)*history.TickDuration)()
+	steps := []step{i.interruptEncoder(i.findActivePublisher(), state, choose[time.Duration](i.random, 1, 3, 9, 9)*history.TickDuration)}
+	if i.random.IntN(2) == 0 {
+		originFault := i.drawFault(choose(i.random, faultKinds...), choose(i.random, i.cluster.listTier(history.TierOrigin)...), i.drawFaultDuration())
+		steps = append(steps, delayStep(i.drawDuration(0, 4*time.Second), originFault))
+	}
+	runTogether(steps...)
 }
 
 // RestartEncoderRepeatedly gives both encoders four runs of one to three segments,

@@ -83,7 +83,7 @@ func listProxyBugs() []proxyBug {
 			}
 		}},
 		{"saved ahead of published", "P2", "status-order", func(r *proxiedResponse) {
-			r.body = savedField.ReplaceAll(r.body, []byte(`"saved_msn":99999999999`))
+			r.body = savedField.ReplaceAll(r.body, []byte(`"saved_msn":999999999999999`))
 		}},
 		{"playlist moves backwards", "P3", "append-only", func(r *proxiedResponse) {
 			if r.isMediaPlaylist() {

@@ -180,6 +180,7 @@ func listRecordBugs() []recordBug {
 		{"subtitles of a batch dropped", "A", "published-or-reported", func(r mutableRecord) {
 			dropped := r.Uploads[slices.IndexFunc(r.Uploads, func(u history.Upload) bool { return u.GetKind() == history.KindSubtitles })]
 			dropped.Digest++
+			r.Problems = nil // The other planted streams overflow the list.
 			r.Uploads, r.IngestEnd = append(r.Uploads, dropped), max(r.IngestEnd, dropped.End+7*time.Second)
 		}},
 		{"audio freezes", "P5", "six-seconds", func(r mutableRecord) {

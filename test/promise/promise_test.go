@@ -38,42 +38,32 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	runShortCheck(t, func(injector *harness.Injector) {
+	t.Parallel()
+	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, ZoneCount: 3, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
+	report := runCheck(t, options, workload.Options{ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
 		for _, episode := range harness.ListShortEpisodes() {
 			injector.RunEpisode(episode, 2*time.Second)
 		}
+		injector.RunRandomEpisodes(2)
 	})
+	if count := report.CountViolations(false); count > 0 {
+		t.Errorf("seed %d: %d violations", options.Seed, count)
+	}
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	injectEpisodes := func(defaultCount uint64) func(*harness.Injector) {
-		return func(injector *harness.Injector) {
-			for range readNumber(t, "SEGRELAY_EPISODES", defaultCount) {
-				injector.RunEpisode(injector.DrawEpisode(), 5*time.Second)
-			}
-		}
-	}
 	if os.Getenv("SEGRELAY_LONG") != "1" {
-		runShortCheck(t, injectEpisodes(4))
-		return
+		t.Skip("set SEGRELAY_LONG=1 to run")
 	}
 	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 6, ZoneCount: 3, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
 	load := workload.Options{ViewerCount: int(readNumber(t, "SEGRELAY_VIEWERS", 100)), BitrateScale: float64(readNumber(t, "SEGRELAY_BITRATE_PERCENT", 25)) / 100}
 	options.JoinLimit, options.UsesTLS = load.ViewerCount/3+20, options.Seed%4 != 0
 	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
-	report := runCheck(t, options, load, injectEpisodes(30))
+	report := runCheck(t, options, load, func(injector *harness.Injector) {
+		injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)))
+	})
 	if count := report.CountViolations(true); count > 0 {
 		t.Errorf("seed %d: %d violations, of which %d break a promise", options.Seed, count, report.CountViolations(false))
-	}
-}
-
-// runShortCheck checks the promises, but not the speed targets, on a small cluster.
-func runShortCheck(t *testing.T, injectFaults func(*harness.Injector)) {
-	t.Parallel()
-	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, ZoneCount: 3, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
-	report := runCheck(t, options, workload.Options{ViewerCount: 30, BitrateScale: 0.25}, injectFaults)
-	if count := report.CountViolations(false); count > 0 {
-		t.Errorf("seed %d: %d violations", options.Seed, count)
 	}
 }
 

@@ -30,17 +30,23 @@ func ListShortEpisodes() []Episode {
 		func(i *Injector) {
 			i.failPath(history.FaultPartition, history.FaultKill, history.FaultPause, history.FaultPause)
 		},
-		func(i *Injector) { i.killProcess(i.findActivePublisher(), diskIntact, 4*time.Second)() },
 		func(i *Injector) {
 			i.interruptEncoder(i.findActivePublisher(), workload.EncoderSlow, 8*history.TickDuration)()
 		},
+		func(i *Injector) { i.killProcess(i.findActivePublisher(), diskIntact, 4*time.Second)() },
 		(*Injector).OverloadEdges,
 		(*Injector).CutPower,
 	}
 }
 
-// DrawEpisode returns a random episode.
-func (i *Injector) DrawEpisode() Episode {
+// RunRandomEpisodes draws and runs count episodes.
+func (i *Injector) RunRandomEpisodes(count int) {
+	for range count {
+		i.RunEpisode(i.drawEpisode(), 5*time.Second)
+	}
+}
+
+func (i *Injector) drawEpisode() Episode {
 	return choose(i.random,
 		(*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier,
 		(*Injector).RestartEncoder, (*Injector).RestartEncoder, (*Injector).FailPublisher, (*Injector).FailPublisher,

@@ -81,8 +81,10 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 			continue
 		}
 		var firstMSN, lastMSN int64
-		var rendition string
-		if _, err := fmt.Sscanf(problem.Message, "MSNs %d to %d of rendition %s are lost", &firstMSN, &lastMSN, &rendition); err != nil {
+		var rendition, trackName string
+		if _, err := fmt.Sscanf(problem.Message, "a segment of rendition %s was not published: publish %s MSN %d", &rendition, &trackName, &firstMSN); err == nil {
+			lastMSN = firstMSN
+		} else if _, err := fmt.Sscanf(problem.Message, "MSNs %d to %d of rendition %s are lost", &firstMSN, &lastMSN, &rendition); err != nil {
 			reports = append(reports, lossReport{problem, -1})
 			continue
 		}

@@ -130,6 +130,10 @@ func (x *index) hasProcessFault(start, end time.Duration) bool {
 	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind != history.FaultOverload })
 }
 
+func (x *index) hasOverload(start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind == history.FaultOverload })
+}
+
 func (x *index) hasOutage(start, end time.Duration) bool {
 	return x.hasFault(start, end, history.Fault.IsOutage)
 }

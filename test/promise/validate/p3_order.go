@@ -200,7 +200,8 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 		}
 		newestByPublisher[upload.Publisher] = upload
 		if previous != nil && previous.upload.Publisher != upload.Publisher && !x.hasOutage(previous.listing.End-recoveryAllowance, at) {
-			result.require("no-replay", upload.Captured.End > previous.upload.Captured.End, at,
+			// All renditions resume at one time, so one that was ahead of the others repeats its last segment.
+			result.require("no-replay", upload.Captured.End > previous.upload.Captured.End-history.SegmentDuration, at,
 				"%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{previous.upload})
 		}
 		if previous != nil && previous.entry.MSN+1 == msn && previous.hasSequence && found.hasSequence {

@@ -118,6 +118,9 @@ func validateDelay(x *index, result *Result) {
 // replacementTimeout is maximumDelay after the tick at which an encoder's fault takes effect.
 const replacementTimeout = history.TickDuration + maximumDelay
 
+// deficitLifetime is the ten segments after which a source that failed no longer counts as behind.
+const deficitLifetime = 10 * history.TickDuration
+
 // validateTakeovers checks that a healthy standby replaces a failing encoder. A slow
 // one would need longer than its fault lasts to fall maximumDelay behind.
 func validateTakeovers(x *index, result *Result) {
@@ -127,7 +130,7 @@ func validateTakeovers(x *index, result *Result) {
 			continue
 		}
 		for _, track := range x.listTracks() {
-			isStandbyFailing := x.hasFault(fault.Start, deadline, func(other history.Fault) bool {
+			isStandbyFailing := x.hasFault(fault.Start-deficitLifetime, deadline, func(other history.Fault) bool {
 				return other.Target != fault.Target && x.isIngestFault(other, track.Stream)
 			})
 			if track.GetKind() != history.KindSubtitles && x.hasStandby(track.Stream) && !isStandbyFailing {

@@ -37,9 +37,8 @@ func validateAdmission(x *index, result *Result) {
 			}
 		}
 	}
-	isOverload := func(fault history.Fault) bool { return fault.Kind == history.FaultOverload }
 	for _, d := range x.deliveries {
-		if x.hasFault(d.ingestedAt, d.getEnd(), isOverload) && x.isTolerated(d) && !x.isDisplaced(d) {
+		if x.hasOverload(d.ingestedAt, d.getEnd()) && x.isTolerated(d) && !x.isDisplaced(d) {
 			requireDelay(result, "no-stall", d, stallDelay+d.session.PollInterval)
 		}
 	}

@@ -55,6 +55,7 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 		{"another file is reported", true, addProblem("segment 1080p/segment8.ts was not published", 13*second)},
 		{"an earlier run's file is reported", true, addProblem("segment 1080p/segment7.ts was not published", 5*second)},
 		{"reported by number", false, reportRange},
+		{"reported as fenced", false, addProblem("a segment of rendition 1080p was not published: publish final/1080p MSN 101 in epoch 1", 13*second)},
 		{"an older number is reported", true, addProblem("MSNs 99 to 100 of rendition 1080p are lost: fenced", 20*second)},
 		{"one report for two uploads", true, func(h testHistory) { reportRange(h); addLostUpload(h) }},
 		{"a crash follows at once", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 13*second, 14*second) }},
@@ -85,7 +86,8 @@ func TestTakeoverRules(t *testing.T) {
 		{"the standby fails too", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-2", 12*time.Second, 19*time.Second) }},
 	})
 	runRuleCases(t, "no-replay", failEncoder, []ruleCase{
-		{"the same media again", true, addStandbySegment(14*time.Second, 11*time.Second)},
+		{"two segments again", true, addStandbySegment(14*time.Second, 10*time.Second)},
+		{"one segment again", false, addStandbySegment(14*time.Second, 11*time.Second)},
 		{"the next media", false, addStandbySegment(14*time.Second, 12*time.Second)},
 	})
 }

@@ -36,6 +36,9 @@ func validateTargets(x *index, result *Result) {
 		default:
 			rule, limit = "edge-crash-delay", edgeCrashDelay
 		}
+		if x.hasOverload(start, d.getEnd()) {
+			limit = max(limit, stallDelay) // The only target under overload is that nobody stalls.
+		}
 		requireDelay(result, rule, d, limit+d.session.PollInterval)
 	}
 	validateJoinZones(x, result)

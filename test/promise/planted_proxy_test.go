@@ -127,8 +127,8 @@ func listProxyBugs() []proxyBug {
 
 // TestValidatorsCatchPlantedBugs runs one stream per bug through a healthy
 // cluster, and then plants the remaining bugs in the record of an unchanged stream.
+// It does not run in parallel, because its streams need most of two cores.
 func TestValidatorsCatchPlantedBugs(t *testing.T) {
-	t.Parallel()
 	// Planted delays can look like a full link to the edge, and the control record needs all its viewers.
 	cluster, _ := startCluster(t, harness.Options{ShieldCount: 1, EdgeCount: 1, JoinLimit: 500, AdmitsByLimitOnly: true})
 	bugs := append(listProxyBugs(), proxyBug{name: "none", apply: func(*proxiedResponse) {}})

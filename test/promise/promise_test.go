@@ -44,7 +44,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		for _, episode := range harness.ListShortEpisodes() {
 			injector.RunEpisode(episode, 2*time.Second)
 		}
-		injector.RunRandomEpisodes(2)
+		for range 2 {
+			time.Sleep(3 * time.Second) // Random episodes are 5 s apart, as in the long mode.
+			injector.RunEpisode(injector.DrawShortEpisode(), 2*time.Second)
+		}
 	})
 	if count := report.CountViolations(false); count > 0 {
 		t.Errorf("seed %d: %d violations", options.Seed, count)

@@ -31,12 +31,18 @@ func ListShortEpisodes() []Episode {
 			i.failPath(history.FaultPartition, history.FaultKill, history.FaultPause, history.FaultPause)
 		},
 		func(i *Injector) {
-			i.interruptEncoder(i.findActivePublisher(), workload.EncoderSlow, 8*history.TickDuration)()
+			i.interruptEncoder(i.findActivePublisher(), workload.EncoderSlow, 9*history.TickDuration)()
 		},
 		func(i *Injector) { i.killProcess(i.findActivePublisher(), diskIntact, 4*time.Second)() },
 		(*Injector).OverloadEdges,
 		(*Injector).CutPower,
 	}
+}
+
+// DrawShortEpisode returns a random episode of at most 15 s.
+func (i *Injector) DrawShortEpisode() Episode {
+	return choose(i.random, (*Injector).FailOnePerTier, (*Injector).FailPublisher, (*Injector).DegradeEncoder,
+		(*Injector).FailZone, (*Injector).FailMany, (*Injector).SplitNetwork)
 }
 
 // RunRandomEpisodes draws and runs count episodes.

@@ -111,31 +111,28 @@ func validateDelay(x *index, result *Result) {
 			requireDelay(result, "six-seconds", d, maximumDelay)
 		}
 	}
-	validateTakeovers(x, result)
+	validateTakeovers(x, result, "standby-takes-over", replacementTimeout)
 	result.require("viewers-played", len(x.deliveries) > 0, x.IngestEnd, "no viewer was admitted while an encoder's uploads were accepted")
 }
 
-// replacementTimeout is maximumDelay after the tick at which an encoder's fault takes effect.
-const replacementTimeout = history.TickDuration + maximumDelay
+// replacementTimeout is the duration of the longest fault of an encoder.
+const replacementTimeout = 9 * history.TickDuration
 
-// deficitLifetime is the ten segments after which a source that failed no longer counts as behind.
-const deficitLifetime = 10 * history.TickDuration
-
-// validateTakeovers checks that a healthy standby replaces a failing encoder. A slow
-// one would need longer than its fault lasts to fall maximumDelay behind.
-func validateTakeovers(x *index, result *Result) {
+// validateTakeovers checks, as rule, that a healthy standby replaces a failing encoder within
+// timeout. A slow one would need longer than its fault lasts to fall maximumDelay behind.
+func validateTakeovers(x *index, result *Result, rule string, timeout time.Duration) {
 	for _, fault := range x.Faults {
-		deadline := fault.Start + replacementTimeout
+		deadline := fault.Start + timeout
 		if fault.Kind != history.FaultEncoder || fault.End < deadline {
 			continue
 		}
 		for _, track := range x.listTracks() {
-			isStandbyFailing := x.hasFault(fault.Start-deficitLifetime, deadline, func(other history.Fault) bool {
+			isStandbyFailing := x.hasFault(fault.Start, deadline, func(other history.Fault) bool {
 				return other.Target != fault.Target && x.isIngestFault(other, track.Stream)
 			})
 			if track.GetKind() != history.KindSubtitles && x.hasStandby(track.Stream) && !isStandbyFailing {
-				result.require("standby-takes-over", x.findNewestPublisher(track, deadline) != fault.Target, deadline,
-					"%s still comes from %s, %v after the start of: %v", track, fault.Target, replacementTimeout, fault)
+				result.require(rule, x.findNewestPublisher(track, deadline) != fault.Target, deadline,
+					"%s still comes from %s, %v after the start of: %v", track, fault.Target, timeout, fault)
 			}
 		}
 	}

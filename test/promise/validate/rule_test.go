@@ -77,10 +77,13 @@ func TestTakeoverRules(t *testing.T) {
 	failEncoder := func(h testHistory) {
 		h.Uploads[0].Captured.End = 11 * time.Second
 		h.Uploads = append(h.Uploads, history.Upload{Track: testTrack, Publisher: "publisher-2"})
-		h.addFault(history.FaultEncoder, "publisher-1", 10*time.Second, 19*time.Second)
+		h.addFault(history.FaultEncoder, "publisher-1", 10*time.Second, 20*time.Second)
 	}
 	runRuleCases(t, "standby-takes-over", failEncoder, []ruleCase{
 		{"never", true, func(testHistory) {}},
+		{"after 8 s", false, addStandbySegment(18*time.Second, 18*time.Second)},
+	})
+	runRuleCases(t, "takeover-time", failEncoder, []ruleCase{
 		{"late", true, addStandbySegment(18*time.Second, 18*time.Second)},
 		{"in time", false, addStandbySegment(16*time.Second, 16*time.Second)},
 		{"the standby fails too", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-2", 12*time.Second, 19*time.Second) }},

@@ -42,6 +42,8 @@ func validateTargets(x *index, result *Result) {
 		requireDelay(result, rule, d, limit+d.session.PollInterval)
 	}
 	validateJoinZones(x, result)
+	// A fault of an encoder takes effect at the next tick.
+	validateTakeovers(x, result, "takeover-time", history.TickDuration+maximumDelay)
 	for _, node := range x.Nodes {
 		validateFailoverCauses(x, result, node)
 	}

@@ -120,6 +120,11 @@ func (v *viewer) playMedia(ctx context.Context, home string) {
 			v.renditionIndex = v.playedRenditionIndex
 			continue
 		}
+		if v.isSwitchHeld && v.renditionIndex > 0 {
+			v.renditionIndex--
+			v.playedRenditionIndex = v.renditionIndex
+			continue
+		}
 		v.pathways.failOver(v.getTrack().Rendition, v.playlistURL)
 		if failureCount++; failureCount > 1 {
 			sleep(ctx, retryDelay)

@@ -62,9 +62,9 @@ type Controller struct {
 	// deferredDemand is that of the joins that were deferred since the latest Tick.
 	deferredDemand Demand
 	// The remaining fields are from the latest Tick.
-	isAudienceDistant bool
-	usage             Usage
-	tickedAt          time.Time
+	isAudienceDistant   bool
+	usage               Usage
+	tickedAt, resumedAt time.Time
 }
 
 // SetLimits replaces the limits. Reservations stay.

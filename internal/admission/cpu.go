@@ -11,10 +11,10 @@ const (
 	requestCostBytes = 32 << 10
 	// The time constants of the cost's two moving averages are in busy time, so that idleness changes
 	// nothing. The higher cost counts: a CPU's speed varies, and waiting joins would fill each of its peaks.
-	shortAveragingTime, longAveragingTime = 2 * time.Second, 20 * time.Second
+	shortAveragingTime, longAveragingTime = 2 * time.Second, 10 * time.Second
 	// Interrupts do interruptShare of the work for a distant peer's bytes, as it acknowledges them. The
 	// busy time includes only those that hit a busy worker, so only those count as work done.
-	interruptShare = 0.4
+	interruptShare = 0.25
 	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
 	minBusyTime = 250 * time.Millisecond
 )

@@ -55,7 +55,7 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}
-	if isSelfLimited := e.hasQueuedRecently() && e.gain < maxPeakError && !e.hasLongQueue(); isSelfLimited {
+	if isSelfLimited := e.isPacing() && !e.hasLongQueue(); isSelfLimited {
 		rate = 0
 	}
 	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
@@ -67,7 +67,7 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 		}
 	}
 	e.meter.addBytes(float64(increase.BytesAcknowledged)*(1-audience.NearbyShare), previousTick.Add(-acknowledgementJitter), now)
-	if e.provenRate = e.meter.measurePeakRate(reservedRate*audience.FetchedShare, now); e.busyWeight == busyTickCount && e.provenRate < maxPeakError*e.busyRate {
+	if e.provenRate = e.meter.measurePeakRate(reservedRate*audience.FetchedShare, now); e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
 	}
 }
@@ -100,6 +100,9 @@ func (e *linkEstimator) resetCapacity(rate float64) {
 	e.meter.resetPeaks(rate)
 	e.provenRate, e.busyRate, e.saturationTime = rate, rate, max(e.saturationTime, saturationWeight*TickInterval)
 }
+
+// isPacing reports whether the send rate is too near the capacity to let a higher one show.
+func (e *linkEstimator) isPacing() bool { return e.hasQueuedRecently() && e.gain < maxPeakError }
 
 func (e *linkEstimator) isSaturated() bool { return e.saturationTime > 0 && e.provenRate > 0 }
 

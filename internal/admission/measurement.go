@@ -73,14 +73,16 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	increase, previousTick := usage.subtractTotals(c.usage), c.tickedAt
 	c.usage, c.tickedAt, c.deferredDemand = usage, now, Demand{}
 	if now.Sub(previousTick) >= MinPauseDuration {
-		c.overload = overloadDetector{}
-	} else if audience.HasRequestedSegments {
+		c.overload, c.resumedAt = overloadDetector{}, now
+	}
+	// The first ticks after a pause include what peers acknowledged during it.
+	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
 		c.isAudienceDistant = audience.isDistant()
 		c.cpu.addSample(increase, audience, now.Sub(previousTick))
 		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
 	mayHaveIdled := audience.isDistant() && c.link.busyStreak < busyTickCount
-	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, audience); isOverloaded && !mayHaveIdled && c.limits.IsMeasured {
+	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, c.reservations.sumDemand().ByteRate, audience); isOverloaded && !mayHaveIdled && c.limits.IsMeasured {
 		c.link.resetCapacity(rate)
 		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
 	}

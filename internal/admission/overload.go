@@ -9,6 +9,8 @@ const (
 	// overloadTickCount consecutive ticks of that are an overload. The capacity is measured over
 	// measuredTickCount ticks, during which the late viewers were waiting.
 	overloadTickCount, measuredTickCount = 2, 12
+	// A rate below interruptedShare of the demand may be a short interruption, so it must last interruptedTickCount ticks.
+	interruptedShare, interruptedTickCount = 1.0 / 3, 10
 )
 
 // overloadDetector notices that a node has lost capacity: its link has degraded, or another process has taken its CPU.
@@ -25,7 +27,7 @@ type acknowledgementSample struct {
 
 // addSample reports whether the node is overloaded. It has then not been idle, so the bytes a second
 // that it has delivered are its capacity.
-func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, audience Audience) (rate float64, isOverloaded bool) {
+func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, reservedRate float64, audience Audience) (rate float64, isOverloaded bool) {
 	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], acknowledgementSample{now, bytesAcknowledged})
 	d.lateTickCount++
 	if audience.FastCount < minViewerCount || audience.SlowRate <= minSlowShare*audience.FastRate || audience.LateRate <= minLateShare*audience.FastRate {
@@ -35,5 +37,6 @@ func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, aud
 		return 0, false
 	}
 	oldest := d.samples[0]
-	return max(float64(bytesAcknowledged-oldest.bytesAcknowledged)/now.Sub(oldest.takenAt).Seconds(), 1), true
+	rate = max(float64(bytesAcknowledged-oldest.bytesAcknowledged)/now.Sub(oldest.takenAt).Seconds(), 1)
+	return rate, rate >= interruptedShare*reservedRate || d.lateTickCount >= interruptedTickCount
 }

@@ -94,13 +94,13 @@ func (l *reservationList) removeReservation(reservation *Reservation) {
 }
 
 // shedNewest does nothing if the reservations fit in capacity. Otherwise it reduces the newest to their
-// MinDemand, until all fit in switchShare of it. With canMove, it expects those sessions to leave.
+// MinDemand, until all fit in watchingShare of it. With canMove, it expects those sessions to leave.
 func (l *reservationList) shedNewest(capacity float64, canMove bool, now time.Time) {
 	if l.sumDemand().ByteRate <= capacity {
 		return
 	}
 	var leavingRate float64
-	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > switchShare*capacity; element = element.Prev() {
+	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > watchingShare*capacity; element = element.Prev() {
 		reservation := element.Value.(*Reservation)
 		if !reservation.IsShed() {
 			reservation.shedAt.Store(&now)

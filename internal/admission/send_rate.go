@@ -12,8 +12,9 @@ const (
 	minDelayCount = 24
 	// minSharedDelay above the usual lower quartile, which the viewers' own lines cause, is such a queue.
 	minSharedDelay = 8 * time.Millisecond
-	// usualDelayCount measurements are averaged in the usual delay.
-	usualDelayCount = 8
+	// The usual delay follows lower measurements over fallingDelayCount ticks, and higher ones, which
+	// may be the start of a queue, over risingDelayCount.
+	fallingDelayCount, risingDelayCount = 4, 16
 	// A queue is drained within drainTime, but at no less than minGain of the capacity.
 	drainTime = 400 * time.Millisecond
 	minGain   = 0.85
@@ -67,8 +68,10 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		excess := slices.Sorted(slices.Values(s.delays))[len(s.delays)/4] - s.usualDelay
 		if s.sharedDelay = 0; excess >= minSharedDelay {
 			s.sharedDelay = excess
-		} else if excess < 0 || s.gain == 0 {
-			s.usualDelay += excess / usualDelayCount
+		} else if excess < 0 {
+			s.usualDelay += excess / fallingDelayCount
+		} else if !s.hasQueuedRecently() {
+			s.usualDelay += excess / risingDelayCount
 		}
 	} else if !isBusy {
 		s.sharedDelay = 0

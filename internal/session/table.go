@@ -91,7 +91,7 @@ func (t *Table) Adopt(token, stream string, now time.Time) *Session {
 func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
 	if now.Sub(t.tickedAt) >= admission.MinPauseDuration {
 		if t.resumedAt = now; !t.controller.HasOtherEdges() {
-			t.interruptedUntil = now.Add(admission.MinPauseDuration)
+			t.interruptedUntil = now.Add(minIdleTimeout)
 		}
 	}
 	t.tickedAt = now

@@ -58,7 +58,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 		}
 		cases = append(cases, overloadCase{
 			name: fmt.Sprint("Seed", seed), seed: seed, stillPicture: isChosen(), audioStream: isChosen(), retryWithoutPause: isChosen(),
-			adaptive: isChosen() && isChosen(), switchUp: isChosen(), displaced: isChosen(), outage: drawDuration(60), pause: drawDuration(8),
+			adaptive: random.IntN(4) == 0, switchUp: isChosen(), displaced: isChosen(), outage: drawDuration(60), pause: drawDuration(8),
 		})
 	}
 	return cases

@@ -133,7 +133,7 @@ func summarizeSessions(sessions []report.Session, outages, pauses []report.Inter
 			return failure.Status == 0 && (isJoinAfterPause || report.Interval{Start: failure.Time, End: failure.Time.Add(1)}.ExcludeOutages(pauses...) == nil)
 		})
 		if len(failures) > 0 {
-			o.failed, o.example = o.failed+1, fmt.Sprintf("(%s at %s)", failures[0].Message, failures[0].Time.Format("15:04:05.000"))
+			o.failed, o.example = o.failed+1, fmt.Sprintf("(at %s, %s)", failures[0].Time.Format("15:04:05.000"), failures[0].Message)
 		}
 		if !session.HasStarted() {
 			if session.Refusals > 0 {

@@ -117,7 +117,7 @@ func (c *Controller) canStart(join Join) bool {
 		return false
 	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
-		(c.link.isSaturated() || c.slowStart.admitJoin(join, reserved.ByteRate))
+		(c.link.isSaturated() || !c.link.hasLongQueue() && c.slowStart.admitJoin(join, reserved.ByteRate))
 }
 
 // AdmitWatching fills reservation, if claim fits, for a session from another edge or one that returns after a pause.

@@ -90,7 +90,7 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 	if !e.isSaturated() {
 		e.usualShare += usualShareDrift * TickInterval.Seconds()
 	}
-	if audience.FastCount >= minViewerCount && (!e.hasUsualShare || audience.TransferShare < e.usualShare) {
+	if audience.FastCount >= minViewerCount/2 && (!e.hasUsualShare || audience.TransferShare < e.usualShare) {
 		e.usualShare, e.hasUsualShare = audience.TransferShare, true
 	}
 }

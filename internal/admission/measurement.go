@@ -72,6 +72,9 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	defer c.mu.Unlock()
 	increase, previousTick := usage.subtractTotals(c.usage), c.tickedAt
 	c.usage, c.tickedAt, c.deferredDemand = usage, now, Demand{}
+	if previousTick.IsZero() {
+		return 0
+	}
 	if now.Sub(previousTick) >= MinPauseDuration {
 		c.overload, c.resumedAt = overloadDetector{}, now
 	}
@@ -97,7 +100,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
-	if !c.limits.IsMeasured || !c.link.isSaturated() || !c.link.hasQueuedRecently() {
+	if !c.limits.IsMeasured || !c.link.hasQueuedRecently() || !c.link.isSaturated() && !c.link.hasLongQueue() {
 		return 0
 	}
 	// The lower bound lets the measurement recover quickly from a link that delivered nothing.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -15,9 +16,9 @@ const (
 	// The usual delay follows lower measurements over fallingDelayCount ticks, and higher ones, which
 	// may be the start of a queue, over risingDelayCount.
 	fallingDelayCount, risingDelayCount = 4, 16
-	// A queue is drained within drainTime, but at no less than minGain of the capacity.
-	drainTime = 400 * time.Millisecond
-	minGain   = 0.85
+	// The gain falls with the square of the queue, towards 0 at stopDelay, but not below minGain.
+	stopDelay = 65 * time.Millisecond
+	minGain   = 0.7
 	// A long queue that lasts standingTickLimit ticks shows that the capacity has fallen to the recent rate.
 	standingTickLimit = 5
 	// Without a queue, each tick adds gainStep, and multiplies the excess over 1 by gainGrowth. At maxGain the limit ends.
@@ -80,7 +81,7 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		s.standingTickCount = 0
 	}
 	if s.sharedDelay > 0 {
-		s.gain = max(1-s.sharedDelay.Seconds()/drainTime.Seconds(), minGain)
+		s.gain = max(1-math.Pow(s.sharedDelay.Seconds()/stopDelay.Seconds(), 2), minGain)
 	} else if s.gain > 0 {
 		if s.gain = 1 + max(s.gain-1, 0)*gainGrowth + gainStep; s.gain > maxGain {
 			s.gain = 0

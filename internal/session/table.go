@@ -89,7 +89,7 @@ func (t *Table) Adopt(token, stream string, now time.Time) *Session {
 // returns. It sets usage.RequestCount. It calls observeDelay about once per viewer and second, with the
 // time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
 func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
-	if now.Sub(t.tickedAt) >= admission.MinPauseDuration {
+	if !t.tickedAt.IsZero() && now.Sub(t.tickedAt) >= admission.MinPauseDuration {
 		if t.resumedAt = now; !t.controller.HasOtherEdges() {
 			t.interruptedUntil = now.Add(minIdleTimeout)
 		}

@@ -173,7 +173,9 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 	}
 	if !t.isNearby() {
 		s.buffer.recordPathTime(delivery.EndedAt.Sub(delivery.StartedAt))
-		s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
+		if delivery.ByteCount > initialWindowBytes { // A single round trip hardly moves TCP's average.
+			s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
+		}
 		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, s.reserved.Duration)
 	}
 }

@@ -118,7 +118,7 @@ func measureCapacity(t *testing.T, path *network.Path, joinRate float64) (capaci
 	}
 	t.Run("Capacity", func(t *testing.T) {
 		const spanSeconds, maxSeconds = 6, 180
-		m := startMatch(t, path, environmentOptions{isConstantBitrate: true, configure: func(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }})
+		m := startMatch(t, path, environmentOptions{configure: func(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }})
 		load := m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate})
 		byteCounts := make([]int64, spanSeconds)
 		for tick := time.Tick(time.Second); load.Progress().Stalls == 0; <-tick {

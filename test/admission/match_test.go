@@ -34,8 +34,9 @@ type match struct {
 	pauses      []report.Interval
 }
 
+// startMatch starts an encoder that runs at its declared peak rates, or at options.bitrateFraction of them.
 func startMatch(t *testing.T, path *network.Path, options environmentOptions) *match {
-	options.path = path
+	options.path, options.isConstantBitrate = path, true
 	return &match{environment: startEnvironment(t, options), t: t, path: path}
 }
 

@@ -16,7 +16,7 @@ func TestBandwidthLimitHoldsThroughAStillPictureAnOutageAndAPause(t *testing.T) 
 	networktest.Run(t, network.Options{}, func(path *network.Path) {
 		const maxBandwidth = 10_000_000
 		m := startMatch(t, path, environmentOptions{
-			bitrateScale: 0.1, bitrateFraction: 0.4, isConstantBitrate: true,
+			bitrateScale: 0.1, bitrateFraction: 0.4,
 			configure: func(settings *config.Cluster) { settings.Viewer.MaxBandwidth = maxBandwidth },
 		})
 		m.addAudioViewers(clustertest.SelectByMode(30, 100))

@@ -1,0 +1,171 @@
+package session
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+const (
+	simulationStep = 5 * time.Millisecond
+	// referenceRate is the mean bytes a second of a viewer at the reference load.
+	referenceRate = 3.7e6 / 8
+	// The simulated CPU spends as much on a request, and on a join, as on sending this many bytes.
+	simulatedRequestCost, simulatedJoinCost = 20e3, 300e3
+	simulatedInterruptShare                 = 0.35
+)
+
+// simulatedEdge is a fluid model of a transport, a CPU and a link around the real Table and Controller.
+// Responses start in order of their deadlines, as the CPU and the send rate allow, and then share the link equally.
+type simulatedEdge struct {
+	controller admission.Controller
+	table      *Table
+	random     *rand.Rand
+	start, now time.Time
+
+	// linkRate and cpuRate are in bytes a second. With hasProxy, a nearby proxy acknowledges everything at once.
+	linkRate, cpuRate float64
+	hasProxy          bool
+	// The link's queue holds queueSeconds of at most maxQueueSeconds. TCP reports smoothedQueueSeconds.
+	maxQueueSeconds, queueSeconds, smoothedQueueSeconds float64
+	// Segments have bitrateFraction of their declared size. The encoder's newest has newestMSN.
+	bitrateFraction float64
+	newestMSN       uint64
+	nextSegmentAt   time.Time
+	sizeFactors     map[uint64]float64
+	// The encoder stops until encoderResumesAt, and the edge until edgeResumesAt.
+	encoderResumesAt, edgeResumesAt time.Time
+
+	viewers              []*simulatedViewer
+	queued, transferring []*simulatedViewer
+	usage                admission.Usage
+	sendRate             int64
+	cpuBudget            float64
+	sendBudget           float64
+	// lostSessionCount counts the sessions that ended although their viewers were watching.
+	lostSessionCount int
+}
+
+func newSimulatedEdge(seed uint64, limits admission.Limits) *simulatedEdge {
+	e := &simulatedEdge{
+		random: rand.New(rand.NewPCG(seed, 0)), start: time.Unix(1e9, 0), linkRate: 1e12, cpuRate: 1e12,
+		maxQueueSeconds: 0.03, bitrateFraction: 1, newestMSN: 100, sizeFactors: map[uint64]float64{},
+	}
+	e.now, e.table = e.start, NewTable(&e.controller, e)
+	e.nextSegmentAt = e.now.Add(time.Duration(e.random.Float64() * float64(time.Second)))
+	e.controller.SetLimits(limits)
+	e.runFor(time.Second)
+	return e
+}
+
+func (e *simulatedEdge) ObserveStart(*Session, bool, time.Time) {}
+
+func (e *simulatedEdge) ObserveEnd(_ *Session, cause EndCause, _ time.Time) {
+	if cause == EndIdle {
+		e.lostSessionCount++
+	}
+}
+
+// limitCPU gives the edge a CPU for viewerCount viewers of the reference load.
+func (e *simulatedEdge) limitCPU(viewerCount float64) {
+	e.cpuRate = viewerCount * (referenceRate + requestsPerSegment*simulatedRequestCost)
+}
+
+func (e *simulatedEdge) spendCPU(cost float64) time.Duration {
+	busyTime := time.Duration(cost / e.cpuRate * float64(time.Second))
+	e.cpuBudget -= cost
+	e.usage.BusyTime += busyTime
+	return busyTime
+}
+
+func (e *simulatedEdge) computeSegmentSize(media *Media) float64 {
+	if e.sizeFactors[media.MSN] == 0 {
+		e.sizeFactors[media.MSN] = e.bitrateFraction * (0.9 + 0.2*e.random.Float64())
+	}
+	return media.Demand.ByteRate * e.sizeFactors[media.MSN]
+}
+
+func describeVariant(ladder []float64, level int, msn uint64) *Media {
+	return &Media{
+		Rendition: strconv.Itoa(level), MSN: msn, IsVariant: true, Duration: time.Second, StreamRate: 2 * ladder[len(ladder)-1],
+		Demand:    admission.Demand{ByteRate: ladder[level], RequestRate: requestsPerSegment},
+		MinDemand: admission.Demand{ByteRate: ladder[0], RequestRate: requestsPerSegment},
+	}
+}
+
+func (e *simulatedEdge) runFor(duration time.Duration) {
+	for range duration / simulationStep {
+		e.now = e.now.Add(simulationStep)
+		if e.now.After(e.nextSegmentAt) {
+			if e.nextSegmentAt = e.nextSegmentAt.Add(time.Second); e.now.After(e.encoderResumesAt) {
+				e.newestMSN++
+			}
+		}
+		e.transferBytes()
+		if e.now.Before(e.edgeResumesAt) {
+			continue
+		}
+		e.cpuBudget = min(e.cpuBudget, 0) + e.cpuRate*simulationStep.Seconds()
+		for _, viewer := range e.viewers {
+			if viewer.nextRequest != nil && !e.now.Before(viewer.requestAt) {
+				viewer.nextRequest(viewer)
+			}
+		}
+		e.startResponses()
+		if e.now.Sub(e.start)%admission.TickInterval == 0 {
+			e.sendRate = e.table.Tick(e.now, e.usage, func(time.Duration) {})
+		}
+	}
+}
+
+func (e *simulatedEdge) startResponses() {
+	rank := func(v *simulatedViewer) time.Time {
+		if v.schedule.IsLowPriority {
+			return v.schedule.DueAt.Add(time.Hour)
+		}
+		return v.sentAt.Add(min(v.schedule.DueAt.Sub(v.sentAt), time.Second))
+	}
+	slices.SortStableFunc(e.queued, func(a, b *simulatedViewer) int { return rank(a).Compare(rank(b)) })
+	e.sendBudget = min(e.sendBudget, 0) + float64(cmp.Or(e.sendRate, 1e15))*simulationStep.Seconds()
+	for ; len(e.queued) > 0 && e.cpuBudget > 0 && e.sendBudget > 0; e.queued = e.queued[1:] {
+		viewer := e.queued[0]
+		viewer.startedAt = e.now
+		e.spendCPU((1-simulatedInterruptShare)*viewer.remainingBytes + requestsPerSegment*simulatedRequestCost)
+		e.sendBudget -= viewer.remainingBytes
+		e.usage.BytesSent += int64(viewer.remainingBytes)
+		e.transferring = append(e.transferring, viewer)
+		if e.hasProxy {
+			e.usage.BytesAcknowledged += int64(viewer.remainingBytes)
+			viewer.recordDelivery()
+		}
+	}
+}
+
+// transferBytes divides the link by max-min fairness.
+func (e *simulatedEdge) transferBytes() {
+	slices.SortFunc(e.transferring, func(a, b *simulatedViewer) int { return cmp.Compare(a.computePathRate(), b.computePathRate()) })
+	offeredBytes := e.linkRate * (simulationStep.Seconds() + e.maxQueueSeconds - e.queueSeconds)
+	availableBytes := offeredBytes
+	for index, viewer := range e.transferring {
+		byteCount := math.Ceil(min(viewer.computePathRate()*simulationStep.Seconds(), availableBytes/float64(len(e.transferring)-index), viewer.remainingBytes))
+		availableBytes, viewer.remainingBytes, viewer.windowBytes = availableBytes-byteCount, viewer.remainingBytes-byteCount, viewer.windowBytes+math.Ln2*byteCount
+		if viewer.remainingBytes <= 0 {
+			viewer.receiveSegment()
+		}
+	}
+	e.queueSeconds += (offeredBytes - availableBytes) / e.linkRate
+	sentBytes := e.linkRate * min(e.queueSeconds, simulationStep.Seconds())
+	if e.queueSeconds -= sentBytes / e.linkRate; !e.hasProxy {
+		e.usage.BytesAcknowledged += int64(sentBytes)
+		if interruptTime := e.spendCPU(simulatedInterruptShare * sentBytes); len(e.queued) == 0 {
+			e.usage.BusyTime -= interruptTime // An idle worker does not notice interrupts.
+		}
+	}
+	e.smoothedQueueSeconds += (e.queueSeconds - e.smoothedQueueSeconds) * simulationStep.Seconds() / 0.25
+	e.transferring = slices.DeleteFunc(e.transferring, func(v *simulatedViewer) bool { return v.remainingBytes <= 0 })
+}

@@ -1,0 +1,218 @@
+package session
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
+)
+
+var (
+	measuredLimits = admission.Limits{IsMeasured: true}
+	audioLadder    = []float64{8e3}
+	localLines     = emulator.Profile{MedianRoundTrip: 100 * time.Microsecond, MedianBitsPerSecond: 1e9, MinimumBitsPerSecond: 1e9}
+	distantLines   = emulator.Profile{MedianRoundTrip: 100 * time.Millisecond, MedianBitsPerSecond: 80e6, MinimumBitsPerSecond: 20e6}
+	slowLines      = emulator.Profile{MedianRoundTrip: time.Millisecond, MedianBitsPerSecond: 1, MinimumBitsPerSecond: 15e6}
+	lossyLines     = emulator.Profile{MedianRoundTrip: 30 * time.Millisecond, MedianBitsPerSecond: 50e6, MinimumBitsPerSecond: 20e6, LossProbability: 0.015}
+)
+
+// runSeeds runs simulate as a subtest for a few seeds, and for many with SEGRELAY_LONG=1.
+func runSeeds(t *testing.T, name string, seedCount uint64, simulate func(*testing.T, *simulatedEdge)) {
+	if os.Getenv("SEGRELAY_LONG") == "1" {
+		seedCount *= 20
+	}
+	for seed := range seedCount {
+		t.Run(fmt.Sprint(name, "/Seed", seed), func(t *testing.T) {
+			t.Parallel()
+			simulate(t, newSimulatedEdge(seed, measuredLimits))
+		})
+	}
+}
+
+func countViewers(viewers []*simulatedViewer, matches func(*simulatedViewer) bool) int {
+	return len(viewers) - len(slices.DeleteFunc(slices.Clone(viewers), matches))
+}
+
+func hasStalled(v *simulatedViewer) bool {
+	v.checkBuffer()
+	return v.hasStalled
+}
+
+// computeUsedShare returns the share of the link or the CPU, whichever is greater, that the playing viewers need at their declared rates.
+func (e *simulatedEdge) computeUsedShare() float64 {
+	var rate, requestCost float64
+	for _, viewer := range e.viewers {
+		if !viewer.bufferEnd.IsZero() {
+			rate, requestCost = rate+viewer.ladder[viewer.level], requestCost+requestsPerSegment*simulatedRequestCost
+		}
+	}
+	return max(rate/e.linkRate, (rate+requestCost)/e.cpuRate)
+}
+
+// checkPromise returns an error if a viewer stalled or lost its session, or less than minUsedShare of the capacity is in use.
+func (e *simulatedEdge) checkPromise(minUsedShare float64) error {
+	if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || e.lostSessionCount > 0 || usedShare < minUsedShare || usedShare > 1 {
+		return fmt.Errorf("expected no stall, no lost session and a used share of %.2f to 1, got %d, %d and %.2f", minUsedShare, stalledCount, e.lostSessionCount, usedShare)
+	}
+	if reducedCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasReduced }); reducedCount > 0 {
+		return fmt.Errorf("expected no viewer to be shed, got %d", reducedCount)
+	}
+	return nil
+}
+
+func requirePromise(t *testing.T, e *simulatedEdge, minUsedShare float64) {
+	t.Helper()
+	if err := e.checkPromise(minUsedShare); err != nil {
+		t.Error(err)
+	}
+}
+
+// bottlenecks holds functions that limit an edge to a number of viewers of the reference load.
+var bottlenecks = map[string]func(*simulatedEdge, float64){
+	"Link": func(e *simulatedEdge, viewerCount float64) { e.linkRate = viewerCount * referenceRate },
+	"CPU":  (*simulatedEdge).limitCPU,
+}
+
+func TestRandomCombinationsStallNobody(t *testing.T) {
+	for name, limitEdge := range bottlenecks {
+		runSeeds(t, name, 25, func(t *testing.T, e *simulatedEdge) {
+			capacity, isChosen := 100+e.random.IntN(400), func() bool { return e.random.IntN(2) == 0 }
+			limitEdge(e, float64(capacity))
+			if isChosen() {
+				e.bitrateFraction = 0.4
+			}
+			if isChosen() {
+				e.addViewers(viewerGroup{count: 100, ladder: audioLadder})
+				e.runFor(3 * time.Second)
+			}
+			group := viewerGroup{count: 3 * capacity, joinRate: []float64{100, 1000}[e.random.IntN(2)], retryWithoutPause: isChosen()}
+			t.Logf("capacity %d, bitrate fraction %g, %d audio viewers, %+v", capacity, e.bitrateFraction, len(e.viewers), group)
+			e.addViewers(group)
+			e.runFor(15 * time.Second)
+			events := []func(){
+				func() { e.encoderResumesAt = e.now.Add(time.Duration(1+e.random.IntN(60)) * time.Second) },
+				func() { e.edgeResumesAt = e.now.Add(time.Duration(1+e.random.IntN(8)) * time.Second) },
+				func() { e.bitrateFraction = 1 },
+				func() { e.addViewers(viewerGroup{count: capacity / 4, areDisplaced: true}) },
+				func() {
+					for _, viewer := range e.viewers {
+						viewer.targetLevel = len(viewer.ladder) - 1
+					}
+				},
+			}
+			for _, index := range e.random.Perm(len(events))[:1+e.random.IntN(len(events))] {
+				t.Logf("event %d at %v", index, e.now.Sub(e.start))
+				events[index]()
+				e.runFor(time.Duration(e.random.IntN(8000)) * time.Millisecond)
+			}
+			e.runFor(max(e.encoderResumesAt.Sub(e.now), e.edgeResumesAt.Sub(e.now), 0) + 15*time.Second)
+			requirePromise(t, e, 0.8)
+		})
+	}
+}
+
+func TestSimulationDetectsAnEdgeThatDoesNotMeasure(t *testing.T) {
+	e := newSimulatedEdge(1, admission.Limits{})
+	bottlenecks["Link"](e, 100)
+	e.addViewers(viewerGroup{count: 130})
+	if e.runFor(20 * time.Second); countViewers(e.viewers, hasStalled) == 0 || e.checkPromise(0) == nil {
+		t.Error("expected stalls with 130 viewers on a link for 100")
+	}
+}
+
+func TestOverloadOfUnusualPathsStallsNobody(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		capacity     int
+		group        viewerGroup
+		hasProxy     bool
+		minUsedShare float64
+	}{
+		{"SmallLink", 50, viewerGroup{}, false, 0.78},
+		{"HarshLines", 200, viewerGroup{lines: network.HarshLines}, false, 0.78},
+		{"DistantLines", 200, viewerGroup{lines: distantLines}, false, 0.78},
+		{"Polling", 200, viewerGroup{arePolling: true}, false, 0.8},
+		{"PollingSlowArrival", 200, viewerGroup{arePolling: true, joinRate: 10}, false, 0.8},
+		{"OneRendition", 200, viewerGroup{ladder: []float64{referenceRate}}, false, 0.8},
+		{"Proxy", 50, viewerGroup{lines: localLines}, true, 0.7},
+		{"ProxyHouseholds", 200, viewerGroup{}, true, 0.7},
+		{"ProxyPolling", 100, viewerGroup{lines: localLines, arePolling: true}, true, 0.6},
+	} {
+		runSeeds(t, test.name, 2, func(t *testing.T, e *simulatedEdge) {
+			bottlenecks["Link"](e, float64(test.capacity))
+			group := test.group
+			group.count, e.hasProxy = 3*test.capacity, test.hasProxy
+			e.addViewers(group)
+			e.runFor(40 * time.Second)
+			requirePromise(t, e, test.minUsedShare)
+		})
+	}
+}
+
+func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		group           viewerGroup
+		bitrateFraction float64
+		hasProxy        bool
+		maxStartupTime  time.Duration
+	}{
+		{"Households", viewerGroup{count: 1300}, 1, false, 1500 * time.Millisecond},
+		{"HarshLines", viewerGroup{count: 1300, lines: network.HarshLines}, 1, false, 0},
+		{"HarshLinesStillPicture", viewerGroup{count: 1300, lines: network.HarshLines}, 0.4, false, 0},
+		{"HarshLinesPolling", viewerGroup{count: 1300, lines: network.HarshLines, arePolling: true, joinRate: 40}, 1, false, 0},
+		{"DistantLines", viewerGroup{count: 1300, lines: distantLines}, 1, false, 0},
+		{"LossyLines", viewerGroup{count: 1300, lines: lossyLines, arePolling: true, joinRate: 40}, 1, false, 0},
+		{"BlackPicture", viewerGroup{count: 1300}, 0.01, false, 0},
+		{"Proxy", viewerGroup{count: 1300}, 1, true, 0},
+		{"ProxySlowLines", viewerGroup{count: 1000, joinRate: 50, lines: slowLines}, 1, true, 0},
+	} {
+		runSeeds(t, test.name, 2, func(t *testing.T, e *simulatedEdge) {
+			e.linkRate, e.bitrateFraction, e.hasProxy = 25e9/8, test.bitrateFraction, test.hasProxy
+			e.addViewers(test.group)
+			e.runFor(e.viewers[len(e.viewers)-1].requestAt.Sub(e.now) + 8*time.Second)
+			if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused || v.wasReduced }); count > 0 {
+				t.Errorf("expected no refusal, got %d", count)
+			}
+			slices.SortFunc(e.viewers, func(a, b *simulatedViewer) int { return int(a.startupTime - b.startupTime) })
+			startupTime := e.viewers[len(e.viewers)*99/100].startupTime
+			if t.Log("startup p99", startupTime); test.maxStartupTime > 0 && startupTime > test.maxStartupTime {
+				t.Errorf("expected a startup p99 of at most %v, got %v", test.maxStartupTime, startupTime)
+			}
+		})
+	}
+}
+
+func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
+	for name, limitEdge := range bottlenecks {
+		for _, canMove := range []bool{false, true} {
+			runSeeds(t, fmt.Sprint(name, "/CanMove=", canMove), 2, func(t *testing.T, e *simulatedEdge) {
+				if canMove {
+					e.controller.SetLimits(admission.Limits{IsMeasured: true, ReserveRatio: 0.05})
+				}
+				limitEdge(e, 300)
+				e.addViewers(viewerGroup{count: 900, canMove: canMove})
+				e.runFor(30 * time.Second)
+				limitEdge(e, 200)
+				lostAt := e.now
+				e.runFor(20 * time.Second)
+				newestKept, oldestReduced := e.start, e.now
+				for _, viewer := range e.viewers {
+					if viewer.wasReduced && viewer.joinedAt.Before(oldestReduced) {
+						oldestReduced = viewer.joinedAt
+					} else if !viewer.wasReduced && viewer.level > 0 && viewer.joinedAt.After(newestKept) && viewer.joinedAt.Before(lostAt) {
+						newestKept = viewer.joinedAt
+					}
+				}
+				if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || usedShare < 0.8 || usedShare > 1 || newestKept.Sub(oldestReduced) > time.Second {
+					t.Errorf("expected no stall, a used share of 0.8 to 1 and only the newest reduced, got %d, %.2f and an overlap of %v", stalledCount, usedShare, newestKept.Sub(oldestReduced))
+				}
+			})
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (h *Handler) serveCDN(request *transport.Request, path string, now time.Tim
 	switch {
 	case path == multivariantName:
 		result = h.serveSharedMultivariant(request, stream, now)
-	case fileName == playlist.MediaPlaylistName:
+	case fileName == playlist.MediaPlaylistName, fileName == playlist.PartPlaylistName:
 		result = h.serveSharedMediaPlaylist(request, &parsed, now)
 	case segment.IsResourceFileName(fileName):
 		result = h.serveResource(request, &parsed, segmentCacheControl, now)
@@ -63,11 +63,16 @@ func (h *Handler) serveCDN(request *transport.Request, path string, now time.Tim
 }
 
 func (h *Handler) serveSharedMultivariant(request *transport.Request, streamName string, now time.Time) transport.Result {
+	if _, isValid := findLatency(request); !isValid {
+		return h.refuse(request, reasonInvalidLatency, now)
+	}
 	offer, result := h.findStreamOffer(request, streamName, now)
 	if offer == nil {
 		return result
 	}
-	body := playlist.RenderMultivariant(offer.multivariant, playlist.MultivariantOptions{Pathways: []playlist.Pathway{{}}, IsAvailable: offer.listsRendition})
+	body := playlist.RenderMultivariant(offer.multivariant, playlist.MultivariantOptions{
+		Pathways: []playlist.Pathway{{}}, IsAvailable: offer.listsRendition, ListsParts: h.requestsParts(request, offer),
+	})
 	if body == nil {
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
 	}
@@ -81,7 +86,7 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	}
 	// The lifetimes are those of HLS appendix B.1.
 	prepared, lifetime := reload.prepared, reload.prepared.targetDuration/2
-	if reload.msn > prepared.media.MSN {
+	if reload.isBlocked {
 		// The timeout ends in the present playlist. A cache would not share an error, and would forward every waiting request.
 		deadline := request.ReceivedAt.Add(prepared.computeHoldTime(request, h.settings.Load().ReloadTimeout))
 		if now.Before(deadline) {
@@ -119,7 +124,7 @@ func (h *Handler) overflowJoin(request *transport.Request, stream string, cause 
 		baseURL += "/jwt/" + url.PathEscape(token)
 	}
 	h.metrics.overflows.Inc()
-	return respond(newRedirect(baseURL + cdnDirectory + stream + "/" + multivariantName))
+	return respond(newRedirect(baseURL + cdnDirectory + stream + "/" + multivariantName + formatLatencyQuery(request)))
 }
 
 // overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or

@@ -42,6 +42,10 @@ func (h *Handler) reserveForCDN(now time.Time) {
 			continue
 		}
 		byteRate, requestRate := copies*highest.StreamRate, copies*cdnRequestsPerSegment*float64(len(stream.Renditions))/highest.Duration.Seconds()
+		if highest.WithParts != nil {
+			requestRate *= 1 + highest.WithParts.Demand.RequestRate/highest.Demand.RequestRate
+			byteRate *= 2 // A cache fetches each byte in a part and in a segment.
+		}
 		total.ByteRate, total.RequestRate = total.ByteRate+byteRate, total.RequestRate+requestRate
 		limit := rate.Limit(byteRate + requestRate*cdnRequestBytes)
 		burst := max(int(float64(limit)*cdnBurstTime.Seconds()), segment.MaxBodySize+cdnRequestBytes)

@@ -99,7 +99,7 @@ func getContentType(fileName string) string {
 	return "application/octet-stream"
 }
 
-// preparedSegment is the memo of a cache.Entry.
+// preparedSegment is the memo of a cache.Entry or cache.PartFile.
 type preparedSegment struct {
 	*file
 	media session.Media
@@ -108,7 +108,7 @@ type preparedSegment struct {
 func (h *Handler) serveSegment(request *transport.Request, t *target, now time.Time) transport.Result {
 	msn, isValid := segment.ParseFileName(t.fileName)
 	if !isValid {
-		return h.refuse(request, reasonNotFound, now)
+		return h.servePart(request, t, now)
 	}
 	rendition, changed := h.findRendition(t)
 	var entry *cache.Entry
@@ -122,14 +122,19 @@ func (h *Handler) serveSegment(request *transport.Request, t *target, now time.T
 		return h.refuse(request, reasonNotFound, now)
 	}
 	prepared := entry.Memo.Load(func() any {
-		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(entry.Segment)}
+		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(&entry.Record)}
 	}).(*preparedSegment)
 
+	return h.scheduleMedia(request, t, prepared, now)
+}
+
+// scheduleMedia answers a request for a segment or part that the node holds.
+func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared *preparedSegment, now time.Time) transport.Result {
 	response := prepared.selectResponse(request)
 	if t.session == nil || request.Method == http.MethodHead || len(response.Body()) == 0 {
 		return respond(response)
 	}
-	schedule := t.session.RequestSegment(&prepared.media, len(response.Body()), request.RoundTripTime, request.ReceivedAt, now)
+	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), request.RoundTripTime, request.ReceivedAt, now)
 	if schedule.RetryDelay == 0 {
 		return transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, DeliveryObserver: (*deliveryObserver)(t.session)}
 	}
@@ -202,10 +207,13 @@ func (h *Handler) serveResource(request *transport.Request, t *target, cacheCont
 	return h.waitOrRefuse(request, changed, missTimeout, reasonNotFound, now)
 }
 
-func (h *Handler) describeMedia(described *segment.Segment) session.Media {
-	var renditions map[string]*cache.Rendition
-	if stream := h.options.Store.Stream(described.Stream); stream != nil {
-		renditions = stream.Renditions
+func (h *Handler) describeMedia(described *segment.Record) session.Media {
+	return session.DescribeMedia(described, h.getRenditions(described.Stream))
+}
+
+func (h *Handler) getRenditions(streamName string) map[string]*cache.Rendition {
+	if stream := h.options.Store.Stream(streamName); stream != nil {
+		return stream.Renditions
 	}
-	return session.DescribeMedia(described, renditions)
+	return nil
 }

@@ -47,6 +47,8 @@ type Settings struct {
 
 	// Verifiers holds the verifier of each stream that requires a JWT.
 	Verifiers map[string]*jwtauth.Verifier
+	// LowLatencyStreams lists the streams whose joins get parts by default.
+	LowLatencyStreams []string
 	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
 	SessionLifetime time.Duration
 
@@ -201,7 +203,7 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
 	var result transport.Result
 	switch {
-	case fileName == playlist.MediaPlaylistName:
+	case fileName == playlist.MediaPlaylistName, fileName == playlist.PartPlaylistName:
 		result = h.serveMediaPlaylist(request, &parsed, now)
 	case segment.IsResourceFileName(fileName):
 		result = h.serveResource(request, &parsed, resourceCacheControl, now)

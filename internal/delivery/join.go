@@ -19,6 +19,9 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	if segment.ValidateName(streamName) != nil {
 		return h.refuse(request, reasonUnknownStream, now)
 	}
+	if _, isValid := findLatency(request); !isValid {
+		return h.refuse(request, reasonInvalidLatency, now)
+	}
 	settings := h.settings.Load()
 	if verifier := settings.Verifiers[streamName]; verifier != nil && request.State == nil {
 		if _, err := verifier.Verify(findJWT(request), streamName, now); err != nil {
@@ -40,7 +43,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	var token string
 	var backup routing.Edge
 	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: request.State != nil}
-	join := session.Join{Stream: stream.Name, Highest: offer.highest, ReceivedAt: request.ReceivedAt, RoundTripTime: request.RoundTripTime}
+	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: request.RoundTripTime}
 	verdict := h.sessions.Join(join, now, func() string {
 		if canFailOver(request) {
 			if chosen, exists := h.router.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
@@ -65,6 +68,10 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		// Shaka Player sorts redundant URIs as strings, and "./" precedes "http".
 		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: "./" + sessionDirectory + token + "/"}},
 		IsAvailable: offer.listsRendition,
+		ListsParts:  join.Highest != offer.highest,
+	}
+	if !options.ListsParts && h.requestsParts(request, offer) {
+		h.metrics.latencyFallbacks.Inc()
 	}
 	if claims.backup != 0 {
 		options.Pathways = append(options.Pathways, playlist.Pathway{ID: backupPathway, Prefix: formatSessionURL(backup, stream.Name, token)})

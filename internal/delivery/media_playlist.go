@@ -32,6 +32,9 @@ type reloadDirectives struct {
 	isDelta bool
 	// msn is 0 unless the reload blocks.
 	msn uint64
+	// partIndex applies if hasPart.
+	partIndex int
+	hasPart   bool
 }
 
 func parseReloadDirectives(query string) (directives reloadDirectives, isValid bool) {
@@ -41,16 +44,15 @@ func parseReloadDirectives(query string) (directives reloadDirectives, isValid b
 	skip, _ := findQueryValue(query, "_HLS_skip")
 	directives.isDelta = skip == "YES" || skip == "v2"
 	msnText, hasMSN := findQueryValue(query, "_HLS_msn")
-	// No parts are listed, so a part's index is satisfied by its whole segment.
 	partText, hasPart := findQueryValue(query, "_HLS_part")
 	if !hasMSN {
 		return directives, !hasPart
 	}
 	msn, isValid := parsePosition(msnText, segment.MaxMSN)
 	if hasPart && isValid {
-		_, isValid = parsePosition(partText, 0)
+		directives.partIndex, isValid = parsePosition(partText, segment.MaxPartCount)
 	}
-	directives.msn = uint64(msn)
+	directives.msn, directives.hasPart = uint64(msn), hasPart
 	return directives, isValid
 }
 
@@ -84,20 +86,24 @@ type playlistForm struct {
 func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window, now time.Time) *preparedWindow {
 	return window.Memo.Load(func() any {
 		prepared := &preparedWindow{
-			media:          h.describeMedia(window.Last()),
+			media:          h.describeMedia(&window.Last().Record),
 			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
 			listedAt:       window.LiveEdgeMemo.Load(func() any { return now }).(time.Time),
 		}
-		for form := range formCount {
-			prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, form) })
-		}
+		h.prepareForms(prepared, window, playlist.PartOptions{})
 		return prepared
 	}).(*preparedWindow)
 }
 
-func (h *Handler) renderForm(window *cache.Window, form int) playlistForm {
+func (h *Handler) prepareForms(prepared *preparedWindow, window *cache.Window, parts playlist.PartOptions) {
+	for form := range formCount {
+		prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, parts, form) })
+	}
+}
+
+func (h *Handler) renderForm(window *cache.Window, parts playlist.PartOptions, form int) playlistForm {
 	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{
-		Ended: window.Ended, Delta: form&formDelta != 0, OmitsDates: form&formUndated != 0, HasExactDurations: form&formExactDurations != 0,
+		Parts: parts, Ended: window.Ended, Delta: form&formDelta != 0, OmitsDates: form&formUndated != 0, HasExactDurations: form&formExactDurations != 0,
 	})
 	etag := fmt.Sprintf(`W/"%016x"`, xxhash.Sum64(body))
 	// The token in the path makes shared caching useless, and players that repeat a blocking URL would
@@ -124,6 +130,8 @@ type reload struct {
 	reloadDirectives
 	prepared *preparedWindow
 	hasEnded bool
+	// isBlocked is true if the playlist lacks what the directives ask for.
+	isBlocked bool
 	// changed closes when the rendition changes.
 	changed <-chan struct{}
 }
@@ -135,7 +143,12 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		return reload{}, result
 	}
 	var window *cache.Window
-	if rendition != nil {
+	var partWindow *cache.PartWindow
+	if rendition != nil && t.fileName == playlist.PartPlaylistName {
+		if changed, partWindow = rendition.PartsChanged(), rendition.PartWindow(); partWindow != nil {
+			window = partWindow.Window
+		}
+	} else if rendition != nil {
 		window = rendition.Window()
 	}
 	if window == nil {
@@ -151,7 +164,13 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	} else if !isValid || directives.msn > prepared.media.MSN+maxReloadAdvance {
 		return reload{}, h.refuse(request, reasonInvalidReload, now)
 	}
-	return reload{directives, prepared, window.Ended, changed}, transport.Result{}
+	isBlocked := directives.msn > prepared.media.MSN // Without parts, a part's index is satisfied by its whole segment.
+	if partWindow != nil {
+		if prepared = h.preparePartWindow(rendition, partWindow, now); directives.hasPart {
+			isBlocked = !partWindow.HasPart(directives.msn, directives.partIndex)
+		}
+	}
+	return reload{directives, prepared, window.Ended, isBlocked, changed}, transport.Result{}
 }
 
 // admittedReload is the Request.State of a playlist request that admission has accepted.
@@ -167,7 +186,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	}
 	prepared, directives := reload.prepared, reload.reloadDirectives
 	if request.State != (admittedReload{}) {
-		if verdict := t.session.RequestPlaylist(&prepared.media, directives.msn, now); verdict == admission.RefuseFull {
+		if t.fileName == playlist.PartPlaylistName {
+			t.session.UseParts()
+		}
+		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), directives.msn, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
 		} else if verdict != admission.Admit && canFailOver(request) { // The other players end playback on any error.
 			return h.refuse(request, reasonSwitchHeld, now)
@@ -179,7 +201,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			return result
 		}
 	}
-	if directives.msn > prepared.media.MSN {
+	if reload.isBlocked {
 		if request.WaitCount > 0 { // The encoder is late, and the viewer is still connected.
 			t.session.RecordPlaylist(&prepared.media, false, now)
 		}

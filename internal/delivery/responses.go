@@ -52,6 +52,8 @@ const (
 	reasonCDNUnverified
 	reasonCDNRate
 	reasonStalledRequest
+	reasonHintWithdrawn
+	reasonInvalidLatency
 	reasonCount
 )
 
@@ -91,6 +93,8 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonReloadTimeout:   {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
 		reasonInvalidCDNToken: {"invalid-cdn-token", http.StatusUnauthorized, "expected Authorization: Bearer with a token whose digest is in cdn.token_sha256", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
 		reasonCDNUnverified:   {"cdn-unverified", http.StatusForbidden, "this stream requires a JWT and is not in cdn.verified_streams", 0, 0, nil},
+		reasonHintWithdrawn:   {"hint-withdrawn", http.StatusNotFound, "no such part; the stream has continued with another one", 0, 0, nil},
+		reasonInvalidLatency:  {"invalid-latency", http.StatusBadRequest, "expected latency=low or latency=normal", 0, 0, nil},
 		reasonCDNRate:         {"cdn-rate", unavailable, "the caches fetch more than cdn.copies times the stream's rate", 1, 3, nil},
 	}
 }
@@ -154,7 +158,7 @@ func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time
 // refuseWith is refuse with a response that the caller has built.
 func (h *Handler) refuseWith(request *transport.Request, cause reason, response *transport.Response, now time.Time) transport.Result {
 	h.metrics.refusals[cause].Inc()
-	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull
+	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull || cause == reasonHintWithdrawn
 	delay := errorDelay
 	if !h.floodLimiter.AllowN(now, 1) && h.controller.IsConstrained() {
 		delay = floodErrorDelay

@@ -23,7 +23,8 @@ func describeSession(request *transport.Request, t *target) routing.Session {
 
 func (h *Handler) describeReload(request *transport.Request, t *target) routing.Reload {
 	msn, isBlocking := findQueryValue(request.Query, "_HLS_msn")
-	reload := routing.Reload{URLHash: xxhash.Sum64String(t.rendition) ^ xxhash.Sum64String(msn), IsBlocking: isBlocking, SegmentDuration: time.Second}
+	part, _ := findQueryValue(request.Query, "_HLS_part")
+	reload := routing.Reload{URLHash: xxhash.Sum64String(t.rendition) ^ xxhash.Sum64String(msn) + xxhash.Sum64String(part), IsBlocking: isBlocking, SegmentDuration: time.Second}
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
 		if window := rendition.Window(); window != nil {
 			reload.SegmentDuration *= time.Duration(playlist.GetTargetDuration(window.Segments))

@@ -34,6 +34,9 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 		}
 	}
 	for _, stream := range cluster.Streams {
+		if stream.Latency == config.LatencyLow {
+			settings.LowLatencyStreams = append(settings.LowLatencyStreams, stream.Name)
+		}
 		if stream.JWT == nil {
 			continue
 		}

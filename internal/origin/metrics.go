@@ -30,7 +30,7 @@ func registerMetrics(o *Origin) metrics {
 	}, func() float64 { return float64(o.disk.CountDamaged()) })
 	return metrics{
 		uploads: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "segrelay_origin_uploads_total", Help: "Uploads from publishers, by outcome: stored, obsolete, conflict, over_budget, fenced, unavailable or invalid.",
+			Name: "segrelay_origin_uploads_total", Help: "Uploads from publishers, by outcome: stored, obsolete, conflict, over_budget, missing_parts, fenced, unavailable or invalid.",
 		}, []string{"outcome"}),
 		retries: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "segrelay_upstream_retries_total", Help: "Copies from a neighbor that began and failed, by the neighbor's failure.",

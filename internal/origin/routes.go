@@ -40,6 +40,7 @@ func (o *Origin) mountRoutes() {
 	publishers, origins := []credentials.Role{credentials.RolePublisher}, []credentials.Role{credentials.RoleOrigin}
 	server := o.options.Server
 	server.Handle("PUT "+protocol.UploadPath, publishers, o.requireRecovery(o.serveUpload))
+	server.Handle("PUT "+protocol.PartsPath, publishers, o.requireRecovery(o.servePartUpload))
 	server.Handle("POST "+protocol.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
 	server.Handle("GET "+protocol.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
 	server.Handle("POST "+protocol.ReportPath, publishers, o.serveReport)
@@ -68,14 +69,14 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
 	header := replication.UploadHeader{Epoch: segment.Epoch{Counter: counter, Publisher: query.Get("publisher")}, IsSoleOrigin: query.Get("sole") == "true"}
-	uploaded, err := segment.Read(r.Body)
+	uploaded, err := o.readUpload(r)
+	if errors.Is(err, segment.ErrMissingParts) {
+		o.metrics.uploads.WithLabelValues(string(replication.OutcomeMissingParts)).Inc()
+		writeJSON(w, replication.UploadResponse{Outcome: replication.OutcomeMissingParts, Incarnation: o.incarnation})
+		return
+	}
 	if err != nil {
-		if errors.Is(err, segment.ErrCorrupt) {
-			o.rejectedCount.Add(1)
-			o.options.Logger.Warn("rejected a corrupt upload", "error", err)
-		}
-		o.metrics.uploads.WithLabelValues("invalid").Inc()
-		http.Error(w, err.Error(), http.StatusBadRequest)
+		o.refuseInvalidUpload(w, err)
 		return
 	}
 	var response replication.UploadResponse
@@ -91,6 +92,15 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 		o.options.Logger.Error("rejected an upload", "outcome", response.Outcome, "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
 	}
 	writeJSON(w, response)
+}
+
+func (o *Origin) refuseInvalidUpload(w http.ResponseWriter, err error) {
+	if errors.Is(err, segment.ErrCorrupt) {
+		o.rejectedCount.Add(1)
+		o.options.Logger.Warn("rejected a corrupt upload", "error", err)
+	}
+	o.metrics.uploads.WithLabelValues("invalid").Inc()
+	http.Error(w, err.Error(), http.StatusBadRequest)
 }
 
 func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
@@ -132,6 +142,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	}
 	o.disk.WaitForState(statePersistenceTimeout)
 	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
+	o.recoverOpenSegments(ctx, stream, unreachable)
 	o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) })
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()

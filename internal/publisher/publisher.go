@@ -35,9 +35,11 @@ type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
 	ReserveBytes(budget.Segment) error
+	CheckBytes(budget.Segment) error
 	CheckSize(stream string, size int64) error
 	Changed() <-chan struct{}
 	Publish(*segment.Segment) error
+	PublishPart(part *segment.Part, isLast bool) error
 	Takeover(ctx context.Context, stream string) error
 	Status() map[string]spool.StreamStatus
 	Origins() []spool.OriginStatus

@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -9,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -72,22 +70,8 @@ func newStream(name string, publisher *Publisher) *stream {
 		changed: make(chan struct{}, 1), snapshotChanged: make(chan struct{}, 1), lastPublication: map[string]chan struct{}{},
 	}
 	created.hasInput.Store(!timeline.GetEndTime().IsZero())
-	timeline.AdmitMedia = created.admitMedia
+	timeline.AdmitMedia, timeline.CompleteSegment = created.admitMedia, created.completeSegment
 	return created
-}
-
-// admitMedia sees all media that an adapter appends, also on the standby. The caller holds s.mu.
-func (s *stream) admitMedia(media *sequencer.Media) error {
-	s.hasInput.Store(true)
-	err := s.publisher.replicator.ReserveBytes(budget.Segment{
-		Stream: s.name, Rendition: media.Rendition, Size: int64(len(media.Body)),
-		DeclaredSize: budget.ComputeDeclaredSize(s.timeline.GetMultivariant(), media.Rendition, cmp.Or(media.TargetDuration, media.Duration)),
-	})
-	if err != nil {
-		return err
-	}
-	s.publisher.replicator.ObserveSupply(s.name, media.Rendition, media.Duration, s.timeline.ListAudioVideoRenditions())
-	return nil
 }
 
 // update calls apply with s.mu held and wakes run.
@@ -203,7 +187,7 @@ func (s *stream) startPublication(draft sequencer.Draft) {
 	s.publications.Go(func() {
 		defer close(finished)
 		defer s.addHeldBytes(-len(draft.Body))
-		sealed, err := segment.Seal(draft.Record, draft.Body)
+		publish, err := s.sealDraft(&draft)
 		if previous != nil {
 			<-previous
 		}
@@ -211,15 +195,27 @@ func (s *stream) startPublication(draft sequencer.Draft) {
 			err = errors.New("the publication of an earlier segment failed")
 		}
 		if err == nil {
-			err = s.publisher.replicator.Publish(sealed)
+			err = publish()
 		}
 		if err != nil {
 			s.hasFailed.Store(true)
 			s.publisher.problems.reportProblem(s.name, "a segment of rendition "+draft.Record.Rendition+" was not published: "+err.Error())
 			return
 		}
-		s.observePublication(&draft.Record)
+		if draft.Position.Part == 0 {
+			s.observePublication(&draft.Record)
+		}
 	})
+}
+
+// sealDraft hashes draft, and returns the function that publishes it.
+func (s *stream) sealDraft(draft *sequencer.Draft) (publish func() error, err error) {
+	if draft.IsPart() {
+		part, err := draft.SealPart()
+		return func() error { return s.publisher.replicator.PublishPart(part, !draft.HasMoreParts) }, err
+	}
+	sealed, err := segment.Seal(draft.Record, draft.Body)
+	return func() error { return s.publisher.replicator.Publish(sealed) }, err
 }
 
 func (s *stream) observePublication(record *segment.Record) {

@@ -149,6 +149,8 @@ type ClaimResponse struct {
 	Inventory Inventory `json:"inventory"`
 	// Heads holds each rendition's newest record. Only a grant has it.
 	Heads map[string]segment.Record `json:"heads,omitempty"`
+	// OpenSegments holds the parts that follow Heads. The new writer closes those segments.
+	OpenSegments map[string]segment.OpenSegment `json:"open_segments,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
@@ -174,6 +176,8 @@ const (
 	OutcomeConflict Outcome = "conflict"
 	// OutcomeOverBudget means that the window of such segments does not fit beside the other reservations.
 	OutcomeOverBudget Outcome = "over_budget"
+	// OutcomeMissingParts means that the upload continues parts or a segment that the origin does not hold.
+	OutcomeMissingParts Outcome = "missing_parts"
 	// OutcomeFenced means that the origin knows a higher epoch than the request's.
 	OutcomeFenced Outcome = "fenced"
 	// OutcomeUnavailable means that the origin is recovering or at its limit of streams or renditions.

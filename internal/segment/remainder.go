@@ -108,3 +108,12 @@ func ReadParts(reader io.Reader, receive func(*Part) error) error {
 		}
 	}
 }
+
+// ReadRemainder is Read, and also accepts the remainder of the segment that starts with held.
+func ReadRemainder(reader io.Reader, held OpenSegment) (*Segment, error) {
+	part, whole, err := ReadNext(reader, held, func() {}, func([]byte) {})
+	if part != nil {
+		return nil, fmt.Errorf("%w: expected a segment, got part %s", ErrCorrupt, part.FileName())
+	}
+	return whole, err
+}

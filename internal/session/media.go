@@ -16,7 +16,7 @@ const (
 	// peakSegmentCount is the number of consecutive segments over which a peak rate is measured. The
 	// viewers' buffers absorb shorter peaks.
 	peakSegmentCount = 10
-	// requestsPerSegment counts the playlist and the segment.
+	// requestsPerSegment counts the playlist and the segment or part.
 	requestsPerSegment = 2
 	minSegmentDuration = 100 * time.Millisecond
 )
@@ -35,15 +35,29 @@ type Media struct {
 	// Duration is the rendition's mean segment duration. It is positive.
 	Duration   time.Duration
 	IngestedAt time.Time
+	// WithParts is the same for a viewer of parts, who makes more requests. It is nil if the rendition has none.
+	WithParts *Media
 }
 
 // DescribeMedia returns the Media of described. renditions holds those of its stream.
-func DescribeMedia(described *segment.Segment, renditions map[string]*cache.Rendition) Media {
+func DescribeMedia(described *segment.Record, renditions map[string]*cache.Rendition) Media {
+	media := describeMedia(described, renditions, false)
+	if described.PartTarget > 0 {
+		media.WithParts = new(describeMedia(described, renditions, true))
+	}
+	return media
+}
+
+func describeMedia(described *segment.Record, renditions map[string]*cache.Rendition, usesParts bool) Media {
 	media := Media{Rendition: described.Rendition, MSN: described.MSN, IsVariant: true, Duration: time.Second, IngestedAt: described.IngestedAt}
 	measured := make(map[string]admission.Demand, len(renditions))
 	for name, rendition := range renditions {
 		rate, duration := measureRendition(rendition.Entries())
-		measured[name] = admission.Demand{ByteRate: rate, RequestRate: requestsPerSegment / duration.Seconds()}
+		requestInterval := duration
+		if partTarget := rendition.Head().PartTarget; usesParts && partTarget > 0 {
+			requestInterval = min(duration, partTarget)
+		}
+		measured[name] = admission.Demand{ByteRate: rate, RequestRate: requestsPerSegment / requestInterval.Seconds()}
 		if media.StreamRate += rate; name == media.Rendition {
 			media.Duration = duration
 		}

@@ -40,7 +40,7 @@ func TestDemandIsTheGreaterOfDeclaredAndMeasured(t *testing.T) {
 		"audio": {500, 2, 500, false}, "radio": {1000, 2, 1000, true}, "hevc": {2000, 2, 2000, true},
 		"understated": {4500, 4, 4500, true}, "still": {100_000, 4, 4500, true},
 	} {
-		actual := DescribeMedia(store.Rendition("final", name).Head(), store.Stream("final").Renditions)
+		actual := DescribeMedia(&store.Rendition("final", name).Head().Record, store.Stream("final").Renditions)
 		expectedDemand := admission.Demand{ByteRate: expected.byteRate, RequestRate: expected.requestRate}
 		if actual.Demand != expectedDemand || actual.MinDemand.ByteRate != expected.minByteRate || actual.IsVariant != expected.isVariant {
 			t.Errorf("%s: expected %+v, got %+v", name, expected, actual)

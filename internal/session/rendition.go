@@ -54,7 +54,8 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 			return false
 		}
 		s.claim = claim
-	} else if isOther || phase != s.claim.Phase || math.Abs(increase) > rateTolerance*s.claim.Demand.ByteRate {
+	} else if isOther || phase != s.claim.Phase || math.Abs(increase) > rateTolerance*s.claim.Demand.ByteRate ||
+		math.Abs(claim.Demand.RequestRate-s.claim.Demand.RequestRate) > rateTolerance*s.claim.Demand.RequestRate {
 		s.updateClaim(claim)
 	}
 	s.reserved, s.replacedAt = media, time.Time{}

@@ -25,6 +25,7 @@ type Session struct {
 	table         *Table
 	token, stream string
 	reservation   *admission.Reservation
+	usesParts     atomic.Bool
 	isRemoved     atomic.Bool // no longer in the table
 
 	mu sync.Mutex

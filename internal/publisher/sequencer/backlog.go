@@ -83,7 +83,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, now time.Time) {
 		s.suppressRun() // An operator's end applies to the standby's encoder too.
 		return
 	}
-	first := s.findTakeoverMedia(getLaterTime(now.Add(-interval*5/2), previous.IngestedAt.Add(previous.Duration/2)))
+	first := s.findTakeoverMedia(getLaterTime(now.Add(-interval*5/2), previous.IngestedAt.Add(getLastDuration(previous)/2)))
 	if first == nil {
 		return
 	}

@@ -49,7 +49,7 @@ type Media struct {
 	// It only aligns renditions: a jump is not a loss unless media with IsAbsent declares one.
 	Start, Duration time.Duration
 	// Part is the index of a part in its segment, and HasMoreParts is true unless it is the last one.
-	// A whole segment has the zero values.
+	// A whole segment has the zero values. A later part without Body and Duration only ends its segment.
 	Part         int
 	HasMoreParts bool
 	// PartTarget is the rendition's PART-TARGET, which no part should exceed. It is zero for a whole segment.
@@ -87,10 +87,10 @@ type Position struct {
 	Part int
 }
 
-// Draft is a numbered record with its body, ready for segment.Seal.
+// Draft is a numbered record with its body, ready for segment.Seal or SealPart.
 type Draft struct {
-	Position     Position
-	HasMoreParts bool
-	Record       segment.Record
-	Body         []byte
+	Position                    Position
+	HasMoreParts, IsIndependent bool
+	Record                      segment.Record
+	Body                        []byte
 }

@@ -75,6 +75,9 @@ func (s *Sequencer) startPeriodIfDue(now time.Time) bool {
 		return false
 	}
 	owner := s.tracks[first.Rendition]
+	if s.targetDuration == 0 && !owner.hasWholeSegment() && s.IsSupplied(now) && !s.isDraining {
+		return false // Parts do not show the target duration, and no node lists those of a stream's first segment.
+	}
 	if absent := owner.queue[0]; absent.IsAbsent && (!owner.mediaType.isAudioOrVideo() || slices.ContainsFunc(awaited, owner.isSiblingOf)) {
 		// Subtitles do not interrupt the picture, and a late sibling may still need the absent media's MSN.
 		absent.isGap = true

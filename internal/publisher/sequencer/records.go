@@ -9,11 +9,15 @@ import (
 
 // sealMedia drafts media as the next record of owner in target. Absent media becomes a gap, and needs a head.
 func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now time.Time) {
+	if media.Part > 0 {
+		s.sealLaterPart(owner, media, target)
+		return
+	}
 	sequence := owner.computeDiscontinuitySequence(media, target)
 	switch {
 	case owner.period != target || owner.isStopped():
 		s.alignWithSiblings(owner, media, target, now)
-	case media.Part == 0:
+	default:
 		owner.next = Position{MSN: owner.head.MSN + 1} // This also closes a segment whose last part never came.
 	}
 
@@ -23,7 +27,7 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 	} else {
 		record = segment.Record{
 			Kind: segment.KindMedia, Title: media.Title, IngestedAt: media.IngestedAt, Extension: media.Extension, HoldBack: media.HoldBack,
-			Init: media.Init, InitKeys: media.InitKeys, Keys: media.Keys, PlaylistTags: media.PlaylistTags,
+			Init: media.Init, InitKeys: media.InitKeys, Keys: media.Keys, PlaylistTags: media.PlaylistTags, PartTarget: media.getPartTarget(),
 		}
 		if owner.isOpen() && owner.head.Init != nil && media.Init == nil {
 			s.ReportProblem("%s has no EXT-X-MAP but earlier ones do, which HLS cannot express; players fail until those leave the window", media.Label)
@@ -97,5 +101,11 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 		owner.next = Position{record.MSN, media.Part + 1}
 	}
 	s.unusedMSN = max(s.unusedMSN, record.MSN+1)
-	s.drafts = append(s.drafts, Draft{Position: Position{record.MSN, media.Part}, HasMoreParts: media.HasMoreParts, Record: record, Body: media.Body})
+	s.addDraft(record, media)
+}
+
+func (s *Sequencer) addDraft(record segment.Record, media *Media) {
+	s.drafts = append(s.drafts, Draft{
+		Position: Position{record.MSN, media.Part}, HasMoreParts: media.HasMoreParts, IsIndependent: media.IsIndependent, Record: record, Body: media.Body,
+	})
 }

@@ -14,8 +14,10 @@ const reasonMissingPart = "an earlier part of its segment is missing"
 
 // Sequencer holds the timeline of one stream. It is not safe for concurrent use.
 type Sequencer struct {
-	// AdmitMedia, if set, is called by Append for all media that is not absent. An error refuses the media.
-	AdmitMedia func(*Media) error
+	// AdmitMedia, if set, is called by Append for all media that is not absent. supply includes it. An error refuses the media.
+	AdmitMedia func(media *Media, supply Supply) error
+	// CompleteSegment, if set, is called by Append once for each segment of which media was admitted, when it has ended.
+	CompleteSegment func(last *Media, supply Supply)
 
 	stream       string
 	tracks       map[string]*track // by rendition name
@@ -86,11 +88,12 @@ func (s *Sequencer) Append(media Media, now time.Time) (err error) {
 		s.reportLoss(&media, reasonMissingPart)
 		media.IsAbsent, media.Body = true, nil
 	}
-	if !media.IsAbsent && s.AdmitMedia != nil {
-		if err = s.AdmitMedia(&media); err != nil {
-			s.reportLoss(&media, err.Error())
-			media.IsAbsent, media.Body = true, nil
-		}
+	if err = s.admitMedia(owner, &media); err != nil {
+		s.reportLoss(&media, err.Error())
+		media.IsAbsent, media.Body = true, nil
+	}
+	if media.IsAbsent && media.Part == 0 && media.HasMoreParts { // Without its first part, the whole segment is absent.
+		media.Duration, media.HasMoreParts = max(media.Duration, owner.getMedianDuration()), false
 	}
 	owner.enqueue(&queuedMedia{Media: media, appendedAt: now, needsReport: s.isWriter})
 	if !media.IsAbsent {

@@ -71,7 +71,7 @@ func TestPartsShareTheMSNOfTheirSegment(t *testing.T) {
 
 func TestRefusedPartEndsItsSegmentAndIsReported(t *testing.T) {
 	f, refusal := newFixture(t), errors.New("planted refusal")
-	f.AdmitMedia = func(media *Media) error { return map[string]error{"part 2": refusal}[media.Label] }
+	f.AdmitMedia = func(media *Media, _ Supply) error { return map[string]error{"part 2": refusal}[media.Label] }
 	if err := f.appendParts(0, 1, 2); !errors.Is(err, refusal) {
 		t.Fatalf("expected the refusal, got %v", err)
 	}

@@ -85,6 +85,9 @@ type track struct {
 	// latenesses holds the media times by which the newest segments trailed the other tracks on arrival.
 	latenesses  []time.Duration
 	carriedTags []string
+	// openSupply covers the admitted parts of a segment that has not ended. lastAdmitted is the newest of them, or nil.
+	openSupply   Supply
+	lastAdmitted *Media
 	trackOutput
 }
 
@@ -154,9 +157,12 @@ func (t *track) dequeue() *Media {
 	return next
 }
 
-// skipNext removes the first queued media. The tags that start or end an ad break move to the next record.
-func (t *track) skipNext() {
-	for _, tag := range t.dequeue().Tags {
+// skipNext removes the first queued media.
+func (t *track) skipNext() { t.carryTags(t.dequeue()) }
+
+// carryTags moves the tags of media that start or end an ad break to the next record.
+func (t *track) carryTags(media *Media) {
+	for _, tag := range media.Tags {
 		if playlist.IsDateRange(tag) || playlist.IsAdMarker(tag) && !strings.Contains(tag, "-CONT") {
 			t.carriedTags = appendBounded(t.carriedTags, tag, maxCarriedTagCount)
 		}
@@ -175,10 +181,14 @@ func (t *track) findPresent() *queuedMedia {
 
 // getMedianDuration returns the lower median of the newest segments' durations, or 0.
 func (t *track) getMedianDuration() time.Duration {
-	if len(t.durations) == 0 {
+	durations := t.durations
+	if len(durations) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(t.durations))[(len(t.durations)-1)/2]
+	if t.lastAdmitted != nil && len(durations) > 1 {
+		durations = durations[:len(durations)-1] // The open segment's is incomplete.
+	}
+	return slices.Sorted(slices.Values(durations))[(len(durations)-1)/2]
 }
 
 // getSegmentInterval returns the time within which a live encoder supplies the next segment of t.

@@ -19,6 +19,13 @@ func (c *Client) ReserveBytes(candidate budget.Segment) error {
 	return nil
 }
 
+// CheckBytes returns the error that ReserveBytes would, and reserves nothing.
+func (c *Client) CheckBytes(candidate budget.Segment) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ledger.Check(candidate)
+}
+
 // CheckSize returns an error if ReserveBytes would refuse a segment of size bytes in every rendition of the stream.
 func (c *Client) CheckSize(streamName string, size int64) error {
 	c.mu.Lock()

@@ -154,7 +154,7 @@ func Open(options Options) (*Client, error) {
 		options: options, spool: spool, streams: map[string]*stream{},
 		publisher: segment.FormatPublisher(state.PublisherID, generateID()),
 		uploads: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "segrelay_publisher_origin_uploads_total", Help: "Uploads to each origin, by outcome: stored, obsolete, conflict, over_budget, fenced, unavailable or error.",
+			Name: "segrelay_publisher_origin_uploads_total", Help: "Uploads to each origin, by outcome: stored, obsolete, conflict, over_budget, missing_parts, fenced, unavailable or error.",
 		}, []string{"origin", "outcome"}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -1,9 +1,9 @@
 package spool
 
 import (
-	"bytes"
 	"context"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -31,6 +31,10 @@ func (c *Client) dispatch(s *stream) {
 	for _, upload := range s.writer.StartUploads(now) {
 		origin := c.findOrigin(upload.Origin)
 		c.group.Go(func() { c.sendUpload(s, origin, upload) })
+	}
+	for _, upload := range s.writer.StartPartUploads() {
+		origin := c.findOrigin(upload.Origin)
+		c.group.Go(func() { c.sendPartUpload(s, origin, upload) })
 	}
 	for _, origin := range c.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
@@ -102,10 +106,11 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 	defer cancel()
 	query := url.Values{
 		"counter": {strconv.FormatUint(upload.Epoch.Counter, 10)}, "publisher": {upload.Epoch.Publisher},
-		"sole": {strconv.FormatBool(upload.IsSoleOrigin)},
+		"sole": {strconv.FormatBool(upload.IsSoleOrigin)}, "stream": {upload.Segment.Stream}, "rendition": {upload.Segment.Rendition},
 	}
+	frame := net.Buffers(upload.Segment.EncodeRemainder(upload.HeldPartName))
 	response := new(replication.UploadResponse)
-	err := origin.Call(ctx, http.MethodPut, protocol.UploadPath+"?"+query.Encode(), bytes.NewReader(upload.Segment.Frame()), response)
+	err := origin.Call(ctx, http.MethodPut, protocol.UploadPath+"?"+query.Encode(), &frame, response)
 	outcome := string(response.Outcome)
 	if err != nil {
 		response, outcome = nil, "error"

@@ -25,8 +25,10 @@ const (
 	// ClaimPath is followed by the stream name. POST sends a replication.Claim and returns a replication.ClaimResponse.
 	ClaimPath = "/v1/publish/claims/"
 	// UploadPath takes one frame by PUT, with its replication.UploadHeader in the query parameters "counter",
-	// "publisher" and "sole". It returns a replication.UploadResponse.
+	// "publisher" and "sole". A remainder also needs "stream" and "rendition". It returns a replication.UploadResponse.
 	UploadPath = "/v1/publish/segments"
+	// PartsPath takes the frames of consecutive parts by PUT, and returns the replication.UploadResponse of the last.
+	PartsPath = "/v1/publish/parts"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	// With "incremental", the answer omits the entries that the version "after" had too.

@@ -154,7 +154,7 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 		return replication.ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
 	response.IsUnconfirmed = !stream.isConfirmed
-	response.Heads = map[string]segment.Record{}
+	response.Heads, response.OpenSegments = map[string]segment.Record{}, r.listOpenSegments(streamName)
 	for name, rendition := range stream.renditions {
 		if newest := rendition.segments.GetNewest(); newest != nil {
 			response.Heads[name] = newest.Record

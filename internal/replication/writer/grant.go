@@ -17,6 +17,8 @@ type pendingGrant struct {
 	latest     *replication.ClaimResponse
 	// heads holds each rendition's newest head among the grants.
 	heads map[string]segment.Record
+	// openSegments holds those of all the grants.
+	openSegments []segment.OpenSegment
 }
 
 func (w *Writer) addGrant(epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
@@ -24,6 +26,13 @@ func (w *Writer) addGrant(epoch segment.Epoch, response *replication.ClaimRespon
 		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}}
 	}
 	w.pending.latest = response
+	for _, open := range replication.IterateSorted(response.OpenSegments) {
+		if len(open) > 0 && !slices.ContainsFunc(w.pending.openSegments, func(known segment.OpenSegment) bool {
+			return known[0].Digest == open[0].Digest && len(known) >= len(open)
+		}) {
+			w.pending.openSegments = append(w.pending.openSegments, open)
+		}
+	}
 	for name, head := range response.Heads {
 		if isNewer(head.Epoch, head.MSN, w.pending.heads[name]) {
 			w.pending.heads[name] = head
@@ -106,6 +115,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	}
 	w.minimums = replication.Position{MSN: w.clockMSN}
 	w.raiseMinimums()
+	w.closeAbandonedSegments(granted.openSegments, now)
 	w.updateStatus()
 }
 

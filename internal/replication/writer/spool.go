@@ -39,10 +39,16 @@ func (w *Writer) Append(sealed *segment.Segment, now time.Time) error {
 		}
 		return fmt.Errorf("publish %s/%s MSN %d: expected an MSN above %d", sealed.Stream, sealed.Rendition, sealed.MSN, head.MSN)
 	}
-	position := replication.DescribeSegment(sealed).GetPosition(sealed.Rendition)
-	w.heads[sealed.Rendition], w.sealed = sealed.Record, *replication.MergePositions(&w.sealed, position)
+	w.closeOpenSegment(sealed.Rendition, now)
+	w.advanceHead(sealed.Record)
 	w.spoolSegment(sealed, now)
 	return nil
+}
+
+// advanceHead makes head the newest record of its rendition.
+func (w *Writer) advanceHead(head segment.Record) {
+	position := replication.Entry{MSN: head.MSN, DiscontinuitySequence: head.DiscontinuitySequence}.GetPosition(head.Rendition)
+	w.heads[head.Rendition], w.sealed = head, *replication.MergePositions(&w.sealed, position)
 }
 
 func (w *Writer) spoolSegment(added *segment.Segment, now time.Time) {

@@ -23,6 +23,7 @@ type uploadQueue struct {
 	newestSent replication.Entry
 	// storedMSN belongs to the last upload that the origin stored.
 	storedMSN uint64
+	partQueue
 }
 
 // Upload is one request to an origin. The owner performs it and calls FinishUpload.
@@ -30,6 +31,8 @@ type Upload struct {
 	Origin string
 	replication.UploadHeader
 	Segment *segment.Segment
+	// HeldPartName is the argument of Segment.EncodeRemainder.
+	HeldPartName string
 }
 
 // ObserveInventory replaces what the writer knows about an origin. Calls for one origin are made in the
@@ -85,7 +88,7 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 					queue.newestSent = replication.DescribeSegment(next)
 				}
 				header := replication.UploadHeader{Epoch: w.epoch, IsSoleOrigin: w.isSoleOrigin(origin)}
-				uploads = append(uploads, Upload{Origin: origin.name, UploadHeader: header, Segment: next})
+				uploads = append(uploads, Upload{Origin: origin.name, UploadHeader: header, Segment: next, HeldPartName: queue.heldPartName})
 			}
 		}
 	}
@@ -142,6 +145,10 @@ func (w *Writer) FinishUpload(upload Upload, response *replication.UploadRespons
 	}
 	if response == nil || response.Outcome == replication.OutcomeUnavailable || response.Outcome == replication.OutcomeFenced {
 		queue.retryAt = now.Add(replication.RetryDelay)
+		return
+	}
+	if response.Outcome == replication.OutcomeMissingParts {
+		queue.heldPartName = ""
 		return
 	}
 	if response.Incarnation != origin.incarnation {

@@ -53,7 +53,7 @@ func (g Grant) GetMinimumMSN(rendition string) uint64 {
 type Options struct {
 	// Publisher is the result of segment.FormatPublisher.
 	Publisher string
-	// Disk is the spool. The Writer only removes from it.
+	// Disk is the spool. The Writer adds only the segments that it assembles from parts.
 	Disk replication.Disk
 	// ListedSegments is the length of the window that must be on two origins to count as saved.
 	ListedSegments int
@@ -68,6 +68,8 @@ type Writer struct {
 	options    Options
 	origins    []*originView
 	renditions map[string]*spooledRendition
+	// openSegments holds the parts of the segments that are not closed yet, by rendition.
+	openSegments map[string]segment.OpenSegment
 	// byteCount is the size of the spool.
 	byteCount int64
 	progress  replication.Progress
@@ -110,7 +112,10 @@ type originView struct {
 
 // New returns a standby writer without origins.
 func New(options Options) *Writer {
-	return &Writer{options: options, renditions: map[string]*spooledRendition{}, supply: supply{longestDurations: map[string]time.Duration{}}}
+	return &Writer{
+		options: options, renditions: map[string]*spooledRendition{}, openSegments: map[string]segment.OpenSegment{},
+		supply: supply{longestDurations: map[string]time.Duration{}},
+	}
 }
 
 // AddOrigin adds an origin, which counts as unreachable until its first inventory.

@@ -1,0 +1,110 @@
+package delivery
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// latencyParameter is the query parameter of a join that selects a config.Latency.
+const latencyParameter = "latency"
+
+// findLatency returns the latency that the query of a join names, or "", and whether it is valid.
+func findLatency(request *transport.Request) (latency config.Latency, isValid bool) {
+	value, isFound := findQueryValue(request.Query, latencyParameter)
+	latency = config.Latency(value)
+	return latency, !isFound || latency == config.LatencyLow || latency == config.LatencyNormal
+}
+
+// formatLatencyQuery returns the query, with its question mark, that passes on the valid latency of a join, or "".
+func formatLatencyQuery(request *transport.Request) string {
+	if latency, isValid := findLatency(request); isValid && latency != "" {
+		return "?" + latencyParameter + "=" + string(latency)
+	}
+	return ""
+}
+
+// requestsParts reports whether offer has parts and a join asks for them, by its query or by the stream's default.
+func (h *Handler) requestsParts(request *transport.Request, offer *streamOffer) bool {
+	if offer.highest.WithParts == nil {
+		return false
+	}
+	latency, _ := findLatency(request)
+	return latency == config.LatencyLow || latency == "" && slices.Contains(h.settings.Load().LowLatencyStreams, offer.stream.Name)
+}
+
+// chooseJoinMedia returns what a join reserves: offer.highest, or its WithParts if the join asks for parts, the CPU
+// has room, and this is not the join's last attempt at admission.
+func (h *Handler) chooseJoinMedia(request *transport.Request, offer *streamOffer, now time.Time) *session.Media {
+	isLastAttempt := now.Sub(request.ReceivedAt) >= admission.MaxJoinDelay && h.controller.IsConstrained()
+	if h.requestsParts(request, offer) && !isLastAttempt && h.controller.HasRoomForParts(offer.highest.WithParts.Demand) {
+		return offer.highest.WithParts
+	}
+	return offer.highest
+}
+
+// preparePartWindow is prepareWindow for a playlist with parts. Its rendition reports date from the first request.
+func (h *Handler) preparePartWindow(rendition *cache.Rendition, listed *cache.PartWindow, now time.Time) *preparedWindow {
+	return listed.Memo.Load(func() any {
+		prepared := *h.prepareWindow(rendition, listed.Window, now)
+		h.prepareForms(&prepared, listed.Window, h.buildPartOptions(listed))
+		return &prepared
+	}).(*preparedWindow)
+}
+
+func (h *Handler) buildPartOptions(listed *cache.PartWindow) playlist.PartOptions {
+	options := playlist.PartOptions{Target: playlist.GetPartTarget(listed.Window.Segments, listed.Open), Open: listed.Open}
+	last := listed.Window.Last()
+	renditions := h.getRenditions(last.Stream)
+	for _, name := range slices.Sorted(maps.Keys(renditions)) {
+		if other := renditions[name].PartWindow(); other != nil && name != last.Rendition && isReported(last.Multivariant, name) {
+			options.StreamTarget = max(options.StreamTarget, playlist.GetPartTarget(other.Window.Segments, other.Open))
+			options.Reports = append(options.Reports, playlist.BuildRenditionReport(other.Window.Last(), other.Open))
+		}
+	}
+	return options
+}
+
+// isReported reports whether multivariant, which may be nil, lists rendition for playback and not for trick play.
+func isReported(multivariant *segment.Multivariant, rendition string) bool {
+	return multivariant != nil && slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+		return entry.Rendition == rendition && (entry.Tag == playlist.TagStreamInf || entry.Tag == playlist.TagMedia)
+	})
+}
+
+// servePart serves a listed part, and holds the request for a preload hint until the node has verified that part.
+func (h *Handler) servePart(request *transport.Request, t *target, now time.Time) transport.Result {
+	msn, index, isValid := segment.ParsePartName(t.fileName)
+	if !isValid {
+		return h.refuse(request, reasonNotFound, now)
+	}
+	rendition, changed := h.findRendition(t)
+	if rendition == nil {
+		return h.waitForSegment(request, t, msn, nil, changed, now)
+	}
+	changed = rendition.PartsChanged()
+	part, mayArrive := rendition.FindPart(msn, index, t.fileName)
+	switch {
+	case part == nil && mayArrive:
+		return h.waitForSegment(request, t, msn, rendition, changed, now)
+	case part == nil:
+		return h.refuse(request, reasonHintWithdrawn, now)
+	}
+	prepared := part.Memo.Load(func() any {
+		return &preparedSegment{newFile(part.FileName, part.Body, segmentCacheControl), h.describeMedia(part.Record)}
+	}).(*preparedSegment)
+	result := h.scheduleMedia(request, t, prepared, now)
+	// A player holds three part targets back, and one of them has passed when a part is complete.
+	if dueAt := now.Add(part.Record.PartTarget); result.DueAt.After(dueAt) {
+		result.DueAt = dueAt
+	}
+	return result
+}

@@ -1,0 +1,52 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/replica"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// servePartUpload lists each part as soon as it is verified, and answers with the outcome of the last one.
+func (o *Origin) servePartUpload(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
+	var response replication.UploadResponse
+	err := segment.ReadParts(r.Body, func(part *segment.Part) error {
+		o.update(func(now time.Time) { response = o.replica.AcceptPart(part, now) })
+		return nil
+	})
+	if err != nil {
+		o.refuseInvalidUpload(w, err)
+		return
+	}
+	writeJSON(w, response)
+}
+
+// readUpload reads the segment of an upload, which may omit the parts that this origin holds.
+func (o *Origin) readUpload(r *http.Request) (*segment.Segment, error) {
+	query := r.URL.Query()
+	return segment.ReadRemainder(r.Body, o.replica.GetOpenSegment(query.Get("stream"), query.Get("rendition")))
+}
+
+// recoverOpenSegments copies the parts of stream that the neighbors hold and this origin lacks, except from those in unreachable.
+func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, unreachable []string) {
+	held := o.options.Store.Stream(stream)
+	if held == nil || !o.replica.HasParts(stream) {
+		return
+	}
+	o.surveyNeighbors(ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+		if slices.Contains(unreachable, asked.Name) {
+			return nil
+		}
+		conn, err := asked.connection.Connect(ctx)
+		if err != nil {
+			return err
+		}
+		return conn.FetchOpenParts(ctx, held, func(part *segment.Part) { o.options.Store.InsertPart(part) })
+	})
+}

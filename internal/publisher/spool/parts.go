@@ -1,0 +1,42 @@
+package spool
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/writer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// PublishPart queues a part for every origin, without waiting for the disk. With isLast it also assembles the part's
+// segment, and spools and queues it. Calls for one rendition are made in order, also relative to Publish.
+func (c *Client) PublishPart(part *segment.Part, isLast bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	published := c.ensureStream(part.Stream)
+	if err := published.writer.AppendPart(part, isLast, time.Now()); err != nil {
+		return err
+	}
+	c.trimSpools()
+	c.dispatch(published)
+	return nil
+}
+
+func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.PartUpload) {
+	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
+	defer cancel()
+	var frames net.Buffers
+	for _, part := range upload.Parts {
+		frames = append(frames, part.Frame())
+	}
+	response := new(replication.UploadResponse)
+	if err := origin.Call(ctx, http.MethodPut, protocol.PartsPath, &frames, response); err != nil {
+		c.options.Logger.Debug("upload of parts failed", "stream", s.name, "origin", origin.Name, "error", err)
+		response = nil
+	}
+	c.applyResult(s, origin, func() { s.writer.FinishPartUpload(upload, response) })
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/budget"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// Parts are held only in the cache. They are not saved, are in no inventory and renew no lease: their segment does all that.
+
+// AcceptPart lists a publisher's part unless its epoch is fenced. The outcome is replication.OutcomeMissingParts
+// if the part does not follow what the origin lists.
+func (r *Replica) AcceptPart(part *segment.Part, now time.Time) replication.UploadResponse {
+	response := replication.UploadResponse{Outcome: replication.OutcomeUnavailable, Incarnation: r.options.Incarnation}
+	stream := r.ensureStream(part.Stream, now)
+	if stream == nil || !r.IsRecovered() {
+		return response
+	}
+	r.mergeProgress(part.Stream, stream, replication.Progress{Epoch: part.Epoch}, now)
+	size := int64(r.GetOpenSegment(part.Stream, part.Rendition).CountBodyBytes() + len(part.Body))
+	switch response.Epoch = stream.progress.Epoch; {
+	case part.Epoch != stream.progress.Epoch:
+		response.Outcome = replication.OutcomeFenced
+	case r.ledger.Check(budget.Segment{Stream: part.Stream, Rendition: part.Rendition, Size: size}) != nil:
+		response.Outcome = replication.OutcomeOverBudget
+	case r.options.Cache.InsertPart(part):
+		response.Outcome = replication.OutcomeStored
+	default:
+		response.Outcome = replication.OutcomeMissingParts
+	}
+	return response
+}
+
+// GetOpenSegment returns the held parts of a rendition's open segment. It is safe for concurrent use.
+func (r *Replica) GetOpenSegment(streamName, renditionName string) segment.OpenSegment {
+	if cached := r.options.Cache.Rendition(streamName, renditionName); cached != nil {
+		return cached.OpenSegment()
+	}
+	return nil
+}
+
+// HasParts reports whether a stream's newest media has parts. The owner then copies the neighbors' open segments
+// into the cache before BuildGrant, because they may have listed parts that this origin lacks.
+func (r *Replica) HasParts(streamName string) bool {
+	if stream := r.options.Cache.Stream(streamName); stream != nil {
+		for _, cached := range stream.Renditions {
+			if cached.Head().PartTarget > 0 || len(cached.OpenSegment()) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listOpenSegments returns the replication.ClaimResponse.OpenSegments of a stream.
+func (r *Replica) listOpenSegments(streamName string) map[string]segment.OpenSegment {
+	openSegments := map[string]segment.OpenSegment{}
+	for name := range r.streams[streamName].renditions {
+		if open := r.GetOpenSegment(streamName, name); len(open) > 0 {
+			openSegments[name] = open
+		}
+	}
+	return openSegments
+}

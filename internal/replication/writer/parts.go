@@ -1,0 +1,124 @@
+package writer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// A Writer sends each part to the origins at once, and spools only the segment that it assembles from them. It closes
+// a segment with its last part, when a later MSN begins, and when a grant shows that an earlier writer left it open.
+
+// partQueue is the state of the uploads of one rendition's parts to one origin.
+type partQueue struct {
+	// heldPartName names the last part that the origin has confirmed.
+	heldPartName string
+	// skippedPartName names the first part of a segment whose remaining parts travel with the segment, after a failure.
+	skippedPartName string
+}
+
+// PartUpload is one request with consecutive parts. The owner performs it and calls FinishPartUpload.
+type PartUpload struct {
+	Origin string
+	Parts  []*segment.Part
+}
+
+// AppendPart queues a newly sealed part for every origin. With isLast it also closes the part's segment.
+// An empty part after the first is left out.
+func (w *Writer) AppendPart(part *segment.Part, isLast bool, now time.Time) error {
+	name := part.Rendition
+	if !w.IsActive() || part.Epoch != w.epoch {
+		return fmt.Errorf("publish %s/%s/%s in epoch %s: %w", part.Stream, name, part.FileName(), part.Epoch, ErrFenced)
+	}
+	head, hasHead := w.heads[name]
+	startsSegment := part.Index == 0 && (!hasHead || part.MSN > head.MSN)
+	if startsSegment {
+		w.closeOpenSegment(name, now)
+	} else if part.Index == 0 || !w.openSegments[name].Accepts(part) {
+		return fmt.Errorf("publish %s/%s/%s: expected the part after %q or an MSN above %d", part.Stream, name, part.FileName(), w.openSegments[name].GetLastName(), head.MSN)
+	}
+	if startsSegment || len(part.Body) > 0 || part.Duration > 0 {
+		w.openSegments[name] = w.openSegments[name].Append(part)
+	}
+	if w.advanceHead(w.openSegments[name].BuildRecord()); isLast {
+		w.closeOpenSegment(name, now)
+	}
+	return nil
+}
+
+// closeOpenSegment assembles and spools the open segment of a rendition, if it has one.
+func (w *Writer) closeOpenSegment(renditionName string, now time.Time) {
+	open := w.openSegments[renditionName]
+	if len(open) == 0 {
+		return
+	}
+	delete(w.openSegments, renditionName)
+	closed, err := open.Assemble(w.epoch)
+	if err != nil {
+		if w.options.ReportLoss != nil {
+			w.options.ReportLoss(fmt.Sprintf("rendition %s: %v", renditionName, err))
+		}
+		return
+	}
+	w.options.Disk.Put(closed)
+	w.advanceHead(open.BuildRecord()) // Its epoch tells the sequencer which writer supplied the media.
+	w.spoolSegment(closed, now)
+}
+
+// closeAbandonedSegments closes, in each rendition, the longest open segment that follows the grant's head. It chooses
+// among candidates and those of this writer's earlier epoch.
+func (w *Writer) closeAbandonedSegments(candidates []segment.OpenSegment, now time.Time) {
+	for _, own := range replication.IterateSorted(w.openSegments) {
+		candidates = append(candidates, own)
+	}
+	clear(w.openSegments)
+	for _, candidate := range candidates {
+		first := candidate[0]
+		head, chosen := w.heads[first.Rendition], w.openSegments[first.Rendition]
+		isBetter := len(chosen) == 0 || first.Epoch.Compare(chosen[0].Epoch) > 0 || first.Epoch == chosen[0].Epoch && len(candidate) > len(chosen)
+		if isBetter && first.Continues(&head) && first.Epoch.Compare(w.epoch) < 0 {
+			w.openSegments[first.Rendition] = candidate
+		}
+	}
+	for name := range replication.IterateSorted(w.openSegments) {
+		w.closeOpenSegment(name, now)
+	}
+}
+
+// StartPartUploads returns the uploads of parts to start now. The owner calls it after StartUploads, because an
+// origin needs the earlier segments first.
+func (w *Writer) StartPartUploads() (uploads []PartUpload) {
+	if w.isFenced() || len(w.openSegments) == 0 {
+		return nil
+	}
+	for _, origin := range w.origins {
+		for name, open := range replication.IterateSorted(w.openSegments) {
+			queue := origin.queues[name]
+			if queue == nil || !origin.isReachable || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
+				continue
+			}
+			if unsent := open[open.CountPartsThrough(queue.heldPartName):]; len(unsent) > 0 {
+				queue.isUploading = true
+				uploads = append(uploads, PartUpload{origin.name, unsent})
+			}
+		}
+	}
+	return uploads
+}
+
+// FinishPartUpload applies an origin's answer to upload. response is nil if the request failed.
+func (w *Writer) FinishPartUpload(upload PartUpload, response *replication.UploadResponse) {
+	last := upload.Parts[len(upload.Parts)-1]
+	queue := w.getOrigin(upload.Origin).queues[last.Rendition]
+	queue.isUploading = false
+	if response != nil {
+		w.mergeProgress(replication.Progress{Epoch: response.Epoch})
+	}
+	if response != nil && response.Outcome == replication.OutcomeStored {
+		queue.heldPartName = last.FileName()
+	} else {
+		queue.skippedPartName = last.FormatPartName(0)
+	}
+}

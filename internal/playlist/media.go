@@ -25,6 +25,11 @@ type Media struct {
 	// as EXT-X-VERSION and EXT-X-INDEPENDENT-SEGMENTS, as complete lines.
 	PlaylistTags []string
 	Entries      []Entry
+	// PartTarget is PART-TARGET, or 0. PreloadHint is the attribute list of the EXT-X-PRELOAD-HINT of a part, or nil.
+	PartTarget  time.Duration
+	PreloadHint Attributes
+	// Open is the segment after Entries if it has parts, or nil. It has no URI and no Duration.
+	Open *Entry
 	// TrailingTags holds the uninterpreted tags after the last entry.
 	TrailingTags []string
 }
@@ -48,7 +53,8 @@ type Entry struct {
 	// MapKeys holds the keys that were in effect at that EXT-X-MAP.
 	MapKeys []Attributes
 	// Keys holds the EXT-X-KEY attribute lists in effect, one per KEYFORMAT.
-	Keys []Attributes
+	Keys  []Attributes
+	Parts []Part
 	// Tags holds the uninterpreted tags that precede the URI, as complete lines.
 	Tags []string
 }
@@ -90,7 +96,14 @@ func parseMediaLines(lines []line) (*Media, error) {
 		return nil, errors.New("the media playlist has no EXT-X-TARGETDURATION")
 	}
 	parser.media.TrailingTags = parser.next.Tags
+	if len(parser.next.Parts) > 0 {
+		parser.next.MSN, parser.media.Open = parser.getNextMSN(), &parser.next
+	}
 	return &parser.media, nil
+}
+
+func (p *mediaParser) getNextMSN() uint64 {
+	return p.media.MediaSequence + p.media.SkippedCount + uint64(len(p.media.Entries))
 }
 
 func (p *mediaParser) parseURI(uri string) error {
@@ -99,7 +112,7 @@ func (p *mediaParser) parseURI(uri string) error {
 	}
 	entry := p.next
 	entry.URI = uri
-	entry.MSN = p.media.MediaSequence + p.media.SkippedCount + uint64(len(p.media.Entries))
+	entry.MSN = p.getNextMSN()
 	p.media.Entries = append(p.media.Entries, entry)
 	p.next = Entry{DiscontinuitySequence: entry.DiscontinuitySequence, Map: entry.Map, MapKeys: entry.MapKeys, Keys: entry.Keys}
 	p.hasDuration = false
@@ -150,10 +163,16 @@ func (p *mediaParser) parseTag(text string) error {
 		if p.next.Map, err = ParseAttributes(value); err == nil && p.next.Map.Get("URI") == "" {
 			err = errors.New("attribute URI is missing")
 		}
+	case "EXT-X-PART":
+		err = p.parsePart(value)
+	case "EXT-X-PART-INF":
+		err = p.parsePartInfo(value)
+	case "EXT-X-PRELOAD-HINT":
+		err = p.parsePreloadHint(value)
 	case "EXT-X-KEY":
 		err = p.parseKey(value)
 	case "EXT-X-VERSION", "EXT-X-INDEPENDENT-SEGMENTS", "EXT-X-START", "EXT-X-DEFINE", "EXT-X-PLAYLIST-TYPE",
-		"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY", "EXT-X-PART-INF", "EXT-X-ALLOW-CACHE":
+		"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY", "EXT-X-ALLOW-CACHE":
 		p.media.PlaylistTags = append(p.media.PlaylistTags, text)
 	case "EXTM3U":
 		err = errors.New("the tag appears twice")

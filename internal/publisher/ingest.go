@@ -1,10 +1,12 @@
 package publisher
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,6 +82,11 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	var upload hlspush.Upload
 	input.stream.update(func(now time.Time) { upload = adapter.BeginUpload(path, now) })
 	reader := &bodyReader{controller: http.NewResponseController(writer), owner: input.stream}
+	reader.onProgress = func(prefix []byte) {
+		if adapter.NeedsProgress() {
+			input.stream.update(func(now time.Time) { adapter.ObserveProgress(upload, prefix, now) })
+		}
+	}
 	defer reader.releaseBytes()
 	data, err := reader.readBody(request, p.getSizeLimit(path))
 	if err == nil && len(data) == 0 && !hlspush.IsSubtitleSegment(path) {
@@ -125,6 +132,8 @@ type bodyReader struct {
 	controller *http.ResponseController
 	owner      *stream
 	byteCount  int
+	// onProgress receives each growing prefix of the body.
+	onProgress func(prefix []byte)
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
@@ -136,6 +145,23 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	r.byteCount += byteCount
 	r.owner.addHeldBytes(byteCount)
 	return byteCount, err
+}
+
+// readAll is io.ReadAll with calls of r.onProgress.
+func (r *bodyReader) readAll() (data []byte, err error) {
+	for err == nil {
+		if len(data) == cap(data) {
+			data = slices.Grow(data, max(len(data), bytes.MinRead))
+		}
+		var byteCount int
+		byteCount, err = r.Read(data[len(data):cap(data)])
+		data = data[:len(data)+byteCount]
+		r.onProgress(data)
+	}
+	if errors.Is(err, io.EOF) {
+		return bytes.Clone(data), nil // The spare capacity would not count towards maxHeldBytes.
+	}
+	return data, err
 }
 
 func (r *bodyReader) releaseBytes() { r.owner.addHeldBytes(-r.byteCount) }
@@ -152,7 +178,7 @@ func (r *bodyReader) readBody(request *http.Request, sizeLimit int64) ([]byte, e
 	var err error
 	if request.ContentLength <= sizeLimit {
 		r.body = io.LimitReader(request.Body, sizeLimit+1)
-		data, err = io.ReadAll(r)
+		data, err = r.readAll()
 	}
 	if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {
 		return nil, refused

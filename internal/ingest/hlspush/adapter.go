@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
@@ -55,6 +56,7 @@ type Adapter struct {
 	hasEnded      bool
 	isDraining    bool
 
+	hasByteRanges atomic.Bool
 	restoration
 }
 
@@ -128,6 +130,9 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	received := *parsed.listing
 	received.order, received.receivedAt = upload.order, now
 	owner.isUploaded = true
+	if received.hasByteRanges() {
+		a.hasByteRanges.Store(true)
+	}
 	owner.applyListing(&received, &a.files)
 	a.deriveSubtitleListing(owner.path, &received)
 	defer a.recordObservation(now)

@@ -156,9 +156,6 @@ func TestUnsupportedPlaylistsAreRefusedByName(t *testing.T) {
 	for _, test := range []struct{ template, tag string }{
 		{media, "#EXT-X-BYTERANGE:10@0"},
 		{media, `#EXT-X-MAP:URI="a.mp4",BYTERANGE="10@0"`},
-		{media, `#EXT-X-PART:DURATION=0.2,URI="p.ts"`},
-		{media, "#EXT-X-PART-INF:PART-TARGET=0.2"},
-		{media, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="p.ts"`},
 		{media, "#EXT-X-SKIP:SKIPPED-SEGMENTS=3"},
 		{media, `#EXT-X-DEFINE:NAME="a",VALUE="b"`},
 		{variant, `#EXT-X-DEFINE:NAME="a",VALUE="b"`},

@@ -22,7 +22,7 @@ func (a *Adapter) emitSource(owner *source, now time.Time) (err error) {
 			a.skipEntries(owner, current, current.getLastNumber()+1)
 			owner.histories = slices.Delete(owner.histories, 0, 1)
 		case next == nil, a.awaitsPredecessor(current, next, now), current.anchor == nil && !a.identifyHistory(owner, current, now):
-			return err
+			return errors.Join(err, a.emitOpenParts(owner, current, now))
 		default:
 			err = errors.Join(err, a.emitEntry(owner, current, next, now))
 		}
@@ -61,7 +61,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 			"ffmpeg omits keyframes from such a segment", next.getPath(), next.duration)
 		return nil
 	}
-	if a.hasOutlivedRun(current, next) {
+	if len(current.appended.bodies) == 0 && a.hasOutlivedRun(current, next) {
 		current.run, current.anchor, current.hasChangedRun = a.newestRun, nil, true
 	}
 	a.output.Describe(a.getMultivariant(now))
@@ -72,18 +72,17 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 			if missing == nil {
 				missing = &entry{listedEntry: listedEntry{duration: current.measureInterval(number, number+1)}}
 			}
-			_ = a.output.Append(a.buildMedia(owner, current, missing, current.getStart(number)), now) // Absent media is never refused.
+			_ = a.appendSegment(current, missing, a.buildMedia(owner, current, missing, current.getStart(number)), now) // Absent media is never refused.
 		}
 	}
 	a.skipEntries(owner, current, next.number)
 	media := a.buildMedia(owner, current, next, start)
-	if !media.IsAbsent {
-		media.DateRanges = slices.Concat(next.dateRanges, current.announcedDateRanges)
-		current.announcedDateRanges = slices.Clone(current.trailingDateRanges)
+	if !media.IsAbsent && len(current.appended.bodies) == 0 {
+		media.DateRanges = current.takeDateRanges(next)
 	}
 	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
 	a.recordProgress(current.run, start, now)
-	return a.output.Append(media, now)
+	return a.appendSegment(current, next, media, now)
 }
 
 func (a *Adapter) buildMedia(owner *source, current *history, listed *entry, start time.Duration) sequencer.Media {

@@ -47,10 +47,13 @@ type file struct {
 
 // fileStore holds the newest unconsumed body of each path.
 type fileStore struct {
-	files     map[string]*file
-	inFlight  map[uint64]string    // upload order to path
-	failedAt  map[string]time.Time // paths whose last upload failed
-	byteCount int
+	files    map[string]*file
+	inFlight map[uint64]string    // upload order to path
+	failedAt map[string]time.Time // paths whose last upload failed
+	// prefixes holds the arguments of ObserveProgress by upload order, and duplicates the times of discardDuplicates by path.
+	prefixes   map[uint64][]byte
+	duplicates map[string]time.Time
+	byteCount  int
 	// revision increases whenever the persistent state changes.
 	revision      uint64
 	paired        pairedFiles
@@ -58,7 +61,10 @@ type fileStore struct {
 }
 
 func newFileStore(reportProblem func(format string, arguments ...any)) fileStore {
-	return fileStore{files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{}, reportProblem: reportProblem}
+	return fileStore{
+		files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{},
+		prefixes: map[uint64][]byte{}, duplicates: map[string]time.Time{}, reportProblem: reportProblem,
+	}
 }
 
 // resolvePath returns the one of candidates under which the encoder has uploaded, or else the first.
@@ -97,7 +103,10 @@ func (s *fileStore) begin(upload Upload) {
 	delete(s.failedAt, upload.path)
 }
 
-func (s *fileStore) finish(upload Upload) { delete(s.inFlight, upload.order) }
+func (s *fileStore) finish(upload Upload) {
+	delete(s.inFlight, upload.order)
+	delete(s.prefixes, upload.order)
+}
 
 func (s *fileStore) fail(upload Upload, now time.Time) {
 	s.finish(upload)
@@ -107,7 +116,9 @@ func (s *fileStore) fail(upload Upload, now time.Time) {
 }
 
 func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
-	s.finish(upload)
+	if s.finish(upload); s.takeDuplicate(upload) {
+		return
+	}
 	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now}
 	previous := s.files[upload.path]
 	if paired := s.paired.find(upload.path); paired != nil {
@@ -172,7 +183,9 @@ func (s *fileStore) useAsResource(stored *file, now time.Time) {
 // evict applies the timeouts and the limits on count and size, least recently used first.
 // Other files never displace a resource.
 func (s *fileStore) evict(now time.Time) {
-	maps.DeleteFunc(s.failedAt, func(_ string, failedAt time.Time) bool { return now.Sub(failedAt) > unlistedTimeout })
+	isExpired := func(_ string, recordedAt time.Time) bool { return now.Sub(recordedAt) > unlistedTimeout }
+	maps.DeleteFunc(s.failedAt, isExpired)
+	maps.DeleteFunc(s.duplicates, isExpired)
 	resourceCount := 0
 	for path, stored := range s.files {
 		if stored.isResource {

@@ -29,8 +29,9 @@ type fixture struct {
 	// isStandby refuses every claim.
 	isStandby bool
 	// published holds every segment by rendition. Fixtures that model two publishers share it.
-	published map[string][]*segment.Segment
-	problems  []string
+	published    map[string][]*segment.Segment
+	openSegments map[string]segment.OpenSegment
+	problems     []string
 	// savedSnapshot was taken at the last change of the stream's revision, which was to savedRevision.
 	savedSnapshot Snapshot
 	savedRevision uint64
@@ -38,6 +39,7 @@ type fixture struct {
 
 func newFixture(t failer) *fixture {
 	f := &fixture{t: t, tickInterval: 25 * time.Millisecond, now: time.Date(2030, 5, 18, 15, 0, 0, 0, time.UTC), published: map[string][]*segment.Segment{}}
+	f.openSegments = map[string]segment.OpenSegment{}
 	f.startEmptyPublisher()
 	f.grantEpoch("primary")
 	return f
@@ -87,6 +89,9 @@ func (f *fixture) step() {
 	default:
 		f.adapter.ObserveGrant(f.grant, f.now)
 		for _, draft := range f.timeline.Seal(f.grant, f.now) {
+			if f.publishParts(&draft); draft.IsPart() {
+				continue
+			}
 			sealed, err := segment.Seal(draft.Record, draft.Body)
 			if err != nil {
 				f.t.Fatalf("seal: %v", err)

@@ -51,6 +51,8 @@ type entry struct {
 	readyAt      time.Time
 	body         []byte
 	resources    entryResources
+	// partBodies make up body. It is nil if body is the upload of the whole segment.
+	partBodies [][]byte
 }
 
 // entryResources holds the files of an entry as they were when it was paired.
@@ -61,14 +63,17 @@ type entryResources struct {
 
 // release marks the entry as appended or skipped, and frees its bytes.
 func (e *entry) release() {
-	e.state, e.body, e.resources, e.dateRanges = stateDone, nil, entryResources{}, nil
+	e.state, e.body, e.partBodies, e.resources, e.dateRanges = stateDone, nil, nil, entryResources{}, nil
 }
 
 // history holds what one source listed between two encoder restarts.
 type history struct {
-	entries      []*entry // ascending by number; not empty
-	playlistTags []string
-	holdBack     time.Duration
+	entries              []*entry // ascending by number; not empty
+	playlistTags         []string
+	holdBack, partTarget time.Duration
+	// open is the newest entry that was listed without EXTINF, or nil. appended belongs to the entry at floor.
+	open     *entry
+	appended openSegment
 	// announcedDateRanges followed the last entry of a listing. The next segment carries them.
 	// trailingDateRanges are those of the newest listing.
 	announcedDateRanges, trailingDateRanges []string
@@ -175,7 +180,9 @@ func (h *history) raiseFloor(number uint64) {
 	for _, dropped := range h.listEntriesBefore(number) {
 		dropped.release()
 	}
-	h.floor = max(h.floor, number)
+	if number > h.floor {
+		h.floor, h.appended = number, openSegment{}
+	}
 }
 
 // merge adds the entries of received that the history does not have. Listings may arrive in any order.
@@ -187,6 +194,7 @@ func (h *history) merge(received *listing) {
 	if len(h.entries) == 0 || received.getLastNumber() >= h.getLastNumber() {
 		h.isEnded, h.trailingDateRanges = h.isEnded || received.isEnded, received.trailingDateRanges
 	}
+	h.mergeOpenEntry(received)
 	var followingDuration time.Duration
 	for _, listed := range slices.Backward(received.entries) {
 		if index, found := h.search(listed.number); !found {

@@ -24,14 +24,16 @@ const (
 
 // listing is one validated upload of a media playlist.
 type listing struct {
-	entries      []listedEntry
+	entries []listedEntry
+	// open follows entries and has only parts so far. It may be nil.
+	open         *listedEntry
 	playlistTags []string
 	// trailingDateRanges holds the EXT-X-DATERANGE lines after the last entry.
-	trailingDateRanges       []string
-	targetDuration, holdBack time.Duration
-	isEnded                  bool
-	order                    uint64
-	receivedAt               time.Time
+	trailingDateRanges                   []string
+	targetDuration, holdBack, partTarget time.Duration
+	isEnded                              bool
+	order                                uint64
+	receivedAt                           time.Time
 }
 
 // listedEntry is a playlist entry with its URIs resolved to upload paths.
@@ -52,6 +54,9 @@ type listedEntry struct {
 	tags            []string
 	// dateRanges holds the newest EXT-X-DATERANGE lines that precede the entry's URI in the playlist.
 	dateRanges []string
+	parts      []listedPart
+	// hasEncryptedParts is true for AES-128, which pads each part, so that only the whole segment can be relayed.
+	hasEncryptedParts bool
 }
 
 // listedKey is an EXT-X-KEY tag. If the encoder pushes the key, paths is set and attributes lacks URI.
@@ -89,14 +94,18 @@ func newListing(media *playlist.Media, base uriResolver) (*listing, error) {
 	if _, err := filterTags(media.TrailingTags); err != nil {
 		return nil, err
 	}
-	result := &listing{playlistTags: playlistTags, targetDuration: media.TargetDuration, holdBack: media.GetHoldBack(), isEnded: media.EndList}
+	result := &listing{playlistTags: playlistTags, targetDuration: media.TargetDuration, holdBack: media.GetHoldBack(), partTarget: media.PartTarget, isEnded: media.EndList}
 	if result.trailingDateRanges, err = appendDateRanges(nil, media.TrailingTags); err != nil {
 		return nil, err
 	}
 	indexByPath := map[string]int{}
 	var dateRanges []string
 	var nextTime time.Time
-	for index, parsed := range media.Entries {
+	entries := media.Entries
+	if media.Open != nil {
+		entries = append(entries, *media.Open)
+	}
+	for index, parsed := range entries {
 		if parsed.ProgramDateTime.IsZero() {
 			parsed.ProgramDateTime = nextTime
 		}
@@ -112,6 +121,10 @@ func newListing(media *playlist.Media, base uriResolver) (*listing, error) {
 		listed, err := newListedEntry(parsed, base)
 		if err != nil {
 			return nil, fmt.Errorf("segment %d: %w", parsed.MSN, err)
+		}
+		if index == len(media.Entries) {
+			listed.dateRanges, result.open = dateRanges, &listed
+			break
 		}
 		if earlier, isListed := indexByPath[listed.getPath()]; isListed {
 			listed.isListedTwice, result.entries[earlier].isListedTwice = true, true
@@ -157,7 +170,10 @@ func newListedEntry(parsed playlist.Entry, base uriResolver) (listedEntry, error
 	case parsed.Map.Has("BYTERANGE"):
 		return listed, fmt.Errorf("EXT-X-MAP with BYTERANGE is %w: push the initialization section as its own file", ErrUnsupported)
 	}
-	if listed.paths, err = base.resolveMedia(parsed.URI); err != nil && !parsed.Gap {
+	if err := listed.setParts(parsed, base); err != nil {
+		return listed, err
+	}
+	if listed.paths, err = base.resolveMedia(parsed.URI); err != nil && !parsed.Gap && parsed.URI != "" {
 		return listed, err
 	}
 	if listed.keys, err = newListedKeys(parsed.Keys, parsed.MSN, base); err != nil || parsed.Map == nil {
@@ -207,8 +223,6 @@ func filterTags(tags []string) ([]string, error) {
 		case "EXT-X-VERSION", "EXT-X-PLAYLIST-TYPE", "EXT-X-ALLOW-CACHE", "EXT-X-RENDITION-REPORT":
 		case "EXT-X-BYTERANGE":
 			return nil, fmt.Errorf("%s is %w: push each segment as its own file", name, ErrUnsupported)
-		case "EXT-X-PART", "EXT-X-PART-INF", "EXT-X-PRELOAD-HINT":
-			return nil, fmt.Errorf("%s is %w: turn off partial segments (Low-Latency HLS) in the encoder", name, ErrUnsupported)
 		case "EXT-X-DEFINE":
 			return nil, fmt.Errorf("%s is %w: write the playlist without variables", name, ErrUnsupported)
 		default:

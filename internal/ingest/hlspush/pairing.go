@@ -33,7 +33,13 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 	path := a.files.resolvePath(pending.paths)
 	body := a.files.files[path]
 	pending.isSettling = false
-	if a.files.isUploading(path, cmp.Or(body, &file{}).order, math.MaxUint64) {
+	joined, partBodies, partTimeout := a.joinParts(current, pending, now)
+	if pending.partBodies = partBodies; joined != nil {
+		body = joined
+	} else if now.Sub(pending.listedAt) < partTimeout {
+		pending.isSettling = true
+		return nil
+	} else if a.files.isUploading(path, cmp.Or(body, &file{}).order, math.MaxUint64) {
 		return nil
 	}
 	if pending.isRepetition = false; body == nil {
@@ -62,6 +68,7 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 		body.needsNoReport = body.needsNoReport || pending.isReported
 		return
 	}
+	a.discardDuplicates(current, pending, now)
 	a.keepPairedBody(current, pending, body)
 	if newest := current.findLastReady(); newest != nil && newest.number > pending.number {
 		current.reorderedAt = now

@@ -49,6 +49,9 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 	}
 	for _, listed := range received.entries {
 		body, known := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
+		if body == nil && len(listed.parts) > 0 {
+			body = files.files[files.resolvePath(listed.parts[0].paths)]
+		}
 		if listed.isListedTwice && known != nil && result.advances {
 			body = nil // The upload belongs to a new entry with the same path.
 		}

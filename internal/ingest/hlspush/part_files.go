@@ -1,0 +1,96 @@
+package hlspush
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"time"
+)
+
+// duplicateTimeout is how long after a segment has been paired its other form, parts or whole, may still begin to arrive.
+const duplicateTimeout = 3 * time.Second
+
+// ObserveProgress offers the first bytes of an upload in flight, for parts that are byte ranges of it. They never change.
+func (a *Adapter) ObserveProgress(upload Upload, prefix []byte, now time.Time) {
+	a.files.prefixes[upload.order] = prefix
+	_ = a.advanceSources(now) // The sequencer has reported the error, and the rest of the upload may still be of use.
+}
+
+// NeedsProgress reports whether a playlist has listed a part as a byte range. It is safe for concurrent use.
+func (a *Adapter) NeedsProgress() bool { return a.hasByteRanges.Load() }
+
+func (l *listing) hasByteRanges() bool {
+	return l.open != nil && slices.ContainsFunc(l.open.parts, func(part listedPart) bool { return part.length > 0 })
+}
+
+// findPart returns the bytes of part, or nil if they have not arrived.
+func (s *fileStore) findPart(part listedPart, now time.Time) *file {
+	path := s.resolvePath(part.paths)
+	var found file
+	if stored := s.files[path]; stored != nil {
+		found = *stored
+	}
+	for order, uploadPath := range s.inFlight {
+		if uploadPath == path && order > found.order {
+			found = file{Upload: Upload{path, order, now}, data: s.prefixes[order]}
+		}
+	}
+	if part.length == 0 && found.completedAt.IsZero() || part.offset+part.length > int64(len(found.data)) {
+		return nil
+	}
+	if part.length > 0 {
+		found.data, found.completedAt = found.data[part.offset:part.offset+part.length], now
+	}
+	return &found
+}
+
+// joinParts returns the file that the parts of pending make up and their bodies, or nil. timeout is how long after
+// its listing pending waits for a missing part, before it takes the upload of the whole segment.
+func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (joined *file, bodies [][]byte, timeout time.Duration) {
+	if len(pending.parts) == 0 || pending.hasEncryptedParts {
+		return nil, nil, 0
+	}
+	if pending.number == current.floor {
+		bodies = slices.Clone(current.appended.bodies)
+	}
+	joined = &file{Upload: Upload{order: pending.listedOrder, startedAt: pending.listedAt}, completedAt: pending.listedAt}
+	for _, part := range pending.parts[min(len(bodies), len(pending.parts)):] {
+		if joined = a.files.findPart(part, now); joined == nil {
+			if a.files.isUploading(a.files.resolvePath(part.paths), 0, math.MaxUint64) {
+				return nil, nil, a.getReorderTimeout()
+			}
+			return nil, nil, settleDelay
+		}
+		bodies = append(bodies, joined.data)
+	}
+	joined.path, joined.data = a.files.resolvePath(pending.paths), slices.Concat(bodies...)
+	joined.checksum = crc32.ChecksumIEEE(joined.data)
+	return joined, bodies, 0
+}
+
+// discardDuplicates removes the files of paired, whose media has been taken from some of them, and expects those that
+// have not arrived. They would otherwise look like the uploads of a restarted encoder.
+func (a *Adapter) discardDuplicates(current *history, paired *entry, now time.Time) {
+	discard := func(paths []string) {
+		if path := a.files.resolvePath(paths); a.files.files[path] != nil {
+			a.files.remove(path)
+		} else if len(a.files.duplicates) < maxFileCount {
+			a.files.duplicates[path] = now
+		}
+	}
+	for index, part := range paired.parts {
+		if isAppended := paired.number == current.floor && index < len(current.appended.bodies); !isAppended && part.length == 0 {
+			discard(part.paths)
+		}
+	}
+	if paired.partBodies != nil {
+		discard(paired.paths)
+	}
+}
+
+// takeDuplicate reports whether upload is one that discardDuplicates expects.
+func (s *fileStore) takeDuplicate(upload Upload) bool {
+	pairedAt, isExpected := s.duplicates[upload.path]
+	delete(s.duplicates, upload.path)
+	return isExpected && upload.startedAt.Sub(pairedAt) < duplicateTimeout
+}

@@ -1,0 +1,143 @@
+package hlspush
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+)
+
+// The parts of the segment at a history's floor are appended as they arrive. The segment still passes through pairing,
+// which alone identifies runs and gives up on lost uploads, and then appends what remains of it.
+
+// listedPart is an EXT-X-PART tag with its URI resolved. paths is empty for a gap.
+type listedPart struct {
+	paths          []string
+	duration       time.Duration
+	isIndependent  bool
+	offset, length int64
+}
+
+// openSegment is what has been appended of the entry at a history's floor.
+type openSegment struct {
+	bodies [][]byte
+	// first is the first part. end is the media time after the last one.
+	first sequencer.Media
+	end   time.Duration
+}
+
+// setParts sets e.parts from parsed.
+func (e *listedEntry) setParts(parsed playlist.Entry, base uriResolver) error {
+	for _, part := range parsed.Parts {
+		listed := listedPart{duration: part.Duration, isIndependent: part.Independent, offset: part.Offset, length: part.Length}
+		if part.Duration > maxSegmentDuration {
+			return fmt.Errorf("EXT-X-PART of %s is %w: the limit is %s", part.Duration, ErrUnsupported, maxSegmentDuration)
+		}
+		if !part.Gap {
+			var err error
+			if listed.paths, err = base.resolveMedia(part.URI); err != nil {
+				return fmt.Errorf("EXT-X-PART: %w", err)
+			}
+		}
+		e.parts = append(e.parts, listed)
+	}
+	e.hasEncryptedParts = slices.ContainsFunc(parsed.Keys, func(key playlist.Attributes) bool { return key.Get("METHOD") == "AES-128" })
+	return nil
+}
+
+// mergeOpenEntry keeps the furthest segment that a listing has shown by its parts alone.
+func (h *history) mergeOpenEntry(received *listing) {
+	if h.partTarget = received.partTarget; received.open == nil {
+		return
+	}
+	if h.open == nil || received.open.number > h.open.number {
+		h.open = &entry{listedEntry: *received.open, listedAt: received.receivedAt, listedOrder: received.order}
+	} else if received.open.number == h.open.number && len(received.open.parts) > len(h.open.parts) {
+		h.open.parts = received.open.parts
+	}
+}
+
+// emitOpenParts appends the parts that have arrived of the entry at the floor of current, except a segment's last.
+func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) (err error) {
+	if current.anchor == nil || current.run != a.newestRun || owner.candidate != nil {
+		return nil // The parts may be those of another encoder process.
+	}
+	pending, partCount := current.findEntry(current.floor), 0
+	if pending != nil {
+		partCount = len(pending.parts) - 1
+	} else if pending = current.open; pending != nil && pending.number == current.floor {
+		partCount = len(pending.parts)
+	}
+	for index := len(current.appended.bodies); index < partCount && !pending.hasEncryptedParts; index++ {
+		body := a.files.findPart(pending.parts[index], now)
+		if body == nil || current.restart != nil && body.order < current.restart.lastOrder {
+			break
+		}
+		media := current.appended.first
+		if index == 0 {
+			var resourceError error
+			if pending.resources, resourceError = a.collectResources(current, pending, body, now); resourceError != nil {
+				break // Pairing reports it.
+			}
+			a.output.Describe(a.getMultivariant(now))
+			media = a.buildMedia(owner, current, pending, a.locateEntry(owner, current, pending))
+			media.IsAbsent, media.Extension, media.DateRanges = false, getExtension(body.path), current.takeDateRanges(pending)
+		}
+		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.startedAt, true
+		if pending.parts[index].length == 0 {
+			a.files.remove(body.path)
+		}
+		err = errors.Join(err, a.appendPart(current, media, pending.parts[index], body.data, now))
+	}
+	return err
+}
+
+// appendPart appends body as the next part of the segment that media describes.
+func (a *Adapter) appendPart(current *history, media sequencer.Media, part listedPart, body []byte, now time.Time) error {
+	open := &current.appended
+	if media.Part = len(open.bodies); media.Part == 0 {
+		open.first, open.end = media, media.Start
+	} else {
+		media.Tags = slices.DeleteFunc(slices.Clone(media.Tags), func(tag string) bool { return media.HasMoreParts || slices.Contains(open.first.Tags, tag) })
+	}
+	media.Start, media.Duration, media.Body, media.IsIndependent, media.PartTarget = open.end, part.duration, body, part.isIndependent, current.partTarget
+	open.bodies, open.end = append(open.bodies, body), open.end+part.duration
+	return a.output.Append(media, now)
+}
+
+// appendSegment appends what remains of media, the whole of listed.
+func (a *Adapter) appendSegment(current *history, listed *entry, media sequencer.Media, now time.Time) (err error) {
+	open := current.appended
+	defer func() { current.appended = openSegment{} }()
+	if !media.IsAbsent && len(listed.partBodies) > len(open.bodies) {
+		for index := len(open.bodies); index < len(listed.partBodies); index++ {
+			media.HasMoreParts = index+1 < len(listed.partBodies)
+			err = errors.Join(err, a.appendPart(current, media, listed.parts[index], listed.partBodies[index], now))
+		}
+		return err
+	}
+	if len(open.bodies) == 0 {
+		return a.output.Append(media, now)
+	}
+	// Either every part has been appended, or one was lost and the segment's own upload may hold it.
+	remainder, hasRemainder := bytes.CutPrefix(media.Body, slices.Concat(open.bodies...))
+	last := listedPart{duration: max(media.Duration-(open.end-open.first.Start), 0)}
+	if !hasRemainder && !media.IsAbsent {
+		a.output.ReportProblem("%s ends after %d parts: the next one did not arrive, and the segment's bytes differ from its parts'", media.Label, len(open.bodies))
+		media.IsAbsent, remainder = true, nil
+	} else if len(remainder) == 0 && !media.IsAbsent {
+		last.duration = 0
+	}
+	return a.appendPart(current, media, last, remainder, now)
+}
+
+// takeDateRanges returns the sequencer.Media.DateRanges of next.
+func (h *history) takeDateRanges(next *entry) []string {
+	dateRanges := slices.Concat(next.dateRanges, h.announcedDateRanges)
+	h.announcedDateRanges = slices.Clone(h.trailingDateRanges)
+	return dateRanges
+}

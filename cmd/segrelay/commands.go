@@ -28,6 +28,9 @@ type commandLine struct {
 
 	Status statusCommand `cmd:"" help:"Show the live tree, problems first."`
 
+	Audience audienceCommand `cmd:"" help:"Print a stream's sessions, peak, watch time and curve."`
+	Session  sessionCommand  `cmd:"" help:"Find a viewer's sessions, or revoke a subject."`
+
 	Topology topologyCommand `cmd:"" help:"Print each node's ranked parents without contacting a node."`
 
 	Validate validateCommand `cmd:"" help:"Check a cluster file."`

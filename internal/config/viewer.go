@@ -16,6 +16,8 @@ type Viewer struct {
 
 	// SessionLifetime is the age up to which a session token is accepted by a node that does not know it.
 	SessionLifetime time.Duration `yaml:"session_lifetime"`
+	// RecordAddresses adds each viewer's IP address to its session's log lines and description.
+	RecordAddresses bool `yaml:"record_addresses"`
 	// BackupVariants lists each variant again on another edge, and lets a draining edge redirect its viewers.
 	BackupVariants bool `yaml:"backup_variants"`
 	// ContentSteering moves players from a hung edge to their backup.
@@ -50,6 +52,8 @@ type JWT struct {
 	// Issuer, when set, must equal the token's iss claim. Audience must be in its aud claim, if either is set.
 	Issuer   string `yaml:"issuer"`
 	Audience string `yaml:"audience"`
+	// MaxSessionsPerSubject, unless zero, ends the oldest concurrent sessions of one sub claim above this number.
+	MaxSessionsPerSubject int `yaml:"max_sessions_per_subject"`
 }
 
 // viewerTemplate is the viewer section of a generated cluster file. Its data is a Viewer.
@@ -66,6 +70,8 @@ viewer:
   tls_key: {{printf "%q" .TLSKey}}
   # How long after its join a session can still move to another edge.
   session_lifetime: {{.SessionLifetime}}
+  # Adds each viewer's IP address to the session log.
+  record_addresses: {{.RecordAddresses}}
   # Lists each variant again on a backup edge, and steers players to it when their edge hangs.
   backup_variants: {{.BackupVariants}}
   content_steering: {{.ContentSteering}}

@@ -136,6 +136,9 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 	}
 	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), request.RoundTripTime, request.ReceivedAt, now)
 	if schedule.RetryDelay == 0 {
+		if prepared.media.IsVariant {
+			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration)
+		}
 		return transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, DeliveryObserver: (*deliveryObserver)(t.session)}
 	}
 	// The minimum keeps the requests of a crowd from being examined at every byte that becomes available.
@@ -149,6 +152,9 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 type deliveryObserver session.Session
 
 func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
+	if delivery.IsComplete {
+		o.Record.Load().ObserveDelivery(delivery.BodyBytes, delivery.ReadyAt, delivery.EndedAt)
+	}
 	(*session.Session)(o).RecordDelivery(session.Delivery{
 		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes,
 		ReadyAt: delivery.ReadyAt, StartedAt: delivery.StartedAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,

@@ -3,10 +3,12 @@ package delivery
 import (
 	"bytes"
 	"cmp"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
@@ -63,7 +65,8 @@ func newColdFixture(t testing.TB, name string) *fixture {
 		}
 	}
 	f.handler = NewHandler(t.Context(), Options{
-		Store: f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys },
+		Audience: audience.NewTracker("edge", slog.New(slog.DiscardHandler)),
+		Store:    f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys },
 		IsRenditionOffered: func(string, string) bool { return f.source.mayArrive },
 	}, f.settings, f.now)
 	return f

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
@@ -51,6 +52,8 @@ type Settings struct {
 	LowLatencyStreams []string
 	// SessionLifetime is the age up to which a token is accepted from a viewer that the node does not know.
 	SessionLifetime time.Duration
+	// RecordsAddresses adds viewers' addresses to their audience records.
+	RecordsAddresses bool
 
 	// HasBackupVariants lists each variant again on another edge. HasContentSteering adds steering between the two.
 	HasBackupVariants, HasContentSteering bool
@@ -72,8 +75,9 @@ type Source interface {
 
 // Options are the fixed dependencies of a Handler.
 type Options struct {
-	Store  *cache.Store
-	Source Source
+	Store    *cache.Store
+	Source   Source
+	Audience *audience.Tracker
 	// GetSessionKeys returns the keys of the session tokens. The first signs, and all verify.
 	GetSessionKeys func() [][]byte
 	// IsRenditionOffered reports whether the node or a parent holds any of a rendition. It must not block.
@@ -199,6 +203,11 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 		}
 		h.metrics.transfers.Inc()
 	}
+	record, cause := h.recordRequest(request, stream, token, now)
+	if cause != 0 {
+		return h.refuse(request, cause, now)
+	}
+	session.Record.Store(record)
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
 	var result transport.Result

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -12,7 +13,7 @@ import (
 )
 
 // authenticatedJoin is the Request.State of a join whose JWT has been verified.
-type authenticatedJoin struct{}
+type authenticatedJoin struct{ subject string }
 
 // serveJoin admits a viewer and returns the multivariant playlist with its session token.
 func (h *Handler) serveJoin(request *transport.Request, streamName string, now time.Time) transport.Result {
@@ -24,10 +25,15 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	}
 	settings := h.settings.Load()
 	if verifier := settings.Verifiers[streamName]; verifier != nil && request.State == nil {
-		if _, err := verifier.Verify(findJWT(request), streamName, now); err != nil {
+		subClaim, err := verifier.Verify(findJWT(request), streamName, now)
+		if err != nil {
 			return h.refuseJWT(request, err, now)
 		}
-		request.State = authenticatedJoin{}
+		request.State = authenticatedJoin{audience.DeriveSubject(subClaim, findJWT(request))}
+	}
+	authenticated, _ := request.State.(authenticatedJoin)
+	if h.options.Audience.IsRevoked(authenticated.subject) {
+		return h.refuse(request, reasonRevoked, now)
 	}
 	if h.isDraining.Load() || readVia(request) != nil && h.findUnhealthyReason() != 0 {
 		return h.forwardJoin(request, streamName, reasonNoEdge, now)
@@ -50,7 +56,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 				backup, claims.backup = chosen, routing.ComputeEdgeID(chosen.Name)
 			}
 		}
-		token = signToken(claims, stream.Name, h.options.GetSessionKeys()[0])
+		token = signToken(claims, authenticated.subject, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
 	if verdict == admission.Defer {
@@ -63,6 +69,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
 	h.metrics.joins.Inc()
+	h.startRecord(request, stream.Name, token, true, now)
 
 	options := playlist.MultivariantOptions{
 		// Shaka Player sorts redundant URIs as strings, and "./" precedes "http".
@@ -87,7 +94,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
 	}
 	// A load balancer reads Segrelay-Session to keep the session on this edge.
-	return respond(h.newPlaylistResponse(body, "no-store", acceptsGzip(request.AcceptEncoding), transport.HeaderField{Name: "Segrelay-Session", Value: token}))
+	return respond(h.newPlaylistResponse(body, "no-store", acceptsGzip(request.AcceptEncoding),
+		transport.HeaderField{Name: "Segrelay-Session", Value: token}, transport.HeaderField{Name: "Segrelay-Session-Id", Value: audience.FormatSessionID(token)}))
 }
 
 func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {

@@ -54,6 +54,8 @@ const (
 	reasonStalledRequest
 	reasonHintWithdrawn
 	reasonInvalidLatency
+	reasonRevoked
+	reasonSessionLimit
 	reasonCount
 )
 
@@ -78,6 +80,8 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonInvalidReload:    {"invalid-reload", http.StatusBadRequest, "expected a decimal _HLS_msn near the live edge, and _HLS_part only with _HLS_msn", 0, 0, nil},
 		reasonInvalidJWT:       {"invalid-jwt", http.StatusUnauthorized, "this stream requires a valid JWT in ?token= or in Authorization: Bearer", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
 		reasonInvalidSession:   {"invalid-session", http.StatusForbidden, "the session token is invalid or expired; join again", 0, 0, nil},
+		reasonRevoked:          {"revoked", http.StatusForbidden, "the operator has revoked this viewer's access", 0, 0, nil},
+		reasonSessionLimit:     {"session-limit", http.StatusForbidden, "newer sessions of the same viewer have replaced this one", 0, 0, nil},
 		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 3, 12, nil},
 		reasonCrowded:          {"crowded", unavailable, "there is no room for a new viewer, and many are waiting", 20, 60, nil},
 		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},

@@ -77,6 +77,7 @@ func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now tim
 
 func (h *Handler) moveSession(request *transport.Request, t *target, hop routing.Hop, now time.Time) *transport.Response {
 	t.session.Release(now)
+	t.session.Record.Load().ObserveMove(hop.Edge.Name)
 	h.metrics.redirects.Inc()
 	return newHopRedirect(request, formatSessionURL(hop.Edge, t.stream, t.token)+t.rendition+"/"+t.fileName, hop.Via)
 }

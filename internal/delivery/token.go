@@ -6,15 +6,17 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"path"
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/routing"
 )
 
 // A token is base64url of: flags (1 byte), issue time in Unix seconds (4), home (4), backup (4),
-// zone (2), nonce (5), and 16 bytes of the HMAC-SHA256 of all that and the stream's name. Its 36 bytes fill 48
-// characters exactly, so no token has a second spelling.
+// zone (2), nonce (5), and 16 bytes of the HMAC-SHA256 of all that, the stream's name and the suffix. Its 36 bytes fill 48
+// characters exactly, so no token has a second spelling. The suffix is the JWT's subject in base64url, or empty.
 const (
 	tokenPayloadSize = 20
 	tokenSize        = tokenPayloadSize + 16
@@ -35,7 +37,7 @@ type tokenClaims struct {
 	isAuthenticated bool
 }
 
-func signToken(claims tokenClaims, stream string, key []byte) string {
+func signToken(claims tokenClaims, subject, stream string, key []byte) string {
 	payload := make([]byte, tokenPayloadSize, tokenSize)
 	payload[0] = tokenVersion
 	if claims.isAuthenticated {
@@ -46,27 +48,30 @@ func signToken(claims tokenClaims, stream string, key []byte) string {
 	binary.BigEndian.PutUint32(payload[9:], uint32(claims.backup))
 	binary.BigEndian.PutUint16(payload[13:], uint16(claims.zone))
 	rand.Read(payload[15:])
-	return base64.RawURLEncoding.EncodeToString(append(payload, computeSignature(payload, stream, key)...))
+	suffix := base64.RawURLEncoding.EncodeToString([]byte(subject))
+	return base64.RawURLEncoding.EncodeToString(append(payload, computeSignature(payload, stream, suffix, key)...)) + suffix
 }
 
-func computeSignature(payload []byte, stream string, key []byte) []byte {
+func computeSignature(payload []byte, stream, suffix string, key []byte) []byte {
 	mac := hmac.New(sha256.New, key)
 	mac.Write(payload)
-	mac.Write([]byte(stream))
+	mac.Write([]byte(path.Join(stream, suffix))) // No stream name contains a slash.
 	return mac.Sum(nil)[:tokenSize-tokenPayloadSize]
 }
 
 // parseToken returns the claims of token if one of keys signed it for stream.
 func parseToken(token, stream string, keys [][]byte) (tokenClaims, bool) {
-	if len(token) != tokenLength {
+	if len(token) < tokenLength || len(token) > tokenLength+base64.RawURLEncoding.EncodedLen(audience.MaxSubjectLength) {
 		return tokenClaims{}, false
 	}
-	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	decoded, err := base64.RawURLEncoding.DecodeString(token[:tokenLength])
 	if err != nil || len(decoded) != tokenSize || decoded[0]&^tokenAuthenticated != tokenVersion {
 		return tokenClaims{}, false
 	}
 	payload, signature := decoded[:tokenPayloadSize], decoded[tokenPayloadSize:]
-	if !slices.ContainsFunc(keys, func(key []byte) bool { return hmac.Equal(signature, computeSignature(payload, stream, key)) }) {
+	if !slices.ContainsFunc(keys, func(key []byte) bool {
+		return hmac.Equal(signature, computeSignature(payload, stream, token[tokenLength:], key))
+	}) {
 		return tokenClaims{}, false
 	}
 	return decodeClaims(payload), true
@@ -79,6 +84,12 @@ func readClaims(token string) tokenClaims {
 	copy(encoded[:], token)
 	_, _ = base64.RawURLEncoding.Decode(decoded[:], encoded[:]) // The verification has decoded it before.
 	return decodeClaims(decoded[:])
+}
+
+// readSubject returns the subject of a token that has been verified.
+func readSubject(token string) string {
+	subject, _ := base64.RawURLEncoding.DecodeString(token[tokenLength:]) // signToken has encoded it.
+	return string(subject)
 }
 
 func decodeClaims(payload []byte) tokenClaims {

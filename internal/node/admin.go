@@ -34,7 +34,11 @@ func (n *Node) startAdmin() error {
 	n.monitor = newMonitor(n)
 	n.onClose(n.monitor.close)
 	n.peers.Handle("GET "+status.SummariesPath, []credentials.Role{credentials.RoleOperator}, func(writer http.ResponseWriter, _ *http.Request) {
-		admin.WriteJSON(writer, append(n.peers.GetSummaries(true), n.buildSummary()))
+		summaries := append(n.peers.GetSummaries(true), n.buildSummary())
+		for index := range summaries {
+			summaries[index].Audience = nil // It is large, and has its own route.
+		}
+		admin.WriteJSON(writer, summaries)
 	})
 	server, err := admin.Serve(n.self.AdminListen, admin.NewHandler(admin.Options{
 		Gatherer:   prometheus.Gatherers{n.registry, n.monitor.scrapeRegistry},
@@ -72,7 +76,7 @@ func (n *Node) collectSummaries() []peer.Summary {
 
 func (n *Node) buildSummary() peer.Summary {
 	report, _ := json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
-	return peer.Summary{Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store), Status: report}
+	return peer.Summary{Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store), Status: report, Audience: n.audience.encodeReport()}
 }
 
 // buildReport adds the values that change at once, such as the parent, to the monitor's last sample.
@@ -85,12 +89,15 @@ func (n *Node) buildReport() *status.Report {
 		report.NotReady = err.Error()
 	}
 	viewers := n.viewer.handler.GetStatus(time.Now())
-	report.Viewers = viewers.Viewers
+	report.Viewers, report.StreamViewers = viewers.Viewers, map[string]map[string]int{}
+	for stream, counted := range n.audience.GetReport().Streams {
+		report.StreamViewers[stream] = counted.ViewersByRendition
+	}
 	if n.self.Tier == config.TierEdge && viewers.Headroom < admission.MaxHeadroom {
 		report.Headroom, report.SessionRoom = &viewers.Headroom, &viewers.SessionRoom
 	}
 	if n.upstream == nil {
-		report.Ingest = n.monitor.sampleIngest(time.Now())
+		report.Ingest, report.SharedSubjects = n.monitor.sampleIngest(time.Now()), *n.audienceCounter.shared.Load()
 		return &report
 	}
 	report.Parent = n.upstream.Parent()

@@ -41,16 +41,18 @@ type Node struct {
 	cluster atomic.Pointer[config.Cluster]
 	bundle  *credentials.Bundle
 
-	registry *prometheus.Registry
-	counters counters
-	store    *cache.Store
-	peers    *peer.Server
-	source   source
-	upstream *upstream.Upstream // nil on an origin
-	origin   *originRole        // nil on the other tiers
-	viewer   *viewerRole
-	loads    *loadExchange
-	monitor  *monitor
+	registry        *prometheus.Registry
+	counters        counters
+	store           *cache.Store
+	peers           *peer.Server
+	source          source
+	upstream        *upstream.Upstream // nil on an origin
+	origin          *originRole        // nil on the other tiers
+	viewer          *viewerRole
+	loads           *loadExchange
+	monitor         *monitor
+	audience        *audienceRole
+	audienceCounter *audienceCounter // nil below the origins
 
 	isDraining atomic.Bool
 	closers    []func()
@@ -92,12 +94,13 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 		return err
 	}
 	n.onClose(n.peers.Close)
+	n.audience = n.startAudienceRole()
 
 	if n.self.Tier == config.TierOrigin {
 		if n.origin, err = n.newOriginRole(cluster); err != nil {
 			return err
 		}
-		n.source = n.origin
+		n.source, n.audienceCounter = n.origin, n.startAudienceCounter()
 	} else {
 		n.upstream = n.newUpstream(cluster)
 		n.source = n.upstream
@@ -191,6 +194,17 @@ func (n *Node) CheckReady() error {
 
 // onClose registers a function that Close calls, in reverse order of registration.
 func (n *Node) onClose(closePart func()) { n.closers = append(n.closers, closePart) }
+
+// runUntilClose runs work in the background. Close cancels its context and waits for it.
+func (n *Node) runUntilClose(work func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { work(ctx) })
+	n.onClose(func() {
+		cancel()
+		group.Wait()
+	})
+}
 
 // CheckFiles returns the error that Start would return for the cluster file, the bundle,
 // the viewer certificate, the JWT keys or the GeoIP database. It binds no port.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"encoding/json"
+
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/upstream"
@@ -10,7 +12,7 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 	return upstream.New(upstream.Options{
 		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
-		OnPublished:     n.loads.receiveDigest,
+		OnPublished:     n.receiveTopic,
 		GetSummaries:    n.collectSummaries,
 		OnProgress:      n.peers.AnnounceProgress,
 		OnCatalogChange: n.peers.Refresh,
@@ -32,4 +34,9 @@ func (n *Node) buildUpstreamSettings(cluster *config.Cluster) upstream.Settings 
 		}
 	}
 	return settings
+}
+
+func (n *Node) receiveTopic(topic string, value json.RawMessage) {
+	n.loads.receiveDigest(topic, value)
+	n.audience.receiveRules(topic, value)
 }

@@ -42,12 +42,13 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	v.certificate.Store(certificate)
 	v.handler = delivery.NewHandler(ctx, delivery.Options{
 		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys,
-		IsRenditionOffered: n.source.IsOffered,
+		IsRenditionOffered: n.source.IsOffered, Audience: n.audience.Tracker,
 	}, settings, time.Now())
 
 	viewer := cluster.GetViewer(n.self)
 	options := transport.Options{
-		Address: n.self.Listen, Handler: v.handler, Logger: n.logger, Engine: transport.Engine(viewer.Transport),
+		Handler: transport.AddHeaderField(v.handler, transport.HeaderField{Name: "Segrelay-Edge", Value: n.self.Name}),
+		Address: n.self.Listen, Logger: n.logger, Engine: transport.Engine(viewer.Transport),
 		CongestionControl: viewer.CongestionControl, MaxPacingRate: int(viewer.MaxPacingRate / 8),
 		MaxUnsentBytes: int(viewer.MaxUnsentBytes), MaxConnections: viewer.MaxConnections,
 	}

@@ -21,6 +21,7 @@ func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Set
 			InterfaceBitsPerSecond: readInterfaceSpeed(),
 		},
 		Verifiers:            map[string]*jwtauth.Verifier{},
+		RecordsAddresses:     viewer.RecordAddresses,
 		SessionLifetime:      viewer.SessionLifetime,
 		SharedURL:            self.SharedURL,
 		HasBackupVariants:    viewer.BackupVariants,

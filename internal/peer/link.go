@@ -135,11 +135,12 @@ func (l *Link) watch(ctx context.Context) error {
 	}
 	state := LinkState{Conn: conn}
 	err = readLines(response.Body, func(message watchMessage) {
+		// Topics come first, so that a node knows the revocations before it serves.
+		message.Topics.notify(l.options.OnPublished)
 		state.apply(message)
 		if message.Announcement != nil || message.Update != nil {
 			l.publish(state)
 		}
-		message.Topics.notify(l.options.OnPublished)
 	})
 	return fmt.Errorf("watch: %w", err)
 }

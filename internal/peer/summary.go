@@ -17,6 +17,8 @@ type Summary struct {
 	Positions map[string]Position `json:"positions,omitempty"`
 	// Status is the node's monitoring data. The tiers in between pass it on without decoding it.
 	Status json.RawMessage `json:"status,omitempty"`
+	// Audience is the node's audience.Report, which only the origins decode.
+	Audience json.RawMessage `json:"audience,omitempty"`
 }
 
 // Position holds the highest values among the heads of one stream's renditions.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/audience"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 
 // Session is one token's state on this node. Only the token's own requests and Table.Tick take its lock.
 type Session struct {
+	// Record is the audience's record that receives the session's deliveries.
+	Record atomic.Pointer[audience.Record]
+
 	table         *Table
 	token, stream string
 	reservation   *admission.Reservation

@@ -30,22 +30,26 @@ type Collector struct {
 	timeout  time.Duration
 }
 
-// NewCollector loads the operator's bundle. The collector contacts whole tiers from the top, up to
-// maxSourceCount nodes, so the tree stays visible without the origins. timeout bounds each collection.
+// NewCollector loads the operator's bundle. timeout bounds each collection.
 func NewCollector(cluster *config.Cluster, timeout time.Duration) (*Collector, error) {
 	bundle, err := credentials.Load(cluster.CredentialsDirectory, config.OperatorName)
 	if err != nil {
 		return nil, err
 	}
-	collector := &Collector{cluster: cluster, rankings: topology.RankParents(cluster), bundle: bundle, timeout: timeout}
+	return &Collector{cluster: cluster, rankings: topology.RankParents(cluster), bundle: bundle, sources: ListTopNodes(cluster), timeout: timeout}, nil
+}
+
+// ListTopNodes returns the nodes that operators' commands contact: whole tiers from the top, up to
+// maxSourceCount nodes, so that the commands work without the origins.
+func ListTopNodes(cluster *config.Cluster) (topNodes []config.Node) {
 	for _, tier := range config.ListTiers() {
 		nodes := cluster.ListEnabledNodes(tier)
-		if len(collector.sources)+len(nodes) > maxSourceCount {
+		if len(topNodes)+len(nodes) > maxSourceCount {
 			break
 		}
-		collector.sources = append(collector.sources, nodes...)
+		topNodes = append(topNodes, nodes...)
 	}
-	return collector, nil
+	return topNodes
 }
 
 // Collect returns the present tree. If no node answers, it returns a tree without reports and an error.

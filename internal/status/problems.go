@@ -32,7 +32,7 @@ type condition struct {
 
 // findProblems fills in t.Problems and the Health of t.Nodes.
 func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report, hasRecentRejections bool) {
-	t.Problems = []Problem{}
+	t.Problems = append([]Problem{}, t.listSharedTokenProblems()...)
 	addProblem := func(severity Health, nodes []string, format string, arguments ...any) {
 		t.Problems = append(t.Problems, Problem{Severity: severity, Message: fmt.Sprintf(format, arguments...), Nodes: nodes})
 	}

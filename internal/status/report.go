@@ -5,6 +5,7 @@ package status
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/replication/lease"
 )
@@ -21,6 +22,10 @@ type Report struct {
 	Draining bool   `json:"draining,omitempty"`
 
 	Viewers int `json:"viewers,omitempty"`
+	// StreamViewers counts the viewers by stream and rendition.
+	StreamViewers map[string]map[string]int `json:"stream_viewers,omitempty"`
+	// SharedSubjects is set by origins.
+	SharedSubjects []audience.SharedSubject `json:"shared_subjects,omitempty"`
 	// Headroom is the number of further joins that an edge expects to admit. It is nil on other
 	// tiers, and on an edge that has no configured limit and too little load to measure one.
 	Headroom *int `json:"headroom,omitempty"`

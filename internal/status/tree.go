@@ -32,7 +32,8 @@ type Tree struct {
 	// Zones lists the zones that have edges, by name. It is empty unless there are several.
 	Zones []Zone `json:"zones"`
 	// CanAbsorbLargestZone tells whether the viewers of any one zone fit in the others. It is nil if that is unknown.
-	CanAbsorbLargestZone *bool `json:"can_absorb_largest_zone"`
+	CanAbsorbLargestZone *bool         `json:"can_absorb_largest_zone"`
+	Audience             []AudienceRow `json:"audience"`
 	// Nodes has the order of the cluster file.
 	Nodes []Node `json:"nodes"`
 }
@@ -87,6 +88,7 @@ func BuildTree(cluster *config.Cluster, rankings map[string][]string, reports ma
 		}
 	}
 	tree.sumZones()
+	tree.sumAudience()
 	hasRecentRejections := tree.mergeIngest()
 	tree.findProblems(cluster, reports, hasRecentRejections)
 	return tree

@@ -29,6 +29,8 @@ type Request struct {
 	AcceptEncoding string
 	Authorization  string
 	UserAgent      string
+	CMCDRequest    string
+	CMCDStatus     string
 	// ForwardedFor (X-Forwarded-For) and Forwarded hold all of their values, joined with ", ". Only
 	// the last elements, which trusted proxies appended, are reliable.
 	ForwardedFor string

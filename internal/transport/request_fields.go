@@ -39,7 +39,7 @@ func isOrdinaryTarget(target string) bool {
 }
 
 // FieldSet records which header fields of a Request are set, one bit each.
-type FieldSet uint8
+type FieldSet uint16
 
 // SetField stores the first value of each header field that Request has.
 func (r *Request) SetField(name, value string, seen *FieldSet) {
@@ -55,6 +55,8 @@ func (r *Request) SetField(name, value string, seen *FieldSet) {
 		{"user-agent", &r.UserAgent},
 		{"x-forwarded-for", &r.ForwardedFor},
 		{"forwarded", &r.Forwarded},
+		{"cmcd-request", &r.CMCDRequest},
+		{"cmcd-status", &r.CMCDStatus},
 	} {
 		if bit := FieldSet(1) << index; IsField(name, field.name) {
 			if *seen&bit == 0 {

@@ -21,6 +21,10 @@ type Response struct {
 	header []HeaderField
 	body   []byte
 
+	// extended is the response with the field of AddHeaderField.
+	extended   *Response
+	extendOnce sync.Once
+
 	// encodedHeaders caches the results of EncodeHeader for HTTP/1.1 and HTTP/2.
 	encodedHeaders [2]struct {
 		once sync.Once

@@ -102,6 +102,8 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		AcceptEncoding: source.Header.Get("Accept-Encoding"),
 		Authorization:  source.Header.Get("Authorization"),
 		UserAgent:      source.Header.Get("User-Agent"),
+		CMCDRequest:    source.Header.Get("CMCD-Request"),
+		CMCDStatus:     source.Header.Get("CMCD-Status"),
 		ForwardedFor:   strings.Join(source.Header.Values("X-Forwarded-For"), ", "),
 		Forwarded:      strings.Join(source.Header.Values("Forwarded"), ", "),
 		ReceivedAt:     now,

@@ -1,0 +1,110 @@
+package audience
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+)
+
+// The routes that a node adds to its peer server for operators.
+const (
+	// SessionsPath returns the []Description that match the query parameter "subject" or "id".
+	SessionsPath = "/v1/sessions"
+	// FiguresPath returns an origin's Figures, for the query parameter "stream" if it is set.
+	FiguresPath = "/v1/audience"
+	// RevocationsPath returns a node's Rules. POST merges Rules, and returns those in force for their subjects once they are on disk.
+	RevocationsPath = "/v1/revocations"
+)
+
+// Client asks nodes about their audience.
+type Client struct {
+	Bundle *credentials.Bundle
+	// Timeout bounds each round of requests.
+	Timeout time.Duration
+}
+
+// callNodes sends one request to all nodes at once. It returns the answers and the failures of the other nodes.
+func callNodes[Answer any](ctx context.Context, c Client, nodes []config.Node, method, path string, body []byte) (answers []Answer, failures []error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() {
+			connection := protocol.NewConnection(node.PeerAddress, c.Bundle.ClientTLS(node.Name))
+			defer connection.Close()
+			var answer Answer
+			err := connection.Call(ctx, method, path, bytes.NewReader(body), &answer)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", node.Name, err))
+			} else {
+				answers = append(answers, answer)
+			}
+		})
+	}
+	group.Wait()
+	return answers, failures
+}
+
+// FindSessions returns the live sessions on nodes that have subject or id.
+func (c Client) FindSessions(ctx context.Context, nodes []config.Node, subject, id string) ([]Description, []error) {
+	query := url.Values{"subject": {NormalizeSubject(subject)}, "id": {id}}
+	answers, failures := callNodes[[]Description](ctx, c, nodes, http.MethodGet, SessionsPath+"?"+query.Encode(), nil)
+	found := []Description{}
+	for _, answer := range answers {
+		found = append(found, answer...)
+	}
+	return found, failures
+}
+
+// FetchFigures returns what origins know together about stream, or about all streams if it is empty.
+func (c Client) FetchFigures(ctx context.Context, origins []config.Node, stream string) (Figures, []error) {
+	answers, failures := callNodes[Figures](ctx, c, origins, http.MethodGet, FiguresPath+"?stream="+url.QueryEscape(stream), nil)
+	figures := Figures{}
+	for _, answer := range answers {
+		figures.Merge(answer)
+	}
+	return figures, failures
+}
+
+// FetchRevocations returns the revocations of those nodes that answer.
+func (c Client) FetchRevocations(ctx context.Context, nodes []config.Node) []Rules {
+	answers, _ := callNodes[Rules](ctx, c, nodes, http.MethodGet, RevocationsPath, nil)
+	return answers
+}
+
+// SetRevoked revokes subject on nodes, which pass that down the tree, or lifts its revocation.
+// It returns the failures of single nodes, and an error if no node has stored the rule.
+func (c Client) SetRevoked(ctx context.Context, nodes []config.Node, subject string, isRevoked bool) ([]error, error) {
+	for version := uint64(time.Now().UnixMilli()); ; {
+		body, _ := json.Marshal(NewRevocation(subject, isRevoked, version)) // Rules hold only integers.
+		answers, failures := callNodes[Rules](ctx, c, nodes, http.MethodPost, RevocationsPath, body)
+		var highestVersion uint64
+		for _, answer := range answers {
+			for _, rule := range answer {
+				highestVersion = max(highestVersion, rule.Version)
+			}
+		}
+		switch {
+		case len(answers) == 0:
+			return nil, errors.Join(failures...)
+		case highestVersion < version:
+			return nil, fmt.Errorf("the cluster has reached its limit of about %d revocations", MaxRuleCount)
+		case highestVersion == version:
+			return failures, nil
+		}
+		version = highestVersion + 1 // An earlier rule came from a clock that is ahead of this one.
+	}
+}

@@ -1,0 +1,166 @@
+package audience
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// The curve has a point every fineSeconds for fineRetention, and every coarseSeconds for the rest of retention.
+	fineSeconds, coarseSeconds = 10, 600
+	fineRetention, retention   = 24 * time.Hour, 30 * 24 * time.Hour
+)
+
+// Figures hold the audience of every stream, by name. Merging takes maxima, so copies can be merged in
+// any order and any number of times. Figures are not safe for concurrent use.
+type Figures map[string]*StreamFigures
+
+// StreamFigures is the audience of one stream.
+type StreamFigures struct {
+	// Counters holds the last totals of each StreamReport.CounterID.
+	Counters map[string]Totals `json:"counters"`
+	// Curve holds the intervals in which something was counted, by their start in Unix seconds.
+	Curve map[int64]Point `json:"curve"`
+
+	// viewersBySecond sums the counters' RecentViewers, and lastReports holds what each has contributed.
+	viewersBySecond map[int64]int
+	lastReports     map[string]StreamReport
+}
+
+// Point holds the peak of an interval, and the totals at its end.
+type Point struct {
+	Viewers int `json:"viewers"`
+	Totals
+}
+
+func (f Figures) ensureStream(name string) *StreamFigures {
+	if f[name] == nil {
+		f[name] = &StreamFigures{map[string]Totals{}, map[int64]Point{}, map[int64]int{}, map[string]StreamReport{}}
+	}
+	return f[name]
+}
+
+// AddReports merges the nodes' newest reports, and reports whether that changed any total.
+func (f Figures) AddReports(reports []Report, now time.Time) bool {
+	changed := map[*StreamFigures]bool{}
+	for _, report := range reports {
+		for name, streamReport := range report.Streams {
+			if stream := f.ensureStream(name); stream.addReport(streamReport) {
+				changed[stream] = true
+			}
+		}
+	}
+	for stream := range changed {
+		stream.mergePoint(now.Unix(), fineSeconds, Point{Totals: stream.sumTotals()})
+	}
+	return len(changed) > 0
+}
+
+func (s *StreamFigures) addReport(report StreamReport) (hasChanged bool) {
+	known, previous := s.Counters[report.CounterID], s.lastReports[report.CounterID]
+	if known.merge(report.Totals) == known {
+		return false
+	}
+	s.Counters[report.CounterID], s.lastReports[report.CounterID] = known.merge(report.Totals), report
+	for index, viewerCount := range report.RecentViewers {
+		second := report.Second - int64(index)
+		if previousIndex := previous.Second - second; previousIndex >= 0 && previousIndex < int64(len(previous.RecentViewers)) {
+			viewerCount -= previous.RecentViewers[previousIndex]
+		}
+		if viewerCount > 0 {
+			s.viewersBySecond[second] += viewerCount
+			s.mergePoint(second, fineSeconds, Point{Viewers: s.viewersBySecond[second]})
+		}
+	}
+	return true
+}
+
+func (s *StreamFigures) mergePoint(second, intervalSeconds int64, point Point) {
+	start := second - second%intervalSeconds
+	s.Curve[start] = Point{max(s.Curve[start].Viewers, point.Viewers), s.Curve[start].merge(point.Totals)}
+}
+
+func (s *StreamFigures) sumTotals() (sum Totals) {
+	for _, totals := range s.Counters {
+		sum = sum.add(totals, 1)
+	}
+	return sum
+}
+
+// Merge adds what other knows.
+func (f Figures) Merge(other Figures) {
+	for name, source := range other {
+		if source == nil {
+			continue
+		}
+		stream := f.ensureStream(name)
+		for id, totals := range source.Counters {
+			stream.Counters[id] = stream.Counters[id].merge(totals)
+		}
+		for start, point := range source.Curve {
+			stream.mergePoint(start, fineSeconds, point)
+		}
+	}
+}
+
+// Expire applies the retention times. A stream is forgotten with its last point.
+func (f Figures) Expire(now time.Time) {
+	for name, stream := range f {
+		getAge := func(second int64) time.Duration { return now.Sub(time.Unix(second, 0)) }
+		for start, point := range stream.Curve {
+			if getAge(start) > retention {
+				delete(stream.Curve, start)
+			} else if getAge(start) > fineRetention && start%coarseSeconds != 0 {
+				delete(stream.Curve, start)
+				stream.mergePoint(start, coarseSeconds, point)
+			}
+		}
+		maps.DeleteFunc(stream.viewersBySecond, func(second int64, _ int) bool { return getAge(second) > time.Hour })
+		maps.DeleteFunc(stream.lastReports, func(_ string, report StreamReport) bool { return getAge(report.Second) > time.Hour })
+		if len(stream.Curve) == 0 {
+			delete(f, name)
+		}
+	}
+}
+
+// Summary is the output of segrelay audience.
+type Summary struct {
+	Stream string `json:"stream"`
+	Totals
+	PeakViewers int       `json:"peak_viewers"`
+	PeakTime    time.Time `json:"peak_time,omitzero"`
+	// NeverStalledShare is from 0 to 1.
+	NeverStalledShare float64      `json:"never_stalled_share"`
+	Curve             []TimedPoint `json:"curve"`
+}
+
+// TimedPoint is a Point with the start of its interval.
+type TimedPoint struct {
+	Time time.Time `json:"time"`
+	Point
+}
+
+// Summarize returns the figures of the stream called name from the interval that contains since.
+func (f Figures) Summarize(name string, since time.Time) Summary {
+	stream, summary := f.ensureStream(name), Summary{Stream: name, Curve: []TimedPoint{}}
+	var earlier, latest Totals
+	for _, start := range slices.Sorted(maps.Keys(stream.Curve)) {
+		point := stream.Curve[start]
+		if latest = latest.merge(point.Totals); start+fineSeconds <= since.Unix() {
+			earlier = latest
+			continue
+		}
+		point.Totals = latest.add(earlier, -1)
+		point.WatchSeconds = math.Round(point.WatchSeconds)
+		summary.Curve = append(summary.Curve, TimedPoint{time.Unix(start, 0).UTC(), point})
+		if point.Viewers > summary.PeakViewers {
+			summary.PeakViewers, summary.PeakTime = point.Viewers, time.Unix(start, 0).UTC()
+		}
+	}
+	summary.Totals = stream.sumTotals().add(earlier, -1)
+	summary.WatchSeconds = math.Round(summary.WatchSeconds)
+	summary.NeverStalledShare = max(1-float64(summary.StalledSessions)/float64(max(summary.Sessions, 1)), 0)
+	return summary
+}

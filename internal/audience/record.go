@@ -1,0 +1,160 @@
+package audience
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// A session is idle after idleSegmentCount segment durations without a request, which exceeds the
+	// hold of a blocking reload, and after no less than minIdleTimeout.
+	idleSegmentCount, minIdleTimeout = 4, 4 * time.Second
+	// bufferedSegmentCount is the least that a player holds when it requests the newest segment.
+	bufferedSegmentCount = 2
+)
+
+// Record is the history of one session on one node. It is safe for concurrent use.
+type Record struct {
+	Identity
+	keys    sessionKeys
+	address netip.Addr
+	// reportedStream is guarded by Tracker.mu.
+	reportedStream *streamCounter
+
+	mu                       sync.Mutex
+	startedAt, lastRequestAt time.Time
+	// countedUntil is the end of the watch time that the stream's counter includes.
+	countedUntil time.Time
+	// nextEdge is set while the last answer was a redirect to that edge.
+	nextEdge string
+	// isEndLogged is true from the log line of a move or an end until the session plays here again.
+	isEndLogged bool
+
+	rendition                      string
+	renditions                     []string
+	segmentDuration, roundTripTime time.Duration
+	byteCount                      int64
+	lateCount, stallCount          int
+	stalledAt                      time.Time
+	isStallCounted                 bool
+	// bufferMilliseconds is -1 unless the player sends CMCD.
+	bufferMilliseconds int
+}
+
+// ObserveRequest notes that a request has arrived or is still waiting. cmcdLists are its CMCD values.
+func (r *Record) ObserveRequest(now time.Time, roundTripTime time.Duration, cmcdLists ...string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastRequestAt, r.roundTripTime = now, roundTripTime
+	for _, list := range cmcdLists {
+		if list == "" {
+			continue
+		}
+		bufferMilliseconds, hasStarved := parseCMCD(list)
+		if bufferMilliseconds >= 0 {
+			r.bufferMilliseconds = bufferMilliseconds
+		}
+		if hasStarved {
+			r.countStall(now)
+		}
+	}
+}
+
+// countStall merges the signs of one stall, which audio and video give separately. The caller holds r.mu.
+func (r *Record) countStall(now time.Time) {
+	if now.Sub(r.stalledAt) > bufferedSegmentCount*r.segmentDuration {
+		r.stallCount++
+	}
+	r.stalledAt = now
+}
+
+// ObserveVariant notes a request for media of a variant.
+func (r *Record) ObserveVariant(rendition string, segmentDuration time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if rendition != r.rendition && !slices.Contains(r.renditions, rendition) {
+		r.renditions = append(r.renditions, rendition)
+	}
+	r.rendition, r.segmentDuration, r.nextEdge = rendition, segmentDuration, ""
+}
+
+// ObserveDelivery notes the end of a response with media.
+func (r *Record) ObserveDelivery(byteCount int, readyAt, endedAt time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byteCount += int64(byteCount)
+	if endedAt.Sub(readyAt) > r.segmentDuration {
+		r.lateCount++
+	}
+	if r.bufferMilliseconds < 0 && endedAt.Sub(readyAt) > bufferedSegmentCount*r.segmentDuration {
+		r.countStall(endedAt)
+	}
+}
+
+// ObserveMove notes a redirect to the edge called name. Most players keep asking the first edge for that
+// redirect, so until the next ObserveVariant the requests are no watch time.
+func (r *Record) ObserveMove(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nextEdge = name
+}
+
+// Description is a Record as operators see it.
+type Description struct {
+	ID      string `json:"id"`
+	Subject string `json:"subject,omitempty"`
+	Stream  string `json:"stream"`
+	Edge    string `json:"edge"`
+	// Address is empty unless the cluster file asks for it.
+	Address   string    `json:"address,omitempty"`
+	StartedAt time.Time `json:"started_at"`
+	// Rendition is the present one of Renditions, the variants that the session has requested.
+	Rendition             string   `json:"rendition"`
+	Renditions            []string `json:"renditions"`
+	Seconds               int      `json:"seconds"`
+	Bytes                 int64    `json:"bytes"`
+	RoundTripMilliseconds int64    `json:"round_trip_ms"`
+	LateResponses         int      `json:"late_responses"`
+	Stalls                int      `json:"stalls"`
+	// BufferMilliseconds is nil unless the player sends CMCD.
+	BufferMilliseconds *int `json:"buffer_ms"`
+}
+
+// describe returns the record's Description. The caller holds r.mu.
+func (r *Record) describe(edge string) Description {
+	description := Description{
+		ID: formatID(r.keys.id), Subject: r.Subject, Stream: r.Stream, Edge: edge, StartedAt: r.startedAt,
+		Rendition: r.rendition, Renditions: slices.Clone(r.renditions), Seconds: int(r.lastRequestAt.Sub(r.startedAt).Seconds()),
+		Bytes: r.byteCount, RoundTripMilliseconds: r.roundTripTime.Milliseconds(), LateResponses: r.lateCount, Stalls: r.stallCount,
+	}
+	if r.address.IsValid() {
+		description.Address = r.address.String()
+	}
+	if r.bufferMilliseconds >= 0 {
+		description.BufferMilliseconds = new(r.bufferMilliseconds)
+	}
+	return description
+}
+
+// LogValue implements slog.LogValuer.
+func (d Description) LogValue() slog.Value {
+	attributes := []slog.Attr{
+		slog.String("id", d.ID), slog.String("subject", d.Subject), slog.String("stream", d.Stream), slog.String("edge", d.Edge),
+		slog.Int64("round_trip_ms", d.RoundTripMilliseconds),
+	}
+	if d.Address != "" {
+		attributes = append(attributes, slog.String("address", d.Address))
+	}
+	if len(d.Renditions) > 0 {
+		attributes = append(attributes, slog.String("renditions", strings.Join(d.Renditions, ",")), slog.Int("seconds", d.Seconds),
+			slog.Int64("bytes", d.Bytes), slog.Int("late_responses", d.LateResponses), slog.Int("stalls", d.Stalls))
+	}
+	if d.BufferMilliseconds != nil {
+		attributes = append(attributes, slog.Int("buffer_ms", *d.BufferMilliseconds))
+	}
+	return slog.GroupValue(attributes...)
+}

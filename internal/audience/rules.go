@@ -1,0 +1,109 @@
+package audience
+
+import (
+	"maps"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// shardCount divides a RuleSet, so that a change resends a small part of it.
+	shardCount = 64
+	// MaxRuleCount bounds a RuleSet.
+	MaxRuleCount = 1 << 16
+)
+
+// Rule ends sessions of one subject.
+type Rule struct {
+	// Version decides between two rules for one subject: the higher one applies.
+	Version uint64 `json:"version"`
+	// EndsBefore is the order of joins below which sessions end. It is 0 for a revocation that was lifted.
+	EndsBefore uint64 `json:"ends_before,omitempty"`
+	// ExpiresAt is in Unix seconds. Zero is never.
+	ExpiresAt int64 `json:"expires_at,omitempty"`
+}
+
+// Rules holds one Rule per key of a subject.
+type Rules map[uint64]Rule
+
+// NewRevocation returns the rule that revokes subject, or with isRevoked false lifts that.
+func NewRevocation(subject string, isRevoked bool, version uint64) Rules {
+	rule := Rule{Version: version}
+	if isRevoked {
+		rule.EndsBefore = math.MaxUint64
+	}
+	return Rules{computeKey(NormalizeSubject(subject)): rule}
+}
+
+// RuleSet merges rules from any source in any order. The zero value is empty, and readers take no lock.
+type RuleSet struct {
+	// OnChange, if set, receives each new version of a shard, in order. It must not modify rules or call the set's writers.
+	OnChange func(shardIndex int, rules Rules)
+
+	mu     sync.Mutex
+	shards [shardCount]atomic.Pointer[Rules]
+}
+
+func (s *RuleSet) getShard(index int) Rules {
+	if shard := s.shards[index].Load(); shard != nil {
+		return *shard
+	}
+	return nil
+}
+
+// Get returns the rule of key, or the zero Rule.
+func (s *RuleSet) Get(key uint64) Rule { return s.getShard(int(key % shardCount))[key] }
+
+func (s *RuleSet) endsSession(key, order uint64) bool { return order < s.Get(key).EndsBefore }
+
+// Merge adopts the rules whose versions are higher than the known ones. A full shard takes no new subject.
+func (s *RuleSet) Merge(rules Rules) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	changed := map[int]Rules{}
+	for key, rule := range rules {
+		index, knownVersion := int(key%shardCount), s.Get(key).Version
+		if rule.Version <= knownVersion {
+			continue
+		}
+		if changed[index] == nil {
+			changed[index] = maps.Collect(maps.All(s.getShard(index)))
+		}
+		if knownVersion > 0 || len(changed[index]) < MaxRuleCount/shardCount {
+			changed[index][key] = rule
+		}
+	}
+	for index, shard := range changed {
+		s.replaceShard(index, shard)
+	}
+}
+
+// Expire removes the rules whose time has passed.
+func (s *RuleSet) Expire(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for index := range shardCount {
+		shard := maps.Clone(s.getShard(index))
+		maps.DeleteFunc(shard, func(_ uint64, rule Rule) bool { return rule.ExpiresAt != 0 && rule.ExpiresAt < now.Unix() })
+		if len(shard) < len(s.getShard(index)) {
+			s.replaceShard(index, shard)
+		}
+	}
+}
+
+func (s *RuleSet) replaceShard(index int, shard Rules) {
+	if s.shards[index].Store(&shard); s.OnChange != nil {
+		s.OnChange(index, shard)
+	}
+}
+
+// List returns every rule.
+func (s *RuleSet) List() Rules {
+	rules := Rules{}
+	for index := range shardCount {
+		maps.Copy(rules, s.getShard(index))
+	}
+	return rules
+}

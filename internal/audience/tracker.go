@@ -1,0 +1,207 @@
+package audience
+
+import (
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// TickInterval is how often the owner of a Tracker calls Tick.
+	TickInterval = 500 * time.Millisecond
+	// pauseThreshold is the time between ticks above which the process was paused. Requests from that time
+	// wait in its sockets, although their viewers may have moved on.
+	pauseThreshold = 2 * time.Second
+)
+
+// Tracker holds the records of one node. It is safe for concurrent use.
+type Tracker struct {
+	// Revocations and Limits end sessions. The owner merges the parents' rules into them.
+	Revocations, Limits RuleSet
+
+	edge   string
+	logger *slog.Logger
+	// records maps a token to its *Record.
+	records sync.Map
+
+	mu       sync.Mutex
+	streams  map[string]*streamCounter
+	tickedAt time.Time
+	// events wait for Tick, so that a slow log never delays a request.
+	events []event
+	report Report
+}
+
+// event is one line of the log.
+type event struct {
+	message     string
+	description Description
+	detail      slog.Attr
+}
+
+// NewTracker returns the tracker of the node called edge.
+func NewTracker(edge string, logger *slog.Logger) *Tracker {
+	return &Tracker{edge: edge, logger: logger, streams: map[string]*streamCounter{}}
+}
+
+// Find returns the record of token, or nil.
+func (t *Tracker) Find(token string) *Record {
+	found, _ := t.records.Load(token)
+	record, _ := found.(*Record)
+	return record
+}
+
+// Arrival describes the first request of a session at this node, or the first after it was idle.
+type Arrival struct {
+	// IsJoin is true for a new session. Only those count as sessions, so one that moves counts once.
+	IsJoin bool
+	// Address is recorded if it is valid.
+	Address       netip.Addr
+	RoundTripTime time.Duration
+}
+
+// Start returns the record of identity, whose strings it keeps, and creates it if necessary.
+func (t *Tracker) Start(identity Identity, arrival Arrival, now time.Time) *Record {
+	record := &Record{
+		Identity: identity, keys: identity.computeKeys(), address: arrival.Address, roundTripTime: arrival.RoundTripTime,
+		startedAt: now, lastRequestAt: now, countedUntil: now, segmentDuration: time.Second, bufferMilliseconds: -1,
+	}
+	started := event{message: "session resumed", description: record.describe(t.edge)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if found, exists := t.records.LoadOrStore(identity.Token, record); exists {
+		return found.(*Record)
+	}
+	if t.streams[identity.Stream] == nil {
+		t.streams[identity.Stream] = newStreamCounter(now)
+	}
+	if record.reportedStream = t.streams[identity.Stream]; arrival.IsJoin {
+		started.message = "session started"
+		record.reportedStream.totals.Sessions++
+	}
+	t.events = append(t.events, started)
+	return record
+}
+
+// EndReason tells why a session may not continue. It is empty if the session may.
+type EndReason string
+
+// The values of EndReason.
+const (
+	EndRevoked      EndReason = "revoked"
+	EndSessionLimit EndReason = "session-limit"
+	endIdle         EndReason = "idle"
+)
+
+// IsRevoked reports whether subject may not join.
+func (t *Tracker) IsRevoked(subject string) bool {
+	return t.Revocations.endsSession(computeKey(subject), 0)
+}
+
+// FindEndReason applies the rules to record. It takes no lock.
+func (t *Tracker) FindEndReason(record *Record) EndReason {
+	switch keys := record.keys; {
+	case record.Subject == "":
+	case t.Revocations.endsSession(keys.subject, keys.getOrder()):
+		return EndRevoked
+	case t.Limits.endsSession(keys.streamSubject, keys.getOrder()):
+		return EndSessionLimit
+	}
+	return ""
+}
+
+// Search returns the sessions that play here and have the given subject or ID.
+func (t *Tracker) Search(subject, id string) []Description {
+	found := []Description{}
+	for _, value := range t.records.Range {
+		record := value.(*Record)
+		if isMatch := subject != "" && record.Subject == subject || id != "" && formatID(record.keys.id) == id; !isMatch {
+			continue
+		}
+		record.mu.Lock()
+		if record.nextEdge == "" && t.FindEndReason(record) == "" {
+			found = append(found, record.describe(t.edge))
+		}
+		record.mu.Unlock()
+	}
+	return found
+}
+
+// GetReport returns the report of the last Tick, which must not be modified.
+func (t *Tracker) GetReport() Report {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.report
+}
+
+// Tick counts the watch time, ends idle sessions, builds the report and writes the log.
+func (t *Tracker) Tick(now time.Time) {
+	for _, logged := range t.advance(now) {
+		t.logger.Info(logged.message, slog.Any("", logged.description), logged.detail)
+	}
+}
+
+func (t *Tracker) advance(now time.Time) (events []event) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wasPaused := !t.tickedAt.IsZero() && now.Sub(t.tickedAt) > pauseThreshold
+	for _, counter := range t.streams {
+		counter.startTick(now)
+	}
+	for _, value := range t.records.Range {
+		t.advanceRecord(value.(*Record), wasPaused, now)
+	}
+	t.report = Report{Streams: map[string]StreamReport{}}
+	for name, counter := range t.streams {
+		if t.report.Streams[name] = counter.buildReport(); now.Sub(counter.usedAt) > counterRetention {
+			delete(t.streams, name)
+		}
+	}
+	events, t.events, t.tickedAt = t.events, nil, now
+	return events
+}
+
+// advanceRecord counts only time between two requests, so a session that has moved or ended is never in
+// two places. The caller holds t.mu.
+func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	counter, reason := r.reportedStream, t.FindEndReason(r)
+	counter.usedAt = now
+	isIdle := now.Sub(r.lastRequestAt) > max(idleSegmentCount*r.segmentDuration, minIdleTimeout)
+	if isIdle {
+		t.records.Delete(r.Token)
+	}
+	isAbsent := reason != "" || r.nextEdge != ""
+	if r.isEndLogged = r.isEndLogged && isAbsent; r.isEndLogged || wasPaused {
+		r.countedUntil = r.lastRequestAt
+	}
+	if r.isEndLogged {
+		return
+	}
+	if r.rendition != "" {
+		counter.addWatchTime(r.countedUntil, r.lastRequestAt)
+		r.countedUntil = r.lastRequestAt
+	}
+	if r.stallCount > 0 && !r.isStallCounted {
+		r.isStallCounted = true
+		counter.totals.StalledSessions++
+	}
+	switch r.isEndLogged = isAbsent; {
+	case reason != "":
+		t.events = append(t.events, event{"session ended", r.describe(t.edge), slog.Any("reason", reason)})
+	case r.nextEdge != "":
+		t.events = append(t.events, event{"session moved", r.describe(t.edge), slog.String("to", r.nextEdge)})
+	case isIdle:
+		t.events = append(t.events, event{"session ended", r.describe(t.edge), slog.Any("reason", endIdle)})
+		if r.rendition != "" {
+			// On average a viewer leaves halfway between two requests.
+			counter.totals.WatchSeconds += r.segmentDuration.Seconds() / 2
+		}
+	default:
+		if counter.sampler.add(r); r.rendition != "" {
+			counter.viewersByRendition[r.rendition]++
+		}
+	}
+}

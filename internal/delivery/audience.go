@@ -1,0 +1,40 @@
+package delivery
+
+import (
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// startRecord begins the audience's record of the session with token, which has been verified.
+func (h *Handler) startRecord(request *transport.Request, stream, token string, isJoin bool, now time.Time) *audience.Record {
+	arrival := audience.Arrival{IsJoin: isJoin, RoundTripTime: request.RoundTripTime}
+	if settings := h.settings.Load(); settings.RecordsAddresses {
+		arrival.Address = settings.Locator.FindViewerAddress(request.PeerAddress, request.ForwardedFor)
+	}
+	identity := audience.Identity{Token: strings.Clone(token), Stream: strings.Clone(stream), Subject: readSubject(token), IssuedAt: readClaims(token).issuedAt}
+	return h.options.Audience.Start(identity, arrival, now)
+}
+
+// recordRequest adds request to its session's record. It returns the reason to refuse the session, or 0.
+func (h *Handler) recordRequest(request *transport.Request, stream, token string, now time.Time) (*audience.Record, reason) {
+	record := h.options.Audience.Find(token)
+	if record == nil {
+		record = h.startRecord(request, stream, token, false, now)
+	}
+	if request.WaitCount == 0 {
+		queryList, _ := findQueryValue(request.Query, "CMCD")
+		record.ObserveRequest(now, request.RoundTripTime, queryList, request.CMCDRequest, request.CMCDStatus)
+	} else {
+		record.ObserveRequest(now, request.RoundTripTime)
+	}
+	switch h.options.Audience.FindEndReason(record) {
+	case audience.EndRevoked:
+		return record, reasonRevoked
+	case audience.EndSessionLimit:
+		return record, reasonSessionLimit
+	}
+	return record, 0
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/segrelay/segrelay/internal/admin"
+	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/tick"
+	"github.com/segrelay/segrelay/internal/wakeup"
+)
+
+// These watch topics, followed by a slash and a shard's index, carry audience.Rules down the tree.
+const revocationTopic, sessionLimitTopic = "revocations", "session-limits"
+
+// audienceRole connects a node's audience.Tracker to its disk, its parents, its children and operators.
+type audienceRole struct {
+	*audience.Tracker
+	revocationFile *stateFile
+	// revocationsChanged signals that revocationFile is out of date.
+	revocationsChanged chan struct{}
+}
+
+// startAudienceRole loads the revocations, so it precedes the viewer port.
+func (n *Node) startAudienceRole() *audienceRole {
+	a := &audienceRole{Tracker: audience.NewTracker(n.self.Name, n.logger), revocationsChanged: make(chan struct{}, 1)}
+	a.revocationFile = n.newStateFile("revocations.json", func() any { return a.Revocations.List() })
+	publishShard := func(topic string, shardIndex int, rules audience.Rules) {
+		encoded, _ := json.Marshal(rules) // Rules hold only integers.
+		n.peers.Publish(topic+"/"+strconv.Itoa(shardIndex), encoded)
+	}
+	a.Limits.OnChange = func(shardIndex int, rules audience.Rules) { publishShard(sessionLimitTopic, shardIndex, rules) }
+	a.Revocations.OnChange = func(shardIndex int, rules audience.Rules) {
+		publishShard(revocationTopic, shardIndex, rules)
+		wakeup.Send(a.revocationsChanged)
+	}
+	var saved audience.Rules
+	a.revocationFile.load(&saved)
+	a.Revocations.Merge(saved)
+
+	operators := []credentials.Role{credentials.RoleOperator}
+	n.peers.Handle("POST "+audience.RevocationsPath, operators, a.serveRevocation)
+	n.peers.Handle("GET "+audience.RevocationsPath, []credentials.Role{credentials.RoleOrigin}, func(writer http.ResponseWriter, _ *http.Request) {
+		admin.WriteJSON(writer, a.Revocations.List())
+	})
+	n.peers.Handle("GET "+audience.SessionsPath, operators, func(writer http.ResponseWriter, request *http.Request) {
+		admin.WriteJSON(writer, a.Search(request.FormValue("subject"), request.FormValue("id")))
+	})
+	n.registry.MustRegister(viewerCollector{a.Tracker, prometheus.NewDesc("segrelay_stream_viewers",
+		"Sessions that play from this node, by stream and rendition. The label zone is the node's.",
+		[]string{"stream", "rendition"}, prometheus.Labels{"zone": n.self.Zone})})
+	n.runUntilClose(a.runTicks)
+	n.runUntilClose(a.maintainRules)
+	return a
+}
+
+func (a *audienceRole) runTicks(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-tick.After(audience.TickInterval):
+		}
+		a.Tick(time.Now())
+	}
+}
+
+func (a *audienceRole) maintainRules(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-a.revocationsChanged:
+			_ = a.revocationFile.save() // It logs its error. The parents repeat the rules at the next start.
+		case <-tick.After(time.Minute):
+			a.Limits.Expire(time.Now())
+		}
+	}
+}
+
+// receiveRules applies a parent's topic.
+func (a *audienceRole) receiveRules(topic string, value json.RawMessage) {
+	var rules audience.Rules
+	switch name, _, _ := strings.Cut(topic, "/"); {
+	case name == revocationTopic && json.Unmarshal(value, &rules) == nil:
+		a.Revocations.Merge(rules)
+	case name == sessionLimitTopic && json.Unmarshal(value, &rules) == nil:
+		a.Limits.Merge(rules)
+	}
+}
+
+func (a *audienceRole) serveRevocation(writer http.ResponseWriter, request *http.Request) {
+	var rules audience.Rules
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, 1<<20)).Decode(&rules); err != nil {
+		http.Error(writer, "decode rules: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	a.Revocations.Merge(rules)
+	if err := a.revocationFile.save(); err != nil {
+		http.Error(writer, "the rule applies, but is not saved: "+err.Error(), http.StatusInsufficientStorage)
+		return
+	}
+	for key := range rules {
+		rules[key] = a.Revocations.Get(key)
+	}
+	admin.WriteJSON(writer, rules)
+}
+
+// encodeReport returns the Audience of the node's summary.
+func (a *audienceRole) encodeReport() (encoded json.RawMessage) {
+	if report := a.GetReport(); len(report.Streams) > 0 {
+		encoded, _ = json.Marshal(report) // A Report has only finite numbers.
+	}
+	return encoded
+}
+
+// viewerCollector exports the viewers of a tracker's last report.
+type viewerCollector struct {
+	tracker     *audience.Tracker
+	description *prometheus.Desc
+}
+
+func (c viewerCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- c.description
+}
+
+func (c viewerCollector) Collect(metrics chan<- prometheus.Metric) {
+	for stream, report := range c.tracker.GetReport().Streams {
+		for rendition, viewerCount := range report.ViewersByRendition {
+			metrics <- prometheus.MustNewConstMetric(c.description, prometheus.GaugeValue, float64(viewerCount), stream, rendition)
+		}
+	}
+}

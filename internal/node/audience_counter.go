@@ -1,0 +1,118 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admin"
+	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+)
+
+// An origin saves its figures every figuresSaveInterval, and copies the other origin's every figuresCopyInterval.
+const figuresSaveInterval, figuresCopyInterval = 10 * time.Second, time.Minute
+
+// audienceCounter adds up the whole tree's audience reports on an origin.
+type audienceCounter struct {
+	node       *Node
+	file       *stateFile
+	hasChanged atomic.Bool
+	shared     atomic.Pointer[[]audience.SharedSubject]
+
+	mu       sync.Mutex
+	figures  audience.Figures
+	subjects *audience.SubjectTable
+	// reportedAt holds the time of the last summary that was added, by node.
+	reportedAt map[string]time.Time
+}
+
+func (n *Node) startAudienceCounter() *audienceCounter {
+	c := &audienceCounter{node: n, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
+	c.file = n.newStateFile("figures.json", func() any { return c.copyFigures("") })
+	var saved audience.Figures
+	c.file.load(&saved)
+	c.figures.Merge(saved)
+	c.addReports()
+	n.peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
+		c.addReports()
+		admin.WriteJSON(writer, c.copyFigures(request.FormValue("stream")))
+	})
+	n.onClose(c.saveFigures)
+	repeat := func(interval time.Duration, work func(context.Context)) {
+		n.runUntilClose(func(ctx context.Context) {
+			for ; ctx.Err() == nil; protocol.Sleep(ctx, interval) {
+				work(ctx)
+			}
+		})
+	}
+	repeat(audience.TickInterval, func(context.Context) { c.addReports() })
+	repeat(figuresSaveInterval, func(context.Context) { c.saveFigures() })
+	repeat(figuresCopyInterval, c.copyFromOtherOrigins)
+	return c
+}
+
+func (c *audienceCounter) addReports() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reports := []audience.Report{c.node.audience.GetReport()}
+	for _, summary := range c.node.peers.GetSummaries(true) {
+		var report audience.Report
+		if summary.Audience != nil && !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) && json.Unmarshal(summary.Audience, &report) == nil {
+			reports, c.reportedAt[summary.Name] = append(reports, report), summary.ReportedAt
+		}
+	}
+	if c.figures.AddReports(reports, time.Now()) {
+		c.hasChanged.Store(true)
+	}
+	c.node.audience.Limits.Merge(c.subjects.AddReports(reports, c.getSessionLimit, time.Now()))
+	c.shared.Store(new(c.subjects.ListShared()))
+}
+
+func (c *audienceCounter) getSessionLimit(stream string) int {
+	if jwt := c.node.cluster.Load().GetStream(stream).JWT; jwt != nil {
+		return jwt.MaxSessionsPerSubject
+	}
+	return 0
+}
+
+// copyFigures returns the figures of stream, or of all streams if it is empty.
+func (c *audienceCounter) copyFigures(stream string) audience.Figures {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	copied, selected := audience.Figures{}, c.figures
+	if stream != "" {
+		selected = audience.Figures{stream: c.figures[stream]}
+	}
+	copied.Merge(selected)
+	return copied
+}
+
+func (c *audienceCounter) saveFigures() {
+	if c.hasChanged.Swap(false) && c.file.save() != nil {
+		c.hasChanged.Store(true)
+	}
+}
+
+// copyFromOtherOrigins learns what this origin missed while it was down or cut off.
+func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
+	others := slices.DeleteFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.node.self.Name })
+	client := audience.Client{Bundle: c.node.bundle, Timeout: figuresCopyInterval}
+	for _, rules := range client.FetchRevocations(ctx, others) {
+		c.node.audience.Revocations.Merge(rules)
+	}
+	figures, _ := client.FetchFigures(ctx, others, "") // The status reports an origin that is down.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.figures.Merge(figures)
+	c.figures.Expire(time.Now())
+	if len(figures) > 0 {
+		c.hasChanged.Store(true)
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/segrelay/segrelay/internal/diskstore"
+)
+
+// stateFile keeps one value that other nodes have too, so a damaged file is only logged.
+type stateFile struct {
+	path     string
+	getValue func() any
+	logger   *slog.Logger
+	// mu keeps an older value from replacing a newer one.
+	mu sync.Mutex
+}
+
+func (n *Node) newStateFile(name string, getValue func() any) *stateFile {
+	return &stateFile{path: filepath.Join(n.options.DataDirectory, "audience", "v1", name), getValue: getValue, logger: n.logger}
+}
+
+func (f *stateFile) load(value any) {
+	content, err := os.ReadFile(f.path)
+	if err == nil {
+		err = diskstore.DecodeChecksummed(content, value)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.logger.Warn("ignoring an unreadable state file", "file", f.path, "error", err)
+	}
+}
+
+func (f *stateFile) save() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	content, err := diskstore.EncodeChecksummed(f.getValue())
+	if err == nil {
+		err = errors.Join(os.MkdirAll(filepath.Dir(f.path), 0o700), renameio.WriteFile(f.path, content, 0o600))
+	}
+	if err != nil {
+		f.logger.Error("cannot save a state file", "file", f.path, "error", err)
+	}
+	return err
+}

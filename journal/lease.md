@@ -72,6 +72,9 @@ Every simulated schedule had one faulty writer. These cases need a second fault 
   The report takes up to 1 s, so such a takeover is up to 1.5 s later than an ordinary one.
 - **A slow writer was replaced after 6.7 s instead of 4.5 s.** One origin had just received seven delayed segments at once. While they were among the last ten,
   the history was on time as a whole, which cancelled each new deficit, and that origin withheld its consent. Only the deficit up to the history's minimum is cancelled now.
+- **A healthy writer was deposed 40 ms after one origin's isolation ended** (1 of 4 default runs). The logs do not show which request did it, and two could. The
+  writer's encoder had restarted, so the other origin's refusals promised under 0.5 s, and the standby's claims were uncontested in between. And the isolated
+  origin took its 7 s without messages for the writer's silence. A refusal now holds until the silence deadline, and the end of an isolation restarts the leases, as that of a pause does.
 
 ## Drifting renditions
 

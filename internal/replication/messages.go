@@ -137,6 +137,8 @@ type ClaimResponse struct {
 	Refusal string `json:"refusal,omitempty"`
 	// RetryAfter is the time for which the present writer's lease lasts without a renewal.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
+	// SilentAfter accompanies RetryAfter. It is the time after which that writer counts as silent without a renewal.
+	SilentAfter time.Duration `json:"silent_after,omitempty"`
 	// IsExpired is true in a refusal for which only the peer's consent was missing.
 	IsExpired bool `json:"expired,omitempty"`
 	// IsWriterBehind is true if the present writer does not keep up.

@@ -46,6 +46,7 @@ func (r *Replica) BeginClaim(streamName string, claim replication.Claim, now tim
 // CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
 func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	r.detectPause(now)
+	r.detectIsolation(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
 		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
@@ -63,7 +64,7 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 		// the epoch, or it could accept the previous writer's uploads a moment later.
 	case needsExpiry(claim, present) && remaining > 0:
 		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remaining
-		stream.unconsentedAt = time.Time{}
+		response.SilentAfter, stream.unconsentedAt = stream.lease.GetSilenceDeadline().Sub(now), time.Time{}
 	}
 	return response
 }

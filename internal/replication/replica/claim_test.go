@@ -80,3 +80,17 @@ func TestGrantWaitsForALateWritersNewestRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestIsolationDoesNotCountAsTheWritersSilence(t *testing.T) {
+	r, claim := newTestReplica(0, nil), replication.Claim{Epoch: epochB}
+	r.ObservePeerUpdate("peer", nil, false, r.now)
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	r.advanceTime(20 * time.Second)
+	var actual time.Duration
+	for ; actual < time.Minute && r.AcceptClaim("final", claim, r.now).Refusal != ""; actual += time.Second {
+		r.advanceTime(time.Second)
+	}
+	if expected := 12 * time.Second; actual != expected {
+		t.Errorf("adopted %v after the isolation, expected %v, which is two segments", actual, expected)
+	}
+}

@@ -49,6 +49,8 @@ type Replica struct {
 
 	version  uint64
 	tickedAt time.Time
+	// contactedAt is the time of the last claim, report or peer update. It is zero until a peer has answered.
+	contactedAt time.Time
 	recovery
 }
 
@@ -156,6 +158,7 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 // ObservePublisher records that the process named publisher, as in segment.Epoch, runs and reaches this origin.
 // encoders holds the condition of its encoders by stream.
 func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.Condition, now time.Time) {
+	r.detectIsolation(now)
 	for name, stream := range r.streams {
 		if stream.progress.Epoch.Publisher == publisher {
 			stream.reportedAt, stream.writerEncoder = now, encoders[name]

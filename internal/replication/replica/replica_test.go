@@ -231,7 +231,10 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 	}
 	r.ObservePeerUpdate("peer", map[string]replication.Inventory{"final": offered}, true, r.now)
 	repairs := r.StartRepairs(r.now)
-	r.advanceTime(20 * time.Second)
+	for range 20 {
+		r.advanceTime(time.Second)
+		r.ObservePeerUpdate("peer", nil, false, r.now)
+	}
 	if r.BeginClaim("final", replication.Claim{Epoch: epochB}, r.now).Refusal == "" {
 		t.Fatal("the claim may proceed with the head at MSN 100")
 	}

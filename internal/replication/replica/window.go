@@ -14,6 +14,8 @@ const (
 
 	// pauseThreshold is the interval between ticks above which the process counts as having been paused.
 	pauseThreshold = time.Second
+	// isolationThreshold lies between the interval of a publisher's reports, 1 s, and the shortest silence timeout, 2 s.
+	isolationThreshold = 1500 * time.Millisecond
 	// holeTimeout is how long the head waits at a missing record that no neighbor offers. It covers one
 	// survey of the neighbors.
 	holeTimeout = RepairDelay + ClaimSurveyTimeout + 200*time.Millisecond
@@ -71,13 +73,29 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 // detectPause restarts every lease after a pause, during which this origin could not hear the writer.
 func (r *Replica) detectPause(now time.Time) {
 	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
-		for _, stream := range r.streams {
-			if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
-				stream.lease.Restart(now)
-			}
-		}
+		r.restartLeases(now)
 	}
 	r.tickedAt = now
+}
+
+// detectIsolation restarts every lease at the first message after a time without any. A claim or a request for consent
+// that the network has delayed until then would otherwise depose a writer that has served the peer all along.
+func (r *Replica) detectIsolation(now time.Time) {
+	if r.contactedAt.IsZero() {
+		return
+	}
+	if now.Sub(r.contactedAt) > isolationThreshold {
+		r.restartLeases(now)
+	}
+	r.contactedAt = now
+}
+
+func (r *Replica) restartLeases(now time.Time) {
+	for _, stream := range r.streams {
+		if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
+			stream.lease.Restart(now)
+		}
+	}
 }
 
 // resolveHole moves the head over a hole that has timed out. It returns true once per hole, when the

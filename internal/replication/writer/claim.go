@@ -52,7 +52,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 	}
 	w.mergeProgress(response.Inventory.Progress)
 	w.updateLinkBackoff(response, now)
-	origin.refusedUntil, origin.writerEncoder = now.Add(response.RetryAfter), response.WriterEncoder
+	origin.refusedUntil, origin.writerEncoder = now.Add(max(response.RetryAfter, response.SilentAfter)), response.WriterEncoder
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal

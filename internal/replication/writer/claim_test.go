@@ -77,3 +77,15 @@ func TestLateWriterIsFencedOnEveryReachableOriginBeforeItsSuccessorStarts(t *tes
 		}
 	}
 }
+
+func TestClaimStaysContestedBetweenRefusalsForAWriterWithADeficit(t *testing.T) {
+	w := New(Options{Publisher: "b.1"})
+	w.AddOrigin("connected")
+	w.AddOrigin("isolated")
+	w.RecordDemand(startTime)
+	claim, _ := w.StartClaim("connected", startTime)
+	w.FinishClaim("connected", claim, &replication.ClaimResponse{Refusal: "active", RetryAfter: 400 * time.Millisecond, SilentAfter: time.Second}, startTime)
+	if claim, _ = w.StartClaim("isolated", startTime.Add(maxClaimRetryDelay)); !claim.IsContested {
+		t.Error("expected a contested claim until the connected origin answers again")
+	}
+}

@@ -101,7 +101,7 @@ type originView struct {
 	inventory   replication.Inventory
 	isClaiming  bool
 	claimAt     time.Time
-	// refusedUntil is when the origin's latest refusal can end.
+	// refusedUntil is when the origin's latest refusal stops showing that the present writer is active.
 	refusedUntil time.Time
 	queues       map[string]*uploadQueue
 	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.

@@ -40,6 +40,10 @@ Worst delay in seconds, before those two changes. "Hang" is SIGSTOP of every pro
 | Five edges hang in turn | 1.1 | 1.1 | Not run | 2.7 | 2.3 | 2.3 |
 | Six edges drain in turn | 0.1 | 0.1 | 0.9 | 0.5 | 0.9 | 1.0 |
 
+Documented Shaka later took 3.2 s in two hangs, so its segment timeout became 1.5 s. In the 12 hangs that followed, no
+player exceeded 2.9 s, and 12 hangs during a segment cost default hls.js 2.1 to 2.8 s. The margin to 3 s is small: a reload
+may be held for 1.5 s, so a player that polls once a second cannot time out sooner.
+
 ## The status of a held-back switch
 
 A proxy answered every media playlist but the lowest with one status for 12 s. Freeze in seconds:

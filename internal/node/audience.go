@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
@@ -80,6 +81,14 @@ func (a *audienceRole) maintainRules(ctx context.Context) {
 		case <-tick.After(time.Minute):
 			a.Limits.Expire(time.Now())
 		}
+	}
+}
+
+// waitForFinalReport gives the last counts of a drained node the time to pass its parent, which
+// forgets a child's summary when the child exits. Each of the two hops takes up to a second.
+func (a *audienceRole) waitForFinalReport(ctx context.Context) {
+	if a.Tick(time.Now()); len(a.GetReport().Streams) > 0 {
+		protocol.Sleep(ctx, 2*time.Second)
 	}
 }
 

@@ -160,7 +160,10 @@ func (n *Node) Drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, n.cluster.Load().DrainTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	group.Go(func() { n.viewer.drain(ctx) })
+	group.Go(func() {
+		n.viewer.drain(ctx)
+		n.audience.waitForFinalReport(ctx)
+	})
 	group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, childDrainTimeout)
 		defer cancel()

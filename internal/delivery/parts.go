@@ -99,12 +99,7 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 		return h.refuse(request, reasonHintWithdrawn, now)
 	}
 	prepared := part.Memo.Load(func() any {
-		return &preparedSegment{newFile(part.FileName, part.Body, segmentCacheControl), h.describeMedia(part.Record)}
+		return &preparedSegment{newFile(part.FileName, part.Body, segmentCacheControl), h.describeMedia(part.Record).DescribePart(index, part.Record.PartTarget)}
 	}).(*preparedSegment)
-	result := h.scheduleMedia(request, t, prepared, now)
-	// A player holds three part targets back, and one of them has passed when a part is complete.
-	if dueAt := now.Add(part.Record.PartTarget); result.DueAt.After(dueAt) {
-		result.DueAt = dueAt
-	}
-	return result
+	return h.scheduleMedia(request, t, prepared, now)
 }

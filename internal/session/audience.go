@@ -43,7 +43,7 @@ func (a *audienceSample) addSession(session *Session) {
 	isSilent := t.openCount == 0 && a.now.Sub(session.lastActiveAt) > minSilence+pathDelay
 	if isSilent || t.receivedCount > 0 || a.now.Sub(session.startedAt) > duration+pathDelay {
 		a.observedRate += rate
-		a.fetchedRate += float64(t.segmentBytes) / duration.Seconds()
+		a.fetchedRate += float64(t.segmentBytes) / t.getPlayingTime(session.reserved).Seconds()
 		if !t.wasFast {
 			a.unprovenRate += rate
 		}
@@ -55,7 +55,7 @@ func (a *audienceSample) addSession(session *Session) {
 		a.nearbyRate += rate
 	}
 	if t.wasFast && !session.reservation.IsShed() {
-		a.addFastSession(t, rate, duration)
+		a.addFastSession(t, rate, t.getPlayingTime(session.reserved))
 	}
 }
 

@@ -35,6 +35,9 @@ type Media struct {
 	// Duration is the rendition's mean segment duration. It is positive.
 	Duration   time.Duration
 	IngestedAt time.Time
+	// PartDuration is zero unless the media is one part of segment MSN, that with PartIndex.
+	PartDuration time.Duration
+	PartIndex    int
 	// WithParts is the same for a viewer of parts, who makes more requests. It is nil if the rendition has none.
 	WithParts *Media
 }

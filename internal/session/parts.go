@@ -1,5 +1,10 @@
 package session
 
+import (
+	"cmp"
+	"time"
+)
+
 // UseParts makes the session reserve the requests of a viewer of parts from now on.
 func (s *Session) UseParts() { s.usesParts.Store(true) }
 
@@ -9,4 +14,31 @@ func (s *Session) SelectMedia(media *Media) *Media {
 		return media.WithParts
 	}
 	return media
+}
+
+// DescribePart returns the Media of one part of m's segment.
+func (m Media) DescribePart(index int, duration time.Duration) Media {
+	if m.PartIndex, m.PartDuration = index, duration; m.WithParts != nil {
+		m.WithParts = new(m.WithParts.DescribePart(index, duration))
+	}
+	return m
+}
+
+// follows reports whether m is a later part of the segment of previous, or belongs to the next segment.
+func (m *Media) follows(previous *Media) bool {
+	return m.MSN == previous.MSN+1 || m.MSN == previous.MSN && m.PartIndex > previous.PartIndex
+}
+
+// limitDueTime returns dueAt, or an earlier time for a part. Its player holds back only three part targets, of
+// which one has passed when the part is complete.
+func (m *Media) limitDueTime(dueAt, now time.Time) time.Time {
+	if partDueAt := now.Add(m.PartDuration); m.PartDuration > 0 && partDueAt.Before(dueAt) {
+		return partDueAt
+	}
+	return dueAt
+}
+
+// getPlayingTime returns the duration of the latest transfer's media, in a rendition like that of reserved.
+func (t *transferTimer) getPlayingTime(reserved *Media) time.Duration {
+	return cmp.Or(t.partDuration, reserved.Duration)
 }

@@ -128,7 +128,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
-	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt)
+	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt, now)
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}
 	}
@@ -139,7 +139,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
 		s.finishStartup()
 	}
-	return Schedule{DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !s.ShouldMove(now)}
+	return Schedule{DueAt: media.limitDueTime(dueAt, now), IsLowPriority: !isReserved && !s.hasMoved && !s.ShouldMove(now)}
 }
 
 // resume activates a session that was admitted earlier or elsewhere, if media fits.

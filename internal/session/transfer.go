@@ -48,6 +48,8 @@ type transferTimer struct {
 	lateness time.Duration
 	// receivedCount counts the segments that are known to have arrived. segmentBytes is the size of the latest request for a variant.
 	receivedCount, segmentBytes int
+	// partDuration is the Media.PartDuration of that request.
+	partDuration time.Duration
 
 	// ingestedAt belongs to the latest segment if that was at the live edge. delay is its unreported delivery delay, or 0.
 	ingestedAt time.Time
@@ -75,7 +77,7 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if !media.IsVariant {
 		return
 	}
-	t.segmentBytes = byteCount
+	t.segmentBytes, t.partDuration = byteCount, media.PartDuration
 	isAtLiveEdge := media.MSN >= t.listedMSN
 	if t.ingestedAt = (time.Time{}); isAtLiveEdge && !isStarting {
 		t.ingestedAt = media.IngestedAt
@@ -85,12 +87,14 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	}
 }
 
-func (t *transferTimer) recordSegmentRequest(controller *admission.Controller, media *Media, receivedAt time.Time) {
+func (t *transferTimer) recordSegmentRequest(controller *admission.Controller, media *Media, receivedAt, now time.Time) {
 	if !media.IsVariant {
 		return
 	}
 	t.reloadsInParallel = t.reloadsInParallel || t.awaitedMSN > media.MSN
-	if t.unconfirmedMedia != nil && media.MSN == t.unconfirmedMedia.MSN+1 && receivedAt.After(t.unconfirmed.RequestedAt) {
+	if t.unconfirmedMedia != nil && media.follows(t.unconfirmedMedia) && receivedAt.After(t.unconfirmed.RequestedAt) {
+		// A player that requests a part before it exists has not waited for a playlist.
+		t.unconfirmed.IsTimed = t.unconfirmed.IsTimed || media.PartDuration > 0 && now.Sub(receivedAt) > timingError
 		t.confirmTransfer(controller, receivedAt)
 	}
 }
@@ -99,7 +103,7 @@ func (t *transferTimer) recordReload(controller *admission.Controller, media *Me
 	if !media.IsVariant {
 		return
 	}
-	if t.awaitedMSN = awaitedMSN; t.unconfirmedMedia == nil {
+	if t.awaitedMSN = awaitedMSN; t.unconfirmedMedia == nil || t.partDuration > 0 { // Players of parts reload in parallel.
 		return
 	}
 	nextMSN := t.unconfirmedMedia.MSN + 1
@@ -118,7 +122,7 @@ func (t *transferTimer) recordReload(controller *admission.Controller, media *Me
 func (t *transferTimer) confirmTransfer(controller *admission.Controller, now time.Time) {
 	t.unconfirmed.ReceivedAt = now
 	controller.ConfirmTransfer(t.unconfirmed.ByteCount, t.unconfirmed.RequestedAt, now)
-	t.addTransfer(t.unconfirmed, t.unconfirmedMedia.Duration)
+	t.addTransfer(t.unconfirmed, t.getPlayingTime(t.unconfirmedMedia))
 	t.unconfirmedMedia = nil
 }
 
@@ -176,6 +180,6 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 		if delivery.ByteCount > initialWindowBytes { // A single round trip hardly moves TCP's average.
 			s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
 		}
-		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, s.reserved.Duration)
+		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, t.getPlayingTime(s.reserved))
 	}
 }

@@ -62,9 +62,13 @@ type connection struct {
 	// isBetweenRequests is set while IdleTimeout applies: no byte of the next request has arrived.
 	isBetweenRequests bool
 
-	task  scheduler.Task
-	class scheduler.Class
-	meter scheduler.RequestMeter
+	task                        scheduler.Task
+	class                       scheduler.Class
+	meter                       scheduler.RequestMeter
+	burstBytes                  int
+	excessLoss, reducedAtOffset int64
+	nextBurstAt                 time.Time
+	pacingTask                  scheduler.Task
 	// hasSession is set by the first Result.HasSession.
 	hasSession bool
 	// isTurnRequested is set for work that needs neither input nor a writable socket.
@@ -75,7 +79,7 @@ type connection struct {
 
 func newConnection(loop *eventLoop, fd int, id int32) *connection {
 	c := &connection{loop: loop, fd: fd, id: id, isWritable: true, class: scheduler.ClassJoining}
-	c.task.Run = c.runTurn
+	c.task.Run, c.pacingTask.Run, c.burstBytes = c.runTurn, c.schedule, maxBurstBytes
 	if loop.options.TLS == nil {
 		c.protocol = http1.New(c, &loop.output)
 	}

@@ -84,7 +84,7 @@ func (c *connection) flushOutput(hasMore bool) error {
 	}
 	c.loop.output.Wire = output[:0]
 	if len(c.pendingOutput) == 0 {
-		count, err := sendBytes(c.fd, output, hasMore)
+		count, err := c.sendBursts(output, hasMore)
 		if err := c.recordSend(count, err); err != errWouldBlock {
 			return err
 		}
@@ -106,7 +106,7 @@ func (c *connection) sendPendingOutput() error {
 	if len(c.pendingOutput) == 0 {
 		return nil
 	}
-	count, err := sendBytes(c.fd, c.pendingOutput, false)
+	count, err := c.sendBursts(c.pendingOutput, false)
 	c.pendingOutput = c.pendingOutput[count:]
 	if err == nil {
 		if c.pendingBuffer != nil {
@@ -147,11 +147,8 @@ func (c *connection) measureSendRoom() int {
 
 // sendBytes copies data to the socket fd until all is sent or an error, errWouldBlock included,
 // occurs. hasMore tells TCP that further bytes follow at once.
-func sendBytes(fd int, data []byte, hasMore bool) (int, error) {
-	flags := unix.MSG_NOSIGNAL
-	if hasMore {
-		flags |= unix.MSG_MORE
-	}
+func sendBytes(fd int, data []byte, flags int) (int, error) {
+	flags |= unix.MSG_NOSIGNAL
 	sentCount := 0
 	for sentCount < len(data) {
 		count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd),

@@ -43,7 +43,8 @@ type eventLoop struct {
 	connections []*connection
 	freeIDs     []int32
 	// idle lists the connections without a request in progress, the longest idle first.
-	idle list.List
+	idle  list.List
+	paced scheduler.Queue
 	// queue holds every connection that has work.
 	queue   scheduler.Queue
 	waiters *exchange.WaiterSet
@@ -158,6 +159,9 @@ func (l *eventLoop) park() {
 	if l.counters.Connections.Load() > 0 || len(l.bodies.bodies) > 0 {
 		considerDeadline(l.sweepAt)
 	}
+	if !l.paced.IsEmpty() {
+		considerDeadline(l.now.Add(time.Millisecond))
+	}
 	if len(l.unacknowledged) > 0 {
 		considerDeadline(l.sampleAt)
 	}
@@ -215,6 +219,9 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 			break
 		}
 		due.Connection.(*connection).requestTurn()
+	}
+	for l.paced.MeasureDelay(0, l.now) > 0 {
+		l.paced.Pop().Run()
 	}
 	l.samplePaths()
 	if !l.now.Before(l.sweepAt) {

@@ -24,7 +24,8 @@ type pathState struct {
 	// reportedRetransmittedBytes is the part of retransmittedBytes that a Delivery has reported.
 	retransmittedBytes, reportedRetransmittedBytes int64
 	// deliveries lists the observed responses that are written but not acknowledged, in order.
-	deliveries []pendingDelivery
+	deliveries              []pendingDelivery
+	pacingRate, unsentBytes int
 	// isListed is set while the connection is in the loop's unacknowledged.
 	isListed bool
 }
@@ -108,6 +109,8 @@ func (c *connection) samplePath() {
 	path.IsApplicationLimited = (*[8]byte)(unsafe.Pointer(&info))[7]&1 != 0
 
 	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
+	path.pacingRate, path.unsentBytes = int(min(info.Pacing_rate, 1<<30)), int(info.Notsent_bytes)
+	c.adaptBurst(acknowledgedBytes-path.acknowledgedBytes, int64(info.Bytes_retrans)-path.retransmittedBytes)
 	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
 	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)
 	counters.BytesRetransmitted.Add(int64(info.Bytes_retrans) - path.retransmittedBytes)

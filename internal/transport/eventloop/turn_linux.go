@@ -39,7 +39,7 @@ func (c *connection) schedule() {
 		}
 		c.loop.queue.Push(&c.task, scheduler.Priority{Class: c.class, StartBy: startBy.Add(c.meter.GetPenalty(c.loop.now))})
 	}
-	if c.isWritable && c.protocol != nil {
+	if c.isWritable && c.protocol != nil && !c.pacingTask.IsQueued() {
 		if e := c.protocol.FindSendable(); e != nil {
 			if scheduler.Order == "rotation" && !e.DueAt.IsZero() {
 				e.Priority.StartBy = c.loop.now.Add(time.Second)
@@ -138,7 +138,7 @@ func (c *connection) receiveMessages() error {
 func (c *connection) sendResponses() error {
 	output := &c.loop.output
 	limit, isMeasured := tlsrecord.MaxPlaintextBytes, false
-	for e := c.protocol.FindSendable(); e != nil; e = c.protocol.FindSendable() {
+	for e := c.protocol.FindSendable(); e != nil && !c.pacingTask.IsQueued(); e = c.protocol.FindSendable() {
 		if turn := c.task.Priority(); !e.IsSmall() && (turn.Class != e.Priority.Class || turn.Before(e.Priority)) {
 			break
 		}
@@ -146,8 +146,7 @@ func (c *connection) sendResponses() error {
 			return c.sendPlainBody(e)
 		}
 		if !isMeasured && len(output.Wire)+len(e.UnsentBody) > limit {
-			// Send may exceed the limit by one record.
-			limit, isMeasured = max(min(c.measureSendRoom()-tlsrecord.MaxPlaintextBytes, maxWriteBytes), 1), true
+			limit, isMeasured = c.measureLimit(), true
 		}
 		if len(output.Wire) >= limit {
 			return c.waitUntilWritable()
@@ -171,6 +170,10 @@ func (c *connection) sendRecords(e *exchange.Exchange, maxBodyBytes int) {
 func (c *connection) waitUntilWritable() error {
 	if err := c.flushOutput(false); err != nil {
 		return err
+	}
+	if !c.nextBurstAt.IsZero() {
+		c.loop.paced.Push(&c.pacingTask, scheduler.Priority{StartBy: c.nextBurstAt})
+		return errWouldBlock
 	}
 	c.markBlocked()
 	return cmp.Or(c.loop.poller.Rearm(c.fd, c.id), errWouldBlock)

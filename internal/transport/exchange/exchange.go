@@ -18,7 +18,7 @@ type Protocol interface {
 	Receive(input []byte) int
 	// FindSendable returns the most urgent exchange that Send can continue, or nil.
 	FindSendable() *Exchange
-	// Send writes the header of e if that is due, and whole records of its body until they reach maxBodyBytes.
+	// Send writes the header of e if that is due, and up to maxBodyBytes of its body.
 	Send(e *Exchange, maxBodyBytes int)
 	// Abort ends e early. It returns false if only a reset of the connection can do that.
 	Abort(e *Exchange) bool

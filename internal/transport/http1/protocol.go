@@ -57,14 +57,14 @@ func (p *Protocol) FindSendable() *exchange.Exchange {
 	return &p.exchange
 }
 
-// Send writes the header of e if that is due, and whole records of its body until they reach maxBodyBytes.
+// Send writes the header of e if that is due, and up to maxBodyBytes of its body.
 // The body has no framing, so the caller may also send parts of it directly.
 func (p *Protocol) Send(e *exchange.Exchange, maxBodyBytes int) {
 	if !e.IsHeaderSent {
 		p.appendHeader(e)
 	}
 	for maxBodyBytes > 0 && len(e.UnsentBody) > 0 {
-		count := min(len(e.UnsentBody), p.output.GetRecordRoom())
+		count := min(len(e.UnsentBody), maxBodyBytes, p.output.GetRecordRoom())
 		p.output.EndRecord(e.TakeBody(count))
 		maxBodyBytes -= count
 	}

@@ -27,7 +27,7 @@ func (p *Protocol) FindSendable() *exchange.Exchange {
 
 func (p *Protocol) getWindow(stream *stream) int { return int(min(stream.sendWindow, p.sendWindow)) }
 
-// Send writes the header of e if that is due, and DATA frames until they reach maxBodyBytes.
+// Send writes the header of e if that is due, and up to maxBodyBytes of its body.
 func (p *Protocol) Send(e *exchange.Exchange, maxBodyBytes int) {
 	stream := p.findOwner(e)
 	if e.ClosesConnection {
@@ -37,7 +37,7 @@ func (p *Protocol) Send(e *exchange.Exchange, maxBodyBytes int) {
 		p.appendHeaders(stream)
 	}
 	for maxBodyBytes > 0 && len(e.UnsentBody) > 0 && p.getWindow(stream) > 0 {
-		maxBodyBytes -= p.writeData(stream)
+		maxBodyBytes -= p.writeData(stream, maxBodyBytes)
 	}
 	if len(e.UnsentBody) == 0 {
 		p.output.EndRecord(nil)
@@ -69,11 +69,11 @@ func (p *Protocol) appendHeaders(stream *stream) {
 
 // writeData writes a DATA frame and returns its length. The frame ends its record, so that a client
 // can process each record as it arrives.
-func (p *Protocol) writeData(stream *stream) int {
+func (p *Protocol) writeData(stream *stream, maxBytes int) int {
 	if p.output.GetRecordRoom() <= frameHeaderBytes {
 		p.output.EndRecord(nil)
 	}
-	count := min(len(stream.UnsentBody), p.output.GetRecordRoom()-frameHeaderBytes, p.getWindow(stream))
+	count := min(len(stream.UnsentBody), maxBytes, p.output.GetRecordRoom()-frameHeaderBytes, p.getWindow(stream))
 	var flags http2.Flags
 	if count == len(stream.UnsentBody) {
 		flags = http2.FlagDataEndStream

@@ -71,7 +71,7 @@ func (h *hotBodies) sendBody(fd int, response *transport.Response, offset int, n
 	hasMore := end < len(response.Body())
 	part, isLoaded := h.loadPart(h.bodies[response], index, response.Body()[start:end], now)
 	if !isLoaded {
-		return sendBytes(fd, response.Body()[offset:end], 0)
+		return sendBytes(fd, response.Body()[offset:end], getSendFlags(hasMore))
 	}
 	count, err := h.sender.Send(fd, part, offset-start, hasMore)
 	if errors.Is(err, zerocopy.ErrUnusable) {

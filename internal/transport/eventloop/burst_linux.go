@@ -1,75 +1,57 @@
 package eventloop
 
 import (
-	"os"
+	"cmp"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
 
-// These switches select the variants of journal/bursts.md.
-var (
-	isPacedByLoop = os.Getenv("PACE") != ""
-	isAdaptive    = os.Getenv("ADAPT") == "1"
-	hasLossBudget = os.Getenv("ADAPT") == "2"
-	isRateCapped  = os.Getenv("PACE") == "2"
-)
+// framingBytes is the allowance in each write for a response header and for the framing of its records.
+const framingBytes = 512
 
-const (
-	maxBurstBytes = 64_000
-	minBurstBytes = 4 * 1448
-)
-
-func (c *connection) adaptBurst(acknowledged, retransmitted int64) {
-	if hasLossBudget {
-		c.excessLoss = min(max(c.excessLoss+retransmitted-acknowledged/32, 0), 256<<10)
-		if c.burstBytes = maxBurstBytes; c.excessLoss > 128<<10 {
-			c.burstBytes = 13480
-		}
-	}
-	if !isAdaptive {
-		return
-	}
-	if retransmitted >= 4*1448 && retransmitted*20 > acknowledged {
-		if c.path.acknowledgedBytes >= c.reducedAtOffset {
-			c.burstBytes = max(c.burstBytes/2, minBurstBytes)
-			c.reducedAtOffset = c.path.writtenBytes
+// planWrite returns how many body bytes to write now. nextAt, unless it is zero, is the time of the next write.
+func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time.Time) {
+	if c.path.MinRoundTripTime >= nearbyRoundTripTime {
+		c.samplePath()
+		write := c.shaper.PlanWrite(c.loop.now, c.path.socket, e.BodyBytes, e.DueAt.Sub(e.ReadyAt))
+		if c.burstBytes = write.BurstBytes; !write.NextAt.IsZero() {
+			return write.BurstBytes - framingBytes, write.NextAt
 		}
 	} else {
-		c.burstBytes = min(c.burstBytes+int(acknowledged/1024), maxBurstBytes)
+		c.burstBytes = scheduler.MaxBurstBytes
 	}
+	return max(min(c.measureSendRoom(), maxWriteBytes), 8*framingBytes) - framingBytes, time.Time{}
 }
 
-func (c *connection) measureLimit() int {
-	c.nextBurstAt = time.Time{}
-	if isPacedByLoop && c.path.MinRoundTripTime >= nearbyRoundTripTime {
-		c.samplePath()
-		if rate := c.path.pacingRate; c.path.unsentBytes < c.burstBytes && rate > 0 {
-			if isRateCapped && c.path.acknowledgedBytes > 1<<20 {
-				rate = min(rate, int(c.path.PeakDeliveryRate)*5/4+1)
-			}
-			limit := c.burstBytes * min(1+rate/2000/c.burstBytes, 2)
-			c.nextBurstAt = c.loop.now.Add(time.Duration(limit+c.path.unsentBytes) * time.Second / time.Duration(rate))
-			return limit
-		}
+// waitForNextWrite sends the output and ends the turn. The next one follows at nextAt or, if that is
+// zero, when the socket has room.
+func (c *connection) waitForNextWrite(nextAt time.Time) error {
+	if err := c.flushOutput(false); err != nil {
+		return err
 	}
-	return max(min(c.measureSendRoom()-1024, maxWriteBytes), 4096)
+	if !nextAt.IsZero() {
+		c.loop.paced.Push(&c.pacingTask, scheduler.Priority{Class: scheduler.ClassPlaying, StartBy: nextAt})
+		return errWouldBlock
+	}
+	c.markBlocked()
+	return cmp.Or(c.loop.poller.Rearm(c.fd, c.id), errWouldBlock)
 }
 
-func (c *connection) sendBursts(output []byte, hasMore bool) (int, error) {
-	if c.burstBytes >= maxBurstBytes {
-		if hasMore {
-			return sendBytes(c.fd, output, unix.MSG_MORE)
-		}
-		return sendBytes(c.fd, output, 0)
+// sendBursts is sendBytes, except that TCP joins at most burstBytes into one offloaded packet.
+func (c *connection) sendBursts(output []byte, hasMore bool) (sentCount int, err error) {
+	if c.burstBytes == scheduler.MaxBurstBytes {
+		return sendBytes(c.fd, output, getSendFlags(hasMore))
 	}
-	total := 0
-	for burst := range slices.Chunk(output, c.burstBytes+1000) {
+	for burst := range slices.Chunk(output, c.burstBytes) {
 		count, err := sendBytes(c.fd, burst, unix.MSG_EOR)
-		if total += count; err != nil {
-			return total, err
+		if sentCount += count; err != nil {
+			return sentCount, err
 		}
 	}
-	return total, nil
+	return sentCount, nil
 }

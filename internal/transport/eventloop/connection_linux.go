@@ -62,13 +62,14 @@ type connection struct {
 	// isBetweenRequests is set while IdleTimeout applies: no byte of the next request has arrived.
 	isBetweenRequests bool
 
-	task                        scheduler.Task
-	class                       scheduler.Class
-	meter                       scheduler.RequestMeter
-	burstBytes                  int
-	excessLoss, reducedAtOffset int64
-	nextBurstAt                 time.Time
-	pacingTask                  scheduler.Task
+	task   scheduler.Task
+	class  scheduler.Class
+	meter  scheduler.RequestMeter
+	shaper scheduler.Shaper
+	// burstBytes is that of the latest scheduler.Write.
+	burstBytes int
+	// pacingTask is in the loop's paced queue between two bursts.
+	pacingTask scheduler.Task
 	// hasSession is set by the first Result.HasSession.
 	hasSession bool
 	// isTurnRequested is set for work that needs neither input nor a writable socket.
@@ -79,7 +80,7 @@ type connection struct {
 
 func newConnection(loop *eventLoop, fd int, id int32) *connection {
 	c := &connection{loop: loop, fd: fd, id: id, isWritable: true, class: scheduler.ClassJoining}
-	c.task.Run, c.pacingTask.Run, c.burstBytes = c.runTurn, c.schedule, maxBurstBytes
+	c.task.Run, c.pacingTask.Run, c.burstBytes = c.runTurn, c.schedule, scheduler.MaxBurstBytes
 	if loop.options.TLS == nil {
 		c.protocol = http1.New(c, &loop.output)
 	}

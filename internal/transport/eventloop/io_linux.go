@@ -145,8 +145,16 @@ func (c *connection) measureSendRoom() int {
 	return min(c.loop.options.MaxUnsentBytes-int(unsentBytes), int(memory[unix.SK_MEMINFO_SNDBUF])-int(memory[unix.SK_MEMINFO_WMEM_QUEUED]))
 }
 
+// getSendFlags tells TCP whether further bytes follow at once.
+func getSendFlags(hasMore bool) int {
+	if hasMore {
+		return unix.MSG_MORE
+	}
+	return 0
+}
+
 // sendBytes copies data to the socket fd until all is sent or an error, errWouldBlock included,
-// occurs. hasMore tells TCP that further bytes follow at once.
+// occurs.
 func sendBytes(fd int, data []byte, flags int) (int, error) {
 	flags |= unix.MSG_NOSIGNAL
 	sentCount := 0

@@ -43,7 +43,8 @@ type eventLoop struct {
 	connections []*connection
 	freeIDs     []int32
 	// idle lists the connections without a request in progress, the longest idle first.
-	idle  list.List
+	idle list.List
+	// paced holds the connections that wait for the time of their next burst.
 	paced scheduler.Queue
 	// queue holds every connection that has work.
 	queue   scheduler.Queue
@@ -220,7 +221,7 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 		}
 		due.Connection.(*connection).requestTurn()
 	}
-	for l.paced.MeasureDelay(0, l.now) > 0 {
+	for l.paced.MeasureDelay(scheduler.ClassPlaying, l.now) > 0 {
 		l.paced.Pop().Run()
 	}
 	l.samplePaths()

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
 
 // sampleLead is how long before each multiple of PathSampleInterval on the wall clock the loops sample.
@@ -24,8 +26,8 @@ type pathState struct {
 	// reportedRetransmittedBytes is the part of retransmittedBytes that a Delivery has reported.
 	retransmittedBytes, reportedRetransmittedBytes int64
 	// deliveries lists the observed responses that are written but not acknowledged, in order.
-	deliveries              []pendingDelivery
-	pacingRate, unsentBytes int
+	deliveries []pendingDelivery
+	socket     scheduler.SocketState
 	// isListed is set while the connection is in the loop's unacknowledged.
 	isListed bool
 }
@@ -109,8 +111,10 @@ func (c *connection) samplePath() {
 	path.IsApplicationLimited = (*[8]byte)(unsafe.Pointer(&info))[7]&1 != 0
 
 	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
-	path.pacingRate, path.unsentBytes = int(min(info.Pacing_rate, 1<<30)), int(info.Notsent_bytes)
-	c.adaptBurst(acknowledgedBytes-path.acknowledgedBytes, int64(info.Bytes_retrans)-path.retransmittedBytes)
+	path.socket = scheduler.SocketState{
+		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), PeakDeliveryRate: path.PeakDeliveryRate, UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
+	}
+	c.shaper.RecordProgress(acknowledgedBytes-path.acknowledgedBytes, int64(info.Bytes_retrans)-path.retransmittedBytes)
 	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
 	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)
 	counters.BytesRetransmitted.Add(int64(info.Bytes_retrans) - path.retransmittedBytes)

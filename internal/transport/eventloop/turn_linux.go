@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"cmp"
 	"io"
 	"time"
 
@@ -137,19 +136,20 @@ func (c *connection) receiveMessages() error {
 // sendResponses writes the small responses and those whose turn it is, as far as the socket accepts them.
 func (c *connection) sendResponses() error {
 	output := &c.loop.output
-	limit, isMeasured := tlsrecord.MaxPlaintextBytes, false
+	limit, nextAt, isPlanned := tlsrecord.MaxPlaintextBytes, time.Time{}, false
 	for e := c.protocol.FindSendable(); e != nil && !c.pacingTask.IsQueued(); e = c.protocol.FindSendable() {
 		if turn := c.task.Priority(); !e.IsSmall() && (turn.Class != e.Priority.Class || turn.Before(e.Priority)) {
 			break
 		}
-		if c.tls == nil && e.BodyBytes >= largeBodyBytes {
-			return c.sendPlainBody(e)
-		}
-		if !isMeasured && len(output.Wire)+len(e.UnsentBody) > limit {
-			limit, isMeasured = c.measureLimit(), true
+		if !isPlanned && len(output.Wire)+len(e.UnsentBody) > limit {
+			isPlanned = true
+			limit, nextAt = c.planWrite(e)
+			if c.tls == nil && e.BodyBytes >= largeBodyBytes && c.burstBytes == scheduler.MaxBurstBytes {
+				return c.sendPlainBody(e)
+			}
 		}
 		if len(output.Wire) >= limit {
-			return c.waitUntilWritable()
+			return c.waitForNextWrite(nextAt)
 		}
 		c.sendRecords(e, limit-len(output.Wire))
 	}
@@ -164,19 +164,6 @@ func (c *connection) sendRecords(e *exchange.Exchange, maxBodyBytes int) {
 	unsentBytes := len(e.UnsentBody)
 	c.protocol.Send(e, maxBodyBytes)
 	c.loop.counters.UnsentBytes.Add(int64(len(e.UnsentBody) - unsentBytes))
-}
-
-// waitUntilWritable sends the output and ends the turn. The next one follows when the socket has room.
-func (c *connection) waitUntilWritable() error {
-	if err := c.flushOutput(false); err != nil {
-		return err
-	}
-	if !c.nextBurstAt.IsZero() {
-		c.loop.paced.Push(&c.pacingTask, scheduler.Priority{StartBy: c.nextBurstAt})
-		return errWouldBlock
-	}
-	c.markBlocked()
-	return cmp.Or(c.loop.poller.Rearm(c.fd, c.id), errWouldBlock)
 }
 
 // sendPlainBody sends the header of e, and then its body without a copy into the output.

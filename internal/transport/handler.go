@@ -68,21 +68,12 @@ type Result struct {
 	IsStartup bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
 	DeliveryObserver DeliveryObserver
-	// Observer, if not nil, is told once how the sending of Response ended.
-	Observer ResponseObserver
 
 	// Wait must only ever be closed, never sent on. Requests that wait for the same event should
 	// share one channel. A nil Wait waits for Deadline alone.
 	Wait <-chan struct{}
 	// Deadline is required when Response is nil.
 	Deadline time.Time
-}
-
-// ResponseObserver learns when a response ends.
-type ResponseObserver interface {
-	// ResponseFinished must not block. complete is false if the response was aborted, and true if
-	// its last byte was written; up to about Options.MaxUnsentBytes are then still untransmitted.
-	ResponseFinished(now time.Time, complete bool)
 }
 
 // Handler answers requests.

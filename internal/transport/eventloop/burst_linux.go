@@ -42,9 +42,13 @@ func (c *connection) waitForNextWrite(nextAt time.Time) error {
 	return cmp.Or(c.loop.poller.Rearm(c.fd, c.id), errWouldBlock)
 }
 
+func (c *connection) allowsLargestBursts() bool {
+	return c.burstBytes+c.path.socket.PacketBytes > scheduler.MaxBurstBytes
+}
+
 // sendBursts is sendBytes, except that TCP joins at most burstBytes into one offloaded packet.
 func (c *connection) sendBursts(output []byte, hasMore bool) (sentCount int, err error) {
-	if c.burstBytes == scheduler.MaxBurstBytes {
+	if c.allowsLargestBursts() {
 		return sendBytes(c.fd, output, getSendFlags(hasMore))
 	}
 	for burst := range slices.Chunk(output, c.burstBytes) {

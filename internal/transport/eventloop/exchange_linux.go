@@ -123,11 +123,7 @@ func (c *connection) FinishExchange(e *exchange.Exchange) {
 	if e.Response != nil {
 		loop.counters.ResponsesInFlight.Add(-1)
 		loop.counters.UnsentBytes.Add(-int64(len(e.UnsentBody)))
-		isWritten := e.IsHeaderSent && len(e.UnsentBody) == 0
-		c.trackDelivery(e, isWritten)
-		if e.Observer != nil {
-			e.Observer.ResponseFinished(time.Now(), isWritten)
-		}
+		c.trackDelivery(e, e.IsHeaderSent && len(e.UnsentBody) == 0)
 	}
 	*e = exchange.Exchange{}
 	c.exchanges = slices.DeleteFunc(c.exchanges, func(other *exchange.Exchange) bool { return other == e })

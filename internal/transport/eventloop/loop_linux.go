@@ -161,7 +161,7 @@ func (l *eventLoop) park() {
 		considerDeadline(l.sweepAt)
 	}
 	if !l.paced.IsEmpty() {
-		considerDeadline(l.now.Add(time.Millisecond))
+		considerDeadline(l.now.Add(scheduler.PacingResolution))
 	}
 	if len(l.unacknowledged) > 0 {
 		considerDeadline(l.sampleAt)

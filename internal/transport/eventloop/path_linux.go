@@ -112,9 +112,9 @@ func (c *connection) samplePath() {
 
 	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
 	path.socket = scheduler.SocketState{
-		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), PeakDeliveryRate: path.PeakDeliveryRate, UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
+		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), PeakDeliveryRate: path.PeakDeliveryRate,
+		AcknowledgedBytes: acknowledgedBytes, UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
 	}
-	c.shaper.RecordProgress(acknowledgedBytes-path.acknowledgedBytes, int64(info.Bytes_retrans)-path.retransmittedBytes)
 	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
 	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)
 	counters.BytesRetransmitted.Add(int64(info.Bytes_retrans) - path.retransmittedBytes)

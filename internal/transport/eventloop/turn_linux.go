@@ -40,9 +40,6 @@ func (c *connection) schedule() {
 	}
 	if c.isWritable && c.protocol != nil && !c.pacingTask.IsQueued() {
 		if e := c.protocol.FindSendable(); e != nil {
-			if scheduler.Order == "rotation" && !e.DueAt.IsZero() {
-				e.Priority.StartBy = c.loop.now.Add(time.Second)
-			}
 			c.loop.queue.Push(&c.task, e.Priority)
 		}
 	}
@@ -144,7 +141,7 @@ func (c *connection) sendResponses() error {
 		if !isPlanned && len(output.Wire)+len(e.UnsentBody) > limit {
 			isPlanned = true
 			limit, nextAt = c.planWrite(e)
-			if c.tls == nil && e.BodyBytes >= largeBodyBytes && c.burstBytes == scheduler.MaxBurstBytes {
+			if c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts() {
 				return c.sendPlainBody(e)
 			}
 		}

@@ -145,9 +145,6 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		}
 		result.DeliveryObserver.ObserveDelivery(delivery)
 	}
-	if result.Observer != nil {
-		result.Observer.ResponseFinished(time.Now(), err == nil)
-	}
 }
 
 // countHeaderBytes returns about the size of request's header in HTTP/1.1.

@@ -1,14 +1,10 @@
 package scheduler
 
 import (
-	"os"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/transport"
 )
-
-// Order is "rotation", "arrival" or "slack" in the comparison of journal/order-of-service.md, and otherwise empty.
-var Order = os.Getenv("SEGRELAY_ORDER_OF_SERVICE")
 
 const (
 	// deliveryHorizon is the latest that a response is due, however full the viewer's buffer is. Among
@@ -24,12 +20,6 @@ const (
 func PrioritizeResponse(class Class, now, dueAt time.Time, byteCount int, path transport.Path) Priority {
 	if dueAt.IsZero() {
 		return Priority{class, now}
-	}
-	if Order == "arrival" || Order == "rotation" {
-		return Priority{class, now.Add(deliveryHorizon)}
-	}
-	if Order == "slack" {
-		return Priority{class, dueAt.Add(-estimateTransferTime(byteCount, path))}
 	}
 	return Priority{class, now.Add(min(dueAt.Sub(now), deliveryHorizon) - estimateTransferTime(byteCount, path))}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -79,7 +80,7 @@ type fixture struct {
 }
 
 func (v variant) start(t testing.TB, options transport.Options) *fixture {
-	options.Address, options.Engine = "127.0.0.1:0", v.engine
+	options.Address, options.Engine = cmp.Or(options.Address, "127.0.0.1:0"), v.engine
 	scheme := "http://"
 	if v.protocol != plainHTTP1 {
 		scheme = "https://"
@@ -207,8 +208,8 @@ func serveBodyAfter(event <-chan struct{}, body []byte) transport.HandlerFunc {
 // countingObserver counts the responses that ended.
 type countingObserver struct{ completeCount, abortedCount atomic.Int64 }
 
-func (o *countingObserver) ResponseFinished(_ time.Time, complete bool) {
-	if complete {
+func (o *countingObserver) ObserveDelivery(delivery transport.Delivery) {
+	if delivery.IsComplete {
 		o.completeCount.Add(1)
 	} else {
 		o.abortedCount.Add(1)
@@ -218,7 +219,7 @@ func (o *countingObserver) ResponseFinished(_ time.Time, complete bool) {
 func (o *countingObserver) observe(handler transport.HandlerFunc) transport.HandlerFunc {
 	return func(request *transport.Request, now time.Time) transport.Result {
 		result := handler(request, now)
-		result.Observer = o
+		result.DeliveryObserver = o
 		return result
 	}
 }

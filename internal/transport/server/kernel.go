@@ -11,7 +11,7 @@ import (
 var kernelSettings = []struct{ key, value string }{
 	{"net.ipv4.tcp_allowed_congestion_control", "reno cubic bbr"},
 	{"net.ipv4.tcp_slow_start_after_idle", "0"},
-	{"net.ipv4.tcp_tso_rtt_log", "15"},
+	{"net.ipv4.tcp_tso_rtt_log", "20"},
 	{"net.core.somaxconn", "16384"},
 	{"net.ipv4.tcp_max_syn_backlog", "16384"},
 }

@@ -1,0 +1,65 @@
+package scheduler
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func describeLine(megabitsPerSecond int64) SocketState {
+	rate := megabitsPerSecond * 1e6 / 8
+	return SocketState{PacingRate: 3 * rate, PeakDeliveryRate: rate, AcknowledgedBytes: 10e6, PacketBytes: 1448}
+}
+
+func TestBurstsFollowTheLine(t *testing.T) {
+	blocked, starting := describeLine(80), describeLine(8)
+	blocked.UnsentBytes, starting.AcknowledgedBytes = MaxBurstBytes, 0
+	for name, test := range map[string]struct {
+		socket          SocketState
+		segmentDuration time.Duration
+		packetCount     int
+		isPacedByLoop   bool
+	}{
+		"fast line":                {describeLine(80), time.Second, 45, true},
+		"moderate line":            {describeLine(20), time.Second, 25, true},
+		"moderate, long segments":  {describeLine(20), 6 * time.Second, 25, true},
+		"slow line":                {describeLine(8), time.Second, 4, false},
+		"slow line, long segments": {describeLine(8), 6 * time.Second, 4, false},
+		"faster than the timer":    {describeLine(1000), time.Second, 45, false},
+		"full congestion window":   {blocked, time.Second, 45, false},
+		"slow start":               {starting, time.Second, 24, true},
+	} {
+		actual := new(Shaper).PlanWrite(start, test.socket, int(750e3*test.segmentDuration.Seconds()), 2*test.segmentDuration)
+		if actual.BurstBytes != 1448*test.packetCount || actual.NextAt.IsZero() == test.isPacedByLoop {
+			t.Errorf("%s: expected %d packets and pacing by the loop %t, got %+v", name, test.packetCount, test.isPacedByLoop, actual)
+		}
+	}
+}
+
+func TestLateWritesDoNotLowerTheRate(t *testing.T) {
+	var shaper Shaper
+	byteCount := 0
+	for now := start; now.Sub(start) < time.Second; {
+		write := shaper.PlanWrite(now, describeLine(80), 750e3, time.Second)
+		now, byteCount = write.NextAt.Add(2*time.Millisecond), byteCount+write.BurstBytes
+	}
+	if byteCount < 12.4e6 || byteCount > 12.6e6 {
+		t.Errorf("expected 12.5 MB in a second, got %d bytes", byteCount)
+	}
+}
+
+func TestAnySocketStateGivesABoundedWrite(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		socket := SocketState{
+			PacingRate: rapid.Int64Range(0, math.MaxInt64).Draw(t, "pacingRate"), PeakDeliveryRate: rapid.Int64Range(0, 1e12).Draw(t, "peakRate"),
+			AcknowledgedBytes: rapid.Int64Range(0, 4e6).Draw(t, "acknowledgedBytes"),
+			UnsentBytes:       rapid.IntRange(0, 1e6).Draw(t, "unsentBytes"), PacketBytes: rapid.IntRange(0, 65535).Draw(t, "packetBytes"),
+		}
+		actual := new(Shaper).PlanWrite(start, socket, rapid.IntRange(1, 1<<30).Draw(t, "bodyBytes"), time.Duration(rapid.Int64().Draw(t, "bufferedTime")))
+		if actual.BurstBytes < minBurstBytes/2 || actual.BurstBytes > MaxBurstBytes || actual.NextAt.After(start.Add(slowTransferTime)) {
+			t.Fatalf("got %+v", actual)
+		}
+	})
+}

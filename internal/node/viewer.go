@@ -90,6 +90,10 @@ func (v *viewerRole) newTransportCollectors() []prometheus.Collector {
 			func() float64 { return float64(v.server.Stats().BytesSent) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_slow_consumers_total", Help: "Responses that were aborted because the viewer read too slowly."},
 			func() float64 { return float64(v.server.Stats().SlowConsumers) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "segrelay_viewer_bytes_retransmitted_total", Help: "Bytes that TCP sent to viewers again after a loss."},
+			func() float64 { return float64(v.server.Stats().BytesRetransmitted) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "segrelay_viewer_socket_bytes", Help: "Bytes in the viewers' sockets that are not yet acknowledged."},
+			func() float64 { return float64(v.server.Stats().UnacknowledgedBytes) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "segrelay_viewer_connections", Help: "Open connections on the viewer port."},
 			func() float64 { return float64(v.server.Stats().Connections) }),
 	}

@@ -73,7 +73,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 		delay = 0
 	}
 	for renditionName, offered := range inventory.Renditions {
-		for _, entry := range offered.Entries {
+		for _, entry := range stream.renditions[renditionName].skipHeld(offered.Entries) {
 			if !stream.renditions[renditionName].needs(entry) ||
 				!stream.progress.IsPlausible(replication.Progress{Epoch: entry.Epoch, Current: entry.GetPosition(renditionName)}) {
 				continue
@@ -219,6 +219,19 @@ func (r *Replica) hasRepair(isSelected func(*pendingRepair) bool) bool {
 // needs reports whether the rendition, which may be nil, lacks a record that belongs to its history.
 func (h *replicaRendition) needs(entry replication.Entry) bool {
 	return h == nil || entry.MSN >= h.floor && h.segments.Find(entry) == nil && !h.segments.Supersedes(entry)
+}
+
+// skipHeld returns entries, which are in MSN order, from the first that h may need. It takes one pass over both.
+func (h *replicaRendition) skipHeld(entries []replication.Entry) []replication.Entry {
+	if h == nil {
+		return entries
+	}
+	for _, held := range h.segments {
+		for len(entries) > 0 && (entries[0].MSN < h.floor || entries[0].MSN == held.MSN && entries[0].Epoch == held.Epoch) {
+			entries = entries[1:]
+		}
+	}
+	return entries
 }
 
 // CountUnsaved returns the number of listed segments that are not known to be durable on two origins.

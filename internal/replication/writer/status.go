@@ -1,9 +1,7 @@
 package writer
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -93,37 +91,51 @@ func (s *spooledRendition) markPublished(msn uint64) {
 // every known record is durable in SavedCopyCount inventories. The window may include records of an
 // earlier writer, which only the inventories know.
 func findSavedMSN(spool replication.History, inventories []replication.RenditionInventory, windowLength uint64) *uint64 {
-	var known []replication.Entry
-	for _, spooled := range spool {
-		known = append(known, replication.DescribeSegment(spooled))
-	}
+	// The spool and the inventories are sorted, so one pass merges them.
+	remaining := make([][]replication.Entry, 0, replication.SavedCopyCount)
 	for _, inventory := range inventories {
-		known = append(known, inventory.Entries...)
+		remaining = append(remaining, inventory.Entries)
 	}
-	slices.SortFunc(known, func(a, b replication.Entry) int { return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch)) })
-
-	var savedMSN *uint64
+	var savedMSN, firstEligibleMSN uint64
 	var highestEpoch segment.Epoch
-	var firstEligibleMSN uint64
-	sealedMSN := spool.GetNewest().MSN
-	for _, entry := range known {
-		if entry.Epoch.Compare(highestEpoch) < 0 || entry.MSN > sealedMSN {
-			continue
+	isSaved, sealedMSN := false, spool.GetNewest().MSN
+	for {
+		next := replication.Entry{MSN: sealedMSN + 1}
+		if len(spool) > 0 {
+			next = replication.DescribeSegment(spool[0])
 		}
-		highestEpoch = entry.Epoch
-		copyCount := 0
-		for _, inventory := range inventories {
-			if inventory.HoldsDurably(entry) {
-				copyCount++
+		for _, entries := range remaining {
+			if len(entries) > 0 && (entries[0].MSN < next.MSN || entries[0].MSN == next.MSN && entries[0].Epoch.Compare(next.Epoch) > 0) {
+				next = entries[0]
 			}
 		}
-		if copyCount < replication.SavedCopyCount {
-			firstEligibleMSN = entry.MSN + windowLength
-		} else if entry.MSN >= firstEligibleMSN {
-			savedMSN = &entry.MSN
+		if next.MSN > sealedMSN {
+			break
+		}
+		if len(spool) > 0 && spool[0].FileName() == next.FileName {
+			spool = spool[1:]
+		}
+		copyCount := 0
+		for index, entries := range remaining {
+			if len(entries) > 0 && entries[0].FileName == next.FileName {
+				if remaining[index] = entries[1:]; entries[0].IsDurable {
+					copyCount++
+				}
+			}
+		}
+		if next.Epoch.Compare(highestEpoch) < 0 {
+			continue
+		}
+		if highestEpoch = next.Epoch; copyCount < replication.SavedCopyCount {
+			firstEligibleMSN = next.MSN + windowLength
+		} else if next.MSN >= firstEligibleMSN {
+			savedMSN, isSaved = next.MSN, true
 		}
 	}
-	return savedMSN
+	if !isSaved {
+		return nil
+	}
+	return &savedMSN
 }
 
 func (s *spooledRendition) isPublished(spooled *segment.Segment) bool {

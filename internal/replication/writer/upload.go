@@ -122,9 +122,13 @@ func getNewestMSN(inventory replication.RenditionInventory) uint64 {
 
 func (o *originView) findNextUpload(renditionName string, rendition *spooledRendition) *segment.Segment {
 	inventory, queue := o.inventory.Renditions[renditionName], o.queues[renditionName]
+	remaining := inventory.Entries
 	for spooled := range rendition.segments.IterateCurrent() {
+		for len(remaining) > 0 && remaining[0].MSN < spooled.MSN {
+			remaining = remaining[1:]
+		}
 		entry := replication.DescribeSegment(spooled)
-		if _, isHeld := inventory.Find(entry); !isHeld && entry.MSN >= inventory.Floor &&
+		if isHeld := len(remaining) > 0 && remaining[0].FileName == entry.FileName; !isHeld && entry.MSN >= inventory.Floor &&
 			queue.answeredBy[spooled.Digest] != o.incarnation && !inventory.Supersedes(entry) {
 			return spooled
 		}

@@ -102,4 +102,4 @@ derives it.
 
 ffmpeg's outage segment lacks keyframes and is still dropped, now with a report. Audio and video have outage segments of different
 lengths, so they resume at different times: with 2 s keyframes and outages of 1.3 to 3 s, up to 5 s apart. The three players then
-froze for 0.1 to 3.3 s in six runs, and all continued.
+froze for 0.1 to 3.3 s in six runs, and all continued. [A later change](outage-segment.md) keeps its intact start.

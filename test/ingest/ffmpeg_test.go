@@ -182,10 +182,17 @@ func TestPublisherRestartsUnderARunningFFmpeg(t *testing.T) {
 	f.publisher.Kill()
 	time.Sleep(1500 * time.Millisecond) // At least one segment is lost.
 	clustertest.Restart(t, f.publisher.Process)
-	histories := watcher.waitForSegments(1, 3)
+	histories := watcher.waitUntil("4 segments after the last discontinuity", func(watched history) bool {
+		parts := watched.split()
+		return len(parts) > 1 && len(parts[len(parts)-1]) >= 4
+	})
 
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
-	expectFrames(t, histories["out_1"].split()[1], "80x48")
+	// The segment whose upload failed first lies between two discontinuities, unless the kill interrupted that upload.
+	parts := histories["out_1"].split()[1:]
+	clustertest.Must(t, checkDiscontinuities(histories, min(len(parts), 2)))
+	for _, part := range parts {
+		expectFrames(t, part, "80x48")
+	}
 	if multivariant := startViewer(t, f.joinURL, 2).multivariant; !strings.Contains(multivariant, "RESOLUTION=80x48") {
 		t.Errorf("the encoder's multivariant playlist is lost:\n%s", multivariant)
 	}

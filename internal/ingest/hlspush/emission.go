@@ -55,10 +55,8 @@ func (a *Adapter) awaitsPredecessor(current *history, next *entry, now time.Time
 // emitEntry appends next, after declaring every entry between the floor and next absent.
 func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now time.Time) error {
 	defer current.raiseFloor(next.number + 1)
-	if next.spansOutage {
+	if !a.repairOutageSegment(owner, current, next) {
 		a.skipEntries(owner, current, next.number)
-		a.output.ReportProblem("segment %s was not published: it spans the publisher's outage and lasts %s, at least twice the usual duration; "+
-			"ffmpeg omits keyframes from such a segment", next.getPath(), next.duration)
 		return nil
 	}
 	if len(current.appended.bodies) == 0 && a.hasOutlivedRun(current, next) {
@@ -88,7 +86,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 func (a *Adapter) buildMedia(owner *source, current *history, listed *entry, start time.Duration) sequencer.Media {
 	return sequencer.Media{
 		Run: current.run.output, Rendition: a.names[owner.path], Start: start, Duration: listed.duration,
-		IsAbsent: listed.state != stateReady, Discontinuity: listed.discontinuity,
+		IsAbsent: listed.state != stateReady, Discontinuity: listed.discontinuity, Outage: listed.outage,
 		ProgramDateTime: listed.programDateTime, TargetDuration: owner.targetDuration,
 		Label: "segment " + listed.getPath(), Body: listed.body, IngestedAt: listed.uploadedAt,
 		Title: listed.title, Extension: getExtension(listed.getPath()),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -40,8 +41,8 @@ type entry struct {
 	// an upload that would show the body to be another's.
 	resourceError error
 	isSettling    bool
-	// spansOutage marks the segment that ffmpeg extended while the publisher was down.
-	spansOutage bool
+	// outage is set by repairOutageSegment.
+	outage sequencer.Outage
 
 	// Pairing sets the remaining fields.
 	isPaired     bool

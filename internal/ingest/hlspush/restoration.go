@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -129,21 +128,8 @@ func (a *Adapter) verifyRestoredFiles(owner *source, sample *entry, body *file) 
 	if wasPaused := a.wasIdle && owner.hasMissedStart; !wasPaused {
 		owner.encoderStartedAt = estimateEncoderStart(current.firstListing, a.countEarlierSegments(owner, sample, body))
 	}
-	if a.isRestored && current.restart == nil {
-		current.markOutageSegment()
-	}
 	a.isUnverified = false
 	a.discardOutdatedFiles(owner)
-}
-
-// markOutageSegment marks the last entry of the first listing if it is about twice as long as every other, or longer,
-// and exceeds their target duration. While its uploads fail, ffmpeg extends one segment and discards a keyframe at
-// each attempt, so that segment would show a damaged picture.
-func (h *history) markOutageSegment() {
-	last, others := h.findEntry(h.firstListing.getLastNumber()), h.firstListing.entries[:len(h.firstListing.entries)-1]
-	if last != nil && len(others) > 0 && playlist.RoundToSeconds(last.duration) > 1 {
-		last.spansOutage = !slices.ContainsFunc(others, func(other listedEntry) bool { return other.duration > last.duration*11/20 })
-	}
 }
 
 // discardOutdatedFiles removes the restored files that are older than the encoder process of owner. Keys stay

@@ -30,7 +30,7 @@ func (s *Sequencer) resolveNextAbsence(now time.Time) bool {
 		}
 		isGap := successor != nil // A late track has no choice, since the period's end is fixed.
 		if current.period == s.getNewestPeriod() {
-			isGap = absent.isGap || absent.getEnd()-absent.Duration/4 <= current.period.end
+			isGap = absent.isGap || !absent.isCommonOutage && absent.getEnd()-absent.Duration/4 <= current.period.end
 		}
 		if isGap {
 			s.sealMedia(current, current.dequeue(), current.period, now)

@@ -58,6 +58,8 @@ type Media struct {
 	IsIndependent bool
 	// IsAbsent declares that the media of this interval will never be appended. The adapter reports why.
 	IsAbsent bool
+	// Outage may be set in the first media of a resumed run.
+	Outage Outage
 	// Discontinuity is the encoder's own EXT-X-DISCONTINUITY.
 	Discontinuity bool
 	// ProgramDateTime and TargetDuration are zero unless the encoder declares them.

@@ -170,6 +170,7 @@ func (s *Sequencer) sealNextMedia(now time.Time) bool {
 			return true
 		}
 		if target != nil && !next.IsAbsent {
+			s.splitOutage(current)
 			s.sealMedia(current, current.dequeue(), target, now)
 			return true
 		}

@@ -61,6 +61,8 @@ type queuedMedia struct {
 	appendedAt time.Time
 	// isGap makes absent media a gap although no other track has its time.
 	isGap bool
+	// isCommonOutage keeps absent media from becoming a gap, although another track may have some of its time.
+	isCommonOutage bool
 	// needsReport is true if the publisher was the writer at appendedAt, until the loss of the media has been reported.
 	needsReport bool
 }

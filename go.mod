@@ -16,18 +16,20 @@ require github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 //
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/alecthomas/kong v1.17.0
-	golang.org/x/net v0.64.0
-	golang.org/x/term v0.48.0
+	golang.org/x/net v0.65.0
+	golang.org/x/term v0.49.0
 )
 
-require golang.org/x/text v0.44.0
+require golang.org/x/text v0.45.0
 
 require (
+	github.com/bluenviron/gortmplib v1.0.1
 	github.com/coreos/go-systemd/v22 v22.8.0
+	github.com/datarhei/gosrt v0.17.0
 	github.com/golang-jwt/jwt/v5 v5.3.1
 	github.com/oschwald/maxminddb-golang/v2 v2.9.1
 	go.uber.org/goleak v1.3.0
-	golang.org/x/crypto v0.60.0
+	golang.org/x/crypto v0.61.0
 	golang.org/x/time v0.16.0
 	pgregory.net/rapid v1.3.0
 )

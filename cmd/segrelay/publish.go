@@ -9,10 +9,16 @@ import (
 	"github.com/segrelay/segrelay/internal/publisher"
 )
 
-// ingestFlags describe a publisher's listener. publish and validate share them.
+// ingestFlags describe a publisher's listeners. publish and validate share them.
 type ingestFlags struct {
 	Listen       string `default:"127.0.0.1:8439" env:"SEGRELAY_LISTEN" placeholder:"HOST:PORT" help:"The publisher's address for HLS push, status and metrics. Any address but loopback needs TLS and ingest tokens."`
-	RequireToken bool   `env:"SEGRELAY_REQUIRE_TOKEN" help:"Require ingest tokens (and TLS, if ingest.tls_cert is set) on loopback too, such as behind a local reverse proxy."`
+	RTMPListen   string `name:"rtmp-listen" env:"SEGRELAY_RTMP_LISTEN" placeholder:"HOST:PORT" help:"Also accept rtmp://HOST:PORT/live/STREAM. Any address but loopback needs RTMPS and STREAM?token=TOKEN."`
+	SRTListen    string `name:"srt-listen" env:"SEGRELAY_SRT_LISTEN" placeholder:"HOST:PORT" help:"Also accept SRT with the stream ID STREAM. Any address but loopback needs the stream's passphrase."`
+	RequireToken bool   `env:"SEGRELAY_REQUIRE_TOKEN" help:"Require ingest tokens and SRT passphrases (and TLS, if ingest.tls_cert is set) on loopback too, such as behind a local reverse proxy."`
+}
+
+func (f ingestFlags) buildOptions(configPath string) publisher.Options {
+	return publisher.Options{ConfigPath: configPath, ListenAddress: f.Listen, RTMPAddress: f.RTMPListen, SRTAddress: f.SRTListen, RequireToken: f.RequireToken}
 }
 
 type publishCommand struct {
@@ -27,10 +33,9 @@ func (c publishCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	server, err := publisher.Start(publisher.Options{
-		ConfigPath: c.Config, ListenAddress: c.Listen, DataDirectory: c.DataDirectory, RequireToken: c.RequireToken, Logger: logger,
-		InheritedListeners: inherited,
-	})
+	options := c.buildOptions(c.Config)
+	options.DataDirectory, options.InheritedListeners, options.Logger = c.DataDirectory, inherited, logger
+	server, err := publisher.Start(options)
 	if err != nil {
 		return err
 	}

@@ -27,8 +27,8 @@ const (
 	demoStream     = "demo"
 	exampleStream  = "mine"
 	upStartTimeout = 3 * time.Minute
-	// upExtraPortCount counts the ports of the publisher and of the page, which follow the nodes' ports.
-	upExtraPortCount = 2
+	// upExtraPortCount counts the ports of HLS push, of the page, and of RTMP and SRT, which follow the nodes' ports.
+	upExtraPortCount = 3
 )
 
 type upCommand struct {
@@ -99,8 +99,10 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 	if err := cluster.StartNodes(startContext); err != nil {
 		return err
 	}
-	publisher, err := cluster.StartPublisher(startContext)
-	if err != nil {
+	publisher := cluster.AddPublisher()
+	pageAddress, encoderAddress := cluster.AllocateAddress(), cluster.AllocateAddress()
+	publisher.Arguments = append(publisher.Arguments, "--rtmp-listen", encoderAddress, "--srt-listen", encoderAddress)
+	if err := publisher.Restart(startContext); err != nil {
 		return err
 	}
 	collector, err := status.NewCollector(cluster.Config(), status.DefaultTimeout)
@@ -112,7 +114,7 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 	for _, node := range viewerNodes {
 		playerOptions.Edges = append(playerOptions.Edges, watchpage.Edge{Name: node.Name, URL: node.URL})
 	}
-	page, err := admin.Serve(cluster.AllocateAddress(),
+	page, err := admin.Serve(pageAddress,
 		treepage.NewHandler(treepage.Options{Collect: collector.Collect, Cluster: cluster, Player: watchpage.NewHandler(playerOptions)}))
 	if err != nil {
 		return err
@@ -137,11 +139,14 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 
 Push your own stream, and watch it at http://%[1]s/?stream=%[6]s
 
+  OBS       Server rtmp://%[8]s/live, stream key %[6]s, keyframe interval 1 s
+  SRT       srt://%[8]s?streamid=%[6]s
+
 %[7]s
 
 Ctrl-C stops every process.
 `, page.Addr, viewerNodes[0].GetJoinURL(demoStream), publisher.GetIngestURL("STREAM/"), cluster.ConfigPath, cluster.LogDirectory,
-		exampleStream, demo.FormatFFmpegCommand(publisher.GetIngestURL(exampleStream)))
+		exampleStream, demo.FormatFFmpegCommand(publisher.GetIngestURL(exampleStream)), encoderAddress)
 	select {
 	case err := <-demoResult:
 		return err

@@ -23,7 +23,7 @@ func (c *validateCommand) Run() error {
 	switch c.Name {
 	case "":
 	case config.PublisherName:
-		err = publisher.CheckFiles(publisher.Options{ConfigPath: c.Config, ListenAddress: c.Listen, RequireToken: c.RequireToken})
+		err = publisher.CheckFiles(c.buildOptions(c.Config))
 	default:
 		err = node.CheckFiles(node.Options{ConfigPath: c.Config, Name: c.Name})
 	}

@@ -89,6 +89,8 @@ type Stream struct {
 	// IngestTokenSHA256 lists the hexadecimal SHA-256 digests of the accepted ingest tokens.
 	// The file is copied to every node, so it never holds a token itself.
 	IngestTokenSHA256 []string `yaml:"ingest_token_sha256"`
+	// SRTPassphraseFile holds the passphrase of SRT ingest. Only publishers read it.
+	SRTPassphraseFile Path `yaml:"srt_passphrase_file"`
 	// JWT, when not nil, is required at join.
 	JWT *JWT `yaml:"jwt"`
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-var errNoCredentials = errors.New("the request has no credentials: send the stream's ingest token as a Bearer token or as the Basic password")
+var errNoCredentials = errors.New("the request has no credentials: send the stream's ingest token as a Bearer token or as the Basic password, or with RTMPS as STREAM?token=TOKEN")
 
 // getToken returns the Bearer token or the Basic password of request, or "".
 func getToken(request *http.Request) string {
@@ -30,13 +30,22 @@ func (p *Publisher) authorizeStream(request *http.Request, name string) error {
 	if err := segment.ValidateName(name); err != nil {
 		return &refusal{http.StatusBadRequest, reasonInvalidName, fmt.Errorf("stream: %w", err)}
 	}
-	cluster := p.cluster.Load()
-	switch token := getToken(request); {
-	case p.requiresToken && token == "":
+	return p.authorizeToken(p.requiresToken, getToken(request), name)
+}
+
+// authorizeToken checks that a client with token may write the stream called name, which is valid.
+func (p *Publisher) authorizeToken(isRequired bool, token, name string) error {
+	switch {
+	case isRequired && token == "":
 		return &refusal{http.StatusUnauthorized, reasonUnauthorized, errNoCredentials}
-	case p.requiresToken && !cluster.GetStream(name).AcceptsIngestToken(token):
+	case isRequired && !p.cluster.Load().GetStream(name).AcceptsIngestToken(token):
 		return &refusal{http.StatusForbidden, reasonUnauthorized, fmt.Errorf("the token is not in ingest_token_sha256 of stream %s", name)}
-	case !cluster.Ingest.AllowsStream(name):
+	}
+	return p.checkAllowed(name)
+}
+
+func (p *Publisher) checkAllowed(name string) error {
+	if !p.cluster.Load().Ingest.AllowsStream(name) {
 		return &refusal{http.StatusForbidden, reasonUnauthorized, fmt.Errorf("stream %s is not in ingest.allowed_streams", name)}
 	}
 	return nil

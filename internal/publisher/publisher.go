@@ -56,12 +56,16 @@ type Publisher struct {
 	handler    http.Handler
 	// requiresToken is true if requests need a stream's ingest token.
 	requiresToken bool
+	exposures     exposures
 	cluster       atomic.Pointer[config.Cluster]
 	// heldBytes is the sum of stream.heldBytes.
 	heldBytes atomic.Int64
 
-	closing chan struct{}
-	workers sync.WaitGroup
+	// connections is done when the RTMP, SRT and fMP4 connections must close, which precedes closing.
+	connections      context.Context
+	closeConnections context.CancelFunc
+	closing          chan struct{}
+	workers          sync.WaitGroup
 
 	mu       sync.Mutex
 	streams  map[string]*stream
@@ -75,6 +79,7 @@ func newPublisher(options Options, cluster *config.Cluster, origins replicator, 
 		logger: options.Logger, problems: problems, requiresToken: options.RequireToken,
 		closing: make(chan struct{}), streams: map[string]*stream{},
 	}
+	publisher.connections, publisher.closeConnections = context.WithCancel(context.Background())
 	publisher.cluster.Store(cluster)
 	publisher.metrics = newMetrics(registry, publisher.getStatus)
 	publisher.handler = publisher.newHandler(registry)

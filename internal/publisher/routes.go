@@ -30,6 +30,10 @@ func (p *Publisher) newHandler(gatherer prometheus.Gatherer) http.Handler {
 			p.serveIngest(writer, request)
 			return
 		}
+		if strings.HasPrefix(request.URL.Path, fmp4Prefix) && (request.Method == http.MethodPut || request.Method == http.MethodPost) {
+			p.serveFMP4(writer, request)
+			return
+		}
 		if request.Method == http.MethodPut {
 			p.rejectUpload(writer, "", request.URL.Path, &refusal{http.StatusNotFound, reasonInvalidName, errors.New("expected the path /ingest/{stream}/{file}")})
 			return

@@ -33,9 +33,11 @@ type Options struct {
 	ListenAddress string
 	// InheritedListeners, from socket activation, is empty or holds one TCP listener that replaces ListenAddress.
 	InheritedListeners []net.Listener
-	DataDirectory      string
-	// RequireToken demands ingest tokens, and TLS if the cluster file names a certificate, on loopback too.
-	// Any other address always demands both.
+	// RTMPAddress and SRTAddress are empty to disable those listeners.
+	RTMPAddress, SRTAddress string
+	DataDirectory           string
+	// RequireToken demands ingest tokens and SRT passphrases, and TLS if the cluster file names a certificate, on loopback too.
+	// Any other address always demands all of them.
 	RequireToken bool
 	Logger       *slog.Logger
 }
@@ -45,7 +47,8 @@ type Server struct {
 	options     Options
 	bundle      *credentials.Bundle
 	certificate atomic.Pointer[tls.Certificate] // nil without TLS
-	address     *net.TCPAddr
+	exposures   exposures
+	encoders    encoderListeners
 	origins     *spool.Client
 	publisher   *Publisher
 	httpServer  *http.Server
@@ -54,25 +57,32 @@ type Server struct {
 
 // Start loads the cluster file and the spool, and serves options.ListenAddress in the background.
 func Start(options Options) (*Server, error) {
-	var listener *net.TCPListener
+	var listener net.Listener
 	if count := len(options.InheritedListeners); count > 0 {
-		if listener, _ = options.InheritedListeners[0].(*net.TCPListener); listener == nil || count > 1 {
+		listener = options.InheritedListeners[0]
+		if _, isTCP := listener.(*net.TCPListener); !isTCP || count > 1 {
 			return nil, fmt.Errorf("socket activation passed %d sockets, expected one TCP listener", count)
 		}
 		options.ListenAddress = listener.Addr().String()
 	}
 	server, cluster, err := loadServer(options)
 	if err == nil && listener == nil {
-		listener, err = net.ListenTCP("tcp", server.address)
+		listener, err = net.Listen("tcp", server.exposures.http.address)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := server.openPublisher(server.options, cluster); err != nil {
+	if err = server.encoders.listen(server.exposures); err == nil {
+		err = server.openPublisher(server.options, cluster)
+	}
+	if err != nil {
+		server.encoders.close()
 		listener.Close()
 		return nil, err
 	}
+	server.publisher.exposures = server.exposures
 	server.serve(listener)
+	server.encoders.serve(server.publisher, server.buildTLSConfig(server.exposures.rtmp))
 	return server, nil
 }
 
@@ -85,18 +95,21 @@ func CheckFiles(options Options) error {
 
 // loadServer returns a server that has read its files and is not yet listening.
 func loadServer(options Options) (*Server, *config.Cluster, error) {
-	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
+	resolved, err := resolveExposures(options)
 	if err != nil {
-		return nil, nil, fmt.Errorf("listen address: %w", err)
+		return nil, nil, err
 	}
-	options.RequireToken = options.RequireToken || !address.IP.IsLoopback()
-	server := &Server{options: options, address: address}
+	options.RequireToken = resolved.http.isProtected
+	server := &Server{options: options, exposures: resolved}
 	cluster, certificate, err := server.loadSettings()
 	if err != nil {
 		return nil, nil, err
 	}
-	if options.RequireToken && !slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return len(stream.IngestTokenSHA256) > 0 }) {
-		return nil, nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", options.ListenAddress, options.ConfigPath)
+	if strictest := resolved.findStrictestTCP(); strictest.isProtected && !slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return len(stream.IngestTokenSHA256) > 0 }) {
+		return nil, nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", strictest.address, options.ConfigPath)
+	}
+	if err := checkSRTPassphrases(resolved.srt, cluster); err != nil {
+		return nil, nil, err
 	}
 	server.certificate.Store(certificate)
 	if server.bundle, err = credentials.Load(cluster.CredentialsDirectory, config.PublisherName); err != nil {
@@ -109,13 +122,13 @@ func loadServer(options Options) (*Server, *config.Cluster, error) {
 // this publisher requires no token: all publishers share the file, and those on loopback serve plain HTTP.
 func (s *Server) loadSettings() (*config.Cluster, *tls.Certificate, error) {
 	cluster, err := config.Load(s.options.ConfigPath)
-	switch {
+	switch strictest := s.exposures.findStrictestTCP(); {
 	case err != nil:
 		return nil, nil, err
-	case cluster.Ingest.TLSCert == "" && !s.address.IP.IsLoopback():
+	case cluster.Ingest.TLSCert == "" && strictest.isPublic:
 		return nil, nil, fmt.Errorf("%s is not a loopback address, so ingest needs TLS and a token per stream: set ingest.tls_cert, ingest.tls_key and the stream's ingest_token_sha256 in %s",
-			s.options.ListenAddress, s.options.ConfigPath)
-	case cluster.Ingest.TLSCert == "" || !s.options.RequireToken:
+			strictest.address, s.options.ConfigPath)
+	case cluster.Ingest.TLSCert == "" || !strictest.isProtected:
 		return cluster, nil, nil
 	}
 	certificate, err := tls.LoadX509KeyPair(string(cluster.Ingest.TLSCert), string(cluster.Ingest.TLSKey))
@@ -163,13 +176,19 @@ func (s *Server) serve(listener net.Listener) {
 	}
 	s.url = "http://" + listener.Addr().String()
 	listener = netutil.LimitListener(listener, maxConnectionCount)
-	if s.certificate.Load() != nil {
+	if settings := s.buildTLSConfig(s.exposures.http); settings != nil {
 		s.url = "https://" + listener.Addr().String()
-		listener = tls.NewListener(listener, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil },
-		})
+		listener = tls.NewListener(listener, settings)
 	}
 	go s.httpServer.Serve(listener)
+}
+
+// buildTLSConfig returns nil if listener does not use TLS.
+func (s *Server) buildTLSConfig(listener exposure) *tls.Config {
+	if !listener.isProtected || s.certificate.Load() == nil {
+		return nil
+	}
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil }}
 }
 
 // URL returns the base URL of the listener.
@@ -204,6 +223,8 @@ func (s *Server) applySettings() error {
 // Close finishes the requests in flight and publishes their segments. What no
 // origin received in time stays in the spool for the next start.
 func (s *Server) Close() {
+	s.publisher.closeConnections()
+	s.encoders.close()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if s.httpServer.Shutdown(ctx) != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/wakeup"
@@ -47,6 +48,8 @@ type stream struct {
 	timeline *sequencer.Sequencer
 	// uploads is the HLS push adapter. Unlike a connection's adapter, it outlives its requests.
 	uploads *hlspush.Adapter
+	// packager is shared by the RTMP, SRT and fMP4 connections.
+	packager *packager.Packager
 	// ended closes when the sequencer has sealed a requested end. It is nil without a request.
 	ended chan struct{}
 
@@ -66,7 +69,7 @@ func newStream(name string, publisher *Publisher) *stream {
 	}
 	created := &stream{
 		name: name, publisher: publisher, logger: publisher.logger.With("stream", name),
-		timeline: timeline, uploads: uploads, savedTimeline: timeline.TakeSnapshot(), evicted: make(chan struct{}),
+		timeline: timeline, uploads: uploads, packager: packager.New(timeline), savedTimeline: timeline.TakeSnapshot(), evicted: make(chan struct{}),
 		changed: make(chan struct{}, 1), snapshotChanged: make(chan struct{}, 1), lastPublication: map[string]chan struct{}{},
 	}
 	created.hasInput.Store(!timeline.GetEndTime().IsZero())

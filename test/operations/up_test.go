@@ -19,7 +19,7 @@ import (
 )
 
 // upPortCount covers the default cluster, its publisher and its page.
-const upPortCount = 41
+const upPortCount = 42
 
 // demo is a running segrelay up and the values that it printed.
 type demo struct {

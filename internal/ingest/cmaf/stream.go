@@ -1,0 +1,112 @@
+// Package cmaf receives fragmented MP4 as one byte stream: an initialization section, and then fragments.
+package cmaf
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+)
+
+// maxMetadataSize bounds every box but mdat.
+const maxMetadataSize = 1 << 20
+
+var errNotFragmented = errors.New("the MP4 is not fragmented; with ffmpeg, use -movflags delay_moov -frag_duration 100000")
+
+// topLevelBox is a box with the offsets in the stream of its header and its payload.
+type topLevelBox struct {
+	boxType               string
+	offset, payloadOffset int64
+	payload               []byte
+}
+
+// Receive passes the media of input to sink. It returns nil if input ends between two fragments.
+// maxFragmentSize bounds an mdat box.
+func Receive(input io.Reader, sink packager.Sink, maxFragmentSize int64) error {
+	var tracks map[int64]*track
+	var header *topLevelBox
+	for offset := int64(0); ; {
+		box, err := readBox(input, offset, maxFragmentSize)
+		if err == io.EOF && header == nil {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read the box at byte %d: %w", offset, err)
+		}
+		var frames []packager.Frame
+		switch {
+		case box.boxType == "moov":
+			tracks, err = parseMovie(box.payload)
+		case box.boxType == "moof" && header != nil:
+			err = errors.New("the previous moof box has no mdat box")
+		case box.boxType == "moof":
+			header = &box
+		case box.boxType == "mdat" && header != nil:
+			frames, err = parseFragment(tracks, *header, box)
+			header = nil
+		case box.boxType == "mdat" && len(box.payload) > 0:
+			err = errNotFragmented
+		case box.boxType == "emsg":
+			sink.ReportProblem("event messages (emsg) are not carried")
+		}
+		if err != nil {
+			return fmt.Errorf("%s box at byte %d: %w", box.boxType, offset, err)
+		}
+		if box.boxType == "mdat" {
+			if err := writeFrames(tracks, frames, sink); err != nil {
+				return err
+			}
+		}
+		offset = box.payloadOffset + int64(len(box.payload))
+	}
+}
+
+func writeFrames(tracks map[int64]*track, frames []packager.Frame, sink packager.Sink) error {
+	for _, frame := range frames {
+		if err := sink.WriteFrame(frame); err != nil {
+			return err
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(tracks)) {
+		if !tracks[id].isCarried {
+			if err := sink.SkipTrack(fmt.Sprintf("track %d", id), string(tracks[id].Codec)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readBox reads the box that starts at offset. It returns io.EOF only if input ends there.
+func readBox(input io.Reader, offset, maxFragmentSize int64) (box topLevelBox, err error) {
+	var header [boxHeaderSize]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return box, err
+	}
+	box = topLevelBox{boxType: string(header[4:]), offset: offset, payloadOffset: offset + boxHeaderSize}
+	if offset == 0 && box.boxType != "ftyp" {
+		return box, fmt.Errorf("expected fragmented MP4, which starts with an ftyp box, got %+q", header[:])
+	}
+	size, limit := int64(binary.BigEndian.Uint32(header[:])), int64(maxMetadataSize)
+	if size == largeSize {
+		if err := binary.Read(input, binary.BigEndian, &size); err != nil {
+			return box, fmt.Errorf("read its size: %w", err)
+		}
+		box.payloadOffset += 8
+	}
+	if box.boxType == "mdat" {
+		limit = maxFragmentSize
+	}
+	headerSize := box.payloadOffset - offset
+	if size < headerSize || size > limit {
+		return box, fmt.Errorf("box %+q has %d bytes, expected %d to %d", box.boxType, size, headerSize, limit)
+	}
+	// Memory grows with the bytes received, not with the declared size.
+	if box.payload, err = io.ReadAll(io.LimitReader(input, size-headerSize)); err == nil && int64(len(box.payload)) < size-headerSize {
+		err = io.ErrUnexpectedEOF
+	}
+	return box, err
+}

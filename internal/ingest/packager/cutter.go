@@ -1,0 +1,101 @@
+package packager
+
+import (
+	"slices"
+	"time"
+)
+
+// part is an interval of decoding time, with the samples of a rendition's main track that start in it.
+type part struct {
+	index      int
+	isLast     bool
+	start, end time.Duration
+	samples    []sample
+}
+
+// cutter divides the samples of one track into parts. Its caller decides where segments start.
+type cutter struct {
+	partTarget, frameDuration time.Duration
+	// open receives samples while isInSegment. closed holds the parts that the caller has not taken.
+	open        part
+	isInSegment bool
+	closed      []part
+	// segmentStart is the DTS at which the newest segment starts, and segmentBytes its size with sampleOverhead.
+	segmentStart time.Duration
+	segmentBytes int
+	// previousDurations belong to the two segments before the newest.
+	previousDurations [2]time.Duration
+}
+
+// addSample appends next, which starts a segment if isBoundary or if none is open.
+func (c *cutter) addSample(next sample, isBoundary bool) {
+	if count := len(c.open.samples); count > 0 {
+		c.open.samples[count-1].duration = next.dts - c.open.samples[count-1].dts
+		if isBoundary || c.isFullAt(next.dts) {
+			c.closePart(next.dts, isBoundary)
+		}
+	} else if isBoundary {
+		c.finishSegment()
+	}
+	if isBoundary || !c.isInSegment {
+		c.previousDurations = [2]time.Duration{c.previousDurations[1], next.dts - c.segmentStart}
+		c.open.index, c.isInSegment, c.segmentStart, c.segmentBytes = 0, true, next.dts, 0
+	}
+	if len(c.open.samples) == 0 && (c.open.start == 0 || next.dts < c.open.start) {
+		c.open.start = next.dts
+	}
+	c.open.samples = append(c.open.samples, next)
+	c.segmentBytes += len(next.payload) + sampleOverhead
+}
+
+// isFullAt reports whether a frame that starts at dts would exceed the part target.
+func (c *cutter) isFullAt(dts time.Duration) bool {
+	return dts+c.frameDuration-c.open.start > c.partTarget
+}
+
+// predictSegmentEnd returns the DTS of the next keyframe, if the previous two segments were equally long.
+func (c *cutter) predictSegmentEnd() (end time.Duration, isPredictable bool) {
+	return c.segmentStart + c.previousDurations[1], (c.previousDurations[0] - c.previousDurations[1]).Abs() <= boundaryTolerance
+}
+
+// closePartEarly closes the open part, if it is complete, without waiting for the next sample. end is where its last
+// sample ends, and segmentEnd where the segment is expected to.
+func (c *cutter) closePartEarly(end, segmentEnd time.Duration) {
+	isLast := (end - segmentEnd).Abs() <= boundaryTolerance
+	if end-c.open.start <= c.partTarget && (isLast || end < segmentEnd && c.isFullAt(end)) {
+		c.closePart(end, isLast)
+	}
+}
+
+// closePart ends the open part at end. Dropped frames make it too long, and it is then divided, between samples if possible.
+func (c *cutter) closePart(end time.Duration, isLast bool) {
+	for c.open.start < end {
+		closed, count := c.open, len(c.open.samples)
+		if closed.end = min(end, closed.start+c.partTarget); closed.end < end {
+			if index := slices.IndexFunc(closed.samples, func(candidate sample) bool { return candidate.dts > closed.end }); index >= 0 {
+				count = index
+			}
+			if count > 0 && closed.samples[count-1].dts > closed.start {
+				count--
+				closed.end = closed.samples[count].dts
+			}
+		}
+		c.open = part{index: closed.index + 1, start: closed.end, samples: closed.samples[count:]}
+		closed.samples, closed.isLast = closed.samples[:count:count], isLast && closed.end == end
+		c.closed = append(c.closed, closed)
+	}
+	c.open.samples, c.isInSegment = nil, !isLast
+}
+
+// finishSegment ends the open segment after its last sample. If that is in a closed part, an empty part marks the end.
+func (c *cutter) finishSegment() {
+	if count := len(c.open.samples); count > 0 {
+		last := &c.open.samples[count-1]
+		if last.duration == 0 || last.duration > c.partTarget {
+			last.duration = c.frameDuration
+		}
+		c.closePart(last.getEnd(), true)
+	} else if c.isInSegment {
+		c.closed, c.isInSegment = append(c.closed, part{index: c.open.index, isLast: true, start: c.open.start, end: c.open.start}), false
+	}
+}

@@ -1,0 +1,119 @@
+package packager
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+const (
+	videoTimescale = 90000
+	// maxParameterSetSize bounds the initialization section, which every record embeds.
+	maxParameterSetSize = 4 << 10
+	maxDimension        = 1<<16 - 1
+)
+
+// videoRanges holds the VIDEO-RANGE of each transfer characteristic that is not SDR (ITU-T H.273).
+var videoRanges = map[uint8]string{16: "PQ", 18: "HLG"}
+
+// format is an immutable decoder configuration, with the playlist attributes that follow from it.
+type format struct {
+	codec codecs.Codec
+	// codecName is an element of CODECS (RFC 6381).
+	codecName string
+	timescale int64
+
+	width, height int
+	videoRange    string
+
+	channelCount int
+	// frameTicks is the duration of each audio frame.
+	frameTicks int64
+}
+
+func parseVideoFormat(codec Codec, sets parameterSets) (*format, error) {
+	for _, set := range sets {
+		if len(set) > maxParameterSetSize {
+			return nil, fmt.Errorf("a parameter set of %d bytes exceeds the limit of %d", len(set), maxParameterSetSize)
+		}
+	}
+	parseFormat := parseH264Format
+	if codec == CodecH265 {
+		parseFormat = parseH265Format
+	}
+	parsed, err := parseFormat(sets)
+	if err != nil {
+		return nil, fmt.Errorf("parse the sequence parameter set: %w", err)
+	}
+	if min(parsed.width, parsed.height) < 1 || max(parsed.width, parsed.height) > maxDimension {
+		return nil, fmt.Errorf("the sequence parameter set has the invalid resolution %dx%d", parsed.width, parsed.height)
+	}
+	return parsed, nil
+}
+
+func parseH264Format(sets parameterSets) (*format, error) {
+	var sps h264.SPS
+	if err := sps.Unmarshal(sets[unitSPS]); err != nil {
+		return nil, err
+	}
+	parsed := &format{
+		codec: &codecs.H264{SPS: sets[unitSPS], PPS: sets[unitPPS]}, codecName: fmt.Sprintf("avc1.%x", sets[unitSPS][1:4]),
+		timescale: videoTimescale, width: sps.Width(), height: sps.Height(),
+	}
+	if sps.VUI != nil {
+		parsed.videoRange = videoRanges[sps.VUI.TransferCharacteristics]
+	}
+	return parsed, nil
+}
+
+func parseH265Format(sets parameterSets) (*format, error) {
+	var sps h265.SPS
+	if err := sps.Unmarshal(sets[unitSPS]); err != nil {
+		return nil, err
+	}
+	// ISO 14496-15, section E.3, derives the name from the 12 bytes of profile_tier_level.
+	profile := h264.EmulationPreventionRemove(sets[unitSPS][2:])[1:13]
+	name := fmt.Sprintf("hvc1.%s%d.%X.%c%d", []string{"", "A", "B", "C"}[profile[0]>>6], profile[0]&0x1f,
+		bits.Reverse32(binary.BigEndian.Uint32(profile[1:])), "LH"[profile[0]>>5&1], profile[11])
+	for _, constraints := range bytes.TrimRight(profile[5:11], "\x00") {
+		name += fmt.Sprintf(".%X", constraints)
+	}
+	parsed := &format{
+		codec: &codecs.H265{VPS: sets[unitVPS], SPS: sets[unitSPS], PPS: sets[unitPPS]}, codecName: name,
+		timescale: videoTimescale, width: sps.Width(), height: sps.Height(),
+	}
+	if sps.VUI != nil {
+		parsed.videoRange = videoRanges[sps.VUI.TransferCharacteristics]
+	}
+	return parsed, nil
+}
+
+func parseAudioFormat(config []byte) (*format, error) {
+	var parsed mpeg4audio.AudioSpecificConfig
+	if err := parsed.Unmarshal(config); err != nil {
+		return nil, fmt.Errorf("expected the configuration of AAC-LC or HE-AAC: %w", err)
+	}
+	if parsed.SampleRate < 7350 || parsed.SampleRate > 96000 {
+		return nil, fmt.Errorf("the sample rate is %d, expected 7350 to 96000", parsed.SampleRate)
+	}
+	if parsed.ChannelConfig < 1 || parsed.ChannelConfig > 7 {
+		return nil, fmt.Errorf("channel configuration %d is unsupported, expected mono, stereo, 3.0, 4.0, 5.0, 5.1 or 7.1", parsed.ChannelConfig)
+	}
+	result := &format{
+		codec: &codecs.MPEG4Audio{Config: parsed}, codecName: fmt.Sprintf("mp4a.40.%d", max(parsed.Type, parsed.ExtensionType)),
+		timescale: int64(parsed.SampleRate), channelCount: []int{1, 2, 3, 4, 5, 6, 8}[parsed.ChannelConfig-1], frameTicks: mpeg4audio.SamplesPerAccessUnit,
+	}
+	if parsed.FrameLengthFlag {
+		result.frameTicks = 960
+	}
+	if parsed.ExtensionType == mpeg4audio.ObjectTypePS {
+		result.channelCount = 2
+	}
+	return result, nil
+}

@@ -1,0 +1,55 @@
+package packager
+
+import (
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// fragmentTrack is one track of a part. Its index plus 1 is its MP4 track ID.
+type fragmentTrack struct {
+	format  *format
+	samples []sample
+}
+
+func marshalInit(tracks []fragmentTrack) (*segment.Resource, error) {
+	var section fmp4.Init
+	for index, current := range tracks {
+		section.Tracks = append(section.Tracks, &fmp4.InitTrack{ID: index + 1, TimeScale: uint32(current.format.timescale), Codec: current.format.codec})
+	}
+	var buffer seekablebuffer.Buffer
+	err := section.Marshal(&buffer)
+	return &segment.Resource{Extension: "mp4", Data: buffer.Bytes()}, err
+}
+
+// marshalFragment returns the moof and mdat boxes of the part that starts at the media time start.
+func marshalFragment(sequenceNumber uint32, start time.Duration, tracks []fragmentTrack) ([]byte, error) {
+	fragment := fmp4.Part{SequenceNumber: sequenceNumber}
+	for trackIndex, current := range tracks {
+		if len(current.samples) == 0 {
+			continue
+		}
+		timescale := current.format.timescale
+		output := &fmp4.PartTrack{ID: trackIndex + 1, BaseTime: uint64(convertToTicks(current.samples[0].dts, timescale))}
+		for index, next := range current.samples {
+			dts, end := convertToTicks(next.dts, timescale), next.getEnd()
+			if index+1 < len(current.samples) {
+				end = current.samples[index+1].dts
+			}
+			output.Samples = append(output.Samples, &fmp4.Sample{
+				Duration: uint32(convertToTicks(end, timescale) - dts), PTSOffset: int32(convertToTicks(next.pts, timescale) - dts),
+				IsNonSyncSample: !next.isKeyframe, Payload: next.payload,
+			})
+		}
+		fragment.Tracks = append(fragment.Tracks, output)
+	}
+	if len(fragment.Tracks) == 0 { // The part lies within one long frame. Media Source Extensions require a traf box.
+		fragment.Tracks = []*fmp4.PartTrack{{ID: 1, BaseTime: uint64(convertToTicks(start, tracks[0].format.timescale))}}
+	}
+	var buffer seekablebuffer.Buffer
+	err := fragment.Marshal(&buffer)
+	return buffer.Bytes(), err
+}

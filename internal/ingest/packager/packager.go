@@ -1,0 +1,147 @@
+// Package packager cuts the frames of an encoder's connections into fMP4 parts and segments for the sequencer,
+// without transcoding. It takes the time as a parameter and does no I/O.
+//
+// The model:
+//
+//   - A Source is one connection. It holds its first segment back to measure the frame rate, the keyframe interval and
+//     the bitrate. After that, each part leaves as soon as its last frame has a known duration.
+//   - A run is the time during which some source is active. It has one media time, one part target and one list of
+//     segment boundaries. A source that joins a run is shifted onto those boundaries.
+//   - A rendition is one video track, with the connection's audio track if there is exactly one, or any other audio track.
+package packager
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// ladderTimeout is how long the start of a run waits for connections that are still probing.
+	ladderTimeout = time.Second
+	// silenceMargin, added to a segment duration, is the silence after which another connection may replace a source.
+	silenceMargin = 500 * time.Millisecond
+)
+
+// Output is the part of sequencer.Sequencer that a Packager uses.
+type Output interface {
+	StartRun(isResumed bool, now time.Time) *sequencer.Run
+	Describe(*segment.Multivariant)
+	Append(media sequencer.Media, now time.Time) error
+	SetEncoderEnded(hasEnded bool, now time.Time)
+	ReportProblem(format string, arguments ...any)
+}
+
+// Packager packages the connections of one stream. It and its sources are not safe for concurrent use.
+type Packager struct {
+	// PartDuration is rounded to whole frames at the start of each run.
+	PartDuration time.Duration
+	// MaxSegmentSize is in bytes.
+	MaxSegmentSize int
+
+	output  Output
+	sources []*Source
+	run     *run
+}
+
+// New returns a packager without sources. The caller sets its exported fields.
+func New(output Output) *Packager { return &Packager{output: output} }
+
+// AddSource registers a connection. label passes segment.ValidateName or is empty, and description names the
+// connection in messages. The stream is unaffected until the connection has supplied a valid segment.
+func (p *Packager) AddSource(label, description string) *Source {
+	added := &Source{packager: p, label: label, description: description, reportedAt: map[string]time.Time{}}
+	p.sources = append(p.sources, added)
+	return added
+}
+
+func (p *Packager) isRunning(source *Source, now time.Time) bool {
+	return source.isActive() && now.Sub(source.newestAt) < p.run.segmentDuration+silenceMargin
+}
+
+// findRunningSource returns the running source with the newest frame, or nil.
+func (p *Packager) findRunningSource(now time.Time) (found *Source) {
+	for _, candidate := range p.sources {
+		if p.isRunning(candidate, now) && (found == nil || candidate.newestAt.After(found.newestAt)) {
+			found = candidate
+		}
+	}
+	return found
+}
+
+// admitSource activates candidate, which is measured, or refuses it, or leaves it to wait.
+func (p *Packager) admitSource(candidate *Source, now time.Time) {
+	for _, holder := range p.sources {
+		if holder.label != candidate.label || !p.isRunning(holder, now) {
+			continue
+		}
+		// Until holder sends a frame or times out, a second encoder looks like a reconnection.
+		if holder.newestAt.After(candidate.measuredAt) {
+			candidate.err = fmt.Errorf("%s is already publishing to this address: use STREAM/RENDITION for a ladder, and a second publisher for a standby", holder.description)
+		}
+		return
+	}
+	isProbing := func(other *Source) bool { return other.err == nil && !other.isActive() && other.measuredAt.IsZero() }
+	if reference := p.findRunningSource(now); reference != nil {
+		p.activateSources([]*Source{candidate}, reference, now)
+	} else if !slices.ContainsFunc(p.sources, isProbing) || now.Sub(candidate.measuredAt) >= ladderTimeout {
+		p.startRun(now)
+	}
+}
+
+// startRun replaces the run with one of all measured sources.
+func (p *Packager) startRun(now time.Time) {
+	var measured []*Source
+	for _, current := range p.sources {
+		if current.deactivate(now); current.err == nil && !current.measuredAt.IsZero() {
+			measured = append(measured, current)
+		}
+	}
+	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.tracks[0], b.tracks[0]) })
+	p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration)
+	p.activateSources(measured, nil, now)
+}
+
+// activateSources gives sources their renditions and publishes their probes. reference is an active source or nil.
+func (p *Packager) activateSources(sources []*Source, reference *Source, now time.Time) {
+	type probedSample struct {
+		source *Source
+		owner  *track
+		sample
+	}
+	var samples []probedSample
+	for _, current := range sources {
+		for _, holder := range p.sources {
+			if holder.label == current.label && holder.hasPublished && !slices.Contains(sources, holder) {
+				holder.deactivate(now)
+				holder.err = errors.New("the connection was replaced by " + current.description)
+			}
+		}
+		current.offset = p.run.chooseOffset(current, reference)
+		if current.renditions, current.err = p.run.addRenditions(current); current.err != nil {
+			continue
+		}
+		current.hasPublished, current.measuredAt, reference = true, time.Time{}, cmp.Or(reference, current)
+		for _, owner := range current.tracks {
+			for _, probed := range owner.probe {
+				samples = append(samples, probedSample{current, owner, probed})
+			}
+			owner.clearProbe()
+			owner.nextDTS = 0
+		}
+	}
+	p.output.Describe(p.run.buildMultivariant())
+	p.output.SetEncoderEnded(false, now)
+	// The order of media time makes the boundaries independent of the order of arrival.
+	slices.SortStableFunc(samples, func(a, b probedSample) int { return cmp.Compare(a.dts+a.source.offset, b.dts+b.source.offset) })
+	for _, next := range samples {
+		if next.source.err == nil {
+			next.source.err = next.source.routeSample(next.owner, next.sample, now)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package packager
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const (
+	// maxAudioLag is how far audio may trail video before parts stop waiting for it.
+	maxAudioLag = time.Second
+	// maxAudioOverhang is how much audio is kept before the first video frame and after the last.
+	maxAudioOverhang = 250 * time.Millisecond
+	// maxAudioQueueLength and maxAudioFrameSize bound the audio that waits for video. 1024 frames last 21 s at 48 kHz.
+	maxAudioQueueLength = 1024
+	maxAudioFrameSize   = 8 << 10
+)
+
+// rendition packages the track main, which determines the parts, and the multiplexed track audio, which may be nil.
+type rendition struct {
+	name        string
+	source      *Source
+	run         *run
+	main, audio *track
+	cutter      cutter
+	// firstPTS is that of the first published keyframe, or 0. boundary is where the newest segment starts on the run's timeline.
+	firstPTS, boundary time.Duration
+	audioQueue         []sample
+
+	// mainFormat and audioFormat are those of init, which is nil until the first part.
+	mainFormat, audioFormat *format
+	init                    *segment.Resource
+	fragmentCount           uint32
+	// publishedEnd is the media time at which the last part ends, also if an earlier connection supplied it, or 0.
+	// publishedBoundary is the boundary of its segment.
+	publishedEnd, publishedBoundary time.Duration
+	// publishedBytes and publishedDuration sum the parts of that segment.
+	publishedBytes    int
+	publishedDuration time.Duration
+	// bandwidth is at least the bitrate of every segment so far.
+	bandwidth int
+}
+
+// newRendition requires that main and audio are measured.
+func newRendition(name string, source *Source, owner *run, main, audio *track) *rendition {
+	first, measured := main.probe[0], main.measureProbe()
+	created := &rendition{
+		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format,
+		cutter: cutter{partTarget: max(owner.partTarget, computePartTarget(0, measured.frameDuration)), frameDuration: measured.frameDuration},
+	}
+	bitrate := estimateBitrate(main, created.cutter.partTarget)
+	if audio != nil {
+		created.audioFormat = audio.probe[0].format
+		bitrate += estimateBitrate(audio, created.cutter.partTarget)
+	}
+	created.bandwidth = addHeadroom(bitrate)
+	return created
+}
+
+func (r *rendition) addMainSample(next sample, now time.Time) {
+	if r.firstPTS == 0 {
+		if next.dts < r.publishedEnd-boundaryTolerance {
+			return
+		}
+		r.boundary = next.pts - 2*boundaryTolerance
+	}
+	isBoundary := next.isKeyframe && r.claimBoundary(next, now)
+	if isBoundary && r.firstPTS == 0 {
+		r.firstPTS = next.pts
+		r.declareAbsence(next)
+	}
+	if r.firstPTS == 0 || next.pts < r.firstPTS { // The leading pictures of an open GOP refer to frames before the first.
+		return
+	}
+	r.cutter.addSample(next, isBoundary)
+	r.publishedBoundary = r.boundary
+	if !r.main.isVideo() {
+		r.cutter.closePartEarly(next.getEnd(), max(next.getEnd(), r.boundary+r.run.segmentDuration))
+	} else if segmentEnd, isPredictable := r.cutter.predictSegmentEnd(); isPredictable && next.duration > 0 {
+		r.cutter.closePartEarly(next.getEnd(), segmentEnd)
+	}
+}
+
+// claimBoundary reports whether keyframe starts a segment. Audio is cut at multiples of the run's segment duration.
+func (r *rendition) claimBoundary(keyframe sample, now time.Time) bool {
+	if !r.main.isVideo() {
+		previous := r.boundary
+		r.boundary = firstKeyframeTime + (keyframe.pts + boundaryTolerance - firstKeyframeTime).Truncate(r.run.segmentDuration)
+		return r.firstPTS == 0 || r.boundary > previous
+	}
+	isBoundary, isAligned := r.run.claimBoundary(r.boundary, keyframe.pts)
+	if !isAligned {
+		r.source.ReportProblem(now, "the keyframes of rendition %s are not aligned with the other variants', which disturbs switching: "+
+			"give all one keyframe interval, and turn scene detection off", r.name)
+	}
+	if isBoundary {
+		r.boundary = keyframe.pts
+	}
+	return isBoundary
+}
+
+// declareAbsence appends the segments that the other renditions have between an earlier connection's last and first.
+func (r *rendition) declareAbsence(first sample) {
+	if r.publishedEnd == 0 {
+		return
+	}
+	boundaries := r.run.boundaries
+	for index, start := range boundaries[:len(boundaries)-1] {
+		if end := boundaries[index+1]; start > r.publishedBoundary+boundaryTolerance && end <= first.pts+boundaryTolerance {
+			absent := sequencer.Media{Run: r.run.output, Rendition: r.name, Start: start + first.dts - first.pts, Duration: end - start, IsAbsent: true}
+			_ = r.source.packager.output.Append(absent, r.source.newestAt) // Absent media is never refused.
+		}
+	}
+}
+
+func (r *rendition) addAudioSample(next sample, now time.Time) {
+	if r.audioQueue = append(r.audioQueue, next); len(r.audioQueue) > maxAudioQueueLength {
+		r.source.ReportProblem(now, "audio of rendition %s was not published: %s has stopped", r.name, r.main)
+		r.audioQueue = r.audioQueue[1:]
+	}
+}
+
+// takeAudio removes and returns the queued samples that start before end.
+func (r *rendition) takeAudio(end time.Duration) (taken []sample) {
+	count := slices.IndexFunc(r.audioQueue, func(queued sample) bool { return queued.dts >= end })
+	if count < 0 {
+		count = len(r.audioQueue)
+	}
+	taken, r.audioQueue = r.audioQueue[:count], r.audioQueue[count:]
+	return taken
+}
+
+// emitParts publishes the closed parts whose audio has arrived, or all of them if isFinal.
+func (r *rendition) emitParts(isFinal bool, now time.Time) error {
+	for len(r.cutter.closed) > 0 {
+		next := r.cutter.closed[0]
+		if r.audio != nil && r.audio.nextDTS < next.end && r.main.nextDTS-max(r.audio.nextDTS, r.firstPTS) < maxAudioLag && !isFinal {
+			break
+		}
+		r.cutter.closed = slices.Delete(r.cutter.closed, 0, 1)
+		audioEnd := next.end
+		if isFinal && len(r.cutter.closed) == 0 {
+			audioEnd += maxAudioOverhang
+		}
+		if err := r.emitPart(next, audioEnd, now); err != nil {
+			return fmt.Errorf("package rendition %s: %w", r.name, err)
+		}
+	}
+	return nil
+}
+
+func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (err error) {
+	if r.init == nil {
+		r.takeAudio(next.start - maxAudioOverhang)
+	}
+	media := sequencer.Media{
+		Run: r.run.output, Rendition: r.name, Start: next.start, Duration: next.end - next.start, TargetDuration: r.run.getTargetDuration(),
+		Part: next.index, HasMoreParts: !next.isLast, PartTarget: r.cutter.partTarget, Extension: "m4s", IngestedAt: now,
+		IsIndependent: len(next.samples) > 0 && next.samples[0].isKeyframe,
+		Label:         fmt.Sprintf("the part at %s", (next.start - firstKeyframeTime).Round(time.Millisecond)),
+	}
+	if media.Duration == 0 {
+		r.appendMedia(media, now)
+		return nil
+	}
+	if next.index == 0 && media.IsIndependent && next.samples[0].format != r.mainFormat {
+		// All renditions must have the same discontinuities, so in a ladder only EXT-X-MAP announces the change.
+		changed := next.samples[0].format
+		media.Discontinuity = r.init != nil && len(r.run.renditions) == 1 && (changed.width != r.mainFormat.width || changed.height != r.mainFormat.height)
+		r.mainFormat, r.init = changed, nil
+		r.source.packager.output.Describe(r.run.buildMultivariant())
+	}
+	tracks := []fragmentTrack{{r.mainFormat, next.samples}}
+	if r.audio != nil {
+		tracks = append(tracks, fragmentTrack{r.audioFormat, r.takeAudio(audioEnd)})
+	}
+	if r.init == nil {
+		if r.init, err = marshalInit(tracks); err != nil {
+			return err
+		}
+	}
+	r.fragmentCount++
+	if media.Body, err = marshalFragment(r.fragmentCount, next.start, tracks); err != nil {
+		return err
+	}
+	media.Init = r.init
+	r.appendMedia(media, now)
+	return nil
+}
+
+// appendMedia publishes media, and first raises the bandwidth if the segment that it completes exceeds it.
+func (r *rendition) appendMedia(media sequencer.Media, now time.Time) {
+	r.publishedEnd, r.publishedBytes, r.publishedDuration = media.Start+media.Duration, r.publishedBytes+len(media.Body), r.publishedDuration+media.Duration
+	if !media.HasMoreParts {
+		// HLS measures the peak bitrate over at least half a target duration.
+		if bitrate := computeBitrate(r.publishedBytes, max(r.publishedDuration, media.TargetDuration/2)); bitrate > r.bandwidth {
+			r.bandwidth = addHeadroom(bitrate)
+			r.source.packager.output.Describe(r.run.buildMultivariant())
+		}
+		r.publishedBytes, r.publishedDuration = 0, 0
+	}
+	_ = r.source.packager.output.Append(media, now) // The sequencer reports what it refuses, and the next segment may fit.
+}

@@ -1,0 +1,106 @@
+package srt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+)
+
+// Constants of ISO 13818-1.
+const (
+	packetSize    = 188
+	syncByte      = 0x47
+	pidMask       = 0x1fff
+	timescale     = 90000
+	timestampBits = 33
+)
+
+// demuxer converts a transport stream to frames. Unlike the demuxer of mediacommon, it passes each AAC frame on at
+// its last byte, and gives each video frame its duration, which saves the packager one frame of delay.
+type demuxer struct {
+	sink packager.Sink
+	// remainder is the start of a packet.
+	remainder []byte
+	// sections holds the incomplete section of the PAT and of each PMT, and streams the carried streams, by PID.
+	sections map[uint16][]byte
+	streams  map[uint16]*elementaryStream
+	// ticks is the last timestamp without its wraparound.
+	ticks int64
+}
+
+func newDemuxer(sink packager.Sink) *demuxer {
+	return &demuxer{sink: sink, sections: map[uint16][]byte{0: nil}, streams: map[uint16]*elementaryStream{}}
+}
+
+// write reads the payload of one SRT packet, which need not end at a packet boundary.
+func (d *demuxer) write(data []byte) error {
+	if len(d.remainder) > 0 {
+		data = append(d.remainder, data...)
+	}
+	for ; len(data) >= packetSize; data = data[packetSize:] {
+		if err := d.readPacket(data[:packetSize]); err != nil {
+			return err
+		}
+	}
+	d.remainder = bytes.Clone(data)
+	return nil
+}
+
+func (d *demuxer) readPacket(packet []byte) error {
+	if packet[0] != syncByte {
+		return fmt.Errorf("a packet starts with 0x%02x, expected MPEG-TS with the sync byte 0x%02x", packet[0], syncByte)
+	}
+	pid, payload := binary.BigEndian.Uint16(packet[1:])&pidMask, packet[4:]
+	isCorrupt, isStart, hasAdaptation, hasPayload := packet[1]&0x80 != 0, packet[1]&0x40 != 0, packet[3]&0x20 != 0, packet[3]&0x10 != 0
+	if isCorrupt || !hasPayload {
+		return nil
+	}
+	resetsCounter := false
+	if hasAdaptation {
+		length := int(payload[0])
+		if length >= len(payload) {
+			return fmt.Errorf("PID %d has an adaptation field of %d bytes, which exceeds its packet", pid, length)
+		}
+		resetsCounter, payload = length > 0 && payload[1]&0x80 != 0, payload[1+length:]
+	}
+	if _, isTable := d.sections[pid]; isTable {
+		return d.readTablePayload(pid, isStart, payload)
+	}
+	stream := d.streams[pid]
+	if stream == nil || bytes.Equal(packet, stream.lastPacket) { // A multiplexer may send a packet twice.
+		return nil
+	}
+	if len(stream.lastPacket) > 0 && (packet[3]-stream.lastPacket[3])&0xf != 1 && !resetsCounter {
+		d.sink.ReportProblem("packets of PID %d were lost, and video resumes at its next keyframe: raise the encoder's SRT latency", pid)
+		stream.discardPayload()
+	}
+	stream.lastPacket, stream.isPadded = append(stream.lastPacket[:0], packet...), hasAdaptation && (packet[4] == 0 || packet[5] == 0)
+	if err := stream.readPayload(isStart, payload); err != nil {
+		return fmt.Errorf("PID %d: %w", pid, err)
+	}
+	return nil
+}
+
+// readTimestamp converts the 5 bytes of a PTS or DTS to the value nearest to the previous timestamp.
+func (d *demuxer) readTimestamp(field []byte) time.Duration {
+	ticks := int64(field[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(field[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(field[3:])>>1)
+	d.ticks += (ticks - d.ticks) << (64 - timestampBits) >> (64 - timestampBits)
+	return packager.ConvertToDuration(d.ticks, timescale)
+}
+
+// flush passes on each last video frame whose final packet has padding, which shows that the frame is complete.
+func (d *demuxer) flush() error {
+	for _, pid := range slices.Sorted(maps.Keys(d.streams)) {
+		if stream := d.streams[pid]; stream.isPadded && stream.frame.Codec != packager.CodecAAC {
+			if err := stream.emitFrame(stream.payload, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package publisher
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// connection is one RTMP, SRT or fMP4 connection. It implements packager.Sink, and one goroutine uses it.
+type connection struct {
+	publisher *Publisher
+	// description names the protocol and the peer.
+	description string
+	// streamName and label, the optional rendition name, are empty until open has validated them.
+	streamName, label string
+	// authorize is repeated after each reload. authorizedBy is the cluster file of its last success.
+	authorize    func(streamName string) error
+	authorizedBy *config.Cluster
+	input        *Input
+	source       *packager.Source
+}
+
+func (p *Publisher) newConnection(protocol, peerAddress string) *connection {
+	return &connection{publisher: p, description: protocol + " from " + peerAddress}
+}
+
+// open attaches c to path, which is STREAM or STREAM/RENDITION. After success, the caller calls receive.
+func (c *connection) open(path string, authorize func(streamName string) error) (err error) {
+	name, label, hasLabel := strings.Cut(path, "/")
+	if segment.ValidateName(name) != nil || hasLabel && segment.ValidateName(label) != nil {
+		// The message omits path, which may hold a misplaced token.
+		return &refusal{http.StatusBadRequest, reasonInvalidName, errors.New("expected STREAM or STREAM/RENDITION, with names of letters, digits, '_', '.' and '-'")}
+	}
+	c.streamName, c.label, c.authorize = name, label, authorize
+	if err := c.checkAuthorization(); err != nil {
+		return err
+	}
+	c.input, err = c.publisher.OpenInput(name)
+	return err
+}
+
+func (c *connection) checkAuthorization() error {
+	if cluster := c.publisher.cluster.Load(); cluster != c.authorizedBy {
+		if err := c.authorize(c.streamName); err != nil {
+			return err
+		}
+		c.authorizedBy = cluster
+	}
+	return nil
+}
+
+// receive packages the frames that readFrames writes, and detaches c. readFrames returns nil if the encoder ended its stream.
+func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
+	defer c.input.Close()
+	owner := c.input.stream
+	owner.logger.Info("encoder connected", "connection", c.description)
+	defer owner.logger.Info("encoder disconnected", "connection", c.description)
+	owner.update(func(time.Time) { c.source = owner.packager.AddSource(c.label, c.description) })
+	hasEnded := false
+	defer owner.update(func(now time.Time) { err = cmp.Or(err, c.source.Close(hasEnded, now)) })
+	err = readFrames(c)
+	hasEnded = err == nil
+	return err
+}
+
+// WriteFrame implements packager.Sink.
+func (c *connection) WriteFrame(frame packager.Frame) error {
+	if err := c.checkAuthorization(); err != nil {
+		return err
+	}
+	c.publisher.metrics.uploadedBytes.Add(float64(len(frame.Data)))
+	return c.input.Update(func(_ *sequencer.Sequencer, now time.Time) error {
+		settings := c.input.stream.packager
+		settings.PartDuration, settings.MaxSegmentSize = c.authorizedBy.GetStream(c.streamName).GetPartDuration(), int(c.publisher.getSizeLimit(""))
+		return c.source.WriteFrame(frame, now)
+	})
+}
+
+// SkipTrack implements packager.Sink.
+func (c *connection) SkipTrack(name, format string) error {
+	return c.input.Update(func(_ *sequencer.Sequencer, now time.Time) error { return c.source.SkipTrack(name, format, now) })
+}
+
+// ReportProblem implements packager.Sink.
+func (c *connection) ReportProblem(format string, arguments ...any) {
+	c.input.stream.update(func(now time.Time) { c.source.ReportProblem(now, format, arguments...) })
+}
+
+// reportFailure records the error with which c ended, unless it is nil or the publisher closed c to shut down.
+func (c *connection) reportFailure(err error) {
+	if err == nil || c.publisher.connections.Err() != nil {
+		return
+	}
+	refused := *asRefusal(err)
+	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		refused.reason, err = reasonTruncated, fmt.Errorf("the connection was interrupted: %w", err)
+	}
+	refused.error = fmt.Errorf("%s: %w", c.description, err)
+	c.publisher.metrics.rejectedUploads.WithLabelValues(string(refused.reason)).Inc()
+	c.publisher.problems.reportRejection(c.streamName, "", &refused)
+}

@@ -1,0 +1,164 @@
+package publisher
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+	"golang.org/x/net/netutil"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/ingest/rtmp"
+	"github.com/segrelay/segrelay/internal/ingest/srt"
+)
+
+// acceptRetryInterval is the delay after an error such as the limit on file descriptors.
+const acceptRetryInterval = 100 * time.Millisecond
+
+// exposure holds a listener's address, which is empty if it is disabled, and what follows from it.
+type exposure struct {
+	address string
+	// isPublic is true for any address but loopback. isProtected is true if clients need a token or a passphrase.
+	isPublic, isProtected bool
+}
+
+// exposures describes the listeners of a publisher.
+type exposures struct{ http, rtmp, srt exposure }
+
+// findStrictestTCP returns the listener that determines whether the publisher needs tokens and a certificate.
+func (e exposures) findStrictestTCP() exposure {
+	if e.rtmp.isPublic {
+		return e.rtmp
+	}
+	return e.http
+}
+
+func resolveExposures(options Options) (resolved exposures, err error) {
+	resolve := func(flag, address string) exposure {
+		if address == "" && flag != "listen" {
+			return exposure{}
+		}
+		parsed, resolveError := net.ResolveTCPAddr("tcp", address)
+		if resolveError != nil {
+			err = fmt.Errorf("%s address: %w", flag, resolveError)
+			return exposure{}
+		}
+		return exposure{parsed.String(), !parsed.IP.IsLoopback(), options.RequireToken || !parsed.IP.IsLoopback()}
+	}
+	resolved = exposures{resolve("listen", options.ListenAddress), resolve("rtmp-listen", options.RTMPAddress), resolve("srt-listen", options.SRTAddress)}
+	return resolved, err
+}
+
+func readSRTPassphrase(stream config.Stream) (string, error) {
+	if stream.SRTPassphraseFile == "" {
+		return "", fmt.Errorf("stream %s has no srt_passphrase_file", stream.Name)
+	}
+	passphrase, err := srt.ReadPassphrase(string(stream.SRTPassphraseFile))
+	if err != nil {
+		return "", fmt.Errorf("srt_passphrase_file of stream %s: %w", stream.Name, err)
+	}
+	return passphrase, nil
+}
+
+// checkSRTPassphrases fails if no stream could use a protected SRT listener. Other publishers may hold the other files.
+func checkSRTPassphrases(listener exposure, cluster *config.Cluster) error {
+	if !listener.isProtected {
+		return nil
+	}
+	failure := fmt.Errorf("SRT on %s needs a passphrase, but no stream has a readable srt_passphrase_file", listener.address)
+	for _, stream := range cluster.Streams {
+		if _, err := readSRTPassphrase(stream); err == nil {
+			return nil
+		} else if stream.SRTPassphraseFile != "" {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return failure
+}
+
+// encoderListeners holds the RTMP and SRT listeners, each of which may be nil.
+type encoderListeners struct {
+	rtmp    net.Listener
+	srt     gosrt.Listener
+	workers sync.WaitGroup
+}
+
+// listen binds the enabled listeners. The caller calls close, also after an error.
+func (l *encoderListeners) listen(addresses exposures) (err error) {
+	if addresses.rtmp.address != "" {
+		l.rtmp, err = net.Listen("tcp", addresses.rtmp.address)
+	}
+	if addresses.srt.address != "" && err == nil {
+		l.srt, err = srt.Listen(addresses.srt.address)
+	}
+	return err
+}
+
+// close waits for the connections, which end with Publisher.connections.
+func (l *encoderListeners) close() {
+	if l.rtmp != nil {
+		l.rtmp.Close()
+	}
+	if l.srt != nil {
+		l.srt.Close()
+	}
+	l.workers.Wait()
+}
+
+// serve accepts connections in the background. rtmpTLS is nil for plain RTMP.
+func (l *encoderListeners) serve(p *Publisher, rtmpTLS *tls.Config) {
+	if l.rtmp != nil {
+		scheme := "rtmp"
+		if l.rtmp = netutil.LimitListener(l.rtmp, maxConnectionCount); rtmpTLS != nil {
+			l.rtmp, scheme = tls.NewListener(l.rtmp, rtmpTLS), "rtmps"
+		}
+		p.logger.Info("listening for RTMP", "url", fmt.Sprintf("%s://%s/%s/{stream}", scheme, l.rtmp.Addr(), rtmp.Application))
+		l.startAccepting(p.connections, func() error {
+			transport, err := l.rtmp.Accept()
+			if err == nil {
+				accepted := p.newConnection("RTMP", transport.RemoteAddr().String())
+				l.startConnection(accepted, func() error { return p.serveRTMP(accepted, transport) })
+			}
+			return err
+		})
+	}
+	if l.srt != nil {
+		p.logger.Info("listening for SRT", "url", fmt.Sprintf("srt://%s?streamid={stream}", l.srt.Addr()))
+		l.startAccepting(p.connections, func() error {
+			request, err := l.srt.Accept2()
+			if err == nil {
+				accepted := p.newConnection("SRT", request.RemoteAddr().String())
+				l.startConnection(accepted, func() error { return p.serveSRT(accepted, request) })
+			}
+			return err
+		})
+	}
+}
+
+func (l *encoderListeners) startAccepting(ctx context.Context, acceptConnection func() error) {
+	l.workers.Go(func() {
+		for ctx.Err() == nil {
+			if acceptConnection() != nil && ctx.Err() == nil {
+				time.Sleep(acceptRetryInterval)
+			}
+		}
+	})
+}
+
+// startConnection runs serve. As in net/http, a panic ends only its connection.
+func (l *encoderListeners) startConnection(accepted *connection, serve func() error) {
+	l.workers.Go(func() {
+		defer func() {
+			if value := recover(); value != nil {
+				accepted.reportFailure(fmt.Errorf("panic: %v\n%s", value, debug.Stack()))
+			}
+		}()
+		accepted.reportFailure(serve())
+	})
+}

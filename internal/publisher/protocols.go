@@ -1,0 +1,113 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+
+	"github.com/segrelay/segrelay/internal/ingest/cmaf"
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/ingest/rtmp"
+	"github.com/segrelay/segrelay/internal/ingest/srt"
+)
+
+const fmp4Prefix = "/fmp4/"
+
+func (p *Publisher) serveRTMP(accepted *connection, transport net.Conn) error {
+	defer transport.Close()
+	defer context.AfterFunc(p.connections, func() { transport.Close() })()
+	client, err := rtmp.Accept(transport)
+	if errors.Is(err, io.EOF) {
+		return nil // A health check connects and closes.
+	} else if err != nil {
+		return err
+	}
+	if err = accepted.open(client.Path, func(name string) error { return p.authorizeToken(p.exposures.rtmp.isProtected, client.Token, name) }); err == nil {
+		err = accepted.receive(client.Receive)
+	}
+	if err != nil {
+		client.Refuse(err)
+	} else {
+		client.Drain()
+	}
+	return err
+}
+
+func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) error {
+	var passphrase string
+	path, err := srt.ParseStreamID(request.StreamId())
+	if err == nil {
+		err = accepted.open(path, func(name string) error { return p.authorizeSRT(request, name, &passphrase) })
+	}
+	if err != nil {
+		request.Reject(gosrt.REJX_BAD_REQUEST + gosrt.RejectionReason(asRefusal(err).status-http.StatusBadRequest))
+		return err
+	}
+	return accepted.receive(func(sink packager.Sink) error {
+		client, err := request.Accept()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		defer context.AfterFunc(p.connections, func() { client.Close() })()
+		return srt.Receive(client, sink)
+	})
+}
+
+// authorizeSRT checks that request may write the stream called name. verified holds the passphrase of its last success.
+func (p *Publisher) authorizeSRT(request gosrt.ConnRequest, name string, verified *string) error {
+	if p.exposures.srt.isProtected || request.IsEncrypted() {
+		passphrase, err := readSRTPassphrase(p.cluster.Load().GetStream(name))
+		if err == nil && passphrase != *verified && (*verified != "" || !request.IsEncrypted() || request.SetPassphrase(passphrase) != nil) {
+			err = fmt.Errorf("the connection is not encrypted with the passphrase in srt_passphrase_file of stream %s", name)
+		}
+		if err != nil {
+			return &refusal{http.StatusUnauthorized, reasonUnauthorized, err}
+		}
+		*verified = passphrase
+	}
+	return p.checkAllowed(name)
+}
+
+// serveFMP4 serves /fmp4/{stream} and /fmp4/{stream}/{rendition}.
+func (p *Publisher) serveFMP4(writer http.ResponseWriter, request *http.Request) {
+	accepted, controller := p.newConnection("fMP4", request.RemoteAddr), http.NewResponseController(writer)
+	err := accepted.open(strings.TrimPrefix(request.URL.Path, fmp4Prefix), func(name string) error { return p.authorizeStream(request, name) })
+	if err == nil {
+		defer context.AfterFunc(p.connections, func() { _ = controller.SetReadDeadline(time.Now()) })()
+		err = accepted.receive(func(sink packager.Sink) error {
+			return cmaf.Receive(&streamedBody{p.connections, request.Body, controller}, sink, p.getSizeLimit(""))
+		})
+	}
+	// The request may have outlasted the server's write timeout.
+	if _ = controller.SetWriteDeadline(time.Now().Add(readIdleTimeout)); err == nil {
+		return
+	}
+	if !isHarmless(request, asRefusal(err)) {
+		accepted.reportFailure(err)
+	}
+	writer.Header().Set("Connection", "close") // Otherwise the server reads more of the body before it responds.
+	writeRefusal(writer, asRefusal(err))
+}
+
+// streamedBody reads a request body of any length within the idle timeout, until ctx is done.
+type streamedBody struct {
+	ctx        context.Context
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (b *streamedBody) Read(buffer []byte) (int, error) {
+	_ = b.controller.SetReadDeadline(time.Now().Add(readIdleTimeout)) // A closed connection also fails the Read.
+	if err := b.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return b.body.Read(buffer)
+}

@@ -18,6 +18,8 @@ const (
 	slowRepairTimeout = peer.FetchTimeout
 
 	maxFetchesPerNeighbor = 4
+	// scanIntervalPerRepair makes the time between two scans proportional to their cost.
+	scanIntervalPerRepair = 25 * time.Microsecond
 )
 
 // Neighbor is a node from which an origin can copy segments.
@@ -46,6 +48,8 @@ type pendingRepair struct {
 	slowHolders []Neighbor
 	dueAt       time.Time
 	isFetching  bool
+	// rank is the result of rankRepair at the last scan.
+	rank uint64
 	// isRecovery is true if the first inventory of a surveyed neighbor offered the record.
 	isRecovery bool
 }
@@ -87,6 +91,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 			repair.Entry.IsDurable = repair.Entry.IsDurable || entry.IsDurable
 			repair.dueAt, repair.isRecovery = getEarlierTime(repair.dueAt, now.Add(delay)), repair.isRecovery || isRecovery
 			if !slices.Contains(repair.holders, neighbor) {
+				r.repairScanAt = getEarlierTime(r.repairScanAt, now.Add(delay))
 				repair.holders = append(repair.holders, neighbor)
 			}
 		}
@@ -109,34 +114,66 @@ func (r *Replica) ObservePeerUpdate(peerName string, inventories map[string]repl
 
 // StartRepairs returns the fetches to start now. A listed rendition is filled from its oldest missing
 // record, so that its head can advance. Any other is filled from the live edge.
-func (r *Replica) StartRepairs(now time.Time) []Repair {
+// The owner calls it after every event, so its cost between two scans does not depend on the number of repairs.
+func (r *Replica) StartRepairs(now time.Time) (started []Repair) {
+	if !now.Before(r.repairScanAt) {
+		return r.scanRepairs(now)
+	}
+	for ; len(r.dueRepairs) > 0; r.dueRepairs = r.dueRepairs[1:] {
+		repair := r.dueRepairs[0]
+		if r.repairs[repairKey{repair.Stream, repair.Rendition, repair.Entry.FileName}] != repair || !r.needsRepair(repair) {
+			continue
+		}
+		if !r.assignHolder(repair) {
+			break
+		}
+		started = append(started, repair.Repair)
+	}
+	return started
+}
+
+// scanRepairs starts every due repair that has a free holder, and queues the others by rank.
+func (r *Replica) scanRepairs(now time.Time) (started []Repair) {
 	var due []*pendingRepair
 	for key, repair := range r.repairs {
 		switch {
 		case repair.isFetching:
-		case !r.getRendition(repair.Stream, repair.Rendition).needs(repair.Entry):
+		case !r.needsRepair(repair):
 			delete(r.repairs, key)
 		case !repair.dueAt.After(now):
-			due = append(due, repair)
+			repair.rank, due = r.rankRepair(repair), append(due, repair)
 		}
 	}
 	slices.SortFunc(due, func(a, b *pendingRepair) int {
-		return cmp.Or(cmp.Compare(r.rankRepair(a), r.rankRepair(b)), cmp.Compare(a.Entry.FileName, b.Entry.FileName))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.Entry.FileName, b.Entry.FileName))
 	})
-	var started []Repair
+	r.dueRepairs, r.repairScanAt = nil, now.Add(time.Duration(len(r.repairs))*scanIntervalPerRepair)
 	for _, repair := range due {
-		candidates := slices.DeleteFunc(slices.Clone(repair.holders), func(holder Neighbor) bool { return slices.Contains(repair.slowHolders, holder) })
-		if repair.Timeout = RepairTimeout; len(candidates) == 0 {
-			candidates, repair.Timeout = repair.holders, slowRepairTimeout
-		}
-		holder := slices.MinFunc(candidates, func(a, b Neighbor) int { return cmp.Compare(r.fetchCounts[a.Name], r.fetchCounts[b.Name]) })
-		if r.fetchCounts[holder.Name] < maxFetchesPerNeighbor {
-			r.fetchCounts[holder.Name]++
-			repair.Neighbor, repair.isFetching = holder, true
+		if r.assignHolder(repair) {
 			started = append(started, repair.Repair)
+		} else {
+			r.dueRepairs = append(r.dueRepairs, repair)
 		}
 	}
 	return started
+}
+
+// assignHolder gives repair its least busy holder, and reports whether that one can take another fetch.
+func (r *Replica) assignHolder(repair *pendingRepair) bool {
+	candidates := slices.DeleteFunc(slices.Clone(repair.holders), func(holder Neighbor) bool { return slices.Contains(repair.slowHolders, holder) })
+	if repair.Timeout = RepairTimeout; len(candidates) == 0 {
+		candidates, repair.Timeout = repair.holders, slowRepairTimeout
+	}
+	holder := slices.MinFunc(candidates, func(a, b Neighbor) int { return cmp.Compare(r.fetchCounts[a.Name], r.fetchCounts[b.Name]) })
+	if r.fetchCounts[holder.Name] < maxFetchesPerNeighbor {
+		r.fetchCounts[holder.Name]++
+		repair.Neighbor, repair.isFetching = holder, true
+	}
+	return repair.isFetching
+}
+
+func (r *Replica) needsRepair(repair *pendingRepair) bool {
+	return r.getRendition(repair.Stream, repair.Rendition).needs(repair.Entry)
 }
 
 // rankRepair returns a lower number for a more urgent repair. Records above the head come first.
@@ -162,7 +199,7 @@ func (r *Replica) FinishRepair(finished Repair, fetched *segment.Segment, now ti
 		if neighbor := r.surveyed[finished.Neighbor.Name]; neighbor != nil && neighbor.IsOrigin && neighbor.contact == ContactAnswered && repair.isRecovery {
 			neighbor.contact, neighbor.changedAt = ContactSilent, now
 		}
-		repair.isFetching = false
+		repair.isFetching, r.repairScanAt = false, time.Time{}
 		repair.holders = slices.DeleteFunc(repair.holders, func(holder Neighbor) bool { return holder == finished.Neighbor })
 		if len(repair.holders) == 0 {
 			delete(r.repairs, key)
@@ -175,7 +212,7 @@ func (r *Replica) FinishRepair(finished Repair, fetched *segment.Segment, now ti
 func (r *Replica) PostponeRepair(postponed Repair) {
 	r.fetchCounts[postponed.Neighbor.Name]--
 	if repair := r.repairs[repairKey{postponed.Stream, postponed.Rendition, postponed.Entry.FileName}]; repair != nil {
-		repair.isFetching = false
+		repair.isFetching, r.repairScanAt = false, time.Time{}
 		if !slices.Contains(repair.slowHolders, postponed.Neighbor) {
 			repair.slowHolders = append(repair.slowHolders, postponed.Neighbor)
 		}
@@ -209,7 +246,7 @@ func (r *Replica) isRepairing(streamName, renditionName string, limit uint64) bo
 // hasRepair reports whether isSelected is true for a repair whose record is still needed.
 func (r *Replica) hasRepair(isSelected func(*pendingRepair) bool) bool {
 	for _, repair := range r.repairs {
-		if isSelected(repair) && r.getRendition(repair.Stream, repair.Rendition).needs(repair.Entry) {
+		if isSelected(repair) && r.needsRepair(repair) {
 			return true
 		}
 	}

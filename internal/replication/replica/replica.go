@@ -44,6 +44,9 @@ type Replica struct {
 	streams map[string]*replicaStream
 	ledger  *budget.Ledger
 	repairs map[repairKey]*pendingRepair
+	// dueRepairs holds the repairs that had no free holder at the last scan, by rank. repairScanAt is the time of the next.
+	dueRepairs   []*pendingRepair
+	repairScanAt time.Time
 	// fetchCounts holds the number of repairs in flight from each neighbor.
 	fetchCounts map[string]int
 

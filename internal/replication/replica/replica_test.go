@@ -263,3 +263,25 @@ func TestStreamThatDoesNotFitIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairBacklogIsScannedOnceAndFetchedInOrder(t *testing.T) {
+	const offeredCount = 50
+	r := newTestReplica(0, nil)
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	var offered replication.Inventory
+	for index := range uint64(offeredCount) {
+		offered.AddEntry("720p", replication.DescribeSegment(replicationtest.SealSegment(epochA, 101+index)))
+	}
+	r.ObserveInventory(Neighbor{Name: "peer", IsOrigin: true}, "final", offered, 0, r.now)
+	running, expectedScanAt := r.StartRepairs(r.now), r.now.Add(offeredCount*scanIntervalPerRepair)
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100+offeredCount))
+	for msn := uint64(101); msn < 100+offeredCount; msn++ {
+		if len(running) == 0 || !r.FinishRepair(running[0], replicationtest.SealSegment(epochA, msn), r.now) {
+			t.Fatalf("expected the repair of MSN %d first, got %+v", msn, running)
+		}
+		running = append(running[1:], r.StartRepairs(r.now)...)
+	}
+	if len(running) > 0 || !r.repairScanAt.Equal(expectedScanAt) {
+		t.Errorf("expected no repair of the uploaded segment and the next scan at %v, got %+v and %v", expectedScanAt, running, r.repairScanAt)
+	}
+}

@@ -113,6 +113,9 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	case errors.Is(err, hlspush.ErrUnsupported):
 		return &refusal{http.StatusUnprocessableEntity, reasonUnsupported, err}
 	case err == nil:
+		if saved := input.stream.requestReceipts(); !isPlaylist {
+			<-saved
+		}
 		p.metrics.uploads.Inc()
 		p.metrics.uploadedBytes.Add(float64(len(data)))
 	}

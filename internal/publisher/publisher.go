@@ -40,6 +40,7 @@ type replicator interface {
 	Changed() <-chan struct{}
 	Publish(*segment.Segment) error
 	PublishPart(part *segment.Part, isLast bool) error
+	IsSpooled(stream string, ingestedAt time.Time) bool
 	Takeover(ctx context.Context, stream string) error
 	Status() map[string]spool.StreamStatus
 	Origins() []spool.OriginStatus
@@ -54,6 +55,8 @@ type Publisher struct {
 	metrics    *metrics
 	problems   *problemLog
 	handler    http.Handler
+	// receiptDirectory holds the receipt file of each stream.
+	receiptDirectory string
 	// requiresToken is true if requests need a stream's ingest token.
 	requiresToken bool
 	exposures     exposures
@@ -77,7 +80,10 @@ func newPublisher(options Options, cluster *config.Cluster, origins replicator, 
 	publisher := &Publisher{
 		replicator: origins, snapshots: snapshotStore{filepath.Join(options.DataDirectory, "encoders"), time.Now()},
 		logger: options.Logger, problems: problems, requiresToken: options.RequireToken,
-		closing: make(chan struct{}), streams: map[string]*stream{},
+		closing: make(chan struct{}), streams: map[string]*stream{}, receiptDirectory: filepath.Join(options.DataDirectory, "receipts"),
+	}
+	if err := publisher.reportLostUploads(); err != nil {
+		options.Logger.Warn("cannot read the receipts of the previous process", "error", err)
 	}
 	publisher.connections, publisher.closeConnections = context.WithCancel(context.Background())
 	publisher.cluster.Store(cluster)

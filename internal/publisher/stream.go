@@ -30,8 +30,8 @@ type stream struct {
 	name      string
 	publisher *Publisher
 	logger    *slog.Logger
-	// changed and snapshotChanged have capacity 1.
-	changed, snapshotChanged chan struct{}
+	// changed, snapshotChanged and receiptsChanged have capacity 1.
+	changed, snapshotChanged, receiptsChanged chan struct{}
 	// heldBytes counts the bytes that are being received, wait for a position or are being published.
 	heldBytes atomic.Int64
 	// hasFailed is true from a draft that was not published until the sequencer is reset.
@@ -52,6 +52,10 @@ type stream struct {
 	packager *packager.Packager
 	// ended closes when the sequencer has sealed a requested end. It is nil without a request.
 	ended chan struct{}
+	// publishingReceipts holds the whole segments that have left the timeline and not reached the spool.
+	publishingReceipts map[sequencer.Receipt]struct{}
+	// nextReceiptWrite is nil unless a write has been requested and has not begun.
+	nextReceiptWrite *receiptWrite
 
 	// Only run uses the remaining fields.
 	publications    sync.WaitGroup
@@ -71,6 +75,7 @@ func newStream(name string, publisher *Publisher) *stream {
 		name: name, publisher: publisher, logger: publisher.logger.With("stream", name),
 		timeline: timeline, uploads: uploads, packager: packager.New(timeline), savedTimeline: timeline.TakeSnapshot(), evicted: make(chan struct{}),
 		changed: make(chan struct{}, 1), snapshotChanged: make(chan struct{}, 1), lastPublication: map[string]chan struct{}{},
+		receiptsChanged: make(chan struct{}, 1), publishingReceipts: map[sequencer.Receipt]struct{}{},
 	}
 	created.hasInput.Store(!timeline.GetEndTime().IsZero())
 	timeline.AdmitMedia, timeline.CompleteSegment = created.admitMedia, created.completeSegment
@@ -93,10 +98,13 @@ func (s *stream) addHeldBytes(byteCount int) {
 // run seals and publishes until the publisher closes or the stream is idle.
 func (s *stream) run() {
 	var saver sync.WaitGroup
+	stopped := make(chan struct{})
 	saver.Go(s.saveSnapshots)
+	saver.Go(func() { s.saveReceipts(stopped) })
 	defer func() {
 		s.publications.Wait()
 		close(s.snapshotChanged)
+		close(stopped)
 		saver.Wait()
 		s.addHeldBytes(-s.bufferedBytes)
 	}()
@@ -108,6 +116,7 @@ func (s *stream) run() {
 		s.sealAndPublish()
 		if timer.Reset(tickInterval); time.Since(changedAt) > activeTimeout {
 			timer.Reset(idleTickInterval)
+			s.requestReceipts() // The file must not name a segment after its spool has expired.
 		}
 		select {
 		case <-s.changed:
@@ -163,6 +172,11 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
 			s.uploads.ObserveGrant(grant, now)
 			drafts = s.timeline.Seal(grant, now)
+			for _, draft := range drafts {
+				if draft.Record.Kind == segment.KindMedia && !draft.IsPart() {
+					s.publishingReceipts[draft.GetReceipt()] = struct{}{}
+				}
+			}
 			if s.ended != nil && s.timeline.IsEnded() {
 				close(s.ended)
 				s.ended = nil
@@ -200,6 +214,9 @@ func (s *stream) startPublication(draft sequencer.Draft) {
 		if err == nil {
 			err = publish()
 		}
+		s.mu.Lock()
+		delete(s.publishingReceipts, draft.GetReceipt())
+		s.mu.Unlock()
 		if err != nil {
 			s.hasFailed.Store(true)
 			s.publisher.problems.reportProblem(s.name, "a segment of rendition "+draft.Record.Rendition+" was not published: "+err.Error())

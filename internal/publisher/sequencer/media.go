@@ -95,4 +95,6 @@ type Draft struct {
 	HasMoreParts, IsIndependent bool
 	Record                      segment.Record
 	Body                        []byte
+	// Label is that of the Media, if any.
+	Label string
 }

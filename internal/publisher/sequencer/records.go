@@ -106,6 +106,6 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 
 func (s *Sequencer) addDraft(record segment.Record, media *Media) {
 	s.drafts = append(s.drafts, Draft{
-		Position: Position{record.MSN, media.Part}, HasMoreParts: media.HasMoreParts, IsIndependent: media.IsIndependent, Record: record, Body: media.Body,
+		Position: Position{record.MSN, media.Part}, HasMoreParts: media.HasMoreParts, IsIndependent: media.IsIndependent, Record: record, Body: media.Body, Label: media.Label,
 	})
 }

@@ -273,6 +273,13 @@ func (c *Client) Publish(sealed *segment.Segment) error {
 	return nil
 }
 
+// IsSpooled reports whether a stream's spool holds a segment with the given IngestedAt.
+func (c *Client) IsSpooled(streamName string, ingestedAt time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.streams[streamName] != nil && c.streams[streamName].writer.IsSpooled(ingestedAt)
+}
+
 // trimSpools enforces Options.MaxBytes. The caller holds c.mu.
 func (c *Client) trimSpools() {
 	writers := make([]*writer.Writer, 0, len(c.streams))

@@ -69,6 +69,16 @@ func (w *Writer) spoolSegment(added *segment.Segment, now time.Time) {
 	}
 }
 
+// IsSpooled reports whether the spool holds a segment with the given IngestedAt.
+func (w *Writer) IsSpooled(ingestedAt time.Time) bool {
+	for _, rendition := range w.renditions {
+		if slices.ContainsFunc(rendition.segments, func(spooled *segment.Segment) bool { return spooled.IngestedAt.Equal(ingestedAt) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // removeSegments removes the selected segments of a rendition, and the rendition itself with its last one.
 func (w *Writer) removeSegments(name string, isRemoved func(*segment.Segment) bool) {
 	rendition := w.renditions[name]

@@ -11,7 +11,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/status"
-	"github.com/segrelay/segrelay/internal/treepage"
+	"github.com/segrelay/segrelay/internal/ui/treepage"
 )
 
 type statusCommand struct {
@@ -59,7 +59,7 @@ func (c *statusCommand) servePage(ctx context.Context, first *status.Collector, 
 	var current atomic.Pointer[status.Collector]
 	current.Store(first)
 	reloads := notifyReload()
-	server, err := admin.Serve(c.Listen, treepage.NewHandler(treepage.Options{
+	server, err := admin.Serve(c.Listen, treepage.NewHandler(ctx, treepage.Options{
 		Collect: func(ctx context.Context) (*status.Tree, error) { return current.Load().Collect(ctx) },
 	}))
 	if err != nil {

@@ -19,8 +19,8 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/provision"
 	"github.com/segrelay/segrelay/internal/status"
-	"github.com/segrelay/segrelay/internal/treepage"
-	"github.com/segrelay/segrelay/internal/watchpage"
+	"github.com/segrelay/segrelay/internal/ui/treepage"
+	"github.com/segrelay/segrelay/internal/ui/watchpage"
 )
 
 const (
@@ -112,10 +112,10 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 	viewerNodes := listViewerNodes(cluster)
 	playerOptions := watchpage.Options{Stream: demoStream}
 	for _, node := range viewerNodes {
-		playerOptions.Edges = append(playerOptions.Edges, watchpage.Edge{Name: node.Name, URL: node.URL})
+		playerOptions.EdgeURLs = append(playerOptions.EdgeURLs, node.URL)
 	}
 	page, err := admin.Serve(pageAddress,
-		treepage.NewHandler(treepage.Options{Collect: collector.Collect, Cluster: cluster, Player: watchpage.NewHandler(playerOptions)}))
+		treepage.NewHandler(ctx, treepage.Options{Collect: collector.Collect, Cluster: cluster, Player: watchpage.NewHandler(playerOptions)}))
 	if err != nil {
 		return err
 	}
@@ -132,6 +132,7 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 	}
 	fmt.Printf(`
   Watch     http://%[1]s/
+  Player    http://%[1]s/watch/
   Playlist  %[2]s
   Ingest    %[3]s
   Status    segrelay status --config %[4]s

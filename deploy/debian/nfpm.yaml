@@ -18,7 +18,7 @@ contents:
   - {src: deploy/monitoring/dashboard.json, dst: /usr/share/segrelay/dashboard.json}
   - {src: docs/*.md, dst: /usr/share/doc/segrelay/}
   - {src: LICENSE, dst: /usr/share/doc/segrelay/copyright}
-  - {src: internal/watchpage/assets/hls.js-LICENSE.txt, dst: /usr/share/doc/segrelay/hls.js-LICENSE.txt}
+  - {src: internal/ui/watchpage/assets/hls.js-LICENSE.txt, dst: /usr/share/doc/segrelay/hls.js-LICENSE.txt}
   - {src: /usr/share/common-licenses/Apache-2.0, dst: /usr/share/doc/segrelay/OpenSSL-LICENSE.txt, type: symlink}
   - {dst: /etc/segrelay/credentials, type: dir}
 # procps has the /bin/kill of the units' ExecReload.

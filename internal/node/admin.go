@@ -84,6 +84,7 @@ func (n *Node) buildReport() *status.Report {
 	report := n.monitor.getSample()
 	report.Version, report.ConfigDigest, report.Generations = cmp.Or(n.options.Version, "unknown"), n.cluster.Load().Digest, n.bundle.Generations()
 	report.Cipher, report.MissingKernelSettings = n.getCipherName(), n.listMissingKernelSettings()
+	report.RestartKeys = config.ListRestartKeys(n.startCluster, n.cluster.Load(), n.self.Name)
 	report.Draining = n.isDraining.Load()
 	if err := n.CheckReady(); err != nil {
 		report.NotReady = err.Error()

@@ -133,7 +133,8 @@ func (m *monitor) sampleIngest(now time.Time) *status.Ingest {
 	sources, deliveries := m.node.origin.ListSources()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	ingest := m.ingest.Observe(now, status.ListHeads(m.node.store), origin.RejectedUploads)
+	ingest := m.ingest.Observe(now, status.ListHeads(m.node.store), origin.RejectedUploads-origin.PublisherRejections)
+	ingest.AddPublisherRejections(origin)
 	ingest.UnsavedSegments, ingest.DiskError = origin.UnsavedSegments, origin.DiskError
 	ingest.PublisherReloadError = origin.PublisherReloadError
 	for index, stream := range ingest.Streams {

@@ -37,9 +37,10 @@ type Node struct {
 	options Options
 	logger  *slog.Logger
 	// self is the node's entry at start. A reload does not change its tier or listeners.
-	self    config.Node
-	cluster atomic.Pointer[config.Cluster]
-	bundle  *credentials.Bundle
+	self         config.Node
+	startCluster *config.Cluster
+	cluster      atomic.Pointer[config.Cluster]
+	bundle       *credentials.Bundle
 
 	registry        *prometheus.Registry
 	counters        counters
@@ -64,7 +65,7 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{options: options, logger: options.Logger.With("node", options.Name), self: self}
+	n := &Node{options: options, logger: options.Logger.With("node", options.Name), self: self, startCluster: cluster}
 	n.cluster.Store(cluster)
 	if err := n.start(cluster); err != nil {
 		n.Close()
@@ -138,10 +139,9 @@ func (n *Node) Reload() error {
 		return err
 	}
 	n.loads.table.SetEdges(listEdges(cluster))
-	previous := n.cluster.Swap(cluster)
-	if previous.Window != cluster.Window || previous.CredentialsDirectory != cluster.CredentialsDirectory ||
-		self.Listen != n.self.Listen || self.PeerListen != n.self.PeerListen || self.AdminListen != n.self.AdminListen {
-		n.logger.Warn("changes to window, credentials_directory and this node's listen addresses apply after a restart")
+	n.cluster.Store(cluster)
+	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {
+		n.logger.Warn("some changes apply only after a restart", "keys", keys)
 	}
 	if n.origin != nil {
 		n.origin.reload(cluster)

@@ -63,6 +63,10 @@ type Status struct {
 	// RejectedUploads counts the encoder uploads that the connected publishers have refused, and the
 	// publishers' uploads that this origin has refused as corrupt or conflicting.
 	RejectedUploads uint64 `json:"rejected_uploads"`
+	// PublisherRejections is the publishers' share of RejectedUploads, which may predate this process.
+	PublisherRejections uint64 `json:"-"`
+	// HasRecentPublisherRejections is true if any protocol.Report has HasRecentRejections.
+	HasRecentPublisherRejections bool `json:"-"`
 	// DiskError is why the disk cannot be written, or empty.
 	DiskError string `json:"disk_error,omitempty"`
 	// PublisherReloadError is the error of a connected publisher's last reload, if it failed.
@@ -158,6 +162,8 @@ func (o *Origin) GetStatus() Status {
 	o.publishers.removeExpired(time.Now())
 	for _, report := range o.publishers.reports {
 		status.RejectedUploads += report.RejectedUploads
+		status.PublisherRejections += report.RejectedUploads
+		status.HasRecentPublisherRejections = status.HasRecentPublisherRejections || report.HasRecentRejections
 		status.PublisherReloadError = max(status.PublisherReloadError, report.ReloadError)
 	}
 	for _, candidate := range o.neighbors {

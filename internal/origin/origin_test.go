@@ -244,7 +244,9 @@ func TestSingleOriginPublishesButSavesNothing(t *testing.T) {
 	f.waitUntil("the segment is published and durable", func() bool {
 		return client.Status()["final"].Renditions["720p"].PublishedMSN != nil && target.disk.IsDurable(sealed)
 	})
-	f.waitUntil("the origin has the publisher's report", func() bool { return target.GetStatus() == Status{RejectedUploads: 7, PublisherReloadError: "line 3"} })
+	f.waitUntil("the origin has the publisher's report", func() bool {
+		return target.GetStatus() == Status{RejectedUploads: 7, PublisherRejections: 7, PublisherReloadError: "line 3"}
+	})
 	if savedMSN := client.Status()["final"].Renditions["720p"].SavedMSN; savedMSN != nil {
 		t.Errorf("saved MSN is %d, expected null", *savedMSN)
 	}

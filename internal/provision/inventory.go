@@ -29,12 +29,12 @@ type inventoryRow struct {
 	node config.Node
 }
 
-const inventoryColumns = "tier, host, zone, name, url, listen, peer_listen, peer_address, admin_listen"
+const inventoryColumns = "tier, host, zone, name, url, shared_url, listen, peer_listen, peer_address, admin_listen"
 
 func (r *inventoryRow) findCell(column string) *string {
 	return map[string]*string{
 		"tier": (*string)(&r.node.Tier), "host": &r.host, "zone": &r.node.Zone, "name": &r.node.Name,
-		"url": &r.node.URL, "listen": &r.node.Listen, "peer_listen": &r.node.PeerListen,
+		"url": &r.node.URL, "shared_url": &r.node.SharedURL, "listen": &r.node.Listen, "peer_listen": &r.node.PeerListen,
 		"peer_address": &r.node.PeerAddress, "admin_listen": &r.node.AdminListen,
 	}[column]
 }

@@ -161,3 +161,18 @@ func FuzzParseInventory(f *testing.F) {
 		}
 	})
 }
+
+func TestInventorySharedURLReachesTheClusterFile(t *testing.T) {
+	const rows, expected = "tier,host,shared_url\norigin,10.0.0.1,\nedge,10.0.0.2,", "http://paris.example.com:8400"
+	directory := t.TempDir()
+	_, err := createFromText(directory, rows+expected)
+	must(t, err)
+	cluster, err := config.Load(filepath.Join(directory, ClusterFileName))
+	must(t, err)
+	if actual := cluster.Nodes[1].SharedURL; actual != expected {
+		t.Errorf("expected shared_url %s, got %q", expected, actual)
+	}
+	if _, err := createFromText(t.TempDir(), rows+"paris"); err == nil || !strings.Contains(err.Error(), "hosts.csv:3: shared_url") {
+		t.Errorf("expected an error for shared_url in line 3, got %v", err)
+	}
+}

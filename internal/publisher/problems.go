@@ -138,6 +138,8 @@ func (l *problemLog) buildReport() protocol.Report {
 	for kind, history := range l.byReason {
 		if kind != reasonUnusable {
 			report.RejectedUploads += history.totalCount
+			isRecent := time.Since(history.newest[len(history.newest)-1].Time) < protocol.RecentRejectionPeriod
+			report.HasRecentRejections = report.HasRecentRejections || isRecent
 		}
 	}
 	return report

@@ -107,6 +107,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	if n.Ingest != nil {
 		check(n.Ingest.DiskError != "", HealthCritical, "disk error: "+n.Ingest.DiskError)
 	}
+	check(len(n.RestartKeys) > 0, HealthCritical, "needs a restart to apply "+strings.Join(n.RestartKeys, ", "))
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")

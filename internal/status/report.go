@@ -51,6 +51,8 @@ type Report struct {
 	MissingKernelSettings []string `json:"missing_kernel_settings,omitempty"`
 	// ReloadError is the error of the last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
+	// RestartKeys lists the reloaded keys of the cluster file that are not in force until a restart.
+	RestartKeys []string `json:"restart_keys,omitempty"`
 	// Generations is credentials.Bundle.Generations.
 	Generations string `json:"generations,omitempty"`
 	// CertificateDays is the number of whole days until the first of the node's certificates expires.
@@ -71,7 +73,7 @@ type Ingest struct {
 	PublisherReloadError string `json:"publisher_reload_error,omitempty"`
 	// RejectedUploads is the number of uploads that the connected publishers have refused since they started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
-	// HasRecentRejections is true if RejectedUploads rose recently.
+	// HasRecentRejections is true if one of them was within RecentPeriod.
 	HasRecentRejections bool `json:"has_recent_rejections,omitempty"`
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/topology"
@@ -155,5 +156,15 @@ func TestStreamStallsAfterThreeTargetDurations(t *testing.T) {
 	}
 	if expected := []StreamState{StreamLive, StreamLive, StreamStalled, StreamLive, StreamEnded, StreamEnded}; !slices.Equal(actual, expected) {
 		t.Fatalf("expected %v, got %v", expected, actual)
+	}
+}
+
+func TestRestartedOriginReportsOnlyRecentRejectionsAsRecent(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		ingest := new(IngestTracker).Observe(time.Now(), nil, 0)
+		ingest.AddPublisherRejections(origin.Status{PublisherRejections: 7, HasRecentPublisherRejections: expected})
+		if ingest.RejectedUploads != 7 || ingest.HasRecentRejections != expected {
+			t.Errorf("expected 7 rejections and HasRecentRejections %v, got %+v", expected, ingest)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -77,7 +78,8 @@ type streamProgress struct {
 	advancedAt time.Time
 }
 
-// Observe returns the streams and rejections at now. heads is the result of ListHeads.
+// Observe returns the streams and rejections at now. heads is the result of ListHeads, and
+// rejectedUploads counts only the origin's own rejections.
 func (t *IngestTracker) Observe(now time.Time, heads map[string][]*segment.Record, rejectedUploads uint64) *Ingest {
 	if rejectedUploads > t.rejectedUploads {
 		t.rejectedAt = now
@@ -117,6 +119,13 @@ func (t *IngestTracker) Observe(now time.Time, heads map[string][]*segment.Recor
 		ingest.Streams = append(ingest.Streams, stream)
 	}
 	return ingest
+}
+
+// AddPublisherRejections adds the publishers' counts in reported. Only a publisher knows whether its rejections
+// are recent: an origin also sees the sum rise after its own restart or a reconnection.
+func (i *Ingest) AddPublisherRejections(reported origin.Status) {
+	i.RejectedUploads += reported.PublisherRejections
+	i.HasRecentRejections = i.HasRecentRejections || reported.HasRecentPublisherRejections
 }
 
 // CountStalledStreams returns the number of streams whose State is StreamStalled.

@@ -44,6 +44,9 @@ type Node struct {
 	Tier   config.Tier `json:"tier"`
 	Zone   string      `json:"zone,omitempty"`
 	Health Health      `json:"health"`
+	// URL and PeerAddress are those of the cluster file.
+	URL         string `json:"url"`
+	PeerAddress string `json:"peer_address"`
 	// PreferredParent is the first of the node's ranking.
 	PreferredParent string `json:"preferred_parent,omitempty"`
 	// Reporting is false if no report arrived, in which case Report is nil.
@@ -72,7 +75,7 @@ type Tier struct {
 func BuildTree(cluster *config.Cluster, rankings map[string][]string, reports map[string]*Report) *Tree {
 	tree := &Tree{Streams: []Stream{}}
 	for _, entry := range cluster.Nodes {
-		node := Node{Name: entry.Name, Tier: entry.Tier, Zone: entry.Zone, Health: HealthOK, Report: reports[entry.Name]}
+		node := Node{Name: entry.Name, Tier: entry.Tier, Zone: entry.Zone, URL: entry.URL, PeerAddress: entry.PeerAddress, Health: HealthOK, Report: reports[entry.Name]}
 		node.Reporting = node.Report != nil
 		if entry.Disabled {
 			node.Health = HealthDisabled

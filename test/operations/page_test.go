@@ -16,7 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
 	"github.com/segrelay/segrelay/internal/topology"
-	"github.com/segrelay/segrelay/internal/treepage"
+	"github.com/segrelay/segrelay/internal/ui/treepage"
 )
 
 func openPage(t *testing.T, url string) context.Context {
@@ -25,16 +25,43 @@ func openPage(t *testing.T, url string) context.Context {
 	return tab
 }
 
-// waitForScript waits until the JavaScript expression is truthy.
+// checkScript returns an error unless the JavaScript expression is truthy.
+func checkScript(t *testing.T, tab context.Context, expression string) error {
+	if !browsertest.Evaluate[bool](t, tab, "Boolean("+expression+")") {
+		return fmt.Errorf("expected %s on the page:\n%.2000s", expression, browsertest.Evaluate[string](t, tab, "document.body.innerText"))
+	}
+	return nil
+}
+
 func waitForScript(t *testing.T, tab context.Context, format string, arguments ...any) {
 	t.Helper()
-	expression := fmt.Sprintf(format, arguments...)
-	clustertest.WaitUntil(t, waitTimeout, func() error {
-		if !browsertest.Evaluate[bool](t, tab, "Boolean("+expression+")") {
-			return fmt.Errorf("expected %s on the page:\n%.2000s", expression, browsertest.Evaluate[string](t, tab, "document.body.innerText"))
-		}
-		return nil
-	})
+	clustertest.WaitUntil(t, waitTimeout, func() error { return checkScript(t, tab, fmt.Sprintf(format, arguments...)) })
+}
+
+func requireScript(t *testing.T, tab context.Context, format string, arguments ...any) {
+	t.Helper()
+	must(t, checkScript(t, tab, fmt.Sprintf(format, arguments...)))
+}
+
+func clickElement(t *testing.T, tab context.Context, selector string) {
+	t.Helper()
+	browsertest.Evaluate[chromedp.Void](t, tab, fmt.Sprintf("document.querySelector(%q).click()", selector))
+}
+
+// requireLayoutAtEveryWidth checks that nothing is cut off and that the tree starts on the first screen.
+func requireLayoutAtEveryWidth(t *testing.T, tab context.Context, name string) {
+	t.Helper()
+	for _, size := range [][2]int64{{390, 844}, {1024, 768}, {1366, 768}, {1440, 900}} {
+		must(t, chromedp.Do(tab, chromedp.EmulateViewport(size[0], size[1])))
+		clustertest.WaitUntil(t, waitTimeout, func() error {
+			if clipped := browsertest.ListOverflows(t, tab, "html, #overview > div, .card strong, .group small"); len(clipped) > 0 {
+				return fmt.Errorf("at a width of %d px, these elements overflow: %q", size[0], clipped)
+			}
+			return nil
+		})
+		requireScript(t, tab, "tree.getBoundingClientRect().top + scrollY < innerHeight / 2")
+		saveScreenshot(t, tab, fmt.Sprint(name, "-", size[0]))
+	}
 }
 
 func saveScreenshot(t *testing.T, tab context.Context, name string) {
@@ -65,10 +92,24 @@ func TestPageShowsFailoverWhileTheVideoPlays(t *testing.T) {
 
 	regional := browsertest.Evaluate[string](t, tab, lastLink+".dataset.parent")
 	clickAction("Kill", regional)
+	waitForScript(t, tab, "document.querySelector('.node[data-health=critical]')")
+	requireScript(t, tab, "%s.includes(%q)", problems, regional)
+	// The second click of a double click arrives after Restart has replaced Kill.
+	requireScript(t, tab, `document.querySelector('#tree [data-action=restart]').dispatchEvent(new MouseEvent('click', {bubbles: true, detail: 2}))`)
 	clickAction("Pause", "origin-1")
 	waitForScript(t, tab, "%s?.matches('.fallback') && %s.includes('origin-1, %s: not reporting')", lastLink, problems, regional)
 	waitForPlayback()
+	requireScript(t, tab, "document.querySelector('#tree [data-action=restart]')")
+	clickElement(t, tab, "#problems [data-name="+regional+"]")
+	waitForScript(t, tab, `/critical since .*\d:\d\d.*address 127.0.0.1:\d+.*last parent shield-.*last seen/.test(details.innerText)`)
+	waitForScript(t, tab, `/demo\s+1\s+\S+:\s1\s/.test(audience.innerText) && document.querySelector('a[href="watch/"]')`)
 	saveScreenshot(t, tab, "failover")
+	requireLayoutAtEveryWidth(t, tab, "failover")
+
+	// A failed action's error appears, and expires.
+	requireScript(t, tab, `(button => (button.dataset.name = 'unknown', button.click(), true))(document.querySelector('#tree [data-action=restart]'))`)
+	waitForScript(t, tab, "%s.includes('Cannot restart unknown')", problems)
+	waitForScript(t, tab, "!%s.includes('Cannot restart')", problems)
 
 	clickAction("Restart", regional)
 	clickAction("Resume", "origin-1")
@@ -89,14 +130,17 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 		}
 		if node.Tier == config.TierEdge {
 			report.Viewers, report.Headroom, report.EgressKbps = 1333, new(150), 4_900_000
+			report.StreamViewers = map[string]map[string]int{streamName: {"1080p": 1000, "720p": 333}}
+			cluster.Nodes[index].Zone = []string{"eu", "us"}[index%2]
 		}
 		reports[node.Name] = report
 	}
+	cluster.Nodes[973].PeerAddress = "192.0.2.7:8401"
 	delete(reports, "regional-7")
 	delete(reports, "edge-500")
 	reports["edge-20"].ReloadError = markup
 	reports["origin-1"].Ingest = &status.Ingest{Streams: []status.Stream{{Name: streamName, State: status.StreamLive, RenditionCount: 4, NewestMSN: 1799391234}}}
-	server := httptest.NewServer(treepage.NewHandler(treepage.Options{
+	server := httptest.NewServer(treepage.NewHandler(t.Context(), treepage.Options{
 		Collect: func(context.Context) (*status.Tree, error) { return status.BuildTree(cluster, rankings, reports), nil },
 	}))
 	defer server.Close()
@@ -110,5 +154,17 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 	if len(problems) != 3 || problems[0] != "regional-7, edge-500: not reporting" || !strings.Contains(strings.Join(problems, ""), markup) {
 		t.Errorf("expected 3 problems, the missing nodes first and the markup as text, got %q", problems)
 	}
-	waitForScript(t, tab, "document.documentElement.scrollHeight <= innerHeight && !document.querySelector('button, img')")
+	waitForScript(t, tab, "document.documentElement.scrollHeight <= innerHeight && !document.querySelector('[data-action], img')")
+	requireScript(t, tab, `/1,198,367\s+1080p:\s899,000 · 720p:\s299,367\s+eu:\s599,850 · us:\s598,517/.test(audience.innerText)`)
+	requireScript(t, tab, "document.querySelector('.cell[data-name=edge-20]').parentNode.innerText === 'under %s'", rankings["edge-20"][0])
+	requireLayoutAtEveryWidth(t, tab, "large")
+
+	clickElement(t, tab, "#problems [data-condition]")
+	fallbackCount := status.BuildTree(cluster, rankings, reports).Tiers[3].OnFallbackCount
+	requireScript(t, tab, "document.querySelectorAll('#problems li:has([aria-expanded=true]) [data-name]').length === %d", fallbackCount)
+	for query, expected := range map[string]string{
+		"Edge 500": "edge-500 · critical", "SHIELD": "12 nodes match", cluster.Nodes[973].PeerAddress: "edge-900 · ok", "mars": "No node matches",
+	} {
+		requireScript(t, tab, "(search.value = %q, search.dispatchEvent(new Event('input')), details.innerText.startsWith(%q))", query, expected)
+	}
 }

@@ -36,6 +36,8 @@ type broadcastOptions struct {
 	// sharesHostName leaves both edges on 127.0.0.1, which disables content steering.
 	sharesHostName bool
 	usesTLS        bool
+	// joinQuery, with its question mark, is appended to every join.
+	joinQuery string
 	// configure, if not nil, edits the cluster file.
 	configure func(*config.Cluster)
 	// startSource, if not nil, replaces the test encoder.
@@ -47,6 +49,7 @@ type broadcast struct {
 	cluster      *localcluster.Cluster
 	home, backup *localcluster.Node
 	ingestURL    string
+	joinQuery    string
 	format       streamFormat
 	stopEncoder  func(os.Signal)
 	client       *http.Client
@@ -84,6 +87,7 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		backup:       cluster.GetNode("edge-2"),
 		ingestURL:    clustertest.StartPublisher(t, cluster).GetIngestURL(streamName),
 		format:       options.format,
+		joinQuery:    options.joinQuery,
 		client:       &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}},
 		publishTimes: map[segmentID]time.Time{},
 	}
@@ -107,7 +111,7 @@ func (b *broadcast) waitForPlaylistURL(t *testing.T, node *localcluster.Node) st
 	t.Helper()
 	var variantURLs []string
 	clustertest.WaitUntil(t, startTimeout, func() (err error) {
-		variantURLs, err = b.listURIs(node.GetJoinURL(streamName))
+		variantURLs, err = b.listURIs(node.GetJoinURL(streamName) + b.joinQuery)
 		return err
 	})
 	return variantURLs[0]
@@ -139,7 +143,7 @@ func (b *broadcast) startEncoder(t *testing.T) {
 	b.stopEncoder = startEncoder(t, buildEncoderArguments(b.format, b.ingestURL+"/%v.m3u8", muxerArguments))
 }
 
-func (b *broadcast) getJoinURL() string { return b.home.GetJoinURL(streamName) }
+func (b *broadcast) getJoinURL() string { return b.home.GetJoinURL(streamName) + b.joinQuery }
 
 // listURIs returns the absolute form of the URI lines of a playlist, at least one.
 func (b *broadcast) listURIs(playlistURL string) ([]string, error) {

@@ -2,11 +2,9 @@ package players
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
@@ -42,12 +40,8 @@ func openTab(t *testing.T, browser context.Context, pageURL string, observed *re
 			if err != nil {
 				return
 			}
-			var unixMilliseconds int64
-			var seconds float64
-			if _, err := fmt.Sscanf(message.Text, "position %d %g", &unixMilliseconds, &seconds); err == nil {
-				observed.addSample(positionSample{time.UnixMilli(unixMilliseconds), seconds})
-			} else if message.Source != "network" {
-				observed.logf("console: %s", message.Text)
+			if message.Source != "network" {
+				observed.addConsoleMessage(message.Text)
 			}
 		}
 	}()
@@ -90,4 +84,15 @@ func saveScreenshot(t *testing.T, tab context.Context, name string) {
 		t.Fatalf("capture screenshot %s: %v", name, err)
 	}
 	saveArtifact(t, name+".png", image)
+}
+
+// setConnection limits all requests of tab to bytesPerSecond. 0 disconnects it, and -1 removes the limit.
+func setConnection(t *testing.T, tab context.Context, bytesPerSecond float64) {
+	t.Helper()
+	_, err := chromedp.Call(tab, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
+		MatchedNetworkConditions: []*network.Conditions{{DownloadThroughput: bytesPerSecond, UploadThroughput: -1, Offline: bytesPerSecond == 0}},
+	})
+	if err != nil {
+		t.Fatalf("limit the connection to %v bytes/s: %v", bytesPerSecond, err)
+	}
 }

@@ -16,7 +16,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
-	"github.com/segrelay/segrelay/internal/watchpage"
+	"github.com/segrelay/segrelay/internal/ui/watchpage"
 )
 
 // player describes one HLS client and its settings.
@@ -33,6 +33,8 @@ type player struct {
 	// environment holds additional variables for the process that startCommand starts.
 	environment []string
 	isWatchPage bool
+	// otherEdgeURLs are the edges that the watch page tries after that of the join URL.
+	otherEdgeURLs []string
 	// isUnclocked marks a player that decodes segments as fast as they arrive.
 	isUnclocked bool
 	// baselineFreeze is the freeze that the player shows on a plain file server
@@ -41,9 +43,11 @@ type player struct {
 }
 
 const (
-	hlsJSLibrary   = "../../internal/watchpage/assets/hls.min.js"
-	shakaLibrary   = "node_modules/shaka-player/dist/shaka-player.compiled.js"
-	videoJSLibrary = "node_modules/video.js/dist/video.min.js"
+	hlsJSLibrary = "../../internal/ui/watchpage/player/hls.min.js"
+	// embeddedLibrary stands for the result of watchpage.BuildPlayerScript.
+	embeddedLibrary = "segrelay-player.js"
+	shakaLibrary    = "node_modules/shaka-player/dist/shaka-player.compiled.js"
+	videoJSLibrary  = "node_modules/video.js/dist/video.min.js"
 )
 
 var (
@@ -60,7 +64,7 @@ var (
 	defaultVideoJS = player{name: "video.js default", library: videoJSLibrary, script: `
 		videojs(video).src({src: url, type: 'application/x-mpegURL'});`}
 
-	documentedHLSJS   = player{name: "hls.js documented", library: hlsJSLibrary, snippetHeading: "hls.js"}
+	embeddedPlayer    = player{name: "segrelay player", library: embeddedLibrary, snippetHeading: "The segrelay player"}
 	documentedShaka   = player{name: "Shaka documented", library: shakaLibrary, snippetHeading: "Shaka Player"}
 	documentedVideoJS = player{name: "video.js documented", library: videoJSLibrary, snippetHeading: "video.js"}
 
@@ -72,7 +76,7 @@ var (
 	exoPlayer      = player{name: "ExoPlayer model", startCommand: startExoPlayerModel, isUnclocked: true}
 
 	defaultPlayers    = []player{defaultHLSJS, defaultShaka, defaultVideoJS}
-	documentedPlayers = []player{documentedHLSJS, documentedShaka, documentedVideoJS, watchPage}
+	documentedPlayers = []player{embeddedPlayer, documentedShaka, documentedVideoJS, watchPage}
 	// singleHostPlayers never fail over to a backup variant.
 	singleHostPlayers = []player{chromiumNative, ffmpeg, gstreamer}
 )
@@ -87,7 +91,8 @@ type viewer struct {
 // startViewers starts each of players on joinURL. It does not wait for playback.
 func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
 	t.Helper()
-	browser := browsertest.Start(t)
+	var browser context.Context
+	_, joinQuery, _ := strings.Cut(joinURL, "?")
 	var viewers []viewer
 	for _, kind := range players {
 		started := viewer{recording: &recording{player: kind}}
@@ -95,9 +100,12 @@ func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
 		if kind.startCommand != nil {
 			kind.startCommand(t, joinURL, started.recording)
 		} else {
+			if browser == nil {
+				browser = browsertest.Start(t)
+			}
 			server := httptest.NewServer(newPageHandler(t, kind, joinURL))
 			t.Cleanup(server.Close)
-			started.tab = openTab(t, browser, server.URL, started.recording)
+			started.tab = openTab(t, browser, server.URL+"/?"+joinQuery, started.recording)
 		}
 		viewers = append(viewers, started)
 	}
@@ -108,12 +116,15 @@ func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
 func newPageHandler(t *testing.T, kind player, joinURL string) http.Handler {
 	t.Helper()
 	if kind.isWatchPage {
-		return watchpage.NewHandler(watchpage.Options{Stream: streamName, Edges: []watchpage.Edge{{Name: "edge-1", URL: getOrigin(t, joinURL)}}})
+		return watchpage.NewHandler(watchpage.Options{Stream: streamName, EdgeURLs: append([]string{getOrigin(t, joinURL)}, kind.otherEdgeURLs...)})
 	}
 	mux := http.NewServeMux()
 	// Hidden video is still decoded, and not compositing it saves half of the CPU time.
 	page := `<!doctype html><link rel="icon" href="data:,"><body style="visibility: hidden"><video autoplay muted width="640" height="360"></video>`
-	if kind.library != "" {
+	if kind.library == embeddedLibrary {
+		mux.Handle("/"+embeddedLibrary, watchpage.NewHandler(watchpage.Options{}))
+		page += `<script src="` + embeddedLibrary + `"></script>`
+	} else if kind.library != "" {
 		if _, err := os.Stat(kind.library); err != nil {
 			clustertest.SkipMissing(t, kind.library)
 		}

@@ -58,8 +58,32 @@ func (r *recording) addSample(sample positionSample) {
 	r.samples = append(r.samples, sample)
 }
 
+// addConsoleMessage records a position from samplerScript, and logs any other text.
+func (r *recording) addConsoleMessage(text string) {
+	var unixMilliseconds int64
+	var seconds float64
+	if _, err := fmt.Sscanf(text, "position %d %g", &unixMilliseconds, &seconds); err == nil {
+		r.addSample(positionSample{time.UnixMilli(unixMilliseconds), seconds})
+	} else {
+		r.logf("console: %s", text)
+	}
+}
+
+// countRequests returns the number of a browser's requests whose URL contains text.
+func (r *recording) countRequests(text string) (count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, line := range r.logLines {
+		if strings.Contains(line, " GET ") && strings.Contains(line, text) {
+			count++
+		}
+	}
+	return count
+}
+
 // addResponse records a complete, successful response if it is a media segment.
 func (r *recording) addResponse(responseURL, protocol string) {
+	responseURL, _, _ = strings.Cut(responseURL, "?")
 	if id, ok := parseSegmentID(responseURL); ok {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

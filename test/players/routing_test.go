@@ -39,7 +39,7 @@ func requireFailover(t *testing.T, live *broadcast, viewers []viewer, fault edge
 
 // listScriptPlayers omits default Shaka Player for a hang, because it waits 10 s for a response.
 func listScriptPlayers(fault edgeFault) []player {
-	players := []player{documentedHLSJS, documentedShaka, documentedVideoJS, defaultHLSJS, defaultVideoJS}
+	players := []player{embeddedPlayer, documentedShaka, documentedVideoJS, defaultHLSJS, defaultVideoJS}
 	if fault.name != hangFault.name {
 		players = append(players, defaultShaka)
 	}
@@ -119,7 +119,7 @@ func TestDocumentedPlayersWaitForStreamToStart(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}, Configure: func(settings *config.Cluster) {
 		settings.Viewer.MeasureSaturation = false
 	}})
-	viewers := startViewers(t, cluster.GetNode("edge-1").GetJoinURL(streamName), documentedHLSJS, documentedShaka, documentedVideoJS)
+	viewers := startViewers(t, cluster.GetNode("edge-1").GetJoinURL(streamName), embeddedPlayer, documentedShaka, documentedVideoJS)
 	time.Sleep(5 * time.Second)
 	(&broadcast{ingestURL: clustertest.StartPublisher(t, cluster).GetIngestURL(streamName)}).startEncoder(t)
 	waitUntilPlaying(t, viewers)

@@ -3,6 +3,7 @@ package browsertest
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -43,4 +44,11 @@ func Evaluate[Result any](t testing.TB, tab context.Context, script string) Resu
 		t.Fatalf("evaluate %.60q: %v", script, err)
 	}
 	return result
+}
+
+// ListOverflows returns the start of the markup of each element that matches selector and is narrower than its content.
+func ListOverflows(t testing.TB, tab context.Context, selector string) []string {
+	t.Helper()
+	return Evaluate[[]string](t, tab, fmt.Sprintf(`[...document.querySelectorAll(%q)]
+		.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.outerHTML.slice(0, 80))`, selector))
 }

@@ -66,11 +66,16 @@ type ReportResponse struct {
 	Reservations map[string]int64 `json:"reservations,omitempty"`
 }
 
+// RecentRejectionPeriod is how long a rejected upload counts as recent.
+const RecentRejectionPeriod = time.Minute
+
 // Report carries a publisher's monitoring data to the origins, which show it in the cluster's status.
 type Report struct {
 	Publisher string `json:"publisher"`
 	// RejectedUploads counts the encoder uploads that the publisher has refused since it started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
+	// HasRecentRejections is true if one of them was within RecentRejectionPeriod.
+	HasRecentRejections bool `json:"has_recent_rejections,omitempty"`
 	// ReloadError is the first line of the error of the publisher's last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
 	// Host is the name of the publisher's machine.

@@ -1,5 +1,5 @@
 // Package watchpage serves a self-contained web page that plays a stream from a
-// cluster's edges and shows its delay, rendition and edge.
+// cluster's edges and shows its delay, rendition and edge. Its player can be embedded in other pages.
 //
 // The page embeds hls.js 1.7.4, whose licence is assets/hls.js-LICENSE.txt.
 package watchpage
@@ -9,6 +9,8 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
+	"strings"
+	"time"
 )
 
 //go:embed assets
@@ -18,31 +20,27 @@ var assetFiles embed.FS
 // come from any host, because edges redirect to edges that Options need not list.
 const contentSecurityPolicy = "default-src 'self'; connect-src * data:; media-src * blob:; worker-src blob:; img-src 'self' data:"
 
-// Edge is a node through which the page may join.
-type Edge struct {
-	Name string `json:"name"`
-	// URL is the public base URL, such as http://127.0.0.1:8000.
-	URL string `json:"url"`
-}
-
 // Options configures the page.
 type Options struct {
 	// Stream is played unless the page's URL has a "stream" query parameter.
 	Stream string `json:"stream"`
-	// Edges are tried in order until one admits the viewer.
-	Edges []Edge `json:"edges"`
+	// EdgeURLs are public base URLs, such as http://127.0.0.1:8000. They are tried in order until one admits the viewer.
+	EdgeURLs []string `json:"edge_urls"`
 }
 
 // NewHandler returns a handler that serves the page at "/". The page uses
 // relative URLs, so it can be mounted under any prefix with http.StripPrefix.
 //
-// With the query "embed=1" the page omits its header and fills its frame. It
-// posts {type: "segrelay-playback", state, edge, rendition, delaySeconds} to a
-// same-origin parent window twice a second.
+// The query parameters "token" and "latency" are passed to the join. With "embed=1" the page omits
+// its header and fills its frame. It posts the player's status, with the type "segrelay-playback",
+// to a same-origin parent window.
 func NewHandler(options Options) http.Handler {
 	assets, _ := fs.Sub(assetFiles, "assets") // fails only for an invalid path
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(assets))
+	mux.HandleFunc("GET /segrelay-player.js", func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeContent(writer, request, request.URL.Path, time.Time{}, strings.NewReader(BuildPlayerScript()))
+	})
 	mux.HandleFunc("GET /options.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(options) // fails only if the client disconnected

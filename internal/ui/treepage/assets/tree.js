@@ -5,6 +5,7 @@
 import { createElement, formatCount, formatDelay, updateChildren } from './format.js';
 
 const MAX_CARDS_PER_TIER = 8;
+const MIN_CARD_WIDTH_PX = 96;
 
 /** @type {Record<ProcessState, string[]>} */
 const ACTIONS_BY_PROCESS_STATE = { running: ['Kill', 'Pause'], paused: ['Kill', 'Resume'], stopped: ['Restart'] };
@@ -30,13 +31,13 @@ export function createActions(name, processState) {
 
 /**
  * @param {State} state
- * @param {string} selectedName
+ * @param {TreeNode[]} selectedNodes
  * @param {string} pathEndName The node whose chain of parents is highlighted.
  */
-export function renderTree(state, selectedName, pathEndName) {
+export function renderTree(state, selectedNodes, pathEndName) {
   const tiers = ['origin', 'shield', 'regional', 'edge'].map((tier) => state.nodes.filter((node) => node.tier === tier)).filter((nodes) => nodes.length > 0);
-  const isCompact = tiers.some((nodes) => nodes.length > MAX_CARDS_PER_TIER);
-  const key = state.nodes.map((node) => `${node.name} ${node.tier} ${node.preferred_parent}`).join();
+  const isCompact = tiers.some((nodes) => nodes.length > Math.min(MAX_CARDS_PER_TIER, container.clientWidth / MIN_CARD_WIDTH_PX));
+  const key = isCompact + state.nodes.map((node) => `${node.name} ${node.tier} ${node.preferred_parent}`).join();
   if (key !== layoutKey) {
     layoutKey = key;
     buildLayout(tiers, isCompact);
@@ -50,7 +51,7 @@ export function renderTree(state, selectedName, pathEndName) {
     const processState = state.processes?.[node.name];
     element.dataset.health = isRunning(processState) ? node.health : 'critical';
     element.classList.toggle('on-path', path.has(node.name));
-    element.classList.toggle('selected', node.name === selectedName);
+    element.classList.toggle('selected', selectedNodes.includes(node));
     if (!isCompact) {
       renderCard(element, node, processState);
     }
@@ -91,7 +92,7 @@ function buildLayout(tiers, isCompact) {
 
 /** @param {TreeNode[]} nodes The nodes of one tier. */
 function createGroups(nodes) {
-  const getLabel = (/** @type {TreeNode} */ node) => node.preferred_parent ?? node.name;
+  const getLabel = (/** @type {TreeNode} */ node) => (node.preferred_parent ? `under ${node.preferred_parent}` : node.name);
   const labels = [...new Set(nodes.map(getLabel))].sort((a, b) => a.localeCompare(b, 'en', { numeric: true }));
   const groups = labels.map((label) => {
     const cells = nodes.filter((node) => getLabel(node) === label).map((node) => elementsByName.get(node.name));

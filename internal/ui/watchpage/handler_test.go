@@ -10,7 +10,7 @@ import (
 )
 
 func TestPageAndItsReferencesAreServedUnderPrefix(t *testing.T) {
-	expected := Options{Stream: "</script>", Edges: []Edge{{Name: "edge-1", URL: "http://127.0.0.1:1"}}}
+	expected := Options{Stream: "</script>", EdgeURLs: []string{"http://127.0.0.1:1"}}
 	handler := http.StripPrefix("/watch", NewHandler(expected))
 	getFile := func(name string) []byte {
 		recorder := httptest.NewRecorder()

@@ -4,6 +4,8 @@ export interface TreeNode {
   name: string;
   tier: string;
   zone?: string;
+  url: string;
+  peer_address: string;
   health: 'ok' | 'warning' | 'critical' | 'disabled';
   reporting: boolean;
   preferred_parent?: string;
@@ -41,6 +43,19 @@ export interface Problem {
   nodes?: string[];
 }
 
+export interface AudienceRow {
+  stream: string;
+  rendition: string;
+  zone: string;
+  viewers: number;
+}
+
+export interface NodeHistory {
+  health_since: string;
+  last_seen?: string;
+  last_parent?: string;
+}
+
 export type ProcessState = 'running' | 'paused' | 'stopped';
 
 export interface State {
@@ -49,7 +64,9 @@ export interface State {
   streams: Stream[];
   unsaved_segments: number;
   rejected_uploads: number;
+  audience: AudienceRow[];
   nodes: TreeNode[];
+  histories: Record<string, NodeHistory>;
   error?: string;
   has_player: boolean;
   processes?: Record<string, ProcessState>;

@@ -14,13 +14,18 @@ import (
 
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
 //go:embed assets
 var assetFiles embed.FS
 
-// minCollectInterval bounds the load on the cluster, however many pages are open.
-const minCollectInterval = 500 * time.Millisecond
+const (
+	// minCollectInterval bounds the load on the cluster, however many pages are open.
+	minCollectInterval = 500 * time.Millisecond
+	// historyInterval is the period of collection while no page is open.
+	historyInterval = 2 * time.Second
+)
 
 // Options configures the page.
 type Options struct {
@@ -37,6 +42,8 @@ type state struct {
 	*status.Tree
 	Error     string `json:"error,omitempty"`
 	HasPlayer bool   `json:"has_player"`
+	// Histories is keyed by node name.
+	Histories map[string]nodeHistory `json:"histories"`
 	// Processes is present only with Options.Cluster.
 	Processes map[string]localcluster.State `json:"processes,omitempty"`
 }
@@ -51,8 +58,10 @@ type page struct {
 
 // NewHandler returns the page at "/". It has no authentication, so it answers only requests that
 // name an IP address or localhost, and it accepts actions only from its own origin.
-func NewHandler(options Options) http.Handler {
+// It records the nodes' histories until ctx ends.
+func NewHandler(ctx context.Context, options Options) http.Handler {
 	page := &page{options: options}
+	go page.recordHistories(ctx)
 	assets, _ := fs.Sub(assetFiles, "assets") // Sub fails only for an invalid path.
 	files := http.FileServerFS(assets)
 	mux := http.NewServeMux()
@@ -95,12 +104,19 @@ func (p *page) serveTree(writer http.ResponseWriter, request *http.Request) {
 	_ = json.NewEncoder(writer).Encode(current) // Encode fails only if the client disconnected.
 }
 
+func (p *page) recordHistories(ctx context.Context) {
+	for tick.SleepUntil(ctx, time.Now().Add(historyInterval)) {
+		p.collectState(ctx)
+	}
+}
+
 func (p *page) collectState(ctx context.Context) state {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if time.Since(p.collectedAt) >= minCollectInterval {
 		tree, err := p.options.Collect(ctx)
-		p.collected, p.collectedAt = state{Tree: tree, HasPlayer: p.options.Player != nil}, time.Now()
+		p.collectedAt = time.Now()
+		p.collected = state{Tree: tree, HasPlayer: p.options.Player != nil, Histories: updateHistories(p.collected.Histories, tree.Nodes, p.collectedAt)}
 		if err != nil {
 			p.collected.Error = err.Error()
 		}

@@ -43,3 +43,15 @@ export function updateChildren(parent, children) {
     parent.replaceChildren(...children);
   }
 }
+
+/**
+ * @param {string[]} names
+ * @returns {(string | Node)[]} Comma-separated buttons, each of which selects a node.
+ */
+export function createNodeLinks(names) {
+  return names.flatMap((name) => {
+    const link = createElement('button', 'link', name);
+    link.dataset.name = name;
+    return [', ', link];
+  }).slice(1);
+}

@@ -1,0 +1,267 @@
+// Joins a stream, joins again when the session is lost, and reports what the viewer sees and why.
+
+/**
+ * @typedef {'joining' | 'live' | 'behind' | 'paused' | 'buffering' | 'slow-connection' | 'offline' | 'interrupted'
+ *   | 'unavailable' | 'not-started' | 'ended' | 'denied' | 'unsupported'} PlayerState
+ * @typedef {{state: PlayerState, message: string}} PlayerCondition message is for the viewer, and empty while video plays.
+ * @typedef {PlayerCondition & {edge: string, rendition: string, delaySeconds: number | null, bufferSeconds: number | null, stallCount: number}} PlayerStatus
+ * @typedef {object} PlayerOptions
+ * @property {(status: PlayerStatus) => void} [onStatus] Called every STATUS_INTERVAL_MS.
+ * @property {() => string | Promise<string>} [getToken] Returns the JWT for each join.
+ */
+
+const STATUS_INTERVAL_MS = 200;
+// An edge may hold a join for 3 s.
+const JOIN_TIMEOUT_MS = 5000;
+const JOIN_RETRY_MS = 1000;
+const CONNECTION_CHECK_TIMEOUT_MS = 2000;
+const ENDED_POLL_INTERVAL_MS = 5000;
+// A stall is attributed to the connection once new media has been listed this long after its start.
+const SLOW_CONNECTION_STALL_MS = 1000;
+
+/** @type {Map<string, string>} Messages by Segrelay-Reason, for the refusals after which the player stops. */
+const DENIAL_MESSAGES = new Map([
+  ['revoked', 'Your access to this broadcast has been revoked.'],
+  ['session-limit', 'Playback stopped because this account is watching on too many devices.'],
+  ['invalid-jwt', 'Your access token is missing, invalid or expired. Sign in again.'],
+]);
+
+/** @type {Partial<Record<PlayerState, string>>} */
+const STATE_MESSAGES = {
+  'buffering': 'Waiting for video.',
+  'slow-connection': 'Your connection is too slow. The broadcast is running.',
+  'offline': 'Your connection is down. Playback resumes when it returns.',
+  'interrupted': 'The broadcast is interrupted. Your connection is working.',
+  'unavailable': 'The broadcast\'s servers are not responding. Your connection is working.',
+  'not-started': 'The broadcast has not started.',
+  'ended': 'The broadcast has ended.',
+  'unsupported': 'This browser lacks Media Source Extensions with H.264.',
+};
+
+/**
+ * @param {PlayerState} state
+ * @returns {PlayerCondition}
+ */
+const createCondition = (state, message = STATE_MESSAGES[state] ?? '') => ({ state, message });
+
+/** @param {number} durationMs */
+const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+
+/** @returns {Promise<boolean>} Whether the server of the embedding page answers, with any status. */
+const checkConnection = () => fetch(location.href, { method: 'HEAD', cache: 'no-store', redirect: 'manual', signal: AbortSignal.timeout(CONNECTION_CHECK_TIMEOUT_MS) })
+  .then(() => true, () => false);
+
+class SegrelayPlayer {
+  #video;
+  #options;
+  /** @type {URL[]} The next one to try is first. */
+  #joinUrls;
+  /** @type {PlaybackSession | null} */
+  #session = null;
+  /** Why there is no working session. */
+  #joinCondition = createCondition('joining', 'Joining.');
+  #failedJoinCount = 0;
+  /** The viewer's choice. video.paused also becomes true when a session is replaced. */
+  #shouldPlay;
+  #stallCount = 0;
+  #stallTime = 0;
+  #lifetime = new AbortController();
+
+  /**
+   * @param {HTMLVideoElement} video Starts by itself if it has the autoplay attribute.
+   * @param {string | string[]} joinUrls Tried in order until one admits the viewer.
+   * @param {PlayerOptions} [options]
+   */
+  constructor(video, joinUrls, options = {}) {
+    this.#joinUrls = [joinUrls].flat().map((url) => new URL(url, location.href));
+    if (this.#joinUrls.length === 0) {
+      throw new TypeError('joinUrls: expected at least one URL');
+    }
+    this.#video = video;
+    this.#options = options;
+    this.#shouldPlay = video.autoplay;
+    const { autoplay } = video;
+    video.autoplay = false;
+
+    const { signal } = this.#lifetime;
+    video.addEventListener('pause', () => { this.#shouldPlay &&= video.ended; }, { signal });
+    video.addEventListener('play', () => {
+      if (!this.#shouldPlay) {
+        this.#session?.seekToLiveEdge();
+      }
+      this.#shouldPlay = true;
+    }, { signal });
+    video.addEventListener('waiting', () => {
+      this.#stallTime ||= performance.now();
+      this.#stallCount += Number(!video.seeking && video.played.length > 0);
+    }, { signal });
+    video.addEventListener('playing', () => { this.#stallTime = 0; }, { signal });
+    const timer = setInterval(() => options.onStatus?.(this.getStatus()), STATUS_INTERVAL_MS);
+    signal.addEventListener('abort', () => {
+      clearInterval(timer);
+      video.autoplay = autoplay;
+    });
+
+    if (Hls.isSupported()) {
+      this.#maintainSession();
+    } else {
+      this.#joinCondition = createCondition('unsupported');
+    }
+  }
+
+  /** Stops playback and all requests. */
+  destroy() {
+    this.#lifetime.abort();
+    this.#closeSession(createCondition('paused'));
+  }
+
+  /** @returns {PlayerStatus} */
+  getStatus() {
+    const hls = this.#session?.hls;
+    return {
+      ...this.#getCondition(),
+      edge: this.#session?.edgeName ?? '',
+      rendition: this.#session?.getRendition() ?? '',
+      delaySeconds: hls?.playingDate ? (Date.now() - hls.playingDate.getTime()) / 1000 : null,
+      bufferSeconds: hls?.mainForwardBufferInfo?.len ?? null,
+      stallCount: this.#stallCount,
+    };
+  }
+
+  #hasMedia() {
+    return !this.#video.ended && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+  }
+
+  /** @returns {PlayerCondition} */
+  #getCondition() {
+    const session = this.#session;
+    if (!session) {
+      return this.#joinCondition;
+    }
+    if (!this.#shouldPlay) {
+      return createCondition('paused');
+    }
+    if (this.#hasMedia() && session.hasAdvanced) {
+      return createCondition(session.isBehind ? 'behind' : 'live');
+    }
+    if (session.isLost()) {
+      return this.#joinCondition;
+    }
+    if (session.isInterrupted) {
+      return createCondition('interrupted');
+    }
+    if (!session.hasAdvanced) {
+      return createCondition('joining');
+    }
+    return createCondition(this.#stallTime && session.advanceTime - this.#stallTime > SLOW_CONNECTION_STALL_MS ? 'slow-connection' : 'buffering');
+  }
+
+  /** A lost session keeps retrying until a new join succeeds, because a full edge refuses joins but serves sessions. */
+  async #maintainSession() {
+    while (!this.#lifetime.signal.aborted && this.#joinCondition.state !== 'denied') {
+      const session = this.#session;
+      let delayMs = STATUS_INTERVAL_MS;
+      if (this.#stallTime && (session?.isInterrupted || session?.failedOrigins.length)) {
+        this.#stallTime = performance.now(); // The stall so far has another cause than a slow connection.
+      }
+      if (DENIAL_MESSAGES.has(session?.refusalReason)) {
+        this.#closeSession(createCondition('denied', DENIAL_MESSAGES.get(session.refusalReason)));
+      } else if (session?.endedPlaylistUrl) {
+        // Only a viewer who was watching live sees the last segments.
+        if (!session.hasAdvanced || this.#video.paused || (session.isLost() && !this.#hasMedia())) {
+          this.#closeSession(createCondition('ended'));
+          await this.#waitForRestart(session.endedPlaylistUrl);
+        }
+      } else if (this.#needsJoin()) {
+        delayMs = await this.#joinStream();
+      }
+      await sleep(delayMs);
+    }
+  }
+
+  #needsJoin() {
+    return !this.#lifetime.signal.aborted && (this.#session?.isLost() ?? true) && !DENIAL_MESSAGES.has(this.#session?.refusalReason);
+  }
+
+  /**
+   * Returns when the ended playlist is live again or gone. Polling by joins would count a session each time.
+   * @param {string} playlistUrl
+   */
+  async #waitForRestart(playlistUrl) {
+    for (let playlist = '#EXT-X-ENDLIST'; playlist.includes('#EXT-X-ENDLIST');) {
+      await sleep(ENDED_POLL_INTERVAL_MS * (0.5 + Math.random()));
+      playlist = this.#lifetime.signal.aborted ? ''
+        : await fetch(playlistUrl, { signal: AbortSignal.timeout(JOIN_TIMEOUT_MS) }).then((response) => response.text()).catch(() => '');
+    }
+  }
+
+  /** @returns {Promise<number>} The delay before the next attempt, in milliseconds. */
+  async #joinStream() {
+    if (this.#failedJoinCount === 0) {
+      const hasFailed = (/** @type {URL} */ url) => Number(this.#session?.failedOrigins.includes(url.origin) ?? false);
+      this.#joinUrls.sort((a, b) => hasFailed(a) - hasFailed(b));
+    }
+    const url = new URL(this.#joinUrls[0]);
+    this.#joinUrls.push(this.#joinUrls.shift());
+    const isLastUrl = ++this.#failedJoinCount % this.#joinUrls.length === 0;
+    const retryMs = JOIN_RETRY_MS * (0.5 + Math.random());
+    let response, playlist;
+    try {
+      if (this.#options.getToken) {
+        url.searchParams.set('token', await this.#options.getToken());
+      }
+      response = await fetch(url, { signal: AbortSignal.timeout(JOIN_TIMEOUT_MS) });
+      playlist = await response.text();
+    } catch {
+      if (isLastUrl) {
+        this.#joinCondition = createCondition(await checkConnection() ? 'unavailable' : 'offline');
+      }
+      return isLastUrl ? retryMs : 0;
+    }
+    const reason = response.headers.get('Segrelay-Reason');
+    if (response.ok) {
+      this.#failedJoinCount = 0;
+      this.#joinCondition = createCondition('joining', 'Reconnecting.');
+      if (this.#needsJoin()) {
+        this.#startSession({ url: response.url, playlist, hasSession: response.headers.has('Segrelay-Session') });
+      }
+    } else if (DENIAL_MESSAGES.has(reason)) {
+      this.#closeSession(createCondition('denied', DENIAL_MESSAGES.get(reason)));
+    } else if (response.status !== 404) {
+      const cause = ['full', 'no-edge', 'crowded'].includes(reason) ? 'full' : `unavailable (status ${response.status})`;
+      this.#joinCondition = createCondition('unavailable', `The broadcast is ${cause}. Retrying.`);
+    } else if (this.#joinCondition.state !== 'ended') {
+      this.#joinCondition = createCondition(this.#session ? 'interrupted' : 'not-started');
+    }
+    return Number(response.headers.get('Retry-After')) * 1000 || retryMs;
+  }
+
+  /** @param {Join} join */
+  #startSession(join) {
+    this.#closeSession(this.#joinCondition);
+    const session = this.#session = new PlaybackSession(this.#video, join);
+    session.hls.once(Hls.Events.LEVEL_LOADED, () => {
+      if (session.endedPlaylistUrl) {
+        session.hls.stopLoad();
+      } else if (this.#shouldPlay) {
+        this.#video.play().catch((error) => { this.#shouldPlay &&= error.name !== 'NotAllowedError'; });
+      }
+    });
+    // Any edge takes a join, so the session's edges remain candidates when the configured URLs fail.
+    const { pathname, search } = this.#joinUrls.at(-1);
+    for (const edgeUrl of join.hasSession ? [join.url, ...join.playlist.match(/^https?:.*/gm) ?? []] : []) {
+      const candidate = new URL(pathname + search, edgeUrl);
+      if (!this.#joinUrls.some(({ origin }) => origin === candidate.origin)) {
+        this.#joinUrls.push(candidate);
+      }
+    }
+  }
+
+  /** @param {PlayerCondition} condition */
+  #closeSession(condition) {
+    this.#session?.hls.destroy();
+    this.#session = null;
+    this.#stallTime = 0;
+    this.#joinCondition = condition;
+  }
+}

@@ -1,0 +1,197 @@
+// Plays one admitted join with hls.js, and moves between its edges when one fails.
+
+/** @typedef {{url: string, playlist: string, hasSession: boolean}} Join A multivariant playlist and its final URL. */
+
+const MINIMUM_FAILOVER_INTERVAL_MS = 200;
+const EDGES_PER_SESSION = 2;
+const CATCH_UP_RATE = 1.1;
+const REFILL_RATE = 0.95;
+
+/**
+ * @param {number | undefined} status HTTP status; 0 or undefined without a response.
+ * @returns {boolean} Whether the edge failed, as opposed to refusing one request.
+ */
+const isEdgeFailure = (status) => !status || status >= 500;
+
+/**
+ * @param {unknown} networkDetails The field of an hls.js event.
+ * @param {string} name
+ */
+const getResponseHeader = (networkDetails, name) => (networkDetails instanceof XMLHttpRequest && networkDetails.getResponseHeader(name)) || '';
+
+/** @param {string} playlistUrl */
+const getRenditionName = (playlistUrl) => decodeURIComponent(new URL(playlistUrl).pathname.split('/').at(-2));
+
+/**
+ * @param {number} maxTimeToFirstByteMs
+ * @returns {import('hls.js').LoadPolicy} A policy that retries edge failures without limit.
+ */
+const createLoadPolicy = (maxTimeToFirstByteMs) => {
+  /** @type {import('hls.js').RetryConfig} */
+  const retry = {
+    maxNumRetry: Infinity, retryDelayMs: 250, maxRetryDelayMs: 250,
+    shouldRetry: (_config, _count, _isTimeout, response) => isEdgeFailure(response?.code),
+  };
+  return { default: { maxTimeToFirstByteMs, maxLoadTimeMs: 20000, timeoutRetry: retry, errorRetry: retry } };
+};
+
+/**
+ * @param {Join} join Answers the request for the multivariant playlist, which would otherwise join again.
+ * @param {import('hls.js').LoaderConfig} loadPolicy Replaces hls.js's 0.8 s timeout for a part's blocking reload,
+ *   which expires before the edge's and so cannot distinguish a paused encoder from a hung edge.
+ * @returns {import('hls.js').PlaylistLoaderConstructor}
+ */
+const createPlaylistLoader = (join, loadPolicy) => {
+  const DefaultLoader = /** @type {import('hls.js').PlaylistLoaderConstructor} */ (Hls.DefaultConfig.loader);
+  return class extends DefaultLoader {
+    /** @type {import('hls.js').Loader<import('hls.js').PlaylistLoaderContext>['load']} */
+    load(context, config, callbacks) {
+      if (context.type === 'manifest') {
+        // Loaders must complete asynchronously.
+        queueMicrotask(() => callbacks.onSuccess({ url: join.url, data: join.playlist }, this.stats, context, null));
+      } else {
+        // A retry inside the loader would hide the error from PlaybackSession.
+        super.load(context, { ...config, loadPolicy: { ...loadPolicy, timeoutRetry: null, errorRetry: null } }, callbacks);
+      }
+    }
+  };
+};
+
+/** All times are values of performance.now. */
+class PlaybackSession {
+  hls;
+  edgeName = '';
+  /** The Segrelay-Reason of the last 403. */
+  refusalReason = '';
+  /** The URL of the media playlist, once it has EXT-X-ENDLIST. */
+  endedPlaylistUrl = '';
+  /** Whether the playlist has grown since the join. Until then its media may be of any age. */
+  hasAdvanced = false;
+  /** When the playlist last grew, or else first loaded. */
+  advanceTime = 0;
+  /** Whether an edge has answered without new media although some was due. */
+  isInterrupted = false;
+  /** Whether playback is too far from the live edge to catch up by its rate. */
+  isBehind = false;
+  /** @type {string[]} Origins of the edges that have failed since a playlist last loaded. */
+  failedOrigins = [];
+
+  #video;
+  #playlistPolicy = createLoadPolicy(2000);
+  #answerTime = performance.now();
+  #failoverTime = -Infinity;
+  #hasFatalError = false;
+  #head = { rendition: '', msn: 0, partIndex: 0 };
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {Join} join
+   */
+  constructor(video, join) {
+    this.#video = video;
+    const hasParts = join.playlist.includes('/parts.m3u8');
+    this.hls = new Hls({
+      pLoader: createPlaylistLoader(join, this.#playlistPolicy.default),
+      playlistLoadPolicy: this.#playlistPolicy,
+      fragLoadPolicy: createLoadPolicy(1500),
+      keyLoadPolicy: createLoadPolicy(1500),
+      // A CDN has no session to report to, and might cache each query separately.
+      cmcd: join.hasSession ? { includeKeys: ['bl', 'bs'] } : undefined,
+      backBufferLength: 30,
+      liveSyncOnStallIncrease: 0,
+      // 0 selects PART-HOLD-BACK. 3.5 leaves 2.5 segments in the buffer when one arrives, which outlasts a timeout.
+      ...(hasParts ? { liveSyncDurationCount: 0, enableWorker: false } : { liveSyncDurationCount: 3.5 }),
+      liveMaxLatencyDurationCount: 10,
+    });
+    this.hls.on(Hls.Events.LEVEL_LOADED, (_event, loaded) => this.#observePlaylist(loaded));
+    this.hls.on(Hls.Events.ERROR, (_event, error) => this.#handleError(error));
+    this.hls.attachMedia(video);
+    this.hls.loadSource(join.url);
+  }
+
+  /** @returns {boolean} Whether a new join is needed. The session keeps retrying, and may recover first. */
+  isLost() {
+    const maxSilenceMs = (EDGES_PER_SESSION + 0.5) * this.#playlistPolicy.default.maxTimeToFirstByteMs;
+    return this.#hasFatalError || this.failedOrigins.length > EDGES_PER_SESSION || performance.now() - this.#answerTime > maxSilenceMs;
+  }
+
+  getRendition() {
+    const level = this.hls.levels[this.hls.currentLevel];
+    return level ? getRenditionName(level.uri) : '';
+  }
+
+  seekToLiveEdge() {
+    if (!this.endedPlaylistUrl && this.hls.liveSyncPosition > this.#video.currentTime) {
+      this.#video.currentTime = this.hls.liveSyncPosition;
+      this.isBehind = false;
+    }
+  }
+
+  /** @param {import('hls.js').LevelLoadedData} loaded */
+  #observePlaylist({ details, networkDetails }) {
+    const now = this.#answerTime = performance.now();
+    this.failedOrigins = [];
+    this.edgeName = getResponseHeader(networkDetails, 'Segrelay-Edge') || new URL(details.url).host;
+    this.endedPlaylistUrl = details.live ? '' : details.url.split('?')[0];
+    // An edge answers a blocking reload within 1.5 target durations.
+    this.#playlistPolicy.default.maxTimeToFirstByteMs = details.targetduration * 1500 + 500;
+
+    // Renditions may be numbered differently, so only consecutive playlists of one rendition are compared.
+    const previous = this.#head;
+    const head = this.#head = { rendition: getRenditionName(details.url), msn: details.lastPartSn, partIndex: details.lastPartIndex };
+    this.advanceTime ||= now;
+    if (details.live && head.rendition === previous.rendition && (head.msn - previous.msn || head.partIndex - previous.partIndex) > 0) {
+      this.hasAdvanced = true;
+      this.advanceTime = now;
+      this.#correctLatency(details);
+    }
+    this.isInterrupted = now - this.advanceTime > details.targetduration * 1400;
+  }
+
+  /** @param {import('hls.js').LevelDetails} details A playlist that has just grown, so that its end is the live edge. */
+  #correctLatency(details) {
+    const video = this.#video;
+    const excessSeconds = details.edge - video.currentTime - this.hls.targetLatency;
+    this.isBehind = excessSeconds > 2 * details.targetduration;
+    if (video.paused || video.played.length === 0) {
+      return;
+    }
+    const unitSeconds = details.partTarget || details.targetduration;
+    const position = video.currentTime + excessSeconds;
+    const { buffered } = video;
+    // On a slow line, a seek beyond the buffer would discard the download in progress every time.
+    const isBuffered = buffered.length > 0 && buffered.start(buffered.length - 1) <= position && position < buffered.end(buffered.length - 1);
+    if (excessSeconds > Math.min(4 * unitSeconds, 1.5 * details.targetduration) && isBuffered) {
+      video.currentTime = position;
+      video.playbackRate = 1;
+      this.isBehind = false;
+    } else if (excessSeconds > unitSeconds / 2) {
+      video.playbackRate = CATCH_UP_RATE;
+    } else if (excessSeconds < -unitSeconds / 2) {
+      video.playbackRate = REFILL_RATE;
+    } else if (excessSeconds * (video.playbackRate - 1) < 0) {
+      video.playbackRate = 1;
+    }
+  }
+
+  /** @param {import('hls.js').ErrorData} error */
+  #handleError(error) {
+    if (error.response?.code === 403) {
+      this.refusalReason = getResponseHeader(error.networkDetails, 'Segrelay-Reason');
+    }
+    this.#hasFatalError ||= error.fatal;
+    const { hls } = this;
+    const level = hls.loadLevelObj;
+    if (error.fatal || !level || !/Load(Error|TimeOut)$/.test(error.details) || !isEdgeFailure(error.response?.code)) {
+      return;
+    }
+    // hls.js would try every rendition of a failed edge before its backup. details.url differs from uri after a redirect.
+    const failedOrigin = new URL(error.frag?.url ?? error.url).origin;
+    const isCurrentEdge = [level.uri, level.details?.url].some((url) => url && new URL(url).origin === failedOrigin);
+    if (isCurrentEdge && performance.now() - this.#failoverTime >= MINIMUM_FAILOVER_INTERVAL_MS) {
+      this.#failoverTime = performance.now();
+      this.failedOrigins = [...this.failedOrigins.slice(-EDGES_PER_SESSION), failedOrigin];
+      hls.pathwayPriority = [...hls.pathways.filter((pathway) => pathway !== level.pathwayId), level.pathwayId];
+    }
+  }
+}

@@ -138,11 +138,12 @@ func TestClosingTheChannelResumesEveryWaiter(t *testing.T) {
 	runVariants(t, func(t *testing.T, v variant) {
 		event, body := make(chan struct{}), createBody(1, 100_000)
 		f := v.start(t, transport.Options{Handler: serveBodyAfter(event, body)})
-		const waiterCount = 520 // Enough for several event loops.
+		f.client.Timeout = 10 * testTimeout // The first request waits for the handshakes of all others.
+		const waiterCount = 520             // Enough for several event loops.
 		var clients sync.WaitGroup
 		for index := range int64(waiterCount) {
 			clients.Go(func() { f.checkBody("/wait", body) })
-			if v.protocol == tlsHTTP2 && index%16 == 0 { // Avoids a burst of redundant dials.
+			if index%16 == 0 { // Avoids redundant HTTP/2 dials, and handshakes that time out on a busy machine.
 				f.waitForWaiters(index + 1)
 			}
 		}

@@ -269,8 +269,8 @@ type deliveryRecorder chan transport.Delivery
 
 func (r deliveryRecorder) ObserveDelivery(delivery transport.Delivery) { r <- delivery }
 
+// This test is not parallel, so that no other delays the loop past its deadlines.
 func TestResponsesStartInOrderOfSlack(t *testing.T) {
-	t.Parallel()
 	for _, protocol := range []string{plainHTTP1, tlsHTTP1, tlsHTTP2} {
 		const viewerCount = 12
 		// The requests wait for one event, so the loop reads all of them before a deadline that is in the future.
@@ -312,8 +312,8 @@ func TestResponsesStartInOrderOfSlack(t *testing.T) {
 	}
 }
 
+// This test is not parallel, so that no other delays the loop past its deadlines.
 func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
-	t.Parallel()
 	deliveries, start := make(deliveryRecorder, 8), time.Now()
 	// The query is the body's length, and its deadline in milliseconds before start.
 	f := variant{transport.EngineEpoll, tlsHTTP2}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, now time.Time) transport.Result {

@@ -191,3 +191,58 @@ another fault is most likely to remain.
 On ten machines, with the skewed clocks and faults above, `ba752a3` and `2f9df37` broke no promise. The first met every speed target. The second missed two:
 4.84 s for an edge whose link shrank, and 2.16 s for an edge that lost power. A power loss closes no connection, so a viewer with a request
 in progress waits for its 2 s timeout, as in a hang.
+
+## Drifting renditions, the lease and zones
+
+The first checker had the product's old assumption: every rendition had 1.000 s segments under one MSN. It could not see media
+dropped to align numbers, a slow encoder, or a session that loses both of its edges. Its encoders now have a media clock, and
+its viewers a track per kind of media.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Drift within a two-minute run | 1.001 s video and 0.96 s audio: one MSN every 23 s | ffmpeg's own drift needs 17 minutes for one. |
+| Alignment | Compare pairs of segments by their encoder's media time | Reconstructing the expected playlist would be a second sequencer. |
+| "Reported as lost" | A problem that names the file or its MSN, used for one upload | Any problem at about that time would let one report excuse every loss. |
+| What a viewer knows | Two listed edges and the last redirect | The earlier viewer kept every host that it had been redirected to, which no player does. |
+| Random faults in the default run | Two bounded episodes on the same cluster: 127 s and 105 CPU-seconds on two cores | A second cluster took 153 CPU-seconds in 107 s. An unbounded draw chose a rolling restart, with 16 s per edge, and took 181 s. |
+| Cost of a long run | 100 viewers at a quarter of the bitrates: 1.05 and 1.24 cores in two runs on two cores | |
+
+### Findings
+
+| Seed | Finding | State |
+|---|---|---|
+| 5006 | P5: a publisher that had been replaced after one late segment did not replace a writer that lost three variants. Viewers were 9.3 s behind. | Fixed; the seed passes |
+| 1 | P3: when one origin's inbound partition healed, the standby replaced a healthy writer, in one of four runs. | Fixed; four of four pass, too few to prove it |
+| 1 | After that partition, a slow encoder was replaced in 6.7 s instead of 4.5 s. | Fixed |
+| 5001, 5004 | Uploads accepted just before a demotion were neither published nor reported. | Fixed |
+| 1 | The first subtitle batch of a restarted encoder was held for 3 s. | Fixed |
+| 5001 | P6: with edges failing in turn, a full edge refused 76 requests of watching viewers while others had room. Edges had no figures of each other. | Fixed |
+| 5001, 5004, 5011, 5012 | A session that was redirected into the zone of its other listed edge needs two timeouts when that zone hangs: 3.2 to 3.5 s, and 4.8 s for polled subtitles, against 3 s. | Open |
+| 5010 | After a publisher restart, a subtitle batch that spans the restart gets the discontinuity 3 s before video does. | Open |
+| 5004, 5008, 5010, 5013 | A node failed over although neither it nor a parent had a fault, on busy CPUs. | Open |
+| 1 | On starved CPUs, a displaced viewer got 410 for the rendition that it was playing, and another 503. | Open |
+
+Four new rules claimed too much at first:
+
+- A join before the first subtitle batch has no subtitles. Listing them would break P4, and waiting would delay the video.
+- Dates differed by 9 ms after a publisher restart. Without the encoder's dates, a publisher that missed segments cannot know their durations.
+- A takeover can repeat one segment, because all renditions resume at one time. `no-replay` allows one.
+- The takeover from a slow encoder within 6 s is a speed target: viewers were under 3 s behind. The promise is checked at 9 s. A first guess, that
+  the standby counted itself as behind, led to an exemption that would have hidden seed 5006 from this rule. It was removed.
+
+One existing rule changed: subtitles skipped a discontinuity sequence whose run ended before their first segment, which alignment
+requires. The targets were tightened from 2 s to 1 s for parents' faults, and from 4 s to 3 s for a hung edge.
+
+### Runs
+
+Long runs had 8 to 12 episodes instead of 30. Those marked * had two cores to themselves. The others shared 16 at load averages of 12 to 240.
+
+| Commit | Passed | Missed only a target | Broke a rule of a promise |
+|---|---|---|---|
+| `d85dafb` | | | 5001 |
+| `02f4bbf` | | 5001 | 5004*; 5003* and 5005 only the first form of `no-replay`. 5002* was stopped after 6 minutes. |
+| `ad1d07e` | 5007 | 5002, 5008 | 5006; 5009, a delay of 2.12 s under overload while the checker itself was not scheduled |
+| `0fea8c6` | | 5011, 5012 | 5010 |
+| `0aa11b8` | 5006 | 5013 | |
+
+In its final form the default run passed three of four times on `d30c08c` and four of four on `0aa11b8`, each on two cores of its own.

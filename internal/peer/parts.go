@@ -14,12 +14,10 @@ const afterPartParameter = "after_part"
 
 // sendParts sends the parts of open that the child lacks, and reports whether there were any.
 func (t *transfer) sendParts(open segment.OpenSegment) bool {
-	if len(t.sent) > 0 || len(open) == 0 {
+	if len(t.sent) > 0 {
 		return false
 	}
-	if _, index, ok := segment.ParsePartName(t.heldPartName); ok && open[0].FormatPartName(index) == t.heldPartName {
-		open = open[min(index+1, len(open)):]
-	}
+	open = open.ListPartsAfter(t.heldPartName)
 	for _, part := range open {
 		t.writeBuffers(part.Frame())
 		t.heldPartName, t.hasSentPart, t.needsFlush = part.FileName(), true, true

@@ -46,6 +46,14 @@ func (o OpenSegment) CountPartsThrough(partName string) int {
 	return 0
 }
 
+// ListPartsAfter returns the parts of o that a node lacks whose last held part is called heldPartName. It may hold more than o.
+func (o OpenSegment) ListPartsAfter(heldPartName string) []*Part {
+	if _, index, ok := ParsePartName(heldPartName); ok && len(o) > 0 && o[0].FormatPartName(index) == heldPartName {
+		return o[min(index+1, len(o)):]
+	}
+	return o
+}
+
 // BuildRecord returns the record of the segment that has exactly the parts of o, which is not empty.
 func (o OpenSegment) BuildRecord() Record {
 	record := o[0].Record

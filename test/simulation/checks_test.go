@@ -256,6 +256,9 @@ func (previousWindows *playlistChecker) check(c *cluster, owner *host, store *ca
 	}
 	for _, name := range c.renditionNames {
 		held, previous := store.Rendition(streamName, name), (*previousWindows)[name]
+		if c.hasParts && held != nil && held.Window() != nil {
+			c.checkParts(owner, held)
+		}
 		if held == nil || held.Window() == nil || held.Window() == previous {
 			continue
 		}
@@ -276,7 +279,7 @@ func (c *cluster) checkWindow(owner *host, store *cache.Store, window *cache.Win
 			c.reportViolation(invariantAppendOnly, "%s lists %s at index %d, out of sequence or without holding it", owner.name, describeSegment(listed), index)
 		}
 		if listed.Kind == segment.KindMedia {
-			if previousMedia != nil && previousMedia.Epoch != listed.Epoch && previousMedia.DiscontinuitySequence >= listed.DiscontinuitySequence {
+			if previousMedia != nil && previousMedia.GetMediaEpoch() != listed.GetMediaEpoch() && previousMedia.DiscontinuitySequence >= listed.DiscontinuitySequence {
 				c.reportViolation(invariantDiscontinuity, "%s lists %s after %s", owner.name, describeSegment(listed), describeSegment(previousMedia))
 			}
 			previousMedia = listed

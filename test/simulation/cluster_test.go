@@ -21,6 +21,8 @@ const (
 type cluster struct {
 	*world
 	checks
+	partChecks
+	hasParts     bool
 	plantedFault plantedFault
 	ladder
 
@@ -37,7 +39,7 @@ type cluster struct {
 func newCluster(seed uint64, planted plantedFault) *cluster {
 	c := &cluster{
 		world:  &world{random: rand.New(rand.NewPCG(seed, 0)), links: map[[2]*host]*link{}},
-		checks: newChecks(), plantedFault: planted, hosts: map[string]*host{}, encoderPauseCounts: map[*host]int{},
+		checks: newChecks(), partChecks: newPartChecks(), plantedFault: planted, hosts: map[string]*host{}, encoderPauseCounts: map[*host]int{},
 		ladder: newLadder(videoGroup), encoderDefects: map[*host]encoderDefect{},
 		origins: map[*host]*originProcess{}, shields: map[*host]*shieldProcess{}, publishers: map[*host]*publisherProcess{},
 	}

@@ -73,16 +73,23 @@ type encoderDefect struct {
 type encodedSegment struct {
 	duration     time.Duration
 	stoppedNames []string
+	// endsAt identifies the segment. streamed is set while its first part is sealed.
+	endsAt   time.Duration
+	streamed *streamedSegment
 }
 
 // pushSegments uploads the segments of group that have just ended, and schedules the next.
 func (c *cluster) pushSegments(publisher *host, group *renditionGroup, duration time.Duration) {
 	defect := c.encoderDefects[publisher]
 	nextDuration := cmp.Or(defect.longDuration, group.duration)
-	c.schedule(time.Duration(float64(nextDuration)*(1+defect.slowdown)), func() { c.pushSegments(publisher, group, nextDuration) })
+	encoded, interval := encodedSegment{duration: duration, stoppedNames: defect.stoppedNames, endsAt: c.elapsed}, time.Duration(float64(nextDuration)*(1+defect.slowdown))
+	c.schedule(interval, func() { c.pushSegments(publisher, group, nextDuration) })
+	if c.hasParts && !group.isSubtitles {
+		c.scheduleParts(publisher, group, encodedSegment{duration: nextDuration, stoppedNames: defect.stoppedNames}, interval)
+	}
 	c.schedule(c.drawDuration(0, 100*time.Millisecond), func() {
 		if receiver := c.publishers[publisher]; c.encoderPauseCounts[publisher] == 0 {
-			receiver.run(func() { receiver.receiveSegment(group, encodedSegment{duration, defect.stoppedNames}) })
+			receiver.run(func() { receiver.receiveSegment(group, encoded) })
 		}
 	})
 }

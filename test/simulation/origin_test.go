@@ -297,6 +297,11 @@ func (o *originProcess) buildIncrementally(previous protocol.InventoryUpdate, up
 }
 
 func (o *originProcess) serveUpload(sender *publisherProcess, upload writer.Upload, reply func(*replication.UploadResponse)) {
+	// A writer repeats the parts whose confirmation it has not received, which takes a fault.
+	if !o.cluster.receiveRemainder(o.host, upload.Segment, upload.HeldPartName, getOpenSegment(o.store, upload.Segment.Rendition), o.elapsed > faultsEnd+settlingTime/2) {
+		reply(&replication.UploadResponse{Outcome: replication.OutcomeMissingParts, Incarnation: o.incarnation})
+		return
+	}
 	o.update(func() {
 		if o.cluster.plantedFault == plantNoFence {
 			upload.Epoch = o.replica.BuildInventory(streamName).Epoch
@@ -342,17 +347,25 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		}
 		o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
 			o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
-				o.update(func() { response = o.replica.BuildGrant(streamName, claim, o.now()) })
-				if o.cluster.plantedFault == plantStaleHeads {
-					for name, head := range response.Heads {
-						head.MSN -= 2
-						response.Heads[name] = head
-					}
-				}
-				reply(&response)
+				o.recoverOpenSegments(func() { reply(o.buildGrant(claim)) })
 			})
 		})
 	})
+}
+
+func (o *originProcess) buildGrant(claim replication.Claim) *replication.ClaimResponse {
+	var response replication.ClaimResponse
+	o.update(func() { response = o.replica.BuildGrant(streamName, claim, o.now()) })
+	if o.cluster.plantedFault == plantOpenSegmentsIgnored {
+		response.OpenSegments = nil
+	}
+	if o.cluster.plantedFault == plantStaleHeads {
+		for name, head := range response.Heads {
+			head.MSN -= 2
+			response.Heads[name] = head
+		}
+	}
+	return &response
 }
 
 func (o *originProcess) serveConsent(claim replication.Claim, reply func(*replication.ClaimResponse)) {
@@ -371,17 +384,24 @@ func (o *originProcess) serveWatch(positions map[string]peer.Position) *peer.Ann
 	return &peer.Announcement{Ready: o.replica.GetStage().GetState(o.store) == cache.StateServing, Streams: o.buildCatalog()}
 }
 
-// serveFetch blocks until the head has reached msn.
-func (o *originProcess) serveFetch(renditionName string, msn uint64, reply func(*segment.Segment)) {
+// fetchResponse has either a segment or some of its parts.
+type fetchResponse struct {
+	segment *segment.Segment
+	parts   []*segment.Part
+}
+
+// serveFetch blocks until the head has reached msn, or that segment has parts after heldPartName.
+func (o *originProcess) serveFetch(renditionName string, msn uint64, heldPartName string, reply func(*fetchResponse)) {
 	isReached := func() bool {
 		held := o.store.Rendition(streamName, renditionName)
 		return held != nil && held.Head().MSN >= msn
 	}
-	o.waiters.waitUntil(o.process, blockingFetchTimeout, isReached, func() {
+	hasParts := func() bool { return len(o.listUnsentParts(renditionName, msn, heldPartName)) > 0 }
+	o.waiters.waitUntil(o.process, blockingFetchTimeout, func() bool { return isReached() || hasParts() }, func() {
 		if isReached() {
-			reply(findNewest(o.store.Rendition(streamName, renditionName), msn))
+			reply(&fetchResponse{segment: findNewest(o.store.Rendition(streamName, renditionName), msn)})
 		} else {
-			reply(nil)
+			reply(&fetchResponse{parts: o.listUnsentParts(renditionName, msn, heldPartName)})
 		}
 	})
 }

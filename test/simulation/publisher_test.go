@@ -24,6 +24,7 @@ type publisherProcess struct {
 	waiters waiters
 	// unsealed holds each group's newest segment until it is sealed.
 	unsealed map[*renditionGroup]encodedSegment
+	streamed map[*renditionGroup]*streamedSegment
 	// spoolingCounts holds the number of each group's sealed segments that wait for their fsync.
 	spoolingCounts map[*renditionGroup]int
 	// targetDuration only rises, as EXT-X-TARGETDURATION does.
@@ -33,7 +34,7 @@ type publisherProcess struct {
 }
 
 func (c *cluster) startPublisher(self *host) {
-	p := &publisherProcess{process: c.newProcess(self), cluster: c, savedMSNs: map[string]uint64{}}
+	p := &publisherProcess{process: c.newProcess(self), cluster: c, savedMSNs: map[string]uint64{}, streamed: map[*renditionGroup]*streamedSegment{}}
 	p.unsealed, p.spoolingCounts = map[*renditionGroup]encodedSegment{}, map[*renditionGroup]int{}
 	c.publishers[self] = p
 	if self.disk.publisherID == "" {
@@ -42,7 +43,7 @@ func (c *cluster) startPublisher(self *host) {
 	p.disk = newDiskWriter(p.process, func(*segment.Segment) { p.waiters.wake(p.process) })
 	name := segment.FormatPublisher(self.disk.publisherID, fmt.Sprint(c.random.Uint32()))
 	p.writer = writer.New(writer.Options{
-		Publisher: name, Disk: p.disk,
+		Publisher: name, Disk: assemblingDisk{p.disk, c},
 		ListedSegments: listedSegments, RetainedSegments: retainedSegments,
 	})
 	for _, restored := range self.disk.listFiles() {
@@ -58,7 +59,9 @@ func (c *cluster) startPublisher(self *host) {
 }
 
 func (p *publisherProcess) receiveSegment(group *renditionGroup, encoded encodedSegment) {
-	p.unsealed[group] = encoded
+	if !p.cluster.hasParts || !p.receivePart(group, encoded, partsPerSegment-1) {
+		p.unsealed[group] = encoded
+	}
 	for _, name := range group.names {
 		if !slices.Contains(encoded.stoppedNames, name) {
 			p.writer.ObserveSupply(name, encoded.duration, p.cluster.audioVideoNames, p.now())
@@ -84,6 +87,9 @@ func (p *publisherProcess) dispatch() {
 	for _, upload := range p.writer.StartUploads(p.now()) {
 		origin := p.cluster.hosts[upload.Origin]
 		transferDuration := p.getLink(p.host, origin).uploadDurations[upload.Segment.Rendition]
+		if partCount := len(upload.Segment.Parts); partCount > 0 {
+			transferDuration = transferDuration * time.Duration(partCount-upload.Segment.CountPartsThrough(upload.HeldPartName)) / partsPerSegment
+		}
 		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
 			if serving := p.cluster.origins[origin]; transferDuration == 0 {
 				serving.serveUpload(p, upload, reply)
@@ -95,6 +101,7 @@ func (p *publisherProcess) dispatch() {
 			p.dispatch()
 		})
 	}
+	p.sendParts()
 	for _, origin := range p.cluster.originHosts {
 		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
 			p.applyPlantedFault(&claim)
@@ -171,11 +178,15 @@ func (p *publisherProcess) sealSegments(grant writer.Grant, group *renditionGrou
 		}
 		// Renditions arrive a little apart, so a crash can leave them uneven.
 		p.spoolingCounts[group]++
-		p.runAfter(p.drawDuration(0, 30*time.Millisecond), func() { p.publishRecords(group, append(records, record)) })
+		p.runAfter(p.drawDuration(0, 30*time.Millisecond), func() { p.publishRecords(group, append(records, record), encoded.streamed) })
 	}
 }
 
-func (p *publisherProcess) publishRecords(group *renditionGroup, records []segment.Record) {
+func (p *publisherProcess) publishRecords(group *renditionGroup, records []segment.Record, streamed *streamedSegment) {
+	if len(records) == 1 && streamed != nil && records[0].Kind == segment.KindMedia {
+		p.publishPart(records[0], 0)
+		streamed.records, records = append(streamed.records, records[0]), nil
+	}
 	if len(records) == 0 {
 		p.spoolingCounts[group]--
 		return
@@ -195,7 +206,7 @@ func (p *publisherProcess) publishRecords(group *renditionGroup, records []segme
 			p.log("%s publishes %s", p.host.name, describeSegment(sealed))
 		}
 		p.dispatch()
-		p.publishRecords(group, records[1:])
+		p.publishRecords(group, records[1:], streamed)
 	})
 }
 

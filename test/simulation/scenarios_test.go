@@ -24,6 +24,7 @@ type scenario struct {
 	schedule func(c *cluster)
 	// isDrifting adds audio and subtitles with MSNs of their own.
 	isDrifting bool
+	hasParts   bool
 }
 
 var scenarios = []scenario{
@@ -132,6 +133,7 @@ func (c *cluster) runScenario(selected scenario) {
 	if selected.isDrifting {
 		c.ladder = c.drawDriftingLadder()
 	}
+	c.hasParts = selected.hasParts
 	c.startHosts()
 	c.runUntil(faultsStart - 100*time.Millisecond)
 	if c.findWriter() == nil {
@@ -145,7 +147,9 @@ func (c *cluster) runScenario(selected scenario) {
 			c.checkSavedSegments(c.origins[origin])
 		}
 	}
-	c.checkConvergence()
+	if c.checkConvergence(); c.hasParts {
+		c.checkPartsFlow()
+	}
 }
 
 func selectScenario(seed uint64) scenario { return scenarios[seed%uint64(len(scenarios))] }

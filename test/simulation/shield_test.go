@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,16 +120,31 @@ func (s *shieldProcess) planFetch(renditionName string, position failover.Head) 
 		return
 	}
 	s.fetches[renditionName] = fetch
+	s.continueFetch(renditionName, fetch, isSkip, position.Epoch, getOpenSegment(s.store, renditionName))
+}
+
+// continueFetch receives the next frames of fetch, which has heldParts so far.
+func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, isSkip bool, minEpoch segment.Epoch, heldParts segment.OpenSegment) {
 	origin := s.cluster.hosts[fetch.parent]
-	sendRequest(s.process, origin, connectionTimeout, func(reply func(*segment.Segment)) {
-		s.cluster.origins[origin].serveFetch(renditionName, fetch.msn, reply)
-	}, func(fetched *segment.Segment) {
+	sendRequest(s.process, origin, connectionTimeout, func(reply func(*fetchResponse)) {
+		s.cluster.origins[origin].serveFetch(renditionName, fetch.msn, heldParts.GetLastName(), reply)
+	}, func(response *fetchResponse) {
 		if s.fetches[renditionName] != fetch {
 			return
 		}
-		delete(s.fetches, renditionName)
-		if fetched == nil || fetched.Epoch.Compare(position.Epoch) < 0 {
+		if response = cmp.Or(response, &fetchResponse{}); len(response.parts) > 0 {
+			insertParts(s.store, response.parts)
+			s.playlists.check(s.cluster, s.host, s.store)
+			s.continueFetch(renditionName, fetch, isSkip, minEpoch, slices.Concat(heldParts[:response.parts[0].Index], response.parts))
 			return
+		}
+		delete(s.fetches, renditionName)
+		fetched := response.segment
+		if fetched == nil || fetched.Epoch.Compare(minEpoch) < 0 || !s.cluster.receiveRemainder(s.host, fetched, heldParts.GetLastName(), heldParts, true) {
+			return
+		}
+		if s.cluster.plantedFault == plantPartsWithdrawn {
+			s.forgetOpenSegments(fetched)
 		}
 		s.store.Insert(fetched)
 		held := s.store.Rendition(streamName, renditionName)

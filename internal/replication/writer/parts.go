@@ -99,7 +99,7 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 			if queue == nil || !origin.isReachable || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
 				continue
 			}
-			if unsent := open[open.CountPartsThrough(queue.heldPartName):]; len(unsent) > 0 {
+			if unsent := open.ListPartsAfter(queue.heldPartName); len(unsent) > 0 {
 				queue.isUploading = true
 				uploads = append(uploads, PartUpload{origin.name, unsent})
 			}

@@ -1,0 +1,209 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/replication/replica"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+const partsPerSegment = 3
+
+// scheduleParts uploads all but the last part of the segment that begins now and ends after interval.
+func (c *cluster) scheduleParts(publisher *host, group *renditionGroup, encoded encodedSegment, interval time.Duration) {
+	encoded.endsAt = c.elapsed + interval
+	for index := range partsPerSegment - 1 {
+		c.schedule(interval*time.Duration(index+1)/partsPerSegment+c.drawDuration(0, 100*time.Millisecond), func() {
+			if receiver := c.publishers[publisher]; c.encoderPauseCounts[publisher] == 0 {
+				receiver.run(func() { receiver.receivePart(group, encoded, index) })
+			}
+		})
+	}
+}
+
+// streamedSegment is a group's segment whose parts a writer publishes as they arrive.
+type streamedSegment struct {
+	endsAt    time.Duration
+	epoch     segment.Epoch
+	nextIndex int
+	records   []segment.Record
+}
+
+// receivePart reports whether it published the part. A segment that has none published is sealed whole at its end.
+func (p *publisherProcess) receivePart(group *renditionGroup, encoded encodedSegment, index int) bool {
+	grant, isActive := p.writer.GetGrant()
+	if _, hasBacklog := p.unsealed[group]; !isActive || hasBacklog || p.spoolingCounts[group] > 0 {
+		return false
+	}
+	if index == 0 {
+		encoded.streamed = &streamedSegment{endsAt: encoded.endsAt, epoch: grant.Epoch, nextIndex: 1}
+		p.streamed[group] = encoded.streamed
+		p.sealSegments(grant, group, encoded)
+		return true
+	}
+	streamed := p.streamed[group]
+	if streamed == nil || streamed.endsAt != encoded.endsAt || streamed.epoch != grant.Epoch || streamed.nextIndex != index {
+		return false
+	}
+	streamed.nextIndex++
+	for _, record := range streamed.records {
+		p.publishPart(record, index)
+	}
+	return true
+}
+
+func (p *publisherProcess) publishPart(record segment.Record, index int) {
+	record.Duration /= partsPerSegment
+	record.PartTarget = record.Duration
+	part, err := segment.SealPart(segment.PartRecord{Record: record, Index: index}, fmt.Append(nil, p.eventCount))
+	if err != nil {
+		panic(err)
+	}
+	if p.writer.AppendPart(part, index == partsPerSegment-1, p.now()) == nil {
+		p.log("%s publishes part %s/%s", p.host.name, part.Rendition, part.FileName())
+	}
+	p.dispatch()
+}
+
+// assemblingDisk is the spool as a writer sees it, which puts only the segments that it has assembled.
+type assemblingDisk struct {
+	*diskWriter
+	cluster *cluster
+}
+
+func (d assemblingDisk) Put(assembled *segment.Segment) {
+	d.cluster.recordSealed(assembled)
+	d.diskWriter.Put(assembled)
+}
+
+func (p *publisherProcess) sendParts() {
+	if p.cluster.plantedFault == plantPartsNotSent {
+		return
+	}
+	for _, upload := range p.writer.StartPartUploads() {
+		origin := p.cluster.hosts[upload.Origin]
+		transferDuration := p.getLink(p.host, origin).uploadDurations[upload.Parts[0].Rendition] * time.Duration(len(upload.Parts)) / partsPerSegment
+		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
+			serving := p.cluster.origins[origin]
+			serving.runAfter(transferDuration, func() { reply(serving.serveParts(upload.Parts)) })
+		}, func(response *replication.UploadResponse) {
+			p.writer.FinishPartUpload(upload, response)
+			p.dispatch()
+		})
+	}
+}
+
+func (o *originProcess) serveParts(parts []*segment.Part) *replication.UploadResponse {
+	var response replication.UploadResponse
+	o.update(func() {
+		for _, part := range parts {
+			knownEpoch := o.replica.BuildInventory(streamName).Epoch
+			if response = o.replica.AcceptPart(part, o.now()); o.cluster.plantedFault == plantPartsNotFenced && o.store.InsertPart(part) {
+				response.Outcome = replication.OutcomeStored
+			}
+			if response.Outcome == replication.OutcomeStored && part.Epoch.Compare(knownEpoch) < 0 {
+				o.cluster.reportViolation(invariantFence, "%s accepted part %s after epoch %s", o.host.name, part.FileName(), knownEpoch)
+			}
+		}
+	})
+	return &response
+}
+
+// recoverOpenSegments copies the parts that the connected neighbors hold, and then calls finish.
+func (o *originProcess) recoverOpenSegments(finish func()) {
+	remaining := 1
+	done := func() {
+		if remaining--; remaining == 0 {
+			finish()
+		}
+	}
+	for _, neighbor := range append([]*host{o.peer}, o.cluster.shieldHosts...) {
+		if !o.replica.HasParts(streamName) || !o.isConnected(neighbor) || o.cluster.plantedFault == plantPartsNotRecovered {
+			continue
+		}
+		remaining++
+		sendRequest(o.process, neighbor, replica.ClaimSurveyTimeout, func(reply func(*[]*segment.Part)) {
+			var parts []*segment.Part
+			for _, name := range o.cluster.renditionNames {
+				parts = append(parts, getOpenSegment(o.cluster.getStore(neighbor), name)...)
+			}
+			reply(&parts)
+		}, func(parts *[]*segment.Part) {
+			if parts != nil {
+				o.update(func() { insertParts(o.store, *parts) })
+			}
+			done()
+		})
+	}
+	done()
+}
+
+func (c *cluster) getStore(node *host) *cache.Store {
+	if origin := c.origins[node]; origin != nil {
+		return origin.store
+	}
+	return c.shields[node].store
+}
+
+func insertParts(store *cache.Store, parts []*segment.Part) {
+	for _, part := range parts {
+		store.InsertPart(part)
+	}
+}
+
+func getOpenSegment(store *cache.Store, renditionName string) segment.OpenSegment {
+	if held := store.Rendition(streamName, renditionName); held != nil {
+		return held.OpenSegment()
+	}
+	return nil
+}
+
+// listUnsentParts returns the parts of msn that o holds and a child with heldPartName lacks.
+func (o *originProcess) listUnsentParts(renditionName string, msn uint64, heldPartName string) segment.OpenSegment {
+	if open := getOpenSegment(o.store, renditionName); len(open) > 0 && open[0].MSN == msn {
+		return open.ListPartsAfter(heldPartName)
+	}
+	return nil
+}
+
+// receiveRemainder reports whether a node that holds held can assemble sent, whose sender omits the parts through
+// heldPartName. With isExact, no held byte may be repeated.
+func (c *cluster) receiveRemainder(receiver *host, sent *segment.Segment, heldPartName string, held segment.OpenSegment, isExact bool) bool {
+	if len(sent.Parts) == 0 {
+		return true
+	}
+	if c.plantedFault == plantPartsSentTwice {
+		heldPartName = ""
+	}
+	buffers := sent.EncodeRemainder(heldPartName)
+	assembled, err := segment.ReadRemainder(bytes.NewReader(slices.Concat(buffers...)), held)
+	if errors.Is(err, segment.ErrMissingParts) {
+		return false
+	}
+	if err != nil || assembled.Digest != sent.Digest {
+		panic(fmt.Sprintf("%s cannot assemble %s: %v", receiver.name, describeSegment(sent), err))
+	}
+	if isExact && sent.CountPartsThrough(held.GetLastName()) > 0 && len(buffers[len(buffers)-1]) != len(sent.Body)-held.CountBodyBytes() {
+		c.reportViolation(invariantSingleTransfer, "%s received %s with parts that it held", receiver.name, describeSegment(sent))
+	}
+	return true
+}
+
+// forgetOpenSegments implements plantPartsWithdrawn.
+func (s *shieldProcess) forgetOpenSegments(fetched *segment.Segment) {
+	open := getOpenSegment(s.store, fetched.Rendition)
+	if len(open) == 0 || fetched.CountPartsThrough(open.GetLastName()) > 0 {
+		return
+	}
+	entries := s.store.Rendition(streamName, fetched.Rendition).Entries()
+	s.store.RemoveRendition(streamName, fetched.Rendition)
+	for _, entry := range entries {
+		s.store.Insert(entry.Segment)
+	}
+}

@@ -1,0 +1,115 @@
+package hlspull
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/wakeup"
+)
+
+const (
+	// An origin without blocking reloads is polled pollCount times per segment or part, but not within minPollInterval.
+	pollCount       = 10
+	minPollInterval = 50 * time.Millisecond
+	// retryInterval follows a failed request, and idlePollInterval a playlist that has stopped changing.
+	retryInterval     = 200 * time.Millisecond
+	idlePollInterval = time.Second
+)
+
+// follower relays one media playlist. Other goroutines use only stop and newestURL.
+type follower struct {
+	puller *puller
+	// path is that of the local playlist.
+	path string
+	stop context.CancelFunc
+	// newestURL is from the last multivariant playlist. It replaces the URL in use when that fails.
+	newestURL atomic.Pointer[url.URL]
+	cursor    cursor
+	// media is the last playlist that was relayed, and text its source, which first appeared at changedAt.
+	media playlist.Media
+	text  []byte
+changedAt time.Time
+	// resources holds the local URIs of the uploaded keys and initialization sections that the last segment uses.
+	resources map[string]bool
+	hint      *prefetch
+}
+
+func (f *follower) run(ctx context.Context) {
+	target, canBlock := f.newestURL.Load(), false
+	for ctx.Err() == nil {
+		previous := f.cursor
+		err := f.reloadPlaylist(ctx, *target, canBlock)
+		f.puller.reportError(ctx, err)
+		canBlock = err == nil && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
+		switch hasAdvanced := f.cursor.nextMSN != previous.nextMSN || f.cursor.partCount != previous.partCount; {
+		case err != nil:
+			target = f.renewURL(ctx, retryInterval)
+		case time.Since(f.changedAt) > f.getTimeout():
+			target = f.renewURL(ctx, idlePollInterval)
+		case !canBlock || !hasAdvanced:
+			sleep(ctx, max(cmp.Or(f.media.PartTarget, f.media.TargetDuration)/pollCount, minPollInterval))
+		}
+	}
+}
+
+// renewURL waits for delay while the puller fetches the source, since the origin may have moved the playlist.
+func (f *follower) renewURL(ctx context.Context, delay time.Duration) *url.URL {
+	wakeup.Send(f.puller.needsJoin)
+	sleep(ctx, delay)
+	return f.newestURL.Load()
+}
+
+// getTimeout bounds one request. An origin holds a blocking reload for at most three target durations.
+func (f *follower) getTimeout() time.Duration { return 3*max(f.media.TargetDuration, time.Second) + time.Second }
+
+func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock bool) error {
+	if canBlock {
+		directives := fmt.Sprintf("&_HLS_msn=%d", f.cursor.nextMSN)
+		if f.media.PartTarget > 0 {
+			directives += fmt.Sprintf("&_HLS_part=%d", f.cursor.partCount)
+		}
+		target.RawQuery = strings.TrimPrefix(target.RawQuery+directives, "&")
+	}
+	fetched, err := f.puller.client.fetch(ctx, location{url: target.String()}, f.getTimeout(), hlspush.MaxPlaylistSize)
+	if err != nil || len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
+		return err
+	}
+	if err := f.relayPlaylist(ctx, fetched); err != nil {
+		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
+	}
+	f.text, f.changedAt = fetched.body, time.Now()
+	return nil
+}
+
+func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
+	media, err := playlist.ParseMedia(fetched.body)
+	if err != nil || len(media.Entries) == 0 {
+		return err
+	}
+	if media.TargetDuration > hlspush.MaxSegmentDuration || media.PartTarget > hlspush.MaxSegmentDuration {
+		return fmt.Errorf("a target duration exceeds the limit of %s", hlspush.MaxSegmentDuration)
+	}
+	expectedMSN := f.cursor.nextMSN
+	if result := f.cursor.applyPlaylist(media); result == progressIsStale {
+		return nil
+	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
+		// A restarted encoder writes new files under the old names.
+		f.resources, f.hint = nil, nil
+		wakeup.Send(f.puller.needsJoin)
+	}
+	f.media = *media
+	translated, err := newMirror(media, fetched.url, fmt.Sprintf("%s-%d/", path.Base(f.path), f.cursor.restartCount))
+	if err != nil {
+		return err
+	}
+	return f.relayEntries(ctx, translated)
+}

@@ -1,0 +1,85 @@
+package hlspull
+
+import (
+"cmp"
+"context"
+"fmt"
+"net/url"
+"path"
+"regexp"
+"slices"
+"strings"
+
+"github.com/segrelay/segrelay/internal/playlist"
+)
+
+// localizeMultivariant gives the media playlists local paths, and returns their URLs by path. It removes what refers
+// to the origin's own delivery: content steering, backup variants, and session files that are not fetched.
+func (p *puller) localizeMultivariant(ctx context.Context, multivariant *playlist.Multivariant, base *url.URL) map[string]*url.URL {
+	urls, items, isListed := map[string]*url.URL{}, removeOtherPathways(multivariant.Items), map[string]bool{}
+	multivariant.Items = nil
+	for _, item := range items {
+		if (item.Tag == playlist.TagSessionKey || item.Tag == playlist.TagSessionData) && item.Attributes.Has("URI") && !isAbsoluteURI(item.Attributes.Get("URI")) {
+			p.reportError(ctx, fmt.Errorf("%s with a relative URI is not carried", item.Tag))
+			continue
+		}
+		if item.Attributes = item.Attributes.Without("PATHWAY-ID"); item.PlaylistURI() != "" {
+			target := resolveURI(base, item.PlaylistURI())
+			if err := p.client.checkURL(target); err != nil {
+				p.reportError(ctx, fmt.Errorf("%s is not carried: %w", redactURL(target), err))
+				continue
+			}
+			localPath := derivePlaylistPath(target)
+			// A backup differs from its primary only in its URL's prefix.
+			identity := item.WithPlaylistURI(localPath).String()
+			if isListed[identity] {
+				continue
+			}
+			if holder := urls[localPath]; holder != nil && holder.String() != target.String() {
+				localPath = fmt.Sprintf("%d/%s", len(urls), localPath)
+			}
+			urls[localPath], isListed[identity], item = target, true, item.WithPlaylistURI(localPath)
+		}
+		multivariant.Items = append(multivariant.Items, item)
+	}
+	return urls
+}
+
+// removeOtherPathways keeps the pathway of the first variant, and the groups that its variants use.
+func removeOtherPathways(items []playlist.Item) []playlist.Item {
+	pathway := items[slices.IndexFunc(items, func(item playlist.Item) bool { return item.Tag == playlist.TagStreamInf })].Attributes.Get("PATHWAY-ID")
+	kept := slices.DeleteFunc(items, func(item playlist.Item) bool {
+		return item.Tag == playlist.TagContentSteering || item.Attributes.Has("PATHWAY-ID") && item.Attributes.Get("PATHWAY-ID") != pathway
+	})
+usedGroups := map[[2]string]bool{}
+for _, item := range kept {
+for _, attribute := range item.Attributes {
+usedGroups[[2]string{attribute.Name, attribute.Value}] = true // A variant names each group in the attribute of its TYPE.
+}
+}
+	return slices.DeleteFunc(kept, func(item playlist.Item) bool {
+		return item.Tag == playlist.TagMedia && !usedGroups[[2]string{item.Attributes.Get("TYPE"), item.Attributes.Get("GROUP-ID")}]
+	})
+}
+
+var unsafePathPattern = regexp.MustCompile(`[^A-Za-z0-9_./-]`)
+
+// derivePlaylistPath returns the last two elements of the path of target, which determine the rendition's name.
+// Earlier ones may identify a session.
+func derivePlaylistPath(target *url.URL) string {
+	directory, name := path.Split(path.Clean("/" + unsafePathPattern.ReplaceAllString(target.Path, "_")))
+	return strings.TrimPrefix(path.Join(path.Base(directory), cmp.Or(strings.TrimSuffix(name, path.Ext(name)), "index")+".m3u8"), "/")
+}
+
+// resolveURI treats a uri that cannot be parsed as a path without escapes, such as "100%.ts".
+func resolveURI(base *url.URL, uri string) *url.URL {
+	if resolved, err := base.Parse(uri); err == nil {
+		return resolved
+	}
+	return base.ResolveReference(&url.URL{Path: uri})
+}
+
+func isAbsoluteURI(uri string) bool {
+	parsed, err := url.Parse(uri)
+	return err == nil && (parsed.IsAbs() || parsed.Host != "") || err != nil && strings.Contains(uri, "://")
+}

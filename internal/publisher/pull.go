@@ -1,0 +1,70 @@
+package publisher
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/ingest/hlspull"
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// parsePulls returns the source of each pulled stream by name.
+func parsePulls(options Options, cluster *config.Cluster) (map[string]*url.URL, error) {
+	for _, host := range options.PullAllowedHosts {
+		if err := hlspull.ValidateHost(host); err != nil {
+			return nil, fmt.Errorf("--pull-allow-host: %w", err)
+		}
+	}
+	sources := map[string]*url.URL{}
+	for index, pull := range options.Pulls {
+		name, text, _ := strings.Cut(pull, "=")
+		source, err := hlspull.ParseSource(text)
+		switch {
+		case segment.ValidateName(name) != nil: // The message omits name, which may be a URL with credentials.
+			return nil, fmt.Errorf("--pull number %d: expected STREAM=URL with a valid stream name", index+1)
+		case err != nil:
+			return nil, fmt.Errorf("--pull %s: %w", name, err)
+		case sources[name] != nil:
+			return nil, fmt.Errorf("--pull %s appears twice: pull a backup origin with a second publisher", name)
+		case !cluster.Ingest.AllowsStream(name):
+			return nil, fmt.Errorf("--pull %s: the stream is not in ingest.allowed_streams", name)
+		}
+		sources[name] = source
+	}
+	return sources, nil
+}
+
+// pullStream relays options.Source as the stream called name until the publisher closes its connections.
+func (p *Publisher) pullStream(name string, options hlspull.Options) {
+	input, err := p.OpenInput(name)
+	if err != nil {
+		p.problems.reportProblem(name, "pull: "+err.Error())
+		return
+	}
+	defer input.Close()
+	options.IsResumed = len(p.replicator.Status()[name].Renditions) > 0
+	hlspull.Run(p.connections, options, pullOutput{input})
+}
+
+// pullOutput implements hlspull.Output.
+type pullOutput struct{ *Input }
+
+func (o pullOutput) Upload(path string, data []byte) error {
+	owner := o.stream
+	if err := owner.publisher.checkAllowed(owner.name); err != nil {
+		return err
+	}
+	var upload hlspush.Upload
+	owner.update(func(now time.Time) { upload = owner.uploads.BeginUpload(path, now) })
+	return owner.publisher.completeUpload(o.Input, upload, path, data, nil)
+}
+
+func (o pullOutput) ReportProblem(message string) {
+	o.stream.publisher.problems.reportProblem(o.stream.name, message)
+}
+
+func (o pullOutput) GetMaxFileSize() int64 { return o.stream.publisher.getSizeLimit("") }

@@ -35,7 +35,9 @@ func normalizeHost(target *url.URL) string {
 
 func (g *guard) checkURL(target *url.URL) error {
 	host := normalizeHost(target)
-	isListed := slices.ContainsFunc(g.allowedHosts, func(allowed string) bool { return normalizeHost(&url.URL{Scheme: target.Scheme, Host: allowed}) == host })
+	isListed := slices.ContainsFunc(g.allowedHosts, func(allowed string) bool {
+		return normalizeHost(&url.URL{Scheme: target.Scheme, Host: allowed}) == host
+	})
 	switch {
 	case target.Scheme != "https" && target.Scheme != g.source.Scheme:
 		return fmt.Errorf("scheme %.20q %w for a source that uses %s", target.Scheme, errNotAllowed, g.source.Scheme)

@@ -21,7 +21,7 @@ const (
 	pollCount       = 10
 	minPollInterval = 50 * time.Millisecond
 	// retryInterval follows a failed request, and idlePollInterval a playlist that has stopped changing.
-	retryInterval     = 200 * time.Millisecond
+	retryInterval    = 200 * time.Millisecond
 	idlePollInterval = time.Second
 )
 
@@ -35,9 +35,9 @@ type follower struct {
 	newestURL atomic.Pointer[url.URL]
 	cursor    cursor
 	// media is the last playlist that was relayed, and text its source, which first appeared at changedAt.
-	media playlist.Media
-	text  []byte
-changedAt time.Time
+	media     playlist.Media
+	text      []byte
+	changedAt time.Time
 	// resources holds the local URIs of the uploaded keys and initialization sections that the last segment uses.
 	resources map[string]bool
 	hint      *prefetch
@@ -69,7 +69,9 @@ func (f *follower) renewURL(ctx context.Context, delay time.Duration) *url.URL {
 }
 
 // getTimeout bounds one request. An origin holds a blocking reload for at most three target durations.
-func (f *follower) getTimeout() time.Duration { return 3*max(f.media.TargetDuration, time.Second) + time.Second }
+func (f *follower) getTimeout() time.Duration {
+	return 3*max(f.media.TargetDuration, time.Second) + time.Second
+}
 
 func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock bool) error {
 	if canBlock {

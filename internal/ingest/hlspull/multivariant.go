@@ -1,16 +1,16 @@
 package hlspull
 
 import (
-"cmp"
-"context"
-"fmt"
-"net/url"
-"path"
-"regexp"
-"slices"
-"strings"
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
 
-"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/playlist"
 )
 
 // localizeMultivariant gives the media playlists local paths, and returns their URLs by path. It removes what refers
@@ -51,12 +51,12 @@ func removeOtherPathways(items []playlist.Item) []playlist.Item {
 	kept := slices.DeleteFunc(items, func(item playlist.Item) bool {
 		return item.Tag == playlist.TagContentSteering || item.Attributes.Has("PATHWAY-ID") && item.Attributes.Get("PATHWAY-ID") != pathway
 	})
-usedGroups := map[[2]string]bool{}
-for _, item := range kept {
-for _, attribute := range item.Attributes {
-usedGroups[[2]string{attribute.Name, attribute.Value}] = true // A variant names each group in the attribute of its TYPE.
-}
-}
+	usedGroups := map[[2]string]bool{}
+	for _, item := range kept {
+		for _, attribute := range item.Attributes {
+			usedGroups[[2]string{attribute.Name, attribute.Value}] = true // A variant names each group in the attribute of its TYPE.
+		}
+	}
 	return slices.DeleteFunc(kept, func(item playlist.Item) bool {
 		return item.Tag == playlist.TagMedia && !usedGroups[[2]string{item.Attributes.Get("TYPE"), item.Attributes.Get("GROUP-ID")}]
 	})

@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
-"maps"
 	"strings"
 	"sync"
 	"time"
@@ -151,4 +151,3 @@ func (p *puller) joinSource(ctx context.Context) error {
 	}
 	return nil
 }
-

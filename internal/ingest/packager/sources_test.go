@@ -1,0 +1,132 @@
+package packager_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+)
+
+// expectSegments compares the start of each segment in seconds from the first, with "-" for an absent one.
+func expectSegments(t *testing.T, parts []sequencer.Media, expected string) {
+	t.Helper()
+	var words []string
+	for _, part := range parts {
+		if part.IsAbsent {
+			words = append(words, "-")
+		} else if part.Part == 0 {
+			words = append(words, fmt.Sprint((part.Start - parts[0].Start).Seconds()))
+		}
+	}
+	if actual := strings.Join(words, " "); actual != expected {
+		t.Errorf("expected segments %q, got %q", expected, actual)
+	}
+}
+
+func TestReconnectedRenditionRejoinsTheBoundaries(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	halfOpen := recorder.AddSource("low", "first")
+	failures := writeFrames(
+		newEncoder(0, 9*time.Second).generateFrames(recorder.AddSource("high", "high")),
+		newEncoder(300*time.Millisecond, 2300*time.Millisecond).generateFrames(halfOpen),
+		newEncoder(5400*time.Millisecond, 3500*time.Millisecond).generateFrames(recorder.AddSource("low", "second")),
+		newEncoder(8*time.Second, time.Second).generateFrames(halfOpen))
+	expectSegments(t, recorder.Media["high"], "0 1 2 3 4 5 6 7 8")
+	expectSegments(t, recorder.Media["low"], "0 1 2 - - 5 6 7 8")
+	if len(failures) != 1 || !strings.Contains(fmt.Sprint(failures[halfOpen]), "replaced by second") || recorder.RunCount != 1 || len(recorder.Problems) > 0 {
+		t.Errorf("expected one run and only a replacement, got %d runs, %v and %q", recorder.RunCount, failures, recorder.Problems)
+	}
+}
+
+func TestSecondEncoderDoesNotReplaceARunningOne(t *testing.T) {
+	for _, startsAt := range []time.Duration{0, 2 * time.Second} {
+		recorder := packagertest.NewRecorder()
+		first, second := recorder.AddSource("", "first"), recorder.AddSource("", "second")
+		failures := writeFrames(newEncoder(0, 5*time.Second).generateFrames(first), newEncoder(startsAt, 3*time.Second).generateFrames(second))
+		_ = second.Close(true, startTime.Add(5*time.Second))
+		if expectSegments(t, recorder.Media["video"], "0 1 2 3 4"); len(failures) != 1 || !strings.Contains(fmt.Sprint(failures[second]), "first is already publishing") || recorder.HasEnded {
+			t.Errorf("expected only the second encoder to fail, got %v", failures)
+		}
+	}
+}
+
+func TestUnalignedKeyframesAreReported(t *testing.T) {
+	recorder, slow := packagertest.NewRecorder(), newEncoder(0, 5*time.Second)
+	slow.keyframeInterval = 50
+	writeFrames(newEncoder(0, 5*time.Second).generateFrames(recorder.AddSource("a", "a")), slow.generateFrames(recorder.AddSource("b", "b")))
+	if len(recorder.Problems) != 1 || !strings.Contains(recorder.Problems[0], "rendition b are not aligned") {
+		t.Errorf("expected one report, got %q", recorder.Problems)
+	}
+}
+
+func TestNewResolutionGetsANewInitializationSection(t *testing.T) {
+	recorder, smaller := packagertest.NewRecorder(), newEncoder(2*time.Second, 2*time.Second)
+	smaller.sps, smaller.firstDTS = sps160x80, 2*time.Second
+	source := recorder.AddSource("", "test")
+	writeFrames(newEncoder(0, 2*time.Second).generateFrames(source), smaller.generateFrames(source))
+	changed := recorder.Media["video"][10]
+	if !changed.Discontinuity || !strings.Contains(string(changed.Init.Data), sps160x80) || !strings.Contains(recorder.Multivariant.Entries[0].Attributes, "160x80") {
+		t.Errorf("expected a discontinuity and 160x80, got %+v and %v", changed, recorder.Multivariant)
+	}
+}
+
+func TestVideoContinuesWhenAudioStops(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	writeFrames(slices.DeleteFunc(newEncoder(0, 5*time.Second).generateFrames(recorder.AddSource("", "test")), func(next arrival) bool {
+		return next.Codec == packager.CodecAAC && next.at > 2*time.Second
+	}))
+	if parts := recorder.Media["video"]; len(parts) != 25 {
+		t.Errorf("expected 25 parts, got %d", len(parts))
+	}
+}
+
+func TestAudioLayouts(t *testing.T) {
+	const video = `CODECS="avc1.42c00b,mp4a.40.2",RESOLUTION=160x96,FRAME-RATE=25.000`
+	for expected, connections := range map[string]map[string][2]int{
+		`audio: CODECS="mp4a.40.2"`: {"": {0, 1}},
+		`audio: TYPE=AUDIO,GROUP-ID="audio",NAME="audio",AUTOSELECT=YES,CHANNELS="2",LANGUAGE="eng",DEFAULT=YES
+audio-2: TYPE=AUDIO,GROUP-ID="audio",NAME="audio-2",AUTOSELECT=YES,CHANNELS="2"
+video: ` + video + `,AUDIO="audio"`: {"": {1, 2}},
+		`: TYPE=AUDIO,GROUP-ID="alternative",NAME="main audio",AUTOSELECT=YES,DEFAULT=YES
+commentary: TYPE=AUDIO,GROUP-ID="alternative",NAME="commentary",AUTOSELECT=YES,CHANNELS="2",LANGUAGE="eng"
+video: ` + video + `,AUDIO="alternative"`: {"": {1, 1}, "commentary": {0, 1}},
+	} {
+		recorder := packagertest.NewRecorder()
+		var arrivals []arrival
+		for label, counts := range connections {
+			e := newEncoder(0, 2*time.Second)
+			e.videoCount, e.audioCount = counts[0], counts[1]
+			arrivals = append(arrivals, e.generateFrames(recorder.AddSource(label, "test"))...)
+		}
+		writeFrames(arrivals)
+		var lines []string
+		for _, entry := range recorder.Multivariant.Entries {
+			lines = append(lines, entry.Rendition+": "+regexp.MustCompile(`BANDWIDTH=\d+,`).ReplaceAllString(entry.Attributes, ""))
+		}
+		if actual := strings.Join(lines, "\n"); actual != expected {
+			t.Errorf("expected\n%s\ngot\n%s", expected, actual)
+		}
+	}
+}
+
+func FuzzParameterSets(f *testing.F) {
+	f.Add(packagertest.Encode(f, packagertest.H264+"-frames:v 1 -f h264"), false)
+	f.Add(packagertest.Encode(f, packagertest.H265+"-frames:v 1 -f hevc"), true)
+	f.Fuzz(func(t *testing.T, keyframe []byte, isH265 bool) {
+		sink, track := packagertest.NewSink(), packager.Track{Codec: packager.CodecH264}
+		if isH265 {
+			track.Codec = packager.CodecH265
+		}
+		for _, dts := range []time.Duration{0, time.Second} {
+			if err := sink.WriteFrame(packager.Frame{Track: track, DTS: dts, PTS: dts, Data: keyframe}); err != nil && sink.RunCount > 0 {
+				t.Fatalf("a keyframe that cannot be packaged started a run: %v", err)
+			}
+		}
+	})
+}

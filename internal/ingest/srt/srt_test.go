@@ -1,0 +1,81 @@
+package srt
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+func receiveStream(stream []byte, payloadSize int) (*packagertest.Sink, error) {
+	sink := packagertest.NewSink()
+	defer sink.Close()
+	reader := newDemuxer(sink)
+	for payload := range slices.Chunk(stream, payloadSize) {
+		if err := reader.write(payload); err != nil {
+			return sink, err
+		}
+	}
+	return sink, reader.flush()
+}
+
+func TestPayloadSizeAndDuplicatePacketsDoNotChangeTheFrames(t *testing.T) {
+	stream := packagertest.Encode(t, packagertest.H264+"-f mpegts")
+	expected, err := receiveStream(stream, 7*packetSize)
+	clustertest.Must(t, err)
+	var doubled []byte
+	for packet := range slices.Chunk(stream, packetSize) {
+		doubled = slices.Concat(doubled, packet, packet)
+	}
+	actual, err := receiveStream(doubled, 100)
+	if err != nil || len(expected.Frames) != 15+25 || !reflect.DeepEqual(expected.Frames, actual.Frames) {
+		t.Errorf("expected 40 equal frames, got %d, %d and %v", len(expected.Frames), len(actual.Frames), err)
+	}
+}
+
+func TestLostPacketIsReportedAndMarked(t *testing.T) {
+	var stream []byte
+	videoCount := 0
+	for packet := range slices.Chunk(packagertest.Encode(t, packagertest.H264+"-f mpegts"), packetSize) {
+		if packet[1] == 0x41 && packet[2] == 0 { // It starts a PES packet of PID 256.
+			if videoCount++; videoCount == 8 {
+				continue
+			}
+		}
+		stream = append(stream, packet...)
+	}
+	sink, err := receiveStream(stream, packetSize)
+	marked := slices.DeleteFunc(sink.Frames, func(frame packager.Frame) bool { return !frame.FollowsLoss })
+	if err != nil || len(marked) != 1 || sink.RunCount != 1 || len(sink.Problems) != 1 || !strings.Contains(sink.Problems[0], "PID 256 were lost") {
+		t.Errorf("expected one marked frame, run and report, got %d, %d, %q and %v", len(marked), sink.RunCount, sink.Problems, err)
+	}
+}
+
+func TestProgramMapOfSeveralPackets(t *testing.T) {
+	sink, err := receiveStream(packagertest.Encode(t, packagertest.H264+"-map 0:v"+strings.Repeat(" -map 0:a", 20)+" -metadata:s:a language=fra -c:a:19 ac3 -f mpegts"), packetSize)
+	if err != nil || len(sink.Media) != 20 || len(sink.Problems) != 1 || !strings.Contains(sink.Problems[0], "AC-3 is unsupported") ||
+		!strings.Contains(sink.Multivariant.Entries[18].Attributes, `LANGUAGE="fra"`) {
+		t.Errorf("expected 20 renditions with a language and a report of AC-3, got %v, %q and %v", sink.Multivariant, sink.Problems, err)
+	}
+}
+
+func TestParseStreamID(t *testing.T) {
+	for streamID, expected := range map[string]string{"a/b": "a/b", "#!::u=x,r=a,m=publish": "a", "#!::r=a,m=request": "", "": "", "a?token=t": ""} {
+		if actual, err := ParseStreamID(streamID); actual != expected || (err != nil) != (expected == "") {
+			t.Errorf("ParseStreamID(%q): expected %q, got %q and %v", streamID, expected, actual, err)
+		}
+	}
+}
+
+func FuzzTransportStream(f *testing.F) {
+	f.Add(packagertest.Encode(f, packagertest.H264+"-f mpegts -pat_period 9 -sdt_period 9"))
+	f.Add(packagertest.Encode(f, packagertest.H265+"-f mpegts -pat_period 9 -sdt_period 9"))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		sink, _ := receiveStream(stream, 1000)
+		clustertest.Must(t, sink.CheckOutput())
+	})
+}

@@ -49,14 +49,14 @@ func (p *mediaParser) parsePart(value string) error {
 	case len(p.next.Parts) == segment.MaxPartCount:
 		return fmt.Errorf("the segment has more than %d parts", segment.MaxPartCount)
 	case attributes.Has("BYTERANGE"):
-		err = part.parseByteRange(attributes.Get("BYTERANGE"), p.next.Parts)
+		err = part.ParseByteRange(attributes.Get("BYTERANGE"), p.next.Parts)
 	}
 	p.next.Parts = append(p.next.Parts, part)
 	return err
 }
 
-// parseByteRange reads "LENGTH@OFFSET", or "LENGTH" for the bytes after the last of earlier, if that has the same URI.
-func (p *Part) parseByteRange(value string, earlier []Part) error {
+// ParseByteRange reads "LENGTH@OFFSET", or "LENGTH" for the bytes after the last of earlier, if that has the same URI.
+func (p *Part) ParseByteRange(value string, earlier []Part) error {
 	lengthText, offsetText, hasOffset := strings.Cut(value, "@")
 	length, lengthError := strconv.ParseUint(lengthText, 10, 48)
 	offset, offsetError := strconv.ParseUint(offsetText, 10, 48)

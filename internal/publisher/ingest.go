@@ -89,6 +89,12 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	}
 	defer reader.releaseBytes()
 	data, err := reader.readBody(request, p.getSizeLimit(path))
+	return p.completeUpload(input, upload, path, data, err)
+}
+
+// completeUpload applies data, the body of upload. err is the error with which reading it failed, or nil.
+func (p *Publisher) completeUpload(input *Input, upload hlspush.Upload, path string, data []byte, err error) error {
+	name, adapter := input.stream.name, input.stream.uploads
 	if err == nil && len(data) == 0 && !hlspush.IsSubtitleSegment(path) {
 		err = errors.New("the body is empty")
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/ingest/hlspull"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 )
 
@@ -35,6 +37,8 @@ type Options struct {
 	InheritedListeners []net.Listener
 	// RTMPAddress and SRTAddress are empty to disable those listeners.
 	RTMPAddress, SRTAddress string
+	// Pulls holds STREAM=URL for each HLS origin to relay, and PullAllowedHosts the other hosts that they may refer to.
+	Pulls, PullAllowedHosts []string
 	DataDirectory           string
 	// RequireToken demands ingest tokens and SRT passphrases, and TLS if the cluster file names a certificate, on loopback too.
 	// Any other address always demands all of them.
@@ -48,6 +52,7 @@ type Server struct {
 	bundle      *credentials.Bundle
 	certificate atomic.Pointer[tls.Certificate] // nil without TLS
 	exposures   exposures
+	pulls       map[string]*url.URL // by stream name
 	encoders    encoderListeners
 	origins     *spool.Client
 	publisher   *Publisher
@@ -83,6 +88,11 @@ func Start(options Options) (*Server, error) {
 	server.publisher.exposures = server.exposures
 	server.serve(listener)
 	server.encoders.serve(server.publisher, server.buildTLSConfig(server.exposures.rtmp))
+	for name, source := range server.pulls {
+		server.encoders.workers.Go(func() {
+			server.publisher.pullStream(name, hlspull.Options{Source: source, AllowedHosts: options.PullAllowedHosts})
+		})
+	}
 	return server, nil
 }
 
@@ -109,6 +119,9 @@ func loadServer(options Options) (*Server, *config.Cluster, error) {
 		return nil, nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", strictest.address, options.ConfigPath)
 	}
 	if err := checkSRTPassphrases(resolved.srt, cluster); err != nil {
+		return nil, nil, err
+	}
+	if server.pulls, err = parsePulls(options, cluster); err != nil {
 		return nil, nil, err
 	}
 	server.certificate.Store(certificate)

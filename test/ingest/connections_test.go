@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path"
@@ -231,6 +232,36 @@ func TestEncoderReturnsOnAnotherProtocolWithAnotherResolution(t *testing.T) {
 		clustertest.Must(t, checkDiscontinuities(histories, index))
 		expectFrames(t, histories["video"].split()[index], step.dimensions)
 		encoder.stop(step.signal)
+	}
+}
+
+func TestOneConnectionOfALadderReconnects(t *testing.T) {
+	f, urls := startListeningFixture(t, nil)
+	startRendition := func(name string) *ffmpeg { return startFFmpeg(t, liveInput+liveOptions+"-f flv "+urls.rtmp+"/"+name) }
+	startRendition("high")
+	low := startRendition("low")
+	watcher := startViewer(t, f.joinURL, 2)
+	watcher.waitForSegments(0, 3)
+	low.stop(syscall.SIGKILL)
+	countSegments := func(rendition string) int { return len(watcher.waitForSegments(0, 1)[rendition].segments) }
+	stoppedCount := countSegments("high")
+	watcher.waitUntil("3 more segments", func(watched history) bool {
+		return strings.Contains(watched.url.Path, "/low/") || len(watched.segments) >= stoppedCount+3
+	})
+	startRendition("low")
+	histories := watcher.waitUntil("2 segments after the reconnection", func(watched history) bool {
+		count := len(watched.segments)
+		return count >= stoppedCount+6 && !watched.segments[count-1].Gap && !watched.segments[count-2].Gap
+	})
+
+	clustertest.Must(t, checkDiscontinuities(histories, 0))
+	last := histories["low"].segments[len(histories["low"].segments)-1]
+	high := watcher.waitUntil("the same MSN", func(watched history) bool { return watched.segments[len(watched.segments)-1].MSN >= last.MSN })["high"].segments
+	getStart := func(current received) time.Duration {
+		return listFrames(t, writeSegments(t, []received{current}), "v:0")[0].pts
+	}
+	if expected, actual := getStart(high[last.MSN-high[0].MSN]), getStart(last); actual != expected || slices.ContainsFunc(high, func(current received) bool { return current.Gap }) {
+		t.Errorf("expected MSN %d at %s in both renditions and no gap in high, got %s: %v", last.MSN, expected, actual, slices.Collect(maps.Values(histories)))
 	}
 }
 

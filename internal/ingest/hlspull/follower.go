@@ -56,7 +56,7 @@ func (f *follower) run(ctx context.Context) {
 		case time.Since(f.changedAt) > f.getTimeout():
 			target = f.renewURL(ctx, idlePollInterval)
 		case !canBlock || !hasAdvanced:
-			sleep(ctx, max(cmp.Or(f.media.PartTarget, f.media.TargetDuration)/pollCount, minPollInterval))
+			sleep(ctx, min(max(cmp.Or(f.media.PartTarget, f.media.TargetDuration)/pollCount, minPollInterval), idlePollInterval))
 		}
 	}
 }
@@ -96,9 +96,6 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 	media, err := playlist.ParseMedia(fetched.body)
 	if err != nil || len(media.Entries) == 0 {
 		return err
-	}
-	if media.TargetDuration > hlspush.MaxSegmentDuration || media.PartTarget > hlspush.MaxSegmentDuration {
-		return fmt.Errorf("a target duration exceeds the limit of %s", hlspush.MaxSegmentDuration)
 	}
 	expectedMSN := f.cursor.nextMSN
 	if result := f.cursor.applyPlaylist(media); result == progressIsStale {

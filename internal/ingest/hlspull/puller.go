@@ -14,7 +14,6 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
-	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (

@@ -45,8 +45,13 @@ func (e *listedEntry) setParts(parsed playlist.Entry, base uriResolver) error {
 		}
 		e.parts = append(e.parts, listed)
 	}
-	e.hasEncryptedParts = slices.ContainsFunc(parsed.Keys, func(key playlist.Attributes) bool { return key.Get("METHOD") == "AES-128" })
+	e.hasEncryptedParts = HasEncryptedParts(parsed)
 	return nil
+}
+
+// HasEncryptedParts reports whether parsed can be relayed only whole, because AES-128 pads each of its parts.
+func HasEncryptedParts(parsed playlist.Entry) bool {
+	return slices.ContainsFunc(parsed.Keys, func(key playlist.Attributes) bool { return key.Get("METHOD") == "AES-128" })
 }
 
 // mergeOpenEntry keeps the furthest segment that a listing has shown by its parts alone.

@@ -16,10 +16,11 @@ type part struct {
 // cutter divides the samples of one track into parts. Its caller decides where segments start.
 type cutter struct {
 	partTarget, frameDuration time.Duration
-	// open receives samples while isInSegment. closed holds the parts that the caller has not taken.
-	open        part
-	isInSegment bool
-	closed      []part
+	// maxSegmentDuration ends a segment without a keyframe. A longer one would be invalid, and would stall the viewers of whole segments.
+	maxSegmentDuration time.Duration
+	// open receives the samples. closed holds the parts that the caller has not taken.
+	open   part
+	closed []part
 	// segmentStart is the DTS at which the newest segment starts, and segmentBytes its size with sampleOverhead.
 	segmentStart time.Duration
 	segmentBytes int
@@ -27,30 +28,37 @@ type cutter struct {
 	previousDurations [2]time.Duration
 }
 
-// addSample appends next, which starts a segment if isBoundary or if none is open.
+// addSample appends next, which starts a segment if isBoundary.
 func (c *cutter) addSample(next sample, isBoundary bool) {
 	if count := len(c.open.samples); count > 0 {
 		c.open.samples[count-1].duration = next.dts - c.open.samples[count-1].dts
 		if isBoundary || c.isFullAt(next.dts) {
 			c.closePart(next.dts, isBoundary)
 		}
+	} else if c.open.start > 0 && next.dts-c.open.start >= c.partTarget {
+		c.closePart(next.dts, isBoundary) // The frames after a closed part were lost.
 	} else if isBoundary {
 		c.finishSegment()
 	}
-	if isBoundary || !c.isInSegment {
-		c.previousDurations = [2]time.Duration{c.previousDurations[1], next.dts - c.segmentStart}
-		c.open.index, c.isInSegment, c.segmentStart, c.segmentBytes = 0, true, next.dts, 0
-	}
-	if len(c.open.samples) == 0 && (c.open.start == 0 || next.dts < c.open.start) {
+	if c.open.start == 0 {
 		c.open.start = next.dts
+		c.startSegment()
 	}
 	c.open.samples = append(c.open.samples, next)
 	c.segmentBytes += len(next.payload) + sampleOverhead
 }
 
-// isFullAt reports whether a frame that starts at dts would exceed the part target.
-func (c *cutter) isFullAt(dts time.Duration) bool {
-	return dts+c.frameDuration-c.open.start > c.partTarget
+// isFullAt reports whether a frame that starts at dts would not fit in the open part.
+func (c *cutter) isFullAt(dts time.Duration) bool { return dts+c.frameDuration > c.getLatestPartEnd() }
+
+func (c *cutter) getLatestPartEnd() time.Duration {
+	return min(c.open.start+c.partTarget, c.segmentStart+c.maxSegmentDuration)
+}
+
+// startSegment makes the open part the first of a segment.
+func (c *cutter) startSegment() {
+	c.previousDurations = [2]time.Duration{c.previousDurations[1], c.open.start - c.segmentStart}
+	c.open.index, c.segmentStart, c.segmentBytes = 0, c.open.start, 0
 }
 
 // predictSegmentEnd returns the DTS of the next keyframe, if the previous two segments were equally long.
@@ -71,7 +79,7 @@ func (c *cutter) closePartEarly(end, segmentEnd time.Duration) {
 func (c *cutter) closePart(end time.Duration, isLast bool) {
 	for c.open.start < end {
 		closed, count := c.open, len(c.open.samples)
-		if closed.end = min(end, closed.start+c.partTarget); closed.end < end {
+		if closed.end = min(end, c.getLatestPartEnd()); closed.end < end {
 			if index := slices.IndexFunc(closed.samples, func(candidate sample) bool { return candidate.dts > closed.end }); index >= 0 {
 				count = index
 			}
@@ -81,10 +89,13 @@ func (c *cutter) closePart(end time.Duration, isLast bool) {
 			}
 		}
 		c.open = part{index: closed.index + 1, start: closed.end, samples: closed.samples[count:]}
-		closed.samples, closed.isLast = closed.samples[:count:count], isLast && closed.end == end
+		closed.samples = closed.samples[:count:count]
+		if closed.isLast = isLast && closed.end == end || closed.end+c.frameDuration > c.segmentStart+c.maxSegmentDuration; closed.isLast {
+			c.startSegment()
+		}
 		c.closed = append(c.closed, closed)
 	}
-	c.open.samples, c.isInSegment = nil, !isLast
+	c.open.samples = nil
 }
 
 // finishSegment ends the open segment after its last sample. If that is in a closed part, an empty part marks the end.
@@ -95,7 +106,8 @@ func (c *cutter) finishSegment() {
 			last.duration = c.frameDuration
 		}
 		c.closePart(last.getEnd(), true)
-	} else if c.isInSegment {
-		c.closed, c.isInSegment = append(c.closed, part{index: c.open.index, isLast: true, start: c.open.start, end: c.open.start}), false
+	} else if c.open.index > 0 {
+		c.closed = append(c.closed, part{index: c.open.index, isLast: true, start: c.open.start, end: c.open.start})
+		c.startSegment()
 	}
 }

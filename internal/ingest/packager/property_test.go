@@ -91,7 +91,7 @@ func expectTimelyPartsWithinBandwidth(t *testing.T, e encoder, recorder *package
 		if bitCount, duration = bitCount+float64(8*len(part.Body)), duration+part.Duration; part.HasMoreParts {
 			continue
 		}
-		if duration.Round(time.Second) > part.TargetDuration || duration >= part.TargetDuration/2 && bitCount/duration.Seconds() > bandwidth+1 {
+		if duration >= part.TargetDuration/2 && bitCount/duration.Seconds() > bandwidth+1 {
 			t.Fatalf("a segment of %s has %.0f bits, with a target duration of %s and BANDWIDTH=%.0f", duration, bitCount, part.TargetDuration, bandwidth)
 		}
 		bitCount, duration = 0, 0
@@ -157,6 +157,7 @@ func TestPartChecksFindPlantedFaults(t *testing.T) {
 		"long part":        func(parts []sequencer.Media) { parts[1].PartTarget /= 2 },
 		"short part":       func(parts []sequencer.Media) { parts[1].PartTarget *= 2 },
 		"missing keyframe": func(parts []sequencer.Media) { parts[5].IsIndependent = false },
+		"long segment":     func(parts []sequencer.Media) { parts[4].TargetDuration = 0 },
 		"hole":             func(parts []sequencer.Media) { parts[9].Start++ },
 		"open segment":     func(parts []sequencer.Media) { parts[9].HasMoreParts = true },
 	} {

@@ -51,6 +51,7 @@ func newRendition(name string, source *Source, owner *run, main, audio *track) *
 		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format,
 		cutter: cutter{partTarget: max(owner.partTarget, computePartTarget(0, measured.frameDuration)), frameDuration: measured.frameDuration},
 	}
+	created.cutter.maxSegmentDuration = max(owner.getTargetDuration(), measured.segmentDuration.Round(time.Second)) + 499*time.Millisecond
 	bitrate := estimateBitrate(main, created.cutter.partTarget)
 	if audio != nil {
 		created.audioFormat = audio.probe[0].format
@@ -81,6 +82,7 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 		r.cutter.closePartEarly(next.getEnd(), max(next.getEnd(), r.boundary+r.run.segmentDuration))
 	} else if segmentEnd, isPredictable := r.cutter.predictSegmentEnd(); isPredictable && next.duration > 0 {
 		r.cutter.closePartEarly(next.getEnd(), segmentEnd)
+		r.main.nextDTS = max(r.main.nextDTS, r.cutter.open.start) // The declared duration is now final.
 	}
 }
 
@@ -165,6 +167,10 @@ func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (
 	if media.Duration == 0 {
 		r.appendMedia(media, now)
 		return nil
+	}
+	if next.index == 0 && !media.IsIndependent && r.main.isVideo() {
+		r.source.ReportProblem(now, "a segment of rendition %s starts without a keyframe, because none arrived within the target duration of %s: "+
+			"give the encoder a fixed keyframe interval", r.name, media.TargetDuration)
 	}
 	if next.index == 0 && media.IsIndependent && next.samples[0].format != r.mainFormat {
 		// All renditions must have the same discontinuities, so in a ladder only EXT-X-MAP announces the change.

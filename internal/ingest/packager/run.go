@@ -53,9 +53,9 @@ func newRun(output *sequencer.Run, sources []*Source, partDuration time.Duration
 	return created
 }
 
-// computePartTarget rounds partDuration to whole frames, and adds the millisecond by which RTMP's rounding lengthens a part.
+// computePartTarget rounds partDuration to whole frames, with a margin for RTMP's rounding of timestamps to milliseconds.
 func computePartTarget(partDuration, frameDuration time.Duration) time.Duration {
-	return max(partDuration.Round(frameDuration), frameDuration).Round(time.Millisecond) + time.Millisecond
+	return max(partDuration.Round(frameDuration), frameDuration).Round(time.Millisecond) + 2*time.Millisecond
 }
 
 func (r *run) getTargetDuration() time.Duration { return r.segmentDuration.Round(time.Second) }

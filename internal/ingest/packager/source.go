@@ -75,7 +75,7 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) error {
 	if keyframeAge := owner.observeSample(next); keyframeAge > maxKeyframeInterval {
 		return fmt.Errorf("%s has no keyframe with parameter sets in %s: %s", owner, maxKeyframeInterval, advice)
 	} else if keyframeAge > longKeyframeInterval {
-		s.ReportProblem(now, "%s has no keyframe in %s, and segments start only at keyframes: %s", owner, longKeyframeInterval, advice)
+		s.ReportProblem(now, "%s has no keyframe in %s, and players start only at keyframes: %s", owner, longKeyframeInterval, advice)
 	}
 	s.newestDTS, s.newestAt = next.dts, now
 	switch {

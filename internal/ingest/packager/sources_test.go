@@ -65,6 +65,18 @@ func TestUnalignedKeyframesAreReported(t *testing.T) {
 	}
 }
 
+func TestLostKeyframeKeepsTheSegmentCount(t *testing.T) {
+	for _, isRTMP := range []bool{false, true} {
+		recorder, e := packagertest.NewRecorder(), newEncoder(0, 7*time.Second)
+		e.videoCount, e.isRTMP = 2, isRTMP
+		writeFrames(slices.DeleteFunc(e.generateFrames(recorder.AddSource("", "test")), func(next arrival) bool {
+			return next.ID == 1 && next.at.Truncate(time.Second) == 4*time.Second
+		}))
+		expectSegments(t, recorder.Media["video"], "0 1 2 3 4 5 6")
+		expectSegments(t, recorder.Media["video-2"], map[bool]string{false: "0 1 2 3 4 5 6", true: "0 1 2 3 4.499 5 6"}[isRTMP])
+	}
+}
+
 func TestNewResolutionGetsANewInitializationSection(t *testing.T) {
 	recorder, smaller := packagertest.NewRecorder(), newEncoder(2*time.Second, 2*time.Second)
 	smaller.sps, smaller.firstDTS = sps160x80, 2*time.Second

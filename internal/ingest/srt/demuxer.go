@@ -79,11 +79,17 @@ func (d *demuxer) readPacket(packet []byte) error {
 		d.sink.ReportProblem("packets of PID %d were lost, and video resumes at its next keyframe: raise the encoder's SRT latency", pid)
 		stream.discardPayload()
 	}
-	stream.lastPacket, stream.isPadded = append(stream.lastPacket[:0], packet...), hasAdaptation && (packet[4] == 0 || packet[5] == 0)
+	stream.lastPacket, stream.isPadded = append(stream.lastPacket[:0], packet...), hasAdaptation && hasStuffing(packet[4], packet[5])
 	if err := stream.readPayload(isStart, payload); err != nil {
 		return fmt.Errorf("PID %d: %w", pid, err)
 	}
 	return nil
+}
+
+// hasStuffing reports whether an adaptation field with length and flags certainly fills unused space.
+func hasStuffing(length, flags byte) bool {
+	const pcrFlag, laterFieldFlags, pcrSize = 0x10, 0x0f, 6
+	return length == 0 || flags == 0 || flags&laterFieldFlags == 0 && length > 1+flags&pcrFlag/pcrFlag*pcrSize
 }
 
 // readTimestamp converts the 5 bytes of a PTS or DTS to the value nearest to the previous timestamp.

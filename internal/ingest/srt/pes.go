@@ -23,7 +23,7 @@ var adtsSampleRates = []int64{96000, 88200, 64000, 48000, 44100, 32000, 24000, 2
 // elementaryStream converts the PES packets of one PID to frames.
 type elementaryStream struct {
 	demuxer *demuxer
-	// lastPacket is the previous transport packet, and isPadded is true if its adaptation field is only stuffing.
+	// lastPacket is the previous transport packet, and isPadded is true if it has stuffing.
 	lastPacket []byte
 	isPadded   bool
 	// header is the incomplete PES header, or nil.

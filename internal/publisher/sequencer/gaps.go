@@ -97,5 +97,8 @@ func (t *track) precedes(other sealedSegment) bool {
 	if t.period == nil {
 		return true
 	}
+	if last := t.history[len(t.history)-1]; last.period == other.period && (last.start-other.start).Abs() < other.duration/4 {
+		return false // t has that segment, although its encoder may have stopped early in it.
+	}
 	return t.period.index <= other.period.index && (t.period.run != other.period.run || t.end < other.start+other.duration/2)
 }

@@ -89,7 +89,7 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 			msn = max(msn, s.getLowestMSN(other)-other.countOverlap(media))
 		}
 	}
-	if siblingMSN, isFound := extrapolateMSN(history, media, target); isFound {
+	if siblingMSN, isFound := extrapolateMSN(history, media, target, owner.getMedianDuration()); isFound {
 		msn = max(lowestMSN, siblingMSN)
 	}
 	if owner.isOpen() && lowestMSN-owner.head.MSN-1 <= maxPaddingCount {
@@ -122,7 +122,7 @@ func countSegments(interval, segmentDuration time.Duration) int64 {
 }
 
 // extrapolateMSN returns the MSN of media according to the nearest segment of history in target.
-func extrapolateMSN(history []sealedSegment, media *Media, target *period) (msn uint64, isFound bool) {
+func extrapolateMSN(history []sealedSegment, media *Media, target *period, medianDuration time.Duration) (msn uint64, isFound bool) {
 	var nearest *sealedSegment
 	for index, candidate := range history {
 		if candidate.period == target && (nearest == nil || (candidate.start-media.Start).Abs() < (nearest.start-media.Start).Abs()) {
@@ -133,7 +133,9 @@ func extrapolateMSN(history []sealedSegment, media *Media, target *period) (msn 
 		return 0, false
 	}
 	earlierDuration := nearest.duration
-	if media.Start < nearest.start {
+	if media.isPart() {
+		earlierDuration = medianDuration // Neither segment need be complete.
+	} else if media.Start < nearest.start {
 		earlierDuration = media.Duration
 	}
 	return uint64(max(0, int64(nearest.msn)+countSegments(media.Start-nearest.start, earlierDuration))), true

@@ -2,6 +2,7 @@ package packagertest
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
@@ -10,10 +11,14 @@ import (
 // CheckParts applies the rules that hold for any input to one rendition. isRegular adds those for input without loss.
 func CheckParts(parts []sequencer.Media, isRegular bool) error {
 	var previous sequencer.Media
+	var segmentStart time.Duration
 	for index, part := range parts {
 		expectedIndex := 0
 		if previous.HasMoreParts {
 			expectedIndex = previous.Part + 1
+		}
+		if part.Part == 0 {
+			segmentStart = part.Start
 		}
 		switch {
 		case part.Part != expectedIndex:
@@ -21,6 +26,8 @@ func CheckParts(parts []sequencer.Media, isRegular bool) error {
 		case part.IsAbsent:
 		case part.Duration > part.PartTarget || part.Duration < 0 || part.Duration == 0 && (part.HasMoreParts || part.Part == 0):
 			return fmt.Errorf("part %d lasts %s with a target of %s", index, part.Duration, part.PartTarget)
+		case (part.Start + part.Duration - segmentStart).Round(time.Second) > part.TargetDuration:
+			return fmt.Errorf("part %d extends its segment beyond the target duration of %s", index, part.TargetDuration)
 		case !isRegular:
 		case part.HasMoreParts && !part.IsIndependent && part.Duration < part.PartTarget*85/100:
 			return fmt.Errorf("part %d lasts %s, under 85%% of %s", index, part.Duration, part.PartTarget)

@@ -1,0 +1,197 @@
+package hlspull
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/playlist"
+)
+
+const mediaHeader = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n"
+
+// recorder is an Output that logs its calls.
+type recorder struct {
+	t   *testing.T
+	mu  sync.Mutex
+	log string
+}
+
+func (r *recorder) Upload(path string, data []byte) error {
+	r.ReportProblem(fmt.Sprintf("%s=%s", path, data))
+	return nil
+}
+
+func (r *recorder) ReportProblem(message string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.log += message + "\n"
+}
+
+func (r *recorder) GetMaxFileSize() int64 { return 100 }
+
+// waitForLog returns the log once it has each of expected.
+func (r *recorder) waitForLog(expected ...string) (log string) {
+	r.t.Helper()
+	clustertest.WaitUntil(r.t, 20*time.Second, func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, text := range expected {
+			if log = r.log; !strings.Contains(log, text) {
+				return fmt.Errorf("expected %q in:\n%s", text, log)
+			}
+		}
+		return nil
+	})
+	return log
+}
+
+func startPull(t *testing.T, source string, allowedHosts ...string) *recorder {
+	parsed, err := ParseSource(source)
+	clustertest.Must(t, err)
+	output, done := &recorder{t: t}, make(chan struct{})
+	go func(ctx context.Context) {
+		defer close(done)
+		Run(ctx, Options{Source: parsed, AllowedHosts: allowedHosts}, output)
+	}(t.Context())
+	t.Cleanup(func() { <-done })
+	return output
+}
+
+// startOrigin serves files by path, and returns its host. A file whose content is a URL is a redirect.
+func startOrigin(t *testing.T, files map[string]string, observeRequest func(*http.Request)) string {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		observeRequest(request)
+		if content, exists := files[request.URL.Path]; !exists {
+			http.NotFound(writer, request)
+		} else if strings.HasPrefix(content, "http://") {
+			http.Redirect(writer, request, content, http.StatusFound)
+		} else {
+			fmt.Fprint(writer, content)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestOnlyListedHostsAreContacted(t *testing.T) {
+	var requestCount atomic.Int64
+	other := startOrigin(t, map[string]string{"/other.m3u8": mediaHeader + "#EXTINF:1,\nfile\n", "/file": "foreign"}, func(request *http.Request) {
+		if requestCount.Add(1); request.Referer() != "" || request.Header.Get("Authorization") != "" || request.URL.Path == "/key" {
+			t.Errorf("the other host got credentials or a key request: %s %v", request.URL, request.Header)
+		}
+	})
+	files := map[string]string{
+		"/master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nown.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nhttp://OTHER/other.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=3\nmoved.m3u8?secret\n",
+		"/moved.m3u8":  "http://OTHER/other.m3u8",
+		"/moved":       "http://OTHER/file",
+		"/own.m3u8": mediaHeader + `#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES
+#EXT-X-PART-INF:PART-TARGET=0.5
+#EXT-X-MAP:URI="http://OTHER/file"
+#EXT-X-KEY:METHOD=SAMPLE-AES,URI="http://OTHER/key"
+#EXTINF:1,
+//OTHER/file
+#EXTINF:1,
+moved?secret
+#EXT-X-PART:DURATION=0.5,URI="http://OTHER/file"
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="http://OTHER/hint"`,
+	}
+	for name, content := range files {
+		files[name] = strings.ReplaceAll(content, "OTHER", other)
+	}
+	source := "http://user:secret@" + startOrigin(t, files, func(*http.Request) {}) + "/master.m3u8?secret"
+
+	log := startPull(t, source).waitForLog("other.m3u8 is not carried", "moved.m3u8: host", "/moved: host", "--pull-allow-host", "own.m3u8=")
+	if requestCount.Load() != 0 || strings.Contains(log, "secret") {
+		t.Fatalf("expected no request to the other host and no secret, got %d requests and:\n%s", requestCount.Load(), log)
+	}
+	startPull(t, source, other).waitForLog("other.m3u8-1/0=foreign", "moved.m3u8-1/0=foreign", "own.m3u8-1/0=foreign", "own.m3u8-1/1=foreign", "own.m3u8-1/2-0=foreign")
+}
+
+func TestCheckURL(t *testing.T) {
+	source, _ := ParseSource("https://origin.example/live.m3u8")
+	checker := guard{source: source, allowedHosts: []string{"CDN.example:443"}}
+	for uri, expected := range map[string]bool{
+		"https://ORIGIN.example:443/a": true, "//cdn.example/a": true, "100%.ts": true, "https://origin.example:8443/a": false, "http://origin.example/a": false,
+		"https://origin.example@other.example/": false, "https://origin.example.other.example/": false, "ftp://origin.example/a": false,
+	} {
+		if err := checker.checkURL(resolveURI(source, uri)); (err == nil) != expected {
+			t.Errorf("%s: expected allowed=%t, got %v", uri, expected, err)
+		}
+	}
+}
+
+func TestKeysTagsAndLimits(t *testing.T) {
+	host := startOrigin(t, map[string]string{
+		"/master.m3u8": `#EXTM3U
+#EXT-X-CONTENT-STEERING:SERVER-URI="/steering"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="backup",NAME="a",URI="backup.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="a"
+a/720p/index.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="a"
+backup/720p/index.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="b",AUDIO="backup"
+backup/720p/index.m3u8`,
+		"/a/720p/index.m3u8": "\ufeff" + mediaHeader + "\r\n#EXT-X-KEY:METHOD=AES-128,URI=\"/k\"\r\n#EXTINF:1,\nlarge.ts\n#EXT-X-CUE-OUT:30\n#EXTINF:1,a%s\n/1.ts\n#EXT-X-ENDLIST",
+		"/a/720p/large.ts":   strings.Repeat("x", 101), "/k": "key bytes", "/1.ts": "segment",
+	}, func(*http.Request) {})
+	startPull(t, "http://"+host+"/master.m3u8").waitForLog("multivariant.m3u8=#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n720p/index.m3u8\n\n",
+		"=key bytes", "above the limit of 100 bytes", "720p/index.m3u8-1/1.ts=segment", "#EXT-X-CUE-OUT:30\n#EXTINF:1.000000,a%s\nindex.m3u8-1/1.ts\n#EXT-X-ENDLIST")
+}
+
+func TestCursorSeparatesStalePlaylistsFromRestarts(t *testing.T) {
+	buildPlaylist := func(name string, firstMSN, endMSN uint64) *playlist.Media {
+		media := &playlist.Media{}
+		for msn := firstMSN; msn < endMSN; msn++ {
+			media.Entries = append(media.Entries, playlist.Entry{MSN: msn, URI: fmt.Sprintf(name, msn)})
+		}
+		return media
+	}
+	for name, test := range map[string]struct {
+		media       *playlist.Media
+		expected    progress
+		expectedMSN uint64
+	}{
+		"new session":  {buildPlaylist("other/%d.ts?signature", 6, 11), progressContinues, 10},
+		"long outage":  {buildPlaylist("%d.ts", 20, 25), progressContinues, 20},
+		"stale":        {buildPlaylist("%d.ts", 4, 9), progressIsStale, 10},
+		"same names":   {buildPlaylist("%d.ts", 0, 1), progressRestarts, 0},
+		"same numbers": {buildPlaylist("new%d.ts", 9, 10), progressRestarts, 9},
+	} {
+		var position cursor
+		position.applyPlaylist(buildPlaylist("%d.ts", 5, 10))
+		position.nextMSN = 10
+		if actual := position.applyPlaylist(test.media); actual != test.expected || position.nextMSN != test.expectedMSN {
+			t.Errorf("%s: expected progress %d at MSN %d, got %d at %d", name, test.expected, test.expectedMSN, actual, position.nextMSN)
+		}
+	}
+}
+
+func FuzzMirror(f *testing.F) {
+	f.Add(mediaHeader + "#EXT-X-PART-INF:PART-TARGET=1\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXT-X-MAP:URI=\"i\",BYTERANGE=\"1@2\"\n#EXT-X-BYTERANGE:5\n#EXTINF:1,\na.ts\n#EXT-X-PART:DURATION=1,URI=\"p\"\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		media, err := playlist.ParseMedia([]byte(text))
+		if err != nil || len(media.Entries) == 0 {
+			return
+		}
+		translated, err := newMirror(media, &url.URL{Scheme: "https", Host: "origin.example"}, "local/")
+		if err != nil {
+			return
+		}
+		local, err := playlist.ParseMedia(translated.formatPlaylist(media.Entries))
+		clustertest.Must(t, err)
+		for index, expected := range media.Entries {
+			if actual := local.Entries[index]; actual.MSN != expected.MSN || actual.Duration != expected.Duration || !strings.HasPrefix(actual.URI, "local/") {
+				t.Fatalf("expected a local copy of %+v, got %+v", expected, actual)
+			}
+		}
+	})
+}

@@ -51,7 +51,7 @@ func newRendition(name string, source *Source, owner *run, main, audio *track) *
 		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format,
 		cutter: cutter{partTarget: max(owner.partTarget, computePartTarget(0, measured.frameDuration)), frameDuration: measured.frameDuration},
 	}
-	created.cutter.maxSegmentDuration = max(owner.getTargetDuration(), measured.segmentDuration.Round(time.Second)) + 499*time.Millisecond
+	created.cutter.maxSegmentDuration = owner.getTargetDuration() + 499*time.Millisecond
 	bitrate := estimateBitrate(main, created.cutter.partTarget)
 	if audio != nil {
 		created.audioFormat = audio.probe[0].format

@@ -62,11 +62,11 @@ func newRendition(name string, source *Source, owner *run, main, audio *track) *
 }
 
 func (r *rendition) addMainSample(next sample, now time.Time) {
-	if r.firstPTS == 0 {
+	if r.boundary == 0 {
 		if next.dts < r.publishedEnd-boundaryTolerance {
 			return
 		}
-		r.boundary = next.pts - 2*boundaryTolerance
+		r.boundary = next.pts - r.run.segmentDuration/4 // A keyframe shortly after a boundary may start that segment.
 	}
 	isBoundary := next.isKeyframe && r.claimBoundary(next, now)
 	if isBoundary && r.firstPTS == 0 {

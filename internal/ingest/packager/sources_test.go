@@ -65,6 +65,18 @@ func TestUnalignedKeyframesAreReported(t *testing.T) {
 	}
 }
 
+func TestVariantWithTrailingKeyframesIsPublished(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	source, trailing := recorder.AddSource("", "test"), newEncoder(500*time.Millisecond, 5*time.Second)
+	trailing.audioCount, trailing.firstDTS = 0, trailing.startsAt
+	arrivals := trailing.generateFrames(source)
+	for index := range arrivals {
+		arrivals[index].ID = 1
+	}
+	writeFrames(newEncoder(0, 5500*time.Millisecond).generateFrames(source), arrivals)
+	expectSegments(t, recorder.Media["video-2"], "0 1 2 3")
+}
+
 func TestLostKeyframeKeepsTheSegmentCount(t *testing.T) {
 	for _, isRTMP := range []bool{false, true} {
 		recorder, e := packagertest.NewRecorder(), newEncoder(0, 7*time.Second)

@@ -5,6 +5,9 @@ import (
 )
 
 const (
+	// requiredSpeed is how many times faster than it plays a parent must deliver media. A slower link could not absorb
+	// a large record, and would add most of a record's duration on each tier.
+	requiredSpeed = 1.5
 	// minDeadline exceeds TCP's shortest retransmission timeout, 200 ms, so that one lost packet is no failure.
 	minDeadline = 250 * time.Millisecond
 	// deadlinesPerRecord divides a record's duration, so that a failure on each of three tiers costs less than one record.
@@ -37,6 +40,12 @@ func (p *Policy) computeDeadline(source *parent, recordDuration time.Duration, b
 // each relay tier above, so that only the tier just below a failure fails over.
 func (p *Policy) extendForRepair(deadline time.Duration) time.Duration {
 	return deadline + deadline*time.Duration(p.options.Depth-1)*3/5
+}
+
+// computeMaxLag returns how long a parent may lack a record that another node holds, whatever its progress. That covers one
+// link above it at twice the rate of the stream, but not several in a row.
+func (p *Policy) computeMaxLag(deadline, recordDuration time.Duration) time.Duration {
+	return max(p.extendForRepair(deadline), deadline+recordDuration*3/5)
 }
 
 // updateOverloadMargin sets what every timeout gains from a lack of CPU time. One watched node that lacks it has failed,

@@ -30,7 +30,7 @@ type progress struct {
 	advancedAt      time.Duration // when the previous record arrived
 	requestedAt     time.Duration // when the record or its source last changed
 
-	// A deficit is the time for which the record has been due, less the playing time of the bytes that arrived meanwhile.
+	// A deficit is the time for which the record has been due, less the allowed transfer time of the bytes that arrived meanwhile.
 	// repairDeficit counts while source is itself waiting for the record, and deficit otherwise.
 	deficit, repairDeficit time.Duration
 }
@@ -76,31 +76,32 @@ func (p *Policy) measureProgress(heads map[Key]Head, step time.Duration, decisio
 			byteCount += watched.newByteCount
 		}
 	}
-	isWaiting := false
+	isKeepingUp := false // with a record that takes long enough for the children to notice
 	for key, state := range p.progress {
 		if state.dueAge < 0 || state.source == nil {
 			continue
 		}
-		p.updateDeficit(key, state, step, computePlayingTime(byteCount, byteRate))
+		p.updateDeficit(key, state, step, computeTransferTime(byteCount, byteRate))
 		p.checkDeadline(key, state, decision)
 		if state.dueAge >= peer.ProgressInterval {
-			isWaiting = true
+			isKeepingUp = isKeepingUp || max(state.deficit, state.repairDeficit) < p.computeDeadline(state.source, state.recordDuration, 1)/2
 			isArriving := state.head.IsReceiving || state.source.getStage(key, state.head) == stageHeld && state.deficit < minDeadline
 			decision.IsBacklogged = decision.IsBacklogged || isArriving
 		}
 	}
-	if decision.IsBacklogged {
+	if isKeepingUp && decision.IsBacklogged {
 		decision.ProgressBytes = byteCount
-	} else if isWaiting {
+	} else if isKeepingUp {
 		decision.ProgressBytes = max(byteCount, p.current.newProgressBytes)
 	}
 }
 
-func computePlayingTime(byteCount, byteRate int64) time.Duration {
+// computeTransferTime returns the time that byteCount bytes of media at byteRate may take.
+func computeTransferTime(byteCount, byteRate int64) time.Duration {
 	if byteRate <= 0 {
 		return 0
 	}
-	return time.Duration(float64(byteCount) / float64(byteRate) * float64(time.Second))
+	return time.Duration(float64(byteCount) / float64(byteRate) / requiredSpeed * float64(time.Second))
 }
 
 // trackRenditions makes p.progress and p.streams describe heads.
@@ -163,7 +164,7 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 	state.head, state.source, state.dueAt = head, source, p.clock-max(state.dueAge, 0)
 }
 
-// updateDeficit adds step to a deficit of a due record, and subtracts the progress. receivedTime is the playing time of
+// updateDeficit adds step to a deficit of a due record, and subtracts the progress. receivedTime is the allowed transfer time of
 // all bytes that the node has received in step.
 func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time.Duration) {
 	// Bytes of other records count, because the node asked for them and the record may be queued behind them. It is not
@@ -172,9 +173,8 @@ func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time
 		step -= receivedTime
 	}
 	reached := state.source.getStage(key, state.head)
-	// A link further up that carries the stream delivers a record within its duration.
-	if reached != stageHeld && state.heldAge <= state.recordDuration {
-		step -= computePlayingTime(state.source.newProgressBytes, state.stream.lag.byteRate)
+	if reached != stageHeld {
+		step -= computeTransferTime(state.source.newProgressBytes, state.stream.lag.byteRate)
 	}
 	if reached == stageLoading || reached == stageKnown {
 		state.repairDeficit += step
@@ -189,8 +189,12 @@ func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time
 func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
 	deadline := p.computeDeadline(state.source, state.recordDuration, state.stream.backoff)
 	remaining, betterStage := deadline-state.deficit, stageKnown
-	if reached := state.source.getStage(key, state.head); reached == stageLoading || reached == stageKnown {
+	reached := state.source.getStage(key, state.head)
+	if reached == stageLoading || reached == stageKnown {
 		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, deadline-state.heldAge), stageHeld
+	}
+	if behind := min(state.heldAge, p.clock-state.requestedAt); reached != stageHeld {
+		remaining = min(remaining, p.computeMaxLag(deadline, state.recordDuration)-behind)
 	}
 	decision.NextUpdate = min(decision.NextUpdate, UpdateInterval)
 	if remaining > 0 {

@@ -42,8 +42,8 @@ func (h *harness) playStream(recordDuration time.Duration, getSpeed func(parent 
 }
 
 func TestOnlyAParentSlowerThanTheStreamFails(t *testing.T) {
-	for _, recordDuration := range []time.Duration{200 * time.Millisecond, time.Second, 6 * time.Second, 10 * time.Second} {
-		for _, speed := range []float64{0.01, 0.5, 0.9, 1.1, 2, 100} {
+	for _, recordDuration := range []time.Duration{500 * time.Millisecond, time.Second, 6 * time.Second, 10 * time.Second} {
+		for _, speed := range []float64{0.01, 0.5, 0.9, 1.2, 2, 100} {
 			t.Run(fmt.Sprint(recordDuration, "/", speed), func(t *testing.T) {
 				h := startHarness(t)
 				h.playStream(recordDuration, func(parent string) float64 { return map[string]float64{"a": speed, "b": 100}[parent] })
@@ -51,7 +51,7 @@ func TestOnlyAParentSlowerThanTheStreamFails(t *testing.T) {
 					h.run(time.Minute)
 					h.expectSwitches()
 				} else {
-					h.run(time.Duration(float64(max(minDeadline, recordDuration/4)+2*UpdateInterval)/(1-speed)) + UpdateInterval)
+					h.run(time.Duration(float64(max(minDeadline, recordDuration/4)+4*UpdateInterval)/(1-speed/requiredSpeed)) + UpdateInterval)
 					h.expectSwitches(Switch{"a", "b", ReasonLag})
 				}
 				h.expectIsolation(false, nil)
@@ -90,20 +90,19 @@ func TestParentThatWasJustRepairedGetsTimeToDeliver(t *testing.T) {
 	h.expectSwitchAfter(minDeadline-UpdateInterval, Switch{"a", "b", ReasonLag})
 }
 
-func TestProgressAboveTheParentCountsForOneRecordDuration(t *testing.T) {
+func TestProgressAboveTheParentCountsUpToTheMaxLag(t *testing.T) {
 	h := startHarness(t)
 	h.parents["a"].newest, h.parents["b"].last = 11, 11
 	h.editInput = func(input Input) {
 		observation := input.Watches["a"]
 		announced := observation.Announcement.Streams["s"]["r"]
-		announced.ByteRate, observation.Announcement.ProgressBytes = testByteRate, h.now.UnixMilli()*testByteRate/1000
+		announced.ByteRate, observation.Announcement.ProgressBytes = testByteRate, h.now.UnixMilli()*2*testByteRate/1000
 		observation.Announcement.Streams["s"]["r"], input.Watches["a"] = announced, observation
 	}
-	if h.run(time.Second); h.decision.ProgressBytes == 0 || h.decision.IsBacklogged {
+	if h.run(time.Second / 2); h.decision.ProgressBytes == 0 || h.decision.IsBacklogged {
 		t.Errorf("decision %+v, expected progress to pass on and a free link", h.decision)
 	}
-	h.run(UpdateInterval)
-	h.expectSwitchAfter(550*time.Millisecond, Switch{"a", "b", ReasonLag})
+	h.expectSwitchAfter(350*time.Millisecond, Switch{"a", "b", ReasonLag})
 }
 
 func TestOtherBytesExcuseARecordUntilALaterOneOvertakesIt(t *testing.T) {

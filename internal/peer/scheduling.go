@@ -6,30 +6,29 @@ import (
 )
 
 const (
-	// schedulingWindow is how long a late heartbeat counts.
+	// schedulingWindow is how long a late timer counts.
 	schedulingWindow = 5 * time.Second
 	// schedulingStep is the resolution of the announced delay, so that noise does not change the announcement.
 	schedulingStep = 10 * time.Millisecond
 )
 
-// schedulingMeter measures how late a node sends its heartbeats. The zero value is ready to use.
-type schedulingMeter struct{ lateHeartbeats []lateHeartbeat }
+// schedulingMeter measures how late a node's timers fire. The zero value is ready to use.
+type schedulingMeter struct{ lateTimers []lateTimer }
 
-type lateHeartbeat struct {
-	sentAt time.Time
-	delay  time.Duration
+type lateTimer struct {
+	firedAt time.Time
+	delay   time.Duration
 }
 
-// observe records that a heartbeat was due at dueAt, and returns the second largest delay in the last
-// schedulingWindow. One delay alone is a pause, which says nothing about the node's load.
+// observe records that a timer was due at dueAt, and returns the largest delay in the last schedulingWindow.
 func (m *schedulingMeter) observe(dueAt, now time.Time) time.Duration {
-	m.lateHeartbeats = slices.DeleteFunc(m.lateHeartbeats, func(late lateHeartbeat) bool { return now.Sub(late.sentAt) > schedulingWindow })
+	m.lateTimers = slices.DeleteFunc(m.lateTimers, func(late lateTimer) bool { return now.Sub(late.firedAt) > schedulingWindow })
 	if delay := now.Sub(dueAt).Truncate(schedulingStep); delay > 0 {
-		m.lateHeartbeats = append(m.lateHeartbeats, lateHeartbeat{now, delay})
+		m.lateTimers = append(m.lateTimers, lateTimer{now, delay})
 	}
-	var largest, second time.Duration
-	for _, late := range m.lateHeartbeats {
-		largest, second = max(largest, late.delay), max(second, min(largest, late.delay))
+	var largest time.Duration
+	for _, late := range m.lateTimers {
+		largest = max(largest, late.delay)
 	}
-	return second
+	return largest
 }

@@ -43,11 +43,10 @@ func TestUpdateHoldsOnlyTheChangedStream(t *testing.T) {
 	}
 }
 
-func TestSchedulingDelayNeedsTwoLateHeartbeatsAndExpires(t *testing.T) {
+func TestSchedulingDelayIsRoundedDownAndExpires(t *testing.T) {
 	var meter schedulingMeter
 	now := time.Unix(0, 0)
 	for index, step := range []struct{ interval, delay, expected time.Duration }{
-		{time.Minute, time.Minute, 0},
 		{time.Second, schedulingStep - 1, 0},
 		{time.Second, 203 * time.Millisecond, 200 * time.Millisecond},
 		{time.Second, -time.Millisecond, 200 * time.Millisecond},

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"testing"
 	"time"
@@ -24,7 +25,8 @@ func TestLinkThatCarriesTheStreamCausesNoFailover(t *testing.T) {
 		node            string
 		segmentDuration time.Duration
 	}{
-		{"edge-1", 6 * time.Second}, {"origin-1", time.Second},
+		{"edge-1", 6 * time.Second}, {"origin-1", 3 * time.Second},
+		{"origin-1", time.Second},
 		{"edge-1", time.Second}, {"shield-1", time.Second}, {"shield-1", 6 * time.Second}, {"origin-1", 6 * time.Second},
 	} {
 		t.Run(fmt.Sprintf("%s/%v", scenario.node, scenario.segmentDuration), func(t *testing.T) {
@@ -46,9 +48,9 @@ func TestLinkThatCarriesTheStreamCausesNoFailover(t *testing.T) {
 // TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves has an edge whose nine streams need 34% of its link.
 func TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves(t *testing.T) {
 	clustertest.RunInParallel(t)
-	scale := clustertest.SelectByMode(0.05, 0.5)
+	const scale = 0.05 // The buffers of the link then hold seconds of backfill.
 	b := startBroadcast(t, config.TierSizes{Origins: 2, Edges: 1}, encoder.Options{BitrateScale: scale})
-	b.network.setConditions("edge-1", condition{}, condition{bytesPerSecond: int(9 * referenceByteRate * scale / 0.34)})
+	b.network.setConditions("edge-1", condition{}, condition{bytesPerSecond: int(math.Round(9 * referenceByteRate * scale / 0.34))})
 	b.joinColdStreams(8, scale)
 }
 

@@ -45,6 +45,8 @@ type broadcast struct {
 	publisher *localcluster.Publisher
 	encoder   *encoder.Encoder
 	load      *viewer.Load
+	// allowsSlowParent is true if the fault is so mild that a child may keep its parent or fail back to it.
+	allowsSlowParent bool
 	// uploads receives a value at the start of an upload if somebody is waiting.
 	uploads     chan struct{}
 	uploadCount atomic.Int64

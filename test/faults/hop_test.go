@@ -12,6 +12,7 @@ import (
 // TestEdgeFollowsOneStreamCheaply measures edges without viewers at the reference bitrates.
 func TestEdgeFollowsOneStreamCheaply(t *testing.T) {
 	clustertest.RequireLongMode(t)
+	t.Setenv("GOMAXPROCS", "2") // The reference edge has two cores.
 	const maxCores, edgeCount, duration = 0.01, 4, 20 * time.Second
 	b := startTree(t, config.TierSizes{Origins: 2, Edges: edgeCount}, nil, func(file *config.Cluster) {
 		file.Streams = []config.Stream{{Name: streamName, Prewarm: true}}

@@ -54,6 +54,23 @@ func TestOneParentPerTierFails(t *testing.T) {
 	}
 }
 
+// TestLinksNearTheRateOfTheStream covers the rates at which a parent's deficit grows most slowly.
+func TestLinksNearTheRateOfTheStream(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	// Near the rate of the stream, a parent keeps its children longer, and the transfers of two tiers add up.
+	for percent, target := range map[int]time.Duration{40: time.Second, 70: time.Second, 95: 2 * time.Second, 130: 2 * time.Second} {
+		limited := condition{bytesPerSecond: referenceByteRate * percent / 100}
+		for name, incoming := range map[string]condition{"sending": {}, "both": limited} {
+			t.Run(strconv.Itoa(percent)+"/"+name, func(t *testing.T) {
+				runPathFault(t, func(b *broadcast, node *localcluster.Node) {
+					b.allowsSlowParent = true
+					b.network.setConditions(node.Name, limited, incoming)
+				}, 0, target)
+			})
+		}
+	}
+}
+
 // TestMixedFaultsAtRandomTimes draws the kind and the time of each tier's failure.
 func TestMixedFaultsAtRandomTimes(t *testing.T) {
 	clustertest.RequireLongMode(t)
@@ -97,7 +114,7 @@ func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), int
 	if clustertest.IsLongMode() && worst > target {
 		t.Errorf("worst delivery delay %v exceeds %v", worst, target)
 	}
-	if actual := b.getParent(b.cluster.GetNode("edge-1")); actual == regional {
+	if actual := b.getParent(b.cluster.GetNode("edge-1")); actual == regional && !b.allowsSlowParent {
 		t.Errorf("edge-1 still uses %s", regional.Name)
 	}
 	scrapes := b.readCounters()

@@ -11,7 +11,7 @@ and one with an empty buffer waited as long as one with three seconds. Floods ha
 | Viewers | In rotation | By slack |
 | Clients without a session | 400 µs in each turn | Under 4% while a viewer waits, and all idle time |
 | A full link | TCP's equal shares | Responses start at the link's rate, by slack |
-| Packages | One, with 14 `epoll_*` source files | The protocols, TLS and the policy do no I/O |
+| Packages | One, with 16 `epoll_*` source files | The protocols, TLS and the policy do no I/O |
 
 Events now only queue a connection. Requests are due at once, so all of them are read before a body is sent.
 

@@ -19,7 +19,8 @@ type Stats struct {
 	UnacknowledgedBytes int64
 	// ZeroCopyBytes is the kernel memory of the bodies that are loaded for zero-copy sending.
 	ZeroCopyBytes int64
-	// HandshakeDelay is how long the oldest queued TLS handshake has waited. The portable engine reports 0.
+	// HandshakeDelay is how long the oldest queued TLS handshake or join has waited.
+	// The portable engine reports 0.
 	HandshakeDelay time.Duration
 
 	// The remaining counters are totals since Listen.

@@ -243,7 +243,7 @@ func (l *eventLoop) runQueue() {
 		}
 		l.queue.Charge(class, l.now.Sub(startedAt))
 	}
-	l.handshakeDelay.Store(int64(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now)))
+	l.handshakeDelay.Store(int64(max(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now), l.queue.MeasureDelay(scheduler.ClassJoining, l.now))))
 }
 
 // sweepConnections enforces timeouts. A periodic scan costs less than a timer for each response.

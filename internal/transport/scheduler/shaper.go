@@ -16,15 +16,19 @@ const (
 	// slowStartBytes is how much a connection delivers before TCP has found the rate of a fast line. A
 	// slow line needs half.
 	slowStartBytes = 1 << 20
+	// A line is also slow while its retransmissions exceed 1/toleratedLossDivisor of its bytes by lossyBytes.
+	toleratedLossDivisor = 10
+	lossyBytes           = 128 << 10
+	maxExcessLossBytes   = 4 * lossyBytes
 	// PacingResolution is that of an event loop's timer.
 	PacingResolution = time.Millisecond
 )
 
 // SocketState is what TCP reports before a write. The rates are in bytes a second.
 type SocketState struct {
-	PacingRate, PeakDeliveryRate int64
-	AcknowledgedBytes            int64
-	UnsentBytes, PacketBytes     int
+	PacingRate, PeakDeliveryRate          int64
+	AcknowledgedBytes, RetransmittedBytes int64
+	UnsentBytes, PacketBytes              int
 }
 
 // Write tells how to continue a body.
@@ -39,7 +43,11 @@ type Write struct {
 // Shaper divides what a distant viewer is sent into bursts. Each burst costs an acknowledgement, and a
 // timer interrupt if the kernel paces it, so they are large and the event loop paces them. A slow line has no
 // time to repair losses, and gets small bursts at the kernel's exact times. See journal/bursts.md.
-type Shaper struct{ nextAt time.Time }
+type Shaper struct {
+	nextAt time.Time
+	// excessLossBytes follows the changes of lossBalance, between 0 and maxExcessLossBytes.
+	lossBalance, excessLossBytes int64
+}
 
 // PlanWrite returns the write at now for a body of bodyBytes, whose viewer has bufferedTime of media.
 func (s *Shaper) PlanWrite(now time.Time, socket SocketState, bodyBytes int, bufferedTime time.Duration) Write {
@@ -55,7 +63,8 @@ func (s *Shaper) PlanWrite(now time.Time, socket SocketState, bodyBytes int, buf
 		byteCount := int(min(max(float64(rate)*duration.Seconds(), minBurstBytes), MaxBurstBytes))
 		return byteCount - byteCount%min(max(socket.PacketBytes, 1), byteCount)
 	}
-	if socket.AcknowledgedBytes > slowStartBytes/2 && computeSendTime(bodyBytes) > max(slowTransferTime, bufferedTime/slowBufferDivisor) {
+	isSlow := socket.AcknowledgedBytes > slowStartBytes/2 && computeSendTime(bodyBytes) > max(slowTransferTime, bufferedTime/slowBufferDivisor)
+	if s.recordLosses(socket); isSlow || s.excessLossBytes > lossyBytes {
 		return Write{BurstBytes: computeBurstBytes(slowLineBurstDuration)}
 	}
 	burstBytes := computeBurstBytes(burstDuration)
@@ -69,4 +78,10 @@ func (s *Shaper) PlanWrite(now time.Time, socket SocketState, bodyBytes int, buf
 	}
 	s.nextAt = now.Add(interval)
 	return Write{BurstBytes: burstBytes, NextAt: s.nextAt}
+}
+
+func (s *Shaper) recordLosses(socket SocketState) {
+	balance := socket.RetransmittedBytes - socket.AcknowledgedBytes/toleratedLossDivisor
+	s.excessLossBytes = min(max(s.excessLossBytes+balance-s.lossBalance, 0), maxExcessLossBytes)
+	s.lossBalance = balance
 }

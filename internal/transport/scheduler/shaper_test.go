@@ -38,6 +38,20 @@ func TestBurstsFollowTheLine(t *testing.T) {
 	}
 }
 
+func TestBurstsAreSmallWhileALineLosesManyPackets(t *testing.T) {
+	shaper, socket := new(Shaper), describeLine(40)
+	for index, step := range []struct {
+		acknowledgedBytes, retransmittedBytes int64
+		isSmall                               bool
+	}{{10e6, 500e3, false}, {500e3, 200e3, true}, {10e6, 5e6, true}, {2e6, 0, true}, {2e6, 0, false}} {
+		socket.AcknowledgedBytes += step.acknowledgedBytes
+		socket.RetransmittedBytes += step.retransmittedBytes
+		if actual := shaper.PlanWrite(start, socket, 375e3, time.Second); (actual.BurstBytes < MaxBurstBytes/2) != step.isSmall {
+			t.Errorf("step %d: expected small bursts to be %t, got %+v", index, step.isSmall, actual)
+		}
+	}
+}
+
 func TestLateWritesDoNotLowerTheRate(t *testing.T) {
 	var shaper Shaper
 	byteCount := 0

@@ -28,7 +28,9 @@ type rendition struct {
 	cutter      cutter
 	// firstPTS is that of the first published keyframe, or 0. boundary is where the newest segment starts on the run's timeline.
 	firstPTS, boundary time.Duration
-	audioQueue         []sample
+	// hasOpenGOP is true after a leading picture. Their number varies, and with it the DTS of a keyframe.
+	hasOpenGOP bool
+	audioQueue []sample
 
 	// mainFormat and audioFormat are those of init, which is nil until the first part.
 	mainFormat, audioFormat *format
@@ -77,10 +79,10 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 		return
 	}
 	r.cutter.addSample(next, isBoundary)
-	r.publishedBoundary = r.boundary
+	r.publishedBoundary, r.hasOpenGOP = r.boundary, r.hasOpenGOP || next.pts < r.boundary
 	if !r.main.isVideo() {
 		r.cutter.closePartEarly(next.getEnd(), max(next.getEnd(), r.boundary+r.run.segmentDuration))
-	} else if segmentEnd, isPredictable := r.cutter.predictSegmentEnd(); isPredictable && next.duration > 0 {
+	} else if segmentEnd, isPredictable := r.cutter.predictSegmentEnd(); isPredictable && next.duration > 0 && !r.hasOpenGOP {
 		r.cutter.closePartEarly(next.getEnd(), segmentEnd)
 		r.main.nextDTS = max(r.main.nextDTS, r.cutter.open.start) // The declared duration is now final.
 	}

@@ -60,8 +60,8 @@ func TestUnalignedKeyframesAreReported(t *testing.T) {
 	recorder, slow := packagertest.NewRecorder(), newEncoder(0, 5*time.Second)
 	slow.keyframeInterval = 50
 	writeFrames(newEncoder(0, 5*time.Second).generateFrames(recorder.AddSource("a", "a")), slow.generateFrames(recorder.AddSource("b", "b")))
-	if len(recorder.Problems) != 1 || !strings.Contains(recorder.Problems[0], "rendition b are not aligned") {
-		t.Errorf("expected one report, got %q", recorder.Problems)
+	if len(recorder.Problems) != 2 || !strings.Contains(recorder.Problems[0], "b starts without a keyframe") || !strings.Contains(recorder.Problems[1], "b are not aligned") {
+		t.Errorf("expected two reports, got %q", recorder.Problems)
 	}
 }
 

@@ -28,7 +28,7 @@ func newLinkQueue() *linkQueue {
 // SetSendRate limits the rate at which responses with a DueAt start. 0 is no limit.
 func (e *Engine) SetSendRate(bytesPerSecond int64) {
 	e.link.mu.Lock()
-	e.link.pacer.BytesPerSecond = bytesPerSecond
+	e.link.pacer.SetRate(time.Now(), bytesPerSecond)
 	e.link.mu.Unlock()
 	e.link.releaseDue()
 }

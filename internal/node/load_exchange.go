@@ -64,7 +64,7 @@ func (n *Node) startLoadExchange() {
 	reportPhase, digestPhase := routing.ComputePhases(len(tiers) - 1 - slices.Index(tiers, n.self.Tier))
 	go runAtPhase(ctx, reportPhase, n.loads.reportDue, n.sendLoadReport)
 	if n.self.Tier != config.TierEdge {
-		go runAtPhase(ctx, digestPhase, n.loads.digestDue, func() { n.peers.Publish(loadTopic, encodeLoads(n.loads.table.BuildDigest())) })
+		go runAtPhase(ctx, digestPhase, n.loads.digestDue, n.sendLoadDigest)
 	}
 }
 
@@ -77,6 +77,12 @@ func runAtPhase(ctx context.Context, phase time.Duration, due <-chan struct{}, s
 		case <-due:
 			time.Sleep(minExchangeInterval)
 		}
+	}
+}
+
+func (n *Node) sendLoadDigest() {
+	if digest := n.loads.table.BuildDigest(); digest != nil {
+		n.peers.Publish(loadTopic, encodeLoads(digest))
 	}
 }
 

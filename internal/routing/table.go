@@ -21,6 +21,8 @@ const (
 	minRelativeError, minDigestRecords = 0.02, 16
 	// fullDigestCount digests of the maximum size follow a change of health, so that an edge that has started learns every load.
 	fullDigestCount = 6
+	// While no load changes, only one digest in idleDigestPeriod is sent, with twice minDigestRecords.
+	idleDigestPeriod = 4
 
 	// A record on the wire is the ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3),
 	// JoinRate (2) and JoinLimit (2).
@@ -109,6 +111,7 @@ type Table struct {
 	remainingFullDigests int
 	// The node has run without a pause from resumedAt until checkedAt, the last call of ExpireSilentEdges.
 	resumedAt, checkedAt time.Time
+	idleDigestCount      int
 }
 
 // SetEdges lists the edges of the cluster file. Records of other edges are ignored.
@@ -205,7 +208,8 @@ func (t *Table) BuildReport(now time.Time) (message []byte) {
 	return message
 }
 
-// BuildDigest returns the next message for the children: the records with the highest priority.
+// BuildDigest returns the next message for the children: the records with the highest priority. It returns nil if
+// none is needed.
 func (t *Table) BuildDigest() (message []byte) {
 	type candidate struct {
 		*tableEntry
@@ -229,6 +233,11 @@ func (t *Table) BuildDigest() (message []byte) {
 		t.remainingFullDigests, recordCount = t.remainingFullDigests-1, maxDigestRecords
 	} else if changedCount > minDigestRecords/2 {
 		recordCount = maxDigestRecords
+	} else if changedCount == 0 {
+		if t.idleDigestCount++; t.idleDigestCount%idleDigestPeriod != 0 {
+			return nil
+		}
+		recordCount *= 2
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.priority, a.priority) })
 	for _, entry := range candidates[:min(len(candidates), recordCount)] {

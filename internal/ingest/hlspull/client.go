@@ -14,7 +14,7 @@ import (
 
 const (
 	maxRedirectCount = 10
-	// maxFetchCount bounds the concurrent fetches of one rendition's files.
+	// maxFetchCount bounds the concurrent fetches of one rendition's segments, and of one segment's parts.
 	maxFetchCount = 4
 )
 

@@ -76,9 +76,17 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 // relayParts uploads the parts of entry from the index start, and reports whether it has parts and all are uploaded.
 // It truncates entry.Parts at the first that is not.
 func (f *follower) relayParts(ctx context.Context, source *mirror, entry *playlist.Entry, start int) bool {
-	for index := start; index < len(entry.Parts); index++ {
-		if entry.Parts[index].Gap || hlspush.HasEncryptedParts(*entry) || !f.relayFile(ctx, source.getPartFile(*entry, index), 0) {
-			entry.Parts = entry.Parts[:index]
+	for ; start < len(entry.Parts); start += maxFetchCount {
+		var fetches sync.WaitGroup
+		isUploaded := make([]bool, min(maxFetchCount, len(entry.Parts)-start))
+		for offset := range isUploaded {
+			if !entry.Parts[start+offset].Gap && !hlspush.HasEncryptedParts(*entry) {
+				fetches.Go(func() { isUploaded[offset] = f.relayFile(ctx, source.getPartFile(*entry, start+offset), 0) })
+			}
+		}
+		fetches.Wait()
+		if offset := slices.Index(isUploaded, false); offset >= 0 {
+			entry.Parts = entry.Parts[:start+offset]
 			return false
 		}
 	}
@@ -127,6 +135,9 @@ func (f *follower) fetchFile(ctx context.Context, target location) ([]byte, erro
 func (f *follower) startPrefetch(ctx context.Context, source *mirror) *prefetch {
 	hint := source.media.PreloadHint
 	if hint == nil || hint.Has("BYTERANGE-START") || hint.Has("BYTERANGE-LENGTH") || source.media.ServerControl.Get("CAN-BLOCK-RELOAD") != "YES" {
+		return nil
+	}
+	if hlspush.HasEncryptedParts(source.media.Entries[len(source.media.Entries)-1]) {
 		return nil
 	}
 	started := &prefetch{location: location{url: resolveURI(source.base, hint.Get("URI")).String()}, done: make(chan struct{})}

@@ -141,8 +141,11 @@ func (r *rendition) takeAudio(end time.Duration) (taken []sample) {
 func (r *rendition) emitParts(isFinal bool, now time.Time) error {
 	for len(r.cutter.closed) > 0 {
 		next := r.cutter.closed[0]
-		if r.audio != nil && r.audio.nextDTS < next.end && r.main.nextDTS-max(r.audio.nextDTS, r.firstPTS) < maxAudioLag && !isFinal {
-			break
+		if r.audio != nil && r.audio.nextDTS < next.end && !isFinal {
+			if r.main.nextDTS-max(r.audio.nextDTS, r.firstPTS) < maxAudioLag {
+				break
+			}
+			r.source.ReportProblem(now, "%s has stopped or trails the video by more than %s, which stalls players", r.audio, maxAudioLag)
 		}
 		r.cutter.closed = slices.Delete(r.cutter.closed, 0, 1)
 		audioEnd := next.end

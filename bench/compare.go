@@ -21,7 +21,7 @@ import (
 
 type compareCommand struct {
 	Scenarios      []string          `default:"household,lines" enum:"household,lines,household-capacity,plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
-	Peers          []string          `default:"nginx-new,nginx-new-short" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
+	Peers          []string          `default:"nginx-new,nginx-new-short" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,mediamtx,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
 	NewNginx       string            `placeholder:"FILE" help:"Executable of nginx-new. By default micromamba installs conda-forge's into the user's cache directory."`
 	Build          map[string]string `placeholder:"NAME=FILE" help:"Also run this segrelay binary, such as one of an older commit."`
 	Variant        map[string]string `placeholder:"NAME=KEY:VALUE,..." help:"Also run this checkout with other values in the cluster file."`
@@ -82,7 +82,7 @@ func (c *compareCommand) runScenario(ctx context.Context, w *workspace, current 
 	}
 	for range roundCount {
 		for _, target := range servers {
-			if _, isPeer := target.(peer); isPeer && current.relayOnly || !target.supports(current.trial.protocol) {
+			if _, isPeer := target.(peer); isPeer && current.relayOnly {
 				continue
 			}
 			measure := func(viewerCount int) (result, error) {
@@ -130,7 +130,7 @@ func (c *compareCommand) listServers(binary string, output io.Writer) ([]server,
 		servers = append(servers, variant)
 	}
 	for _, name := range c.Peers {
-		selected := peer{name: name, templateName: "nginx.tmpl", executable: "nginx", supportsTLS: true, shortLock: strings.HasSuffix(name, "-short")}
+		selected := peer{name: name, templateName: "nginx.tmpl", executable: "nginx", shortLock: strings.HasSuffix(name, "-short")}
 		versionFlag := "-v"
 		var err error
 		switch {
@@ -140,8 +140,13 @@ func (c *compareCommand) listServers(binary string, output io.Writer) ([]server,
 			selected, versionFlag = peer{name: name, templateName: "varnish.tmpl", executable: "varnishd"}, "-V"
 		case name == "trafficserver":
 			selected.templateName, selected.executable, versionFlag = "trafficserver.tmpl", "traffic_server", "-V"
+		case name == "mediamtx":
+			selected.templateName, versionFlag = "mediamtx.tmpl", "--version"
+			selected.executable, err = installCondaPackage(name)
+		case strings.HasPrefix(name, "nginx-new") && c.NewNginx != "":
+			selected.executable, err = filepath.Abs(c.NewNginx)
 		case strings.HasPrefix(name, "nginx-new"):
-			selected.executable, err = c.installNewNginx()
+			selected.executable, err = installCondaPackage("nginx")
 		}
 		if err == nil {
 			selected.executable, err = exec.LookPath(selected.executable)
@@ -157,20 +162,18 @@ func (c *compareCommand) listServers(binary string, output io.Writer) ([]server,
 	return servers, nil
 }
 
-func (c *compareCommand) installNewNginx() (string, error) {
-	if c.NewNginx != "" {
-		return filepath.Abs(c.NewNginx)
-	}
+// installCondaPackage returns the executable of the conda-forge package called name.
+func installCondaPackage(name string) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	prefix := filepath.Join(cacheDirectory, "segrelay-bench", "nginx")
-	executable := filepath.Join(prefix, "bin", "nginx")
+	prefix := filepath.Join(cacheDirectory, "segrelay-bench", name)
+	executable := filepath.Join(prefix, "bin", name)
 	if _, err := os.Stat(executable); err == nil {
 		return executable, nil
 	}
-	return executable, network.RunCommand("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", "nginx")
+	return executable, network.RunCommand("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", name)
 }
 
 func (c *compareCommand) writeOutput(w *workspace, runs []result, panels []plot.Panel) error {

@@ -25,7 +25,6 @@ const (
 // server is software that can be measured as an edge.
 type server interface {
 	getName() string
-	supports(protocol) bool
 	// deploy starts the edge and all that is upstream of it, and fills d.
 	deploy(ctx context.Context, w *workspace, t trial, layout coreLayout, d *deployment) error
 }
@@ -34,6 +33,8 @@ type server interface {
 type deployment struct {
 	directory          string
 	ingestURL, edgeURL string
+	// renditionURLs, if set, are the join URLs of the reference renditions, which the server has as separate streams.
+	renditionURLs []string
 	// edgeAddress is the IP address on which the edge listens. path is nil on loopback.
 	edgeAddress string
 	path        *network.Path
@@ -85,6 +86,12 @@ func (d *deployment) startEncoder(ctx context.Context, options encoder.Options, 
 			return fmt.Errorf("wait for the first uploads: %+v: %w", source.Stats(), err)
 		}
 	}
+	return waitUntilPlayable(ctx, joinURLs)
+}
+
+func waitUntilPlayable(ctx context.Context, joinURLs []string) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
 	probe, err := viewer.Start(viewer.Options{URLs: joinURLs, Viewers: len(joinURLs), TLS: &tls.Config{InsecureSkipVerify: true}})
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@ type workloadFlags struct {
 	Adaptive        bool          `help:"Let the viewers choose their renditions."`
 	SeparateAudio   bool          `help:"Add an audio rendition, which doubles the requests."`
 	SegmentDuration time.Duration `default:"1s" help:"Duration of one segment."`
+	PartDuration    time.Duration `placeholder:"TIME" help:"Give the stream parts of about this duration, and let the viewers play them."`
+	WholeSegments   bool          `help:"Let segrelay's viewers play whole segments although the stream has parts."`
 	HTTP1           bool          `name:"http1" help:"Use HTTP/1.1 over TLS on the household path."`
 	HarshLines      bool          `help:"Use lines with medians of 60 ms and 25 Mbit/s, and 0.5% loss."`
 	LinkRate        float64       `placeholder:"GBPS" help:"Limit the edge's link on the household path."`

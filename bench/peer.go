@@ -30,7 +30,6 @@ var peerTemplates embed.FS
 // peer is another HTTP cache, fed by an in-memory origin that writes nothing to disk.
 type peer struct {
 	name, templateName, executable string
-	supportsTLS                    bool
 	// shortLock selects nginx's workaround for its 500 ms lock polling.
 	shortLock bool
 }
@@ -39,21 +38,21 @@ type peer struct {
 type peerParameters struct {
 	Executable, Directory, User string
 	// Prefix is the directory above the executable's.
-	Prefix                   string
-	Address                  string
-	Port, ParentPort         int
-	Workers                  int
-	TLS, HTTP2, ShortLock    bool
-	ChaCha20                 bool
-	CertificatePath, KeyPath string
+	Prefix                        string
+	Address                       string
+	Port, ParentPort              int
+	Workers                       int
+	TLS, HTTP2, ShortLock         bool
+	ChaCha20                      bool
+	CertificatePath, KeyPath      string
+	SegmentDuration, PartDuration time.Duration
 	// SlowViewers is the number of viewers that hold a connection busy for seconds.
 	SlowViewers int
 	// Saturated selects the tuning for runs near the peer's capacity.
 	Saturated bool
 }
 
-func (p peer) getName() string                 { return p.name }
-func (p peer) supports(selected protocol) bool { return selected == plainHTTP || p.supportsTLS }
+func (p peer) getName() string { return p.name }
 
 func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayout, d *deployment) error {
 	port, releasePorts, err := localcluster.ReservePorts(4)
@@ -61,11 +60,16 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 		return err
 	}
 	d.addCleanup(releasePorts)
+	if p.templateName == "mediamtx.tmpl" {
+		return p.deployMediaMTX(ctx, w, t, layout, d, port)
+	}
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
 		return err
 	}
-	origin := &http.Server{Handler: memoryorigin.New(t.SegmentDuration)}
+	handler := memoryorigin.New(t.SegmentDuration)
+	handler.PartsPerSegment = t.buildEncoderOptions().CountPartsPerSegment()
+	origin := &http.Server{Handler: handler}
 	go origin.Serve(listener)
 	d.addCleanup(func() { origin.Close() })
 	d.ingestURL = fmt.Sprintf("http://127.0.0.1:%d/ingest", port)
@@ -77,7 +81,13 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 			}
 		}
 	}
+	return p.startEdge(ctx, w, t, layout, d, port)
+}
+
+// startEdge starts the instance that viewers use on the port after port, which is that of its input.
+func (p peer) startEdge(ctx context.Context, w *workspace, t trial, layout coreLayout, d *deployment, port int) (err error) {
 	edge := peerParameters{
+		SegmentDuration: t.SegmentDuration, PartDuration: t.PartDuration,
 		Address: d.edgeAddress, Port: port + 1, ParentPort: port, Workers: len(layout.edge),
 		ChaCha20: t.ChaCha20, TLS: t.protocol != plainHTTP, HTTP2: t.usesHTTP2(),
 		CertificatePath: w.certificatePath, KeyPath: w.keyPath, Saturated: t.viewerCount > 1000*len(layout.edge),

@@ -22,8 +22,7 @@ type relay struct {
 	settings map[string]string
 }
 
-func (r relay) getName() string        { return r.name }
-func (r relay) supports(protocol) bool { return true }
+func (r relay) getName() string { return r.name }
 
 func (r relay) deploy(ctx context.Context, w *workspace, t trial, layout coreLayout, d *deployment) error {
 	sizes := config.TierSizes{Origins: 2, Edges: 1}

@@ -53,6 +53,9 @@ func (r *result) addReport(t trial, report *report.Report, interval *report.Meas
 	r.StolenShare = used.stolen.Seconds() / t.duration.Seconds() / float64(t.edgeCores)
 	r.Delay, r.ListingDelay, r.Refusals = interval.Delay, interval.ListingDelay, report.Refusals
 	expectedCount := float64(t.viewerCount) * t.duration.Seconds() / t.SegmentDuration.Seconds()
+	if partCount := t.countPlayedParts(); partCount > 0 {
+		r.Delay, expectedCount = interval.PartDelay, expectedCount*float64(partCount)
+	}
 	if t.uneven {
 		expectedCount *= 0.9 // Slow viewers skip segments.
 	}
@@ -63,7 +66,7 @@ func (r *result) addReport(t trial, report *report.Report, interval *report.Meas
 	} else if report.Stalls > 0 {
 		r.Failure = fmt.Sprintf("%d stalls", report.Stalls)
 	} else if float64(interval.Delay.Count()) < 0.99*expectedCount {
-		r.Failure = fmt.Sprintf("%d of %.0f segments delivered, with %d refusals and %d errors %q",
+		r.Failure = fmt.Sprintf("%d of %.0f segments or parts delivered, with %d refusals and %d errors %q",
 			interval.Delay.Count(), expectedCount, report.Refusals, report.Errors, report.ErrorMessages.Examples)
 	}
 }

@@ -63,6 +63,18 @@ type trial struct {
 
 func (t trial) usesHTTP2() bool { return t.protocol == tlsHTTP2 || t.protocol == household && !t.HTTP1 }
 
+func (t trial) buildEncoderOptions() encoder.Options {
+	return encoder.Options{Streams: []string{"final"}, SeparateAudio: t.SeparateAudio, SegmentDuration: t.SegmentDuration, PartDuration: t.PartDuration}
+}
+
+// countPlayedParts returns the parts that a viewer fetches per segment, or 0 if it fetches the segment.
+func (t trial) countPlayedParts() int {
+	if t.WholeSegments {
+		return 0
+	}
+	return t.buildEncoderOptions().CountPartsPerSegment()
+}
+
 // runTrial deploys target, measures it and removes it.
 func (w *workspace) runTrial(ctx context.Context, target server, t trial) (result, error) {
 	layout, err := divideCores(w.cores, t.edgeCores)
@@ -90,16 +102,8 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	if err := target.deploy(ctx, w, t, layout, d); err != nil {
 		return result{}, fmt.Errorf("start %s: %w", target.getName(), err)
 	}
-	streams, sizeVariation := []string{"final"}, 0.0
-	if t.uneven {
-		streams, sizeVariation = []string{"final", "studio", "tactical"}, 0.5
-	}
-	var joinURLs []string
-	for _, stream := range streams {
-		joinURLs = append(joinURLs, d.edgeURL+"/live/"+stream+"/master.m3u8")
-	}
-	source := encoder.Options{Streams: streams, SizeVariation: sizeVariation, SeparateAudio: t.SeparateAudio, SegmentDuration: t.SegmentDuration}
-	if err := d.startEncoder(ctx, source, joinURLs); err != nil {
+	joinURLs, err := d.startStreams(ctx, t)
+	if err != nil {
 		return result{}, fmt.Errorf("play from %s: %w", target.getName(), err)
 	}
 	earlierBuckets, earlierErr := d.readIngestDelay(ctx)
@@ -118,12 +122,33 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	return measured, errors.Join(earlierErr, loadErr, err)
 }
 
-func (t trial) buildLoadArguments() []string {
+// startStreams starts the synthetic encoder, unless the server has its own, and returns the join URLs.
+func (d *deployment) startStreams(ctx context.Context, t trial) (joinURLs []string, err error) {
+	if d.renditionURLs != nil {
+		return d.renditionURLs, waitUntilPlayable(ctx, d.renditionURLs)
+	}
+	source := t.buildEncoderOptions()
+	if t.uneven {
+		source.Streams, source.SizeVariation = []string{"final", "studio", "tactical"}, 0.5
+	}
+	for _, stream := range source.Streams {
+		joinURLs = append(joinURLs, d.edgeURL+"/live/"+stream+"/master.m3u8")
+	}
+	return joinURLs, d.startEncoder(ctx, source, joinURLs)
+}
+
+func (t trial) buildLoadArguments(d *deployment) []string {
 	arguments := []string{"load", "--json", "--insecure", "--duration", "24h",
 		"--viewers", strconv.Itoa(t.viewerCount), "--join-rate", fmt.Sprint(joinsPerSegment / t.SegmentDuration.Seconds()), fmt.Sprint("--http2=", t.usesHTTP2()),
 		fmt.Sprint("--tls12=", t.TLS12), fmt.Sprint("--no-keep-alive=", t.NoKeepAlive), fmt.Sprint("--adaptive=", t.Adaptive)}
 	if t.protocol == household {
 		arguments = append(arguments, "--source-addresses", network.ViewerAddresses.String(), "--first-viewer", strconv.Itoa(t.firstLine))
+	}
+	if t.countPlayedParts() > 0 {
+		arguments = append(arguments, "--low-latency", "1")
+	}
+	if d.renditionURLs != nil {
+		arguments = append(arguments, "--weights", "1,2,3,4")
 	}
 	if t.uneven {
 		arguments = append(arguments, "--weights", "16,3,1", "--polling", "0.2", "--slow", "0.05",
@@ -135,7 +160,7 @@ func (t trial) buildLoadArguments() []string {
 // measureLoad runs the viewers and samples the edge over the measured interval.
 func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout, d *deployment, joinURLs []string) (result, error) {
 	t.duration = max(t.duration.Round(t.SegmentDuration), t.SegmentDuration, time.Second).Round(time.Second)
-	arguments := slices.Concat(layout.generator.BuildPrefix(), []string{w.binary}, t.buildLoadArguments(), joinURLs)
+	arguments := slices.Concat(layout.generator.BuildPrefix(), []string{w.binary}, t.buildLoadArguments(d), joinURLs)
 	var output, messages bytes.Buffer
 	generator := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	generator.Stdout, generator.Stderr, generator.SysProcAttr = &output, &messages, localcluster.NewChildAttributes()

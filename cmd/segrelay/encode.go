@@ -22,6 +22,7 @@ type encodeCommand struct {
 	SeparateAudio    bool          `help:"Add an audio rendition of 128 kbps, cut at AAC frames."`
 	Drift            time.Duration `placeholder:"TIME" help:"Make each rendition's segments this much longer than the previous rendition's."`
 	SegmentDuration  time.Duration `default:"1s" help:"Duration of one segment."`
+	PartDuration     time.Duration `placeholder:"TIME" help:"Push low-latency parts of about this duration."`
 	SizeVariation    float64       `placeholder:"FRACTION" help:"Vary segment sizes by up to this fraction of the mean."`
 	Jitter           time.Duration `help:"Delay each round of uploads by a random time up to this."`
 	InitialSegments  int           `default:"1" help:"Segments to upload at once at the start. Viewers need 3."`
@@ -44,7 +45,7 @@ func (c *encodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGHUP)
 	encoder, err := encoder.Start(encoder.Options{
-		URL: c.URL, Streams: c.Stream, BitrateScale: c.BitrateScale, SegmentDuration: c.SegmentDuration,
+		URL: c.URL, Streams: c.Stream, BitrateScale: c.BitrateScale, SegmentDuration: c.SegmentDuration, PartDuration: c.PartDuration,
 		SizeVariation: c.SizeVariation, Jitter: c.Jitter, InitialSegments: c.InitialSegments,
 		BitrateFraction: c.BitrateFraction, SeparateAudio: c.SeparateAudio, Drift: c.Drift,
 		Token: c.Token, TLS: tlsConfig, Seed: c.Seed, Logger: logger,

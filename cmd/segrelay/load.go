@@ -28,6 +28,7 @@ type loadCommand struct {
 	Adaptive             bool          `group:"Audience" help:"Choose renditions from throughput and buffer, as hls.js does."`
 	SourceAddresses      netip.Prefix  `group:"Audience" placeholder:"CIDR" help:"Give each viewer its own address from this local IPv4 range."`
 	FirstViewer          uint32        `group:"Audience" placeholder:"N" help:"Number of the first viewer, which selects its address and rendition."`
+	LowLatency           float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that join with latency=low. The others then join with latency=normal."`
 	Polling              float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that poll instead of blocking."`
 	Slow                 float64       `group:"Audience" placeholder:"FRACTION" help:"Viewers that read at --slow-rate."`
 	SlowRate             int           `group:"Audience" default:"500000" help:"Bits per second of a slow viewer."`
@@ -82,7 +83,7 @@ func (c *loadCommand) playViewers(ctx context.Context) (*report.Report, error) {
 	}
 	load, err := viewer.Start(viewer.Options{
 		URLs: c.URLs, Weights: c.Weights, Viewers: c.Viewers, JoinRate: c.JoinRate, RenditionWeights: c.RenditionWeights,
-		PollingFraction: c.Polling, SlowFraction: c.Slow, SlowBitsPerSecond: c.SlowRate,
+		LowLatencyFraction: c.LowLatency, PollingFraction: c.Polling, SlowFraction: c.Slow, SlowBitsPerSecond: c.SlowRate,
 		SwitchInterval: c.SwitchInterval, SessionDuration: c.SessionDuration, IgnoreRetryAfter: c.IgnoreRetryAfter,
 		DisableFailover: c.NoFailover, DisableDeltaUpdates: c.NoDeltaUpdates, DisableGzip: !c.Gzip,
 		Adaptive: c.Adaptive, SourceAddresses: c.SourceAddresses, FirstIndex: int(c.FirstViewer),

@@ -47,6 +47,8 @@ func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, unreach
 		if err != nil {
 			return err
 		}
-		return conn.FetchOpenParts(ctx, held, func(part *segment.Part) { o.options.Store.InsertPart(part) })
+		return conn.FetchOpenParts(ctx, held, func(part *segment.Part) {
+			o.update(func(now time.Time) { o.replica.StorePart(part, now) })
+		})
 	})
 }

@@ -85,7 +85,7 @@ func (c *cluster) pushSegments(publisher *host, group *renditionGroup, duration 
 	encoded, interval := encodedSegment{duration: duration, stoppedNames: defect.stoppedNames, endsAt: c.elapsed}, time.Duration(float64(nextDuration)*(1+defect.slowdown))
 	c.schedule(interval, func() { c.pushSegments(publisher, group, nextDuration) })
 	if c.hasParts && !group.isSubtitles {
-		c.scheduleParts(publisher, group, encodedSegment{duration: nextDuration, stoppedNames: defect.stoppedNames}, interval)
+		c.scheduleParts(publisher, group, nextDuration, interval)
 	}
 	c.schedule(c.drawDuration(0, 100*time.Millisecond), func() {
 		if receiver := c.publishers[publisher]; c.encoderPauseCounts[publisher] == 0 {

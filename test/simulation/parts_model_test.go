@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,10 +17,11 @@ import (
 const partsPerSegment = 3
 
 // scheduleParts uploads all but the last part of the segment that begins now and ends after interval.
-func (c *cluster) scheduleParts(publisher *host, group *renditionGroup, encoded encodedSegment, interval time.Duration) {
-	encoded.endsAt = c.elapsed + interval
+func (c *cluster) scheduleParts(publisher *host, group *renditionGroup, duration, interval time.Duration) {
+	endsAt := c.elapsed + interval
 	for index := range partsPerSegment - 1 {
 		c.schedule(interval*time.Duration(index+1)/partsPerSegment+c.drawDuration(0, 100*time.Millisecond), func() {
+			encoded := encodedSegment{duration: duration, stoppedNames: c.encoderDefects[publisher].stoppedNames, endsAt: endsAt}
 			if receiver := c.publishers[publisher]; c.encoderPauseCounts[publisher] == 0 {
 				receiver.run(func() { receiver.receivePart(group, encoded, index) })
 			}
@@ -52,6 +54,7 @@ func (p *publisherProcess) receivePart(group *renditionGroup, encoded encodedSeg
 		return false
 	}
 	streamed.nextIndex++
+	streamed.records = slices.DeleteFunc(streamed.records, func(record segment.Record) bool { return slices.Contains(encoded.stoppedNames, record.Rendition) })
 	for _, record := range streamed.records {
 		p.publishPart(record, index)
 	}
@@ -135,8 +138,8 @@ func (o *originProcess) recoverOpenSegments(finish func()) {
 			}
 			reply(&parts)
 		}, func(parts *[]*segment.Part) {
-			if parts != nil {
-				o.update(func() { insertParts(o.store, *parts) })
+			for _, part := range *cmp.Or(parts, &[]*segment.Part{}) {
+				o.update(func() { o.replica.StorePart(part, o.now()) })
 			}
 			done()
 		})

@@ -66,6 +66,15 @@ func scheduleLossOfNewestParts(c *cluster) {
 	c.scheduleFault(start, c.drawDuration(4*time.Second, 10*time.Second), c.newPowerCut(failed), failed)
 }
 
+// mayLoseOpenParts is true in the scenario in which one origin has failed and the other reaches no shield. A takeover
+// there waits for the writer's segments, but not for its parts.
+func (c *cluster) mayLoseOpenParts() bool { return c.hasParts && c.comparesOrigins }
+
+// isClosedByNode reports whether any of listed was assembled by a node that had listed its parts, and by no writer.
+func (c *cluster) isClosedByNode(listed ...*segment.Segment) bool {
+	return slices.ContainsFunc(listed, func(candidate *segment.Segment) bool { return c.sealedAt[candidate] == 0 })
+}
+
 // partChecks holds the history against which the invariants on parts are checked.
 type partChecks struct {
 	partBodies map[[2]string][]byte // by rendition and name

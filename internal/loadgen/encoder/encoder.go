@@ -30,6 +30,8 @@ type Options struct {
 	BitrateFraction float64
 	// SegmentDuration defaults to 1 s.
 	SegmentDuration time.Duration
+	// PartDuration, unless zero, replaces each segment's upload by those of equal parts of about this duration.
+	PartDuration time.Duration
 	// Drift makes the segments of each rendition longer than those of the one before it.
 	Drift time.Duration
 	// SeparateAudio adds an audio rendition of 128 kbit/s whose segments hold whole AAC frames.
@@ -47,7 +49,7 @@ type Options struct {
 	TLS   *tls.Config
 	// Seed determines the sizes and the jitter.
 	Seed uint64
-	// OnUpload is called, possibly concurrently, before each segment's upload.
+	// OnUpload is called, possibly concurrently, before each upload of a segment or part.
 	OnUpload func(info SegmentInfo, body []byte)
 	// Logger receives failed uploads. Nil discards them.
 	Logger *slog.Logger
@@ -113,6 +115,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("size variation %v: expected 0 to 1", o.SizeVariation)
 	case o.SegmentDuration < 10*time.Millisecond || o.SegmentDuration > time.Minute:
 		return fmt.Errorf("segment duration %v: expected 10ms to 1m", o.SegmentDuration)
+	case o.PartDuration != 0 && (o.PartDuration < max(10*time.Millisecond, o.SegmentDuration/100) || o.PartDuration > o.SegmentDuration):
+		return fmt.Errorf("part duration %v: expected at least 10ms, and 1 to 100 parts in a segment of %v", o.PartDuration, o.SegmentDuration)
 	case !(o.BitrateFraction >= 0 && o.BitrateFraction <= 1):
 		return fmt.Errorf("bitrate fraction %v: expected 0 to 1", o.BitrateFraction)
 	case o.Drift < 0 || o.Drift > o.SegmentDuration:

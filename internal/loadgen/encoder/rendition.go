@@ -74,14 +74,39 @@ func renderMultivariantPlaylist(renditions []Rendition) []byte {
 	return text
 }
 
-// renderMediaPlaylist lists the newest of segmentCount segments.
-func (r Rendition) renderMediaPlaylist(segmentCount uint64) []byte {
+// CountPartsPerSegment returns 0 for a stream without parts.
+func (o Options) CountPartsPerSegment() int {
+	if o.PartDuration == 0 {
+		return 0
+	}
+	return int(math.Round(float64(o.SegmentDuration) / float64(o.PartDuration)))
+}
+
+// renderMediaPlaylist lists the newest of uploadCount segments, or of as many parts unless partsPerSegment is 0.
+func (r Rendition) renderMediaPlaylist(uploadCount, partsPerSegment uint64) []byte {
 	const windowSize = 5 // ffmpeg's default
+	segmentCount := uploadCount / max(partsPerSegment, 1)
 	first, seconds := segmentCount-min(segmentCount, windowSize), r.SegmentDuration.Seconds()
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n",
 		max(1, math.Round(seconds)), first)
-	for number := first; number < segmentCount; number++ {
-		text = fmt.Appendf(text, "#EXTINF:%.6f,\nsegment%d.ts\n", seconds, number)
+	if partsPerSegment > 0 {
+		text = fmt.Appendf(text, "#EXT-X-PART-INF:PART-TARGET=%.6f\n", seconds/float64(partsPerSegment))
+	}
+	for number := first; number <= segmentCount; number++ {
+		for index := range min(partsPerSegment, uploadCount-number*partsPerSegment) {
+			text = fmt.Appendf(text, `#EXT-X-PART:DURATION=%.6f,URI="%s"`, seconds/float64(partsPerSegment), formatPartName(number, index))
+			if index == 0 {
+				text = append(text, ",INDEPENDENT=YES"...)
+			}
+			text = append(text, '\n')
+		}
+		if number < segmentCount {
+			text = fmt.Appendf(text, "#EXTINF:%.6f,\nsegment%d.ts\n", seconds, number)
+		}
 	}
 	return text
+}
+
+func formatPartName(number, index uint64) string {
+	return fmt.Sprintf("segment%d.%d.ts", number, index)
 }

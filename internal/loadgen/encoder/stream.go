@@ -23,8 +23,10 @@ type streamEncoder struct {
 	name     string
 	instance uint64
 	random   *rand.Rand
-	// segmentCounts holds the next number of each of options.Renditions.
-	segmentCounts []uint64
+	// uploadCounts counts the segments or parts of each of options.Renditions.
+	uploadCounts []uint64
+	// partsPerSegment is 0 without parts.
+	partsPerSegment uint64
 	// multivariantSent is cleared by any failure, since the server may have restarted.
 	multivariantSent atomic.Bool
 }
@@ -32,7 +34,7 @@ type streamEncoder struct {
 func newStreamEncoder(encoder *Encoder, name string, instance uint64, random *rand.Rand) *streamEncoder {
 	return &streamEncoder{
 		encoder: encoder, options: &encoder.options, name: name, instance: instance, random: random,
-		segmentCounts: make([]uint64, len(encoder.options.Renditions)),
+		uploadCounts: make([]uint64, len(encoder.options.Renditions)), partsPerSegment: uint64(encoder.options.CountPartsPerSegment()),
 	}
 }
 
@@ -43,12 +45,12 @@ func (s *streamEncoder) run(ctx context.Context, startTime time.Time, initialSeg
 	tick.SleepUntil(ctx, startTime)
 	for {
 		roundEnd := s.getNextEnd(0)
-		for index := range s.segmentCounts {
+		for index := range s.uploadCounts {
 			roundEnd = min(roundEnd, s.getNextEnd(index))
 		}
 		// The payloads are generated between two bursts, so that this CPU
 		// time does not compete with the delivery that is being measured.
-		tick.SleepUntil(ctx, mediaOrigin.Add(roundEnd-s.options.SegmentDuration/10))
+		tick.SleepUntil(ctx, mediaOrigin.Add(roundEnd-s.options.SegmentDuration/time.Duration(10*s.countUploadsPerSegment())))
 		payloads := s.generatePayloads(roundEnd)
 		jitter := time.Duration(s.random.Float64() * float64(s.options.Jitter))
 		if !tick.SleepUntil(ctx, mediaOrigin.Add(roundEnd+jitter)) {
@@ -62,9 +64,11 @@ func (s *streamEncoder) run(ctx context.Context, startTime time.Time, initialSeg
 	}
 }
 
-// getNextEnd returns the media time at which the next segment of rendition number index ends.
+func (s *streamEncoder) countUploadsPerSegment() uint64 { return max(s.partsPerSegment, 1) }
+
+// getNextEnd returns the media time at which the next segment or part of rendition number index ends.
 func (s *streamEncoder) getNextEnd(index int) time.Duration {
-	return time.Duration(s.segmentCounts[index]+1) * s.options.Renditions[index].SegmentDuration
+	return time.Duration(s.uploadCounts[index]+1) * s.options.Renditions[index].SegmentDuration / time.Duration(s.countUploadsPerSegment())
 }
 
 // generatePayloads returns the segments that end at roundEnd, by rendition index.
@@ -74,7 +78,7 @@ func (s *streamEncoder) generatePayloads(roundEnd time.Duration) map[int]unseale
 	payloads := map[int]unsealedSegment{}
 	for index, rendition := range s.options.Renditions {
 		if s.getNextEnd(index) == roundEnd {
-			size := float64(rendition.BitsPerSecond) / 8 * rendition.SegmentDuration.Seconds() * factor
+			size := float64(rendition.BitsPerSecond) / 8 * rendition.SegmentDuration.Seconds() * factor / float64(s.countUploadsPerSegment())
 			payloads[index] = generatePayload(int(size), rand.Uint64())
 		}
 	}
@@ -88,18 +92,23 @@ func (s *streamEncoder) uploadRound(ctx context.Context, payloads map[int]unseal
 	}
 	var uploads sync.WaitGroup
 	for index, payload := range payloads {
-		number := s.segmentCounts[index]
-		s.segmentCounts[index]++
-		uploads.Go(func() { s.uploadSegment(ctx, s.options.Renditions[index], number, payload) })
+		position := s.uploadCounts[index]
+		s.uploadCounts[index]++
+		uploads.Go(func() { s.uploadSegment(ctx, s.options.Renditions[index], position, payload) })
 	}
 	uploads.Wait()
 }
 
-// uploadSegment uploads a segment and then the media playlist that lists it.
-func (s *streamEncoder) uploadSegment(ctx context.Context, rendition Rendition, number uint64, payload unsealedSegment) {
+// uploadSegment uploads a segment or part and then the media playlist that lists it.
+func (s *streamEncoder) uploadSegment(ctx context.Context, rendition Rendition, position uint64, payload unsealedSegment) {
+	number, partIndex := position/s.countUploadsPerSegment(), position%s.countUploadsPerSegment()
 	info := SegmentInfo{
 		Stream: s.name, Rendition: rendition.Name, Bandwidth: computeBandwidth(rendition, s.options.Renditions),
 		Instance: s.instance, Number: number, UploadStart: time.Now().UTC(),
+	}
+	fileName := fmt.Sprintf("segment%d.ts", number)
+	if s.partsPerSegment > 0 {
+		fileName, info.Part, info.PartSize = formatPartName(number, partIndex), int(partIndex), len(payload.body)
 	}
 	body, err := payload.seal(info)
 	if err != nil {
@@ -109,15 +118,15 @@ func (s *streamEncoder) uploadSegment(ctx context.Context, rendition Rendition, 
 	if s.options.OnUpload != nil {
 		s.options.OnUpload(info, body)
 	}
-	if s.uploadFile(ctx, fmt.Sprintf("%s/segment%d.ts", rendition.Name, number), body) {
+	if s.uploadFile(ctx, rendition.Name+"/"+fileName, body) && partIndex+1 == s.countUploadsPerSegment() {
 		s.encoder.segmentCount.Add(1)
 	}
-	s.uploadFile(ctx, rendition.Name+"/index.m3u8", rendition.renderMediaPlaylist(number+1))
+	s.uploadFile(ctx, rendition.Name+"/index.m3u8", rendition.renderMediaPlaylist(position+1, s.partsPerSegment))
 }
 
 func (s *streamEncoder) uploadEndList() {
 	for index, rendition := range s.options.Renditions {
-		s.uploadFile(context.Background(), rendition.Name+"/index.m3u8", append(rendition.renderMediaPlaylist(s.segmentCounts[index]), "#EXT-X-ENDLIST\n"...))
+		s.uploadFile(context.Background(), rendition.Name+"/index.m3u8", append(rendition.renderMediaPlaylist(s.uploadCounts[index], s.partsPerSegment), "#EXT-X-ENDLIST\n"...))
 	}
 }
 

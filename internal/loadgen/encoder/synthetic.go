@@ -15,7 +15,8 @@ import (
 // A synthetic segment is a header of syntheticHeaderSize bytes (the magic line
 // and a SegmentInfo in JSON, padded with spaces), a pseudorandom payload, and
 // the SHA-256 of the payload followed by the header. Hashing the payload first
-// lets the encoder set UploadStart immediately before the upload.
+// lets the encoder set UploadStart immediately before the upload. A part has the same
+// form, and a segment with parts is their concatenation.
 const (
 	syntheticMagic      = "segrelay synthetic segment 1\n"
 	syntheticHeaderSize = 512
@@ -36,10 +37,37 @@ type SegmentInfo struct {
 	// Number is the encoder's own sequence number, from 0 in each Instance.
 	Number      uint64    `json:"number"`
 	UploadStart time.Time `json:"upload_start"`
+	// PartSize is zero unless this describes a part, whose index is Part.
+	Part     int `json:"part,omitempty"`
+	PartSize int `json:"part_size,omitempty"`
 }
 
-// VerifySegment checks the checksum of body and returns its description.
-func VerifySegment(body []byte) (SegmentInfo, error) {
+// VerifySegment checks a segment or a part, and returns the description of it or of its last part.
+func VerifySegment(body []byte) (info SegmentInfo, err error) {
+	for index := 0; ; index++ {
+		var unverified SegmentInfo
+		_ = json.Unmarshal(body[min(len(body), len(syntheticMagic)):min(len(body), syntheticHeaderSize)], &unverified) // verifyChecksum reports a wrong header.
+		size, previous := len(body), info
+		if unverified.PartSize > 0 {
+			size = min(size, unverified.PartSize)
+		}
+		if info, err = verifyChecksum(body[:size]); err != nil && index == 0 {
+			return info, err
+		} else if err != nil {
+			return info, fmt.Errorf("part %d: %s", index, err.Error()) // The segment as a whole is synthetic.
+		}
+		isContinuation := info.Part == index && previous.Part == index-1 && info.Number == previous.Number &&
+			info.Instance == previous.Instance && info.Stream == previous.Stream && info.Rendition == previous.Rendition
+		if index > 0 && !isContinuation {
+			return info, fmt.Errorf("index %d holds part %d of %s segment %d, after part %d of segment %d", index, info.Part, info.Rendition, info.Number, previous.Part, previous.Number)
+		}
+		if body = body[size:]; len(body) == 0 {
+			return info, nil
+		}
+	}
+}
+
+func verifyChecksum(body []byte) (SegmentInfo, error) {
 	var info SegmentInfo
 	if !bytes.HasPrefix(body, []byte(syntheticMagic)) {
 		return info, ErrNotSynthetic

@@ -26,7 +26,9 @@ type Origin struct {
 	*http.ServeMux
 	// RenditionDurations, which must be set before the first request, replaces the segment duration by rendition name.
 	RenditionDurations map[string]time.Duration
-	segmentDuration    time.Duration
+	// PartsPerSegment, if set before the first request, makes every upload a part.
+	PartsPerSegment int
+	segmentDuration time.Duration
 
 	mu            sync.Mutex
 	multivariants map[string][]byte
@@ -36,7 +38,10 @@ type Origin struct {
 type rendition struct {
 	firstMSN int
 	bodies   [][]byte
-	// changed is closed and replaced when a segment is added.
+	// parts holds the newest of partCount parts.
+	parts     [][]byte
+	partCount int
+	// changed is closed and replaced when a segment or part is added.
 	changed chan struct{}
 }
 
@@ -75,7 +80,13 @@ func (o *Origin) storeUpload(writer http.ResponseWriter, request *http.Request) 
 		o.multivariants[request.PathValue("stream")] = body
 	} else if file != "index.m3u8" {
 		r := o.getRendition(request)
-		if r.bodies = append(r.bodies, body); len(r.bodies) > retainedCount {
+		if o.PartsPerSegment > 0 {
+			body = r.addPart(body, o.PartsPerSegment)
+		}
+		if body != nil {
+			r.bodies = append(r.bodies, body)
+		}
+		if len(r.bodies) > retainedCount {
 			r.firstMSN, r.bodies = r.firstMSN+1, r.bodies[1:]
 		}
 		close(r.changed)
@@ -97,40 +108,59 @@ func (o *Origin) getSnapshot(request *http.Request) rendition {
 	return *o.getRendition(request)
 }
 
+// waitForRendition returns the first snapshot that isReady accepts, or answers 503 after three segment durations.
+func (o *Origin) waitForRendition(writer http.ResponseWriter, request *http.Request, isReady func(rendition) bool) (r rendition, hasArrived bool) {
+	timeout := time.After(3 * max(time.Second, o.segmentDuration.Round(time.Second)))
+	for r = o.getSnapshot(request); !isReady(r); r = o.getSnapshot(request) {
+		select {
+		case <-r.changed:
+		case <-request.Context().Done():
+			return r, false
+		case <-timeout:
+			http.Error(writer, "the segment did not arrive", http.StatusServiceUnavailable)
+			return r, false
+		}
+	}
+	return r, true
+}
+
 func (o *Origin) serveMediaPlaylist(writer http.ResponseWriter, request *http.Request) {
 	targetSeconds := max(1, int(o.segmentDuration.Round(time.Second).Seconds()))
 	query, r, maxAge := request.URL.Query(), o.getSnapshot(request), 1
 	if msn, err := strconv.Atoi(query.Get("_HLS_msn")); err == nil {
 		maxAge = 6 * targetSeconds
-		for timeout := time.After(3 * time.Duration(targetSeconds) * time.Second); r.firstMSN+len(r.bodies) <= msn; r = o.getSnapshot(request) {
-			select {
-			case <-r.changed:
-			case <-request.Context().Done():
-				return
-			case <-timeout:
-				http.Error(writer, "the segment did not arrive", http.StatusServiceUnavailable)
-				return
-			}
+		part, partError := strconv.Atoi(query.Get("_HLS_part"))
+		var hasArrived bool
+		if r, hasArrived = o.waitForRendition(writer, request, func(r rendition) bool {
+			return msn < r.firstMSN+len(r.bodies) || partError == nil && msn*o.PartsPerSegment+part < r.partCount
+		}); !hasArrived {
+			return
 		}
 	}
 	endMSN := r.firstMSN + len(r.bodies)
 	msn := max(r.firstMSN, endMSN-listedCount)
 	body := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:%d\n"+
-		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d\n#EXT-X-MEDIA-SEQUENCE:%d\n", targetSeconds, 6*targetSeconds, msn)
+		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d", targetSeconds, 6*targetSeconds)
+	duration := cmp.Or(o.RenditionDurations[request.PathValue("rendition")], o.segmentDuration)
+	body = fmt.Appendf(o.appendPartControl(body, duration), "\n#EXT-X-MEDIA-SEQUENCE:%d\n", msn)
 	if skippedCount := endMSN - unskippedCount - msn; query.Get("_HLS_skip") == "YES" && skippedCount > 0 {
 		body = fmt.Appendf(body, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", skippedCount)
 		msn += skippedCount
 	}
-	duration := cmp.Or(o.RenditionDurations[request.PathValue("rendition")], o.segmentDuration)
 	body = fmt.Appendf(body, "#EXT-X-PROGRAM-DATE-TIME:%s\n", time.Unix(0, int64(msn)*int64(duration)).UTC().Format(time.RFC3339Nano))
 	for ; msn < endMSN; msn++ {
-		body = fmt.Appendf(body, "#EXTINF:%.3f,\n%d.ts\n", duration.Seconds(), msn)
+		body = fmt.Appendf(o.appendParts(body, r, msn, duration), "#EXTINF:%.3f,\n%d.ts\n", duration.Seconds(), msn)
 	}
+	body = o.appendParts(body, r, endMSN, duration)
 	writeBody(writer, "application/vnd.apple.mpegurl", maxAge, body)
 }
 
 func (o *Origin) serveSegment(writer http.ResponseWriter, request *http.Request) {
-	var msn int
+	var msn, position int
+	if _, err := fmt.Sscanf(request.PathValue("file"), "part%d.ts", &position); err == nil {
+		o.servePart(writer, request, position)
+		return
+	}
 	var body []byte
 	r := o.getSnapshot(request)
 	if _, err := fmt.Sscanf(request.PathValue("file"), "%d.ts", &msn); err == nil && msn >= r.firstMSN && msn < r.firstMSN+len(r.bodies) {

@@ -56,6 +56,7 @@ type DelaySample struct {
 	Delay       time.Duration
 	Count       int64
 	Blocking    bool
+	UsesParts   bool
 	FromListing bool
 }
 
@@ -63,9 +64,13 @@ func (r *Recorder) AddDelay(edge string, sample DelaySample) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, measurements := range r.listMeasurements(edge, sample.UploadStart) {
-		measurements.Delay.Record(sample.Delay, sample.Count)
+		if sample.UsesParts {
+			measurements.PartDelay.Record(sample.Delay, sample.Count)
+		} else {
+			measurements.Delay.Record(sample.Delay, sample.Count)
+		}
 	}
-	if sample.Blocking {
+	if sample.Blocking && !sample.UsesParts {
 		r.report.BlockingDelay.Record(sample.Delay, sample.Count)
 	}
 	r.report.DelayFromListing = r.report.DelayFromListing || sample.FromListing
@@ -125,7 +130,7 @@ type Progress struct {
 func (r *Recorder) GetProgress() Progress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	progress := Progress{Playing: r.playingCount, Counters: r.report.Counters, DelayP99: r.report.Delay.Quantile(0.99)}
+	progress := Progress{Playing: r.playingCount, Counters: r.report.Counters, DelayP99: r.report.computeWorstDelay(0.99)}
 	progress.Messages = slices.Clone(r.report.ErrorMessages.Examples)
 	for _, findings := range r.report.Violations {
 		progress.Messages = append(progress.Messages, findings.Examples...)

@@ -56,6 +56,11 @@ type Counters struct {
 	Gaps            int64 `json:"gaps,omitzero"`
 	// StepDowns counts the answers of 410 that made a viewer leave its rendition for a lower one.
 	StepDowns int64 `json:"step_downs,omitzero"`
+	// Parts counts verified parts, whose bytes and completed segments also count above. PartJoins and PartStalls
+	// are the Joins and Stalls of the viewers that play parts.
+	Parts      int64 `json:"parts,omitzero"`
+	PartJoins  int64 `json:"part_joins,omitzero"`
+	PartStalls int64 `json:"part_stalls,omitzero"`
 }
 
 func (c *Counters) add(other Counters) {
@@ -76,6 +81,9 @@ func (c *Counters) add(other Counters) {
 	c.Discontinuities += other.Discontinuities
 	c.StepDowns += other.StepDowns
 	c.Gaps += other.Gaps
+	c.Parts += other.Parts
+	c.PartJoins += other.PartJoins
+	c.PartStalls += other.PartStalls
 }
 
 // Measurements are the counters and the delivery delay of a part of a run.
@@ -85,6 +93,8 @@ type Measurements struct {
 	// last byte. It omits slow viewers and the segments that were already
 	// listed when a viewer joined, which count towards Report.Startup.
 	Delay Histogram `json:"delay"`
+	// PartDelay replaces Delay for the viewers that play parts, with one sample per part.
+	PartDelay Histogram `json:"part_delay,omitzero"`
 	// ListingDelay runs from the start of a synthetic segment's upload to the
 	// first playlist that lists it, with one sample per server and segment. For
 	// a server that lists only what it holds, it bounds the upload-to-edge delay.
@@ -95,7 +105,13 @@ type Measurements struct {
 func (m *Measurements) Merge(other *Measurements) {
 	m.add(other.Counters)
 	m.Delay.Merge(other.Delay)
+	m.PartDelay.Merge(other.PartDelay)
 	m.ListingDelay.Merge(other.ListingDelay)
+}
+
+// computeWorstDelay returns the greater of the quantiles of Delay and PartDelay.
+func (m *Measurements) computeWorstDelay(fraction float64) time.Duration {
+	return max(m.Delay.Quantile(fraction), m.PartDelay.Quantile(fraction))
 }
 
 // Findings counts occurrences and keeps the first few messages.

@@ -44,6 +44,7 @@ type Session struct {
 	// Edge is the host and port at which it joined. Server and Bandwidth belong to its latest segment.
 	Edge, Server string
 	Bandwidth    int
+	UsesParts    bool
 	// HasSlowLink is true while the viewer's own link is slower than Bandwidth.
 	HasSlowLink bool
 	// JoinTime is the first join request after the last of its Refusals. It is zero while the viewer is refused.

@@ -17,7 +17,7 @@ const listedEdgeCount = 10
 func (r *Report) RankEdges() []string {
 	delays := map[string]time.Duration{}
 	for edge, measurements := range r.Edges {
-		delays[edge] = measurements.Delay.Quantile(0.99)
+		delays[edge] = measurements.computeWorstDelay(0.99)
 	}
 	return slices.SortedFunc(maps.Keys(delays), func(a, b string) int {
 		return cmp.Or(cmp.Compare(delays[b], delays[a]), cmp.Compare(a, b))
@@ -36,6 +36,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(table, "Delivery delay\t%v\n", r.Delay)
 	if count := r.BlockingDelay.Count(); count > 0 && count != r.Delay.Count() {
 		fmt.Fprintf(table, "  blocking viewers\t%v\n", r.BlockingDelay)
+	}
+	if r.PartJoins > 0 {
+		fmt.Fprintf(table, "Viewers of parts\t%d sessions, %d parts, %d stalls\n", r.PartJoins, r.Parts, r.PartStalls)
+		fmt.Fprintf(table, "  delivery delay\t%v\n", r.PartDelay)
 	}
 	if r.ListingDelay.Count() > 0 {
 		fmt.Fprintf(table, "Upload to listing\t%v\n", r.ListingDelay)
@@ -62,8 +66,8 @@ func (r *Report) String() string {
 		fmt.Fprintln(table, "\nEdge, worst first\tsessions\tp50\tp99\tmax\tstalls\trefusals\tfailovers")
 		for _, edge := range r.RankEdges()[:min(len(r.Edges), listedEdgeCount)] {
 			m := r.Edges[edge]
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%d\t%d\n", edge, m.Joins, FormatDelay(m.Delay.Quantile(0.5)),
-				FormatDelay(m.Delay.Quantile(0.99)), FormatDelay(m.Delay.Max()), m.Stalls, m.Refusals, m.Failovers)
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t%d\t%d\n", edge, m.Joins, FormatDelay(m.computeWorstDelay(0.5)),
+				FormatDelay(m.computeWorstDelay(0.99)), FormatDelay(m.computeWorstDelay(1)), m.Stalls, m.Refusals, m.Failovers)
 		}
 	}
 	table.Flush()

@@ -60,14 +60,16 @@ func (v *viewer) computeTimeouts(idle time.Duration) httpclient.Timeouts {
 // playSegment fetches the next segment of t, which must be listed.
 func (v *viewer) playSegment(t *track) error {
 	msn := t.nextMSN
-	listed := t.playlist.findEntry(msn)
+	listed, isPreloaded := t.findNext(), false
 	var verified *verifiedSegment
 	if !listed.gap {
 		err := v.fetchResource(t, listed.mapURI, &t.mapURI)
 		if err == nil {
 			err = v.fetchResource(t, listed.keyURI, &t.keyURI)
 		}
-		if err == nil {
+		if isPreloaded = listed.uri == t.preload.uri && t.preload.verified != nil; isPreloaded {
+			verified = t.preload.verified
+		} else if err == nil {
 			verified, err = v.fetchSegment(t, listed)
 		}
 		if err != nil {
@@ -77,17 +79,23 @@ func (v *viewer) playSegment(t *track) error {
 	if t.advancePosition(listed); t == &v.video {
 		v.completeSwitch()
 	}
-	v.history.recordSegment(t, msn, listed, verified, time.Now())
+	arrivedAt := time.Now()
+	if isPreloaded {
+		arrivedAt = t.preload.arrivedAt
+	}
+	t.preload = preload{}
+	v.history.recordSegment(t, msn, listed, verified, arrivedAt)
+	v.finishPlayedSegment(t)
 	return nil
 }
 
 // fetchSegment fetches listed, the next entry of t. An adaptive viewer samples the video's throughput.
 func (v *viewer) fetchSegment(t *track, listed *entry) (*verifiedSegment, error) {
 	if !v.options.Adaptive || t != &v.video || v.load.highestOnly.Load() {
-		return v.fetchVerified(t, t.nextMSN, listed.uri, report.ListedDeliverable, &v.verifier)
+		return v.fetchVerified(t, t.nextMSN, listed, report.ListedDeliverable, &v.verifier)
 	}
-	sink := &adaptiveSink{viewer: v, requestTime: time.Now(), segmentDuration: listed.duration}
-	verified, err := v.fetchVerified(t, t.nextMSN, listed.uri, report.ListedDeliverable, sink)
+	sink := &adaptiveSink{viewer: v, requestTime: time.Now(), listed: listed}
+	verified, err := v.fetchVerified(t, t.nextMSN, listed, report.ListedDeliverable, sink)
 	if err == nil {
 		v.adaptation.recordTransfer(sink.transfer)
 	}
@@ -99,16 +107,17 @@ func (v *viewer) fetchResource(t *track, uri string, current *string) error {
 	if uri == "" || uri == *current {
 		return nil
 	}
-	_, err := v.fetchVerified(t, resourceMSN, uri, report.ListedDeliverable, &v.verifier)
+	_, err := v.fetchVerified(t, resourceMSN, &entry{uri: uri}, report.ListedDeliverable, &v.verifier)
 	if err == nil {
 		*current = uri
 	}
 	return err
 }
 
-// fetchVerified fetches a listed uri into sink, which feeds v.verifier. An error
-// status other than a refusal breaks availability.
-func (v *viewer) fetchVerified(t *track, msn int64, uri string, availability report.Promise, sink httpclient.Sink) (*verifiedSegment, error) {
+// fetchVerified fetches listed into sink, which feeds v.verifier. An error
+// status other than a refusal breaks availability, except for a hint.
+func (v *viewer) fetchVerified(t *track, msn int64, listed *entry, availability report.Promise, sink httpclient.Sink) (*verifiedSegment, error) {
+	uri := listed.uri
 	url, err := t.finalURL.resolveURI(uri)
 	if err != nil {
 		return nil, err
@@ -117,7 +126,7 @@ func (v *viewer) fetchVerified(t *track, msn int64, uri string, availability rep
 	defer func() { v.verifier = verifier{} }()
 	_, _, err = v.fetchURL(url, v.computeTimeouts(cmp.Or(v.options.SegmentTimeout, v.targetDuration*3/2)), sink)
 	if err != nil {
-		if _, isStatus := errors.AsType[*statusError](err); isStatus && findRefusal(err) == nil {
+		if _, isStatus := errors.AsType[*statusError](err); isStatus && findRefusal(err) == nil && !listed.isHint {
 			v.recorder.AddViolation(availability, v.edge, "%v", err)
 		}
 		return nil, err
@@ -128,7 +137,9 @@ func (v *viewer) fetchVerified(t *track, msn int64, uri string, availability rep
 		v.recorder.AddViolation(report.RightBytes, v.edge, "%v", err)
 		return nil, err
 	}
-	if msn != resourceMSN {
+	if listed.isPart {
+		v.recorder.AddCounters(v.edge, report.Counters{Parts: 1, Bytes: int64(verified.size)})
+	} else if msn != resourceMSN {
 		if first {
 			v.recorder.AddChecksum(t.rendition.name, msn, verified.checksum)
 		}
@@ -139,13 +150,13 @@ func (v *viewer) fetchVerified(t *track, msn int64, uri string, availability rep
 
 // probeWindow periodically fetches the oldest segment of the whole playlist.
 func (v *viewer) probeWindow() error {
-	if !v.profile.probesWindow || v.profile.slow || v.history.segmentCount%probeInterval != 0 {
+	if !v.profile.probesWindow || v.profile.slow || v.video.usesParts || v.history.segmentCount%probeInterval != 0 {
 		return nil
 	}
 	probe := track{trackSource: trackSource{v.video.finalURL, v.video.rendition}}
 	if err := v.reloadPlaylist(&probe); err != nil || len(probe.playlist.entries) == 0 || probe.playlist.entries[0].gap {
 		return err
 	}
-	_, err := v.fetchVerified(&probe, probe.playlist.getFirstMSN(), probe.playlist.entries[0].uri, report.StaysFetchable, &v.verifier)
+	_, err := v.fetchVerified(&probe, probe.playlist.getFirstMSN(), &probe.playlist.entries[0], report.StaysFetchable, &v.verifier)
 	return err
 }

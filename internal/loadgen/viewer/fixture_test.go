@@ -29,13 +29,16 @@ type fixture struct {
 	encoder *encoder.Encoder
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithParts(t, 0) }
+
+func startFixtureWithParts(t *testing.T, partDuration time.Duration) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, origin: memoryorigin.New(testSegmentDuration)}
+	f.origin.PartsPerSegment = encoder.Options{SegmentDuration: testSegmentDuration, PartDuration: partDuration}.CountPartsPerSegment()
 	var err error
 	f.encoder, err = encoder.Start(encoder.Options{
 		URL: f.startServer(f.origin.ServeHTTP).URL + "/ingest", Streams: []string{"final", "other"},
-		SegmentDuration: testSegmentDuration, BitrateScale: 0.5, SizeVariation: 0.3, InitialSegments: 8,
+		SegmentDuration: testSegmentDuration, PartDuration: partDuration, BitrateScale: 0.5, SizeVariation: 0.3, InitialSegments: 8,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -82,6 +82,7 @@ func (h *history) checkReload(previous, current *playlist) {
 			previous.mediaSequence, previous.getEndMSN()-1, current.mediaSequence, current.getEndMSN()-1)
 		return
 	}
+	h.checkParts(previous, current)
 	msn := previous.getEndMSN() - 1
 	if before, after := previous.findEntry(msn), current.findEntry(msn); before != nil && after != nil && getFileName(before.uri) != getFileName(after.uri) {
 		h.addViolation(report.IncreasingNumbers, "MSN %d changed from %s to %s", msn, getFileName(before.uri), getFileName(after.uri))
@@ -104,7 +105,7 @@ func (h *history) recordSkip(t *track, endMSN int64) {
 func (h *history) recordMissing(firstMSN, count int64, fallbackTime time.Time) {
 	h.addViolation(report.BoundedDelay, "%d segments never arrived", count)
 	h.viewer.editSession(func(session *report.Session) { session.MaxDelay = report.Infinite })
-	sample := report.DelaySample{Delay: report.Infinite, Count: 1, Blocking: h.isBlocking()}
+	sample := report.DelaySample{Delay: report.Infinite, Count: 1, Blocking: h.isBlocking(), UsesParts: h.viewer.video.usesParts}
 	for ; count > 0; firstMSN, count = firstMSN+1, count-sample.Count {
 		if sample.UploadStart = h.viewer.video.rendition.getListingTime(firstMSN); sample.UploadStart.IsZero() {
 			sample.UploadStart, sample.Count = fallbackTime, count
@@ -119,7 +120,7 @@ func (h *history) isBlocking() bool { return h.viewer.video.canBlock && !h.viewe
 func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
 	t.continuous = t.continuous && !listed.discontinuity
 	if verified != nil && verified.synthetic {
-		h.checkOrder(t, msn, &verified.info)
+		h.checkOrder(t, msn, listed, &verified.info)
 	}
 	if t == &h.viewer.video {
 		if listed.discontinuity {
@@ -155,20 +156,22 @@ func (h *history) updateBuffer(t *track, now time.Time) {
 // recordDelay records the delivery delay of a video segment.
 func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
 	v := h.viewer
-	sample := report.DelaySample{Count: 1, Blocking: h.isBlocking(), FromListing: !verified.synthetic}
+	sample := report.DelaySample{Count: 1, Blocking: h.isBlocking(), UsesParts: v.video.usesParts, FromListing: !verified.synthetic}
 	if verified.synthetic {
 		sample.UploadStart = verified.info.UploadStart.Add(v.options.ClockOffset)
 		h.recordUpload(sample.UploadStart, listed.duration)
+	} else if listed.isPart {
+		sample.UploadStart = verified.firstResponseTime
 	} else {
 		sample.UploadStart = v.video.rendition.getListingTime(msn)
 	}
-	if msn < v.video.liveMSN || v.profile.slow {
+	if !v.video.isLive(msn, listed) || v.profile.slow {
 		return
 	}
 	sample.Delay = now.Sub(sample.UploadStart)
 	v.recorder.AddDelay(v.edge, sample)
 	v.editSession(func(session *report.Session) { session.MaxDelay = max(session.MaxDelay, sample.Delay) })
-	if sample.Blocking && verified.synthetic && msn >= v.video.firstNewMSN {
+	if sample.Blocking && verified.synthetic && !sample.UsesParts && msn >= v.video.firstNewMSN {
 		v.recorder.AddListingDelay(v.edge, sample.UploadStart, v.video.loadTime)
 	}
 	if limit := v.getMaxDelay(); sample.Delay > limit {
@@ -184,11 +187,14 @@ func (h *history) recordArrival(now time.Time) {
 		if server != session.Server {
 			session.Moves = append(session.Moves, report.Move{Time: now, From: session.Server, To: server, Redirected: !h.failureTime.After(h.lastArrival)})
 		}
-		session.StartTime, session.Server = cmp.Or(session.StartTime, now), server
+		session.StartTime, session.Server, session.UsesParts = cmp.Or(session.StartTime, now), server, v.video.usesParts
 		session.Bandwidth, session.HasSlowLink = v.levels[v.levelIndex].bandwidth, h.hasSlowLink()
 	})
 	if !h.hasStarted() {
 		h.addCounters(report.Counters{Joins: 1})
+		if v.video.usesParts {
+			h.addCounters(report.Counters{PartJoins: 1})
+		}
 		v.recorder.AddPlaying(1)
 		if !v.profile.slow {
 			v.recorder.AddStartup(now.Sub(h.joinTime))
@@ -206,10 +212,15 @@ func (h *history) hasSlowLink() bool {
 
 // checkOrder checks that the encoder's numbers advance with the MSNs, which
 // detects a stale or misplaced segment whose checksum is valid.
-func (h *history) checkOrder(t *track, msn int64, info *encoder.SegmentInfo) {
+func (h *history) checkOrder(t *track, msn int64, listed *entry, info *encoder.SegmentInfo) {
+	if listed.isPart && info.Part != listed.partIndex {
+		h.addViolation(report.RightBytes, "MSN %d: expected encoder part %d, got %d", msn, listed.partIndex, info.Part)
+	}
 	if previous := t.previous; previous != nil {
 		expected := previous.Number + uint64(msn-t.previousMSN)
 		switch sameInstance := info.Instance == previous.Instance; {
+		case sameInstance && info.Number == previous.Number && info.PartSize > 0 && (msn == t.previousMSN || !t.continuous):
+			// It is a later part, or a restarted publisher has resumed at the start of the interrupted segment.
 		case sameInstance && info.Number <= previous.Number:
 			h.addViolation(report.IncreasingNumbers, "MSN %d holds encoder segment %d, after segment %d", msn, info.Number, previous.Number)
 		case t.continuous && !sameInstance:
@@ -231,6 +242,9 @@ func (h *history) recordStall(stall report.Interval) {
 		session.Stalls, session.BufferEnd = append(session.Stalls, stall), h.bufferEnd
 	})
 	counters := report.Counters{Stalls: 1}
+	if h.viewer.video.usesParts {
+		counters.PartStalls = 1
+	}
 	switch {
 	case len(stall.ExcludeOutages(h.outage)) == 0:
 		counters.EncoderStalls = 1

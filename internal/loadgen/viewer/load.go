@@ -107,8 +107,14 @@ func (l *Load) buildProfile(urlIndex int, ordinal float64) viewerProfile {
 	computeFraction := func(step float64) float64 {
 		return math.Mod((ordinal+float64(l.options.FirstIndex+urlIndex)+0.5)*step, 1)
 	}
+	joinURL := l.joinURLs[urlIndex]
+	if fraction := l.options.LowLatencyFraction; computeFraction(math.SqrtPi) < fraction {
+		joinURL = joinURL.addQuery("latency=low")
+	} else if fraction > 0 {
+		joinURL = joinURL.addQuery("latency=normal")
+	}
 	return viewerProfile{
-		joinURL:           l.joinURLs[urlIndex],
+		joinURL:           joinURL,
 		renditionFraction: computeFraction(math.Phi),
 		polling:           computeFraction(math.Sqrt2) < l.options.PollingFraction,
 		slow:              computeFraction(math.E) < l.options.SlowFraction,

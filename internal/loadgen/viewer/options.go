@@ -29,6 +29,9 @@ type Options struct {
 	// Adaptive makes every viewer choose its rendition from its throughput and buffer, as hls.js does.
 	Adaptive bool
 
+	// LowLatencyFraction, unless zero, of the viewers join with latency=low, and the others with latency=normal.
+	// Viewers play the parts that they are offered, except the polling and slow ones.
+	LowLatencyFraction float64
 	// PollingFraction of the viewers poll even if the server can block.
 	PollingFraction float64
 	// SlowFraction of the viewers read at SlowBitsPerSecond (default 500,000).
@@ -107,6 +110,8 @@ func (o Options) applyDefaults() (Options, error) {
 		return o, fmt.Errorf("join rate %v: expected above 0", o.JoinRate)
 	case !(o.PollingFraction >= 0 && o.PollingFraction <= 1):
 		return o, fmt.Errorf("polling fraction %v: expected 0 to 1", o.PollingFraction)
+	case !(o.LowLatencyFraction >= 0 && o.LowLatencyFraction <= 1):
+		return o, fmt.Errorf("low-latency fraction %v: expected 0 to 1", o.LowLatencyFraction)
 	case !(o.SlowFraction >= 0 && o.SlowFraction <= 1):
 		return o, fmt.Errorf("slow fraction %v: expected 0 to 1", o.SlowFraction)
 	case o.SlowBitsPerSecond < 0:

@@ -27,6 +27,12 @@ type playlist struct {
 	mediaSequence int64
 	skippedCount  int64
 	entries       []entry
+
+	// openParts follow entries, and hintURI follows them. Parts are not played if hasByteRanges.
+	partTarget, partHoldBack time.Duration
+	openParts                []entry
+	hintURI                  string
+	hasByteRanges            bool
 }
 
 type variant struct {
@@ -35,6 +41,7 @@ type variant struct {
 	audioGroup string
 }
 
+// entry is a segment or a part.
 type entry struct {
 	uri           string
 	duration      time.Duration
@@ -44,6 +51,9 @@ type entry struct {
 	startTime time.Time
 	// mapURI and keyURI name the initialization section and the AES-128 key.
 	mapURI, keyURI string
+	parts          []entry
+	isPart, isHint bool
+	partIndex      int
 }
 
 // getFirstMSN returns the MSN of entries[0].
@@ -86,6 +96,7 @@ func parsePlaylist(text string) (*playlist, error) {
 	if len(parser.variants) == 0 && parser.targetDuration == 0 {
 		return nil, errors.New("parse playlist: expected EXT-X-STREAM-INF or a positive EXT-X-TARGETDURATION")
 	}
+	parser.openParts = parser.nextEntry.parts
 	return &parser.playlist, nil
 }
 
@@ -126,6 +137,15 @@ func (p *playlistParser) parseTag(name, value string) (err error) {
 	case "#EXT-X-SERVER-CONTROL":
 		p.canBlock = findAttribute(value, "CAN-BLOCK-RELOAD") == "YES"
 		p.canSkip = findAttribute(value, "CAN-SKIP-UNTIL") != ""
+		p.partHoldBack, _ = parseSeconds(findAttribute(value, "PART-HOLD-BACK"))
+	case "#EXT-X-PART-INF":
+		p.partTarget, err = parseSeconds(findAttribute(value, "PART-TARGET"))
+	case "#EXT-X-PART":
+		err = p.addPart(value)
+	case "#EXT-X-PRELOAD-HINT":
+		if findAttribute(value, "TYPE") == "PART" {
+			p.hintURI = findAttribute(value, "URI")
+		}
 	case "#EXT-X-ENDLIST":
 		p.ended = true
 	case "#EXTINF":

@@ -54,8 +54,9 @@ const resourceMSN = -1
 // Whichever response is furthest ahead extends it, and the first complete
 // response has it verified. The renditionState's mutex guards it.
 type reference struct {
-	body     []byte
-	verified *verifiedSegment
+	body      []byte
+	verified  *verifiedSegment
+	createdAt time.Time
 	// checksumMatched is false while an evicted body is being received again.
 	checksumMatched bool
 }
@@ -66,6 +67,8 @@ type verifiedSegment struct {
 	checksum  uint32
 	synthetic bool
 	info      encoder.SegmentInfo
+	// firstResponseTime is when any viewer first began to receive the body.
+	firstResponseTime time.Time
 }
 
 func newRenditionState(name, stream string, bandwidth int) *renditionState {
@@ -158,7 +161,7 @@ func (v *verifier) Begin(contentLength int64) {
 	defer v.rendition.mu.Unlock()
 	v.reference = v.rendition.references[v.key]
 	if v.reference == nil {
-		v.reference = &reference{}
+		v.reference = &reference{createdAt: time.Now()}
 		v.rendition.references[v.key] = v.reference
 	}
 	if v.reference.body == nil {
@@ -202,6 +205,7 @@ func (v *verifier) finishBody() (verified *verifiedSegment, first bool, err erro
 			delete(v.rendition.references, v.key)
 			return nil, false, err
 		}
+		verified.firstResponseTime = v.reference.createdAt
 		v.reference.verified, v.reference.checksumMatched = verified, true
 		return verified, true, nil
 	}

@@ -21,11 +21,14 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	if t.playlist != nil && !v.options.ForgetRedirects {
 		url = t.finalURL
 	}
-	directives, waitTime := v.planReload(t)
 	if v.video.positioned && v.failureCount == 0 && !(v.video.needsAlignment && v.video.playlist == nil) {
 		v.idle.Store(&segmentPosition{v.video.rendition, v.video.nextMSN})
 		defer v.idle.Store(nil)
 	}
+	if t.needsPreload() {
+		return v.fetchHint(t)
+	}
+	directives, waitTime := v.planReload(t)
 	if time.Now().Before(waitTime) && !tick.SleepUntil(v.ctx, waitTime) {
 		return v.ctx.Err()
 	}
@@ -67,14 +70,17 @@ func (v *viewer) planReload(t *track) (directives string, waitTime time.Time) {
 		msn = t.playlist.getEndMSN()
 	}
 	directives = "_HLS_msn=" + strconv.FormatInt(msn, 10)
+	if t.usesParts && t.positioned {
+		directives += "&_HLS_part=" + strconv.Itoa(t.nextPart)
+	}
 	if t.playlist != nil && t.playlist.canSkip && t.positioned && !v.options.DisableDeltaUpdates {
 		directives += "&_HLS_skip=YES"
 	}
 	// A server that answers a blocking reload early must not cause a busy loop.
-	if t.playlist != nil && t.requestedMSN == msn {
+	if t.playlist != nil && t.requestedMSN == msn && t.requestedPart == t.nextPart {
 		waitTime = t.loadTime.Add(retryDelay / 5)
 	}
-	t.requestedMSN = msn
+	t.requestedMSN, t.requestedPart = msn, t.nextPart
 	return directives, waitTime
 }
 
@@ -82,6 +88,7 @@ func (v *viewer) planReload(t *track) (directives string, waitTime time.Time) {
 func (v *viewer) acceptPlaylist(t *track, media *playlist, requestTime time.Time) {
 	previous := t.playlist
 	t.playlist, t.loadTime, t.canBlock = media, time.Now(), media.canBlock
+	t.usesParts = media.partTarget > 0 && media.canBlock && !media.hasByteRanges && !v.profile.polling && !v.profile.slow
 	if t != &v.audio {
 		v.targetDuration = media.targetDuration
 	}
@@ -101,6 +108,7 @@ func (v *viewer) acceptPlaylist(t *track, media *playlist, requestTime time.Time
 	}
 	t.nextPoll = requestTime.Add(interval)
 	v.history.checkReload(previous, media)
+	v.finishPlayedSegment(t)
 	if v.updatePosition(t); t.hasSegment() {
 		t.mode = reloadBlocking
 	} else if t.mode == reloadProbing {
@@ -118,6 +126,8 @@ func (v *viewer) updatePosition(t *track) {
 		// The audio starts at the time of the video's first segment.
 		t.positioned, t.nextMSN, t.needsAlignment = true, startMSN, !v.video.mediaTime.IsZero()
 		t.mediaTime = v.video.mediaTime.Add(t.bufferedDuration - v.video.bufferedDuration)
+	case t.usesParts && !media.ended:
+		t.positionAtPartHoldBack()
 	case len(media.entries) >= holdBackCount || media.ended:
 		t.positioned, t.nextMSN, t.liveMSN = true, startMSN, media.getEndMSN()
 	}
@@ -126,6 +136,6 @@ func (v *viewer) updatePosition(t *track) {
 	}
 	if t.positioned && t.nextMSN < media.mediaSequence {
 		v.history.recordSkip(t, startMSN)
-		t.nextMSN = startMSN
+		t.nextMSN, t.nextPart, t.partOffset = startMSN, 0, 0
 	}
 }

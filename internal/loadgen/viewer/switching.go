@@ -24,7 +24,7 @@ type switchOrigin struct {
 func (v *viewer) chooseLevel() int {
 	now, highestIndex := time.Now(), len(v.levels)-1
 	switch highestOnly := v.load.highestOnly.Load(); {
-	case !v.history.hasStarted() || v.failureCount > 0 || v.switchOrigin != nil:
+	case !v.history.hasStarted() || v.failureCount > 0 || v.switchOrigin != nil || v.video.nextPart > 0 || v.video.preload.verified != nil:
 	case v.options.Adaptive && !highestOnly:
 		return v.adaptation.chooseLevel(v.levels, v.levelIndex, now)
 	case v.video.hasSegment():
@@ -44,7 +44,7 @@ func (v *viewer) beginSwitch(levelIndex int) {
 	v.switchOrigin = cmp.Or(v.switchOrigin, &switchOrigin{v.levelIndex, v.video})
 	v.levelIndex = levelIndex
 	v.video.setSource(v.getSource().video)
-	v.video.needsAlignment = !v.video.mediaTime.IsZero()
+	v.video.needsAlignment = !v.video.mediaTime.IsZero() && v.video.nextPart == 0
 }
 
 func (v *viewer) completeSwitch() {
@@ -89,13 +89,16 @@ func (v *viewer) revertSwitch(err error) (isRefused bool) {
 
 // adaptiveSink verifies a video segment while it times the transfer, and abandons a slow one.
 type adaptiveSink struct {
-	viewer          *viewer
-	requestTime     time.Time
-	segmentDuration time.Duration
+	viewer      *viewer
+	requestTime time.Time
+	listed      *entry
 	transfer
 }
 
 func (s *adaptiveSink) Begin(contentLength int64) {
+	if s.listed.isHint { // The wait for the part is no transfer time.
+		s.requestTime = time.Now().Add(-s.viewer.adaptation.estimateLatency())
+	}
 	s.transfer = transfer{latency: time.Since(s.requestTime), totalBytes: int(contentLength)}
 	s.viewer.verifier.Begin(contentLength)
 }
@@ -104,7 +107,7 @@ func (s *adaptiveSink) Consume(chunk []byte) error {
 	v := s.viewer
 	s.elapsed, s.receivedBytes = time.Since(s.requestTime), s.receivedBytes+len(chunk)
 	bufferLength := v.history.bufferEnd.Sub(s.requestTime) - s.elapsed
-	if v.history.hasStarted() && v.adaptation.abandonTransfer(v.levels, v.levelIndex, s.transfer, s.segmentDuration, bufferLength) {
+	if v.history.hasStarted() && !s.listed.isPart && v.adaptation.abandonTransfer(v.levels, v.levelIndex, s.transfer, s.listed.duration, bufferLength) {
 		return errAbandoned
 	}
 	return v.verifier.Consume(chunk)

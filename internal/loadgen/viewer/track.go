@@ -44,6 +44,7 @@ type track struct {
 
 	positioned bool
 	nextMSN    int64
+	partPosition
 	// liveMSN is the first MSN that was not listed when the session started.
 	liveMSN int64
 	// mediaTime is the program date-time of the position, or zero. While needsAlignment is set,
@@ -64,11 +65,12 @@ type track struct {
 
 func (t *track) setSource(selected trackSource) {
 	t.trackSource, t.playlist, t.nextPoll, t.mode = selected, nil, time.Time{}, reloadBlocking
+	t.preload = preload{}
 }
 
 // hasSegment reports whether a recent playlist lists the next segment.
 func (t *track) hasSegment() bool {
-	return t.positioned && t.playlist != nil && t.playlist.findEntry(t.nextMSN) != nil &&
+	return t.positioned && t.playlist != nil && t.findNext() != nil &&
 		(t.playlist.ended || time.Since(t.loadTime) < holdBackCount*t.playlist.targetDuration)
 }
 
@@ -78,9 +80,9 @@ func (t *track) isActive() bool {
 }
 
 // predictNextEnd returns the time at which the next segment will be complete: its program date-time,
-// or else the time of its listing. It is zero if t must reload at once.
+// or else the time of its listing. It is zero if t must reload at once, or plays parts.
 func (t *track) predictNextEnd() time.Time {
-	if t.playlist == nil || len(t.playlist.entries) == 0 || t.nextMSN < t.playlist.getEndMSN() {
+	if t.playlist == nil || t.usesParts || len(t.playlist.entries) == 0 || t.nextMSN < t.playlist.getEndMSN() {
 		return time.Time{}
 	}
 	last := t.playlist.entries[len(t.playlist.entries)-1]
@@ -111,7 +113,7 @@ func (t *track) alignPosition() {
 	if msn != t.nextMSN {
 		t.nextMSN, t.liveMSN, t.previous = msn, t.liveMSN+msn-t.nextMSN, nil
 	}
-	if next := t.playlist.findEntry(msn); next != nil {
+	if next := t.findNext(); next != nil {
 		t.needsAlignment = false
 		if !next.discontinuity {
 			t.bufferedDuration += min(next.startTime.Sub(t.mediaTime), maxBoundaryTolerance)
@@ -121,8 +123,11 @@ func (t *track) alignPosition() {
 
 // advancePosition moves t past listed, its next entry.
 func (t *track) advancePosition(listed *entry) {
-	t.nextMSN++
-	t.bufferedDuration += listed.duration
+	if t.bufferedDuration += listed.duration; listed.isPart {
+		t.nextPart, t.partOffset = t.nextPart+1, t.partOffset+listed.duration
+	} else {
+		t.nextMSN, t.nextPart, t.partOffset, t.bufferedDuration = t.nextMSN+1, 0, 0, t.bufferedDuration-t.partOffset
+	}
 	if t.mediaTime = listed.startTime; !t.mediaTime.IsZero() {
 		t.mediaTime = t.mediaTime.Add(listed.duration)
 	}

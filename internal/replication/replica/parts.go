@@ -25,12 +25,27 @@ func (r *Replica) AcceptPart(part *segment.Part, now time.Time) replication.Uplo
 		response.Outcome = replication.OutcomeFenced
 	case r.ledger.Check(budget.Segment{Stream: part.Stream, Rendition: part.Rendition, Size: size}) != nil:
 		response.Outcome = replication.OutcomeOverBudget
-	case r.options.Cache.InsertPart(part):
+	case r.StorePart(part, now):
 		response.Outcome = replication.OutcomeStored
 	default:
 		response.Outcome = replication.OutcomeMissingParts
 	}
 	return response
+}
+
+// StorePart lists a verified part from any source, and reports whether the open segment has it. The progress covers
+// its discontinuity sequence, so that a writer who never learns of the part still continues above it.
+func (r *Replica) StorePart(part *segment.Part, now time.Time) bool {
+	stream := r.streams[part.Stream]
+	if stream == nil || !stream.progress.IsPlausible(describeProgress(part)) || !r.options.Cache.InsertPart(part) {
+		return false
+	}
+	r.mergeProgress(part.Stream, stream, describeProgress(part), now)
+	return true
+}
+
+func describeProgress(part *segment.Part) replication.Progress {
+	return replication.Progress{Epoch: part.Epoch, Current: &replication.Position{DiscontinuitySequence: part.DiscontinuitySequence}}
 }
 
 // GetOpenSegment returns the held parts of a rendition's open segment. It is safe for concurrent use.
@@ -41,8 +56,8 @@ func (r *Replica) GetOpenSegment(streamName, renditionName string) segment.OpenS
 	return nil
 }
 
-// HasParts reports whether a stream's newest media has parts. The owner then copies the neighbors' open segments
-// into the cache before BuildGrant, because they may have listed parts that this origin lacks.
+// HasParts reports whether a stream's newest media has parts. The owner then passes the neighbors' open parts
+// to StorePart before BuildGrant, because they may have listed parts that this origin lacks.
 func (r *Replica) HasParts(streamName string) bool {
 	if stream := r.options.Cache.Stream(streamName); stream != nil {
 		for _, cached := range stream.Renditions {

@@ -1,0 +1,124 @@
+package viewer
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+)
+
+// partPosition is a track's progress within the segment nextMSN.
+type partPosition struct {
+	// usesParts is true while the playlist has parts and the viewer plays them.
+	usesParts bool
+	// nextPart parts, of partOffset together, have been played.
+	nextPart   int
+	partOffset time.Duration
+	// livePart is the first part of liveMSN that was not listed when the session started.
+	livePart int
+	// requestedPart is the _HLS_part of the last blocking reload.
+	requestedPart int
+	preload       preload
+}
+
+// preload is the answer to the last preload hint. verified is nil if the server did not supply the part.
+type preload struct {
+	uri       string
+	verified  *verifiedSegment
+	arrivedAt time.Time
+}
+
+func (p *playlistParser) addPart(attributes string) (err error) {
+	if findAttribute(attributes, "BYTERANGE") != "" {
+		p.hasByteRanges = true
+	}
+	parent := &p.nextEntry
+	part := entry{
+		uri: findAttribute(attributes, "URI"), isPart: true, partIndex: len(parent.parts), gap: findAttribute(attributes, "GAP") == "YES",
+		discontinuity: parent.discontinuity && len(parent.parts) == 0, startTime: parent.startTime, mapURI: parent.mapURI, keyURI: parent.keyURI,
+	}
+	if part.partIndex > 0 && !part.startTime.IsZero() {
+		previous := parent.parts[part.partIndex-1]
+		part.startTime = previous.startTime.Add(previous.duration)
+	}
+	part.duration, err = parseSeconds(findAttribute(attributes, "DURATION"))
+	parent.parts = append(parent.parts, part)
+	return err
+}
+
+// listParts returns the listed parts of msn, which may be the open segment.
+func (p *playlist) listParts(msn int64) []entry {
+	if listed := p.findEntry(msn); listed != nil {
+		return listed.parts
+	} else if msn == p.getEndMSN() {
+		return p.openParts
+	}
+	return nil
+}
+
+// findNext returns the part or segment that t plays next, or nil if it is not listed.
+func (t *track) findNext() *entry {
+	if parts := t.playlist.listParts(t.nextMSN); t.usesParts && t.nextPart < len(parts) {
+		return &parts[t.nextPart]
+	}
+	return t.playlist.findEntry(t.nextMSN)
+}
+
+// isLive reports whether listed, an entry of msn, was not listed yet when the session started.
+func (t *track) isLive(msn int64, listed *entry) bool {
+	return msn > t.liveMSN || msn == t.liveMSN && (!listed.isPart || listed.partIndex >= t.livePart)
+}
+
+// positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too few parts are listed.
+func (t *track) positionAtPartHoldBack() {
+	media, remaining := t.playlist, t.playlist.partHoldBack-time.Millisecond // Listed durations are rounded.
+	for msn := media.getEndMSN(); msn >= media.getFirstMSN(); msn-- {
+		for index, part := range slices.Backward(media.listParts(msn)) {
+			if remaining -= part.duration; remaining <= 0 {
+				t.positioned, t.nextMSN, t.nextPart, t.liveMSN, t.livePart = true, msn, index, media.getEndMSN(), len(media.openParts)
+				return
+			}
+		}
+	}
+}
+
+// finishPlayedSegment moves t to the next segment once the playlist shows that it has played the last part.
+func (v *viewer) finishPlayedSegment(t *track) {
+	if listed := t.playlist.findEntry(t.nextMSN); listed != nil && len(listed.parts) > 0 && t.nextPart >= len(listed.parts) {
+		t.nextMSN, t.nextPart, t.partOffset = t.nextMSN+1, 0, 0
+		v.history.addCounters(report.Counters{Segments: 1})
+	}
+}
+
+// needsPreload reports whether the next request of t is for the preload hint.
+func (t *track) needsPreload() bool {
+	return t.usesParts && t.positioned && t.mode == reloadBlocking && t.playlist != nil && t.findNext() == nil &&
+		t.nextMSN == t.playlist.getEndMSN() && t.nextPart == len(t.playlist.openParts) && t.playlist.hintURI != "" && t.playlist.hintURI != t.preload.uri
+}
+
+// fetchHint waits for the hinted part. A server may withdraw it, or time out in an encoder outage.
+func (v *viewer) fetchHint(t *track) error {
+	hinted := &entry{uri: t.playlist.hintURI, isPart: true, isHint: true, duration: t.playlist.partTarget}
+	verified, err := v.fetchSegment(t, hinted)
+	t.preload = preload{hinted.uri, verified, time.Now()}
+	switch {
+	case isReloadTimeout(err):
+		t.mode, t.nextPoll = reloadProbing, time.Time{}
+	case getStatus(err) != http.StatusNotFound:
+		return err
+	}
+	return nil
+}
+
+// checkParts checks that current has not withdrawn or replaced a part of the open segment of previous.
+func (h *history) checkParts(previous, current *playlist) {
+	msn := previous.getEndMSN()
+	parts, isDelisted := current.listParts(msn), msn < current.getEndMSN()-1 && len(current.listParts(msn)) == 0
+	for index, part := range previous.openParts {
+		if !isDelisted && (index >= len(parts) || getFileName(parts[index].uri) != getFileName(part.uri)) {
+			h.addViolation(report.IncreasingNumbers, "part %d of MSN %d, %s, was withdrawn", index, msn, getFileName(part.uri))
+			return
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package viewer
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/report"
+)
+
+const testPartDuration = testSegmentDuration / 2
+
+func TestViewersOfPartsAndOfSegmentsAreReportedSeparately(t *testing.T) {
+	f := startFixtureWithParts(t, testPartDuration)
+	var partRequestCount atomic.Int64
+	load := f.startLoad(f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "/part") {
+			partRequestCount.Add(1)
+		}
+		f.origin.ServeHTTP(writer, request)
+	}), Options{PollingFraction: 0.5, SwitchInterval: time.Second})
+	result := f.stopWhen(load, func(progress report.Progress) bool { return progress.Parts >= 80 && progress.Switches >= 5 })
+	if result.Err() != nil || result.Errors > 0 || result.PartJoins == 0 || result.PartJoins == result.Joins || result.Delay.Count() == 0 {
+		t.Fatalf("expected a clean run with both kinds of viewer, got:\n%v", result)
+	}
+	if expected := result.Parts - 3*result.PartJoins; result.PartDelay.Count() > expected || result.PartDelay.Count() < expected-result.PartJoins || partRequestCount.Load() > result.Parts+result.PartJoins {
+		t.Errorf("expected %d delays, less one pending part per viewer, and one request per part, got %d requests and:\n%v", expected, partRequestCount.Load(), result)
+	}
+}
+
+func TestWithdrawnHintIsNoError(t *testing.T) {
+	f := startFixtureWithParts(t, testPartDuration)
+	load := f.startLoad(f.startServer(f.editBodies("index.m3u8", func(_ *http.Request, body []byte) []byte {
+		return bytes.Replace(body, []byte(`TYPE=PART,URI="`), []byte(`TYPE=PART,URI="withdrawn-`), 1)
+	})), Options{})
+	if result := f.stopWhen(load, hasSegments(50)); result.Err() != nil || result.Errors > 0 {
+		t.Fatalf("expected a clean run, got:\n%v", result)
+	}
+}
+
+func TestPlantedPartFaultsAreDetected(t *testing.T) {
+	for name, planted := range map[string]struct {
+		promise    report.Promise
+		newHandler func(f *fixture) http.HandlerFunc
+	}{
+		"previous part": {report.RightBytes, func(f *fixture) http.HandlerFunc {
+			return f.editBodies("1.ts", func(request *http.Request, _ []byte) []byte {
+				return f.fetchFromOrigin(request, strings.TrimSuffix(request.URL.Path, "1.ts")+"0.ts").Body.Bytes()
+			})
+		}},
+		"withdrawn part": {report.IncreasingNumbers, func(f *fixture) http.HandlerFunc {
+			return f.editBodies("index.m3u8", func(_ *http.Request, body []byte) []byte {
+				index := bytes.LastIndex(body, []byte("#EXTINF"))
+				return fmt.Appendf(nil, "%s%s", bytes.ReplaceAll(body[:index], []byte(`"part`), []byte(`"part0`)), body[index:])
+			})
+		}},
+		"pause longer than PART-HOLD-BACK": {report.RefusesJoinsOnly, func(f *fixture) http.HandlerFunc {
+			pause, startTime := sync.OnceFunc(func() { time.Sleep(4 * testPartDuration) }), time.Now()
+			return f.editBodies(".ts", func(request *http.Request, body []byte) []byte {
+				if time.Since(startTime) > time.Second && strings.HasPrefix(path.Base(request.URL.Path), "part") {
+					pause()
+				}
+				return body
+			})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixtureWithParts(t, testPartDuration)
+			result := f.stopWhen(f.startLoad(f.startServer(planted.newHandler(f)), Options{}), func(progress report.Progress) bool { return progress.Violations > 0 })
+			if result.Violations[planted.promise].Count == 0 {
+				t.Errorf("expected a violation of %s, got:\n%v", planted.promise, result)
+			}
+		})
+	}
+}

@@ -98,7 +98,7 @@ func findIntactFragment(data []byte, usualDuration time.Duration) (intact intact
 // findIntactPackets returns the MPEG-TS segment data up to the first video frame, after half of usualDuration, that is
 // no keyframe and follows a missing frame. Without video, it returns all of data with usualDuration.
 func findIntactPackets(data []byte, usualDuration time.Duration) (intact intactPrefix, isKnown bool) {
-	if len(data)%transportPacketSize != 0 {
+	if len(data) == 0 || len(data)%transportPacketSize != 0 {
 		return intactPrefix{}, false
 	}
 	var elapsed, longestInterval time.Duration

@@ -89,6 +89,7 @@ func TestOutageSegmentKeepsItsIntactMedia(t *testing.T) {
 func FuzzIntactPrefix(f *testing.F) {
 	f.Add(slices.Concat(buildFragment(1000, true), buildFragment(1000, false)))
 	f.Add(buildFrames(0, 1, 2, 4, 5))
+	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, find := range []func([]byte, time.Duration) (intactPrefix, bool){findIntactFragment, findIntactPackets} {
 			if actual, _ := find(data, time.Second); actual.size > len(data) || actual.duration < 0 || actual.duration > 0 && actual.size == 0 {

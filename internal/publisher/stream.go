@@ -18,6 +18,8 @@ import (
 const (
 	// tickInterval is the resolution of the timeouts of ingest. Uploads do not wait for a tick.
 	tickInterval = 25 * time.Millisecond
+	// settledTickInterval applies between two segments, when no media waits for a timeout.
+	settledTickInterval = 250 * time.Millisecond
 	// After activeTimeout without an upload, every short timeout has expired and idleTickInterval applies.
 	activeTimeout    = 10 * time.Second
 	idleTickInterval = time.Second
@@ -61,6 +63,7 @@ type stream struct {
 	publications    sync.WaitGroup
 	lastPublication map[string]chan struct{} // by rendition; closes when it has finished
 	bufferedBytes   int
+	hasPendingMedia bool
 	// savedRevision and savedTimeline describe the last snapshot that was requested.
 	savedRevision uint64
 	savedTimeline sequencer.Snapshot
@@ -117,6 +120,8 @@ func (s *stream) run() {
 		if timer.Reset(tickInterval); time.Since(changedAt) > activeTimeout {
 			timer.Reset(idleTickInterval)
 			s.requestReceipts() // The file must not name a segment after its spool has expired.
+		} else if !s.hasPendingMedia {
+			timer.Reset(settledTickInterval)
 		}
 		select {
 		case <-s.changed:
@@ -187,7 +192,7 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	}
 	bufferedBytes := s.uploads.CountBufferedBytes() + s.timeline.CountQueuedBytes()
 	s.addHeldBytes(bufferedBytes - s.bufferedBytes)
-	s.bufferedBytes = bufferedBytes
+	s.bufferedBytes, s.hasPendingMedia = bufferedBytes, s.uploads.HasPendingEntries() || s.timeline.NeedsEpoch(now)
 	if revision, timeline := s.uploads.GetRevision(), s.timeline.TakeSnapshot(); revision != s.savedRevision || timeline != s.savedTimeline {
 		s.savedRevision, s.savedTimeline = revision, timeline
 		wakeup.Send(s.snapshotChanged)

@@ -139,7 +139,17 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	return a.advanceSources(now)
 }
 
-// Tick applies the timeouts. The caller calls it every few tens of milliseconds.
+// HasPendingEntries reports whether a listed segment or part may still be appended.
+func (a *Adapter) HasPendingEntries() bool {
+	for _, owner := range a.sources {
+		if slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Tick applies the timeouts. The caller calls it every few tens of milliseconds while HasPendingEntries is true.
 func (a *Adapter) Tick(now time.Time) {
 	_ = a.advanceSources(now) // The sequencer has reported the error, and no request waits for it.
 	var newestListedAt time.Time

@@ -56,7 +56,7 @@ func (w *Writer) updateStatus() {
 		return
 	}
 	for name, rendition := range w.renditions {
-		var inventories []replication.RenditionInventory
+		inventories := make([]replication.RenditionInventory, 0, replication.SavedCopyCount)
 		for _, origin := range w.origins {
 			if origin.isReachable {
 				inventories = append(inventories, origin.inventory.Renditions[name])
@@ -105,7 +105,10 @@ func findSavedMSN(spool replication.History, inventories []replication.Rendition
 			next = replication.DescribeSegment(spool[0])
 		}
 		for _, entries := range remaining {
-			if len(entries) > 0 && (entries[0].MSN < next.MSN || entries[0].MSN == next.MSN && entries[0].Epoch.Compare(next.Epoch) > 0) {
+			if len(entries) == 0 || entries[0].FileName == next.FileName {
+				continue
+			}
+			if entries[0].MSN < next.MSN || entries[0].MSN == next.MSN && entries[0].Epoch.Compare(next.Epoch) > 0 {
 				next = entries[0]
 			}
 		}

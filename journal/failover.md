@@ -1,5 +1,7 @@
 # When to leave a parent
 
+This is the first policy. [Failover by progress](failover-by-progress.md) replaced its timeouts.
+
 ## The lag rule
 
 Silence and broken connections are easy. A parent that sends heartbeats but no segments is the hard case:

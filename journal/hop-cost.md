@@ -1,0 +1,46 @@
+# The CPU cost of a hop
+
+## Problem
+
+Hashing and decrypting one second of the reference stream takes 1.5 ms, but an edge without viewers used 18 to 20 ms. In a profile, SHA-256 had 9% and
+AES-GCM 5%. The Go runtime's monitor thread had 23% and its scheduler 19%: 285 context switches a second. The cost is in wake-ups, not in bytes.
+
+## Steps
+
+`TestEdgeFollowsOneStreamCheaply`, cores per edge. The variants ran side by side on a busy machine, twice, and differences below 0.001 are noise.
+
+| Step, each on top of the one before | Cores |
+|---|---|
+| Failover by elapsed time, with the load exchange for routing | 0.0174, 0.0184 |
+| [Failover by progress](failover-by-progress.md): spans, heartbeats and idle passes every 500 ms | 0.0177, 0.0161 |
+| Heartbeats and reports only when nothing else was sent, and no pass for a topic | 0.0141, 0.0142 |
+| HTTP/2 frames of 1 MiB instead of 64 KiB, and no timer per write | 0.0134, 0.0132 |
+| A timer slack of 250 µs | 0.0116, 0.0121 |
+| Of 1 ms instead | 0.0106, 0.0112 |
+| Later, at another load: before and after sending an unchanged load digest once a second | 0.0090, 0.0097; 0.0075, 0.0101 |
+
+**Wrong guess:** that slower heartbeats would be the large step. They gained nothing measurable, because admission and playlist expiry tick on the same
+125 ms grid and kept the wake-ups.
+
+**Timer slack.** After each wake-up the monitor thread polls every 20 µs. Go has no setting for that, and changing another thread's slack needs a
+capability, so a node sets its own and executes itself again. Its timers may then be 1 ms late.
+
+Frames ended at 256 KiB, because a record is invisible until its first frame is complete, and `cut_through` forwards frame by frame.
+
+Not built: a framing of our own in place of HTTP/2. It would save one copy (4% of the profile), the window updates and a goroutine hand-off per frame.
+
+## 974 nodes on one machine
+
+32 idle cores, a tenth of the bitrates, two viewers per edge, three alternating runs of 30 s. The newer commit also has routing and the new transport,
+but not the last step above. Neither failed over.
+
+| | fcbe817 | After |
+|---|---|---|
+| Delivery p99 | 385, 330, 311 ms | 239, 228, 192 ms |
+| Cores per edge | 0.0126, 0.0114, 0.0112 | 0.0090, 0.0088, 0.0080 |
+| Cores per regional | 0.045, 0.043, 0.042 | 0.036, 0.036, 0.033 |
+| Cores per origin | 0.068, 0.064, 0.063 | 0.105, 0.104, 0.090 |
+| Watch traffic of an origin, a shield, a regional | 343, 42, 60 kB/s | 1,038, 123, 137 kB/s |
+
+**Watch traffic rose.** Catalogs now travel as changes and the lists of siblings are gone, but routing sends every edge's load up both watches of every
+tier, and a digest down, four times a second.

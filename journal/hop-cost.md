@@ -19,6 +19,8 @@ AES-GCM 5%. The Go runtime's monitor thread had 23% and its scheduler 19%: 285 c
 | Of 1 ms instead | 0.0106, 0.0112 |
 | Later, at another load: before and after sending an unchanged load digest once a second | 0.0090, 0.0097; 0.0075, 0.0101 |
 
+On two otherwise idle cores the result is 0.0111 to 0.0118, against 0.0198 in one run of the first row. The target of 0.01 is missed.
+
 **Wrong guess:** that slower heartbeats would be the large step. They gained nothing measurable, because admission and playlist expiry tick on the same
 125 ms grid and kept the wake-ups.
 

@@ -265,7 +265,7 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 	}
 	u.failures[key] = failed
 	u.metrics.retries.WithLabelValues(string(reason)).Inc()
-	if finished.isReceiving.Load() || reason == reasonTimeout {
+	if finished.isReceiving.Load() || reason == reasonTimeout || reason == failover.ReasonCorrupt {
 		u.options.Logger.Warn("fetch failed and will be retried", "stream", key.Stream, "rendition", key.Rendition,
 			"msn", key.msn, "parent", finished.parent, "reason", reason, "error", result.err)
 	}

@@ -50,15 +50,7 @@ func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) er
 		request.Reject(gosrt.REJX_BAD_REQUEST + gosrt.RejectionReason(asRefusal(err).status-http.StatusBadRequest))
 		return err
 	}
-	return accepted.receive(func(sink packager.Sink) error {
-		client, err := request.Accept()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		defer context.AfterFunc(p.connections, func() { client.Close() })()
-		return srt.Receive(client, sink)
-	})
+	return accepted.receive(func(sink packager.Sink) error { return srt.Receive(request, sink) })
 }
 
 // authorizeSRT checks that request may write the stream called name. verified holds the passphrase of its last success.

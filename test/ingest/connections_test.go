@@ -149,6 +149,9 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 		"GStreamer SRT":                 {h264Options, gstreamerInput + "mpegtsmux name=m alignment=7 ! srtsink uri={srt}", single},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if slices.Contains([]string{"RTMP", "SRT with open GOPs", "fMP4 with absolute offsets", "GStreamer SRT"}, name) {
+				clustertest.RequireLongMode(t)
+			}
 			if strings.HasPrefix(name, "Enhanced") {
 				requireEnhancedRTMP(t)
 			}

@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -81,19 +82,28 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 	r.cutter.addSample(next, isBoundary)
 	r.publishedBoundary, r.hasOpenGOP = r.boundary, r.hasOpenGOP || next.pts < r.boundary
 	if !r.main.isVideo() {
-		r.cutter.closePartEarly(next.getEnd(), max(next.getEnd(), r.boundary+r.run.segmentDuration))
+		r.cutter.closePartEarly(next.getEnd(), max(next.getEnd(), r.boundary+r.getAudioSegmentDuration()))
 	} else if segmentEnd, isPredictable := r.cutter.predictSegmentEnd(); isPredictable && next.duration > 0 && !r.hasOpenGOP {
 		r.cutter.closePartEarly(next.getEnd(), segmentEnd)
 		r.main.nextDTS = max(r.main.nextDTS, r.cutter.open.start) // The declared duration is now final.
 	}
 }
 
-// claimBoundary reports whether keyframe starts a segment. Audio is cut at multiples of the run's segment duration.
+// getAudioSegmentDuration returns the duration of the whole parts that fit in a video segment. A remainder would be
+// a part of a few frames, listed right after its predecessor, and hls.js can skip such a part.
+func (r *rendition) getAudioSegmentDuration() time.Duration {
+	partDuration := r.cutter.partTarget.Truncate(r.cutter.frameDuration)
+	return cmp.Or(r.run.segmentDuration.Truncate(partDuration), r.run.segmentDuration)
+}
+
+// claimBoundary reports whether keyframe starts a segment.
 func (r *rendition) claimBoundary(keyframe sample, now time.Time) bool {
 	if !r.main.isVideo() {
-		previous := r.boundary
-		r.boundary = firstKeyframeTime + (keyframe.pts + boundaryTolerance - firstKeyframeTime).Truncate(r.run.segmentDuration)
-		return r.firstPTS == 0 || r.boundary > previous
+		isBoundary := r.firstPTS == 0 || keyframe.pts >= r.boundary+r.getAudioSegmentDuration()-boundaryTolerance
+		if isBoundary {
+			r.boundary = keyframe.pts
+		}
+		return isBoundary
 	}
 	isBoundary, isAligned := r.run.claimBoundary(r.boundary, keyframe.pts)
 	if !isAligned {

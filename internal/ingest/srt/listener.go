@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	// minLatency leaves the choice to the caller, because a connection uses the greater of both sides' latencies.
-	minLatency = 20 * time.Millisecond
+	// loopbackLatency replaces SRT's default of 120 ms where no packet is lost. A caller may ask for more than either,
+	// but by default libsrt asks for 0.
+	loopbackLatency = 20 * time.Millisecond
 	// idleTimeout bounds the time for which a caller may send only keepalive packets.
 	idleTimeout = 30 * time.Second
 
@@ -26,9 +28,7 @@ const (
 
 // Listen listens on the UDP address.
 func Listen(address string) (gosrt.Listener, error) {
-	settings := gosrt.DefaultConfig()
-	settings.ReceiverLatency = minLatency
-	return gosrt.Listen("srt", address, settings)
+	return gosrt.Listen("srt", address, gosrt.DefaultConfig())
 }
 
 // ParseStreamID returns the path in streamID, which is either the path or has the access control syntax "#!::r=PATH,m=publish".
@@ -60,8 +60,16 @@ func ReadPassphrase(path string) (string, error) {
 	return passphrase, err
 }
 
-// Receive passes the media of conn to sink. It returns nil if the caller closes the connection.
-func Receive(conn gosrt.Conn, sink packager.Sink) error {
+// Receive accepts request and passes its media to sink until the listener closes. It returns nil if the caller closes the connection.
+func Receive(request gosrt.ConnRequest, sink packager.Sink) error {
+	if caller, isUDP := request.RemoteAddr().(*net.UDPAddr); isUDP && caller.IP.IsLoopback() {
+		request.SetReceiverLatency(loopbackLatency)
+	}
+	conn, err := request.Accept()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
 	stream := newDemuxer(sink)
 	for {
 		_ = conn.SetReadDeadline(time.Now().Add(idleTimeout)) // It never fails.

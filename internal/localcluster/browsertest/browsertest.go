@@ -9,11 +9,16 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // Start runs Chromium, which reaches only loopback, until the test ends, and returns its first tab.
 func Start(t testing.TB) context.Context {
 	t.Helper()
+	resolverRules := "MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE ::1, EXCLUDE localhost"
+	if network.IsIsolated() {
+		resolverRules += ", EXCLUDE 198.18.*" // the edges of a network.Path
+	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(clustertest.RequireProgram(t, "chromium")),
 		chromedp.WindowSize(1280, 900),
@@ -24,7 +29,7 @@ func Start(t testing.TB) context.Context {
 		// Each window would otherwise start renderer processes for its address bar.
 		chromedp.Flag("disable-features", "Translate,WebUIOmniboxPopup,WebUIOmniboxAimPopup,InitialWebUI,WebUIReloadButton"),
 		chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE ::1, EXCLUDE localhost"),
+		chromedp.Flag("host-resolver-rules", resolverRules),
 	)
 	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancelAllocator)

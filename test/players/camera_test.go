@@ -1,0 +1,77 @@
+package players
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// The top half of a camera frame shows the low clockBitCount bits of its capture time in Unix milliseconds,
+// least significant first. The bottom half is noise, so that a small picture reaches any bitrate.
+const (
+	cameraWidth, cameraHeight = 320, 180
+	cameraFrameRate           = 30
+	clockBitCount             = 20
+)
+
+type cameraRendition struct{ height, kbps int }
+
+var (
+	smallLadder     = []cameraRendition{{180, 1000}}
+	referenceLadder = []cameraRendition{{180, 6000}, {144, 3000}, {108, 1600}, {72, 800}}
+)
+
+// startCamera encodes frames with a clock in real time, and pushes the same bytes to each of rtmpURLs.
+func startCamera(t *testing.T, ladder []cameraRendition, rtmpURLs ...string) (stop func(os.Signal)) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	clustertest.Must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			defer connection.Close()
+			writeCameraFrames(connection)
+		}
+	}()
+
+	arguments := fmt.Sprintf("-hide_banner -nostdin -loglevel error -filter_threads 1 -probesize 32 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i tcp://%s"+
+		" -f lavfi -i sine=r=48000 -sws_flags neighbor -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %[3]d"+
+		" -c:a aac -aac_coder fast -b:a 64k -flags +global_header", cameraWidth, cameraHeight, cameraFrameRate, listener.Addr())
+	var outputs []string
+	for index, rendition := range ladder {
+		arguments += fmt.Sprintf(" -map 0:v -s:v:%d %dx%d -b:v:%[1]d %[4]dk -maxrate:v:%[1]d %[4]dk -bufsize:v:%[1]d %[5]dk",
+			index, rendition.height*16/9, rendition.height, rendition.kbps, rendition.kbps/2)
+		for _, rtmpURL := range rtmpURLs {
+			if len(ladder) > 1 {
+				rtmpURL += fmt.Sprintf("/%dp", rendition.height)
+			}
+			outputs = append(outputs, fmt.Sprintf(`[f=flv:onfail=ignore:flush_packets=1:select=\'v:%d,a\']%s`, index, rtmpURL))
+		}
+	}
+	return startEncoder(t, strings.Fields(arguments+" -map 1:a -f tee "+strings.Join(outputs, "|")))
+}
+
+// writeCameraFrames writes until connection fails. A late frame keeps its scheduled time, so a slow encoder adds latency.
+func writeCameraFrames(connection net.Conn) {
+	const lumaSize, gray, noiseAmplitude = cameraWidth * cameraHeight, 128, 96
+	frame := bytes.Repeat([]byte{gray}, lumaSize*3/2)
+	for index, startTime := 0, time.Now(); ; index++ {
+		captureTime := startTime.Add(time.Duration(index) * time.Second / cameraFrameRate)
+		for offset := range lumaSize / 2 {
+			bitIndex := offset % cameraWidth * clockBitCount / cameraWidth
+			frame[offset] = 255 * byte(captureTime.UnixMilli()>>bitIndex&1)
+			frame[lumaSize/2+offset] = gray + byte(rand.Uint32()%noiseAmplitude)
+		}
+		time.Sleep(time.Until(captureTime))
+		if _, err := connection.Write(frame); err != nil {
+			return
+		}
+	}
+}

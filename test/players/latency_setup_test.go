@@ -1,0 +1,134 @@
+package players
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+)
+
+// These prefixes of a player's script log its errors and define selectHeight, which forces a rendition.
+const (
+	hlsJSControl = `
+		Hls = class extends Hls {
+			constructor(config) {
+				super(config);
+				this.on(Hls.Events.ERROR, (_, error) => console.warn(error.details, error.fatal ? 'fatal' : '', error.error?.message));
+				window.selectHeight = (height) => { this.loadLevel = this.levels.findIndex((level) => level.height === height); };
+			}
+		};`
+	shakaControl = `
+		window.selectHeight = (height) => {
+			player.configure({abr: {enabled: false}});
+			player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === height));
+		};`
+)
+
+var (
+	lowLatencyShaka    = player{name: "Shaka default", library: shakaLibrary, script: shakaControl + defaultShaka.script}
+	lowLatencyEmbedded = player{name: "segrelay player", library: embeddedLibrary, script: hlsJSControl + "new SegrelayPlayer(video, url);"}
+	untunedHLSJS       = newHLSJSPlayer("hls.js default", "{}")
+	tunedHLSJS         = newHLSJSPlayer("hls.js tuned",
+		"{liveSyncDuration: 0, liveMaxLatencyDuration: 2, liveSyncOnStallIncrease: 0, maxLiveSyncPlaybackRate: 1.1, enableWorker: false}")
+
+	// lowLatencyPlayers must meet the targets, except untunedHLSJS, which is only reported.
+	lowLatencyPlayers = []player{lowLatencyShaka, tunedHLSJS, untunedHLSJS, lowLatencyEmbedded}
+
+	twoPerTier = config.TierSizes{Origins: 2, Shields: 2, Regionals: 2, Edges: 2}
+)
+
+func newHLSJSPlayer(name, settings string) player {
+	return player{name: name, library: hlsJSLibrary, script: hlsJSControl + "const hls = new Hls(" + settings + "); hls.attachMedia(video); hls.loadSource(url);"}
+}
+
+// configureLowLatency gives the stream parts of partDuration, or of the default duration if it is 0.
+func configureLowLatency(settings *config.Cluster, partDuration time.Duration) {
+	settings.Viewer.MeasureSaturation = false
+	settings.Streams = []config.Stream{{Name: streamName, Prewarm: true, Latency: config.LatencyLow, PartDuration: partDuration}}
+}
+
+func startLowLatencyCluster(t *testing.T, sizes config.TierSizes, partDuration time.Duration) *localcluster.Cluster {
+	return clustertest.Start(t, localcluster.Options{Sizes: sizes, Configure: func(settings *config.Cluster) {
+		configureLowLatency(settings, partDuration)
+		assignHostNames(settings)
+	}})
+}
+
+func startRTMPPublisher(t *testing.T, cluster *localcluster.Cluster) (publisher *localcluster.Publisher, rtmpURL string) {
+	address := cluster.AllocateAddress()
+	publisher = cluster.AddPublisher("--rtmp-listen", address)
+	clustertest.Restart(t, publisher.Process)
+	return publisher, "rtmp://" + address + "/live/" + streamName
+}
+
+// startMediaMTX starts a server with only RTMP and low-latency HLS, on loopback.
+func startMediaMTX(t *testing.T, cluster *localcluster.Cluster) (rtmpURL, joinURL string) {
+	rtmpAddress, hlsAddress, path := cluster.AllocateAddress(), cluster.AllocateAddress(), filepath.Join(t.TempDir(), "mediamtx.yml")
+	clustertest.Must(t, os.WriteFile(path, fmt.Appendf(nil, "logLevel: warn\nrtsp: false\nwebrtc: false\nsrt: false\nrtmpAddress: %s\nhlsAddress: %s\n"+
+		"hlsAlwaysRemux: true\nhlsPartDuration: %s\npaths:\n  all_others:\n", rtmpAddress, hlsAddress, config.DefaultPartDuration), 0o600))
+	startProcess(t, func(line string) { t.Log("MediaMTX:", line) }, "mediamtx", path)
+	clustertest.WaitUntil(t, startTimeout, func() error {
+		connection, err := net.Dial("tcp", rtmpAddress)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
+	return "rtmp://" + rtmpAddress + "/live/" + streamName, "http://" + hlsAddress + "/live/" + streamName + "/index.m3u8"
+}
+
+// waitUntilListed returns the join URL of edge-1 once an origin lists enough segments for every player.
+func waitUntilListed(t *testing.T, cluster *localcluster.Cluster) string {
+	live := &broadcast{client: &http.Client{Timeout: 5 * time.Second}}
+	playlistURL := live.waitForPlaylistURL(t, cluster.GetNode("origin-1"))
+	clustertest.WaitUntil(t, startTimeout, func() error {
+		if segmentURLs, err := live.listURIs(playlistURL); len(segmentURLs) < minimumListedSegmentCount {
+			return fmt.Errorf("expected %d segments, got %d: %v", minimumListedSegmentCount, len(segmentURLs), err)
+		}
+		return nil
+	})
+	return cluster.GetNode("edge-1").GetJoinURL(streamName)
+}
+
+// delayPeerLinks adds delay to each direction of every connection to a peer port.
+func delayPeerLinks(t *testing.T, settings *config.Cluster, delay time.Duration) {
+	for index, node := range settings.Nodes {
+		settings.Nodes[index].PeerAddress = clustertest.StartProxy(t, node.PeerListen, func(client, server net.Conn) {
+			go copyWithDelay(server, client, delay)
+			copyWithDelay(client, server, delay)
+		})
+	}
+}
+
+func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+	type chunk struct {
+		data    []byte
+		dueTime time.Time
+	}
+	chunks := make(chan chunk, 1024)
+	go func() {
+		defer close(chunks)
+		for buffer := make([]byte, 64<<10); ; {
+			byteCount, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			chunks <- chunk{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)}
+		}
+	}()
+	defer destination.Close()
+	for next := range chunks {
+		time.Sleep(time.Until(next.dueTime))
+		if _, err := destination.Write(next.data); err != nil {
+			source.Close()
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package players
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
+	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+const (
+	warmUpDuration      = 10 * time.Second
+	measurementDuration = 30 * time.Second
+	recoveryTimeout     = 15 * time.Second
+	// A player's latency varies by one part with the time of its join.
+	latencyTolerance = config.DefaultPartDuration
+)
+
+// requireLatency checks that each viewer has had no freeze since from, and a median latency of at most maxLatency.
+func requireLatency(t *testing.T, viewers []viewer, from time.Time, maxLatency time.Duration) (summaries []screenSummary) {
+	t.Helper()
+	for _, observed := range viewers {
+		actual := measureScreen(t, observed, from)
+		t.Logf("result: %-26s %v", observed.player.name, actual)
+		if observed.player.name != untunedHLSJS.name && (actual.medianLatency > maxLatency || actual.freezeCount > 0) {
+			t.Errorf("%s: expected a median of at most %v and no freeze", observed.player.name, maxLatency)
+		}
+		summaries = append(summaries, actual)
+	}
+	return summaries
+}
+
+func TestLatencyThroughFourTiersMatchesMediaMTX(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	cluster := startLowLatencyCluster(t, twoPerTier, 0)
+	_, rtmpURL := startRTMPPublisher(t, cluster)
+	peerRTMPURL, peerJoinURL := startMediaMTX(t, cluster)
+	startCamera(t, smallLadder, rtmpURL, peerRTMPURL)
+	viewers := startClockViewers(t, waitUntilListed(t, cluster), lowLatencyPlayers...)
+	peerPlayers := slices.Clone(lowLatencyPlayers[:3])
+	for index := range peerPlayers {
+		peerPlayers[index].name += " on MediaMTX"
+	}
+	peerViewers := startClockViewers(t, peerJoinURL, peerPlayers...)
+	time.Sleep(warmUpDuration)
+	startTime := time.Now()
+	time.Sleep(measurementDuration)
+
+	summaries := requireLatency(t, viewers, startTime, time.Second)
+	for index, observed := range peerViewers {
+		peer := measureScreen(t, observed, startTime)
+		t.Logf("result: %-26s %v", observed.player.name, peer)
+		if name := viewers[index].player.name; name != untunedHLSJS.name && summaries[index].medianLatency-peer.medianLatency > latencyTolerance {
+			t.Errorf("%s: expected at most %v more than with MediaMTX", name, latencyTolerance)
+		}
+	}
+}
+
+// TestLatencyByPartDuration supplies the figures of journal/part-duration.md.
+func TestLatencyByPartDuration(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	for _, milliseconds := range []time.Duration{100, 200, 333, 500} {
+		partDuration := milliseconds * time.Millisecond
+		t.Run(partDuration.String(), func(t *testing.T) {
+			cluster := startLowLatencyCluster(t, twoPerTier, partDuration)
+			_, rtmpURL := startRTMPPublisher(t, cluster)
+			startCamera(t, smallLadder, rtmpURL)
+			viewers := startClockViewers(t, waitUntilListed(t, cluster), lowLatencyPlayers...)
+			time.Sleep(warmUpDuration)
+			startTime := time.Now()
+			time.Sleep(measurementDuration)
+			for _, observed := range viewers[:3] {
+				t.Logf("result: %-26s %v", observed.player.name, measureScreen(t, observed, startTime))
+			}
+			requireLatency(t, viewers[3:], startTime, 3*partDuration+400*time.Millisecond)
+		})
+	}
+}
+
+func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	const duration = 10 * time.Minute
+	networktest.Run(t, network.Options{Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
+		cluster := networktest.CreateCluster(t, path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
+			configureLowLatency(settings, 0)
+			delayPeerLinks(t, settings, 40*time.Millisecond)
+		}})
+		clustertest.Must(t, cluster.StartNodes(t.Context()))
+		_, rtmpURL := startRTMPPublisher(t, cluster)
+		startCamera(t, referenceLadder, rtmpURL)
+		viewers := startClockViewers(t, waitUntilListed(t, cluster), lowLatencyPlayers...)
+		playRendition := func(rendition cameraRendition, duration time.Duration) {
+			markEvent(viewers, fmt.Sprintf("select %dp", rendition.height))
+			for _, observed := range viewers {
+				browsertest.Evaluate[chromedp.Void](t, observed.tab, fmt.Sprintf("selectHeight(%d)", rendition.height))
+			}
+			time.Sleep(duration + rand.N(time.Second))
+		}
+		time.Sleep(warmUpDuration)
+		startTime, cycleCount := time.Now(), 0
+		for ; time.Since(startTime) < duration; cycleCount++ {
+			playRendition(referenceLadder[1+cycleCount%3], 5*time.Second)
+			playRendition(referenceLadder[0], 20*time.Second)
+		}
+		for index, actual := range requireLatency(t, viewers, startTime, 1500*time.Millisecond) {
+			if actual.switchCount < 2*cycleCount-1 {
+				t.Errorf("%s: expected %d rendition switches, got %d", viewers[index].player.name, 2*cycleCount, actual.switchCount)
+			}
+		}
+	})
+}
+
+func TestLatencyRecoversFromFaults(t *testing.T) {
+	clustertest.RequireLongMode(t)
+	for _, fault := range []string{"parents crash", "parents hang", "edge crashes", "edge hangs", "encoder crashes", "publisher crashes"} {
+		t.Run(fault, func(t *testing.T) {
+			cluster := startLowLatencyCluster(t, twoPerTier, 0)
+			publisher, rtmpURL := startRTMPPublisher(t, cluster)
+			stopCamera := startCamera(t, smallLadder, rtmpURL)
+			viewers := startClockViewers(t, waitUntilListed(t, cluster), append(slices.Clone(lowLatencyPlayers), documentedShaka)...)
+			_, standbyURL := startRTMPPublisher(t, cluster)
+			startCamera(t, smallLadder, standbyURL)
+			time.Sleep(warmUpDuration + rand.N(time.Second))
+			var baselines []time.Duration
+			for _, observed := range viewers {
+				baselines = append(baselines, measureScreen(t, observed, time.Now().Add(-2*time.Second)).medianLatency)
+			}
+
+			edge := cluster.GetNode("edge-1")
+			ancestors := listAncestors(t, cluster, edge)
+			faultTime := markEvent(viewers, fault)
+			switch fault {
+			case "parents crash":
+				for _, node := range ancestors {
+					node.Kill()
+				}
+			case "parents hang":
+				for _, node := range ancestors {
+					clustertest.Must(t, node.Pause())
+				}
+			case "edge crashes":
+				edge.Kill()
+			case "edge hangs":
+				clustertest.Must(t, edge.Pause())
+			case "encoder crashes":
+				stopCamera(syscall.SIGKILL)
+			case "publisher crashes":
+				publisher.Kill()
+			}
+			time.Sleep(time.Until(faultTime.Add(recoveryTimeout + time.Second)))
+
+			for index, observed := range viewers {
+				name, whole := observed.player.name, measureScreen(t, observed, faultTime)
+				final := measureScreen(t, observed, faultTime.Add(recoveryTimeout-time.Second))
+				t.Logf("result: %-18s %.2f s before, %.2f s after, %d freezes, longest gap %.2f s",
+					name, baselines[index].Seconds(), final.medianLatency.Seconds(), whole.freezeCount, whole.longestGap.Seconds())
+				if name == untunedHLSJS.name {
+					continue
+				}
+				if fault == "parents crash" && whole.freezeCount > 0 {
+					t.Errorf("%s: expected no freeze", name)
+				}
+				if final.medianLatency > max(time.Second, min(baselines[index], time.Second)+latencyTolerance) || final.freezeCount > 0 {
+					t.Errorf("%s: expected the earlier latency within %v", name, recoveryTimeout)
+				}
+			}
+		})
+	}
+}
+
+// listAncestors returns the present parent of node, that node's parent, and so on.
+func listAncestors(t *testing.T, cluster *localcluster.Cluster, node *localcluster.Node) (ancestors []*localcluster.Node) {
+	for node.Tier != config.TierOrigin {
+		parent, err := node.ReadParent(t.Context())
+		clustertest.Must(t, err)
+		node = cluster.GetNode(parent)
+		ancestors = append(ancestors, node)
+	}
+	return ancestors
+}
+
+func TestWatchPagePlaysPartsAndKeepsItsEdgeWhenTheyPause(t *testing.T) {
+	runInParallel(t)
+	cluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
+	publisher, rtmpURL := startRTMPPublisher(t, cluster)
+	startCamera(t, smallLadder, rtmpURL)
+	page := startViewers(t, waitUntilListed(t, cluster), watchPage)[0]
+	const maxDelaySeconds = 2 // Whole segments take at least 3.
+	waitForLiveEdge(t, page, startTimeout, maxDelaySeconds)
+	for _, pause := range []time.Duration{time.Second, 3 * time.Second} {
+		clustertest.Must(t, publisher.Pause())
+		time.Sleep(pause)
+		clustertest.Must(t, publisher.Resume())
+		time.Sleep(time.Second)
+		waitForLiveEdge(t, page, recoveryTimeout, maxDelaySeconds)
+	}
+	if events := browsertest.Evaluate[int](t, page.tab, "events.children.length"); events != 1 {
+		t.Errorf("expected the page to stay on edge-1, got the events %q", readPageText(t, page, "events"))
+	}
+}

@@ -110,7 +110,7 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 		return err
 	}
 	viewerNodes := listViewerNodes(cluster)
-	playerOptions := watchpage.Options{Stream: demoStream}
+	playerOptions := watchpage.Options{Stream: demoStream, Latency: config.LatencyLow}
 	for _, node := range viewerNodes {
 		playerOptions.EdgeURLs = append(playerOptions.EdgeURLs, node.URL)
 	}
@@ -124,7 +124,7 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 	demoResult := make(chan error, 1)
 	if c.Demo {
 		go func() {
-			demoResult <- demo.Push(ctx, demo.Options{IngestURL: publisher.GetIngestURL(demoStream), Logger: logger})
+			demoResult <- demo.Push(ctx, demo.Options{IngestURL: publisher.URL + "/fmp4/" + demoStream, Logger: logger})
 		}()
 		if err := waitForStream(startContext, collector, demoStream); err != nil {
 			return err

@@ -3,10 +3,8 @@ package demo
 import (
 	"embed"
 	"encoding/binary"
-	"fmt"
-	"io/fs"
-	"path"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,24 +15,15 @@ var clipFiles embed.FS
 
 // These constants describe the output of generate_clip.sh.
 const (
-	segmentDuration    = time.Second
-	clipSegmentCount   = 8
-	clipSeconds        = clipSegmentCount * uint64(segmentDuration/time.Second)
-	multivariantName   = "master.m3u8"
-	mediaPlaylistName  = "index.m3u8"
-	initializationName = "init.mp4"
+	clipSeconds      = 8
+	fragmentDuration = 80 * time.Millisecond
 )
 
-// clip is the embedded recording.
-type clip struct {
-	multivariant []byte
-	renditions   []clipRendition
-}
-
-// clipRendition is one encoding of the clip: fragmented MP4 with video and audio.
+// clipRendition is one encoding of the embedded clip: fragmented MP4 with video and audio in each fragment.
 type clipRendition struct {
 	name           string
 	initialization []byte
+	fragments      [][]byte
 	timescales     []uint64 // ticks per second, in track order
 }
 
@@ -46,45 +35,43 @@ const (
 	decodeTimeOffset     = boxHeaderSize + 4  // tfdt version 1, 64 bits
 )
 
-func loadClip() (*clip, error) {
-	multivariant, err := clipFiles.ReadFile(path.Join("clip", multivariantName))
+func loadClip() (renditions []clipRendition, err error) {
+	entries, err := clipFiles.ReadDir("clip")
 	if err != nil {
 		return nil, err
 	}
-	initializationPaths, err := fs.Glob(clipFiles, path.Join("clip", "*", initializationName))
-	if err != nil {
-		return nil, err
-	}
-	loaded := &clip{multivariant: multivariant}
-	for _, initializationPath := range initializationPaths {
-		rendition := clipRendition{name: path.Base(path.Dir(initializationPath))}
-		if rendition.initialization, err = clipFiles.ReadFile(initializationPath); err != nil {
+	for _, entry := range entries {
+		file, err := clipFiles.ReadFile("clip/" + entry.Name())
+		if err != nil {
 			return nil, err
 		}
-		for _, box := range findBoxes(rendition.initialization, "moov", "trak", "mdia", "mdhd") {
+		rendition := clipRendition{name: strings.TrimSuffix(entry.Name(), ".mp4"), initialization: slices.Concat(findBoxes(file, "ftyp")[0], findBoxes(file, "moov")[0])}
+		for _, box := range findBoxes(file, "moov", "trak", "mdia", "mdhd") {
 			rendition.timescales = append(rendition.timescales, uint64(binary.BigEndian.Uint32(box[timescaleOffset:])))
 		}
-		loaded.renditions = append(loaded.renditions, rendition)
+		mediaBoxes := findBoxes(file, "mdat")
+		for index, header := range findBoxes(file, "moof") {
+			rendition.fragments = append(rendition.fragments, slices.Concat(header, mediaBoxes[index]))
+		}
+		renditions = append(renditions, rendition)
 	}
-	return loaded, nil
+	return renditions, nil
 }
 
-// buildSegment returns segment number of the endless stream: the clip's segment
-// number%clipSegmentCount, with its decode times advanced by the completed loops.
-// The optional sidx boxes are omitted because they repeat the timestamps.
-func (r clipRendition) buildSegment(number uint64) ([]byte, error) {
-	original, err := clipFiles.ReadFile(fmt.Sprintf("clip/%s/%d.m4s", r.name, number%clipSegmentCount))
-	if err != nil {
-		return nil, err
-	}
-	body := slices.Concat(findBoxes(original, "moof")[0], findBoxes(original, "mdat")[0])
+// buildFragment returns fragment number of the endless stream, with its decode times advanced by the
+// completed loops, and the time at which its video starts.
+func (r clipRendition) buildFragment(number int) (body []byte, start time.Duration) {
+	body = slices.Clone(r.fragments[number%len(r.fragments)])
 	binary.BigEndian.PutUint32(findBoxes(body, "moof", "mfhd")[0][sequenceNumberOffset:], uint32(number+1))
-	offsetSeconds := number / clipSegmentCount * clipSeconds
+	offsetSeconds := uint64(number / len(r.fragments) * clipSeconds)
 	for trackIndex, box := range findBoxes(body, "moof", "traf", "tfdt") {
-		decodeTime := box[decodeTimeOffset:]
-		binary.BigEndian.PutUint64(decodeTime, binary.BigEndian.Uint64(decodeTime)+offsetSeconds*r.timescales[trackIndex])
+		decodeTime, timescale := binary.BigEndian.Uint64(box[decodeTimeOffset:]), r.timescales[trackIndex]
+		binary.BigEndian.PutUint64(box[decodeTimeOffset:], decodeTime+offsetSeconds*timescale)
+		if trackIndex == 0 {
+			start = time.Duration(offsetSeconds)*time.Second + time.Duration(decodeTime)*time.Second/time.Duration(timescale)
+		}
 	}
-	return body, nil
+	return body, start
 }
 
 // findBoxes returns the MP4 boxes at boxPath as subslices of data, headers

@@ -2,7 +2,6 @@ package demo
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -16,33 +15,30 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
 
-func TestSegmentsHaveContinuousDecodeTimesAcrossLoops(t *testing.T) {
-	source, err := loadClip()
+func TestFragmentsHaveContinuousDecodeTimesAcrossLoops(t *testing.T) {
+	renditions, err := loadClip()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(source.renditions) != 3 {
-		t.Fatalf("rendition count: expected 3, got %d", len(source.renditions))
+	if len(renditions) != 3 {
+		t.Fatalf("rendition count: expected 3, got %d", len(renditions))
 	}
-	const segmentsPerYear = 365 * 24 * 3600
-	for _, rendition := range source.renditions {
-		for _, first := range []uint64{0, segmentsPerYear} {
+	const fragmentsPerYear = int(365 * 24 * time.Hour / fragmentDuration)
+	for _, rendition := range renditions {
+		for _, first := range []int{0, fragmentsPerYear} {
 			endTimes := map[int]uint64{}
-			for number := first; number < first+3*clipSegmentCount; number++ {
-				body, err := rendition.buildSegment(number)
-				if err != nil {
-					t.Fatal(err)
-				}
+			for number := first; number < first+3*len(rendition.fragments); number++ {
+				body, _ := rendition.buildFragment(number)
 				var fragments fmp4.Parts
 				if err := fragments.Unmarshal(body); err != nil {
 					t.Fatal(err)
 				}
 				if len(fragments) != 1 || len(fragments[0].Tracks) != 2 {
-					t.Fatalf("%s segment %d: expected one fragment with two tracks", rendition.name, number)
+					t.Fatalf("%s fragment %d: expected one fragment with two tracks", rendition.name, number)
 				}
 				for _, track := range fragments[0].Tracks {
 					if expected, found := endTimes[track.ID]; found && track.BaseTime != expected {
-						t.Errorf("%s segment %d track %d: expected decode time %d, got %d", rendition.name, number, track.ID, expected, track.BaseTime)
+						t.Errorf("%s fragment %d track %d: expected decode time %d, got %d", rendition.name, number, track.ID, expected, track.BaseTime)
 					}
 					endTimes[track.ID] = track.BaseTime
 					for _, sample := range track.Samples {
@@ -63,37 +59,38 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return recorder.Result(), nil
 }
 
-func TestPushResendsHeadersAfterPublisherOutage(t *testing.T) {
+func TestPushReconnectsAtThePresentTimeAfterAFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		files := map[string]string{}
-		publisher := handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
-			if elapsed := time.Since(start); elapsed >= 5*time.Second && elapsed < 8*time.Second {
-				clear(files)
-				writer.WriteHeader(http.StatusServiceUnavailable)
-				return
-			}
-			body, _ := io.ReadAll(request.Body)
-			files[strings.TrimPrefix(request.URL.Path, "/ingest/demo/")] = string(body)
-		})
-		ctx, cancel := context.WithTimeout(t.Context(), 9500*time.Millisecond)
-		defer cancel()
-		err := Push(ctx, Options{IngestURL: "http://127.0.0.1:1/ingest/demo", Transport: publisher, Logger: slog.New(slog.DiscardHandler)})
+		renditions, err := loadClip()
 		if err != nil {
 			t.Fatal(err)
 		}
-
-		for _, name := range []string{"master.m3u8", "720p/init.mp4", "180p/10.m4s", "360p/11.m4s"} {
-			if files[name] == "" {
-				t.Errorf("%s was not uploaded after the outage", name)
+		rendition, start, requestCount := renditions[0], time.Now(), 0
+		publisher := handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			if request.URL.Path != "/fmp4/demo/"+rendition.name {
+				return
 			}
-		}
-		expected := "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:10\n#EXT-X-INDEPENDENT-SEGMENTS\n" +
-			"#EXT-X-MAP:URI=\"init.mp4\"\n" +
-			"#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:07.000Z\n#EXTINF:1.000,\n10.m4s\n" +
-			"#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:08.000Z\n#EXTINF:1.000,\n11.m4s\n"
-		if actual := files["720p/index.m3u8"]; actual != expected {
-			t.Errorf("expected playlist:\n%s\ngot:\n%s", expected, actual)
+			buffer := make([]byte, 1<<20)
+			if count, _ := request.Body.Read(buffer); !slices.Equal(buffer[:count], rendition.initialization) {
+				t.Errorf("request %d does not start with the initialization section", requestCount)
+			}
+			count, err := request.Body.Read(buffer)
+			var fragments fmp4.Parts
+			if err != nil || fragments.Unmarshal(buffer[:count]) != nil {
+				return
+			}
+			requestCount++
+			decodeTime := time.Duration(fragments[0].Tracks[0].BaseTime) * time.Second / time.Duration(rendition.timescales[0])
+			if age := time.Since(start) - decodeTime; age != fragmentDuration {
+				t.Errorf("request %d: expected a first fragment with an age of %v, got %v", requestCount, fragmentDuration, age)
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*reconnectDelay)
+		defer cancel()
+		err = Push(ctx, Options{IngestURL: "http://127.0.0.1:1/fmp4/demo", Transport: publisher, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil || requestCount < 15 {
+			t.Errorf("expected no error and at least 15 requests, got %v and %d", err, requestCount)
 		}
 	})
 }

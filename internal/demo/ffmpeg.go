@@ -34,7 +34,7 @@ func groupFFmpegArguments(ingestURL string) [][]string {
 		strings.Fields("-c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -r 25 -g 25 -c:a aac -ac 2"),
 		strings.Fields("-f hls -method PUT -hls_time 1 -hls_flags program_date_time -ignore_io_errors 1"),
 		{"-var_stream_map", "v:0,a:0,name:720p v:1,a:1,name:540p v:2,a:2,name:360p v:3,a:3,name:240p"},
-		{"-master_pl_name", multivariantName, strings.TrimSuffix(ingestURL, "/") + "/%v.m3u8"},
+		{"-master_pl_name", "master.m3u8", strings.TrimSuffix(ingestURL, "/") + "/%v.m3u8"},
 	}
 }
 

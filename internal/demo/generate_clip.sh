@@ -48,15 +48,13 @@ ffmpeg -hide_banner -loglevel warning \
 	-c:v libx264 -preset slow -profile:v main -bf 0 -g 25 -sc_threshold 0 \
 	-b:v:0 240k -b:v:1 100k -b:v:2 40k -c:a aac -b:a 24k \
 	-f hls -hls_time 1 -hls_list_size 0 -hls_segment_type fmp4 -hls_fmp4_init_filename init.mp4 \
-	-var_stream_map 'v:0,a:0,name:720p v:1,a:1,name:360p v:2,a:2,name:180p' -master_pl_name master.m3u8 \
+	-var_stream_map 'v:0,a:0,name:720p v:1,a:1,name:360p v:2,a:2,name:180p' \
 	-hls_segment_filename "$work_directory/%v/%d.m4s" "$work_directory/%v/index.m3u8"
 
 rm -rf clip
+mkdir clip
 for rendition in 720p 360p 180p; do
-	mkdir -p "clip/$rendition"
-	cp "$work_directory/$rendition"/init*.mp4 "clip/$rendition/init.mp4"
-	for index in 0 1 2 3 4 5 6 7; do
-		cp "$work_directory/$rendition/$((index + 8)).m4s" "clip/$rendition/$index.m4s"
-	done
+	(cd "$work_directory/$rendition" && cat init*.mp4 [89].m4s 1[0-5].m4s) |
+		ffmpeg -hide_banner -loglevel warning -i - -c copy -movflags empty_moov+default_base_moof+skip_trailer \
+			-bsf:a 'setts=ts=N*1024' -frag_duration 80000 "clip/$rendition.mp4"
 done
-cp "$work_directory/master.m3u8" clip/

@@ -34,13 +34,14 @@ const (
 
 var (
 	lowLatencyShaka    = player{name: "Shaka default", library: shakaLibrary, script: shakaControl + defaultShaka.script}
-	lowLatencyEmbedded = player{name: "segrelay player", library: embeddedLibrary, script: hlsJSControl + "new SegrelayPlayer(video, url);"}
+	lowLatencyEmbedded = player{name: "segrelay player", library: embeddedLibrary, catchesUp: true, script: hlsJSControl + "new SegrelayPlayer(video, url);"}
+	catchUpHLSJS       = player{name: "hls.js documented", library: hlsJSLibrary, catchesUp: true, script: hlsJSControl, snippetHeading: "hls.js with parts"}
 	untunedHLSJS       = newHLSJSPlayer("hls.js default", "{}")
 	tunedHLSJS         = newHLSJSPlayer("hls.js tuned",
 		"{liveSyncDuration: 0, liveMaxLatencyDuration: 2, liveSyncOnStallIncrease: 0, maxLiveSyncPlaybackRate: 1.1, enableWorker: false}")
 
 	// lowLatencyPlayers must meet the targets, except untunedHLSJS, which is only reported.
-	lowLatencyPlayers = []player{lowLatencyShaka, tunedHLSJS, untunedHLSJS, lowLatencyEmbedded}
+	lowLatencyPlayers = []player{lowLatencyShaka, tunedHLSJS, untunedHLSJS, catchUpHLSJS, lowLatencyEmbedded}
 
 	twoPerTier = config.TierSizes{Origins: 2, Shields: 2, Regionals: 2, Edges: 2}
 )

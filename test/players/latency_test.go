@@ -1,8 +1,10 @@
 package players
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -89,7 +91,8 @@ func TestLatencyByPartDuration(t *testing.T) {
 
 func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
 	clustertest.RequireLongMode(t)
-	const duration = 10 * time.Minute
+	duration, err := time.ParseDuration(cmp.Or(os.Getenv("SEGRELAY_LATENCY_DURATION"), "10m"))
+	clustertest.Must(t, err)
 	networktest.Run(t, network.Options{Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
 		cluster := networktest.CreateCluster(t, path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
 			configureLowLatency(settings, 0)
@@ -122,12 +125,13 @@ func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
 
 func TestLatencyRecoversFromFaults(t *testing.T) {
 	clustertest.RequireLongMode(t)
+	catchUpShaka := player{name: "Shaka documented", library: shakaLibrary, catchesUp: true, script: readSnippet(t, "Shaka Player") + readSnippet(t, "Shaka Player with parts")}
 	for _, fault := range []string{"parents crash", "parents hang", "edge crashes", "edge hangs", "encoder crashes", "publisher crashes"} {
 		t.Run(fault, func(t *testing.T) {
 			cluster := startLowLatencyCluster(t, twoPerTier, 0)
 			publisher, rtmpURL := startRTMPPublisher(t, cluster)
 			stopCamera := startCamera(t, smallLadder, rtmpURL)
-			viewers := startClockViewers(t, waitUntilListed(t, cluster), append(slices.Clone(lowLatencyPlayers), documentedShaka)...)
+			viewers := startClockViewers(t, waitUntilListed(t, cluster), append(slices.Clone(lowLatencyPlayers), catchUpShaka)...)
 			_, standbyURL := startRTMPPublisher(t, cluster)
 			startCamera(t, smallLadder, standbyURL)
 			time.Sleep(warmUpDuration + rand.N(time.Second))
@@ -164,13 +168,10 @@ func TestLatencyRecoversFromFaults(t *testing.T) {
 				final := measureScreen(t, observed, faultTime.Add(recoveryTimeout-time.Second))
 				t.Logf("result: %-18s %.2f s before, %.2f s after, %d freezes, longest gap %.2f s",
 					name, baselines[index].Seconds(), final.medianLatency.Seconds(), whole.freezeCount, whole.longestGap.Seconds())
-				if name == untunedHLSJS.name {
-					continue
-				}
-				if fault == "parents crash" && whole.freezeCount > 0 {
+				if fault == "parents crash" && whole.freezeCount > 0 && name != untunedHLSJS.name {
 					t.Errorf("%s: expected no freeze", name)
 				}
-				if final.medianLatency > max(time.Second, min(baselines[index], time.Second)+latencyTolerance) || final.freezeCount > 0 {
+				if observed.player.catchesUp && (final.medianLatency > min(baselines[index], time.Second)+latencyTolerance || final.freezeCount > 0) {
 					t.Errorf("%s: expected the earlier latency within %v", name, recoveryTimeout)
 				}
 			}

@@ -87,7 +87,9 @@ func TestDemoClipLoopsWithoutFreezeInEveryPlayer(t *testing.T) {
 	runInParallel(t)
 	live := startBroadcast(t, broadcastOptions{startSource: func(ingestURL string) {
 		pushErrors := make(chan error)
-		go func() { pushErrors <- demo.Push(t.Context(), demo.Options{IngestURL: ingestURL}) }()
+		go func() {
+			pushErrors <- demo.Push(t.Context(), demo.Options{IngestURL: strings.Replace(ingestURL, "/ingest/", "/fmp4/", 1)})
+		}()
 		t.Cleanup(func() { clustertest.Must(t, <-pushErrors) })
 	}})
 	viewers := startViewers(t, live.getJoinURL(), slices.Concat([]player{watchPage}, defaultPlayers, singleHostPlayers)...)

@@ -26,7 +26,7 @@ type player struct {
 	library string
 	// script starts a browser player. Its variables are video and url.
 	script string
-	// snippetHeading replaces script with the snippet under this heading of docs/players.md.
+	// snippetHeading appends the snippet under this heading of docs/players.md to script.
 	snippetHeading string
 	// startCommand starts a player that is not a browser.
 	startCommand func(t *testing.T, joinURL string, observed *recording)
@@ -35,6 +35,8 @@ type player struct {
 	isWatchPage bool
 	// otherEdgeURLs are the edges that the watch page tries after that of the join URL.
 	otherEdgeURLs []string
+	// catchesUp marks a player whose settings restore its latency after a stall.
+	catchesUp bool
 	// isUnclocked marks a player that decodes segments as fast as they arrive.
 	isUnclocked bool
 	// baselineFreeze is the freeze that the player shows on a plain file server
@@ -133,7 +135,7 @@ func newPageHandler(t *testing.T, kind player, joinURL string) http.Handler {
 	}
 	script := kind.script
 	if kind.snippetHeading != "" {
-		script = readSnippet(t, kind.snippetHeading)
+		script += readSnippet(t, kind.snippetHeading)
 	}
 	page += fmt.Sprintf("<script type=module>const video = document.querySelector('video'), url = %q;\n%s</script>", joinURL, script)
 	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, page) })

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
 )
 
 //go:embed assets
@@ -24,6 +26,8 @@ const contentSecurityPolicy = "default-src 'self'; connect-src * data:; media-sr
 type Options struct {
 	// Stream is played unless the page's URL has a "stream" query parameter.
 	Stream string `json:"stream"`
+	// Latency applies unless the page's URL has a "latency" query parameter. Empty selects the stream's default.
+	Latency config.Latency `json:"latency"`
 	// EdgeURLs are public base URLs, such as http://127.0.0.1:8000. They are tried in order until one admits the viewer.
 	EdgeURLs []string `json:"edge_urls"`
 }

@@ -1,7 +1,6 @@
 // Starts the player and displays its status.
 
 const MAX_EVENT_COUNT = 50;
-const JOIN_PARAMETERS = ['token', 'latency'];
 
 const query = new URLSearchParams(location.search);
 let lastEdge = '';
@@ -50,14 +49,15 @@ function renderStatus(status) {
 
 document.body.classList.toggle('embedded', query.get('embed') === '1');
 
-/** @type {{stream: string, edge_urls: string[] | null}} */
+/** @type {{stream: string, latency: string, edge_urls: string[] | null}} */
 const options = await (await fetch('options.json')).json();
 const stream = query.get('stream') || options.stream;
 document.title = `${stream} · segrelay`;
 setText('stream', stream);
 
 if (options.edge_urls?.length) {
-  const joinQuery = new URLSearchParams([...query].filter(([name]) => JOIN_PARAMETERS.includes(name)));
+  const parameters = [['token', query.get('token')], ['latency', query.get('latency') ?? options.latency]];
+  const joinQuery = new URLSearchParams(parameters.filter(([, value]) => value));
   const joinUrls = options.edge_urls.map((url) => `${url}/live/${encodeURIComponent(stream)}/master.m3u8?${joinQuery}`);
   new SegrelayPlayer(document.querySelector('video'), joinUrls, { onStatus: renderStatus });
 } else {

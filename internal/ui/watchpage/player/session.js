@@ -2,7 +2,8 @@
 
 /** @typedef {{url: string, playlist: string, hasSession: boolean}} Join A multivariant playlist and its final URL. */
 
-const MINIMUM_FAILOVER_INTERVAL_MS = 200;
+// The least interval between two failovers doubles with each consecutive failure.
+const MINIMUM_FAILOVER_INTERVAL_MS = 50;
 const EDGES_PER_SESSION = 2;
 const CATCH_UP_RATE = 1.1;
 const REFILL_RATE = 0.95;
@@ -99,7 +100,8 @@ class PlaybackSession {
       cmcd: join.hasSession ? { includeKeys: ['bl', 'bs'] } : undefined,
       backBufferLength: 30,
       liveSyncOnStallIncrease: 0,
-      // 0 selects PART-HOLD-BACK. 3.5 leaves 2.5 segments in the buffer when one arrives, which outlasts a timeout.
+      // 0 selects PART-HOLD-BACK. With a worker, hls.js sometimes skips a segment's last part: see journal/part-duration.md.
+      // 3.5 leaves 2.5 segments in the buffer when one arrives, which outlasts a timeout.
       ...(hasParts ? { liveSyncDurationCount: 0, enableWorker: false } : { liveSyncDurationCount: 3.5 }),
       liveMaxLatencyDurationCount: 10,
     });
@@ -188,7 +190,7 @@ class PlaybackSession {
     // hls.js would try every rendition of a failed edge before its backup. details.url differs from uri after a redirect.
     const failedOrigin = new URL(error.frag?.url ?? error.url).origin;
     const isCurrentEdge = [level.uri, level.details?.url].some((url) => url && new URL(url).origin === failedOrigin);
-    if (isCurrentEdge && performance.now() - this.#failoverTime >= MINIMUM_FAILOVER_INTERVAL_MS) {
+    if (isCurrentEdge && performance.now() - this.#failoverTime >= MINIMUM_FAILOVER_INTERVAL_MS * 2 ** this.failedOrigins.length) {
       this.#failoverTime = performance.now();
       this.failedOrigins = [...this.failedOrigins.slice(-EDGES_PER_SESSION), failedOrigin];
       hls.pathwayPriority = [...hls.pathways.filter((pathway) => pathway !== level.pathwayId), level.pathwayId];

@@ -23,4 +23,6 @@ together. RTMP and MPEG-TS declare none of this reliably.
 - **Audio against video.** Comparing each frame's time with the source found 67 ms from ffmpeg's reading of negative composition offsets, now shifted
   into the DTS, and 23 ms from GStreamer's two audio frames at time 0. Another 23 ms is lost inside ffmpeg 5.1 with `-movflags cmaf`, which writes no
   edit list, so the recipe uses `delay_moov`.
+- **Separate audio.** Cut at the video's boundaries, each audio segment ended with a part of about 40 ms, and default hls.js froze for 2.8 s in the one run.
+  With five equal parts to a segment it did not freeze in three runs of 15 s. That is too few to prove the cause.
 - **The sequencer** gave a variant that stopped early in a segment a gap for that same segment, so that it was one MSN off after reconnecting.

@@ -18,7 +18,11 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/srt"
 )
 
-const fmp4Prefix = "/fmp4/"
+const (
+	fmp4Prefix = "/fmp4/"
+	// refusalTimeout lets an encoder that is still sending read its refusal.
+	refusalTimeout = time.Second
+)
 
 func (p *Publisher) serveRTMP(accepted *connection, transport net.Conn) error {
 	defer transport.Close()
@@ -85,7 +89,9 @@ func (p *Publisher) serveFMP4(writer http.ResponseWriter, request *http.Request)
 	if !isHarmless(request, asRefusal(err)) {
 		accepted.reportFailure(err)
 	}
-	writer.Header().Set("Connection", "close") // Otherwise the server reads more of the body before it responds.
+	// Otherwise net/http reads 256 KiB more of the body before it responds and closes.
+	writer.Header().Set("Connection", "close")
+	_ = controller.SetReadDeadline(time.Now().Add(refusalTimeout))
 	writeRefusal(writer, asRefusal(err))
 }
 

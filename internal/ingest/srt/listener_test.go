@@ -19,7 +19,7 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 	clustertest.Must(t, err)
 	defer listener.Close()
 	settings := gosrt.DefaultConfig()
-	settings.StreamId, settings.Passphrase, settings.ConnectionTimeout = "final", "passphrase", time.Minute
+	settings.StreamId, settings.Passphrase = "final", "passphrase"
 	go func() {
 		for request, err := listener.Accept2(); err == nil; request, err = listener.Accept2() {
 			if request.SetPassphrase(settings.Passphrase) != nil {
@@ -29,7 +29,9 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 			}
 		}
 	}()
-	dial := func(address net.Addr) error {
+	dial := func(address net.Addr, timeout time.Duration) error {
+		settings := settings
+		settings.ConnectionTimeout = timeout
 		conn, err := gosrt.Dial("srt", address.String(), settings)
 		if err == nil {
 			conn.Close()
@@ -44,7 +46,7 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 	upstream, err := net.Dial("udp", listener.Addr().String())
 	clustertest.Must(t, err)
 	defer upstream.Close()
-	go dial(proxy.LocalAddr())
+	go dial(proxy.LocalAddr(), time.Minute)
 	const inductionSize, socketIDOffset = 64, 40
 	var conclusion []byte
 	for buffer := make([]byte, 1500); len(conclusion) <= inductionSize; {
@@ -66,5 +68,6 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 		_, _ = upstream.Write(corrupt[:min(len(corrupt), random.IntN(4*len(corrupt)))])
 		time.Sleep(100 * time.Microsecond)
 	}
-	clustertest.Must(t, dial(listener.Addr()))
+	// A handshake is dropped while the backlog is full.
+	clustertest.WaitUntil(t, time.Minute, func() error { return dial(listener.Addr(), 2*time.Second) })
 }

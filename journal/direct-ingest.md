@@ -34,7 +34,8 @@ blocking reload at the edge returned the part, through four tiers on loopback. T
 
 A connection uses the greater of both sides' latencies, so the listener first offered 20 ms to everyone, on the assumption that callers ask for 120 ms.
 The measurement showed 74 ms with and without the caller's option: libsrt asks its peer for 0. With 2% loss and no added round trip, one of three runs lost
-packets for good. Only callers on loopback now get 20 ms.
+packets for good. Only callers on loopback now get 20 ms. At 120 ms the median was 172–173 ms, but one of three connections still lost its
+first keyframe interval; the cause is unknown.
 
 Not solved: gosrt discards its receive buffer when the caller closes, so the last frames within the latency are lost.
 

@@ -68,6 +68,9 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 		body.needsNoReport = body.needsNoReport || pending.isReported
 		return
 	}
+	if pending.partBodies == nil {
+		pending.partBodies = a.splitSegment(current, pending, body.data, now)
+	}
 	a.discardDuplicates(current, pending, now)
 	a.keepPairedBody(current, pending, body)
 	if newest := current.findLastReady(); newest != nil && newest.number > pending.number {

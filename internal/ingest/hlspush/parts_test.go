@@ -217,3 +217,15 @@ func TestRestartedPublisherResumesAtTheStartOfTheInterruptedSegment(t *testing.T
 	e.pushParts(14, 24)
 	e.expect(e.formatSegments(3)+" x12x13 | x12x13x14x15 x16x17x18x19 x20x21x22x23", "a")
 }
+
+func TestPartsAfterALostOneKeepTheirBoundaries(t *testing.T) {
+	e := &partEncoder{fixture: newFixture(t), label: "x"}
+	e.pushParts(0, 13)
+	e.advance(time.Second / partsPerSegment)
+	e.pushParts(14, 22)
+	e.expect(e.formatSegments(5), "a")
+	if parts := e.published["a"][3].Parts; len(parts) != partsPerSegment || parts[1].Duration != time.Second/partsPerSegment {
+		t.Fatalf("expected %d equal parts, got %+v", partsPerSegment, parts)
+	}
+	e.expectEveryUploadUsed()
+}

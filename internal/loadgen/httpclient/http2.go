@@ -24,7 +24,7 @@ const (
 	headerTableSize      = 4096
 )
 
-// http2Connection is an HTTP/2 connection (RFC 9113) with one stream at a time.
+// http2Connection is an HTTP/2 connection (RFC 9113) with one stream at a time, and one prefetch.
 type http2Connection struct {
 	writer        *bufio.Writer
 	reader        countingReader
@@ -37,6 +37,7 @@ type http2Connection struct {
 	hasTimedOut   bool
 	// connectionCredit counts received bytes not yet returned by WINDOW_UPDATE.
 	connectionCredit uint32
+	prefetch         *prefetch
 }
 
 // http2Stream is the state of one response.
@@ -48,6 +49,7 @@ type http2Stream struct {
 	credit        uint32
 	// isRejected is set when sink has returned an error.
 	isRejected bool
+	hasEnded   bool
 }
 
 func newHTTP2(connection io.ReadWriter, host string, gzip bool) (*http2Connection, error) {
@@ -69,7 +71,8 @@ func newHTTP2(connection io.ReadWriter, host string, gzip bool) (*http2Connectio
 	return h, h.writer.Flush()
 }
 
-func (h *http2Connection) roundTrip(target string, response *Response, sink Sink) (bool, error) {
+// sendRequest leaves the request in h.writer.
+func (h *http2Connection) sendRequest(target string, response *Response, sink Sink) http2Stream {
 	current := http2Stream{id: h.nextStreamID, response: response, sink: sink}
 	h.nextStreamID += 2
 	h.headerBlock.Reset()
@@ -80,7 +83,15 @@ func (h *http2Connection) roundTrip(target string, response *Response, sink Sink
 	h.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: current.id, BlockFragment: h.headerBlock.Bytes(), EndStream: true, EndHeaders: true,
 	})
-	for ended := false; !ended; {
+	return current
+}
+
+func (h *http2Connection) roundTrip(target string, response *Response, sink Sink) (bool, error) {
+	current, err := h.startStream(target, response, sink)
+	if err != nil {
+		return false, err
+	}
+	for !current.hasEnded {
 		if err := h.writer.Flush(); err != nil {
 			return false, err
 		}
@@ -94,7 +105,9 @@ func (h *http2Connection) roundTrip(target string, response *Response, sink Sink
 			return reusable, err
 		}
 		if h.hasTimedOut = false; frame.Header().StreamID == current.id {
-			ended, err = h.handleStreamFrame(frame, &current)
+			current.hasEnded, err = h.handleStreamFrame(frame, &current)
+		} else if h.prefetch != nil && frame.Header().StreamID == h.prefetch.id {
+			h.prefetch.hasEnded, err = h.handleStreamFrame(frame, &h.prefetch.http2Stream)
 		} else {
 			err = h.handleConnectionFrame(frame, current.id)
 		}

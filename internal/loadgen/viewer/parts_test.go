@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"strings"
 	"sync"
@@ -31,6 +32,25 @@ func TestViewersOfPartsAndOfSegmentsAreReportedSeparately(t *testing.T) {
 	}
 	if expected := result.Parts - 3*result.PartJoins; result.PartDelay.Count() > expected || result.PartDelay.Count() < expected-result.PartJoins || partRequestCount.Load() > result.Parts+result.PartJoins {
 		t.Errorf("expected %d delays, less one pending part per viewer, and one request per part, got %d requests and:\n%v", expected, partRequestCount.Load(), result)
+	}
+}
+
+func TestReloadAccompaniesTheHintOverHTTP2(t *testing.T) {
+	f := startFixtureWithParts(t, testPartDuration)
+	var openCount, overlapCount, requestCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		defer openCount.Add(-1)
+		if requestCount.Add(1); openCount.Add(1) > 1 {
+			overlapCount.Add(1)
+		}
+		f.origin.ServeHTTP(writer, request)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	result := f.stopWhen(f.startLoad(server, Options{Viewers: 1, HTTP2: true}), hasSegments(7))
+	if result.Err() != nil || result.Errors > 0 || overlapCount.Load() == 0 || requestCount.Load() > 2*result.Parts+2 {
+		t.Errorf("expected two concurrent requests per part, got %d with %d overlaps:\n%v", requestCount.Load(), overlapCount.Load(), result)
 	}
 }
 

@@ -26,6 +26,7 @@ func (v *viewer) reloadPlaylist(t *track) error {
 		defer v.idle.Store(nil)
 	}
 	if t.needsPreload() {
+		v.client.Prefetch(url.server, url.addQuery(v.formatDirectives(t, t.nextMSN)).target)
 		return v.fetchHint(t)
 	}
 	directives, waitTime := v.planReload(t)
@@ -69,19 +70,24 @@ func (v *viewer) planReload(t *track) (directives string, waitTime time.Time) {
 	if !t.positioned {
 		msn = t.playlist.getEndMSN()
 	}
-	directives = "_HLS_msn=" + strconv.FormatInt(msn, 10)
+	// A server that answers a blocking reload early must not cause a busy loop.
+	if t.playlist != nil && t.requestedMSN == msn && t.requestedPart == t.nextPart {
+		waitTime = t.loadTime.Add(retryDelay / 5)
+	}
+	t.requestedMSN, t.requestedPart = msn, t.nextPart
+	return v.formatDirectives(t, msn), waitTime
+}
+
+// formatDirectives returns the query of a reload of t that blocks for msn.
+func (v *viewer) formatDirectives(t *track, msn int64) string {
+	directives := "_HLS_msn=" + strconv.FormatInt(msn, 10)
 	if t.usesParts && t.positioned {
 		directives += "&_HLS_part=" + strconv.Itoa(t.nextPart)
 	}
 	if t.playlist != nil && t.playlist.canSkip && t.positioned && !v.options.DisableDeltaUpdates {
 		directives += "&_HLS_skip=YES"
 	}
-	// A server that answers a blocking reload early must not cause a busy loop.
-	if t.playlist != nil && t.requestedMSN == msn && t.requestedPart == t.nextPart {
-		waitTime = t.loadTime.Add(retryDelay / 5)
-	}
-	t.requestedMSN, t.requestedPart = msn, t.nextPart
-	return directives, waitTime
+	return directives
 }
 
 // acceptPlaylist makes media, which was requested at requestTime, the playlist of t.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
@@ -39,4 +40,11 @@ func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.Par
 		response = nil
 	}
 	c.applyResult(s, origin, func() { s.writer.FinishPartUpload(upload, response) })
+}
+
+// newClaimContext ends replication.ClaimTimeout when the answer begins. A grant with open segments may take as long as an upload.
+func newClaimContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, protocol.UploadTimeout)
+	timer := time.AfterFunc(replication.ClaimTimeout, cancel)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { timer.Stop() }}), cancel
 }

@@ -91,7 +91,7 @@ func (c *Client) runTimers() {
 }
 
 func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Claim) {
-	ctx, cancel := context.WithTimeout(origin.ctx, replication.ClaimTimeout)
+	ctx, cancel := newClaimContext(origin.ctx)
 	defer cancel()
 	response := new(replication.ClaimResponse)
 	if err := origin.PostJSON(ctx, protocol.ClaimPath+url.PathEscape(s.name), claim, response); err != nil {

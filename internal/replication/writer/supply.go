@@ -40,6 +40,10 @@ func (w *Writer) ObserveSupply(rendition string, duration time.Duration, require
 	w.encoder.Renew(lease.Segment{Rendition: rendition, Number: w.supplyCount, Duration: duration, TargetDuration: duration}, required, now)
 	maps.DeleteFunc(w.longestDurations, func(name string, _ time.Duration) bool { return !slices.Contains(required, name) })
 	w.longestDurations[rendition] = max(w.longestDurations[rendition], duration)
+	if w.clockMSN > 0 && len(w.heads) == 0 && w.supplyCount == 1 { // A first part has claimed the stream before any segment showed its duration.
+		w.clockMSN = max(w.clockMSN, w.getClockMSN(now))
+		w.minimums.MSN = max(w.minimums.MSN, w.clockMSN)
+	}
 	w.RecordDemand(now)
 }
 

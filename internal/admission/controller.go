@@ -22,6 +22,9 @@ const (
 	minFullTime = 2 * time.Second
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
 	minViewerCount = 10
+	// A smaller audience of nearby peers than minConclusiveCount looks the same on a full link and on a
+	// machine that is busy with something else. That is no reason to refuse anything that a viewer is playing.
+	minConclusiveCount = 100
 	// Sessions are served before TLS handshakes, so admitting too early leaves the other clients without
 	// an answer. While handshakes wait longer than maxHandshakeDelay, joins therefore wait too, and then
 	// fill only surgeShare of the capacity. A queue that lasts maxSurgeTime is a flood, and is ignored.
@@ -124,7 +127,8 @@ func (c *Controller) canStart(join Join) bool {
 func (c *Controller) AdmitWatching(reservation *Reservation, claim Claim) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fits := c.countRoom(claim.Demand, c.limits.getWatchingPriority()) >= 1
+	priority := c.limits.getWatchingPriority()
+	fits := c.countRoom(claim.Demand, priority) >= 1 || !c.isConclusive() && c.countConfiguredRoom(claim.Demand, priority) >= 1
 	if fits {
 		c.reservations.setClaim(reservation, claim)
 	}
@@ -144,6 +148,16 @@ func (c *Controller) AdmitSwitch(reservation *Reservation, claim Claim) bool {
 		reservation.shedAt.Store(nil)
 	}
 	return fits
+}
+
+// AdmitShed decides on a rendition, up to its earlier one, for a session that was shed and has not moved.
+func (c *Controller) AdmitShed(reservation *Reservation, claim Claim, now time.Time) bool {
+	if !reservation.ShouldMove(now) && c.AdmitSwitch(reservation, claim) {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.isConclusive()
 }
 
 // UpdateClaim replaces the claim of reservation without a check. One that is shed keeps its demand.
@@ -167,6 +181,10 @@ func (c *Controller) Release(reservation *Reservation) {
 // The caller of this and the following methods holds c.mu.
 func (c *Controller) countRoom(demand Demand, priority priority) float64 {
 	return min(c.countConfiguredRoom(demand, priority), c.countMeasuredRoom(c.reservations.sumDemand(), demand, priority.measuredShare))
+}
+
+func (c *Controller) isConclusive() bool {
+	return c.isAudienceDistant || c.reservations.Len() >= minConclusiveCount
 }
 
 func (c *Controller) countConfiguredRoom(demand Demand, priority priority) float64 {

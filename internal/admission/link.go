@@ -22,6 +22,8 @@ const (
 	// rampTickCount ticks. The rate of a saturated, busy link is averaged over about busyTickCount ticks.
 	busyDownloadShare            = 0.3
 	rampTickCount, busyTickCount = 2, 10
+	// A shared queue is saturation if it lasts more than rampTickCount ticks, or forms repeatedQueueCount times.
+	repeatedQueueCount = 3
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.
 	maxPeakError = 1.2
 )
@@ -51,11 +53,12 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 		e.busyStreak = 0
 	}
 	rate := float64(increase.BytesAcknowledged) / now.Sub(previousTick).Seconds()
+	followsSendRate := e.gain < 1 && rate >= e.gain*e.provenRate && rate < e.provenRate && e.standingTickCount < standingTickLimit
 	e.updateGain(rate, e.busyStreak > 0, increase.BusyTime-increase.SessionlessTime > now.Sub(previousTick)*9/10)
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}
-	if isSelfLimited := e.isPacing() && !e.hasLongQueue(); isSelfLimited {
+	if isSelfLimited := e.isPacing() && (!e.hasLongQueue() || followsSendRate); isSelfLimited {
 		rate = 0
 	}
 	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
@@ -78,9 +81,10 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 	if e.hasUsualShare && !audience.isDistant() && reservedRate*audience.FetchedShare > provenShare*e.provenRate {
 		threshold = min(threshold, 2*e.usualShare+transferShareNoise)
 	}
+	hasQueued := e.queuedStreak > rampTickCount || e.sharedDelay > 0 && e.queueCount >= repeatedQueueCount
 	switch isSignificant := audience.FastCount >= minViewerCount; {
 	// A link that has proven far more than is reserved does not explain slow transfers.
-	case isSignificant && (audience.TransferShare >= threshold || e.queuedStreak > rampTickCount) && reservedRate >= saturatedTransferShare*e.provenRate:
+	case isSignificant && (audience.TransferShare >= threshold || hasQueued) && reservedRate >= saturatedTransferShare*e.provenRate:
 		e.saturationTime = min(e.saturationTime+saturationWeight*TickInterval, maxSaturationTime)
 	case audience.IsPlaying && !e.hasQueuedRecently() && audience.TransferShare < threshold-transferShareNoise:
 		if e.saturationTime = max(e.saturationTime-TickInterval, 0); e.saturationTime == 0 {

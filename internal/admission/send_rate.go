@@ -38,6 +38,8 @@ type sendRateController struct {
 	// standingTickCount counts the latest ticks with a long queue. recentRate is a short average of the delivered rate.
 	standingTickCount int
 	recentRate        float64
+	// queueCount counts the times that a queue has formed since the send rate was last unlimited.
+	queueCount int
 	// gain is the ratio of the send rate to the capacity, or 0 for no limit.
 	gain float64
 }
@@ -81,10 +83,13 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		s.standingTickCount = 0
 	}
 	if s.sharedDelay > 0 {
+		if s.gain == 0 || s.gain > 1 {
+			s.queueCount++
+		}
 		s.gain = max(1-math.Pow(s.sharedDelay.Seconds()/stopDelay.Seconds(), 2), minGain)
 	} else if s.gain > 0 {
 		if s.gain = 1 + max(s.gain-1, 0)*gainGrowth + gainStep; s.gain > maxGain {
-			s.gain = 0
+			s.gain, s.queueCount = 0, 0
 		}
 	}
 }

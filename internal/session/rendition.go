@@ -49,13 +49,19 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 	}
 	claim := s.computeClaim(media, phase)
 	increase := claim.Demand.ByteRate - s.claim.Demand.ByteRate
-	if !isLowest && (isHigher && increase > 0 || s.reservation.IsShed()) {
-		if s.ShouldMove(now) || !s.table.controller.AdmitSwitch(s.reservation, claim) {
+	switch {
+	case !isLowest && isHigher && increase > 0:
+		if !s.table.controller.AdmitSwitch(s.reservation, claim) {
 			return false
 		}
 		s.claim = claim
-	} else if isOther || phase != s.claim.Phase || math.Abs(increase) > rateTolerance*s.claim.Demand.ByteRate ||
-		math.Abs(claim.Demand.RequestRate-s.claim.Demand.RequestRate) > rateTolerance*s.claim.Demand.RequestRate {
+	case !isLowest && s.reservation.IsShed():
+		if !s.table.controller.AdmitShed(s.reservation, claim, now) {
+			return false
+		}
+		s.claim = claim
+	case isOther || phase != s.claim.Phase || math.Abs(increase) > rateTolerance*s.claim.Demand.ByteRate ||
+		math.Abs(claim.Demand.RequestRate-s.claim.Demand.RequestRate) > rateTolerance*s.claim.Demand.RequestRate:
 		s.updateClaim(claim)
 	}
 	s.reserved, s.replacedAt = media, time.Time{}

@@ -188,6 +188,20 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 	}
 }
 
+func TestSmallNearbyAudienceKeepsItsRenditions(t *testing.T) {
+	e := newSimulatedEdge(1, measuredLimits)
+	e.hasProxy = true
+	e.addViewers(viewerGroup{count: 30, lines: localLines})
+	e.runFor(5 * time.Second)
+	e.limitCPU(15)
+	e.runFor(5 * time.Second)
+	e.addViewers(viewerGroup{count: 5, lines: localLines, areDisplaced: true})
+	e.runFor(time.Second)
+	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused || v.wasReduced }); count > 0 || !e.controller.GetStatus().IsFull {
+		t.Errorf("expected a full edge that refuses no watching viewer, got %d with %+v", count, e.controller.GetStatus())
+	}
+}
+
 func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
 	for name, limitEdge := range bottlenecks {
 		for _, canMove := range []bool{false, true} {

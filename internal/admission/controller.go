@@ -20,6 +20,8 @@ const (
 
 	// minFullTime is how long the measured capacity must lack room before that is no noise.
 	minFullTime = 2 * time.Second
+	// recoveryTime after an overload is left to the viewers who stepped down.
+	recoveryTime = 15 * time.Second
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
 	minViewerCount = 10
 	// A smaller audience of nearby peers than minConclusiveCount looks the same on a full link and on a
@@ -65,9 +67,9 @@ type Controller struct {
 	// deferredDemand is that of the joins that were deferred since the latest Tick.
 	deferredDemand Demand
 	// The remaining fields are from the latest Tick.
-	isAudienceDistant   bool
-	usage               Usage
-	tickedAt, resumedAt time.Time
+	isAudienceDistant                 bool
+	usage                             Usage
+	tickedAt, resumedAt, overloadedAt time.Time
 }
 
 // SetLimits replaces the limits. Reservations stay.
@@ -97,7 +99,7 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, 0.5), join.Demand, priority.measuredShare) >= 1
 	hasTime := join.WaitTime < MaxJoinDelay
 	switch {
-	case c.countConfiguredRoom(join.Demand, priority) < 1:
+	case c.countConfiguredRoom(join.Demand, priority) < 1 || c.isRecovering():
 		return RefuseFull
 	case fits && c.canStart(join):
 		c.reservations.setClaim(reservation, join.Claim)
@@ -120,7 +122,7 @@ func (c *Controller) canStart(join Join) bool {
 		return false
 	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
-		(c.link.isSaturated() || !c.link.hasLongQueue() && c.slowStart.admitJoin(join, reserved.ByteRate))
+		(c.link.isSaturated() || !c.link.hasLongQueue() && c.slowStart.admitJoin(join, c.reservations.sumSessionDemand().ByteRate))
 }
 
 // AdmitWatching fills reservation, if claim fits, for a session from another edge or one that returns after a pause.
@@ -181,6 +183,10 @@ func (c *Controller) Release(reservation *Reservation) {
 // The caller of this and the following methods holds c.mu.
 func (c *Controller) countRoom(demand Demand, priority priority) float64 {
 	return min(c.countConfiguredRoom(demand, priority), c.countMeasuredRoom(c.reservations.sumDemand(), demand, priority.measuredShare))
+}
+
+func (c *Controller) isRecovering() bool {
+	return !c.overloadedAt.IsZero() && c.tickedAt.Sub(c.overloadedAt) < recoveryTime && c.isConclusive()
 }
 
 func (c *Controller) isConclusive() bool {

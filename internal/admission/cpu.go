@@ -14,7 +14,7 @@ const (
 	shortAveragingTime, longAveragingTime = 2 * time.Second, 10 * time.Second
 	// Interrupts do interruptShare of the work for a distant peer's bytes, as it acknowledges them. The
 	// busy time includes only those that hit a busy worker, so only those count as work done.
-	interruptShare = 0.25
+	interruptShare = 0.35
 	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
 	minBusyTime = 250 * time.Millisecond
 )
@@ -27,6 +27,8 @@ func computeWork(demand Demand) float64 {
 // cpuEstimator measures the work that the transport does for sessions in a second of busy time.
 type cpuEstimator struct {
 	short, long workAverage
+	// boundTickCount counts the latest ticks in which sessions have used all of the CPU.
+	boundTickCount int
 }
 
 type workAverage struct {
@@ -42,6 +44,9 @@ func (a *workAverage) addWork(work float64, busyTime, averagingTime time.Duratio
 // tick that includes a pause, and prefers those with few handshakes, whose interrupts and garbage the
 // sessions would be charged for.
 func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time.Duration) {
+	if e.boundTickCount++; !increase.isCPUBound(elapsed) {
+		e.boundTickCount = 0
+	}
 	if increase.BusyTime >= MinPauseDuration || e.isMeasured() && increase.SessionlessTime > increase.BusyTime/4 {
 		return
 	}

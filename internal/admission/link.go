@@ -7,7 +7,7 @@ import (
 
 const (
 	// acknowledgementJitter is the error of the time at which Usage.BytesAcknowledged is sampled.
-	acknowledgementJitter = 10 * time.Millisecond
+	acknowledgementJitter = 18 * time.Millisecond
 	// The link is saturated when the transfers of viewers who were fast take saturatedTransferShare of real time.
 	saturatedTransferShare = 0.45
 	// Viewers who spread their requests evenly queue only when the link is nearly full. Behind a proxy, which
@@ -54,7 +54,7 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	}
 	rate := float64(increase.BytesAcknowledged) / now.Sub(previousTick).Seconds()
 	followsSendRate := e.gain < 1 && rate >= e.gain*e.provenRate && rate < e.provenRate && e.standingTickCount < standingTickLimit
-	e.updateGain(rate, e.busyStreak > 0, increase.BusyTime-increase.SessionlessTime > now.Sub(previousTick)*9/10)
+	e.updateGain(rate, e.busyStreak > 0, increase.isCPUBound(now.Sub(previousTick)))
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}

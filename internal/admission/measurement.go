@@ -28,6 +28,11 @@ func (u Usage) subtractTotals(earlier Usage) Usage {
 	}
 }
 
+// isCPUBound reports whether sessions kept the workers busy during elapsed, for an increase of the totals.
+func (u Usage) isCPUBound(elapsed time.Duration) bool {
+	return u.BusyTime-u.SessionlessTime > elapsed*85/100
+}
+
 // Audience describes a sample of the sessions at one tick.
 type Audience struct {
 	// HasRequestedSegments is true if any session has requested a segment recently, and IsPlaying if most have.
@@ -84,11 +89,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		c.cpu.addSample(increase, audience, now.Sub(previousTick))
 		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
-	mayHaveIdled := audience.isDistant() && c.link.busyStreak < busyTickCount
-	if rate, isOverloaded := c.overload.addSample(now, usage.BytesAcknowledged, c.reservations.sumDemand().ByteRate, audience); isOverloaded && !mayHaveIdled && c.limits.IsMeasured {
-		c.link.resetCapacity(rate)
-		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
-	}
+	c.shedLostCapacity(audience, now)
 
 	reserved := c.reservations.sumDemand()
 	c.link.updateSaturation(reserved.ByteRate, audience)

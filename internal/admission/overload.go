@@ -25,18 +25,34 @@ type acknowledgementSample struct {
 	bytesAcknowledged int64
 }
 
-// addSample reports whether the node is overloaded. It has then not been idle, so the bytes a second
-// that it has delivered are its capacity.
-func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, reservedRate float64, audience Audience) (rate float64, isOverloaded bool) {
+// addSample returns the recent bytes a second.
+func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, audience Audience) (rate float64) {
 	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], acknowledgementSample{now, bytesAcknowledged})
 	d.lateTickCount++
 	if audience.FastCount < minViewerCount || audience.SlowRate <= minSlowShare*audience.FastRate || audience.LateRate <= minLateShare*audience.FastRate {
 		d.lateTickCount = 0
 	}
-	if d.lateTickCount < overloadTickCount {
-		return 0, false
-	}
 	oldest := d.samples[0]
-	rate = max(float64(bytesAcknowledged-oldest.bytesAcknowledged)/now.Sub(oldest.takenAt).Seconds(), 1)
-	return rate, rate >= interruptedShare*reservedRate || d.lateTickCount >= interruptedTickCount
+	return max(float64(bytesAcknowledged-oldest.bytesAcknowledged)/max(now.Sub(oldest.takenAt), TickInterval).Seconds(), 1)
+}
+
+// shedLostCapacity acts when the node has worked without pause, and has still delivered less than its
+// viewers play. What it has delivered is then its capacity. The caller holds c.mu.
+func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
+	rate, reserved := c.overload.addSample(now, c.usage.BytesAcknowledged, audience), c.reservations.sumSessionDemand()
+	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount || rate >= reserved.ByteRate*min(audience.FetchedShare, 1) {
+		return
+	}
+	minLateTickCount := overloadTickCount
+	if rate < interruptedShare*reserved.ByteRate {
+		minLateTickCount = interruptedTickCount
+	}
+	lacksLink := c.overload.lateTickCount >= minLateTickCount && (!audience.isDistant() || c.link.busyStreak >= busyTickCount)
+	// Requests wait for the CPU before they are read, where no transfer's time shows it.
+	lacksCPU := c.cpu.boundTickCount > measuredTickCount && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
+	if lacksLink || lacksCPU {
+		c.overloadedAt = now
+		c.link.resetCapacity(rate)
+		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
+	}
 }

@@ -66,7 +66,11 @@ type reservationList struct {
 }
 
 func (l *reservationList) sumDemand() Demand {
-	return l.totals[PhasePlaying].add(l.sumStartingDemand(), 1).add(l.fixedDemand, 1)
+	return l.sumSessionDemand().add(l.fixedDemand, 1)
+}
+
+func (l *reservationList) sumSessionDemand() Demand {
+	return l.totals[PhasePlaying].add(l.sumStartingDemand(), 1)
 }
 
 func (l *reservationList) sumStartingDemand() Demand {
@@ -93,14 +97,11 @@ func (l *reservationList) removeReservation(reservation *Reservation) {
 	}
 }
 
-// shedNewest does nothing if the reservations fit in capacity. Otherwise it reduces the newest to their
-// MinDemand, until all fit in watchingShare of it. With canMove, it expects those sessions to leave.
+// shedNewest reduces the newest reservations to their MinDemand, until all fit in shedShare of capacity.
+// With canMove, it expects those sessions to leave.
 func (l *reservationList) shedNewest(capacity float64, canMove bool, now time.Time) {
-	if l.sumDemand().ByteRate <= capacity {
-		return
-	}
 	var leavingRate float64
-	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > watchingShare*capacity; element = element.Prev() {
+	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > shedShare*capacity; element = element.Prev() {
 		reservation := element.Value.(*Reservation)
 		if !reservation.IsShed() {
 			reservation.shedAt.Store(&now)

@@ -47,12 +47,14 @@ func (s *slowStart) admitJoin(join Join, reservedRate float64) bool {
 
 // updateLimit allows provenShare of the proven rate, and more for the three kinds of audience that prove less than they reserve.
 func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimator, audience Audience) {
-	reservedRate := reservations.sumDemand().ByteRate
+	reservedRate := reservations.sumSessionDemand().ByteRate
 
 	// Viewers who spread their requests evenly prove only what they use, so the limit rises slowly until they queue.
 	s.probeShare = min(s.probeShare, max(reservedRate/max(link.provenRate, 1)-provenShare+probeShareGrowth/2, 0))
 	isSteady := audience.IsPlaying && reservations.totals[PhaseStarting].ByteRate < maxProbeStartingShare*reservedRate
-	if s.hasDeferredJoin && isSteady && audience.TransferShare < maxProbeTransferShare {
+	// Behind a proxy, slower transfers are the only sign of a queue.
+	mayHideQueue := !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise
+	if s.hasDeferredJoin && isSteady && !mayHideQueue && audience.TransferShare < maxProbeTransferShare {
 		s.probeShare += probeShareGrowth * TickInterval.Seconds()
 	}
 	s.limit, s.hasDeferredJoin, s.growthPerSecond = link.provenRate*(provenShare+s.probeShare), false, 0
@@ -60,7 +62,7 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	// A still picture cannot prove its declared rate, least of all over slow lines.
 	if share := audience.FetchedShare; share > 0 && !link.hasQueuedRecently() {
 		s.limit = max(s.limit, stillPictureShare*link.provenRate/share)
-		if audience.isDistant() || audience.TransferShare < link.usualShare+transferShareNoise {
+		if !mayHideQueue {
 			s.growthPerSecond = waitingGrowth * max(min(audience.TransferShare/householdTransferShare, 1/share), 1)
 		}
 	}

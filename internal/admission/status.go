@@ -36,7 +36,7 @@ func (c *Controller) GetStatus() Status {
 		Viewers:             c.reservations.Len(),
 		JoinRoom:            roundRoom(c.countRoom(meanDemand, priority)),
 		SessionRoom:         max(roundRoom(c.countRoom(meanDemand, c.limits.getWatchingPriority())), 0),
-		IsFull:              c.countConfiguredRoom(c.joinDemand, priority) < 1 || c.fullTime >= minFullTime,
+		IsFull:              c.countConfiguredRoom(c.joinDemand, priority) < 1 || c.fullTime >= minFullTime || c.isRecovering(),
 		HasHandshakeQueue:   c.handshakeQueueTime > 0,
 		Utilization:         c.computeUtilization(reserved),
 		DemandBitsPerSecond: int64(math.Round(8 * reserved.ByteRate)),

@@ -118,7 +118,10 @@ func (e *simulatedEdge) runFor(duration time.Duration) {
 		}
 		e.startResponses()
 		if e.now.Sub(e.start)%admission.TickInterval == 0 {
-			e.sendRate = e.table.Tick(e.now, e.usage, func(time.Duration) {})
+			// TCP reports the bytes after a lost packet late.
+			usage := e.usage
+			usage.BytesAcknowledged -= int64(e.random.Float64() * e.queueSeconds * e.linkRate)
+			e.sendRate = e.table.Tick(e.now, usage, func(time.Duration) {})
 		}
 	}
 }

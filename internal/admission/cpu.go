@@ -47,7 +47,7 @@ func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time
 	if e.boundTickCount++; !increase.isCPUBound(elapsed) {
 		e.boundTickCount = 0
 	}
-	if increase.BusyTime >= MinPauseDuration || e.isMeasured() && increase.SessionlessTime > increase.BusyTime/4 {
+	if increase.BusyTime >= MinPauseDuration || e.isMeasured() && increase.SessionlessTime > increase.BusyTime/2 {
 		return
 	}
 	byteCount, busyTime := float64(increase.BytesSent), max(increase.BusyTime-increase.SessionlessTime, 0)
@@ -58,6 +58,14 @@ func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time
 	work := computeWork(Demand{byteCount, float64(increase.RequestCount)})
 	e.short.addWork(work, busyTime, shortAveragingTime)
 	e.long.addWork(work, busyTime, longAveragingTime)
+}
+
+// reduceWeight keeps the estimate, but lets the next audience's measurements replace it quickly.
+func (e *cpuEstimator) reduceWeight() {
+	if e.isMeasured() {
+		e.short = workAverage{e.getCapacity() * minBusyTime.Seconds(), minBusyTime.Seconds()}
+		e.long = e.short
+	}
 }
 
 func (e *cpuEstimator) isMeasured() bool { return e.long.busySeconds >= minBusyTime.Seconds() }

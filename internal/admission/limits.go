@@ -5,7 +5,7 @@ import "math"
 const (
 	// Joins may fill joinShare of the measured capacity, switches switchShare, and viewers from other edges watchingShare.
 	// The rest absorbs errors of measurement, and lets viewers catch up after an interruption.
-	joinShare, switchShare, watchingShare = 0.85, 0.86, 0.93
+	joinShare, switchShare, watchingShare = 0.85, 0.86, 0.92
 	// An overloaded node sheds sessions until they fill shedShare.
 	shedShare = 0.91
 

@@ -30,7 +30,9 @@ const (
 
 // linkEstimator measures the path that all viewers share.
 type linkEstimator struct {
-	meter throughputMeter
+	// meter holds what viewers have provably received. acknowledgementMeter bounds it, because a peer
+	// that changes between nearby and distant may be counted twice.
+	meter, acknowledgementMeter throughputMeter
 	sendRateController
 	// provenRate is a lower bound of the capacity, in bytes a second. It is the capacity while saturationTime is positive.
 	provenRate     float64
@@ -38,6 +40,8 @@ type linkEstimator struct {
 	// usualShare is the lowest recent Audience.TransferShare, if hasUsualShare.
 	usualShare    float64
 	hasUsualShare bool
+	// bestTransferRate is the highest Audience.TransferRate.
+	bestTransferRate float64
 	// busyRate is the mean rate of the busy link over busyWeight ticks. busyStreak counts the latest ticks with many downloads.
 	busyRate, busyWeight float64
 	busyStreak           int
@@ -58,7 +62,7 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}
-	if isSelfLimited := e.isPacing() && (!e.hasLongQueue() || followsSendRate); isSelfLimited {
+	if isSelfLimited := e.isPacing() && (followsSendRate || !e.hasLongQueue() && e.recentRate*maxPeakError > e.provenRate); isSelfLimited {
 		rate = 0
 	}
 	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
@@ -66,11 +70,14 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 		e.busyWeight = min(e.busyWeight+1, busyTickCount)
 		e.busyRate += (rate - e.busyRate) / e.busyWeight
 		if e.busyWeight == busyTickCount {
-			e.meter.resetPeaks(e.busyRate)
+			e.resetPeaks(e.busyRate)
 		}
 	}
-	e.meter.addBytes(float64(increase.BytesAcknowledged)*(1-audience.NearbyShare), previousTick.Add(-acknowledgementJitter), now)
-	if e.provenRate = e.meter.measurePeakRate(reservedRate*audience.FetchedShare, now); e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
+	byteCount, startedAt, fetchedRate := float64(increase.BytesAcknowledged), previousTick.Add(-acknowledgementJitter), reservedRate*audience.FetchedShare
+	e.meter.addBytes(byteCount*(1-audience.NearbyShare), startedAt, now)
+	e.acknowledgementMeter.addBytes(byteCount, startedAt, now)
+	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, now))
+	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
 	}
 }
@@ -91,6 +98,9 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 			e.busyWeight = 0
 		}
 	}
+	if audience.FastCount >= minViewerCount/2 {
+		e.bestTransferRate = max(e.bestTransferRate, audience.TransferRate)
+	}
 	if !e.isSaturated() {
 		e.usualShare += usualShareDrift * TickInterval.Seconds()
 	}
@@ -99,9 +109,14 @@ func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience
 	}
 }
 
+func (e *linkEstimator) resetPeaks(rate float64) {
+	e.meter.resetPeaks(rate)
+	e.acknowledgementMeter.resetPeaks(rate)
+}
+
 // resetCapacity replaces all earlier evidence: the link is saturated at rate.
 func (e *linkEstimator) resetCapacity(rate float64) {
-	e.meter.resetPeaks(rate)
+	e.resetPeaks(rate)
 	e.provenRate, e.busyRate, e.saturationTime = rate, rate, max(e.saturationTime, saturationWeight*TickInterval)
 }
 

@@ -52,6 +52,8 @@ type Audience struct {
 	// TransferShare is the mean share of real time that their transfers would take at the reserved
 	// rates, without the round trips.
 	TransferShare float64
+	// TransferRate is the mean bytes a second of the recently completed transfers.
+	TransferRate float64
 }
 
 func (a *Audience) isDistant() bool { return a.NearbyShare < 0.5 }
@@ -81,7 +83,13 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		return 0
 	}
 	if now.Sub(previousTick) >= MinPauseDuration {
-		c.overload, c.resumedAt = overloadDetector{}, now
+		c.overload, c.resumedAt, c.link.busyStreak = overloadDetector{}, now, 0
+	}
+	if c.link.hasQueuedRecently() {
+		audience.NearbyShare = 0 // TCP sees the bottleneck, so no proxy hides it.
+	}
+	if c.reservations.Len() == 0 {
+		c.cpu.reduceWeight()
 	}
 	// The first ticks after a pause include what peers acknowledged during it.
 	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
@@ -104,6 +112,11 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if !c.limits.IsMeasured || !c.link.hasQueuedRecently() || !c.link.isSaturated() && !c.link.hasLongQueue() {
 		return 0
 	}
-	// The lower bound lets the measurement recover quickly from a link that delivered nothing.
-	return int64(max(c.link.computeSendRate(c.link.provenRate), reserved.ByteRate/2))
+	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
+	// measurement recover quickly from a link that delivered nothing.
+	minRate := reserved.ByteRate * audience.FetchedShare / watchingShare
+	if c.link.hasLongQueue() {
+		minRate /= 2
+	}
+	return int64(max(c.link.computeSendRate(c.link.provenRate), minRate))
 }

@@ -21,6 +21,8 @@ const (
 	// that are starting already probe the link, or transfers are nearly slow enough to show saturation.
 	probeShareGrowth                             = 0.1
 	maxProbeStartingShare, maxProbeTransferShare = 0.25, 0.3
+	// Transfers have slowed down when their rate is below slowedRateShare of its best.
+	slowedRateShare = 0.75
 	// unprovenGrowth multiplies an audience without fast viewers whenever it has been observed.
 	unprovenGrowth = 4
 )
@@ -53,7 +55,8 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	s.probeShare = min(s.probeShare, max(reservedRate/max(link.provenRate, 1)-provenShare+probeShareGrowth/2, 0))
 	isSteady := audience.IsPlaying && reservations.totals[PhaseStarting].ByteRate < maxProbeStartingShare*reservedRate
 	// Behind a proxy, slower transfers are the only sign of a queue.
-	mayHideQueue := !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise
+	mayHideQueue := !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise &&
+		audience.TransferRate < slowedRateShare*link.bestTransferRate
 	if s.hasDeferredJoin && isSteady && !mayHideQueue && audience.TransferShare < maxProbeTransferShare {
 		s.probeShare += probeShareGrowth * TickInterval.Seconds()
 	}

@@ -134,7 +134,7 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 	if t.session == nil || request.Method == http.MethodHead || len(response.Body()) == 0 {
 		return respond(response)
 	}
-	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), request.RoundTripTime, request.ReceivedAt, now)
+	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), getRoundTripTime(request), request.ReceivedAt, now)
 	if schedule.RetryDelay == 0 {
 		if prepared.media.IsVariant {
 			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration)
@@ -146,6 +146,14 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 		return transport.Result{Deadline: retryAt}
 	}
 	return h.refuse(request, reasonTokenRate, now)
+}
+
+// getRoundTripTime returns 0, for unknown, on loopback. Its delays are those of the CPU, not of a link.
+func getRoundTripTime(request *transport.Request) time.Duration {
+	if request.PeerAddress.IsLoopback() {
+		return 0
+	}
+	return request.RoundTripTime
 }
 
 // deliveryObserver passes the transport's measurements to a session.

@@ -30,6 +30,7 @@ type audienceSample struct {
 	// A session is observed once it has received a segment or has fallen silent.
 	totalRate, observedRate, fetchedRate, unprovenRate float64
 	receivingRate, requestingRate, nearbyRate          float64
+	completedBytes, completedSeconds                   float64
 	timedRate, transferShareSum                        float64
 }
 
@@ -66,6 +67,7 @@ func (a *audienceSample) addFastSession(t *transferTimer, rate float64, duration
 		t.lateness = 0
 	} else if a.now.Sub(t.latest.ReceivedAt) < 2*duration {
 		transferTime, lateness = t.latest.ReceivedAt.Sub(t.latest.RequestedAt), t.lateness
+		a.completedBytes, a.completedSeconds = a.completedBytes+float64(t.latest.ByteCount), a.completedSeconds+transferTime.Seconds()
 	}
 	if t.openCount > 0 {
 		openTime := min(a.now.Sub(t.progressedAt), a.now.Sub(a.resumedAt))
@@ -101,5 +103,6 @@ func (a *audienceSample) getAudience() admission.Audience {
 	a.NearbyShare = a.nearbyRate / max(a.requestingRate, 1)
 	a.FetchedShare, a.UnprovenShare = a.fetchedRate/max(a.observedRate, 1), a.unprovenRate/max(a.totalRate, 1)
 	a.TransferShare = a.transferShareSum / max(a.timedRate, 1)
+	a.TransferRate = a.completedBytes / max(a.completedSeconds, timingError.Seconds())
 	return a.Audience
 }

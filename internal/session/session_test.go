@@ -299,6 +299,7 @@ func TestClientsThatFetchLittleAreAdmittedInSteps(t *testing.T) {
 					at := d.now.Add(time.Duration(index))
 					session.RequestSegment(media, 1e5, 0, at, at)
 					session.RecordDelivery(Delivery{IsComplete: true, ByteCount: 1e5, ReadyAt: at, EndedAt: at})
+					d.usage.BytesAcknowledged += 1e5
 				}
 				return session != nil
 			})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -21,10 +22,11 @@ var (
 	lossyLines     = emulator.Profile{MedianRoundTrip: 30 * time.Millisecond, MedianBitsPerSecond: 50e6, MinimumBitsPerSecond: 20e6, LossProbability: 0.015}
 )
 
-// runSeeds runs simulate as a subtest for a few seeds, and for many with SEGRELAY_LONG=1.
+// runSeeds runs simulate as a subtest for seedCount seeds. SEGRELAY_SEED_FACTOR multiplies that for a
+// sweep, whose failure rates are in journal/reservations.md.
 func runSeeds(t *testing.T, name string, seedCount uint64, simulate func(*testing.T, *simulatedEdge)) {
-	if os.Getenv("SEGRELAY_LONG") == "1" {
-		seedCount *= 20
+	if factor, err := strconv.ParseUint(os.Getenv("SEGRELAY_SEED_FACTOR"), 10, 32); err == nil {
+		seedCount *= factor
 	}
 	for seed := range seedCount {
 		t.Run(fmt.Sprint(name, "/Seed", seed), func(t *testing.T) {

@@ -175,11 +175,11 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 	if t.openCount == 0 && !t.ingestedAt.IsZero() {
 		t.delay = max(delivery.WrittenAt.Sub(t.ingestedAt), 1)
 	}
+	if t.roundTripTime > 0 && delivery.ByteCount > initialWindowBytes { // A single round trip hardly moves TCP's average.
+		s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
+	}
 	if !t.isNearby() {
 		s.buffer.recordPathTime(delivery.EndedAt.Sub(delivery.StartedAt))
-		if delivery.ByteCount > initialWindowBytes { // A single round trip hardly moves TCP's average.
-			s.table.controller.AddQueueingDelay(delivery.QueueingDelay)
-		}
 		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, t.getPlayingTime(s.reserved))
 	}
 }

@@ -17,6 +17,8 @@ const (
 	MaxHeadroom = 100_000
 	// MaxJoinDelay is the longest time for which a join is deferred.
 	MaxJoinDelay = 4 * time.Second
+	// LongDeferral belongs to the verdict DeferLonger.
+	LongDeferral = 4 * TickInterval
 
 	// minFullTime is how long the measured capacity must lack room before that is no noise.
 	minFullTime = 2 * time.Second
@@ -41,8 +43,10 @@ type Verdict int
 const (
 	// Admit serves the request.
 	Admit Verdict = iota
-	// Defer means that the answer may change soon. The caller asks again.
+	// Defer means that the answer may change at the next Tick. The caller then asks again.
 	Defer
+	// DeferLonger is Defer for a join that is unlikely to fit soon. The caller asks again after LongDeferral, because asking costs CPU.
+	DeferLonger
 	// RefuseFull means that the session does not fit.
 	RefuseFull
 	// RefuseSwitch means that the rendition does not fit. A lower one does.
@@ -87,8 +91,8 @@ type Join struct {
 	WaitTime, RoundTripTime time.Duration
 }
 
-// AdmitJoin decides on a new viewer, and with Admit fills reservation. After Defer, ask again after
-// the next Tick. It does not defer once join.WaitTime has reached MaxJoinDelay.
+// AdmitJoin decides on a new viewer, and with Admit fills reservation.
+// It does not defer once join.WaitTime has reached MaxJoinDelay.
 func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -97,6 +101,9 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= 1
 	// Most viewers choose less than the highest rendition, so the joins ahead of this one count half.
 	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, 0.5), join.Demand, priority.measuredShare) >= 1
+	if c.handshakeQueueTime > 0 { // The client has waited before its request was read, and the answer will wait again.
+		join.WaitTime += min(2*c.usage.HandshakeDelay, MaxJoinDelay/2)
+	}
 	hasTime := join.WaitTime < MaxJoinDelay
 	switch {
 	case c.countConfiguredRoom(join.Demand, priority) < 1 || c.isRecovering():
@@ -106,6 +113,10 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 		return Admit
 	case hasTime && (mayFit || max(join.WaitTime, c.fullTime) < minFullTime):
 		c.deferredDemand = c.deferredDemand.add(join.Demand, 1)
+		if c.handshakeQueueTime > 0 || !mayFit {
+			c.deferredDemand = c.deferredDemand.add(join.Demand, float64(LongDeferral/TickInterval-1)) // It stands for those that ask at the other ticks.
+			return DeferLonger
+		}
 		return Defer
 	}
 	return RefuseFull

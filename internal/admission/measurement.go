@@ -65,11 +65,14 @@ func (c *Controller) ConfirmTransfer(byteCount int, requestedAt, now time.Time) 
 	c.link.meter.addBytes(float64(byteCount), requestedAt, now)
 }
 
-// AddQueueingDelay records by how much a distant peer's round-trip time exceeded its lowest at the end of a transfer.
-func (c *Controller) AddQueueingDelay(delay time.Duration) {
+// AddQueueingDelay records by how much a peer's round-trip time exceeded its lowest at the end of a transfer.
+func (c *Controller) AddQueueingDelay(delay time.Duration, isNearby bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.link.delays = append(c.link.delays, delay)
+	for count := 1; isNearby && count < nearbyDelayWeight; count++ {
+		c.link.delays = append(c.link.delays, delay)
+	}
 }
 
 // Tick updates the capacities, and sheds the newest sessions if the node has lost capacity that it

@@ -11,6 +11,8 @@ const (
 	// A queue in the shared path delays every connection, so it shows even in the lower quartile of
 	// their queueing delays. That needs minDelayCount connections.
 	minDelayCount = 24
+	// A connection that begins behind a queue takes it for its path. One to a nearby peer cannot have, so it counts more.
+	nearbyDelayWeight = 6
 	// minSharedDelay above the usual lower quartile, which the viewers' own lines cause, is such a queue.
 	minSharedDelay = 8 * time.Millisecond
 	// The usual delay follows lower measurements over fallingDelayCount ticks, and higher ones, which

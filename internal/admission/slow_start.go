@@ -23,6 +23,9 @@ const (
 	maxProbeStartingShare, maxProbeTransferShare = 0.25, 0.3
 	// Transfers have slowed down when their rate is below slowedRateShare of its best.
 	slowedRateShare = 0.75
+	// Evidence is recent for evidenceTickCount ticks, which include a burst of 1 s segments.
+	evidenceTickCount = 12
+	significantGrowth = 1.1
 	// unprovenGrowth multiplies an audience without fast viewers whenever it has been observed.
 	unprovenGrowth = 4
 )
@@ -35,6 +38,11 @@ type slowStart struct {
 	probeShare      float64
 	// growthPerSecond is waitingGrowth, scaled for a still picture, or 0 at the first sign of a queue.
 	growthPerSecond float64
+	// The proven rate last grew by significantGrowth, to grownRate, stagnantTickCount ticks ago.
+	grownRate         float64
+	stagnantTickCount int
+	// hiddenQueueTickCount counts down from the latest sign of a queue behind a proxy.
+	hiddenQueueTickCount int
 }
 
 // admitJoin reports whether join may add to reservedRate now.
@@ -55,17 +63,24 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	s.probeShare = min(s.probeShare, max(reservedRate/max(link.provenRate, 1)-provenShare+probeShareGrowth/2, 0))
 	isSteady := audience.IsPlaying && reservations.totals[PhaseStarting].ByteRate < maxProbeStartingShare*reservedRate
 	// Behind a proxy, slower transfers are the only sign of a queue.
-	mayHideQueue := !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise &&
-		audience.TransferRate < slowedRateShare*link.bestTransferRate
+	if s.hiddenQueueTickCount--; !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise &&
+		audience.TransferRate < slowedRateShare*link.bestTransferRate {
+		s.hiddenQueueTickCount = evidenceTickCount
+	}
+	mayHideQueue := s.hiddenQueueTickCount > 0
 	if s.hasDeferredJoin && isSteady && !mayHideQueue && audience.TransferShare < maxProbeTransferShare {
 		s.probeShare += probeShareGrowth * TickInterval.Seconds()
 	}
 	s.limit, s.hasDeferredJoin, s.growthPerSecond = link.provenRate*(provenShare+s.probeShare), false, 0
 
+	if s.stagnantTickCount++; link.provenRate >= significantGrowth*s.grownRate || link.isSaturated() {
+		s.grownRate, s.stagnantTickCount = link.provenRate, 0
+	}
+
 	// A still picture cannot prove its declared rate, least of all over slow lines.
 	if share := audience.FetchedShare; share > 0 && !link.hasQueuedRecently() {
 		s.limit = max(s.limit, stillPictureShare*link.provenRate/share)
-		if !mayHideQueue {
+		if !mayHideQueue && s.stagnantTickCount < evidenceTickCount {
 			s.growthPerSecond = waitingGrowth * max(min(audience.TransferShare/householdTransferShare, 1/share), 1)
 		}
 	}

@@ -49,7 +49,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	var token string
 	var backup routing.Edge
 	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: request.State != nil}
-	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: request.RoundTripTime}
+	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: getRoundTripTime(request)}
 	verdict := h.sessions.Join(join, now, func() string {
 		if canFailOver(request) {
 			if chosen, exists := h.router.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
@@ -59,9 +59,12 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		token = signToken(claims, authenticated.subject, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
-	if verdict == admission.Defer {
+	if verdict == admission.Defer || verdict == admission.DeferLonger {
 		if redirect := h.redirectDeferredJoin(request, streamName, now); redirect != nil {
 			return respond(redirect)
+		}
+		if verdict == admission.DeferLonger {
+			return transport.Result{Deadline: now.Add(min(admission.LongDeferral, admission.MaxJoinDelay-now.Sub(request.ReceivedAt)))}
 		}
 		return transport.Result{Wait: h.ticked.Changed(), Deadline: request.ReceivedAt.Add(admission.MaxJoinDelay)}
 	}

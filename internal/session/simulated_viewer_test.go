@@ -103,6 +103,8 @@ func (v *simulatedViewer) requestJoin() {
 	case admission.Admit:
 		v.session, v.joinedAt, v.startupTime = e.table.Find(v.token), e.now, e.now.Sub(v.sentAt)+3*v.line.RoundTrip
 		v.scheduleRequest((*simulatedViewer).requestPlaylist, 0)
+	case admission.DeferLonger:
+		v.requestAt = e.now.Add(min(admission.LongDeferral, admission.MaxJoinDelay-e.now.Sub(v.sentAt)))
 	case admission.Defer:
 		v.requestAt = e.now.Truncate(admission.TickInterval).Add(admission.TickInterval + simulationStep)
 	default:

@@ -76,7 +76,8 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	byteCount, startedAt, fetchedRate := float64(increase.BytesAcknowledged), previousTick.Add(-acknowledgementJitter), reservedRate*audience.FetchedShare
 	e.meter.addBytes(byteCount*(1-audience.NearbyShare), startedAt, now)
 	e.acknowledgementMeter.addBytes(byteCount, startedAt, now)
-	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, now))
+	burstShare := 1 - audience.LaterPartShare
+	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, burstShare, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, burstShare, now))
 	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
 	}

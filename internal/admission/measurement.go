@@ -35,6 +35,8 @@ func (u Usage) isCPUBound(elapsed time.Duration) bool {
 
 // Audience describes a sample of the sessions at one tick.
 type Audience struct {
+	// LaterPartShare is the fraction of each second's demand that is in parts after the first, and so in later bursts.
+	LaterPartShare float64
 	// HasRequestedSegments is true if any session has requested a segment recently, and IsPlaying if most have.
 	HasRequestedSegments, IsPlaying bool
 	// NearbyShare is the share of the demand of peers on the node's own network. Such a peer may be a

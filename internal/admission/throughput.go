@@ -50,8 +50,8 @@ func (m *throughputMeter) addBytes(byteCount float64, startedAt, now time.Time) 
 }
 
 // measurePeakRate examines the intervals that end at now, and returns the highest rate so far in bytes a second.
-// fetchedRate is what the present viewers fetch in a second.
-func (m *throughputMeter) measurePeakRate(fetchedRate float64, now time.Time) float64 {
+// fetchedRate is what the present viewers fetch in a second, and burstShare the fraction of it that they fetch at once.
+func (m *throughputMeter) measurePeakRate(fetchedRate, burstShare float64, now time.Time) float64 {
 	m.advanceTo(now)
 	var byteCount float64
 	for age, interval := 0, now.Sub(m.newestStart); age < binCount; age, interval = age+1, interval+binDuration {
@@ -59,7 +59,7 @@ func (m *throughputMeter) measurePeakRate(fetchedRate float64, now time.Time) fl
 		m.peakRates[age] = max(m.peakRates[age], byteCount/max(interval, TickInterval).Seconds())
 	}
 	var peakRate float64
-	minByteCount := minVolumeShare * min(m.peakRates[time.Second/binDuration], max(fetchedRate, largeVolume))
+	minByteCount := minVolumeShare * burstShare * min(m.peakRates[time.Second/binDuration], max(fetchedRate, largeVolume))
 	for age, rate := range m.peakRates {
 		if rate*(time.Duration(age)*binDuration).Seconds() >= minByteCount {
 			peakRate = max(peakRate, rate)

@@ -31,12 +31,14 @@ type audienceSample struct {
 	totalRate, observedRate, fetchedRate, unprovenRate float64
 	receivingRate, requestingRate, nearbyRate          float64
 	completedBytes, completedSeconds                   float64
-	timedRate, transferShareSum                        float64
+	timedRate, transferShareSum, laterPartRate         float64
 }
 
 func (a *audienceSample) addSession(session *Session) {
 	t, rate, duration := &session.transfers, session.reserved.Demand.ByteRate, session.reserved.Duration
-	a.totalRate += rate
+	if a.totalRate += rate; t.partDuration > 0 {
+		a.laterPartRate += rate * max(1-t.partDuration.Seconds(), 0)
+	}
 	if t.receivedCount > 0 {
 		a.receivingRate += rate
 	}
@@ -104,5 +106,6 @@ func (a *audienceSample) getAudience() admission.Audience {
 	a.FetchedShare, a.UnprovenShare = a.fetchedRate/max(a.observedRate, 1), a.unprovenRate/max(a.totalRate, 1)
 	a.TransferShare = a.transferShareSum / max(a.timedRate, 1)
 	a.TransferRate = a.completedBytes / max(a.completedSeconds, timingError.Seconds())
+	a.LaterPartShare = a.laterPartRate / max(a.totalRate, 1)
 	return a.Audience
 }

@@ -24,6 +24,8 @@ const (
 	minFullTime = 2 * time.Second
 	// recoveryTime after an overload is left to the viewers who stepped down.
 	recoveryTime = 15 * time.Second
+	// meanJoinShare of the highest rendition is what a join is expected to keep.
+	meanJoinShare = 0.5
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
 	minViewerCount = 10
 	// A smaller audience of nearby peers than minConclusiveCount looks the same on a full link and on a
@@ -98,9 +100,8 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	defer c.mu.Unlock()
 	c.joinDemand = join.Demand
 	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
-	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= 1
-	// Most viewers choose less than the highest rendition, so the joins ahead of this one count half.
-	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, 0.5), join.Demand, priority.measuredShare) >= 1
+	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= meanJoinShare
+	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, meanJoinShare), join.Demand, priority.measuredShare) >= meanJoinShare
 	if c.handshakeQueueTime > 0 { // The client has waited before its request was read, and the answer will wait again.
 		join.WaitTime += min(2*c.usage.HandshakeDelay, MaxJoinDelay/2)
 	}

@@ -57,22 +57,18 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 		e.busyStreak = 0
 	}
 	rate := float64(increase.BytesAcknowledged) / now.Sub(previousTick).Seconds()
-	followsSendRate := e.gain < 1 && rate >= e.gain*e.provenRate && rate < e.provenRate && e.standingTickCount < standingTickLimit
+	followsSendRate := e.gain < 1 && rate >= e.gain*e.provenRate && e.standingTickCount < standingTickLimit
 	e.updateGain(rate, e.busyStreak > 0, increase.isCPUBound(now.Sub(previousTick)))
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}
-	if isSelfLimited := e.isPacing() && (followsSendRate || !e.hasLongQueue() && e.recentRate*maxPeakError > e.provenRate); isSelfLimited {
+	// A rate that the send rate may have held back cannot lower the capacity.
+	mayBeWithheld := followsSendRate || !e.hasLongQueue() && e.recentRate*maxPeakError > e.provenRate
+	if e.isPacing() && mayBeWithheld && e.recentRate < e.provenRate || !audience.isDistant() {
 		rate = 0
 	}
-	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
-	if e.busyStreak > 2*rampTickCount && rate > 0 && e.isSaturated() && audience.isDistant() {
-		e.busyWeight = min(e.busyWeight+1, busyTickCount)
-		e.busyRate += (rate - e.busyRate) / e.busyWeight
-		if e.busyWeight == busyTickCount {
-			e.resetPeaks(e.busyRate)
-		}
-	}
+	e.addBusyRate(rate)
+
 	byteCount, startedAt, fetchedRate := float64(increase.BytesAcknowledged), previousTick.Add(-acknowledgementJitter), reservedRate*audience.FetchedShare
 	e.meter.addBytes(byteCount*(1-audience.NearbyShare), startedAt, now)
 	e.acknowledgementMeter.addBytes(byteCount, startedAt, now)
@@ -80,6 +76,18 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, burstShare, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, burstShare, now))
 	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
+	}
+}
+
+// addBusyRate takes the rate of one tick, or 0, and counts the one from rampTickCount ticks ago.
+func (e *linkEstimator) addBusyRate(rate float64) {
+	rate, e.pendingRates = e.pendingRates[0], [rampTickCount]float64{e.pendingRates[1], rate}
+	if e.busyStreak <= 2*rampTickCount || rate == 0 || !e.isSaturated() {
+		return
+	}
+	e.busyWeight = min(e.busyWeight+1, busyTickCount)
+	if e.busyRate += (rate - e.busyRate) / e.busyWeight; e.busyWeight == busyTickCount {
+		e.resetPeaks(e.busyRate)
 	}
 }
 
@@ -119,6 +127,15 @@ func (e *linkEstimator) resetPeaks(rate float64) {
 func (e *linkEstimator) resetCapacity(rate float64) {
 	e.resetPeaks(rate)
 	e.provenRate, e.busyRate, e.saturationTime = rate, rate, max(e.saturationTime, saturationWeight*TickInterval)
+}
+
+// getPacedCapacity returns the base of the send rate. Bursts that are too short for a busy rate prove
+// only a lower bound, which the send rate must not turn into an upper one.
+func (e *linkEstimator) getPacedCapacity() float64 {
+	if e.busyWeight == 0 && e.busyStreak <= rampTickCount && !e.hasLongQueue() {
+		return maxPeakError * e.provenRate
+	}
+	return e.provenRate
 }
 
 // isPacing reports whether the send rate is too near the capacity to let a higher one show.

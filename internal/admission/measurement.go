@@ -110,7 +110,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if c.handshakeQueueTime += TickInterval; usage.HandshakeDelay <= maxHandshakeDelay {
 		c.handshakeQueueTime = 0
 	}
-	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= 1 {
+	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= meanJoinShare {
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
@@ -123,5 +123,5 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if c.link.hasLongQueue() {
 		minRate /= 2
 	}
-	return int64(max(c.link.computeSendRate(c.link.provenRate), minRate))
+	return int64(max(c.link.computeSendRate(c.link.getPacedCapacity()), minRate))
 }

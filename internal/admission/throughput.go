@@ -10,8 +10,8 @@ const (
 	// A rate counts only if it delivered minVolumeShare of the bytes of the busiest second. A smaller
 	// volume would show the burst of a traffic shaper, and a larger one the slowest viewers.
 	minVolumeShare = 0.6
-	// One second of the present demand replaces the busiest second if it is smaller, down to largeVolume.
-	largeVolume = 16 << 20
+	// The present demand replaces the busiest second if it is smaller, by up to surgeFactor: a viewer who starts fetches that many segments.
+	surgeFactor = 3
 )
 
 // throughputMeter finds the highest rates that viewers have provably received: the bytes that were
@@ -59,7 +59,8 @@ func (m *throughputMeter) measurePeakRate(fetchedRate, burstShare float64, now t
 		m.peakRates[age] = max(m.peakRates[age], byteCount/max(interval, TickInterval).Seconds())
 	}
 	var peakRate float64
-	minByteCount := minVolumeShare * burstShare * min(m.peakRates[time.Second/binDuration], max(fetchedRate, largeVolume))
+	busiestRate := m.peakRates[time.Second/binDuration]
+	minByteCount := minVolumeShare * burstShare * min(max(fetchedRate, busiestRate/surgeFactor), busiestRate)
 	for age, rate := range m.peakRates {
 		if rate*(time.Duration(age)*binDuration).Seconds() >= minByteCount {
 			peakRate = max(peakRate, rate)

@@ -134,7 +134,7 @@ func (c *Controller) canStart(join Join) bool {
 		return false
 	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
-		(c.link.isSaturated() || !c.link.hasLongQueue() && c.slowStart.admitJoin(join, c.reservations.sumSessionDemand().ByteRate))
+		(c.link.isSaturated() || c.link.sharedDelay == 0 && c.slowStart.admitJoin(join, c.reservations.sumSessionDemand().ByteRate))
 }
 
 // AdmitWatching fills reservation, if claim fits, for a session from another edge or one that returns after a pause.

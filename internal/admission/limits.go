@@ -5,9 +5,9 @@ import "math"
 const (
 	// Joins may fill joinShare of the measured capacity, switches switchShare, and viewers from other edges watchingShare.
 	// The rest absorbs errors of measurement, and lets viewers catch up after an interruption.
-	joinShare, switchShare, watchingShare = 0.85, 0.86, 0.92
+	joinShare, switchShare, watchingShare = 0.83, 0.84, 0.9
 	// An overloaded node sheds sessions until they fill shedShare.
-	shedShare = 0.91
+	shedShare = 0.9
 
 	// minReserveRatio is the least reserve above a configured limit. It holds sessions that return after a pause.
 	minReserveRatio = 0.25

@@ -63,7 +63,8 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 		e.queuedStreak = 0
 	}
 	// A rate that the send rate may have held back cannot lower the capacity.
-	mayBeWithheld := followsSendRate || !e.hasLongQueue() && e.recentRate*maxPeakError > e.provenRate
+	hasShortfall := e.busyStreak > busyTickCount && e.recentRate*maxPeakError < e.provenRate
+	mayBeWithheld := followsSendRate || !e.hasLongQueue() && !hasShortfall
 	if e.isPacing() && mayBeWithheld && e.recentRate < e.provenRate || !audience.isDistant() {
 		rate = 0
 	}

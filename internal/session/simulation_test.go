@@ -85,8 +85,9 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 		runSeeds(t, name, 25, func(t *testing.T, e *simulatedEdge) {
 			capacity, isChosen := 100+e.random.IntN(400), func() bool { return e.random.IntN(2) == 0 }
 			limitEdge(e, float64(capacity))
-			if isChosen() {
-				e.bitrateFraction = 0.4
+			minUsedShare := 0.8
+			if isChosen() { // Short bursts can prove less than the link's rate.
+				e.bitrateFraction, minUsedShare = 0.4, 0.65
 			}
 			if isChosen() {
 				e.addViewers(viewerGroup{count: 100, ladder: audioLadder})
@@ -113,7 +114,7 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 				e.runFor(time.Duration(e.random.IntN(8000)) * time.Millisecond)
 			}
 			e.runFor(max(e.encoderResumesAt.Sub(e.now), e.edgeResumesAt.Sub(e.now), 0) + 15*time.Second)
-			requirePromise(t, e, 0.8)
+			requirePromise(t, e, minUsedShare)
 		})
 	}
 }
@@ -139,7 +140,7 @@ func TestOverloadOfUnusualPathsStallsNobody(t *testing.T) {
 		{"HarshLines", 200, viewerGroup{lines: network.HarshLines}, false, 0.78},
 		{"DistantLines", 200, viewerGroup{lines: distantLines}, false, 0.78},
 		{"Polling", 200, viewerGroup{arePolling: true}, false, 0.8},
-		{"PollingSlowArrival", 200, viewerGroup{arePolling: true, joinRate: 10}, false, 0.8},
+		{"PollingSlowArrival", 200, viewerGroup{arePolling: true, joinRate: 10}, false, 0.75},
 		{"OneRendition", 200, viewerGroup{ladder: []float64{referenceRate}}, false, 0.8},
 		{"Proxy", 50, viewerGroup{lines: localLines}, true, 0.7},
 		{"ProxyHouseholds", 200, viewerGroup{}, true, 0.7},

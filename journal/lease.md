@@ -123,3 +123,6 @@ the standby could deliver. That is two failures, and `segrelay stream takeover` 
 The earlier rule is restored. Under it, the whole seed (30 episodes, 200 viewers) had no fork and no violation of P1 to P5,
 P7 or the speed targets, in one run with each kind of evidence. Both runs broke `refusal-form`, because full edges had meanwhile begun to redirect joins.
 The first 14 episodes of seeds 3173305145 and 349476672, and the first 6 of 1759280550, passed with 30 viewers.
+
+With the later changes, the checker of commit 3f86a73 ran the whole seed twice more, without a fork. At a load average of up to 250, one viewer
+stalled by 50 ms and 26 deliveries missed a speed target. The second run, on a later commit and a less busy machine, had no violation.

@@ -131,27 +131,30 @@ func listProxyBugs() []proxyBug {
 func TestValidatorsCatchPlantedBugs(t *testing.T) {
 	// Planted delays can look like a full link to the edge, and the control record needs all its viewers.
 	cluster, _ := startCluster(t, harness.Options{ShieldCount: 1, EdgeCount: 1, JoinLimit: 500, AdmitsByLimitOnly: true})
-	bugs := append(listProxyBugs(), proxyBug{name: "none", apply: func(*proxiedResponse) {}})
+	proxyBugs, noBug := listProxyBugs(), proxyBug{name: "none", apply: func(*proxiedResponse) {}}
+	bugs := append(proxyBugs, noBug, noBug) // The last stream has parts.
 	histories := make([]*history.History, len(bugs))
 	var workloads sync.WaitGroup
 	for index, bug := range bugs {
-		workloads.Go(func() { histories[index] = recordThroughProxies(t, cluster, index, bug) })
+		workloads.Go(func() { histories[index] = recordThroughProxies(t, cluster, index, bug, index == len(bugs)-1) })
 	}
 	workloads.Wait()
 
-	control := histories[len(bugs)-1]
-	if report := validate.Check(control); report.CountViolations(false) > 0 {
-		t.Fatalf("expected no violation without a planted bug:\n%s", formatReport(report))
-	}
-	for index, bug := range bugs[:len(bugs)-1] {
+	for index, bug := range proxyBugs {
 		t.Run("proxy/"+bug.name, func(t *testing.T) { expectViolation(t, histories[index], bug.promise, bug.rule) })
 	}
-	for _, bug := range listRecordBugs() {
-		t.Run("record/"+bug.name, func(t *testing.T) {
-			record := copyRecord(t, control)
-			bug.apply(record)
-			expectViolation(t, record.History, bug.promise, bug.rule)
-		})
+	for index, recordBugs := range [][]recordBug{listRecordBugs(), listPartBugs()} {
+		control := histories[len(proxyBugs)+index]
+		if report := validate.Check(control); report.CountViolations(false) > 0 {
+			t.Fatalf("expected no violation without a planted bug:\n%s", formatReport(report))
+		}
+		for _, bug := range recordBugs {
+			t.Run("record/"+bug.name, func(t *testing.T) {
+				record := copyRecord(t, control)
+				bug.apply(record)
+				expectViolation(t, record.History, bug.promise, bug.rule)
+			})
+		}
 	}
 }
 
@@ -167,7 +170,7 @@ func expectViolation(t *testing.T, recorded *history.History, promise, rule stri
 
 // recordThroughProxies records 13 s of a stream of its own, with bug in front of
 // the publisher and the edge.
-func recordThroughProxies(t *testing.T, cluster *harness.Cluster, index int, bug proxyBug) *history.History {
+func recordThroughProxies(t *testing.T, cluster *harness.Cluster, index int, bug proxyBug, usesParts bool) *history.History {
 	nodes := slices.Clone(cluster.Nodes)
 	if bug.promise != "" {
 		nodes = nodes[len(nodes)-1:]
@@ -176,10 +179,14 @@ func recordThroughProxies(t *testing.T, cluster *harness.Cluster, index int, bug
 	edge.URL, edge.AdminURL = startProxy(t, edge.URL, bug), startProxy(t, edge.AdminURL, bug)
 	publisher := workload.Publisher{Name: cluster.Publishers[0].Name, URL: startProxy(t, cluster.Publishers[0].URL, bug)}
 	recorder := history.NewRecorder(history.History{Nodes: nodes})
-	load := workload.Start(workload.Options{
+	options := workload.Options{
 		Seed: uint64(index), Nodes: nodes, Publishers: []workload.Publisher{publisher},
 		Stream: "planted" + strconv.Itoa(index), ViewerCount: 3, BitrateScale: 0.01,
-	}, recorder)
+	}
+	if usesParts {
+		options.UsesParts, options.BitrateScale = true, 0.1 // A second copy must exceed the allowance for heartbeats.
+	}
+	load := workload.Start(options, recorder)
 	time.Sleep(13 * time.Second)
 	load.Stop()
 	return recorder.Snapshot()

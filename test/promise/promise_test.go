@@ -40,13 +40,26 @@ func TestMain(m *testing.M) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, ZoneCount: 3, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
-	report := runCheck(t, options, workload.Options{ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
+	report := runCheck(t, options, workload.Options{SecondStream: "studio", ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
 		for _, episode := range harness.ListShortEpisodes() {
 			injector.RunEpisode(episode, 2*time.Second)
 		}
 		for range 2 {
 			time.Sleep(3 * time.Second) // Random episodes are 5 s apart, as in the long mode.
 			injector.RunEpisode(injector.DrawShortEpisode(), 2*time.Second)
+		}
+	})
+	if count := report.CountViolations(false); count > 0 {
+		t.Errorf("seed %d: %d violations", options.Seed, count)
+	}
+}
+
+func TestPromisesHoldForParts(t *testing.T) {
+	t.Parallel()
+	options := harness.Options{ShieldCount: 2, EdgeCount: 2, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
+	report := runCheck(t, options, workload.Options{ViewerCount: 12, BitrateScale: 0.1, UsesParts: true}, func(injector *harness.Injector) {
+		for _, episode := range harness.ListPartEpisodes() {
+			injector.RunEpisode(episode, 3*time.Second)
 		}
 	})
 	if count := report.CountViolations(false); count > 0 {
@@ -61,6 +74,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 6, ZoneCount: 3, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
 	load := workload.Options{ViewerCount: int(readNumber(t, "SEGRELAY_VIEWERS", 100)), BitrateScale: float64(readNumber(t, "SEGRELAY_BITRATE_PERCENT", 25)) / 100}
 	options.JoinLimit, options.UsesTLS = load.ViewerCount/3+20, options.Seed%4 != 0
+	load.SecondStream, load.UsesParts = "studio", options.Seed%3 == 0
 	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
 	report := runCheck(t, options, load, func(injector *harness.Injector) {
 		injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)))
@@ -75,7 +89,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload.Options, injectFaults func(*harness.Injector)) *validate.Report {
 	cluster, directory := startCluster(t, clusterOptions)
 	loadOptions.Seed, loadOptions.Nodes, loadOptions.Publishers = clusterOptions.Seed, cluster.Nodes, cluster.Publishers
-	loadOptions.Stream, loadOptions.SecondStream, loadOptions.GetReceivedBytes = "final", "studio", cluster.GetReceivedBytes
+	loadOptions.Stream, loadOptions.GetReceivedBytes = "final", cluster.GetReceivedBytes
 	loadOptions.TLS = cluster.ClientTLS
 	load := workload.Start(loadOptions, cluster.Recorder)
 	injector := harness.NewInjector(cluster, load, loadOptions.BitrateScale)

@@ -39,6 +39,23 @@ func ListShortEpisodes() []Episode {
 	}
 }
 
+// ListPartEpisodes returns the episodes that interrupt a segment between its parts.
+func ListPartEpisodes() []Episode {
+	killPublisher := func(duration time.Duration) Episode {
+		return func(i *Injector) {
+			untilMiddleOfSegment := (history.TickDuration*3/2 - i.cluster.Recorder.Now()%history.TickDuration) % history.TickDuration
+			delayStep(untilMiddleOfSegment, i.killProcess(i.findActivePublisher(), diskIntact, duration))()
+		}
+	}
+	return []Episode{
+		func(i *Injector) { i.failPath(history.FaultKill, history.FaultPause, history.FaultKill) },
+		func(i *Injector) {
+			i.interruptEncoder(i.findActivePublisher(), workload.EncoderKilled, history.TickDuration)()
+		},
+		killPublisher(0), killPublisher(4 * time.Second),
+	}
+}
+
 // DrawShortEpisode returns a random episode of at most 15 s.
 func (i *Injector) DrawShortEpisode() Episode {
 	return choose(i.random, (*Injector).FailOnePerTier, (*Injector).FailPublisher, (*Injector).DegradeEncoder,
@@ -98,7 +115,7 @@ func (i *Injector) FailOnePerTier() {
 	i.failPath(kinds...)
 }
 
-// failPath applies kinds to the origin, shield, regional and edge of a random
+// failPath applies kinds to the nodes, origin first, of a random
 // edge's preferred path, together or staggered. An empty kind skips its tier.
 func (i *Injector) failPath(kinds ...history.FaultKind) {
 	stagger := choose(i.random, time.Millisecond, 2*time.Second)

@@ -79,6 +79,7 @@ func (i *Injector) restartAfter(kind history.FaultKind, name string, disk diskSt
 	}
 	return func() {
 		i.recordFault(kind, name, fmt.Sprintf("disk %s", disk), func(fault *history.Fault) {
+			fault.KeepsDisk = disk == diskIntact
 			process.stop(signal)
 			i.holdStopped(fault, func() {
 				process.changeDisk(disk, random)

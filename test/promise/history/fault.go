@@ -46,6 +46,8 @@ type Fault struct {
 	// Stopped is the part of a kill or pause in which the target certainly did
 	// not run. It is zero if unknown.
 	Stopped Interval
+	// KeepsDisk is true if the target is known to restart with its data directory intact.
+	KeepsDisk bool
 	// AffectsClients is true if the fault may also impair the link between the
 	// target and its clients. The harness impairs only peer traffic.
 	AffectsClients bool

@@ -37,8 +37,10 @@ type History struct {
 	// started empty, so that its counters can be compared with Uploads.
 	Exclusive bool
 
-	Nodes     []Node
-	Uploads   []Upload
+	Nodes   []Node
+	Uploads []Upload
+	// Parts holds the uploaded parts. Index is that of their segment.
+	Parts     []Upload
 	Sessions  []Session
 	Exchanges []Exchange
 	// Playlists holds each distinct media playlist body once.
@@ -128,6 +130,10 @@ type Upload struct {
 	Publisher string
 	// Run counts the encoder's starts. Index restarts at 0 in each run.
 	Run, Index int
+	// PartCount is the number of parts in a segment, or in a part's segment up to and including it.
+	PartCount int
+	// IsPrefix marks the first PartCount parts of a longer segment. It was not uploaded as one file.
+	IsPrefix bool
 	// Path is the file's name below /ingest/STREAM/.
 	Path string
 	// Captured is the part of the broadcast that the segment shows. It is equal for
@@ -167,10 +173,11 @@ const (
 // has one Session and one client for each kind of media that it plays.
 type Session struct {
 	Interval
-	Client string
-	Stream string
-	Kind   Kind
-	Home   string
+	Client    string
+	Stream    string
+	Kind      Kind
+	Home      string
+	UsesParts bool
 	// PollInterval is 0 for a viewer that uses blocking reloads.
 	PollInterval time.Duration
 }
@@ -185,7 +192,15 @@ const (
 	ResourcePlaylist       Resource = "playlist"
 	ResourceSegment        Resource = "segment"
 	ResourceInitialization Resource = "initialization"
+	ResourcePart           Resource = "part"
+	ResourceHint           Resource = "hint"
 )
+
+// IsPart reports whether r is a part, listed or hinted.
+func (r Resource) IsPart() bool { return r == ResourcePart || r == ResourceHint }
+
+// IsPlayable reports whether r is a segment or a part.
+func (r Resource) IsPlayable() bool { return r == ResourceSegment || r.IsPart() }
 
 // Exchange is one HTTP request and its outcome.
 type Exchange struct {

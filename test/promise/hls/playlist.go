@@ -28,16 +28,20 @@ type Media struct {
 	// FirstMSN is EXT-X-MEDIA-SEQUENCE. It precedes Entries in a delta update.
 	FirstMSN uint64
 	Entries  []Entry
-	Delta    bool
-	Ended    bool
+	Parts    []Part
+	// HintURI is the URI of EXT-X-PRELOAD-HINT, or empty.
+	HintURI string
+	Delta   bool
+	Ended   bool
 }
 
 // LastMSN returns the number of the newest entry.
 func (m *Media) LastMSN() uint64 { return m.Entries[len(m.Entries)-1].MSN }
 
 var (
-	uriAttribute     = regexp.MustCompile(`(?:^|,)URI="([^"]+)"`)
-	skippedAttribute = regexp.MustCompile(`(?:^|,)SKIPPED-SEGMENTS=(\d+)`)
+	uriAttribute      = regexp.MustCompile(`(?:^|,)URI="([^"]+)"`)
+	durationAttribute = regexp.MustCompile(`(?:^|,)DURATION=([\d.]+)`)
+	skippedAttribute  = regexp.MustCompile(`(?:^|,)SKIPPED-SEGMENTS=(\d+)`)
 )
 
 // ParseMedia parses a media playlist. It rejects one that is empty or truncated.
@@ -48,6 +52,7 @@ func ParseMedia(text string) (*Media, error) {
 	}
 	var media Media
 	var next Entry
+	var partIndex int
 	for _, line := range lines {
 		tag, value, _ := strings.Cut(line, ":")
 		switch tag {
@@ -70,6 +75,12 @@ func ParseMedia(text string) (*Media, error) {
 			next.InitializationURI = findAttribute(uriAttribute, value)
 		case "#EXT-X-PROGRAM-DATE-TIME":
 			next.ProgramDateTime = value
+		case "#EXT-X-PART":
+			part := Part{Position: Position{next.MSN, partIndex}, URI: findAttribute(uriAttribute, value), InitializationURI: next.InitializationURI}
+			part.Duration, err = strconv.ParseFloat(findAttribute(durationAttribute, value), 64)
+			media.Parts, partIndex = append(media.Parts, part), partIndex+1
+		case "#EXT-X-PRELOAD-HINT":
+			media.HintURI = findAttribute(uriAttribute, value)
 		case "#EXT-X-GAP":
 			next.Gap = true
 		case "#EXT-X-ENDLIST":
@@ -87,7 +98,7 @@ func ParseMedia(text string) (*Media, error) {
 		if len(media.Entries) > 0 && next.MSN != media.LastMSN()+1 {
 			return nil, fmt.Errorf("URI %q has MSN %d after MSN %d", line, next.MSN, media.LastMSN())
 		}
-		next.URI = line
+		next.URI, partIndex = line, 0
 		media.Entries = append(media.Entries, next)
 		next = Entry{MSN: next.MSN + 1, InitializationURI: next.InitializationURI, DiscontinuitySequence: next.DiscontinuitySequence}
 	}

@@ -39,6 +39,7 @@ type runCommand struct {
 	BitrateScale float64       `default:"1" help:"Factor on the bitrates of 0.8, 1.6, 3 and 6 Mbps."`
 	Stream       string        `help:"Name of a stream that has not been used before (default: promise-SEED)."`
 	Seed         uint64        `help:"Seed of the segments and the viewers' behaviour (default: random)."`
+	Parts        bool          `help:"Push EXT-X-PART, and let some of the viewers play parts."`
 	JoinLimit    int           `help:"The edges' max_viewers. If set, a crowd overloads the edges for 12 s in the middle of the run."`
 	IngestToken  string        `env:"SEGRELAY_INGEST_TOKEN" help:"Bearer token for the publishers."`
 	CAFile       string        `name:"ca-file" type:"existingfile" help:"PEM certificates to trust for HTTPS."`
@@ -92,7 +93,7 @@ func (c *runCommand) Run() error {
 }
 
 func (c *runCommand) buildOptions() (workload.Options, error) {
-	options := workload.Options{Seed: c.Seed, Stream: c.Stream, ViewerCount: c.Viewers, BitrateScale: c.BitrateScale, IngestToken: c.IngestToken}
+	options := workload.Options{Seed: c.Seed, Stream: c.Stream, ViewerCount: c.Viewers, BitrateScale: c.BitrateScale, IngestToken: c.IngestToken, UsesParts: c.Parts}
 	if options.Seed == 0 {
 		options.Seed = uint64(rand.Uint32())
 	}

@@ -3,6 +3,7 @@ package validate
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -95,10 +96,11 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 	return reports
 }
 
-// matchesUpload reports whether r names the file of upload, or an MSN above sealedMSN,
+// matchesUpload reports whether r names the file of upload or of one of its parts, or an MSN above sealedMSN,
 // the newest that the publisher had assigned before upload.
 func (r lossReport) matchesUpload(upload *history.Upload, sealedMSN int64) bool {
-	return r.Publisher == upload.Publisher && followsUpload(r.At, upload) && (r.msn > sealedMSN || strings.Contains(r.Message, upload.Path))
+	stem := strings.TrimSuffix(upload.Path, path.Ext(upload.Path)) + "."
+	return r.Publisher == upload.Publisher && followsUpload(r.At, upload) && (r.msn > sealedMSN || strings.Contains(r.Message, stem))
 }
 
 func followsUpload(at time.Duration, upload *history.Upload) bool {
@@ -117,15 +119,17 @@ func (x *index) listUnfetchedListings(track history.Track) []time.Duration {
 }
 
 // mayBeLostInCrash reports whether the publisher was killed before it had spooled
-// upload or, in an outage, before it could pass upload to an origin.
+// upload or, in an outage, before it could pass upload to an origin. Otherwise the next
+// process must report a whole segment, if its disk is intact.
 func (x *index) mayBeLostInCrash(upload *history.Upload) bool {
 	timeout := spoolTimeout
 	if x.hasOutage(upload.Start, upload.End) {
 		timeout = reportTimeout
 	}
 	return x.hasFault(upload.Start, upload.End+timeout, func(fault history.Fault) bool {
+		isReportDue := fault.KeepsDisk && upload.PartCount == 0 && timeout == spoolTimeout
 		return fault.Kind == history.FaultUnknown ||
-			fault.Kind == history.FaultKill && fault.Target == upload.Publisher && upload.Start <= max(fault.Start, fault.Stopped.Start)
+			!isReportDue && fault.Kind == history.FaultKill && fault.Target == upload.Publisher && upload.Start <= max(fault.Start, fault.Stopped.Start)
 	})
 }
 

@@ -77,7 +77,7 @@ func validateMediaTimes(x *index, result *Result, a, b *publication) {
 			requireAligned(result, "aligned-discontinuities", false, a, b)
 		}
 	case a.upload.MediaTime.End <= b.upload.MediaTime.Start:
-		requireAligned(result, "aligned-discontinuities", a.entry.DiscontinuitySequence <= b.entry.DiscontinuitySequence, a, b)
+		requireAligned(result, "aligned-discontinuities", a.entry.DiscontinuitySequence <= b.entry.DiscontinuitySequence || x.trailsRestart(a, b), a, b)
 	case isSameSequence:
 		dateA, errA := time.Parse(time.RFC3339, a.entry.ProgramDateTime)
 		dateB, errB := time.Parse(time.RFC3339, b.entry.ProgramDateTime)
@@ -85,6 +85,14 @@ func validateMediaTimes(x *index, result *Result, a, b *publication) {
 		isAligned := skew.Abs() <= dateTolerance || skew.Abs() <= estimatedDateTolerance && !x.isMediaTimeKnown(b.upload)
 		requireAligned(result, "aligned-dates", errA == nil && errB == nil && isAligned, a, b)
 	}
+}
+
+// trailsRestart reports whether the publisher restarted after the upload of b and before
+// that of a, which has the earlier media time. Publishing a then needs a discontinuity.
+func (x *index) trailsRestart(a, b *publication) bool {
+	return b.upload.Start < a.upload.Start && x.hasFault(b.upload.Start, a.upload.End, func(fault history.Fault) bool {
+		return fault.IsRestart() && fault.Target == a.upload.Publisher
+	})
 }
 
 // isMediaTimeKnown reports whether the publisher got a date with upload, or the duration

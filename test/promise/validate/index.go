@@ -19,6 +19,8 @@ type index struct {
 	*history.History
 	nodes            map[string]history.Node
 	uploadsByContent map[history.Content]*history.Upload
+	partsByContent   map[history.Content]*history.Upload
+	listedParts      map[fileKey]*listedPart
 	// isReceived holds the segments that any client received.
 	isReceived map[*history.Upload]bool
 	// streamsByPublisher holds the streams that each publisher's encoders sent.
@@ -78,6 +80,7 @@ func buildIndex(h *history.History) *index {
 			found.upload = x.getSegmentUpload(exchange)
 		}
 	}
+	x.indexParts()
 	x.deliveries = x.listDeliveries()
 	return x
 }
@@ -110,6 +113,19 @@ func (x *index) getMedia(exchange *history.Exchange) *hls.Media {
 		return nil
 	}
 	return x.playlists[exchange.PlaylistIndex]
+}
+
+// iterateDistinctPlaylists yields each well-formed media playlist with the first exchange that received it.
+func (x *index) iterateDistinctPlaylists(yield func(*history.Exchange, *hls.Media) bool) {
+	isVisited := make([]bool, len(x.playlists))
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if media := x.getMedia(exchange); media != nil && !isVisited[exchange.PlaylistIndex] {
+			if isVisited[exchange.PlaylistIndex] = true; !yield(exchange, media) {
+				return
+			}
+		}
+	}
 }
 
 // getSegmentUpload returns the upload whose bytes exchange received as a segment, or nil.

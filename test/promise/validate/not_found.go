@@ -16,7 +16,7 @@ func validateFilesFound(x *index, result *Result) {
 	for i := range x.Exchanges {
 		exchange := &x.Exchanges[i]
 		found := x.published[exchange.Track][exchange.MSN]
-		if exchange.URI == "" || exchange.Status == 0 || found == nil || found.entry.Gap || found.hasConflict || x.hasLeftWindow(exchange) {
+		if exchange.URI == "" || exchange.Resource.IsPart() || exchange.Status == 0 || found == nil || found.entry.Gap || found.hasConflict || x.hasLeftWindow(exchange) {
 			continue
 		}
 		result.require("file-found", exchange.Status != http.StatusNotFound || x.mayBeLost(exchange, found), exchange.End,

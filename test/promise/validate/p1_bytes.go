@@ -5,23 +5,22 @@ import "github.com/segrelay/segrelay/test/promise/history"
 // validateBytes checks P1: every complete response equals what the encoder sent
 // for that stream, rendition and number, and no URL or number has two bodies.
 func validateBytes(x *index, result *Result) {
-	type urlKey struct {
-		history.Track
-		uri string
-	}
-	firstByURL := map[urlKey]*history.Exchange{}
+	firstByURL := map[fileKey]*history.Exchange{}
 	for i := range x.Exchanges {
 		exchange := &x.Exchanges[i]
 		isInitialization := exchange.Resource == history.ResourceInitialization
-		if !exchange.Succeeded() || exchange.Resource != history.ResourceSegment && !isInitialization {
+		if !exchange.Succeeded() || !exchange.Resource.IsPlayable() && !isInitialization {
 			continue
 		}
 		upload := x.uploadsByContent[exchange.Content]
+		if exchange.Resource.IsPart() {
+			upload = x.partsByContent[exchange.Content]
+		}
 		result.require("uploaded-bytes", upload != nil && upload.Track == exchange.Track && upload.Initialization == isInitialization,
 			exchange.End, "%v: the %d bytes are %v", exchange, exchange.Size, uploadName{upload})
 		result.require("framed", !exchange.CloseDelimited, exchange.End, "%v: only the end of the connection delimits the body", exchange)
 
-		key := urlKey{exchange.Track, exchange.URI}
+		key := fileKey{exchange.Track, exchange.URI}
 		if firstByURL[key] == nil {
 			firstByURL[key] = exchange
 		}
@@ -29,7 +28,7 @@ func validateBytes(x *index, result *Result) {
 
 		found := x.published[exchange.Track][exchange.MSN]
 		switch {
-		case upload == nil || found == nil || found.upload == nil:
+		case upload == nil || found == nil || found.upload == nil || exchange.Resource.IsPart():
 		case !isInitialization:
 			result.require("one-body-per-number", found.upload == upload, exchange.End,
 				"%v: MSN %d is %v, and earlier it was %v", exchange, exchange.MSN, uploadName{upload}, uploadName{found.upload})
@@ -42,7 +41,7 @@ func validateBytes(x *index, result *Result) {
 	// Clients fetch an initialization section once, so each entry is checked here.
 	for _, track := range x.listTracks() {
 		for msn, found := range x.published[track] {
-			first := firstByURL[urlKey{track, found.entry.InitializationURI}]
+			first := firstByURL[fileKey{track, found.entry.InitializationURI}]
 			if first == nil || found.upload == nil {
 				continue
 			}

@@ -20,6 +20,7 @@ func validateOrder(x *index, result *Result) {
 		validatePlaylistProgress(x, result, x.exchangesByClient[client])
 	}
 	validateStableEntries(x, result)
+	validateParts(x, result)
 	for _, track := range x.listTracks() {
 		validateContentOrder(x, result, track)
 		validateAlignment(x, result, track)
@@ -29,7 +30,19 @@ func validateOrder(x *index, result *Result) {
 func validateViewerOrder(x *index, result *Result, exchanges []*history.Exchange) {
 	var previous *history.Exchange
 	for index, exchange := range exchanges {
-		if exchange.Role != history.RoleViewer || exchange.Resource != history.ResourceSegment || !exchange.Succeeded() {
+		if exchange.Role != history.RoleViewer || !exchange.Resource.IsPlayable() || !exchange.Succeeded() {
+			continue
+		}
+		if exchange.Resource == history.ResourceHint {
+			part, resolved := x.listedParts[fileKey{exchange.Track, exchange.URI}], *exchange
+			if part == nil {
+				previous = nil // Only a listing gives the MSN of a hinted part.
+				continue
+			}
+			resolved.MSN, exchange = part.MSN, &resolved
+		}
+		if previous != nil && previous.Resource.IsPart() && previous.MSN == exchange.MSN {
+			previous = exchange
 			continue
 		}
 		// A viewer that received nothing for almost a window has not kept up.
@@ -99,9 +112,10 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 				}
 			}
 		}
+		keepsParts := mayHaveRestarted || media.GetEnd().Compare(earlier.GetEnd()) >= 0
 		// A restarted node may list more old segments than it did before.
-		result.require("append-only", int64(media.LastMSN()) >= lastMSN && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
-			"%v: lists MSN %d to %d, but at %.3fs it listed %d to %d", exchange, media.FirstMSN, media.LastMSN(), previous.End.Seconds(), earlier.FirstMSN, earlier.LastMSN())
+		result.require("append-only", keepsParts && int64(media.LastMSN()) >= lastMSN && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
+			"%v: lists from MSN %d up to %v, but at %.3fs from %d up to %v", exchange, media.FirstMSN, media.GetEnd(), previous.End.Seconds(), earlier.FirstMSN, earlier.GetEnd())
 	}
 }
 
@@ -157,14 +171,7 @@ func (x *index) findListedMSN(node string, track history.Track, at time.Duration
 
 // validateStableEntries checks that all playlists of all nodes agree on each entry.
 func validateStableEntries(x *index, result *Result) {
-	isChecked := make([]bool, len(x.playlists))
-	for i := range x.Exchanges {
-		exchange := &x.Exchanges[i]
-		media := x.getMedia(exchange)
-		if media == nil || isChecked[exchange.PlaylistIndex] {
-			continue
-		}
-		isChecked[exchange.PlaylistIndex] = true
+	for exchange, media := range x.iterateDistinctPlaylists {
 		for _, entry := range media.Entries {
 			found := x.published[exchange.Track][entry.MSN]
 			if found.isForked {
@@ -205,7 +212,7 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 				"%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{previous.upload})
 		}
 		if previous != nil && previous.entry.MSN+1 == msn && previous.hasSequence && found.hasSequence {
-			isContinuous := isSameRun(upload, previous.upload) && upload.Index == previous.upload.Index+1
+			isContinuous := !previous.upload.IsPrefix && isSameRun(upload, previous.upload) && upload.Index == previous.upload.Index+1
 			increase := int64(found.entry.DiscontinuitySequence - previous.entry.DiscontinuitySequence)
 			result.require("one-discontinuity", increase == 0 && isContinuous || increase > 0 && x.areSequencesUsed(track.Stream, previous, found), at,
 				"%s MSN %d is %v after %v, and the discontinuity sequence rises by %d", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)

@@ -26,7 +26,7 @@ func validateListings(x *index, result *Result) {
 					_, err = hls.ParseMedia(x.Playlists[exchange.PlaylistIndex])
 				}
 				result.require("well-formed", err == nil, exchange.End, "%v: %v", exchange, err)
-			case history.ResourceSegment, history.ResourceInitialization:
+			case history.ResourceSegment, history.ResourcePart, history.ResourceInitialization:
 				if listing != nil && (exchange.Role == history.RoleProbe || exchange.Role == history.RoleViewer) && !x.isExemptFromListing(listing, exchange) {
 					result.require("deliverable", exchange.Succeeded(), exchange.End, "%v: the node listed it at %.3fs", exchange, listing.End.Seconds())
 				}

@@ -26,18 +26,18 @@ func (d delivery) getEnd() time.Duration { return d.ingestedAt + d.delay }
 // listDeliveries measures against what the encoders sent, not against what the
 // cluster published, so that a stream that freezes anywhere counts as late.
 func (x *index) listDeliveries() []delivery {
-	rounds := x.listRounds()
+	rounds := map[bool][]round{false: x.listRounds(x.Uploads), true: x.listRounds(x.Parts)}
 	var deliveries []delivery
 	for i := range x.Sessions {
 		session := &x.Sessions[i]
 		exchanges := x.exchangesByClient[session.Client]
-		for _, round := range rounds {
+		for _, round := range rounds[session.UsesParts] {
 			if round.stream != session.Stream || round.kind != session.Kind || !session.Overlaps(round.ingestedAt, round.ingestedAt) {
 				continue
 			}
 			d := delivery{session: session, round: round}
 			for ; len(exchanges) > 0; exchanges = exchanges[1:] {
-				if upload := x.getSegmentUpload(exchanges[0]); upload != nil && upload.Captured.End > round.capturedAt {
+				if upload := x.getMediaUpload(exchanges[0]); upload != nil && upload.Captured.End > round.capturedAt {
 					d.receipt = exchanges[0]
 					break
 				}
@@ -65,21 +65,21 @@ type round struct {
 	ingestedAt time.Duration
 }
 
-// listRounds returns the rounds in order of capture. Subtitles count only if they
+// listRounds returns the rounds of uploads in order of capture. Subtitles count only if they
 // were published, because the standby's batch may precede the writer's by seconds.
-func (x *index) listRounds() []round {
+func (x *index) listRounds(uploads []history.Upload) []round {
 	type source struct {
 		position
 		publisher string
 	}
 	starts, isCounted, renditionCounts := map[source][]time.Duration{}, map[history.Track]bool{}, map[position]int{}
-	for i, upload := range x.Uploads {
+	for i, upload := range uploads {
 		kind := upload.GetKind()
 		if !isCounted[upload.Track] {
 			isCounted[upload.Track] = true
 			renditionCounts[position{stream: upload.Stream, kind: kind}]++
 		}
-		if upload.Accepted && !upload.Initialization && (kind != history.KindSubtitles || x.isReceived[&x.Uploads[i]]) {
+		if upload.Accepted && !upload.Initialization && (kind != history.KindSubtitles || x.isReceived[&uploads[i]]) {
 			key := source{position{upload.Stream, kind, upload.Captured.Start}, upload.Publisher}
 			starts[key] = append(starts[key], upload.Start)
 		}

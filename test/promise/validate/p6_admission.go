@@ -32,7 +32,7 @@ func validateAdmission(x *index, result *Result) {
 					exchange.Status == http.StatusServiceUnavailable && !x.mayBeReloadTimeout(exchange)
 				result.require("watching-not-refused", !isRefusal, exchange.End, "%v: the viewer was already watching", exchange)
 			}
-			if exchange.Resource == history.ResourceSegment && exchange.Succeeded() {
+			if exchange.Resource.IsPlayable() && exchange.Succeeded() {
 				played = exchange
 			}
 		}

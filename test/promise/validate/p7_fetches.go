@@ -135,9 +135,14 @@ func validatePeriod(x *index, result *Result, first, last snapshot) {
 	var publishedBytes int64
 	for _, publications := range x.published {
 		for _, found := range publications {
-			if found.upload != nil && found.listing.End > first.Start-history.SegmentDuration/2 && found.upload.Start < last.End {
+			if found.upload != nil && found.upload.PartCount == 0 && found.listing.End > first.Start-history.SegmentDuration/2 && found.upload.Start < last.End {
 				publishedBytes += found.upload.Size
 			}
+		}
+	}
+	for _, part := range x.listedParts {
+		if part.upload != nil && part.listing.End > first.Start-history.SegmentDuration/2 && part.upload.Start < last.End {
+			publishedBytes += part.upload.Size
 		}
 	}
 	byteLimit := publishedBytes*(100+wireOverheadPercent)/100 + int64((last.End-first.Start).Seconds()*wireOverheadBytesPerSecond)

@@ -59,6 +59,10 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 		{"an older number is reported", true, addProblem("MSNs 99 to 100 of rendition 1080p are lost: fenced", 20*second)},
 		{"one report for two uploads", true, func(h testHistory) { reportRange(h); addLostUpload(h) }},
 		{"a crash follows at once", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 13*second, 14*second) }},
+		{"a crash that keeps the disk follows at once", true, func(h testHistory) {
+			h.addFault(history.FaultKill, "publisher-1", 13*second, 14*second)
+			h.Faults[0].KeepsDisk = true
+		}},
 		{"a crash follows later", true, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 14*second, 15*second) }},
 		{"a drain follows at once", true, func(h testHistory) { h.addFault(history.FaultDrain, "publisher-1", 13*second, 14*second) }},
 	})

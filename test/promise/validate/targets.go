@@ -60,7 +60,10 @@ func validateFailoverCauses(x *index, result *Result, node history.Node) {
 	for index := 1; index < len(samples); index++ {
 		before, after := samples[index-1], samples[index]
 		hasCause := x.hasFault(before.Start-2*time.Second, after.End, func(fault history.Fault) bool {
-			return fault.IsOutage() || fault.Kind == history.FaultUnknown || fault.Target == node.Name || slices.Contains(node.Parents, fault.Target)
+			// An origin whose link to a publisher is impaired falls behind the other origin.
+			impairsOrigin := x.streamsByPublisher[fault.Target] != nil && (fault.Kind == history.FaultSlow || fault.Kind == history.FaultPartition)
+			return impairsOrigin && x.nodes[before.Parent].Tier == history.TierOrigin ||
+				fault.IsOutage() || fault.Kind == history.FaultUnknown || fault.Target == node.Name || slices.Contains(node.Parents, fault.Target)
 		})
 		if !hasCause {
 			result.require("no-spurious-failover", after.Failovers <= before.Failovers, after.End,

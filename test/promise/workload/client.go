@@ -130,7 +130,7 @@ func (c *client) parseJoin(joinURL *url.URL, result *response) {
 }
 
 func (c *client) transfer(ctx context.Context, target *url.URL, result *response) (err error) {
-	isMedia := result.Resource == history.ResourceSegment || result.Resource == history.ResourceInitialization
+	isMedia := result.Resource.IsPlayable() || result.Resource == history.ResourceInitialization
 	headerTimeout := c.timeouts.playlistHeader
 	switch {
 	case isMedia:

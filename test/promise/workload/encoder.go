@@ -71,6 +71,8 @@ type encoder struct {
 	random    *rand.Rand
 	state     atomic.Int32
 	uploads   sync.WaitGroup
+	// acceptedParts maps a part's history.Content to whether its upload got a 2xx status.
+	acceptedParts sync.Map
 
 	runNumber int
 	// timeline is nil between runs.
@@ -103,17 +105,21 @@ func (e *encoder) run(ctx context.Context, tickOffset int) {
 			continue
 		}
 		for index, rendition := range e.stream.listRenditions() {
-			batches := e.timeline.cutBatches(rendition)
+			batches := e.timeline.cutBatches(rendition, e.stream.countParts(rendition))
 			isLost := state == EncoderWithoutAudio && rendition == audioRendition ||
 				state == EncoderWithoutVariants && index > 0 && index < len(e.stream.variants)
 			if isLost {
 				continue
 			}
 			runNumber, random := e.runNumber, rand.New(rand.NewPCG(e.random.Uint64(), 0))
+			upload := e.uploadBatch
+			if e.stream.countParts(rendition) > 1 {
+				upload = e.uploadPart
+			}
 			e.uploads.Go(func() {
 				for _, batch := range batches {
 					if e.workload.sleepUntil(ctx, batch.dueAt) {
-						e.uploadBatch(ctx, rendition, runNumber, batch, state, random)
+						upload(ctx, rendition, runNumber, batch, state, random)
 					}
 				}
 			})
@@ -150,20 +156,13 @@ func (e *encoder) uploadBatch(ctx context.Context, rendition rendition, runNumbe
 	var uploads []history.Upload
 	for index := batch.firstNewIndex; index < len(batch.listed); index++ {
 		segment := batch.listed[index]
-		averageSize := float64(rendition.bitsPerSecond) / 8 * e.workload.options.BitrateScale * segment.getDuration().Seconds()
-		upload, body := e.generateUpload(rendition, runNumber, index, max(minimumSegmentSize, int(averageSize)*(70+random.IntN(61))/100))
+		upload, body := e.generateUpload(rendition, runNumber, index, e.drawSize(rendition, segment, random))
 		upload.Path, upload.Captured, upload.MediaTime = rendition.name+"/"+e.stream.formatSegmentName(rendition, index), segment.captured, segment.summed
 		if upload.HasDate = e.stream.fragmented; upload.HasDate {
 			upload.MediaTime = segment.captured
 		}
-		if batch.isLast && state == EncoderKilled && index == batch.firstNewIndex {
-			switch random.IntN(3) {
-			case 0:
-				return
-			case 1:
-				e.put(ctx, upload.Path, io.MultiReader(bytes.NewReader(body[:len(body)/2]), iotest.ErrReader(errors.New("encoder killed"))))
-				return
-			}
+		if batch.isLast && state == EncoderKilled && index == batch.firstNewIndex && e.abortUpload(ctx, upload.Path, body, random) {
+			return
 		}
 		if index == len(batch.listed)-1 {
 			time.AfterFunc(drawDuration(random, 0, 15*time.Millisecond), func() {
@@ -182,8 +181,26 @@ func (e *encoder) uploadBatch(ctx context.Context, rendition rendition, runNumbe
 	}
 }
 
-// minimumSegmentSize keeps pseudorandom bodies distinct.
-const minimumSegmentSize = 16
+// abortUpload omits the upload of body, or sends half of it to path, each in one case
+// of three. It reports whether it did either.
+func (e *encoder) abortUpload(ctx context.Context, path string, body []byte, random *rand.Rand) bool {
+	outcome := random.IntN(3)
+	if outcome == 1 {
+		e.put(ctx, path, io.MultiReader(bytes.NewReader(body[:len(body)/2]), iotest.ErrReader(errors.New("encoder killed"))))
+	}
+	return outcome < 2
+}
+
+// drawSize returns 70 to 130% of the average size of segment in rendition.
+func (e *encoder) drawSize(rendition rendition, segment segment, random *rand.Rand) int {
+	const minimumSize = 16 // keeps pseudorandom bodies distinct
+	averageSize := float64(rendition.bitsPerSecond) / 8 * e.workload.options.BitrateScale * segment.getDuration().Seconds()
+	return max(minimumSize, int(averageSize)*(70+random.IntN(61))/100)
+}
+
+func describeContent(body []byte) history.Content {
+	return history.Content{Size: int64(len(body)), Digest: xxhash.Sum64(body)}
+}
 
 // generateUpload returns a body of size bytes that no other upload shares.
 func (e *encoder) generateUpload(rendition rendition, runNumber, index, size int) (history.Upload, []byte) {
@@ -193,7 +210,7 @@ func (e *encoder) generateUpload(rendition rendition, runNumber, index, size int
 	}
 	body := make([]byte, size)
 	rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.workload.options.Seed, upload.Track, upload.Publisher, upload.Run, index))).Read(body)
-	upload.Content = history.Content{Size: int64(size), Digest: xxhash.Sum64(body)}
+	upload.Content = describeContent(body)
 	return upload, body
 }
 

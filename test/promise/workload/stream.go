@@ -17,6 +17,8 @@ type stream struct {
 	name string
 	// fragmented selects fMP4 with program date-times, instead of MPEG-TS without.
 	fragmented bool
+	// hasParts makes the audio and video renditions upload parts.
+	hasParts bool
 	// variants holds the video renditions, lowest first, and alternatives the others.
 	variants, alternatives []rendition
 }
@@ -45,6 +47,14 @@ func (s stream) hasInitializationSection(r rendition) bool {
 	return s.fragmented && r != subtitleRendition
 }
 
+// countParts returns the number of pieces in which the encoder cuts a segment of r.
+func (s stream) countParts(r rendition) int {
+	if s.hasParts && r != subtitleRendition {
+		return partsPerSegment
+	}
+	return 1
+}
+
 func (s stream) formatSegmentName(r rendition, index int) string {
 	switch {
 	case r == subtitleRendition:
@@ -68,21 +78,35 @@ func (s stream) formatMultivariantPlaylist(bitrateScale float64) string {
 	return text
 }
 
-// formatMediaPlaylist lists the newest of segments, which are all those of a run.
+// formatMediaPlaylist lists the newest of pieces, which are all the segments or parts of a run.
 // Their capture times are offsets from startedAt.
-func (s stream) formatMediaPlaylist(r rendition, segments []segment, isEnded bool, startedAt time.Time) string {
+func (s stream) formatMediaPlaylist(r rendition, pieces []segment, isEnded bool, startedAt time.Time) string {
 	var text strings.Builder
+	partCount := s.countParts(r)
+	segments := slices.Collect(slices.Chunk(pieces, partCount))
 	firstIndex := max(0, len(segments)-encoderWindowLength)
 	fmt.Fprintf(&text, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n", r.segmentDuration.Seconds(), firstIndex)
+	if partCount > 1 {
+		text.WriteString("#EXT-X-PART-INF:PART-TARGET=0.334\n#EXT-X-SERVER-CONTROL:PART-HOLD-BACK=1.002\n")
+	}
 	if s.hasInitializationSection(r) {
 		text.WriteString("#EXT-X-MAP:URI=\"init.mp4\"\n")
 	}
 	for index := firstIndex; index < len(segments); index++ {
-		fmt.Fprintf(&text, "#EXTINF:%f,\n", segments[index].getDuration().Seconds())
+		whole := joinParts(segments[index])
 		if s.fragmented {
-			fmt.Fprintf(&text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", startedAt.Add(segments[index].captured.Start).UTC().Format("2006-01-02T15:04:05.000-0700"))
+			fmt.Fprintf(&text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", startedAt.Add(whole.captured.Start).UTC().Format("2006-01-02T15:04:05.000-0700"))
 		}
-		text.WriteString(s.formatSegmentName(r, index) + "\n")
+		for partIndex := 0; partCount > 1 && partIndex < len(segments[index]); partIndex++ {
+			fmt.Fprintf(&text, "#EXT-X-PART:DURATION=%f,URI=%q", segments[index][partIndex].getDuration().Seconds(), formatPartName(index*partCount+partIndex))
+			if partIndex == 0 {
+				text.WriteString(",INDEPENDENT=YES")
+			}
+			text.WriteString("\n")
+		}
+		if len(segments[index]) == partCount || isEnded {
+			fmt.Fprintf(&text, "#EXTINF:%f,\n%s\n", whole.getDuration().Seconds(), s.formatSegmentName(r, index))
+		}
 	}
 	if isEnded {
 		text.WriteString("#EXT-X-ENDLIST\n")

@@ -6,13 +6,21 @@ import (
 	"github.com/segrelay/segrelay/test/promise/history"
 )
 
-// segment is a range of one run's media.
+// segment is a range of one run's media: a whole segment or a part.
 type segment struct {
 	// summed counts from the start of the run, and captured is on the recorder's clock.
 	summed, captured history.Interval
 }
 
 func (s segment) getDuration() time.Duration { return s.summed.End - s.summed.Start }
+
+// joinParts returns the segment that consists of parts. Its date is that of the first.
+func joinParts(parts []segment) segment {
+	whole := parts[0]
+	whole.summed.End = parts[len(parts)-1].summed.End
+	whole.captured.End = whole.captured.Start + whole.getDuration()
+	return whole
+}
 
 // batch is the segments of one rendition that are uploaded with one playlist.
 type batch struct {
@@ -67,12 +75,12 @@ func (t *timeline) advanceTo(now time.Duration, state EncoderState) {
 }
 
 // cutBatches returns the batches of r that are due before the next tick. If the run
-// ends, its last segment is shortened to end with the video.
-func (t *timeline) cutBatches(r rendition) []batch {
+// ends, its last segment is shortened to end with the video. Each segment is cut into partCount pieces.
+func (t *timeline) cutBatches(r rendition, partCount int) []batch {
 	var batches []batch
 	for {
 		index := len(t.segments[r.name])
-		start, end := time.Duration(index)*r.segmentDuration, time.Duration(index+1)*r.segmentDuration
+		start, end := time.Duration(index)*r.segmentDuration/time.Duration(partCount), time.Duration(index+1)*r.segmentDuration/time.Duration(partCount)
 		if t.state.endsRun() {
 			end = min(end, t.encodedDuration)
 		}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ type viewerProfile struct {
 	lifetime       time.Duration
 	pollInterval   time.Duration
 	usesDelta      bool
+	// requestsParts joins with low latency, and usesHints requests each part before it is listed.
+	requestsParts, usesHints bool
 	// changeProbability is the chance, after each segment, of a rendition switch,
 	// and separately of a reconnect and of a cache-busting query.
 	changeProbability float64
@@ -53,6 +57,10 @@ func (w *Workload) drawViewerProfile(random *rand.Rand) viewerProfile {
 	if random.IntN(5) == 0 {
 		profile.pollInterval = pollInterval
 	}
+	profile.renditionIndex = min(profile.renditionIndex, len(profile.stream.variants)-1)
+	if profile.stream.hasParts && profile.pollInterval == 0 {
+		profile.requestsParts, profile.usesHints = random.IntN(2) == 0, random.IntN(2) == 0
+	}
 	profile.alternatives = profile.stream.alternatives[:random.IntN(len(profile.stream.alternatives)+1)]
 	return profile
 }
@@ -71,6 +79,9 @@ type viewer struct {
 	// nextMSN is 0 until the first playlist has arrived.
 	nextMSN           uint64
 	initializationURI string
+	// nextPart replaces nextMSN for a viewer of parts, and preloadedURI is its last hinted part.
+	nextPart     hls.Position
+	preloadedURI string
 	// playlistURL is the media playlist that was requested last.
 	playlistURL *url.URL
 }
@@ -111,8 +122,14 @@ func (v *viewer) playMedia(ctx context.Context, home string) {
 	recorder := v.workload.recorder
 	session := history.Session{Client: v.name, Stream: v.stream.name, Kind: v.getTrack().GetKind(), Home: home, PollInterval: v.pollInterval}
 	session.Start = recorder.Now()
+	playNext := v.playNextSegments
+	// An edge that is short of CPU may answer a request for parts with whole segments.
+	session.UsesParts = session.Kind != history.KindSubtitles && path.Base(v.pathways.getURL(v.getTrack().Rendition).Path) == "parts.m3u8"
+	if session.UsesParts {
+		playNext = v.playNextParts
+	}
 	for failureCount := 0; ctx.Err() == nil; {
-		if v.playNextSegments(ctx) {
+		if playNext(ctx) {
 			failureCount = 0
 			continue
 		}
@@ -150,6 +167,9 @@ func (v *viewer) joinAnyEdge(ctx context.Context) (variants, string) {
 			if zone := drawEdge().Zone; zone != "" && v.random.IntN(2) == 0 {
 				request.Zone, target.RawQuery = zone, "zone="+url.QueryEscape(zone)
 			}
+		}
+		if v.requestsParts {
+			target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+lowLatencyQuery, "&")
 		}
 		listed, result := v.join(ctx, target, v.stream, request)
 		for count := 1; count <= redirectLimit && result.findRedirectURL(target) != nil; count++ {

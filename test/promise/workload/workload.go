@@ -30,7 +30,9 @@ type Options struct {
 	// SecondStream, unless empty, names a stream that is sent to the primary publisher
 	// only: two MPEG-TS variants and separate audio, without program date-times.
 	SecondStream string
-	ViewerCount  int
+	// UsesParts gives the main stream parts, and only its lowest and highest variant.
+	UsesParts   bool
+	ViewerCount int
 	// BitrateScale multiplies the reference bitrates of 0.8, 1.6, 3 and 6 Mbps.
 	BitrateScale float64
 	// IngestToken, unless empty, is sent to publishers as a Bearer token.
@@ -60,10 +62,13 @@ type Workload struct {
 // Start starts the workload. The caller must call Stop.
 func Start(options Options, recorder *history.Recorder) *Workload {
 	w := &Workload{options: options, recorder: recorder, catalog: newCatalog(recorder)}
-	w.streams = []stream{{options.Stream, true, videoRenditions, []rendition{audioRendition, subtitleRendition}}}
+	w.streams = []stream{{name: options.Stream, fragmented: true, variants: videoRenditions, alternatives: []rendition{audioRendition, subtitleRendition}}}
+	if options.UsesParts {
+		w.streams[0].hasParts, w.streams[0].variants = true, []rendition{videoRenditions[0], videoRenditions[3]}
+	}
 	if options.SecondStream != "" {
 		// The names equal the main stream's, so that a cache key without the stream collides.
-		w.streams = append(w.streams, stream{options.SecondStream, false, videoRenditions[:2], []rendition{audioRendition}})
+		w.streams = append(w.streams, stream{name: options.SecondStream, variants: videoRenditions[:2], alternatives: []rendition{audioRendition}})
 	}
 	var monitorContext context.Context
 	monitorContext, w.stopMonitors = context.WithCancel(context.Background())
@@ -89,6 +94,10 @@ func Start(options Options, recorder *history.Recorder) *Workload {
 		w.monitors.Go(func() { w.monitorNode(monitorContext, node) })
 		for _, track := range w.listTracks() {
 			w.clients.Go(func() { w.probeTrack(ctx, node, track) })
+			hasParts := options.UsesParts && track.Stream == options.Stream && track.GetKind() != history.KindSubtitles
+			if hasParts && (node.Tier == history.TierOrigin || node.Name == history.ListTier(options.Nodes, node.Tier)[0]) {
+				w.clients.Go(func() { w.probeParts(ctx, node, track) })
+			}
 		}
 	}
 	w.monitors.Go(func() { w.monitorScheduling(monitorContext) })

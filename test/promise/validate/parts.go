@@ -1,0 +1,125 @@
+package validate
+
+import (
+	"math"
+	"net/http"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/hls"
+)
+
+// fileKey identifies a file on all nodes.
+type fileKey struct {
+	history.Track
+	uri string
+}
+
+// listedPart is the first sighting of one part's URI.
+type listedPart struct {
+	hls.Part
+	listing *history.Exchange
+	// upload is nil if no client received the part.
+	upload *history.Upload
+}
+
+// indexParts sets x.listedParts and x.partsByContent.
+func (x *index) indexParts() {
+	x.listedParts, x.partsByContent = map[fileKey]*listedPart{}, map[history.Content]*history.Upload{}
+	for i, part := range x.Parts {
+		x.partsByContent[part.Content] = &x.Parts[i]
+	}
+	for exchange, media := range x.iterateDistinctPlaylists {
+		for _, part := range media.Parts {
+			if key := (fileKey{exchange.Track, part.URI}); x.listedParts[key] == nil {
+				x.listedParts[key] = &listedPart{Part: part, listing: exchange}
+			}
+		}
+	}
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if part := x.listedParts[fileKey{exchange.Track, exchange.URI}]; part != nil && part.upload == nil {
+			part.upload = x.getMediaUpload(exchange)
+		}
+	}
+}
+
+// getMediaUpload returns the upload whose bytes exchange received as a part or a segment, or nil.
+func (x *index) getMediaUpload(exchange *history.Exchange) *history.Upload {
+	if exchange.Resource.IsPart() && exchange.Succeeded() {
+		return x.partsByContent[exchange.Content]
+	}
+	return x.getSegmentUpload(exchange)
+}
+
+// maySupersede applies the exemption for forks to part and conflict, a later playlist that contradicts it.
+func (x *index) maySupersede(part *listedPart, conflict *history.Exchange) bool {
+	if found := x.published[conflict.Track][part.MSN]; found != nil && found.isForked {
+		return true
+	}
+	return x.mayFork(&publication{entry: hls.Entry{MSN: part.MSN}, listing: part.listing, upload: part.upload}, conflict)
+}
+
+// validateParts checks the rules that only parts have. The other validators cover
+// their bytes, order, availability, delay and fetches.
+func validateParts(x *index, result *Result) {
+	validatePartListings(x, result)
+	for key, part := range x.listedParts {
+		if part.upload != nil {
+			expected := (part.upload.Captured.End - part.upload.Captured.Start).Seconds()
+			result.require("true-part", part.upload.PartCount == part.Index+1 && math.Abs(part.Duration-expected) < 0.001, part.listing.End,
+				"%s lists %+v, which is part %d of %v and lasts %v s", part.listing.Node, part.Part, part.upload.PartCount-1, uploadName{part.upload}, expected)
+		}
+		validatePartIsKept(x, result, key.Track, part)
+	}
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		part := x.listedParts[fileKey{exchange.Track, exchange.URI}]
+		if exchange.Resource == history.ResourceHint && part != nil && !x.hasOutage(exchange.Start-recoveryAllowance, exchange.End) {
+			result.require("hint-served", exchange.Status != http.StatusNotFound || x.maySupersede(part, exchange), exchange.End,
+				"%v: %s listed it at %.3fs", exchange, part.listing.Node, part.listing.End.Seconds())
+		}
+	}
+}
+
+// validatePartIsKept checks that the segment under the MSN of part contains part.
+func validatePartIsKept(x *index, result *Result, track history.Track, part *listedPart) {
+	for _, msn := range sortKeys(x.published[track]) {
+		if msn < part.MSN {
+			continue
+		}
+		found := x.published[track][msn]
+		isKept := msn == part.MSN && !found.entry.Gap
+		if whole := found.upload; isKept && whole != nil {
+			isKept = part.Index < whole.PartCount && (part.upload == nil || isSameRun(part.upload, whole) && part.upload.Index == whole.Index)
+		}
+		result.require("part-never-withdrawn", isKept || x.maySupersede(part, found.listing), found.listing.End,
+			"%s listed %s %+v at %.3fs, but the next segment is %+v: %v", part.listing.Node, track, part.Part, part.listing.End.Seconds(), found.entry, uploadName{found.upload})
+		return
+	}
+}
+
+// validatePartListings checks that all playlists agree on each part, and that a hint names a later part.
+func validatePartListings(x *index, result *Result) {
+	type positionKey struct {
+		history.Track
+		hls.Position
+	}
+	firstParts, isSuperseded := map[positionKey]*listedPart{}, map[positionKey]bool{}
+	for exchange, media := range x.iterateDistinctPlaylists {
+		for _, part := range media.Parts {
+			key := positionKey{exchange.Track, part.Position}
+			if firstParts[key] == nil {
+				firstParts[key] = x.listedParts[fileKey{exchange.Track, part.URI}]
+			}
+			first := firstParts[key]
+			isSuperseded[key] = isSuperseded[key] || part.URI != first.URI && x.maySupersede(first, exchange)
+			result.require("stable-part", part == first.Part || isSuperseded[key], exchange.End,
+				"%v: lists %+v, but %s listed %+v at %.3fs", exchange, part, first.listing.Node, first.Part, first.listing.End.Seconds())
+		}
+		at := exchange.End
+		if media.HintURI != "" && at < x.IngestEnd-ingestMargin && !x.hasIngestFault(exchange.Stream, at-ingestMargin, at+history.TickDuration) {
+			result.require("hint-is-listed", x.listedParts[fileKey{exchange.Track, media.HintURI}] != nil, at,
+				"%v: no playlist listed its hint %s, and no encoder or publisher failed", exchange, media.HintURI)
+		}
+	}
+}

@@ -55,6 +55,10 @@ func listPartBugs() []recordBug {
 		{"parts out of order", "P3", "true-part", func(r mutableRecord) { r.changeParts(func(u *history.Upload) { u.PartCount = 4 - u.PartCount }) }},
 		{"segment closed before a listed part", "P3", "part-never-withdrawn", func(r mutableRecord) { r.changeUploads(func(u *history.Upload) { u.PartCount-- }) }},
 		{"segment of another encoder than its parts", "P3", "part-never-withdrawn", func(r mutableRecord) { r.changeParts(func(u *history.Upload) { u.Run++ }) }},
+		{"part above its target", "P3", "part-target", func(r mutableRecord) {
+			text := &r.Playlists[r.findPartPlaylist(r.findExchange(probe, part))]
+			*text = strings.Replace(*text, "PART-TARGET=0.3", "PART-TARGET=0.2", 1)
+		}},
 		{"wrong hint", "P3", "hint-is-listed", func(r mutableRecord) {
 			for index, text := range r.Playlists {
 				r.Playlists[index] = strings.Replace(text, `TYPE=PART,URI="`, `TYPE=PART,URI="other-`, 1)
@@ -76,7 +80,7 @@ func listPartBugs() []recordBug {
 			r.Exclusive = true
 			r.changeEdgeSamples(func(s *history.NodeSample) {
 				for _, upload := range r.Parts {
-					if upload.Start < s.End {
+					if upload.Accepted && upload.Start < s.End {
 						s.ReceivedBytes += 2 * upload.Size
 					}
 				}

@@ -26,9 +26,10 @@ type Entry struct {
 // Media is a media playlist with at least one entry.
 type Media struct {
 	// FirstMSN is EXT-X-MEDIA-SEQUENCE. It precedes Entries in a delta update.
-	FirstMSN uint64
-	Entries  []Entry
-	Parts    []Part
+	FirstMSN   uint64
+	Entries    []Entry
+	Parts      []Part
+	PartTarget float64
 	// HintURI is the URI of EXT-X-PRELOAD-HINT, or empty.
 	HintURI string
 	Delta   bool
@@ -75,6 +76,8 @@ func ParseMedia(text string) (*Media, error) {
 			next.InitializationURI = findAttribute(uriAttribute, value)
 		case "#EXT-X-PROGRAM-DATE-TIME":
 			next.ProgramDateTime = value
+		case "#EXT-X-PART-INF":
+			media.PartTarget, err = strconv.ParseFloat(strings.TrimPrefix(value, "PART-TARGET="), 64)
 		case "#EXT-X-PART":
 			part := Part{Position: Position{next.MSN, partIndex}, URI: findAttribute(uriAttribute, value), InitializationURI: next.InitializationURI}
 			part.Duration, err = strconv.ParseFloat(findAttribute(durationAttribute, value), 64)

@@ -203,7 +203,9 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 			continue
 		}
 		if newest := newestByPublisher[upload.Publisher]; newest != nil {
-			result.require("content-order", upload.Captured.Start > newest.Captured.Start, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
+			// A new writer closes an interrupted segment, and can resume only at its keyframe.
+			isResumed := newest.IsPrefix && upload.Captured.Start == newest.Captured.Start
+			result.require("content-order", upload.Captured.Start > newest.Captured.Start || isResumed, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
 		}
 		newestByPublisher[upload.Publisher] = upload
 		if previous != nil && previous.upload.Publisher != upload.Publisher && !x.hasOutage(previous.listing.End-recoveryAllowance, at) {

@@ -107,6 +107,7 @@ func validatePartListings(x *index, result *Result) {
 	firstParts, isSuperseded := map[positionKey]*listedPart{}, map[positionKey]bool{}
 	for exchange, media := range x.iterateDistinctPlaylists {
 		for _, part := range media.Parts {
+			result.require("part-target", part.Duration <= media.PartTarget, exchange.End, "%v: lists %+v, but PART-TARGET is %v", exchange, part, media.PartTarget)
 			key := positionKey{exchange.Track, part.Position}
 			if firstParts[key] == nil {
 				firstParts[key] = x.listedParts[fileKey{exchange.Track, part.URI}]

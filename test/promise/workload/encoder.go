@@ -92,6 +92,8 @@ func newEncoder(w *Workload, publisher Publisher, stream stream) *encoder {
 // begins tickOffset ticks from now.
 func (e *encoder) run(ctx context.Context, tickOffset int) {
 	defer e.uploads.Wait()
+	// A rendition's parts are uploaded in order. Each channel closes when its rendition's last tick is done.
+	partUploads := map[int]chan struct{}{}
 	first := e.workload.recorder.Now().Truncate(history.TickDuration) + time.Duration(tickOffset)*history.TickDuration
 	for now := first; e.workload.sleepUntil(ctx, now); now += history.TickDuration {
 		state := EncoderState(e.state.Load())
@@ -112,11 +114,15 @@ func (e *encoder) run(ctx context.Context, tickOffset int) {
 				continue
 			}
 			runNumber, random := e.runNumber, rand.New(rand.NewPCG(e.random.Uint64(), 0))
-			upload := e.uploadBatch
+			upload, previous, finished := e.uploadBatch, partUploads[index], make(chan struct{})
 			if e.stream.countParts(rendition) > 1 {
-				upload = e.uploadPart
+				upload, partUploads[index] = e.uploadPart, finished
 			}
 			e.uploads.Go(func() {
+				defer close(finished)
+				if previous != nil {
+					<-previous
+				}
 				for _, batch := range batches {
 					if e.workload.sleepUntil(ctx, batch.dueAt) {
 						upload(ctx, rendition, runNumber, batch, state, random)

@@ -126,3 +126,6 @@ The first 14 episodes of seeds 3173305145 and 349476672, and the first 6 of 1759
 
 With the later changes, the checker of commit 3f86a73 ran the whole seed twice more, without a fork. At a load average of up to 250, one viewer
 stalled by 50 ms and 26 deliveries missed a speed target. The second run, on a later commit and a less busy machine, had no violation.
+
+A clock that counts each second since 2027 four times would stay below 2^31 until October 2029. It was tried for short segments and
+reverted: numbers fell by 7 when an encoder sent 0.5 s segments in a burst, and by a million with 10 ms segments. P3 outranks one legacy player.

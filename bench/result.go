@@ -65,9 +65,9 @@ func (r *result) addReport(t trial, report *report.Report, interval *report.Meas
 		r.Failure, _, _ = strings.Cut(err.Error(), ";")
 	} else if report.Stalls > 0 {
 		r.Failure = fmt.Sprintf("%d stalls", report.Stalls)
-	} else if float64(interval.Delay.Count()) < 0.99*expectedCount {
+	} else if float64(r.Delay.Count()) < 0.99*expectedCount {
 		r.Failure = fmt.Sprintf("%d of %.0f segments or parts delivered, with %d refusals and %d errors %q",
-			interval.Delay.Count(), expectedCount, report.Refusals, report.Errors, report.ErrorMessages.Examples)
+			r.Delay.Count(), expectedCount, report.Refusals, report.Errors, report.ErrorMessages.Examples)
 	}
 }
 

@@ -217,10 +217,11 @@ its viewers a track per kind of media.
 | 5001, 5004 | Uploads accepted just before a demotion were neither published nor reported. | Fixed |
 | 1 | The first subtitle batch of a restarted encoder was held for 3 s. | Fixed |
 | 5001 | P6: with edges failing in turn, a full edge refused 76 requests of watching viewers while others had room. Edges had no figures of each other. | Fixed |
-| 5001, 5004, 5011, 5012 | A session that was redirected into the zone of its other listed edge needs two timeouts when that zone hangs: 3.2 to 3.5 s, and 4.8 s for polled subtitles, against 3 s. | Open |
-| 5010 | After a publisher restart, a subtitle batch that spans the restart gets the discontinuity 3 s before video does. | Open |
-| 5004, 5008, 5010, 5013 | A node failed over although neither it nor a parent had a fault, on busy CPUs. | Open |
-| 1 | On starved CPUs, a displaced viewer got 410 for the rendition that it was playing, and another 503. | Open |
+| 5001, 5004, 5011, 5012, 6003 | A session that was redirected into the zone of its other listed edge needs two timeouts when that zone hangs: 3.2 to 3.5 s, and 4.8 s for polled subtitles, against 3 s. | Open |
+| 5010 | After a publisher restart, a subtitle batch that spans the restart gets the discontinuity 3 s before video does. | Documented; the rule allows it, because the alternative drops accepted media |
+| 5008, 5010 | A node failed over although nothing had a fault, on busy CPUs. | Open |
+| 5004, 5013 | A shield left an origin whose link to the publisher was impaired. | The rule was wrong, and now counts that as a cause |
+| 1, 6003, 6006 | On starved CPUs, a displaced viewer got 410 for the rendition that it was playing, and another 503. | Open |
 
 Four new rules claimed too much at first:
 
@@ -245,4 +246,29 @@ Long runs had 8 to 12 episodes instead of 30. Those marked * had two cores to th
 | `0fea8c6` | | 5011, 5012 | 5010 |
 | `0aa11b8` | 5006 | 5013 | |
 
-In its final form the default run passed three of four times on `d30c08c` and four of four on `0aa11b8`, each on two cores of its own.
+Without parts, the default run passed three of four times on `d30c08c` and four of four on `0aa11b8`, each on two cores of its own.
+
+## Parts
+
+A third stream with parts would not have fitted on two cores, so one run in three replaces two of the main stream's variants by three
+parts per segment. A new writer may close a segment after any part. The encoder therefore records every prefix of a segment as a
+valid body, and "never withdrawn" becomes a comparison: the segment under a listed part's MSN has at least that many parts, of the same run.
+
+`content-order` first rejected a segment that was closed early and then published whole. A restarted publisher can resume only at a keyframe, so the
+choice is between repeating less than one segment and dropping the rest of it. The rule now allows the repetition.
+
+Seeds 6003, 6006 and 6009 first ran at load averages of about 200, with the checker unscheduled 64 to 109 times, and broke many rules. Most of those
+violations were not traced. They include five audits of saved segments that got 503, three of `viewer-sequence` and one unreported upload.
+The checker's encoder then sent parts out of order, which it no longer does, and that exposed three faults. None was checked again:
+
+- A whole segment that replaces a missing part is listed as one part of 0.667 s, above `PART-TARGET`.
+- An audio segment was closed before its late parts, and the next followed without a discontinuity.
+- An audio segment was published after one that was three segments newer.
+
+| Commit | Seed, episodes | On two cores of its own |
+|---|---|---|
+| `827da54` | 6003, 10 | No broken promise; 3.3 s for a hang with two timeouts |
+| `827da54` | 6006, 10 | Passed |
+| `c857210` | 6012, 6; and 6013, 6, without parts | Passed |
+
+With parts, the default run passed four of four times on `827da54` and two of two on `c857210`, in 125 to 130 s on two cores.

@@ -34,6 +34,7 @@ type cluster struct {
 	// encoderPauseCounts holds the number of faults in force that silence each publisher's encoder.
 	encoderPauseCounts map[*host]int
 	encoderDefects     map[*host]encoderDefect
+	losesWholeSegments bool // An encoderDefect applies from a segment's start, so that one of 1 s does not damage two segments.
 }
 
 func newCluster(seed uint64, planted plantedFault) *cluster {

@@ -174,6 +174,7 @@ func scheduleCommonDefect(c *cluster) {
 }
 
 func scheduleLostUploads(c *cluster) {
+	c.losesWholeSegments = true
 	c.isEnabled[invariantNoFork], c.isEnabled[invariantNoTakeover] = true, true
 	for start := faultsStart; start < faultsEnd; start += 13 * time.Second {
 		c.scheduleFault(start, time.Second, c.newEncoderDefect(c.findWriter().host, encoderDefect{stoppedNames: []string{"high"}}))

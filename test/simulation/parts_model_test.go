@@ -18,10 +18,13 @@ const partsPerSegment = 3
 
 // scheduleParts uploads all but the last part of the segment that begins now and ends after interval.
 func (c *cluster) scheduleParts(publisher *host, group *renditionGroup, duration, interval time.Duration) {
-	endsAt := c.elapsed + interval
+	endsAt, initialDefect := c.elapsed+interval, c.encoderDefects[publisher]
 	for index := range partsPerSegment - 1 {
 		c.schedule(interval*time.Duration(index+1)/partsPerSegment+c.drawDuration(0, 100*time.Millisecond), func() {
 			encoded := encodedSegment{duration: duration, stoppedNames: c.encoderDefects[publisher].stoppedNames, endsAt: endsAt}
+			if c.losesWholeSegments {
+				encoded.stoppedNames = initialDefect.stoppedNames
+			}
 			if receiver := c.publishers[publisher]; c.encoderPauseCounts[publisher] == 0 {
 				receiver.run(func() { receiver.receivePart(group, encoded, index) })
 			}
@@ -54,7 +57,9 @@ func (p *publisherProcess) receivePart(group *renditionGroup, encoded encodedSeg
 		return false
 	}
 	streamed.nextIndex++
-	streamed.records = slices.DeleteFunc(streamed.records, func(record segment.Record) bool { return slices.Contains(encoded.stoppedNames, record.Rendition) })
+	streamed.records = slices.DeleteFunc(streamed.records, func(record segment.Record) bool {
+		return !p.cluster.losesWholeSegments && slices.Contains(encoded.stoppedNames, record.Rendition)
+	})
 	for _, record := range streamed.records {
 		p.publishPart(record, index)
 	}

@@ -1,0 +1,56 @@
+# Parts through the tree
+
+**Problem.** A whole segment takes a second to make, and players hold back three. Parts must cross every tier with the
+promises that segments have, and streams without parts must not pay for them. [Low latency](../docs/low-latency.md) describes the result.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a child complete a segment? | The segment's frame without the bytes that it holds, so one digest check covers every case | A closing record without a body: it needs a second path for a child that lacks parts |
+| Who closes a dead writer's open segment? | The next writer, from the parts in its grant. A node that listed more closes its own copy | The origins: two of them could seal different segments |
+| Where is a viewer's choice kept? | In the playlist's name, `parts.m3u8` | In the session token, which `/cdn/` URLs lack |
+| What does a part wake? | A second notifier | The window's, which wakes every viewer of whole segments too |
+| What renews the lease? | Whole segments | Parts, which would count one segment several times |
+
+## Numbers
+
+Household path, 2 edge cores of 8, OpenSSL build of 39ce58a, 8 s, median (range) of three runs. Four benchmarks shared a
+32-core machine, and the hypervisor took up to 27% of the edge's cores. Every run with parts was marked `FAILED` or had refusals;
+the causes were stalls, a late emulator, and a wrong count of delivered parts in the benchmark, since fixed.
+
+`go run ./bench compare --scenarios household --part-duration 200ms --peers nginx-new-short,varnish,mediamtx --variant unmeasured=measure_saturation:false`
+
+| 1,300 viewers, 200 ms parts | Core µs per viewer-second | p99 of a part, ms |
+|---|---|---|
+| segrelay, measured admission off | 1,229 (1,099–1,264) | 283 (209–293) |
+| nginx | 1,424 (1,378–1,505) | 1,335 (1,057–2,327) |
+| MediaMTX | 1,959 (1,689–2,170) | 5,538 (4,162–5,603) |
+| Varnish with HAProxy | 3,646 (2,802–3,835) | Unbounded |
+
+The target of twice the best peer's viewers per core is missed: the ratio of costs is 1.16. The peers were saturated, and
+their capacity at a p99 of 300 ms was not searched.
+
+`go run ./bench edge --viewers 500 --part-duration D`
+
+| Part, ms | Core µs | p99, ms | With 1,300 viewers |
+|---|---|---|---|
+| 100 | 1,796 | 3,998 | |
+| 200 | 1,220 | 167 | Above |
+| 333 | 885 | 170 | 869 µs, 279 ms |
+| 500 | 718 | 209 | 700 µs, 287 ms |
+
+A stream without parts, alone on the machine, cost 816 µs (688–911) with a p99 of 664 ms before (71b615c), and 816 µs (678–858)
+with 651 ms after. Whole segments of a stream with parts cost 791 µs, with 729 ms (598–1,106), beside the three other benchmarks.
+
+## Failures and wrong guesses
+
+- 6,000 simulated schedules found an origin that stopped for good. It had closed a segment from a part whose discontinuity
+  its progress did not contain. Storing a part now merges its progress.
+- They also found forks when one origin is slow and the other then fails: a takeover waits for the writer's segments, but not for
+  its parts. Nodes close their own copies, so no listed part is withdrawn. The check permits this fork in that scenario only.
+- The model of a 1 s encoder fault was wrong twice. It first took effect a segment late, and then damaged two segments.
+- Admission took the burst of each part for that of a segment, and refused joins on an idle link.
+- A whole upload that replaced a lost part was listed as one part longer than `PART-TARGET`. It is now split, unless several were lost.
+- The first load viewer reloaded and then fetched, which takes two round trips per part. On the lines alone its p99 was about 500 ms.
+  With the hint requested concurrently, 200 viewers have 152 ms.

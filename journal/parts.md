@@ -29,7 +29,8 @@ the causes were stalls, a late emulator, and a wrong count of delivered parts in
 | Varnish with HAProxy | 3,646 (2,802–3,835) | Unbounded |
 
 The target of twice the best peer's viewers per core is missed: the ratio of costs is 1.16. The peers were saturated, and
-their capacity at a p99 of 300 ms was not searched.
+their capacity at a p99 of 300 ms was not searched. With measured admission (5b7e974), p99 was 240 ms (207–274), but some joins got
+whole segments and there were 409 refusals (379–467).
 
 `go run ./bench edge --viewers 500 --part-duration D`
 

@@ -49,11 +49,20 @@ The loop only writes a burst after the kernel's own pacing time has passed, so t
 |---|---|
 | Pace from the loop at TCP's pacing rate | 3.9% loss. A socket that is never full keeps BBR in its startup gain of 2.9. The rate is now capped at 1.25 times the peak delivery rate |
 | Halve the burst at each loss | 43 bursts and acknowledgements a second instead of 22, and 1,048 µs against 735. Most connections lose packets once, at the end of slow start |
-| Detect slow lines by loss as well as by rate | No fewer stalls on harsh lines (3–4 against 5–8), and 40 to 100 µs more on household lines. Removed |
+| Detect slow lines by loss as well as by rate | No fewer stalls on harsh lines (3–4 against 5–8), and 40 to 100 µs more on household lines. That counted losses above 3%; see below |
 | `max_unsent_bytes` of 256 KiB or 1 MB | 964 and 932 µs against 913, and the same median. [The order of service](order-of-service.md) already finishes each viewer |
 | Round bursts to whole packets, to explain F's loss | It stayed at 2.3%. We do not know its cause |
 
+## Lossy lines, again
+
+With A, one household line in about 150 retransmitted 45% of every segment and never caught up. A line therefore also counts as slow while it
+loses over 10%. In one pair of 30 s runs, that raised the cost from 601 to 649 µs and p99 from 473 to 522 ms, and lowered the loss from 0.55 to 0.20%
+and the worst delay from 2.4 to 1.9 s. We took the smaller risk of a stall.
+
 ## What remains
+
+**Open:** behind a saturated edge link, 4 to 14 of 165 viewers stalled in their first 15 s. Their connections began behind the shared queue,
+measured 5 to 8 Mbit/s, counted as slow, and recovered by only 10 to 25% a segment. Whether the small bursts cause that was not isolated.
 
 Behind a 10 Gbit/s token bucket, a variant of I with 8 ms bursts had 812–827 µs against 626–657, a p99 of 585–598 ms, the same loss and no stall.
 

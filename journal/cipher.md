@@ -23,3 +23,26 @@ of `crypto/tls` fails that check.
 
 Debian 12's OpenSSL 3.0 has no VAES: 2.0 GB/s against 8.1 for 3.6.4, on a busy machine. The release therefore links conda-forge's static
 library, and stays one static file.
+
+## What each step gained
+
+Household lines, 1,300 viewers on 2 cores, in µs per viewer-second. Machine A was shared with other work. Machine B was idle.
+
+| Step | Before | After | Runs |
+|---|---|---|---|
+| [One queue and larger writes](order-of-service.md) | 1,177 | 913 | One, on A |
+| Own framing with Go's cipher, which keeps one copy | 868–1,028 | 862 | Not alternated, so within the noise |
+| OpenSSL, with fixed bursts | 862 | 792 | One, on A |
+| [Shaped bursts](bursts.md) | 780–809 | 590–607 | Three each, on two idle machines |
+| OpenSSL, with shaped bursts | 1,151, 1,214, 1,365 | 894, 1,058, 1,095 | Alternating, on A |
+| The same | 678, 656, 613 | 711, 694, 640 | Alternating, on B |
+
+**The last row contradicts the others, and we do not know why.** On A, the cipher and copies fell from 3,464 samples to about 1,430.
+OpenSSL's fast path needs AVX-512, and B's processor flags were not recorded. Sealing alone runs at 3.4 GB/s with Go and 7.8 with OpenSSL on A, and
+ChaCha20 at 1.8 and 1.9. We guessed that the 9-byte frame header would slow the cipher by misaligning the body: it made no difference.
+
+Against older commits on A, with 700 viewers and one run each: 871 now, 1,166 for fcbe817 and 1,692 for 603f168, both with
+`tcp_tso_rtt_log=15`. With its own kernel settings and 600 viewers, fcbe817 had 1,996 to 2,061 on B.
+
+On loopback, HTTP/2 fell from 467–523 to 326–380. **Plain HTTP/1.1 rose from 112–133 to 144–160.** That was not profiled. The candidates are the
+`TCP_INFO` samples, the queue, and the new work for each session.

@@ -1,0 +1,105 @@
+# Journal
+
+One entry for each design decision, with its options, measurements and wrong guesses. Figures are from the time of the decision, and each entry
+gives their method. The [manual](../README.md#documentation) describes the present product. **Superseded** marks a model that has been replaced.
+
+## Ingest
+
+| Entry | Decision | Result |
+|---|---|---|
+| [media-timeline](media-timeline.md) | Renditions share a media time and number themselves | Drifting encoders lose 0 segments instead of up to 154 of 1,666 |
+| [rendition-alignment](rendition-alignment.md) | One sequence number for all renditions | **Superseded** by media-timeline |
+| [encoder-restart](encoder-restart.md) | A listed body that arrives again means a restart | 8,000 generated cases pass; one case is undetectable |
+| [restored-resources](restored-resources.md) | A stored section or key serves only an encoder that ran when it was current | No wrong file in 2,000 generated cases |
+| [outage-segment](outage-segment.md) | Keep the intact start of ffmpeg's segment across an outage | Longest freeze 1.1 s instead of 2.4 s; ffmpeg 9 misses the limit with 1.9 s |
+| [crash-receipts](crash-receipts.md) | Write an upload's name before answering, without fsync | A crash reports what it lost; a power cut may not |
+| [direct-ingest](direct-ingest.md) | Libraries for the transports, own readers for the containers | A part reaches an edge after 47 ms by RTMP and 74 ms by SRT |
+| [packager](packager.md) | Measure the first segment; the first keyframe after 0.74 s ends each one | Variants are cut together; one segment of delay per connection |
+| [hls-pull](hls-pull.md) | The puller feeds the push adapter | 6 to 8 ms more on loopback |
+| [many-streams-ingest](many-streams-ingest.md) | Remove two scans under locks | 200 streams pass on 8 cores, with little slack |
+
+## Storage and takeover
+
+| Entry | Decision | Result |
+|---|---|---|
+| [one-replicated-object](one-replicated-object.md) | Each record embeds what its playlist entry needs | One replication path, for 0.2 to 1.5% more bytes |
+| [saved-status](saved-status.md) | Relay before the fsync; derive "saved" from inventories | A slow or full disk is off the delivery path |
+| [epochs](epochs.md) | The publisher proposes an epoch, without a quorum | Takeover with one origin down. Its lateness rule is **superseded** by lease |
+| [lease](lease.md) | Delivered media renews the writer's lease | Slow and partly failed encoders are replaced in 2.6 to 4.6 s; before, they were not |
+| [recovery](recovery.md) | Serve after a bounded time; delay readiness, grants and 404s | No saved segment denied on one core; on half a core some are |
+| [stream-budgets](stream-budgets.md) | Each rendition reserves its playlist's bytes | A large stream is refused and evicts nothing listed |
+| [incremental-inventories](incremental-inventories.md) | Send only the changed entries | 7.3 to 8.9 ms of CPU per segment instead of 8.6 to 10.8 |
+
+## Between nodes
+
+| Entry | Decision | Result |
+|---|---|---|
+| [peer-protocol](peer-protocol.md) | One HTTP/2 connection, exact numbers, one goroutine for all fetches | A failover needs no handshake |
+| [parent-ranking](parent-ranking.md) | Stable matching on a rendezvous hash | 15 edges per regional; a failure adds 1 or 2 to a sibling |
+| [failover-by-progress](failover-by-progress.md) | Leave a parent for missing progress | Hangs cost 360 to 390 ms instead of over 600; links near the stream's rate miss the 1 s target |
+| [failover](failover.md) | Leave a parent after fixed timeouts | **Superseded** by failover-by-progress |
+| [overload](overload.md) | Timeouts grow with the announced scheduling delay | 0 to 2 failovers instead of about 1,100. Its formula is **superseded** by failover-by-progress |
+| [hop-delay](hop-delay.md) | BBR, restarted between bursts; store and forward | p99 of about 210 ms over four 40 ms hops; cut-through gains 13 ms and is off |
+| [idle-cost](idle-cost.md) | Align periodic work to one timer grid | An idle edge uses 0.96% of a core instead of 1.45%. Its heartbeat interval is **superseded** by hop-cost |
+| [hop-cost](hop-cost.md) | Fewer wake-ups, and timer slack | 0.011 to 0.012 cores per edge instead of 0.020; the target of 0.01 is missed |
+| [many-streams](many-streams.md) | Plan one stream at a time | A relay's CPU time halves at 50 streams; many-streams-ingest continues it |
+
+## Playlists and players
+
+| Entry | Decision | Result |
+|---|---|---|
+| [playlist-rendering](playlist-rendering.md) | Render from self-contained records | A cold node renders the same bytes |
+| [player-failover](player-failover.md) | Backup variants and content steering | Default hls.js and video.js leave a hung edge; Shaka Player needs settings |
+| [stalled-request](stalled-request.md) | One 410 ends a hung request; pathways are cloned | Default hls.js is 2.1 to 2.8 s late, and survives a second crash |
+| [single-host-players](single-host-players.md) | A shared host name and a watchdog | Players without failover survive a crash; ffmpeg still ends at a hang |
+| [exoplayer](exoplayer.md) | Test against a model of ExoPlayer's source | Six rules are checked; ExoPlayer itself was not run |
+| [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
+| [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |
+| [demo-stream](demo-stream.md) | Repeat an embedded clip with advancing timestamps | Moving video without ffmpeg, in 411 kB |
+
+## Admission and routing
+
+| Entry | Decision | Result |
+|---|---|---|
+| [admission-controller](admission-controller.md) | Infer capacity from transfer times and a ramp | **Superseded** by reservations |
+| [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
+| [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
+| [routing-loads](routing-loads.md) | Versioned load records travel through the tree | Every edge knows of a silent zone after 1.0 s (simulated) |
+| [routing-joins](routing-joins.md) | Draw by room, and wait for a zone's last room | At most 971 joins a second at an edge instead of 12,171 (simulated) |
+| [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a second hang can need two timeouts |
+| [cdn](cdn.md) | URLs without a session, with reserved bandwidth | 1,000 viewers through a cache, without a stall |
+| [audience](audience.md) | Rising counters; admit first and end the oldest session later | Under 0.5% of an edge's CPU time |
+
+## An edge's transport
+
+| Entry | Decision | Result |
+|---|---|---|
+| [baseline](baseline.md) | `net/http`, as the reference for speed work | **Superseded** by event-loop |
+| [event-loop](event-loop.md) | Event loops that yield and leave a shared core | With the next two, 105 µs per viewer-second instead of 313, for plain HTTP on loopback |
+| [send-path](send-path.md) | Splice from kernel pages | About 108 µs instead of 186. Its TLS path is **superseded** by cipher |
+| [congestion-control](congestion-control.md) | BBR only for distant viewers | No stall at 0.1% loss, and half the cost nearby |
+| [cipher](cipher.md) | An own TLS 1.3 record writer, with OpenSSL's cipher | Records are encrypted from the shared body |
+| [bursts](bursts.md) | Size bursts by the line's rate, and pace from the loop | About 600 µs instead of 800 on household lines; harsh lines stall a little more than with Linux's default |
+| [order-of-service](order-of-service.md) | Least slack first, due within 1 s | The best p99 of four orders; it prevents no stall on a saturated edge |
+
+## Operation
+
+| Entry | Decision | Result |
+|---|---|---|
+| [cluster-file](cluster-file.md) | One YAML file without secrets, decoded from a node tree | Each error names its line and key |
+| [credentials](credentials.md) | One bundle per identity; rotation in three steps | Consecutive steps interoperate; open connections outlive a rotation |
+| [jwt-key-types](jwt-key-types.md) | Separate lists for public keys and secrets | No key file can act as a secret; one upgrade step |
+| [rolling-restart](rolling-restart.md) | A draining edge waits 2 s for a backup | 0 failed requests instead of 33 |
+| [status](status.md) | Ask the top tiers in parallel | One 800 ms timeout covers 974 nodes |
+
+## Tests and measurements
+
+| Entry | Decision | Result |
+|---|---|---|
+| [promise-check](promise-check.md) | Record a history from outside, then validate each promise | Every run and finding, the open ones included |
+| [simulation](simulation.md) | Drive the policies from a seeded event queue | 60,000 schedules pass; it found a deposed healthy writer |
+| [load-generator](load-generator.md) | An own client that compares with one shared copy | About 126 µs per viewer-second instead of 570 |
+| [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |
+| [benchmark-method](benchmark-method.md) | Tuned peers; a schedule instead of a controller | Runs on many machines need no control channel |
+| [household-path](household-path.md) | Emulate a line per viewer; count whole cores | The first release's edge cost more than nginx there: 1,123 µs against 931 |
+| [scale](scale.md) | Remove each bottleneck on the way to 974 nodes | 1.2 million viewers over plain HTTP, with a p99 of 541 ms |

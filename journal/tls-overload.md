@@ -43,7 +43,7 @@ less than about 40% during the surge. It was a scheduling problem, with three pa
 | Keep a refused client's connection open | The edge already does, for 60 s. The load generator closes it, which is the harder case. |
 | A `Retry-After` that grows with the crowd | The two present ranges hold the retries to about 100 a second, or 14% of this edge. No timeout came from them. |
 
-The chosen options were measured together. With them no request timed out in any run; [the manual](../docs/admission.md#measured-behaviour)
+The chosen options were measured together. With them no request timed out in any run; the manual of fcbe817
 has the figures.
 
 The wait in the queue also counted toward the 10 s header timeout, so the server closed clients for its own slowness. That failed the

@@ -102,9 +102,6 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
 	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= meanJoinShare
 	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, meanJoinShare), join.Demand, priority.measuredShare) >= meanJoinShare
-	if c.handshakeQueueTime > 0 { // The client has waited before its request was read, and the answer will wait again.
-		join.WaitTime += min(2*c.usage.HandshakeDelay, MaxJoinDelay/2)
-	}
 	hasTime := join.WaitTime < MaxJoinDelay
 	switch {
 	case c.countConfiguredRoom(join.Demand, priority) < 1 || c.isRecovering():
@@ -114,8 +111,7 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 		return Admit
 	case hasTime && (mayFit || max(join.WaitTime, c.fullTime) < minFullTime):
 		c.deferredDemand = c.deferredDemand.add(join.Demand, 1)
-		if c.handshakeQueueTime > 0 || !mayFit {
-			c.deferredDemand = c.deferredDemand.add(join.Demand, float64(LongDeferral/TickInterval-1)) // It stands for those that ask at the other ticks.
+		if c.handshakeQueueTime >= minFullTime || !fits {
 			return DeferLonger
 		}
 		return Defer
@@ -134,7 +130,7 @@ func (c *Controller) canStart(join Join) bool {
 		return false
 	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
-		(c.link.isSaturated() || c.link.sharedDelay == 0 && c.slowStart.admitJoin(join, c.reservations.sumSessionDemand().ByteRate))
+		(c.link.isSaturated() || !c.link.hasLongQueue() && c.slowStart.admitJoin(join, c.reservations.sumSessionDemand().ByteRate))
 }
 
 // AdmitWatching fills reservation, if claim fits, for a session from another edge or one that returns after a pause.

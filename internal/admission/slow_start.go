@@ -80,7 +80,7 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	// A still picture cannot prove its declared rate, least of all over slow lines.
 	if share := audience.FetchedShare; share > 0 && !link.hasQueuedRecently() {
 		s.limit = max(s.limit, stillPictureShare*link.provenRate/share)
-		if !mayHideQueue && s.stagnantTickCount < evidenceTickCount {
+		if !mayHideQueue && (audience.isDistant() || s.stagnantTickCount < evidenceTickCount) {
 			s.growthPerSecond = waitingGrowth * max(min(audience.TransferShare/householdTransferShare, 1/share), 1)
 		}
 	}

@@ -23,6 +23,9 @@ came out marked as a non-sync sample: the library ignores `first_sample_flags`, 
 15-line box walker now patches the fields in place, and the library remains as the test's independent
 check of the decode times. Seven players played two loops without a freeze.
 
+To give the demo parts, the clip is now stored in fragments of 80 ms and streamed to the publisher's packager,
+which replaced the demo's own playlist writer.
+
 ## Page
 
 The page joins with `fetch` and hands the playlist to hls.js, because hls.js ignores `Retry-After`, and

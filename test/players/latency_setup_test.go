@@ -15,14 +15,20 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 )
 
-// These prefixes of a player's script log its errors and define selectHeight, which forces a rendition.
+// These prefixes of a player's script log its errors and define selectHeight, which chooses a rendition
+// at the moments at which the player's own adaptation may.
 const (
 	hlsJSControl = `
+		let selectedHeight;
+		window.selectHeight = (height) => { selectedHeight = height; };
+		Hls.DefaultConfig.abrController = class extends Hls.DefaultConfig.abrController {
+			get nextAutoLevel() { return selectedHeight && this.forcedAutoLevel < 0 ? this.hls.levels.findIndex(({height}) => height === selectedHeight) : super.nextAutoLevel; }
+			set nextAutoLevel(level) { super.nextAutoLevel = level; }
+		};
 		Hls = class extends Hls {
 			constructor(config) {
 				super(config);
 				this.on(Hls.Events.ERROR, (_, error) => console.warn(error.details, error.fatal ? 'fatal' : '', error.error?.message));
-				window.selectHeight = (height) => { this.loadLevel = this.levels.findIndex((level) => level.height === height); };
 			}
 		};`
 	shakaControl = `

@@ -58,6 +58,38 @@ const createPlaylistLoader = (join, loadPolicy) => {
   };
 };
 
+/**
+ * @returns {typeof import('hls.js').AbrController} A controller that switches only between segments. After a switch
+ *   within one, hls.js overwrites the frames that are playing, and Chromium freezes until the next keyframe.
+ */
+const createAbrController = () => class extends Hls.DefaultConfig.abrController {
+  /** @type {import('hls.js').Part | null} */
+  #lastPart = null;
+
+  /** @param {Hls} hls */
+  constructor(hls) {
+    super(hls);
+    hls.on(Hls.Events.FRAG_LOADED, (_event, { frag, part }) => {
+      if (frag.type === 'main' && frag.sn !== 'initSegment') {
+        this.#lastPart = part;
+      }
+    });
+  }
+
+  get nextAutoLevel() {
+    const details = this.hls.latestLevelDetails;
+    const last = this.#lastPart;
+    // Until the next segment's first part is listed, hls.js would load the finished segment again in the new rendition.
+    const isWithinSegment = last && details && (last.fragment.sn >= details.lastPartSn
+      || details.partList?.some((part) => part.fragment.sn === last.fragment.sn && part.index > last.index));
+    return isWithinSegment && this.hls.loadLevel >= 0 ? this.hls.loadLevel : super.nextAutoLevel;
+  }
+
+  set nextAutoLevel(level) {
+    super.nextAutoLevel = level;
+  }
+};
+
 /** All times are values of performance.now. */
 class PlaybackSession {
   hls;
@@ -93,6 +125,7 @@ class PlaybackSession {
     const hasParts = join.playlist.includes('/parts.m3u8');
     this.hls = new Hls({
       pLoader: createPlaylistLoader(join, this.#playlistPolicy.default),
+      abrController: createAbrController(),
       playlistLoadPolicy: this.#playlistPolicy,
       fragLoadPolicy: createLoadPolicy(1500),
       keyLoadPolicy: createLoadPolicy(1500),

@@ -65,6 +65,7 @@ alone stops for 250 ms cannot be told from one that hangs.
 
 **Cold tiers.** With a fourfold deadline for only the first record, 225 edges that started together on 8 cores made 16 failovers. It now lasts
 until the window is loaded, and they made none. The fix to backfill below falls between the two runs.
+With 900 cold edges on 32 idle cores, in three alternating runs, fcbe817 made 19, 2 and 0 failovers, and this policy none.
 
 **Backfill.** Priorities in the sender do not help once bytes sit in a router's buffer, so the child limits what it asks for, to what backfill
 delivered in the last 50 ms. A cold edge on loopback has its window after 50 to 150 ms. My first version refilled the window only on the timer and took

@@ -46,3 +46,4 @@ but not the last step above. Neither failed over.
 
 **Watch traffic rose.** Catalogs now travel as changes and the lists of siblings are gone, but routing sends every edge's load up both watches of every
 tier, and a digest down, four times a second.
+With the last step, a regional had 105 to 109 kB/s in three later runs, against 57 to 60 for fcbe817.

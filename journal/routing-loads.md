@@ -39,3 +39,8 @@ is now either full, while loads or health change, or has 16 records: 2,560 bytes
 - An edge with fewer than ten viewers reports unlimited room, which would cancel every deficit. It assumes the others' mean limit.
 
 The old directory had 249 lines. The package that replaces it has 1269.
+
+## A crash is reported at once
+
+video.js leaves a crashed edge only when steering tells it to, and steering waited for the 1 s of silence. One run took 2.11 s against the
+limit of 2 s. A parent now declares its child down when that child's watch closes. An edge that only changed its parent is healthy again with its next reports.

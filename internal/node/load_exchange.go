@@ -48,6 +48,14 @@ func (e *loadExchange) receiveMessage(topic string, value json.RawMessage, merge
 	}
 }
 
+// expireChild reports an edge's crash at once. A draining node closes its children's connections itself.
+func (n *Node) expireChild(name string) {
+	if !n.isDraining.Load() && n.loads.table.ExpireEdge(routing.ComputeEdgeID(name), time.Now()) {
+		wakeup.Send(n.loads.reportDue)
+		wakeup.Send(n.loads.digestDue)
+	}
+}
+
 func encodeLoads(message []byte) json.RawMessage {
 	if len(message) == 0 {
 		return nil

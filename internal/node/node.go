@@ -89,7 +89,7 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	n.loads = newLoadExchange(cluster)
 	n.peers, err = peer.Listen(peer.ServerOptions{
 		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,
-		OnReported: n.loads.receiveReport,
+		OnReported: n.loads.receiveReport, OnChildLost: n.expireChild,
 	})
 	if err != nil {
 		return err

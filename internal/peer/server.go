@@ -41,6 +41,8 @@ type ServerOptions struct {
 	Logger     *slog.Logger
 	// OnReported receives each changed topic of a watcher. It is called concurrently, must not block, and may be nil.
 	OnReported func(topic string, value json.RawMessage)
+	// OnChildLost, if set, receives the name of a child whose watch ended while this node was its parent.
+	OnChildLost func(name string)
 }
 
 // Server answers other nodes, and on origins publishers and operators.
@@ -48,12 +50,13 @@ type Server struct {
 	// Arrivals receives the frames that the node is fetching, to forward them as they arrive.
 	Arrivals Arrivals
 
-	store      *cache.Store
-	source     Source
-	mux        *http.ServeMux
-	server     *http.Server
-	listener   net.Listener
-	onReported func(topic string, value json.RawMessage)
+	store       *cache.Store
+	source      Source
+	mux         *http.ServeMux
+	server      *http.Server
+	listener    net.Listener
+	onReported  func(topic string, value json.RawMessage)
+	onChildLost func(name string)
 
 	segmentsSent prometheus.Counter
 	bytesSent    prometheus.Counter
@@ -87,7 +90,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s := &Server{
 		store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
-		stop: func() {}, onReported: options.OnReported,
+		stop: func() {}, onReported: options.OnReported, onChildLost: options.OnChildLost,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
 		bytesSent: metrics.NewCounter(prometheus.CounterOpts{

@@ -88,10 +88,14 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		s.mu.Lock()
 		delete(s.watchers, self)
-		if s.newestWatchers[identity.Name] == self {
+		isNewest, wasChild := s.newestWatchers[identity.Name] == self, self.report.IsParent
+		if isNewest {
 			delete(s.newestWatchers, identity.Name)
 		}
 		s.mu.Unlock()
+		if isNewest && wasChild && s.onChildLost != nil {
+			s.onChildLost(identity.Name)
+		}
 		s.Refresh()
 	}()
 

@@ -189,11 +189,28 @@ func (t *Table) ExpireSilentEdges(now time.Time) {
 	for _, entry := range t.entries {
 		// Reports arrive just after a tick, so without the margin the timeout would last one more interval.
 		if entry.load.IsHealthy && entry.isBelow(now) && now.Sub(entry.updatedAt) > silenceTimeout-ExchangeInterval/2 {
-			// The new version is above a last report that took another path, and below those of an edge that still runs.
-			entry.version += uint64((silenceTimeout / 2).Milliseconds())
-			entry.load.IsHealthy, entry.updatedAt = false, now
+			entry.markDown(now)
 		}
 	}
+}
+
+// ExpireEdge declares the edge called id down without waiting for its silence, because it has closed its
+// connection to this node, its parent. It reports whether the edge counted as healthy.
+func (t *Table) ExpireEdge(id EdgeID, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	entry := t.byID[id]
+	if entry == nil || !entry.load.IsHealthy || now.Sub(entry.reportedAt) > silenceTimeout/2 {
+		return false
+	}
+	entry.markDown(now)
+	return true
+}
+
+// markDown chooses a version above a last report that took another path, and below those of an edge that still runs.
+func (e *tableEntry) markDown(now time.Time) {
+	e.version += uint64((silenceTimeout / 2).Milliseconds())
+	e.load.IsHealthy, e.updatedAt = false, now
 }
 
 // BuildReport returns the message for the parents: the records of this node's subtree.

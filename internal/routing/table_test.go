@@ -90,3 +90,22 @@ func FuzzMergeReport(f *testing.F) {
 		}
 	})
 }
+
+func TestClosedConnectionMarksAnEdgeDownUntilItReportsAgain(t *testing.T) {
+	var edge, parent Table
+	edges, id, now := []Edge{{Name: "edge-1"}}, ComputeEdgeID("edge-1"), time.Unix(1_800_000_000, 0)
+	edge.SetEdges(edges)
+	parent.SetEdges(edges)
+	sendReport := func() (hasChangedHealth bool) {
+		now = now.Add(3 * ExchangeInterval)
+		edge.SetOwnLoad(id, Load{IsHealthy: true}, now)
+		return parent.MergeReport(edge.BuildReport(now), now)
+	}
+	sendReport()
+	if parent.ExpireEdge(id, now.Add(silenceTimeout)) || parent.ExpireEdge(ComputeEdgeID("regional-1"), now) {
+		t.Error("expected no effect for an edge that reports elsewhere, or for another tier")
+	}
+	if !parent.ExpireEdge(id, now) || !sendReport() {
+		t.Error("expected the edge to be down until its next report")
+	}
+}

@@ -35,6 +35,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | Entry | Decision | Result |
 |---|---|---|
 | [peer-protocol](peer-protocol.md) | One HTTP/2 connection, exact numbers, one goroutine for all fetches | A failover needs no handshake |
+| [parts](parts.md) | Relay verified parts, then only the rest of the segment | No cost for streams without parts; 1.16 times nginx's efficiency, against a target of 2 |
 | [parent-ranking](parent-ranking.md) | Stable matching on a rendezvous hash | 15 edges per regional; a failure adds 1 or 2 to a sibling |
 | [failover-by-progress](failover-by-progress.md) | Leave a parent for missing progress | Hangs cost 360 to 390 ms instead of over 600; links near the stream's rate miss the 1 s target |
 | [failover](failover.md) | Leave a parent after fixed timeouts | **Superseded** by failover-by-progress |
@@ -55,12 +56,15 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [exoplayer](exoplayer.md) | Test against a model of ExoPlayer's source | Six rules are checked; ExoPlayer itself was not run |
 | [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
 | [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |
+| [part-duration](part-duration.md) | Parts of 200 ms | 0.66 s from capture to screen; other players than segrelay's still freeze at switches |
+| [player-states](player-states.md) | Video is live once the playlist has grown | No clock is needed, and old video is not shown as live |
 | [demo-stream](demo-stream.md) | Repeat an embedded clip with advancing timestamps | Moving video without ffmpeg, in 411 kB |
 
 ## Admission and routing
 
 | Entry | Decision | Result |
 |---|---|---|
+| [reservations](reservations.md) | Sessions reserve their peak rate; only capacity is measured | 85 to 90% of a link is used instead of 81 to 261%; the targets for stalls and startup are missed, and two long tests fail |
 | [admission-controller](admission-controller.md) | Infer capacity from transfer times and a ramp | **Superseded** by reservations |
 | [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
@@ -78,7 +82,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [event-loop](event-loop.md) | Event loops that yield and leave a shared core | With the next two, 105 µs per viewer-second instead of 313, for plain HTTP on loopback |
 | [send-path](send-path.md) | Splice from kernel pages | About 108 µs instead of 186. Its TLS path is **superseded** by cipher |
 | [congestion-control](congestion-control.md) | BBR only for distant viewers | No stall at 0.1% loss, and half the cost nearby |
-| [cipher](cipher.md) | An own TLS 1.3 record writer, with OpenSSL's cipher | Records are encrypted from the shared body |
+| [cipher](cipher.md) | An own TLS 1.3 record writer, with OpenSSL's cipher | 13 to 22% less CPU time on one machine, and 5% more on another |
 | [bursts](bursts.md) | Size bursts by the line's rate, and pace from the loop | About 600 µs instead of 800 on household lines; harsh lines stall a little more than with Linux's default |
 | [order-of-service](order-of-service.md) | Least slack first, due within 1 s | The best p99 of four orders; it prevents no stall on a saturated edge |
 

@@ -40,7 +40,8 @@ fetch, and every stream's demand once a second, caused a pass over all rendition
 
 Two smaller quadratic costs went with it: a child's blocked fetch woke whenever any rendition was added, and a waiting join built the whole catalog.
 
-Cores per process on 8 shared cores, with the method in [sizing](../docs/sizing.md#many-streams). "After" includes the disk writer's set of pending
+Cores per process on 8 shared cores, with a publisher, 2 origins, 2 shields, 2 edges and two viewers per stream. Each stream has four renditions
+in 1 s segments, at 0.5% of the reference bitrates. "After" includes the disk writer's set of pending
 files and an upload queue that does not scan the spool. With the relay's change alone, at 50 streams, a shield went from 0.59 to 0.32 and an edge from 0.53 to 0.23.
 
 | Streams | | Edge | Shield | Origin | Publisher | Delivery p99 | Stalls |

@@ -9,7 +9,7 @@ Shorter parts lower the latency, and cost requests and buffer. Which duration sh
 The test draws the wall clock into each frame, and x264 pushes it by RTMP at 30 frames a second with 1 s segments. Chromium reads
 the clock back from every displayed frame. A freeze is 200 ms without a new frame, whether or not the player reports a stall.
 Four tiers of two nodes and all players share 8 reserved cores of an AMD EPYC virtual machine. The commands are in
-[the manual](../docs/players.md#running-the-tests).
+[CONTRIBUTING.md](../CONTRIBUTING.md#players).
 
 "Tuned" hls.js has no worker and `maxLiveSyncPlaybackRate` 1.1. "Documented" replaces that setting with a `timeupdate` handler.
 

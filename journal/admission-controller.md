@@ -1,5 +1,7 @@
 # Finding an edge's capacity without being told
 
+[Admission by reservation](reservations.md) has replaced this model.
+
 ## The problem
 
 An edge with no configured limit is offered three times what it can carry, at up to 1,000 joins a second. It must stall
@@ -175,7 +177,7 @@ Visiting every session on each tick took 4.1% of an edge's CPU at 1,300 viewers,
 now samples an eighth of the sessions, and a direct-mapped array sits in front of the map. `BenchmarkPlaybackCycle`, one
 viewer's held reload, released reload and segment, takes 1.7 µs and allocates nothing.
 
-## What I would tell the next person
+## Lessons
 
 The controller is a collection of heuristics, because one signal never separated a full link from slow viewers. The
 proven throughput was right in every trace in which the link was saturated. The difficulty is knowing that it was. The

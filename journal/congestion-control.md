@@ -42,4 +42,4 @@ leaving BBR does not turn it off. Sockets now start without it (2293263).
 
 **What this does to the benchmark.** It runs on loopback, so segrelay avoids BBR there and the other caches do not. An operator can
 give them the same saving with a sysctl, at the price of the first table. With Reno for all, in a network namespace, the plain advantage
-over nginx 1.31 is 1.8× instead of 2.35×. With BBR for all it is 1.1×. [docs/performance.md](../docs/performance.md) gives all three.
+over nginx 1.31 is 1.8× instead of 2.35×. With BBR for all it is 1.1×.

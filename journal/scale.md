@@ -1,7 +1,7 @@
 # Reaching 1.2 million viewers
 
 The steps were 15 nodes on loopback, 107 nodes and 128,000 viewers on 20 machines, 974 nodes with few viewers, and then
-the full load. Each bottleneck below was met in one of them. [docs/scale.md](../docs/scale.md) has the present figures.
+the full load. Each bottleneck below was met in one of them. [docs/scale.md](../docs/scale.md) has the figures.
 
 ## Idle nodes
 

@@ -112,7 +112,11 @@ func (w *Writer) reportUnpublished(rendition *spooledRendition, abandoned replic
 	}
 	first, last := lost[0], lost[len(lost)-1]
 	rendition.nextLossMSN = last.MSN + 1
-	w.options.ReportLoss(fmt.Sprintf("MSNs %d to %d of rendition %s are lost: no origin confirmed them, and %s", first.MSN, last.MSN, first.Rendition, reason))
+	condition := ""
+	if last.Epoch.Publisher != w.options.Publisher { // The origins' confirmations do not survive a restart.
+		condition = " unless an earlier process uploaded them"
+	}
+	w.options.ReportLoss(fmt.Sprintf("MSNs %d to %d of rendition %s are lost%s: no origin confirmed them, and %s", first.MSN, last.MSN, first.Rendition, condition, reason))
 }
 
 // TrimSpools drops segments until the spools of all writers hold at most maxBytes together. It takes the oldest segment

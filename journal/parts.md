@@ -55,3 +55,17 @@ with 651 ms after. Whole segments of a stream with parts cost 791 µs, with 729 
 - A whole upload that replaced a lost part was listed as one part longer than `PART-TARGET`. It is now split, unless several were lost.
 - The first load viewer reloaded and then fetched, which takes two round trips per part. On the lines alone its p99 was about 500 ms.
   With the hint requested concurrently, 200 viewers have 152 ms.
+
+## Wrong answers at ingest
+
+Each has a test that failed before its correction.
+
+| Symptom | Cause | Correction | Cost |
+|---|---|---|---|
+| A segment closed early, with no gap or discontinuity after it | The sequencer chose a gap for the absent parts, but only closed the segment | The rest of the segment becomes a gap | Siblings keep equal MSNs, so a variant's gap replaces its next segment, with a report |
+| An old segment followed newer ones | A late first part was compared with the whole segment's checksum. With a stale playlist, that proved an encoder restart | A file that arrives only once is no evidence | |
+| Several lost parts were listed as one, above `PART-TARGET` | Only one lost part was cut out of the whole upload | Lost parts are located by their neighbours, and adjacent ones by fMP4 fragments | Without such boundaries the segment ends early, with a report |
+| A restarted publisher repeated the interrupted segment | Nothing compared the whole upload with the grant's head | A segment that began when the head did is rejected | Its remaining parts are lost, with a report: they would follow a discontinuity without a keyframe |
+| An SRT shutdown lost the frames within the latency: 40 of 40 with 1 s | The library discards its buffer at once | A logger that blocks at the shutdown event postpones the close for up to 4 s | It depends on the library's log topic, which the test covers |
+| Audio after the last picture was lost without a report | The last part had been closed early | An open segment gets a last part with that audio | After a complete segment it is only reported; a segment without video was not tried in players |
+| Parts of two segments were joined (found by the generated encoder) | A later part was matched by its index alone, after the start of its segment had been rejected | Skipped media ends the open segment | |

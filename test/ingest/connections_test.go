@@ -162,25 +162,25 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 			if strings.HasPrefix(name, "GStreamer") {
 				program, arguments = clustertest.RequireProgram(t, "gst-launch-1.0"), test.output
 			}
+			arguments = strings.ReplaceAll(arguments, "{srt}", "{srt}&linger=5") // Otherwise the caller discards its unsent packets when it closes.
 			if output, err := exec.Command(program, strings.Fields(strings.ReplaceAll(urls.expand(arguments), "{clip}", clip))...).CombinedOutput(); err != nil {
 				t.Fatalf("%s: %v: %s", program, err, output)
 			}
 			histories := startViewer(t, f.joinURL, len(test.renditions)).waitUntil("EXT-X-ENDLIST", func(watched history) bool { return watched.versions[len(watched.versions)-1].EndList })
 
-			var missingVideoCount, missingAudioCount int
-			if strings.Contains(name, "SRT") {
-				missingVideoCount, missingAudioCount = 30, 45 // Closing an SRT connection discards the packets within its latency.
-			} else if strings.Contains(name, "fMP4") {
-				missingAudioCount = 3 // They follow the DTS of the last picture, which completed the last part.
-			}
+			reportedCounts := countReportedAudioFrames(t, f)
 			for index, rendition := range test.renditions {
 				segments := histories[rendition].segments
 				file := writeSegments(t, segments)
 				expected, actual := listFrames(t, clip, fmt.Sprint("v:", index)), listFrames(t, file, "v:0")
 				offset := actual[0].pts - expected[0].pts
-				clustertest.Must(t, compareFrames(expected, actual, offset, missingVideoCount))
+				clustertest.Must(t, compareFrames(expected, actual, offset, 0))
 				if expected = listFrames(t, clip, "a:0"); strings.HasPrefix(name, "GStreamer") {
 					expected = expected[1 : len(expected)-1] // GStreamer gives the priming frame no time of its own, and omits the last frame.
+				}
+				missingAudioCount := reportedCounts[rendition]
+				if missingAudioCount > 3 || missingAudioCount > 0 && !strings.Contains(name, "fMP4") {
+					t.Errorf("rendition %s lost its last %d audio frames", rendition, missingAudioCount)
 				}
 				clustertest.Must(t, compareFrames(expected, listFrames(t, file, "a:0"), offset, missingAudioCount))
 				if reference := histories[test.renditions[0]].segments; len(segments) < 4 || segments[3].MSN != reference[3].MSN {
@@ -188,9 +188,25 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 				}
 				expectAttributes(t, f.joinURL, index, rendition, segments, strings.Contains(name, "H.265"))
 			}
-			expectNoProblem(t, f)
 		})
 	}
+}
+
+// countReportedAudioFrames returns, by rendition, the audio frames that are reported as lost after the last video
+// segment. Any other problem fails the test.
+func countReportedAudioFrames(t *testing.T, f *fixture) map[string]int {
+	t.Helper()
+	frameCounts := map[string]int{}
+	for _, problem := range readStatus(t, f.publisher).Problems {
+		var frameCount int
+		var rendition string
+		_, report, _ := strings.Cut(problem.Message, ": the last ")
+		if _, err := fmt.Sscanf(report, "%d audio frames of rendition %s", &frameCount, &rendition); err != nil {
+			t.Errorf("the publisher reports a problem: %+v", problem)
+		}
+		frameCounts[rendition] += frameCount
+	}
+	return frameCounts
 }
 
 // expectAttributes compares the variant at index with its segments.

@@ -43,6 +43,8 @@ type file struct {
 	resource *segment.Resource
 	// needsNoReport is true if the file repeats a paired one, or if its loss has been reported.
 	needsNoReport bool
+	// isOverdue is true for the first upload of a path that began more than duplicateTimeout after its entry was paired.
+	isOverdue bool
 }
 
 // fileStore holds the newest unconsumed body of each path.
@@ -116,10 +118,12 @@ func (s *fileStore) fail(upload Upload, now time.Time) {
 }
 
 func (s *fileStore) complete(upload Upload, data []byte, now time.Time) {
-	if s.finish(upload); s.takeDuplicate(upload) {
+	s.finish(upload)
+	isExpected, isTimely := s.takeDuplicate(upload)
+	if isTimely {
 		return
 	}
-	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now}
+	stored := &file{Upload: upload, data: data, checksum: crc32.ChecksumIEEE(data), completedAt: now, usedAt: now, isOverdue: isExpected}
 	previous := s.files[upload.path]
 	if paired := s.paired.find(upload.path); paired != nil {
 		stored.needsNoReport = paired.checksum == stored.checksum

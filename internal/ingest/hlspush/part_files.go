@@ -1,7 +1,6 @@
 package hlspush
 
 import (
-	"bytes"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -89,39 +88,9 @@ func (a *Adapter) discardDuplicates(current *history, paired *entry, now time.Ti
 	}
 }
 
-// splitSegment returns the bodies of the parts of paired, of which one was lost and is cut out of segmentBody.
-// It returns nil if more were lost, or if the bytes differ.
-func (a *Adapter) splitSegment(current *history, paired *entry, segmentBody []byte, now time.Time) (bodies [][]byte) {
-	if paired.hasEncryptedParts {
-		return nil
-	}
-	if paired.number == current.floor {
-		bodies = slices.Clone(current.appended.bodies)
-	}
-	lostIndex := -1
-	for index := len(bodies); index < len(paired.parts); index++ {
-		if arrived := a.files.findPart(paired.parts[index], now); arrived != nil {
-			bodies = append(bodies, arrived.data)
-		} else if lostIndex < 0 {
-			bodies, lostIndex = append(bodies, nil), index
-		} else {
-			return nil
-		}
-	}
-	if lostIndex < 0 {
-		return nil
-	}
-	lostBody, hasPrefix := bytes.CutPrefix(segmentBody, slices.Concat(bodies[:lostIndex]...))
-	lostBody, hasSuffix := bytes.CutSuffix(lostBody, slices.Concat(bodies[lostIndex:]...))
-	if bodies[lostIndex] = lostBody; !hasPrefix || !hasSuffix || len(lostBody) == 0 {
-		return nil
-	}
-	return bodies
-}
-
-// takeDuplicate reports whether upload is one that discardDuplicates expects.
-func (s *fileStore) takeDuplicate(upload Upload) bool {
+// takeDuplicate reports whether upload is one that discardDuplicates expects, and whether it began within duplicateTimeout.
+func (s *fileStore) takeDuplicate(upload Upload) (isExpected, isTimely bool) {
 	pairedAt, isExpected := s.duplicates[upload.path]
 	delete(s.duplicates, upload.path)
-	return isExpected && upload.startedAt.Sub(pairedAt) < duplicateTimeout
+	return isExpected, isExpected && upload.startedAt.Sub(pairedAt) < duplicateTimeout
 }

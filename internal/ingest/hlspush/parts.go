@@ -118,7 +118,7 @@ func (a *Adapter) appendPart(current *history, media sequencer.Media, part liste
 func (a *Adapter) appendSegment(current *history, listed *entry, media sequencer.Media, now time.Time) (err error) {
 	open := current.appended
 	defer func() { current.appended = openSegment{} }()
-	if !media.IsAbsent && len(listed.partBodies) > len(open.bodies) {
+	if !media.IsAbsent && !media.MayRepeatHead && len(listed.partBodies) > len(open.bodies) {
 		for index := len(open.bodies); index < len(listed.partBodies); index++ {
 			media.HasMoreParts = index+1 < len(listed.partBodies)
 			err = errors.Join(err, a.appendPart(current, media, listed.parts[index], listed.partBodies[index], now))
@@ -136,6 +136,9 @@ func (a *Adapter) appendSegment(current *history, listed *entry, media sequencer
 		media.IsAbsent, remainder = true, nil
 	} else if len(remainder) == 0 && !media.IsAbsent {
 		last.duration = 0
+	} else if last.duration > current.partTarget+maxFrameDuration && !media.IsAbsent {
+		a.output.ReportProblem("%s ends after %d parts: several later ones did not arrive, and together they exceed PART-TARGET", media.Label, len(open.bodies))
+		media.IsAbsent, remainder = true, nil
 	}
 	return a.appendPart(current, media, last, remainder, now)
 }

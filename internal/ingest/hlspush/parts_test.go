@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const partsPerSegment = 4
@@ -207,15 +209,67 @@ func TestEncryptedPartsAreRelayedAsWholeSegments(t *testing.T) {
 	}
 }
 
-func TestRestartedPublisherResumesAtTheStartOfTheInterruptedSegment(t *testing.T) {
+func TestRestartedPublisherRepeatsNoPart(t *testing.T) {
+	// In the second case, the outage ends within a segment of which no part was published.
+	for _, resumePosition := range []int{14, 18} {
+		e := &partEncoder{fixture: newFixture(t), label: "x"}
+		e.pushParts(0, 14)
+		open := e.openSegments["a"]
+		closed, _ := open.Assemble(open[0].Epoch)
+		e.published["a"], e.openSegments["a"] = append(e.published["a"], closed), nil
+		e.advance(time.Duration(resumePosition-14) * partDuration)
+		e.restartPublisher()
+		e.pushParts(resumePosition, 24)
+		if e.expect(e.formatSegments(3)+" x12x13 | x16x17x18x19 x20x21x22x23", "a"); resumePosition == 14 {
+			e.expectProblem("segment s3.m4s of rendition a was not published: the publisher restarted after 2 of its parts")
+		}
+	}
+}
+
+func TestSeveralLostPartsStayWithinThePartTarget(t *testing.T) {
+	const fragmentLabel = "\x00\x00\x00\x08moof\x00\x00\x00\x0amdat"
+	for name, test := range map[string]struct {
+		label             string
+		lostPositions     []int
+		expectedPartCount int
+	}{
+		"separate parts":        {"x", []int{13, 15}, partsPerSegment},
+		"adjacent fragments":    {fragmentLabel, []int{13, 14}, partsPerSegment},
+		"adjacent opaque parts": {"x", []int{13, 14}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := &partEncoder{fixture: newFixture(t), label: test.label}
+			for position := range 22 {
+				e.advance(partDuration)
+				for index, upload := range e.listUploads(position) {
+					if index > 0 || !slices.Contains(test.lostPositions, position) {
+						upload()
+					}
+				}
+			}
+			closed := e.published["a"][3]
+			if len(closed.Parts) != test.expectedPartCount || closed.PartTarget != partDuration || string(closed.Body) != e.formatParts(12, 12+test.expectedPartCount) ||
+				slices.ContainsFunc(closed.Parts, func(part segment.PartEntry) bool { return part.Size != len(e.formatPart(0)) }) {
+				t.Fatalf("expected %d equal parts of %s, got %+v", test.expectedPartCount, partDuration, closed.Parts)
+			}
+			if test.expectedPartCount < partsPerSegment {
+				e.expectProblem("segment s3.m4s ends after 1 parts")
+			} else {
+				e.expectEveryUploadUsed()
+			}
+		})
+	}
+}
+
+func TestLatePartAndStalePlaylistAreNoEncoderRestart(t *testing.T) {
 	e := &partEncoder{fixture: newFixture(t), label: "x"}
-	e.pushParts(0, 14)
-	open := e.openSegments["a"]
-	closed, _ := open.Assemble(open[0].Epoch)
-	e.published["a"], e.openSegments["a"] = append(e.published["a"], closed), nil
-	e.restartPublisher()
-	e.pushParts(14, 24)
-	e.expect(e.formatSegments(3)+" x12x13 | x12x13x14x15 x16x17x18x19 x20x21x22x23", "a")
+	e.pushParts(0, 12)
+	e.advance(partDuration)
+	e.pushParts(13, 32)
+	e.put("p12.m4s", e.formatPart(12))
+	e.putPlaylist(15)
+	e.pushParts(32, 44)
+	e.expect(e.formatSegments(11), "a")
 }
 
 func TestPartsAfterALostOneKeepTheirBoundaries(t *testing.T) {

@@ -49,7 +49,8 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 	}
 	for _, listed := range received.entries {
 		body, known := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
-		if body == nil && len(listed.parts) > 0 {
+		isFirstPart := body == nil && len(listed.parts) > 0
+		if isFirstPart {
 			body = files.files[files.resolvePath(listed.parts[0].paths)]
 		}
 		if listed.isListedTwice && known != nil && result.advances {
@@ -68,6 +69,9 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 			result.matchCount++
 			if body == nil || !known.isPaired && !isLateBody(known, body) {
 				continue
+			}
+			if len(listed.parts) > 0 && (!known.isPaired || body.isOverdue && (isFirstPart || body.checksum == known.checksum)) {
+				continue // The file is delayed, and has arrived only once.
 			}
 			// The same bytes with the same program date-time are a retry.
 			isChanged := known.isPaired && body.checksum != known.checksum

@@ -41,9 +41,10 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 		arrivals := e.generateFrames(source)
 		clustertest.Must(t, writeFrames(arrivals)[source])
 		clustertest.Must(t, source.Close(true, startTime.Add(e.duration)))
-		if recorder.RunCount != 1 || len(recorder.Problems) > 0 || !recorder.HasEnded {
-			t.Fatalf("expected one run that ends without a problem, got %d runs and %q", recorder.RunCount, recorder.Problems)
+		if recorder.RunCount != 1 || !recorder.HasEnded {
+			t.Fatalf("expected one run that ends, got %d runs and %q", recorder.RunCount, recorder.Problems)
 		}
+		var expectedProblems []string
 		reference := recorder.Media["video"]
 		offset := reference[0].Start - e.firstDTS
 		expectTrack := func(rendition string, trackID int, codec packager.Codec, id int, timescale int64) {
@@ -53,6 +54,12 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 			// Multiplexed audio may outlast the last picture.
 			if len(actual) > len(expected) || len(actual) < len(expected) && (trackID == 1 || expected[len(actual)].DTS-e.firstDTS < e.duration-e.frameDuration) {
 				t.Fatalf("%s of %s: expected %d samples, got %d", codec, rendition, len(expected), len(actual))
+			}
+			if missingCount := len(expected) - len(actual); missingCount > 0 {
+				if parts := recorder.Media[rendition]; parts[len(parts)-1].Duration == 0 {
+					t.Errorf("%s lacks %d audio frames although its last segment was open", rendition, missingCount)
+				}
+				expectedProblems = append(expectedProblems, fmt.Sprintf("test: the last %d audio frames of rendition %s were not published: they follow its last video segment", missingCount, rendition))
 			}
 			for index, sample := range actual {
 				if sample.text != getText(expected[index].Data) || (sample.pts-offset-expected[index].PTS).Abs() > 2*time.Millisecond || index > 0 && sample.dts != actual[index-1].end {
@@ -72,6 +79,9 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 		if e.audioCount == 2 {
 			expectTrack("audio", 1, packager.CodecAAC, 0, sampleRate)
 			expectTrack("audio-2", 1, packager.CodecAAC, 1, sampleRate)
+		}
+		if !slices.Equal(recorder.Problems, expectedProblems) {
+			t.Errorf("expected the problems %q, got %q", expectedProblems, recorder.Problems)
 		}
 		expectTimelyPartsWithinBandwidth(t, e, recorder)
 	})

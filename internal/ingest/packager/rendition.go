@@ -161,10 +161,16 @@ func (r *rendition) emitParts(isFinal bool, now time.Time) error {
 		audioEnd := next.end
 		if isFinal && len(r.cutter.closed) == 0 {
 			audioEnd += maxAudioOverhang
+			if next.end == next.start && len(r.audioQueue) > 0 { // The part that would only end the segment carries the audio.
+				next.end = min(r.audio.nextDTS, next.start+min(r.cutter.partTarget, r.cutter.maxSegmentDuration-r.publishedDuration))
+			}
 		}
 		if err := r.emitPart(next, audioEnd, now); err != nil {
 			return fmt.Errorf("package rendition %s: %w", r.name, err)
 		}
+	}
+	if isFinal && len(r.audioQueue) > 0 {
+		r.source.ReportProblem(now, "the last %d audio frames of rendition %s were not published: they follow its last video segment", len(r.audioQueue), r.name)
 	}
 	return nil
 }

@@ -28,7 +28,9 @@ const (
 
 // Listen listens on the UDP address.
 func Listen(address string) (gosrt.Listener, error) {
-	return gosrt.Listen("srt", address, gosrt.DefaultConfig())
+	settings := gosrt.DefaultConfig()
+	settings.Logger = drainingLogger{gosrt.NewLogger(nil)}
+	return gosrt.Listen("srt", address, settings)
 }
 
 // ParseStreamID returns the path in streamID, which is either the path or has the access control syntax "#!::r=PATH,m=publish".
@@ -70,15 +72,21 @@ func Receive(request gosrt.ConnRequest, sink packager.Sink) error {
 		return err
 	}
 	defer conn.Close()
-	stream := newDemuxer(sink)
+	reader, stream := &packetReader{conn: conn}, newDemuxer(sink)
+	packetReaders.Store(conn.SocketId(), reader)
+	defer packetReaders.Delete(conn.SocketId())
 	for {
 		_ = conn.SetReadDeadline(time.Now().Add(idleTimeout)) // It never fails.
 		received, err := conn.ReadPacket()
 		if reason := conn.CloseReason(); err != nil && errors.Is(reason, gosrt.ErrPeerShutdown) {
+			if unreadCount := reader.countUnreadPackets(); unreadCount > 0 {
+				sink.ReportProblem("the last %d packets were not published: they were not read within %s of the caller's shutdown", unreadCount, drainTimeout)
+			}
 			return stream.flush()
 		} else if err != nil {
 			return cmp.Or(reason, err)
 		}
+		reader.readCount.Add(1)
 		if err := stream.write(received.Data()); err != nil {
 			return err
 		}

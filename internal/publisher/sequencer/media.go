@@ -58,6 +58,8 @@ type Media struct {
 	IsIndependent bool
 	// IsAbsent declares that the media of this interval will never be appended. The adapter reports why.
 	IsAbsent bool
+	// MayRepeatHead marks a whole segment whose first parts an earlier process of the publisher may have received.
+	MayRepeatHead bool
 	// Outage may be set in the first media of a resumed run.
 	Outage Outage
 	// Discontinuity is the encoder's own EXT-X-DISCONTINUITY.

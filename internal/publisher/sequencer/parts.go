@@ -7,6 +7,9 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
+// maxRoundingError bounds the difference between EXTINF and the sum of the parts' durations.
+const maxRoundingError = 10 * time.Millisecond
+
 // Supply is what an adapter has appended of one segment.
 type Supply struct {
 	Size     int
@@ -61,10 +64,11 @@ func (t *track) hasWholeSegment() bool {
 
 // sealLaterPart drafts media, which continues the head of owner in target. Absent media ends the segment instead.
 // Tags apply to whole segments, so those of media move to the next one.
-func (s *Sequencer) sealLaterPart(owner *track, media *Media, target *period) {
+func (s *Sequencer) sealLaterPart(owner *track, media *Media, target *period, now time.Time) {
 	owner.carryTags(media)
 	owner.next = Position{MSN: owner.head.MSN + 1}
 	if media.IsAbsent {
+		s.declareLostParts(owner, media, target, now)
 		return
 	}
 	if media.HasMoreParts {
@@ -76,6 +80,38 @@ func (s *Sequencer) sealLaterPart(owner *track, media *Media, target *period) {
 	s.addDraft(record, media)
 	owner.head.Duration += media.Duration
 	owner.extendTimeline(media, target)
+}
+
+// declareLostParts seals absent, the end of the head of owner, as a gap. That takes an MSN which siblings would
+// lack, so a track with siblings gets the gap instead of its next segment.
+func (s *Sequencer) declareLostParts(owner *track, absent *Media, target *period, now time.Time) {
+	switch {
+	case absent.Duration <= maxRoundingError:
+	case len(s.listSiblings(owner)) > 0:
+		owner.needsGap = true
+	default:
+		s.sealMedia(owner, &Media{Run: absent.Run, Start: absent.Start, Duration: absent.Duration, IsAbsent: true}, target, now)
+	}
+}
+
+// replaceWithGap makes the segment that starts with media absent. Its later parts are then rejected.
+func (s *Sequencer) replaceWithGap(owner *track, media *Media) {
+	s.reportLoss(media, "the previous segment lacks its last parts, and a gap must follow it")
+	if media.HasMoreParts {
+		media.Duration = max(media.Duration, owner.getMedianDuration())
+	}
+	media.IsAbsent, media.HasMoreParts, media.Body = true, false, nil
+}
+
+// repeatsHead reports whether the head of owner, from an earlier process of this publisher, holds the first parts of
+// media. A live encoder then began both at the same time, and begins the next segment a whole duration later.
+func (s *Sequencer) repeatsHead(owner *track, media *Media) bool {
+	head := owner.head
+	if !media.MayRepeatHead || !media.Run.isResumed || owner.period != nil || head == nil || len(head.Parts) == 0 ||
+		head.GetMediaEpoch().GetPublisherID() != s.grant.Epoch.GetPublisherID() {
+		return false
+	}
+	return (media.IngestedAt.Sub(head.IngestedAt) - (media.Duration - head.Duration)).Abs() < media.Duration/2
 }
 
 // getPartTarget returns the segment.Record.PartTarget of m, which a longer part raises.

@@ -10,7 +10,7 @@ import (
 // sealMedia drafts media as the next record of owner in target. Absent media becomes a gap, and needs a head.
 func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now time.Time) {
 	if media.Part > 0 {
-		s.sealLaterPart(owner, media, target)
+		s.sealLaterPart(owner, media, target, now)
 		return
 	}
 	sequence := owner.computeDiscontinuitySequence(media, target)
@@ -96,7 +96,7 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 		owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.DateRanges)
 		owner.carriedTags = nil
 	}
-	owner.head, owner.next = &record, Position{MSN: record.MSN + 1}
+	owner.head, owner.next, owner.needsGap = &record, Position{MSN: record.MSN + 1}, false
 	if media.HasMoreParts {
 		owner.next = Position{record.MSN, media.Part + 1}
 	}

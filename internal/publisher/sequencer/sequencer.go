@@ -170,6 +170,9 @@ func (s *Sequencer) sealNextMedia(now time.Time) bool {
 			return true
 		}
 		if target != nil && !next.IsAbsent {
+			if current.needsGap && target == current.period && !next.Discontinuity {
+				s.replaceWithGap(current, next)
+			}
 			s.splitOutage(current)
 			s.sealMedia(current, current.dequeue(), target, now)
 			return true
@@ -184,6 +187,8 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
 		return reasonMissingPart
+	case s.repeatsHead(owner, media):
+		return fmt.Sprintf("the publisher restarted after %d of its parts, and resumes at the next segment", len(owner.head.Parts))
 	case media.Part == 0 && media.Run.takeoverTime != nil && media.getMidpoint() < *media.Run.takeoverTime:
 		return "it precedes the takeover by this publisher"
 	case target == nil && newest != nil && media.Run.index < newest.run.index,

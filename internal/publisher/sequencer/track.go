@@ -108,7 +108,9 @@ type trackOutput struct {
 	behindSince time.Time
 	// filledCount is the number of gaps from fillStoppedTracks since the last media record.
 	filledCount int
-	dateRanges  dateRangeTracker
+	// needsGap is true if head lacks its last parts, and no gap or discontinuity declares that yet.
+	needsGap   bool
+	dateRanges dateRangeTracker
 }
 
 // sealedSegment locates one MSN of a track on the timeline.
@@ -159,8 +161,12 @@ func (t *track) dequeue() *Media {
 	return next
 }
 
-// skipNext removes the first queued media.
-func (t *track) skipNext() { t.carryTags(t.dequeue()) }
+// skipNext removes the first queued media. No part after it can continue the head.
+func (t *track) skipNext() {
+	if t.carryTags(t.dequeue()); t.next.Part > 0 {
+		t.next = Position{MSN: t.next.MSN + 1}
+	}
+}
 
 // carryTags moves the tags of media that start or end an ad break to the next record.
 func (t *track) carryTags(media *Media) {

@@ -82,9 +82,6 @@ func (s *Sink) WriteFrame(frame packager.Frame) error {
 // SkipTrack implements packager.Sink.
 func (s *Sink) SkipTrack(name, format string) error { return s.source.SkipTrack(name, format, s.now) }
 
-// Close ends the stream.
-func (s *Sink) Close() error { return s.source.Close(true, s.now) }
-
 // Options of Encode that select a video codec with a keyframe every second.
 const (
 	H264 = "-c:v libx264 -g 5 -bsf:v filter_units=remove_types=6 "

@@ -67,14 +67,11 @@ func (c *Controller) ConfirmTransfer(byteCount int, requestedAt, now time.Time) 
 	c.link.meter.addBytes(float64(byteCount), requestedAt, now)
 }
 
-// AddQueueingDelay records by how much a peer's round-trip time exceeded its lowest at the end of a transfer.
-func (c *Controller) AddQueueingDelay(delay time.Duration, isNearby bool) {
+// AddQueueingDelay records by how much a peer's round-trip time exceeded minRoundTripTime at the end of a transfer.
+func (c *Controller) AddQueueingDelay(delay, minRoundTripTime time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.link.delays = append(c.link.delays, delay)
-	for count := 1; isNearby && count < nearbyDelayWeight; count++ {
-		c.link.delays = append(c.link.delays, delay)
-	}
+	c.link.addDelay(delay, minRoundTripTime, c.tickedAt)
 }
 
 // Tick updates the capacities, and sheds the newest sessions if the node has lost capacity that it

@@ -13,6 +13,13 @@ const (
 	minDelayCount = 24
 	// A connection that begins behind a queue takes it for its path. One to a nearby peer cannot have, so it counts more.
 	nearbyDelayWeight = 6
+	// Linux sends two packets at a time to a nearby peer that seems distant for that reason, and a queue of a few
+	// milliseconds starves it. minStarvedCount such transfers therefore count as a queue of starvedDelay, until it drains
+	// and TCP measures the real path.
+	minStarvedCount = 3
+	starvedDelay    = 28 * time.Millisecond
+	// nearbyDelayLifetime is how long a nearby peer's delay is evidence of such a queue.
+	nearbyDelayLifetime = 2 * time.Second
 	// minSharedDelay above the usual lower quartile, which the viewers' own lines cause, is such a queue.
 	minSharedDelay = 8 * time.Millisecond
 	// The usual delay follows lower measurements over fallingDelayCount ticks, and higher ones, which
@@ -33,6 +40,11 @@ type sendRateController struct {
 	// delays holds the queueing delays of the connections that finished a transfer last. The first oldDelayCount are from earlier ticks.
 	delays        []time.Duration
 	oldDelayCount int
+	// nearbyDelay is the highest recent delay of a nearby peer, measured at nearbyDelayAt.
+	nearbyDelay   time.Duration
+	nearbyDelayAt time.Time
+	// starvedCount counts the new delays of connections whose lowest round-trip time is within nearbyDelay.
+	starvedCount int
 	// usualDelay is the mean measurement without a queue, or 0 before the first.
 	usualDelay time.Duration
 	// sharedDelay is the present queue of the shared path, or 0.
@@ -44,6 +56,27 @@ type sendRateController struct {
 	queueCount int
 	// gain is the ratio of the send rate to the capacity, or 0 for no limit.
 	gain float64
+}
+
+// addDelay takes one connection's queueing delay above minRoundTripTime.
+func (s *sendRateController) addDelay(delay, minRoundTripTime time.Duration, now time.Time) {
+	if now.Sub(s.nearbyDelayAt) > nearbyDelayLifetime {
+		s.nearbyDelay = 0
+	}
+	switch {
+	case minRoundTripTime < NearbyRoundTripTime:
+		if delay >= s.nearbyDelay {
+			s.nearbyDelay, s.nearbyDelayAt = delay, now
+		}
+		for range nearbyDelayWeight {
+			s.delays = append(s.delays, delay)
+		}
+	case minRoundTripTime <= min(s.nearbyDelay, 2*minSharedDelay): // A longer queue is detected without this.
+		s.starvedCount++
+		s.delays = append(s.delays, minRoundTripTime+delay)
+	default:
+		s.delays = append(s.delays, delay)
+	}
 }
 
 func (s *sendRateController) hasQueuedRecently() bool { return s.gain > 0 }
@@ -71,7 +104,10 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		s.delays = slices.Delete(s.delays, 0, len(s.delays)-max(newCount, minDelayCount))
 		s.oldDelayCount, s.usualDelay = len(s.delays), cmp.Or(s.usualDelay, minSharedDelay)
 		excess := slices.Sorted(slices.Values(s.delays))[len(s.delays)/4] - s.usualDelay
-		if s.sharedDelay = 0; excess >= minSharedDelay {
+		if s.starvedCount >= minStarvedCount {
+			excess = max(excess, starvedDelay)
+		}
+		if s.sharedDelay, s.starvedCount = 0, 0; excess >= minSharedDelay {
 			s.sharedDelay = excess
 		} else if excess < 0 {
 			s.usualDelay += excess / fallingDelayCount

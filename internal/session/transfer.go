@@ -176,7 +176,7 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 		t.delay = max(delivery.WrittenAt.Sub(t.ingestedAt), 1)
 	}
 	if t.roundTripTime > 0 && delivery.ByteCount > initialWindowBytes { // A single round trip hardly moves TCP's average.
-		s.table.controller.AddQueueingDelay(delivery.QueueingDelay, t.isNearby())
+		s.table.controller.AddQueueingDelay(delivery.QueueingDelay, t.roundTripTime)
 	}
 	if !t.isNearby() {
 		s.buffer.recordPathTime(delivery.EndedAt.Sub(delivery.StartedAt))

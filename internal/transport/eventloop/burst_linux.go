@@ -18,6 +18,13 @@ const framingBytes = 512
 func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time.Time) {
 	if c.path.MinRoundTripTime >= nearbyRoundTripTime {
 		c.samplePath()
+		if c.shaper.PlanRestart(c.loop.now, c.path.socket, e.BodyBytes) {
+			restartBBR(c.fd)
+			c.samplePath()
+		}
+		if c.loop.engine.link.isLimited.Load() {
+			c.path.socket.InterfaceDelay = c.path.RoundTripTime - c.path.MinRoundTripTime
+		}
 		write := c.shaper.PlanWrite(c.loop.now, c.path.socket, e.BodyBytes, e.DueAt.Sub(e.ReadyAt))
 		if c.burstBytes = write.BurstBytes; !write.NextAt.IsZero() {
 			return write.BurstBytes - framingBytes, write.NextAt

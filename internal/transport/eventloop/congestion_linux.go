@@ -34,6 +34,16 @@ func prepareCongestionControl(listenerFD int) (string, error) {
 	return "bbr", nil
 }
 
+// restartBBR returns the socket fd to BBR's startup phase. Other algorithms are not changed.
+func restartBBR(fd int) {
+	name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if err == nil && strings.HasPrefix(name, "bbr") {
+		// Linux initializes an algorithm only when it changes. This process has selected name before, and may select Reno.
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	}
+}
+
 // selectForDistantPeer selects algorithm for the socket fd, unless its handshake took less than
 // threshold.
 func selectForDistantPeer(fd int, algorithm string, threshold time.Duration) {

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/transport/exchange"
@@ -16,6 +17,8 @@ type linkQueue struct {
 	queue scheduler.Queue
 	// timer calls releaseDue while queue is not empty.
 	timer *time.Timer
+	// isLimited is true while pacer has a rate, which means that the link has queued recently.
+	isLimited atomic.Bool
 }
 
 func newLinkQueue() *linkQueue {
@@ -27,6 +30,7 @@ func newLinkQueue() *linkQueue {
 
 // SetSendRate limits the rate at which responses with a DueAt start. 0 is no limit.
 func (e *Engine) SetSendRate(bytesPerSecond int64) {
+	e.link.isLimited.Store(bytesPerSecond > 0)
 	e.link.mu.Lock()
 	e.link.pacer.SetRate(time.Now(), bytesPerSecond)
 	e.link.mu.Unlock()

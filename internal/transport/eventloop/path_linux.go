@@ -112,7 +112,7 @@ func (c *connection) samplePath() {
 
 	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
 	path.socket = scheduler.SocketState{
-		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), PeakDeliveryRate: path.PeakDeliveryRate,
+		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), DeliveryRate: path.DeliveryRate, PeakDeliveryRate: path.PeakDeliveryRate,
 		AcknowledgedBytes: acknowledgedBytes, RetransmittedBytes: int64(info.Bytes_retrans),
 		UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
 	}

@@ -20,15 +20,20 @@ const (
 	toleratedLossDivisor = 10
 	lossyBytes           = 128 << 10
 	maxExcessLossBytes   = 4 * lossyBytes
+	// TCP's rate has collapsed below 1/collapseDivisor of what it has delivered. BBR itself drains at a third.
+	collapseDivisor    = 6
+	minRestartInterval = 2 * time.Second
 	// PacingResolution is that of an event loop's timer.
 	PacingResolution = time.Millisecond
 )
 
 // SocketState is what TCP reports before a write. The rates are in bytes a second.
 type SocketState struct {
-	PacingRate, PeakDeliveryRate          int64
-	AcknowledgedBytes, RetransmittedBytes int64
-	UnsentBytes, PacketBytes              int
+	PacingRate, DeliveryRate, PeakDeliveryRate int64
+	AcknowledgedBytes, RetransmittedBytes      int64
+	UnsentBytes, PacketBytes                   int
+	// InterfaceDelay is an upper bound of the wait in the queue of the edge's own interface, or 0 without such a queue.
+	InterfaceDelay time.Duration
 }
 
 // Write tells how to continue a body.
@@ -47,6 +52,21 @@ type Shaper struct {
 	nextAt time.Time
 	// excessLossBytes follows the changes of lossBalance, between 0 and maxExcessLossBytes.
 	lossBalance, excessLossBytes int64
+	// peakRate is the highest delivery rate since restartedAt.
+	peakRate    int64
+	restartedAt time.Time
+}
+
+// PlanRestart reports whether to restart the congestion control at now, because its rate has collapsed and is
+// too low for a body of bodyBytes. BBR would need several segments to recover, and a restart needs a few round trips.
+func (s *Shaper) PlanRestart(now time.Time, socket SocketState, bodyBytes int) bool {
+	s.peakRate = max(s.peakRate, socket.DeliveryRate)
+	isSlow := float64(socket.PacingRate)*slowTransferTime.Seconds() < float64(bodyBytes)
+	if !isSlow || socket.PacingRate >= s.peakRate/collapseDivisor || now.Sub(s.restartedAt) < minRestartInterval {
+		return false
+	}
+	s.peakRate, s.restartedAt = 0, now
+	return true
 }
 
 // PlanWrite returns the write at now for a body of bodyBytes, whose viewer has bufferedTime of media.
@@ -60,6 +80,8 @@ func (s *Shaper) PlanWrite(now time.Time, socket SocketState, bodyBytes int, buf
 		return time.Duration(byteCount) * time.Second / time.Duration(max(rate, 1))
 	}
 	computeBurstBytes := func(duration time.Duration) int {
+		// TCP Small Queues allows a socket about two bursts in the interface's queue, so a shorter burst would limit the rate.
+		duration = max(duration, socket.InterfaceDelay)
 		byteCount := int(min(max(float64(rate)*duration.Seconds(), minBurstBytes), MaxBurstBytes))
 		return byteCount - byteCount%min(max(socket.PacketBytes, 1), byteCount)
 	}

@@ -16,6 +16,8 @@ func describeLine(megabitsPerSecond int64) SocketState {
 func TestBurstsFollowTheLine(t *testing.T) {
 	blocked, starting := describeLine(80), describeLine(8)
 	blocked.UnsentBytes, starting.AcknowledgedBytes = MaxBurstBytes, 0
+	queued := describeLine(8)
+	queued.InterfaceDelay = 20 * time.Millisecond
 	for name, test := range map[string]struct {
 		socket          SocketState
 		segmentDuration time.Duration
@@ -27,6 +29,7 @@ func TestBurstsFollowTheLine(t *testing.T) {
 		"moderate, long segments":  {describeLine(20), 6 * time.Second, 25, true},
 		"slow line":                {describeLine(8), time.Second, 4, false},
 		"slow line, long segments": {describeLine(8), 6 * time.Second, 4, false},
+		"slow line, full link":     {queued, time.Second, 17, false},
 		"faster than the timer":    {describeLine(1000), time.Second, 45, false},
 		"full congestion window":   {blocked, time.Second, 45, false},
 		"slow start":               {starting, time.Second, 24, true},
@@ -48,6 +51,28 @@ func TestBurstsAreSmallWhileALineLosesManyPackets(t *testing.T) {
 		socket.RetransmittedBytes += step.retransmittedBytes
 		if actual := shaper.PlanWrite(start, socket, 375e3, time.Second); (actual.BurstBytes < MaxBurstBytes/2) != step.isSmall {
 			t.Errorf("step %d: expected small bursts to be %t, got %+v", index, step.isSmall, actual)
+		}
+	}
+}
+
+func TestOnlyACollapsedRateCausesARestart(t *testing.T) {
+	var shaper Shaper
+	for second, step := range []struct {
+		name                     string
+		pacingRate, deliveryRate int64
+		expected                 bool
+	}{
+		{"slow line", 500e3, 1e6, false},
+		{"sufficient rate", 5e6, 100e6, false},
+		{"collapse", 100e3, 100e3, true},
+		{"within minRestartInterval", 100e3, 4e6, false},
+		{"second collapse", 100e3, 100e3, true},
+		{"line has slowed", 100e3, 100e3, false},
+		{"line stays slow", 100e3, 100e3, false},
+	} {
+		socket := SocketState{PacingRate: step.pacingRate, DeliveryRate: step.deliveryRate}
+		if actual := shaper.PlanRestart(start.Add(time.Duration(second)*time.Second), socket, 750e3); actual != step.expected {
+			t.Errorf("%s: expected restart %t, got %t", step.name, step.expected, actual)
 		}
 	}
 }

@@ -22,9 +22,6 @@ func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time
 			restartBBR(c.fd)
 			c.samplePath()
 		}
-		if c.loop.engine.link.isLimited.Load() {
-			c.path.socket.InterfaceDelay = c.path.RoundTripTime - c.path.MinRoundTripTime
-		}
 		write := c.shaper.PlanWrite(c.loop.now, c.path.socket, e.BodyBytes, e.DueAt.Sub(e.ReadyAt))
 		if c.burstBytes = write.BurstBytes; !write.NextAt.IsZero() {
 			return write.BurstBytes - framingBytes, write.NextAt

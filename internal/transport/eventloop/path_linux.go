@@ -116,6 +116,9 @@ func (c *connection) samplePath() {
 		AcknowledgedBytes: acknowledgedBytes, RetransmittedBytes: int64(info.Bytes_retrans),
 		UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
 	}
+	if c.loop.engine.link.isLimited.Load() {
+		path.socket.InterfaceDelay = path.RoundTripTime - path.MinRoundTripTime
+	}
 	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
 	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)
 	counters.BytesRetransmitted.Add(int64(info.Bytes_retrans) - path.retransmittedBytes)

@@ -57,12 +57,16 @@ type Shaper struct {
 	restartedAt time.Time
 }
 
-// PlanRestart reports whether to restart the congestion control at now, because its rate has collapsed and is
+// PlanRestart reports whether to restart the congestion control at now, because its rate has collapsed, or never grew, and is
 // too low for a body of bodyBytes. BBR would need several segments to recover, and a restart needs a few round trips.
 func (s *Shaper) PlanRestart(now time.Time, socket SocketState, bodyBytes int) bool {
 	s.peakRate = max(s.peakRate, socket.DeliveryRate)
 	isSlow := float64(socket.PacingRate)*slowTransferTime.Seconds() < float64(bodyBytes)
-	if !isSlow || socket.PacingRate >= s.peakRate/collapseDivisor || now.Sub(s.restartedAt) < minRestartInterval {
+	hasCollapsed := isSlow && socket.PacingRate < s.peakRate/collapseDivisor
+	// A queue that grows during BBR's startup, whose gain exceeds 2, ends it below the line's rate.
+	endedStartupEarly := s.restartedAt.IsZero() && socket.InterfaceDelay > 0 && socket.PacingRate < 2*s.peakRate &&
+		float64(socket.PacingRate)*deliveryHorizon.Seconds() < float64(bodyBytes)
+	if !hasCollapsed && !endedStartupEarly || now.Sub(s.restartedAt) < minRestartInterval {
 		return false
 	}
 	s.peakRate, s.restartedAt = 0, now

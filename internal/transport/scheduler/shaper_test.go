@@ -77,6 +77,16 @@ func TestOnlyACollapsedRateCausesARestart(t *testing.T) {
 	}
 }
 
+func TestStartupBehindAQueueIsRepeatedOnce(t *testing.T) {
+	var shaper Shaper
+	for index, delay := range []time.Duration{0, 20 * time.Millisecond, 20 * time.Millisecond} {
+		socket := SocketState{PacingRate: 500e3, DeliveryRate: 500e3, InterfaceDelay: delay}
+		if actual := shaper.PlanRestart(start.Add(time.Duration(index)*time.Minute), socket, 750e3); actual != (index == 1) {
+			t.Errorf("step %d: expected a restart only in step 1, got %t", index, actual)
+		}
+	}
+}
+
 func TestLateWritesDoNotLowerTheRate(t *testing.T) {
 	var shaper Shaper
 	byteCount := 0

@@ -84,6 +84,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [congestion-control](congestion-control.md) | BBR only for distant viewers | No stall at 0.1% loss, and half the cost nearby |
 | [cipher](cipher.md) | An own TLS 1.3 record writer, with OpenSSL's cipher | 13 to 22% less CPU time on one machine, and 5% more on another |
 | [bursts](bursts.md) | Size bursts by the line's rate, and pace from the loop | About 600 µs instead of 800 on household lines; harsh lines stall a little more than with Linux's default |
+| [interface-queue](interface-queue.md) | Larger bursts behind the edge's own queue, and restarts of BBR | 0 or 1 of about 160 viewers stall on a full link instead of 6 to 13 |
 | [order-of-service](order-of-service.md) | Least slack first, due within 1 s | The best p99 of four orders; it prevents no stall on a saturated edge |
 
 ## Operation

@@ -61,8 +61,7 @@ and the worst delay from 2.4 to 1.9 s. We took the smaller risk of a stall.
 
 ## What remains
 
-**Open:** behind a saturated edge link, 4 to 14 of 165 viewers stalled in their first 15 s. Their connections began behind the shared queue,
-measured 5 to 8 Mbit/s, counted as slow, and recovered by only 10 to 25% a segment. Whether the small bursts cause that was not isolated.
+Behind a saturated edge link, small bursts stalled viewers. [interface-queue.md](interface-queue.md) has the correction.
 
 Behind a 10 Gbit/s token bucket, a variant of I with 8 ms bursts had 812–827 µs against 626–657, a p99 of 585–598 ms, the same loss and no stall.
 

@@ -9,6 +9,8 @@ link and the step-down, which are new. The reservations are simple. Finding a li
 
 ## Results
 
+These runs precede [interface-queue.md](interface-queue.md), which removes most of the stalls on a link.
+
 Real processes on shared 8-core virtual machines: TLS, HTTP/2, household lines, no configured limit, and three times the capacity
 offered. Each cell is one run. "Old" is fcbe817 with its own transport. The link has 740 Mbit/s and carries 190 viewers.
 

@@ -187,7 +187,7 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 				s.ended = nil
 			}
 		} else {
-			s.timeline.Suspend()
+			s.timeline.Suspend(now)
 		}
 	}
 	bufferedBytes := s.uploads.CountBufferedBytes() + s.timeline.CountQueuedBytes()

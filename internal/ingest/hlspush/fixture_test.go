@@ -85,7 +85,7 @@ func (f *fixture) step() {
 	switch {
 	case !f.timeline.NeedsEpoch(f.now) && !f.adapter.NeedsHeads(f.now):
 	case f.isStandby:
-		f.timeline.Suspend()
+		f.timeline.Suspend(f.now)
 	default:
 		f.adapter.ObserveGrant(f.grant, f.now)
 		for _, draft := range f.timeline.Seal(f.grant, f.now) {

@@ -15,8 +15,9 @@ type Grant = writer.Grant
 // epochState is the part of Sequencer that belongs to one epoch.
 type epochState struct {
 	grant Grant
-	// isWriter is true from Seal until Suspend.
-	isWriter bool
+	// isWriter is true from Seal until Suspend, whose time is demotedAt.
+	isWriter  bool
+	demotedAt time.Time
 	// periods holds the newest periods, which late tracks still need. periodCount counts all of them.
 	periods     []*period
 	periodCount int
@@ -33,7 +34,11 @@ func (s *Sequencer) NeedsEpoch(now time.Time) bool {
 }
 
 // Suspend records that the claim was refused. Queued media stays available for a takeover.
-func (s *Sequencer) Suspend() { s.isWriter = false }
+func (s *Sequencer) Suspend(now time.Time) {
+	if s.isWriter {
+		s.isWriter, s.demotedAt = false, now
+	}
+}
 
 // Reset discards the numbering after a draft was not published. The next Seal continues from its grant's heads
 // with a discontinuity.

@@ -114,9 +114,23 @@ func TestMediaThatTheWriterAcceptedBeforeItsDemotionIsReported(t *testing.T) {
 	f.appendParts(0, 1)
 	f.expectSealed("10.0=0 10.1=1", "")
 	f.appendParts(2)
-	f.Suspend()
+	f.Suspend(f.now)
 	f.appendParts(3, 4, 5, 6, 7, 8, 9, 10, 11)
 	const expected = "[part 2 of rendition a was not published: this publisher became the standby]"
+	if actual := fmt.Sprint(f.TakeProblems()); actual != expected {
+		t.Fatalf("expected %s, got %s", expected, actual)
+	}
+}
+
+func TestUploadThatIsListedOnlyAfterTheDemotionIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.appendParts(0, 1)
+	f.expectSealed("10.0=0 10.1=1", "")
+	uploadedAt, demotedAt := f.now, f.now.Add(100*time.Millisecond)
+	f.Suspend(demotedAt)
+	f.Append(Media{Run: f.run, Rendition: "a", Start: time.Second, Duration: time.Second, Label: "segment 1", IngestedAt: uploadedAt}, demotedAt)
+	f.Tick(demotedAt.Add(5 * time.Second))
+	const expected = "[segment 1 of rendition a was not published: this publisher became the standby]"
 	if actual := fmt.Sprint(f.TakeProblems()); actual != expected {
 		t.Fatalf("expected %s, got %s", expected, actual)
 	}

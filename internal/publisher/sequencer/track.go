@@ -63,7 +63,7 @@ type queuedMedia struct {
 	isGap bool
 	// isCommonOutage keeps absent media from becoming a gap, although another track may have some of its time.
 	isCommonOutage bool
-	// needsReport is true if the publisher was the writer at appendedAt, until the loss of the media has been reported.
+	// needsReport is true if the publisher was the writer at IngestedAt or appendedAt, until the loss of the media has been reported.
 	needsReport bool
 }
 

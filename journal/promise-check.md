@@ -272,3 +272,16 @@ The checker's encoder then sent parts out of order, which it no longer does, and
 | `c857210` | 6012, 6; and 6013, 6, without parts | Passed |
 
 With parts, the default run passed four of four times on `827da54` and two of two on `c857210`, in 125 to 130 s on two cores.
+
+## Runs of 30 episodes
+
+Four runs on 069f1af, each on two CPUs beside other tests:
+
+| Seed | P1 to P7 | Other findings |
+|---|---|---|
+| 1873759770 | Held | One upload that a publisher accepted 0.1 s before it was fenced was neither published nor reported. A hung edge took 3.25 s; one failover without a fault |
+| 2025326747 | Held | 11 deliveries over 1 s in parent faults, one of 1.61 s; seven failovers without a fault |
+| 413731495 | Held | 75 deliveries over 1 s in parent faults; one failover without a fault |
+| 2323310989 | Unknown | Cut off by a timeout of 15 minutes, which was too short |
+
+The sequencer judged the publisher's role when a playlist listed the upload, not when the upload began. That fits the log, and b116018 corrects it.

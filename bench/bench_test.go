@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,12 @@ func TestPeerConfigurationsRender(t *testing.T) {
 	defer d.close()
 	for _, name := range []string{"nginx.tmpl", "varnish.tmpl"} {
 		arguments, directory, err := peer{templateName: name, executable: "/bin/cache", shortLock: true}.writeConfiguration(d, peerParameters{TLS: true})
+		if err == nil && arguments[0] == "sh" { // A script starts the TLS proxy, and then executes the cache.
+			var script []byte
+			script, err = os.ReadFile(arguments[1])
+			_, command, _ := strings.Cut(string(script), "\nexec ")
+			arguments = strings.Split(command, " ")
+		}
 		if err != nil || arguments[0] != "/bin/cache" || !strings.Contains(strings.Join(arguments, " "), directory) {
 			t.Errorf("%s: got command %q, error %v", name, arguments, err)
 		}

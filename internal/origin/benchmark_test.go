@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // BenchmarkPublishRound publishes one second of the reference load to two origins, and reports the time
@@ -28,7 +28,7 @@ func BenchmarkPublishRound(b *testing.B) {
 		var round []*segment.Segment
 		for name, size := range bodySizes {
 			sealed, err := segment.Seal(segment.Record{Stream: "final", Rendition: name, MSN: msn, Epoch: grant.Epoch, Kind: segment.KindMedia}, make([]byte, size))
-			clustertest.Must(b, err)
+			testutil.Must(b, err)
 			round = append(round, sealed)
 		}
 		startedAt := time.Now()
@@ -104,7 +104,7 @@ func BenchmarkManyStreams(b *testing.B) {
 	publishRound(3 * time.Second)
 	readCPUTime := func() time.Duration {
 		var usage syscall.Rusage
-		clustertest.Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		testutil.Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	startCPUTime := readCPUTime()

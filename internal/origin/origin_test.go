@@ -16,13 +16,13 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const testTimeout = 20 * time.Second
@@ -42,13 +42,13 @@ type testOrigin struct {
 
 func newFixture(t testing.TB) *fixture {
 	authority, err := credentials.NewAuthority()
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	f, directory := &fixture{t, map[string]*credentials.Bundle{}}, config.Path(t.TempDir())
 	for _, name := range []string{"origin-1", "origin-2", "origin-3", "shield", "edge", "publisher", "operator"} {
 		role, _, _ := strings.Cut(name, "-")
-		clustertest.Must(t, authority.IssueBundles(directory, credentials.Identity{Name: name, Role: credentials.Role(role)}))
+		testutil.Must(t, authority.IssueBundles(directory, credentials.Identity{Name: name, Role: credentials.Role(role)}))
 		f.bundles[name], err = credentials.Load(directory, name)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 	}
 	return f
 }
@@ -63,13 +63,13 @@ func (f *fixture) startOrigin(name string, neighbors ...Neighbor) testOrigin {
 func (f *fixture) openOrigin(name string, neighbors ...Neighbor) testOrigin {
 	store := cache.NewStore(cache.Limits{ListedSegments: 30, RetainedSegments: 61})
 	server, err := peer.Listen(peer.ServerOptions{Address: "127.0.0.1:0", TLS: f.bundles[name].ServerTLS(), Store: store, Logger: discardLogger})
-	clustertest.Must(f.t, err)
+	testutil.Must(f.t, err)
 	f.t.Cleanup(server.Close)
 	opened, err := Open(Options{
 		Directory: f.t.TempDir(), Store: store, Server: server, Logger: discardLogger, Neighbors: neighbors,
 		Fetches: prometheus.NewCounter(prometheus.CounterOpts{Name: "fetches"}), IngestDelay: prometheus.ObserverFunc(func(float64) {}),
 	})
-	clustertest.Must(f.t, err)
+	testutil.Must(f.t, err)
 	f.t.Cleanup(opened.Close)
 	server.Start(opened)
 	f.waitUntil(name+" accepts uploads", func() bool { return opened.getStage() >= replica.StageCatchingUp })
@@ -95,7 +95,7 @@ func (f *fixture) openClient(directory string, origins ...testOrigin) *spool.Cli
 		Directory: directory, Origins: f.listTargets(origins...), Logger: discardLogger,
 		BuildReport: func() protocol.Report { return protocol.Report{RejectedUploads: 7, ReloadError: "line 3"} },
 	})
-	clustertest.Must(f.t, err)
+	testutil.Must(f.t, err)
 	f.t.Cleanup(client.Close)
 	return client
 }
@@ -108,7 +108,7 @@ func (f *fixture) connectAs(name string, target testOrigin) *protocol.Connection
 
 func (f *fixture) waitUntil(description string, isDone func() bool) {
 	f.t.Helper()
-	clustertest.WaitUntil(f.t, testTimeout, func() error {
+	testutil.WaitUntil(f.t, testTimeout, func() error {
 		if !isDone() {
 			return fmt.Errorf("expected that %s", description)
 		}
@@ -143,7 +143,7 @@ func (f *fixture) waitForHead(target testOrigin, expected *segment.Segment) {
 
 func (f *fixture) sealSegment(epoch segment.Epoch, msn uint64, body string) *segment.Segment {
 	sealed, err := segment.Seal(segment.Record{Stream: "final", Rendition: "720p", MSN: msn, Epoch: epoch, Kind: segment.KindMedia, TargetDuration: 1}, []byte(body))
-	clustertest.Must(f.t, err)
+	testutil.Must(f.t, err)
 	return sealed
 }
 
@@ -240,7 +240,7 @@ func TestSingleOriginPublishesButSavesNothing(t *testing.T) {
 		t.Errorf("expected a new stream to start at Unix time, got %+v", grant)
 	}
 	sealed := f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")
-	clustertest.Must(t, client.Publish(sealed))
+	testutil.Must(t, client.Publish(sealed))
 	f.waitUntil("the segment is published and durable", func() bool {
 		return client.Status()["final"].Renditions["720p"].PublishedMSN != nil && target.disk.IsDurable(sealed)
 	})
@@ -260,7 +260,7 @@ func TestOriginCopiesWhatOnlyItsPeerReceives(t *testing.T) {
 	grant := f.waitForGrant(client)
 	for offset := range uint64(3) {
 		sealed := f.sealSegment(grant.Epoch, grant.MinimumMSN+offset, "body")
-		clustertest.Must(t, client.Publish(sealed))
+		testutil.Must(t, client.Publish(sealed))
 		f.waitForHead(origin2, sealed)
 	}
 }
@@ -272,7 +272,7 @@ func TestRestartedPublisherFlushesItsSpoolWithoutClaim(t *testing.T) {
 	grant := f.waitForGrant(client)
 	client.SetOrigins(nil)
 	sealed := f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")
-	clustertest.Must(t, client.Publish(sealed))
+	testutil.Must(t, client.Publish(sealed))
 	client.Close()
 
 	client = f.openClient(directory, target)
@@ -287,10 +287,10 @@ func TestReplacementOriginReceivesTheSpool(t *testing.T) {
 	origin1, origin2, replacement := f.startOrigin("origin-1"), f.startOrigin("origin-2"), f.startOrigin("origin-3")
 	client := f.openClient(t.TempDir(), origin1, origin2)
 	grant := f.waitForGrant(client)
-	clustertest.Must(t, client.Publish(f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")))
+	testutil.Must(t, client.Publish(f.sealSegment(grant.Epoch, grant.MinimumMSN, "body")))
 	f.waitForSaved(client, grant.MinimumMSN)
 	client.SetOrigins(f.listTargets(origin1, replacement))
-	clustertest.Must(t, client.Publish(f.sealSegment(grant.Epoch, grant.MinimumMSN+1, "body")))
+	testutil.Must(t, client.Publish(f.sealSegment(grant.Epoch, grant.MinimumMSN+1, "body")))
 	f.waitForSaved(client, grant.MinimumMSN+1)
 	if actual := len(replacement.options.Store.Rendition("final", "720p").Entries()); actual != 2 {
 		t.Errorf("the replacement holds %d segments, expected 2", actual)
@@ -303,7 +303,7 @@ func TestTakeoverFencesTheWriter(t *testing.T) {
 	writer, standby := f.openClient(t.TempDir(), target), f.openClient(t.TempDir(), target)
 	grant := f.waitForGrant(writer)
 	changed := writer.Changed()
-	clustertest.Must(t, standby.Takeover(t.Context(), "final"))
+	testutil.Must(t, standby.Takeover(t.Context(), "final"))
 	select {
 	case <-changed:
 	case <-time.After(testTimeout):

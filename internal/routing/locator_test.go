@@ -5,7 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // databaseScript prints a database with MaxMind's own writer.
@@ -32,7 +32,7 @@ func parsePrefixes(texts ...string) (prefixes []netip.Prefix) {
 func TestMostSpecificRuleGivesTheZone(t *testing.T) {
 	database, err := exec.Command("perl", "-MMaxMind::DB::Writer::Tree", "-e", databaseScript).Output()
 	if err != nil {
-		clustertest.SkipMissing(t, "libmaxmind-db-writer-perl")
+		testutil.SkipMissing(t, "libmaxmind-db-writer-perl")
 	}
 	locator, err := NewLocator([]ZoneRule{
 		{Zone: "us/east", Countries: []string{"US"}, Networks: parsePrefixes("198.51.100.0/24")},
@@ -40,7 +40,7 @@ func TestMostSpecificRuleGivesTheZone(t *testing.T) {
 		{Zone: "provider", AutonomousSystems: []int{64496}},
 		{Zone: "eu", Continents: []string{"EU", "NA"}},
 	}, database, nil)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	for text, expected := range map[string]string{
 		"192.0.2.1": "us/west", "192.0.2.65": "us/east", "192.0.2.129": "provider", "192.0.2.193": "custom", "2001:db8::1": "eu",
 		"198.51.100.1": "us/east", "198.51.100.200": "us/west", "2001:db8:1::1": "us/west", "203.0.113.1": "", "invalid": "",

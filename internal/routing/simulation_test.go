@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/topology"
 )
 
@@ -208,7 +208,7 @@ func (s *joinSurge) recordPeaks() {
 }
 
 func selectSimulationSizes() config.TierSizes {
-	return clustertest.SelectByMode(config.TierSizes{Origins: 2, Shields: 4, Regionals: 20, Edges: 60}, config.TierSizes{Origins: 2, Shields: 12, Regionals: 60, Edges: 900})
+	return testutil.SelectByMode(config.TierSizes{Origins: 2, Shields: 4, Regionals: 20, Edges: 60}, config.TierSizes{Origins: 2, Shields: 12, Regionals: 60, Edges: 900})
 }
 
 func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {

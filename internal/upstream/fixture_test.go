@@ -13,9 +13,9 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const (
@@ -46,7 +46,7 @@ func (o *fakeOrigin) Fetch(stream, rendition string, msn uint64) bool {
 func (o *fakeOrigin) insertRecords(kind segment.Kind, first, last uint64) {
 	for msn := first; msn <= last; msn++ {
 		sealed, err := segment.Seal(segment.Record{Stream: streamName, Rendition: renditionName, MSN: msn, Kind: kind, TargetDuration: 1}, o.body)
-		clustertest.Must(o.t, err)
+		testutil.Must(o.t, err)
 		o.store.Insert(sealed)
 	}
 	o.store.Rendition(streamName, renditionName).SkipTo(last)
@@ -67,12 +67,12 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	authority, err := credentials.NewAuthority()
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	issueBundle := func(name string, role credentials.Role) *credentials.Bundle {
 		directory := config.Path(t.TempDir())
-		clustertest.Must(t, authority.IssueBundles(directory, credentials.Identity{Name: name, Role: role}))
+		testutil.Must(t, authority.IssueBundles(directory, credentials.Identity{Name: name, Role: role}))
 		bundle, err := credentials.Load(directory, name)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		return bundle
 	}
 	logger := slog.New(slog.DiscardHandler)
@@ -82,7 +82,7 @@ func newFixture(t *testing.T) *fixture {
 		server, err := peer.Listen(peer.ServerOptions{
 			Address: "127.0.0.1:0", TLS: issueBundle(name, credentials.RoleOrigin).ServerTLS(), Store: origin.store, Logger: logger,
 		})
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		t.Cleanup(server.Close)
 		server.Start(origin)
 		origin.Parent = Parent{Name: name, Address: server.Addr().String()}
@@ -120,7 +120,7 @@ func (f *fixture) insertMedia(first, last uint64) {
 // runUntil runs passes until check returns nil. The timeout is far below one window.
 func (f *fixture) runUntil(check func() error) {
 	f.Helper()
-	clustertest.WaitUntil(f, 10*time.Second, func() error {
+	testutil.WaitUntil(f, 10*time.Second, func() error {
 		f.upstream.runPass(f.Context(), time.Now().Add(f.clockOffset))
 		return check()
 	})

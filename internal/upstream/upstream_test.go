@@ -7,8 +7,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/failover"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestPlaylistRestartsAfterAHole(t *testing.T) {
@@ -16,7 +16,7 @@ func TestPlaylistRestartsAfterAHole(t *testing.T) {
 	f.insertMedia(1, 5)
 	f.followUntilListed(5)
 	f.insertMedia(8, 10)
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 8),
 		compareValues("fetch count", f.fetches.count.Load(), 8)))
 }
@@ -26,7 +26,7 @@ func TestStalledFallbackDoesNotHideAHole(t *testing.T) {
 	f.insertMedia(1, 5)
 	f.followUntilListed(5)
 	f.origins[0].insertRecords(segment.KindMedia, 8, 10)
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 8),
 		compareValues("first announced MSN", f.upstream.BuildCatalog()[streamName][renditionName].First, 8)))
 }
@@ -40,7 +40,7 @@ func TestHoleAtTheParentIsFilledFromTheFallback(t *testing.T) {
 		return compareValues("last offered MSN", f.upstream.view.Load().offers[failover.Key{Stream: streamName, Rendition: renditionName}].Last, 7)
 	})
 	f.origins[0].insertRecords(segment.KindMedia, 8, 10)
-	clustertest.Must(t, compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 1))
+	testutil.Must(t, compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 1))
 }
 
 func TestNodeFarBehindRestartsNearTheLiveEdge(t *testing.T) {
@@ -49,7 +49,7 @@ func TestNodeFarBehindRestartsNearTheLiveEdge(t *testing.T) {
 	f.followUntilListed(5)
 	f.insertMedia(6, 60)
 	time.Sleep(time.Second) // No pass runs, as in a pause, until both announcements have arrived.
-	clustertest.Must(t, compareValues("listed segment count", len(f.followUntilListed(60).Segments), cache.MinListedSegments))
+	testutil.Must(t, compareValues("listed segment count", len(f.followUntilListed(60).Segments), cache.MinListedSegments))
 }
 
 func TestColdNodeListsAnEndedStreamAndItsRestart(t *testing.T) {
@@ -61,7 +61,7 @@ func TestColdNodeListsAnEndedStreamAndItsRestart(t *testing.T) {
 	ended := f.followUntilListed(5)
 	f.insertMedia(7, 8)
 	restarted := f.followUntilListed(8)
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("Ended", ended.Ended, true), compareValues("first listed MSN", ended.First().MSN, 1),
 		compareValues("Ended after the restart", restarted.Ended, false), compareValues("first listed MSN after the restart", restarted.First().MSN, 7)))
 }
@@ -75,7 +75,7 @@ func TestStreamWithoutDemandIsDroppedAndFollowedAgain(t *testing.T) {
 		return compareValues("cached byte count", f.store.ByteCount(), 0)
 	})
 	f.insertMedia(6, 7)
-	clustertest.Must(t, compareValues("first listed MSN", f.followUntilListed(7).First().MSN, 1))
+	testutil.Must(t, compareValues("first listed MSN", f.followUntilListed(7).First().MSN, 1))
 }
 
 func TestStreamThatIsFollowedAgainReusesItsSegments(t *testing.T) {
@@ -87,9 +87,9 @@ func TestStreamThatIsFollowedAgainReusesItsSegments(t *testing.T) {
 		f.clockOffset += demandTimeout / 4
 		return compareValues("window without demand", held.Window(), nil)
 	})
-	clustertest.Must(t, compareValues("announced rendition count", len(f.upstream.BuildCatalog()[streamName]), 0))
+	testutil.Must(t, compareValues("announced rendition count", len(f.upstream.BuildCatalog()[streamName]), 0))
 	f.insertMedia(21, 40)
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("listed segments include the live edge", len(f.followUntilListed(40).Segments) > liveEdgeSegments, true),
 		compareValues("rendition", f.store.Rendition(streamName, renditionName), held)))
 	f.runUntil(func() error {
@@ -124,7 +124,7 @@ func TestReloadReplacesEveryParentWithoutASecondFetch(t *testing.T) {
 	f.insertMedia(6, 8)
 	window := f.followUntilListed(8)
 	reason, _ := f.upstream.LastFailover()
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("first listed MSN", window.First().MSN, 1), compareValues("fetch count", f.fetches.count.Load(), 8),
 		compareValues("failover reason", reason, "")))
 	f.runUntil(func() error { return compareValues("open link count", len(f.upstream.links), 1) })
@@ -146,7 +146,7 @@ func TestDroppedRenditionIsNotRequestedUntilItReturns(t *testing.T) {
 		f.clockOffset += failover.UpdateInterval
 		time.Sleep(time.Millisecond)
 		f.runUntil(func() error { return nil })
-		clustertest.Must(t, compareValues("running fetch count", len(f.upstream.fetches), 0))
+		testutil.Must(t, compareValues("running fetch count", len(f.upstream.fetches), 0))
 	}
 	f.insertMedia(1, 6)
 	f.followUntilListed(6)
@@ -160,11 +160,11 @@ func TestSuccessfulFetchesContinueWithoutAPass(t *testing.T) {
 	published, now := f.upstream.view.Load(), time.Now()
 	f.upstream.passedAt.Store(int64(now.Sub(f.upstream.startedAt)))
 	f.insertMedia(6, 20)
-	clustertest.WaitUntil(t, 10*time.Second, func() error {
-		clustertest.Must(t, compareValues("result of continueStreams", f.upstream.continueStreams(t.Context(), now), true))
+	testutil.WaitUntil(t, 10*time.Second, func() error {
+		testutil.Must(t, compareValues("result of continueStreams", f.upstream.continueStreams(t.Context(), now), true))
 		return compareValues("last listed MSN", f.store.Rendition(streamName, renditionName).Window().Last().MSN, 20)
 	})
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("view", f.upstream.view.Load(), published), compareValues("fetch count", f.fetches.count.Load(), 20)))
 }
 
@@ -179,7 +179,7 @@ func TestBackfillContinuesWithoutAPass(t *testing.T) {
 		return compareValues("any fetch is running", len(f.upstream.fetches) > 0 && !f.upstream.isCatchingUp(), true)
 	})
 	now := time.Now()
-	clustertest.WaitUntil(t, 10*time.Second, func() error {
+	testutil.WaitUntil(t, 10*time.Second, func() error {
 		f.upstream.continueStreams(t.Context(), now)
 		return compareValues("stored segment count", f.store.StoredCount(), 30)
 	})
@@ -193,7 +193,7 @@ func TestRenditionIsOfferedBeforeItsFirstSegmentArrives(t *testing.T) {
 		return compareValues("any fetch is running", len(f.upstream.fetches) > 0, true)
 	})
 	f.store.RemoveStream(streamName)
-	clustertest.Must(t, errors.Join(
+	testutil.Must(t, errors.Join(
 		compareValues("result of IsOffered", f.upstream.IsOffered(streamName, renditionName), true),
 		compareValues("result of IsOffered for an unknown rendition", f.upstream.IsOffered(streamName, "other"), false)))
 }
@@ -209,7 +209,7 @@ func TestSegmentIsNotDeniedWhileNoParentCanBeAsked(t *testing.T) {
 		f.upstream.runPass(t.Context(), now)
 	}
 	f.clockOffset = time.Until(now)
-	clustertest.Must(t, compareValues("result of Fetch", f.upstream.Fetch(streamName, renditionName, 5), true))
+	testutil.Must(t, compareValues("result of Fetch", f.upstream.Fetch(streamName, renditionName, 5), true))
 	f.runUntil(func() error {
 		return compareValues("MSN 5 is held", f.store.Rendition(streamName, renditionName).Get(5) != nil, true)
 	})

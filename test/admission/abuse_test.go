@@ -14,14 +14,15 @@ import (
 
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // TestMisbehavingClientsCostViewersNothing runs every kind of misbehaving client at once, beside
 // viewers who are watching and viewers who join later.
 func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
-	viewerCount, clientCount := clustertest.SelectByMode(20, 1000), clustertest.SelectByMode(30, 500)
-	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.5, 1)}).edges[0]
+	viewerCount, clientCount := testutil.SelectByMode(20, 1000), testutil.SelectByMode(30, 500)
+	edge := startEnvironment(t, environmentOptions{bitrateScale: testutil.SelectByMode(0.5, 1)}).edges[0]
 	joinURLs := []string{edge.GetJoinURL(streamName)}
 	watching := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: joinURLs, Viewers: viewerCount})
 	variants := listURIs(t, joinURLs[0])
@@ -32,7 +33,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 
 	openConnection := func(request string) {
 		connection, err := net.Dial("tcp", edge.Listen)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		t.Cleanup(func() { connection.Close() })
 		_, _ = io.WriteString(connection, request) // The edge may close the connection before the end.
 	}
@@ -46,7 +47,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	}
 	crawling := loadtest.StartLoad(t, viewer.Options{URLs: joinURLs, Viewers: clientCount, SlowFraction: 1, SlowBitsPerSecond: 100_000})
 
-	duration := clustertest.SelectByMode(6*time.Second, 30*time.Second)
+	duration := testutil.SelectByMode(6*time.Second, 30*time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	var group sync.WaitGroup
@@ -54,7 +55,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	time.Sleep(duration / 2)
 	joining := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: joinURLs, Viewers: viewerCount / 4})
 	group.Wait()
-	residentBytes := clustertest.ReadMetric(t, edge, "process_resident_memory_bytes")
+	residentBytes := cluster.ReadMetric(t, edge, "process_resident_memory_bytes")
 	requireUndisturbed(t, watching)
 	requireUndisturbed(t, joining)
 	crawling.Stop()
@@ -67,7 +68,7 @@ func TestMisbehavingClientsCostViewersNothing(t *testing.T) {
 	if forgers.byteCount.Load() != 0 || forgers.statusCounts[http.StatusForbidden].Load() == 0 {
 		t.Errorf("expected only 403 for a forged token, got %v", forgers)
 	}
-	if limit := clustertest.SelectByMode(200e6, 400e6); residentBytes > limit {
+	if limit := testutil.SelectByMode(200e6, 400e6); residentBytes > limit {
 		t.Errorf("expected at most %.0f resident bytes, got %.0f", limit, residentBytes)
 	}
 }

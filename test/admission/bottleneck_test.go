@@ -13,12 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // startProxy forwards connections to target and returns its own URL. copyResponses runs until either side fails.
 func startProxy(t *testing.T, target string, copyResponses func(client, server net.Conn)) string {
-	return "http://" + clustertest.StartProxy(t, target, func(client, server net.Conn) {
+	return "http://" + testutil.StartProxy(t, target, func(client, server net.Conn) {
 		defer client.Close()
 		go func() {
 			_, _ = io.Copy(server, client) // Any error ends the connection.

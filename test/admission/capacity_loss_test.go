@@ -8,7 +8,8 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -16,7 +17,7 @@ import (
 // TestLostCapacityAffectsOnlyTheNewestViewers takes a third of a full edge's CPU or link. A lone edge
 // steps viewers down. One that has learned of a second edge since it filled moves them.
 func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	for _, bottleneck := range listBottlenecks() {
 		for name, edges := range map[string][]network.EdgeOptions{"StepDown": {bottleneck.edge}, "Move": {bottleneck.edge, {CPUCount: 1}}} {
 			t.Run(bottleneck.name+name, func(t *testing.T) {
@@ -36,18 +37,18 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	// The viewers join at a steady rate until the edge has no room, so that their order is known and nobody waits.
 	for isFull := false; !isFull; time.Sleep(100 * time.Millisecond) {
 		m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: 10, JoinRate: 50}), 10)
-		isFull = m.viewerCount > 100 && clustertest.ReadMetric(t, m.edges[0], "segrelay_join_headroom") < 17
+		isFull = m.viewerCount > 100 && cluster.ReadMetric(t, m.edges[0], "segrelay_join_headroom") < 17
 	}
-	clustertest.Must(t, m.EditConfig(func(settings *config.Cluster) { setOtherEdgeDisabled(settings, false) }))
+	testutil.Must(t, m.EditConfig(func(settings *config.Cluster) { setOtherEdgeDisabled(settings, false) }))
 	for _, node := range m.ListNodes() {
-		clustertest.Must(t, node.Reload())
+		testutil.Must(t, node.Reload())
 	}
 	time.Sleep(10 * time.Second)
-	before, utilization := m.summarize(), clustertest.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio")
+	before, utilization := m.summarize(), cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio")
 	if bottleneck.edge.CPUShare > 0 {
-		clustertest.Must(t, path.Edges[0].SetCPUShare(bottleneck.edge.CPUShare*2/3))
+		testutil.Must(t, path.Edges[0].SetCPUShare(bottleneck.edge.CPUShare*2/3))
 	} else {
-		clustertest.Must(t, path.Edges[0].SetLinkRate(bottleneck.edge.LinkBitsPerSecond*2/3))
+		testutil.Must(t, path.Edges[0].SetLinkRate(bottleneck.edge.LinkBitsPerSecond*2/3))
 	}
 	t.Logf("lost at %s: utilization %.2f, %v", time.Now().Format("15:04:05.000"), utilization, before)
 	time.Sleep(25 * time.Second)

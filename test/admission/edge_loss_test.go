@@ -14,11 +14,12 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func countViewers(t *testing.T, edge *localcluster.Node) int {
-	return int(clustertest.ReadMetric(t, edge, "segrelay_viewers"))
+	return int(cluster.ReadMetric(t, edge, "segrelay_viewers"))
 }
 
 // waitForSiblings waits until the first of edges has a healthy report of each. Until then it rightly
@@ -26,7 +27,7 @@ func countViewers(t *testing.T, edge *localcluster.Node) int {
 func waitForSiblings(t *testing.T, edges []*localcluster.Node) {
 	t.Helper()
 	locations := map[string]bool{}
-	clustertest.WaitUntil(t, 30*time.Second, func() error {
+	testutil.WaitUntil(t, 30*time.Second, func() error {
 		for range edges {
 			if location := fetchURL(t, edges[0].URL+"/join/"+streamName+".m3u8").Header.Get("Location"); location != "" {
 				locations[location] = true
@@ -40,7 +41,7 @@ func waitForSiblings(t *testing.T, edges []*localcluster.Node) {
 }
 
 func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	faults := []struct {
 		name     string
 		inject   func(*localcluster.Node) error
@@ -58,10 +59,10 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 	}
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
-			clustertest.RunInParallel(t)
-			maxViewers := clustertest.SelectByMode(30, 600)
+			testutil.RunInParallel(t)
+			maxViewers := testutil.SelectByMode(30, 600)
 			e := startEnvironment(t, environmentOptions{
-				sizes: config.TierSizes{Origins: 1, Regionals: 3, Edges: 4}, bitrateScale: clustertest.SelectByMode(0.02, 1),
+				sizes: config.TierSizes{Origins: 1, Regionals: 3, Edges: 4}, bitrateScale: testutil.SelectByMode(0.02, 1),
 				configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
 			})
 			waitForSiblings(t, e.edges)
@@ -75,8 +76,8 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 				requireStatus(t, joinURL, http.StatusServiceUnavailable)
 			}
 
-			clustertest.Must(t, fault.inject(e.edges[0]))
-			time.Sleep(clustertest.SelectByMode(5*time.Second, 10*time.Second))
+			testutil.Must(t, fault.inject(e.edges[0]))
+			time.Sleep(testutil.SelectByMode(5*time.Second, 10*time.Second))
 			for _, edge := range e.edges[1:] {
 				gained, share := countViewers(t, edge)-maxViewers, maxViewers/3
 				t.Logf("%s gained %d viewers", edge.Name, gained)
@@ -93,8 +94,8 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 }
 
 func TestLateViewersLeaveAnEdgeWhoseLinkDegrades(t *testing.T) {
-	clustertest.RunInParallel(t)
-	viewerCount, scale := clustertest.SelectByMode(30, 100), clustertest.SelectByMode(0.1, 1)
+	testutil.RunInParallel(t)
+	viewerCount, scale := testutil.SelectByMode(30, 100), testutil.SelectByMode(0.1, 1)
 	demand := float64(viewerCount) * referenceBitsPerSecond * scale
 	e := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}, bitrateScale: scale})
 	proxyURL, limiter := startShapingProxy(t, e.edges[0].Listen, 5*demand)
@@ -112,8 +113,8 @@ func TestLateViewersLeaveAnEdgeWhoseLinkDegrades(t *testing.T) {
 }
 
 func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
-	clustertest.RunInParallel(t)
-	maxViewers := clustertest.SelectByMode(40, 400)
+	testutil.RunInParallel(t)
+	maxViewers := testutil.SelectByMode(40, 400)
 	e := startEnvironment(t, environmentOptions{
 		sizes: config.TierSizes{Origins: 1, Regionals: 2, Edges: 5}, bitrateScale: 0.02,
 		configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
@@ -127,7 +128,7 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.HasSuffix(location, "/master.m3u8?token=abc") {
 		t.Errorf("expected the redirect to keep the query, got %q", location)
 	}
-	clustertest.Must(t, paused.Pause())
+	testutil.Must(t, paused.Pause())
 	time.Sleep(2 * time.Second)
 
 	// These viewers bring the three edges with room to three quarters of their limit.

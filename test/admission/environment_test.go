@@ -16,7 +16,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -61,19 +62,19 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 			}
 		},
 	}
-	var cluster *localcluster.Cluster
+	var testCluster *localcluster.Cluster
 	if options.path == nil {
-		cluster = clustertest.Create(t, clusterOptions)
+		testCluster = cluster.Create(t, clusterOptions)
 	} else {
-		cluster = networktest.CreateCluster(t, options.path, clusterOptions)
+		testCluster = networktest.CreateCluster(t, options.path, clusterOptions)
 	}
 	if options.prepare != nil {
-		options.prepare(cluster)
+		options.prepare(testCluster)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	clustertest.Must(t, cluster.StartNodes(ctx))
-	e := &environment{Cluster: cluster, edges: cluster.ListNodes(config.TierEdge), ingestURL: clustertest.StartPublisher(t, cluster).URL + "/ingest"}
+	testutil.Must(t, testCluster.StartNodes(ctx))
+	e := &environment{Cluster: testCluster, edges: testCluster.ListNodes(config.TierEdge), ingestURL: cluster.StartPublisher(t, testCluster).URL + "/ingest"}
 	encoderOptions := encoder.Options{
 		URL: e.ingestURL, Streams: []string{streamName}, BitrateScale: options.bitrateScale, BitrateFraction: options.bitrateFraction, InitialSegments: 4,
 	}
@@ -81,9 +82,9 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 		encoderOptions.SizeVariation = 0.2
 	}
 	e.encoder = loadtest.StartEncoder(t, encoderOptions)
-	for _, enabled := range cluster.Config().ListEnabledNodes(config.TierEdge) {
-		edge := cluster.GetNode(enabled.Name)
-		clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
+	for _, enabled := range testCluster.Config().ListEnabledNodes(config.TierEdge) {
+		edge := testCluster.GetNode(enabled.Name)
+		cluster.WaitForMetric(t, metricTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
 	}
 	return e
 }
@@ -110,10 +111,10 @@ func fetchURL(t *testing.T, address string) response {
 	t.Helper()
 	client := http.Client{Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	received, err := client.Get(address)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer received.Body.Close()
 	body, err := io.ReadAll(received.Body)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return response{received, string(body)}
 }
 
@@ -134,7 +135,7 @@ func listURIs(t *testing.T, playlistURL string) []string {
 	for line := range strings.FieldsFuncSeq(fetched.body, func(r rune) bool { return r == '\n' }) {
 		if !strings.HasPrefix(line, "#") {
 			address, err := fetched.Request.URL.Parse(line)
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			addresses = append(addresses, address.String())
 		}
 	}
@@ -145,6 +146,6 @@ func listURIs(t *testing.T, playlistURL string) []string {
 func moveURL(t *testing.T, address string, node *localcluster.Node) string {
 	t.Helper()
 	parsed, err := url.Parse(address)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return node.URL + parsed.RequestURI()
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -143,7 +143,7 @@ func runSelected(t *testing.T, name string, body func(*testing.T)) {
 
 // TestHouseholdOverload needs 8 idle cores and takes about half an hour for each bottleneck.
 func TestHouseholdOverload(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	for index, bottleneck := range listBottlenecks() {
 		t.Run(bottleneck.name, func(t *testing.T) {
 			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {

@@ -17,12 +17,13 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // runLoadProcess runs segrelay load under commandPrefix and returns its report.
 func runLoadProcess(t *testing.T, commandPrefix []string, arguments ...string) *report.Report {
-	arguments = slices.Concat(commandPrefix, []string{clustertest.BuildBinary(t), "load", "--json"}, arguments)
+	arguments = slices.Concat(commandPrefix, []string{cluster.BuildBinary(t), "load", "--json"}, arguments)
 	output, runError := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).Output()
 	report := report.New()
 	if err := json.Unmarshal(output, report); err != nil {
@@ -33,7 +34,7 @@ func runLoadProcess(t *testing.T, commandPrefix []string, arguments ...string) *
 
 func runCommand(t *testing.T, format string, values ...any) {
 	arguments := strings.Fields(fmt.Sprintf(format, values...))
-	if output, err := exec.Command(clustertest.RequireProgram(t, arguments[0]), arguments[1:]...).CombinedOutput(); err != nil {
+	if output, err := exec.Command(testutil.RequireProgram(t, arguments[0]), arguments[1:]...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v: %s", arguments, err, output)
 	}
 }
@@ -60,7 +61,7 @@ func createShapedLink(t *testing.T, bitsPerSecond float64) (namespace, address s
 
 // TestOverloadOfLinkBandwidth limits the edge's own interface, so that TCP sees queueing and loss.
 func TestOverloadOfLinkBandwidth(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	const viewerCapacity, linkRate = 200, 200 * referenceBitsPerSecond
 	for _, scenario := range listOverloadScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
@@ -86,14 +87,14 @@ func TestOverloadOfLinkBandwidth(t *testing.T) {
 
 // TestEdgeOnTwoCoresAdmitsTenThousandViewers needs about six more cores for the viewers.
 func TestEdgeOnTwoCoresAdmitsTenThousandViewers(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	cores := listCores(t)
 	if len(cores) < 8 {
 		t.Skipf("expected at least 8 cores, got %d", len(cores))
 	}
 	edge := startEnvironment(t, environmentOptions{
-		prepare: func(cluster *localcluster.Cluster) {
-			cluster.GetNode("edge-1").CommandPrefix = pinToCores(t, cores[:2])
+		prepare: func(testCluster *localcluster.Cluster) {
+			testCluster.GetNode("edge-1").CommandPrefix = pinToCores(t, cores[:2])
 		},
 	}).edges[0]
 	requireNobodyRefused(t, edge, runLoadProcess(t, pinToCores(t, cores[2:]), edge.GetJoinURL(streamName), "--viewers=10000", "--duration=35s"))
@@ -101,7 +102,7 @@ func TestEdgeOnTwoCoresAdmitsTenThousandViewers(t *testing.T) {
 
 func listCores(t *testing.T) []string {
 	var set unix.CPUSet
-	clustertest.Must(t, unix.SchedGetaffinity(0, &set))
+	testutil.Must(t, unix.SchedGetaffinity(0, &set))
 	var cores []string
 	for core := 0; len(cores) < set.Count(); core++ {
 		if set.IsSet(core) {
@@ -112,12 +113,12 @@ func listCores(t *testing.T) []string {
 }
 
 func pinToCores(t *testing.T, cores []string) (commandPrefix []string) {
-	return []string{clustertest.RequireProgram(t, "taskset"), "-c", strings.Join(cores, ",")}
+	return []string{testutil.RequireProgram(t, "taskset"), "-c", strings.Join(cores, ",")}
 }
 
 func requireNobodyRefused(t *testing.T, edge *localcluster.Node, report *report.Report) {
 	t.Logf("result: %d refusals, utilization %.2f, startup %v, delay %v", report.Refusals,
-		clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"), report.Startup, report.Delay)
+		cluster.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"), report.Startup, report.Delay)
 	if err := report.Err(); err != nil || report.Stalls != 0 || report.Refusals != 0 {
 		t.Errorf("expected no violation, stall or refusal, got %v\n%v", err, report)
 	}
@@ -126,13 +127,13 @@ func requireNobodyRefused(t *testing.T, edge *localcluster.Node, report *report.
 // TestBusyEdgeRefusesNobodyWhoFits runs the edge and its viewers on one core, which the burst then
 // keeps busy for about half of each second.
 func TestBusyEdgeRefusesNobodyWhoFits(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	commandPrefix := pinToCores(t, listCores(t)[:1])
 	for _, joinRate := range []string{"40", "1000"} {
 		t.Run(joinRate+"JoinsPerSecond", func(t *testing.T) {
 			edge := startEnvironment(t, environmentOptions{
 				sizes:   config.TierSizes{Origins: 1, Edges: 8},
-				prepare: func(cluster *localcluster.Cluster) { cluster.GetNode("edge-1").CommandPrefix = commandPrefix },
+				prepare: func(testCluster *localcluster.Cluster) { testCluster.GetNode("edge-1").CommandPrefix = commandPrefix },
 			}).edges[0]
 			requireNobodyRefused(t, edge, runLoadProcess(t, commandPrefix, edge.GetJoinURL(streamName), "--viewers=1700", "--duration=55s", "--join-rate="+joinRate))
 		})

@@ -18,7 +18,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -64,7 +64,7 @@ func (m *match) addAudioViewers(viewerCount int) {
 
 func (m *match) waitUntilPlaying(load *viewer.Load, viewerCount int) {
 	m.t.Helper()
-	clustertest.WaitUntil(m.t, playbackTimeout, func() error {
+	testutil.WaitUntil(m.t, playbackTimeout, func() error {
 		if progress := load.Progress(); progress.Playing < viewerCount {
 			return fmt.Errorf("expected %d viewers to play, got %+v", viewerCount, progress)
 		}
@@ -75,7 +75,7 @@ func (m *match) waitUntilPlaying(load *viewer.Load, viewerCount int) {
 // addViewersElsewhere starts viewers on the origin. displace redirects them to the first edge, as a draining edge does.
 func (m *match) addViewersElsewhere(viewerCount int) (displace func()) {
 	originURL, err := url.Parse(m.GetNode("origin-1").URL)
-	clustertest.Must(m.t, err)
+	testutil.Must(m.t, err)
 	var isDisplaced atomic.Bool
 	proxy := httputil.NewSingleHostReverseProxy(originURL)
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
@@ -95,9 +95,9 @@ func (m *match) addViewersElsewhere(viewerCount int) (displace func()) {
 
 func (m *match) pauseEdge(duration time.Duration) {
 	start := time.Now()
-	clustertest.Must(m.t, m.edges[0].Pause())
+	testutil.Must(m.t, m.edges[0].Pause())
 	time.Sleep(duration)
-	clustertest.Must(m.t, m.edges[0].Resume())
+	testutil.Must(m.t, m.edges[0].Resume())
 	m.pauses = append(m.pauses, report.Interval{Start: start, End: time.Now()})
 }
 

@@ -12,7 +12,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // overloadScenario is one behaviour of an audience that is three times too large.
@@ -35,7 +36,7 @@ func listOverloadScenarios() []overloadScenario {
 // runOverload plays the scenario and fails the test unless joins were refused and nobody stalled.
 // It returns the bits a second that the viewers received after the audience had settled.
 func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario) float64 {
-	settlingSeconds, measuredSeconds := clustertest.SelectByMode(9, 15), clustertest.SelectByMode(6, 25)
+	settlingSeconds, measuredSeconds := testutil.SelectByMode(9, 15), testutil.SelectByMode(6, 25)
 	load := loadtest.StartLoad(t, scenario.options)
 	var startedAt time.Time
 	var startBytes int64
@@ -43,8 +44,8 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 		time.Sleep(time.Second)
 		progress := load.Progress()
 		t.Logf("%2d s: %d playing, utilization %.2f, demand %.0f Mbps, %d refusals, %d errors, %d stalls", second, progress.Playing,
-			clustertest.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"),
-			clustertest.ReadMetric(t, edge, "segrelay_viewer_demand_bits_per_second")/1e6, progress.Refusals, progress.Errors, progress.Stalls)
+			cluster.ReadMetric(t, edge, "segrelay_viewer_utilization_ratio"),
+			cluster.ReadMetric(t, edge, "segrelay_viewer_demand_bits_per_second")/1e6, progress.Refusals, progress.Errors, progress.Stalls)
 		if second == settlingSeconds {
 			startedAt, startBytes = time.Now(), load.Progress().Bytes
 			if scenario.switchesToHighest {
@@ -70,14 +71,14 @@ func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overl
 }
 
 func TestOverloadOfProxyBandwidth(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	for _, scenario := range listOverloadScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
 			if scenario.isLongOnly {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
-			clustertest.RunInParallel(t)
-			scale, viewerCapacity := clustertest.SelectByMode(0.1, 1), clustertest.SelectByMode(50, 100)
+			testutil.RunInParallel(t)
+			scale, viewerCapacity := testutil.SelectByMode(0.1, 1), testutil.SelectByMode(50, 100)
 			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
 			edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
 			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
@@ -90,7 +91,7 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 
 // TestOverloadOfCPU gives the edge a fraction of one core, so that one machine can offer three times its capacity.
 func TestOverloadOfCPU(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	const period = 50 * time.Millisecond
 	for _, protocol := range []struct {
 		name      string
@@ -98,11 +99,11 @@ func TestOverloadOfCPU(t *testing.T) {
 	}{{"HTTP", 0.2}, {"HTTPS", 0.4}} {
 		for _, scenario := range listOverloadScenarios() {
 			t.Run(protocol.name+"/"+scenario.name, func(t *testing.T) {
-				options := environmentOptions{prepare: func(cluster *localcluster.Cluster) {
-					cluster.GetNode("edge-1").Environment = append(os.Environ(), "GOMAXPROCS=1")
+				options := environmentOptions{prepare: func(testCluster *localcluster.Cluster) {
+					testCluster.GetNode("edge-1").Environment = append(os.Environ(), "GOMAXPROCS=1")
 				}}
 				if protocol.name == "HTTPS" {
-					certificate := clustertest.WriteCertificate(t)
+					certificate := testutil.WriteCertificate(t)
 					options.configure, scenario.options.TLS = enableTLS(certificate), &tls.Config{RootCAs: certificate.Roots}
 				}
 				edge := startEnvironment(t, options).edges[0]
@@ -123,11 +124,11 @@ func measureCoresPerViewer(t *testing.T, edge *localcluster.Node, options viewer
 	options.Viewers = 500
 	load := loadtest.StartPlaying(t, playbackTimeout, options)
 	time.Sleep(time.Second)
-	startSeconds := clustertest.ReadMetric(t, edge, "process_cpu_seconds_total")
+	startSeconds := cluster.ReadMetric(t, edge, "process_cpu_seconds_total")
 	time.Sleep(duration)
-	cpuSeconds := clustertest.ReadMetric(t, edge, "process_cpu_seconds_total") - startSeconds
+	cpuSeconds := cluster.ReadMetric(t, edge, "process_cpu_seconds_total") - startSeconds
 	load.Stop()
-	clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
+	cluster.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
 	return cpuSeconds / duration.Seconds() / float64(options.Viewers)
 }
 
@@ -139,28 +140,28 @@ func requireUsedShare(t *testing.T, share float64) {
 }
 
 func TestEdgeWithRoomRefusesNobodyInASurge(t *testing.T) {
-	edge := startEnvironment(t, environmentOptions{bitrateScale: clustertest.SelectByMode(0.02, 1)}).edges[0]
-	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(500, 3000), JoinRate: 1000})
-	time.Sleep(clustertest.SelectByMode(2*time.Second, 10*time.Second))
+	edge := startEnvironment(t, environmentOptions{bitrateScale: testutil.SelectByMode(0.02, 1)}).edges[0]
+	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{edge.GetJoinURL(streamName)}, Viewers: testutil.SelectByMode(500, 3000), JoinRate: 1000})
+	time.Sleep(testutil.SelectByMode(2*time.Second, 10*time.Second))
 	report := requireUndisturbed(t, load)
-	if startup := report.Startup.Quantile(0.99); clustertest.IsLongMode() && startup > time.Second {
+	if startup := report.Startup.Quantile(0.99); testutil.IsLongMode() && startup > time.Second {
 		t.Errorf("expected a startup p99 of at most 1 s, got %v", startup)
 	}
 }
 
 func TestViewersOnSlowLinksAreNotRefused(t *testing.T) {
-	clustertest.RunInParallel(t)
-	scale := clustertest.SelectByMode(0.05, 1)
+	testutil.RunInParallel(t)
+	scale := testutil.SelectByMode(0.05, 1)
 	edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
 	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{
-		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: clustertest.SelectByMode(100, 1000), JoinRate: 50,
+		URLs: []string{edge.GetJoinURL(streamName)}, Viewers: testutil.SelectByMode(100, 1000), JoinRate: 50,
 		SlowFraction: 1, SlowBitsPerSecond: int(15e6 * scale),
 	})
 	requireUndisturbed(t, load)
 }
 
 func TestDistantViewersAreNotRefused(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	for _, roundTrip := range []time.Duration{80 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			edge := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 3}}).edges[0]
@@ -173,7 +174,7 @@ func TestDistantViewersAreNotRefused(t *testing.T) {
 }
 
 func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	const maxViewers = 20
 	edge := startEnvironment(t, environmentOptions{
 		bitrateScale: 0.02, configure: func(settings *config.Cluster) { settings.Viewer.MaxViewers = maxViewers },
@@ -189,14 +190,14 @@ func TestFullEdgeRefusesJoinsUntilViewersLeave(t *testing.T) {
 	if retryValues[""] || len(retryValues) < 3 {
 		t.Errorf("expected a jittered Retry-After on every refusal, got %v", retryValues)
 	}
-	if count := clustertest.ReadMetric(t, edge, "segrelay_joins_refused_total"); count != 30 {
+	if count := cluster.ReadMetric(t, edge, "segrelay_joins_refused_total"); count != 30 {
 		t.Errorf("expected 30 refused joins in the metric, got %g", count)
 	}
 	requireStatus(t, edge.URL+"/healthz", http.StatusServiceUnavailable)
 	requireStatus(t, edge.URL+"/livez", http.StatusOK)
 	requireUndisturbed(t, load)
 
-	clustertest.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
+	cluster.WaitForMetric(t, metricTimeout, edge, "segrelay_viewers", func(count float64) bool { return count == 0 })
 	requireStatus(t, edge.URL+"/healthz", http.StatusOK)
 	requireUndisturbed(t, loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{joinURL}, Viewers: maxViewers}))
 }

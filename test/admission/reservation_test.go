@@ -6,20 +6,20 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 func TestBandwidthLimitHoldsThroughAStillPictureAnOutageAndAPause(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	networktest.Run(t, network.Options{}, func(path *network.Path) {
 		const maxBandwidth = 10_000_000
 		m := startMatch(t, path, environmentOptions{
 			bitrateScale: 0.1, bitrateFraction: 0.4,
 			configure: func(settings *config.Cluster) { settings.Viewer.MaxBandwidth = maxBandwidth },
 		})
-		m.addAudioViewers(clustertest.SelectByMode(30, 100))
+		m.addAudioViewers(testutil.SelectByMode(30, 100))
 		m.addViewers(viewer.Options{Viewers: 60, JoinRate: 100, IgnoreRetryAfter: true})
 		time.Sleep(3 * time.Second)
 		m.encoder.SetBitrateFraction(1)

@@ -13,10 +13,10 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-func enableTLS(certificate clustertest.Certificate) func(*config.Cluster) {
+func enableTLS(certificate testutil.Certificate) func(*config.Cluster) {
 	return func(settings *config.Cluster) {
 		settings.Viewer.TLSCert, settings.Viewer.TLSKey = certificate.CertPath, certificate.KeyPath
 		for index, node := range settings.Nodes {
@@ -28,9 +28,9 @@ func enableTLS(certificate clustertest.Certificate) func(*config.Cluster) {
 }
 
 func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	secret, secretPath := []byte(strings.Repeat("s3cret", 6)), filepath.Join(t.TempDir(), "jwt.key")
-	clustertest.Must(t, os.WriteFile(secretPath, append(secret, "\r\n"...), 0o600))
+	testutil.Must(t, os.WriteFile(secretPath, append(secret, "\r\n"...), 0o600))
 	e := startEnvironment(t, environmentOptions{
 		sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: 1, Edges: 2}, bitrateScale: 0.02,
 		configure: func(settings *config.Cluster) {
@@ -39,7 +39,7 @@ func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
 	})
 	// The nodes tolerate 30 s of clock difference, so this JWT is valid for about 4 s.
 	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": time.Now().Unix() - 26}).SignedString(secret)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	joinURL := e.edges[0].GetJoinURL(streamName) + "?token=" + token
 	variantURL := listURIs(t, joinURL)[0]
 	load := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{URLs: []string{e.edges[0].URL + "/join/" + streamName + ".m3u8?token=" + token}, Viewers: 10})

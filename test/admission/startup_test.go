@@ -7,7 +7,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
@@ -15,7 +15,7 @@ import (
 
 // TestColdEdgeWithRoomRefusesNobody needs 16 idle cores, of which the edge gets 6. Unless a case says otherwise, 1,000 viewers join in one second.
 func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	distantLines, lossyLines := network.HouseholdLines, network.HouseholdLines
 	distantLines.MedianRoundTrip, lossyLines.LossProbability = 100*time.Millisecond, 0.02
 	for _, test := range []struct {

@@ -11,7 +11,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -32,11 +33,11 @@ type broadcast struct {
 
 func createBroadcast(t *testing.T, shieldCount int) *broadcast {
 	t.Parallel()
-	cluster := clustertest.Create(t, localcluster.Options{
+	testCluster := cluster.Create(t, localcluster.Options{
 		Sizes:     config.TierSizes{Origins: 2, Shields: shieldCount},
 		Configure: func(settings *config.Cluster) { settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}} },
 	})
-	return &broadcast{t: t, cluster: cluster, origin1: cluster.GetNode("origin-1"), origin2: cluster.GetNode("origin-2"), recording: NewRecording(streamName)}
+	return &broadcast{t: t, cluster: testCluster, origin1: testCluster.GetNode("origin-1"), origin2: testCluster.GetNode("origin-2"), recording: NewRecording(streamName)}
 }
 
 // startBroadcast returns once a whole window is saved and recorded.
@@ -48,15 +49,15 @@ func startBroadcast(t *testing.T, shieldCount int) *broadcast {
 }
 
 func (b *broadcast) start() {
-	clustertest.Must(b.t, b.cluster.StartNodes(b.t.Context()))
-	b.publisher = clustertest.StartPublisher(b.t, b.cluster)
+	testutil.Must(b.t, b.cluster.StartNodes(b.t.Context()))
+	b.publisher = cluster.StartPublisher(b.t, b.cluster)
 	b.encoder = b.startEncoder(b.publisher, WindowLength)
 }
 
 // startEncoder uses the reference bitrates in long mode, and a twentieth of them otherwise.
 func (b *broadcast) startEncoder(publisher *localcluster.Publisher, initialSegments int) *encoder.Encoder {
 	options := encoder.Options{URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.05, SizeVariation: 0.3, InitialSegments: initialSegments}
-	if clustertest.IsLongMode() {
+	if testutil.IsLongMode() {
 		options.BitrateScale = 1
 	}
 	return loadtest.StartEncoder(b.t, options)
@@ -65,7 +66,7 @@ func (b *broadcast) startEncoder(publisher *localcluster.Publisher, initialSegme
 // readProgress returns the lowest published and saved MSN among the renditions. Either is 0 while null.
 func (b *broadcast) readProgress() (publishedMSN, savedMSN uint64) {
 	status, err := FetchStatus(b.t.Context(), b.publisher.URL, streamName)
-	clustertest.Must(b.t, err)
+	testutil.Must(b.t, err)
 	if len(status.Renditions) < len(encoder.ReferenceRenditions()) {
 		return 0, 0
 	}
@@ -87,7 +88,7 @@ func getMSNOrZero(msn *uint64) uint64 {
 func (b *broadcast) waitForPublished(segmentCount uint64) (publishedMSN uint64) {
 	b.t.Helper()
 	var startMSN uint64
-	clustertest.WaitUntil(b.t, waitTimeout, func() error {
+	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		if publishedMSN, _ = b.readProgress(); startMSN == 0 {
 			startMSN = publishedMSN
 		}
@@ -104,7 +105,7 @@ func (b *broadcast) waitForPublished(segmentCount uint64) (publishedMSN uint64) 
 func (b *broadcast) recordSaved(node *localcluster.Node) {
 	b.t.Helper()
 	targetMSN := b.waitForPublished(1)
-	clustertest.WaitUntil(b.t, waitTimeout, func() error {
+	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		if err := errors.Join(b.recording.RecordStatus(b.t.Context(), b.publisher.URL), b.recording.RecordSegments(b.t.Context(), node.URL)); err != nil {
 			return err
 		}
@@ -119,8 +120,8 @@ func (b *broadcast) recordSaved(node *localcluster.Node) {
 
 // stopPublisher records the last saved MSNs and erases the spool, so that no upload can hide a loss.
 func (b *broadcast) stopPublisher() {
-	clustertest.Must(b.t, b.recording.RecordStatus(b.t.Context(), b.publisher.URL))
-	clustertest.Must(b.t, b.publisher.EraseData())
+	testutil.Must(b.t, b.recording.RecordStatus(b.t.Context(), b.publisher.URL))
+	testutil.Must(b.t, b.publisher.EraseData())
 	b.encoder.Stop()
 }
 
@@ -139,7 +140,7 @@ func (b *broadcast) verifyDiskAlone(node *localcluster.Node) {
 	for _, process := range b.cluster.ListProcesses() {
 		process.Kill()
 	}
-	clustertest.Restart(b.t, node.Process)
+	cluster.Restart(b.t, node.Process)
 	b.verifyWindow(node)
 }
 
@@ -147,7 +148,7 @@ func (b *broadcast) verifyDiskAlone(node *localcluster.Node) {
 func (b *broadcast) watchWithoutStall(node *localcluster.Node, action func()) {
 	b.t.Helper()
 	viewerCount := 10
-	if clustertest.IsLongMode() {
+	if testutil.IsLongMode() {
 		viewerCount = 200
 	}
 	load := loadtest.StartPlaying(b.t, waitTimeout, viewer.Options{URLs: []string{node.GetJoinURL(streamName)}, Viewers: viewerCount})

@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // A file size limit of 0 fails every write as a full disk does, and needs no privilege.
@@ -17,11 +18,11 @@ func TestFullDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
 	b := startBroadcast(t, 0)
 	setFileSizeLimit(t, b.origin2.Process, 0)
 	b.watchWithoutStall(b.origin2, b.requireUnsavedProgress)
-	clustertest.WaitForMetric(t, waitTimeout, b.origin2, "segrelay_origin_disk_failing", isPositive)
+	cluster.WaitForMetric(t, waitTimeout, b.origin2, "segrelay_origin_disk_failing", isPositive)
 
 	setFileSizeLimit(t, b.origin2.Process, unix.RLIM_INFINITY)
 	b.recordSaved(b.origin1)
-	clustertest.WaitForMetric(t, waitTimeout, b.origin2, "segrelay_origin_disk_failing", isZero)
+	cluster.WaitForMetric(t, waitTimeout, b.origin2, "segrelay_origin_disk_failing", isZero)
 	b.stopPublisher()
 	b.verifyDiskAlone(b.origin2)
 }
@@ -36,18 +37,18 @@ func TestFullSpoolDiskDelaysNothing(t *testing.T) {
 // strace delays every fsync of origin-2 by fsyncDelay, which is longer than a player's buffer.
 func TestSlowDiskDelaysNothingAndIsReportedAsUnsaved(t *testing.T) {
 	const fsyncDelay = 10 * time.Second
-	strace := clustertest.RequireProgram(t, "strace")
+	strace := testutil.RequireProgram(t, "strace")
 	b := startBroadcast(t, 0)
 	// With -D the origin stays this process's child, so that Kill reaches it.
 	b.origin2.CommandPrefix = []string{strace, "-D", "-f", "--seccomp-bpf", "-o", os.DevNull, "-e", "trace=fsync", "-e", fmt.Sprint("inject=fsync:delay_enter=", fsyncDelay.Microseconds())}
-	clustertest.Restart(t, b.origin2.Process)
+	cluster.Restart(t, b.origin2.Process)
 	b.watchWithoutStall(b.origin2, b.requireUnsavedProgress)
 
 	// A new epoch must not wait for the slow disk either.
-	clustertest.Restart(t, b.publisher.Process)
+	cluster.Restart(t, b.publisher.Process)
 	b.waitForPublished(2)
 }
 
 func setFileSizeLimit(t *testing.T, process *localcluster.Process, byteCount uint64) {
-	clustertest.Must(t, unix.Prlimit(process.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}, nil))
+	testutil.Must(t, unix.Prlimit(process.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}, nil))
 }

@@ -9,7 +9,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // The writer's links carry 75% of the stream, so its highest MSN never stands still for the silence timeout.
@@ -25,23 +26,23 @@ func TestStandbyReplacesAWriterWhoseLinkIsSlow(t *testing.T) {
 func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process) error) {
 	const referenceBytesPerSecond = 11_400_000 / 8
 	b := createBroadcast(t, 1)
-	clustertest.Must(t, b.cluster.StartNodes(t.Context()))
+	testutil.Must(t, b.cluster.StartNodes(t.Context()))
 	var bytesPerSecond atomic.Int64
 	slow := b.cluster.AddPublisher()
-	clustertest.Must(t, b.cluster.OverrideConfig(slow.Process, func(settings *config.Cluster) {
+	testutil.Must(t, b.cluster.OverrideConfig(slow.Process, func(settings *config.Cluster) {
 		for index, node := range settings.Nodes {
 			settings.Nodes[index].PeerAddress = startThrottlingProxy(t, node.PeerListen, &bytesPerSecond)
 		}
 	}))
-	clustertest.Restart(t, slow.Process)
+	cluster.Restart(t, slow.Process)
 	b.publisher = slow
 	b.startEncoder(slow, 3)
 	b.waitForPublished(1)
 	standby, before := b.startStandby(), b.fetchPlaylists()
 
-	bytesPerSecond.Store(clustertest.SelectByMode[int64](referenceBytesPerSecond/20, referenceBytesPerSecond) * 3 / 4)
+	bytesPerSecond.Store(testutil.SelectByMode[int64](referenceBytesPerSecond/20, referenceBytesPerSecond) * 3 / 4)
 	if injectFault != nil {
-		clustertest.Must(t, injectFault(b.origin2.Process))
+		testutil.Must(t, injectFault(b.origin2.Process))
 	}
 	slowedAt := time.Now()
 	b.waitForDiscontinuities(before, 1)
@@ -53,7 +54,7 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 	}
 
 	other, err := FetchPlaylists(t.Context(), b.origin2.URL, streamName)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	for name, playlist := range b.fetchPlaylists() {
 		for msn, expected := range playlist.FileNames {
 			if actual, isListed := other[name].FileNames[msn]; isListed && actual != expected {
@@ -66,7 +67,7 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 // startThrottlingProxy returns an address that forwards to target. bytesPerSecond, unless 0, limits what each
 // connection sends to target.
 func startThrottlingProxy(t *testing.T, target string, bytesPerSecond *atomic.Int64) string {
-	return clustertest.StartProxy(t, target, func(client, server net.Conn) {
+	return testutil.StartProxy(t, target, func(client, server net.Conn) {
 		defer client.Close()
 		defer server.Close()
 		go func() {

@@ -11,7 +11,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // encoderBehavior is what a scriptedEncoder does in one round.
@@ -67,8 +68,8 @@ func (b *broadcast) startScriptedEncoder(publisher *localcluster.Publisher) scri
 
 func startScriptedBroadcast(t *testing.T) (*broadcast, scriptedEncoder) {
 	b := createBroadcast(t, 0)
-	clustertest.Must(t, b.cluster.StartNodes(t.Context()))
-	b.publisher = clustertest.StartPublisher(t, b.cluster)
+	testutil.Must(t, b.cluster.StartNodes(t.Context()))
+	b.publisher = cluster.StartPublisher(t, b.cluster)
 	active := b.startScriptedEncoder(b.publisher)
 	b.waitForPublished(1)
 	return b, active
@@ -77,8 +78,8 @@ func startScriptedBroadcast(t *testing.T) (*broadcast, scriptedEncoder) {
 // waitForCheck waits until the output of "segrelay status --check" matches pattern, and it exits with expectedCode.
 func (b *broadcast) waitForCheck(expectedCode int, pattern string) {
 	b.t.Helper()
-	clustertest.WaitUntil(b.t, waitTimeout, func() error {
-		command := exec.CommandContext(b.t.Context(), clustertest.BuildBinary(b.t), "status", "--check", "--config", b.cluster.ConfigPath)
+	testutil.WaitUntil(b.t, waitTimeout, func() error {
+		command := exec.CommandContext(b.t.Context(), cluster.BuildBinary(b.t), "status", "--check", "--config", b.cluster.ConfigPath)
 		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !regexp.MustCompile(pattern).Match(output) {
 			return fmt.Errorf("expected exit code %d and %q, got %d:\n%s", expectedCode, pattern, command.ProcessState.ExitCode(), output)
 		}
@@ -139,7 +140,7 @@ func TestOneLongSegmentDoesNotDelayALaterTakeover(t *testing.T) {
 	active.setBehavior(encoderBehavior{interval: 5 * time.Second, duration: 5 * time.Second})
 	active.setBehavior(healthyBehavior)
 	b.startStandby()
-	b.waitForPublished(clustertest.SelectByMode[uint64](1, 17))
+	b.waitForPublished(testutil.SelectByMode[uint64](1, 17))
 	b.publisher.Kill()
 	b.requireTakeover(takeoverTimeout)
 }
@@ -150,6 +151,6 @@ func TestStatusCheckFailsWhileAKnownStandbyIsDead(t *testing.T) {
 	b.waitForCheck(0, "No problems")
 	standby.Kill()
 	b.waitForCheck(1, "no standby: publisher .* is not reporting")
-	clustertest.Restart(t, standby.Process)
+	cluster.Restart(t, standby.Process)
 	b.waitForCheck(0, "final")
 }

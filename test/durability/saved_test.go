@@ -8,7 +8,8 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestSavedSegmentsSurviveDestructionOfEitherOrigin(t *testing.T) {
@@ -16,13 +17,13 @@ func TestSavedSegmentsSurviveDestructionOfEitherOrigin(t *testing.T) {
 	for destroyed, survivor := range map[string]string{"origin-1": "origin-2", "origin-2": "origin-1"} {
 		t.Run(destroyed, func(t *testing.T) {
 			b := startBroadcast(t, 1)
-			clustertest.Must(t, b.cluster.GetNode(destroyed).EraseData())
+			testutil.Must(t, b.cluster.GetNode(destroyed).EraseData())
 			b.stopPublisher()
 			b.verifyWindow(b.cluster.GetNode(survivor))
 
 			// A shield that starts empty has one path left, through the survivor.
 			shield := b.cluster.GetNode("shield-1")
-			clustertest.Restart(t, shield.Process)
+			cluster.Restart(t, shield.Process)
 			b.verifyWindow(shield)
 			b.verifyDiskAlone(b.cluster.GetNode(survivor))
 		})
@@ -43,22 +44,22 @@ func TestSavedSegmentsSurviveCrashOfBothOrigins(t *testing.T) {
 func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 	t.Parallel()
 	for name, damageDisk := range map[string]func(*broadcast){
-		"empty disk": func(b *broadcast) { clustertest.Must(b.t, b.origin1.EraseData()) },
+		"empty disk": func(b *broadcast) { testutil.Must(b.t, b.origin1.EraseData()) },
 		"old disk": func(b *broadcast) {
 			b.origin1.Kill()
 			snapshot := b.t.TempDir()
-			clustertest.Must(b.t, os.CopyFS(snapshot, os.DirFS(b.origin1.DataDirectory)))
-			clustertest.Restart(b.t, b.origin1.Process)
+			testutil.Must(b.t, os.CopyFS(snapshot, os.DirFS(b.origin1.DataDirectory)))
+			cluster.Restart(b.t, b.origin1.Process)
 			b.waitForPublished(2)
 			b.recordSaved(b.origin1)
-			clustertest.Must(b.t, b.origin1.EraseData())
-			clustertest.Must(b.t, os.CopyFS(b.origin1.DataDirectory, os.DirFS(snapshot)))
+			testutil.Must(b.t, b.origin1.EraseData())
+			testutil.Must(b.t, os.CopyFS(b.origin1.DataDirectory, os.DirFS(snapshot)))
 		},
 		"damaged disk": func(b *broadcast) {
 			b.origin1.Kill()
 			for index, path := range listFiles(b.t, b.origin1, "*") {
 				content, err := os.ReadFile(path)
-				clustertest.Must(b.t, err)
+				testutil.Must(b.t, err)
 				switch {
 				case index%4 == 0 || strings.HasSuffix(path, ".json"):
 					content = content[:len(content)/2]
@@ -67,7 +68,7 @@ func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 				case index%4 == 2 && len(content) > 0:
 					content[len(content)-1] ^= 1
 				}
-				clustertest.Must(b.t, os.WriteFile(path, content, 0o600))
+				testutil.Must(b.t, os.WriteFile(path, content, 0o600))
 			}
 		},
 	} {
@@ -75,10 +76,10 @@ func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 			b := startBroadcast(t, 0)
 			damageDisk(b)
 			b.stopPublisher()
-			clustertest.Restart(t, b.origin1.Process)
+			cluster.Restart(t, b.origin1.Process)
 			// Readiness alone must make it safe to destroy the peer, so nothing else is awaited.
 			b.origin1.Kill()
-			clustertest.Must(t, b.origin2.EraseData())
+			testutil.Must(t, b.origin2.EraseData())
 			b.verifyDiskAlone(b.origin1)
 		})
 	}
@@ -87,11 +88,11 @@ func TestRecoveredOriginHoldsEverythingWhenItsPeerIsDestroyed(t *testing.T) {
 func TestViewersPlayWhileBothOriginsAreReplacedInTurn(t *testing.T) {
 	b := startBroadcast(t, 1)
 	b.watchWithoutStall(b.cluster.GetNode("shield-1"), func() {
-		clustertest.Must(t, b.origin1.EraseData())
+		testutil.Must(t, b.origin1.EraseData())
 		b.waitForPublished(1)
-		clustertest.Restart(t, b.origin1.Process)
+		cluster.Restart(t, b.origin1.Process)
 		b.recordSaved(b.origin1)
-		clustertest.Must(t, b.origin2.EraseData())
+		testutil.Must(t, b.origin2.EraseData())
 		b.waitForPublished(2)
 	})
 	b.stopPublisher()
@@ -101,21 +102,21 @@ func TestViewersPlayWhileBothOriginsAreReplacedInTurn(t *testing.T) {
 func TestOriginRecoversFromTierBelowWhenBothDisksAreLost(t *testing.T) {
 	b := startBroadcast(t, 1)
 	b.stopPublisher()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		_, err := b.recording.Verify(t.Context(), b.cluster.GetNode("shield-1").URL)
 		return err
 	})
-	clustertest.Must(t, b.origin1.EraseData())
-	clustertest.Must(t, b.origin2.EraseData())
-	clustertest.Restart(t, b.origin1.Process)
+	testutil.Must(t, b.origin1.EraseData())
+	testutil.Must(t, b.origin2.EraseData())
+	cluster.Restart(t, b.origin1.Process)
 	b.verifyWindow(b.origin1)
 }
 
 func TestPublisherUploadsItsSpoolWhenBothDisksAreLost(t *testing.T) {
 	b := startBroadcast(t, 0)
-	clustertest.Must(t, b.origin1.EraseData())
-	clustertest.Must(t, b.origin2.EraseData())
-	clustertest.Must(t, b.cluster.StartNodes(t.Context()))
+	testutil.Must(t, b.origin1.EraseData())
+	testutil.Must(t, b.origin2.EraseData())
+	testutil.Must(t, b.cluster.StartNodes(t.Context()))
 	b.recordSaved(b.origin2)
 	b.stopPublisher()
 	b.verifyDiskAlone(b.origin1)
@@ -132,9 +133,9 @@ func TestNothingIsReportedSavedWhileOneOriginIsDown(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := startBroadcast(t, 0)
-			clustertest.Must(t, fault.inject(b.origin2.Process))
+			testutil.Must(t, fault.inject(b.origin2.Process))
 			b.requireUnsavedProgress()
-			clustertest.Must(t, fault.repair(b.origin2.Process))
+			testutil.Must(t, fault.repair(b.origin2.Process))
 			b.recordSaved(b.origin1)
 			b.stopPublisher()
 			b.verifyDiskAlone(b.origin2)
@@ -145,16 +146,16 @@ func TestNothingIsReportedSavedWhileOneOriginIsDown(t *testing.T) {
 func TestDiskEmptiedUnderRunningOriginIsWrittenAgain(t *testing.T) {
 	b := startBroadcast(t, 0)
 	b.stopPublisher()
-	clustertest.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
+	cluster.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
 	expected := len(listFiles(t, b.origin1, "*.segment"))
-	clustertest.Must(t, os.Rename(filepath.Join(b.origin1.DataDirectory, "origin"), filepath.Join(t.TempDir(), "removed")))
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.Must(t, os.Rename(filepath.Join(b.origin1.DataDirectory, "origin"), filepath.Join(t.TempDir(), "removed")))
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if actual := len(listFiles(t, b.origin1, "*.segment")); actual < expected {
 			return fmt.Errorf("%d segment files, expected %d", actual, expected)
 		}
 		return nil
 	})
-	clustertest.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
+	cluster.WaitForMetric(t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isZero)
 	b.verifyDiskAlone(b.origin1)
 }
 
@@ -166,10 +167,10 @@ func TestVerifyDetectsLostSegment(t *testing.T) {
 	var expected string
 	for name, rendition := range b.recording.Renditions {
 		expected = fmt.Sprintf("%s MSN %d: GET", name, rendition.SavedMSN-5)
-		clustertest.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, rendition.SavedMSN-5))[0]))
+		testutil.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, rendition.SavedMSN-5))[0]))
 		break
 	}
-	clustertest.Restart(t, b.origin1.Process)
+	cluster.Restart(t, b.origin1.Process)
 	// The status is not 404, because the stopped peer may hold the segment.
 	if _, err := b.recording.Verify(t.Context(), b.origin1.URL); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "status 503") {
 		t.Fatalf("expected a failed fetch of the deleted segment, got %v", err)
@@ -186,11 +187,11 @@ func (b *broadcast) requireUnsavedProgress() {
 	if _, savedMSN := b.readProgress(); savedMSN >= firstUnsavedMSN {
 		b.t.Fatalf("saved MSN is %d, expected less than %d", savedMSN, firstUnsavedMSN)
 	}
-	clustertest.WaitForMetric(b.t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isPositive)
+	cluster.WaitForMetric(b.t, waitTimeout, b.origin1, "segrelay_origin_unsaved_segments", isPositive)
 }
 
 func listFiles(t *testing.T, origin *localcluster.Node, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "origin", "v1", pattern))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return paths
 }

@@ -6,7 +6,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // Each side has an origin and a publisher, and a wrong address for the other origin. The side that loses
@@ -20,14 +21,14 @@ func TestSplitNetworkHealsAboveBothSides(t *testing.T) {
 	}
 	for process, hidden := range hiddenOrigins {
 		unusedAddress := b.cluster.AllocateAddress()
-		clustertest.Must(t, b.cluster.OverrideConfig(process, func(settings *config.Cluster) {
+		testutil.Must(t, b.cluster.OverrideConfig(process, func(settings *config.Cluster) {
 			for index := range settings.Nodes {
 				if settings.Nodes[index].Name == hidden {
 					settings.Nodes[index].PeerAddress = unusedAddress
 				}
 			}
 		}))
-		clustertest.Restart(t, process)
+		cluster.Restart(t, process)
 	}
 	b.publisher = loser
 	encoder := b.startEncoder(loser, 10)
@@ -45,13 +46,13 @@ func TestSplitNetworkHealsAboveBothSides(t *testing.T) {
 	}
 
 	for process := range hiddenOrigins {
-		clustertest.Must(t, b.cluster.OverrideConfig(process, func(*config.Cluster) {}))
-		clustertest.Must(t, process.Reload())
+		testutil.Must(t, b.cluster.OverrideConfig(process, func(*config.Cluster) {}))
+		testutil.Must(t, process.Reload())
 	}
 	b.waitForRole(loser, "standby")
 	b.waitForDiscontinuities(before, 2)
 	b.waitForRole(winner, "active")
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		other, err := FetchPlaylists(t.Context(), b.origin2.URL, streamName)
 		if err != nil {
 			return err

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const takeoverTimeout = 4 * time.Second
@@ -26,7 +27,7 @@ func TestStandbyTakesOverWhileOneOriginIsDown(t *testing.T) {
 			standby := b.startStandby()
 			// The worst case: both fail directly after a segment, so the whole silence timeout is ahead.
 			b.waitForPublished(1)
-			clustertest.Must(t, injectFault(b.origin2.Process))
+			testutil.Must(t, injectFault(b.origin2.Process))
 			b.publisher.Kill()
 			b.publisher = standby
 			b.requireTakeover(takeoverTimeout)
@@ -40,13 +41,13 @@ func TestNewStreamAndPublisherRestartWhileOneOriginIsDown(t *testing.T) {
 	for name, injectFault := range originFaults {
 		t.Run(name, func(t *testing.T) {
 			b := createBroadcast(t, 1)
-			clustertest.Must(t, b.cluster.StartNodes(t.Context()))
-			clustertest.Must(t, injectFault(b.origin2.Process))
-			b.publisher = clustertest.StartPublisher(t, b.cluster)
+			testutil.Must(t, b.cluster.StartNodes(t.Context()))
+			testutil.Must(t, injectFault(b.origin2.Process))
+			b.publisher = cluster.StartPublisher(t, b.cluster)
 			b.startEncoder(b.publisher, 3)
 			b.waitForPublished(1)
 			before := b.fetchPlaylists()
-			clustertest.Restart(t, b.publisher.Process)
+			cluster.Restart(t, b.publisher.Process)
 			b.waitForDiscontinuities(before, 1)
 		})
 	}
@@ -55,9 +56,9 @@ func TestNewStreamAndPublisherRestartWhileOneOriginIsDown(t *testing.T) {
 func TestPausedPublisherIsFencedAndBecomesStandby(t *testing.T) {
 	b := startBroadcast(t, 0)
 	standby, paused, before := b.startStandby(), b.publisher, b.fetchPlaylists()
-	clustertest.Must(t, paused.Pause())
+	testutil.Must(t, paused.Pause())
 	b.waitForDiscontinuities(before, 1)
-	clustertest.Must(t, paused.Resume())
+	testutil.Must(t, paused.Resume())
 	b.waitForRole(paused, "standby")
 	b.publisher = standby
 	b.recordSaved(b.origin2)
@@ -66,7 +67,7 @@ func TestPausedPublisherIsFencedAndBecomesStandby(t *testing.T) {
 
 // startStandby returns a second publisher whose encoder has supplied segments for longer than the silence timeout.
 func (b *broadcast) startStandby() *localcluster.Publisher {
-	standby := clustertest.StartPublisher(b.t, b.cluster)
+	standby := cluster.StartPublisher(b.t, b.cluster)
 	b.startEncoder(standby, 1)
 	b.waitForPublished(3)
 	b.waitForRole(standby, "standby")
@@ -75,7 +76,7 @@ func (b *broadcast) startStandby() *localcluster.Publisher {
 
 func (b *broadcast) waitForRole(publisher *localcluster.Publisher, expected string) {
 	b.t.Helper()
-	clustertest.WaitUntil(b.t, waitTimeout, func() error {
+	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		if status, err := FetchStatus(b.t.Context(), publisher.URL, streamName); err != nil || status.Role != expected {
 			return fmt.Errorf("%s has role %q, expected %q: %v", publisher.Name, status.Role, expected, err)
 		}
@@ -85,7 +86,7 @@ func (b *broadcast) waitForRole(publisher *localcluster.Publisher, expected stri
 
 func (b *broadcast) fetchPlaylists() map[string]Playlist {
 	playlists, err := FetchPlaylists(b.t.Context(), b.origin1.URL, streamName)
-	clustertest.Must(b.t, err)
+	testutil.Must(b.t, err)
 	return playlists
 }
 
@@ -94,7 +95,7 @@ func (b *broadcast) fetchPlaylists() map[string]Playlist {
 func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedCount int) {
 	b.t.Helper()
 	var after map[string]Playlist
-	clustertest.WaitUntil(b.t, waitTimeout, func() error {
+	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		after = b.fetchPlaylists()
 		for name, playlist := range after {
 			if playlist.DiscontinuityCount != expectedCount {

@@ -11,22 +11,22 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // TestListedURIIsDeliverableOnEveryTier polls every node over slow links. The moment one lists a
 // segment, it is requested from that node and from all others, most of which cannot hold it yet.
 func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	var uploaded sync.Map
 	b := startBroadcast(t, standardSizes, encoder.Options{OnUpload: func(info encoder.SegmentInfo, body []byte) {
 		uploaded.Store([2]any{info.Rendition, info.Number}, bytes.Clone(body))
 	}})
 	var playlists [][]string // by node, then by rendition
 	for _, node := range b.cluster.ListNodes() {
-		b.network.setConditions(node.Name, condition{delay: 60 * time.Millisecond, bytesPerSecond: clustertest.SelectByMode(2_000_000, 20_000_000)}, condition{})
+		b.network.setConditions(node.Name, condition{delay: 60 * time.Millisecond, bytesPerSecond: testutil.SelectByMode(2_000_000, 20_000_000)}, condition{})
 		own, err := findMediaPlaylists(node)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		playlists = append(playlists, own)
 	}
 
@@ -42,12 +42,12 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 		}
 		checkedCount.Add(1)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), clustertest.SelectByMode(6*time.Second, time.Minute))
+	ctx, cancel := context.WithTimeout(t.Context(), testutil.SelectByMode(6*time.Second, time.Minute))
 	defer cancel()
 	for _, own := range playlists {
 		for rendition, playlist := range own {
 			group.Go(func() {
-				for newest := ""; ctx.Err() == nil; time.Sleep(clustertest.SelectByMode(40*time.Millisecond, 5*time.Millisecond)) {
+				for newest := ""; ctx.Err() == nil; time.Sleep(testutil.SelectByMode(40*time.Millisecond, 5*time.Millisecond)) {
 					uris, err := listURIs(playlist)
 					if err != nil {
 						t.Error(err)

@@ -10,7 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // referenceByteRate is the sum of the reference renditions.
@@ -20,7 +20,7 @@ var smallSizes = config.TierSizes{Origins: 2, Shields: 2, Edges: 2}
 
 // TestLinkThatCarriesTheStreamCausesNoFailover limits what one node receives to twice the stream.
 func TestLinkThatCarriesTheStreamCausesNoFailover(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	for index, scenario := range []struct {
 		node            string
 		segmentDuration time.Duration
@@ -31,14 +31,14 @@ func TestLinkThatCarriesTheStreamCausesNoFailover(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%s/%v", scenario.node, scenario.segmentDuration), func(t *testing.T) {
 			if index > 1 {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
-			clustertest.RunInParallel(t)
+			testutil.RunInParallel(t)
 			b := startBroadcast(t, smallSizes, encoder.Options{SegmentDuration: scenario.segmentDuration})
 			b.load = loadtest.StartPlaying(t, time.Minute, b.newViewerOptions(20, streamName))
 			before, start := b.scrapeNodes(), time.Now()
 			b.network.setConditions(scenario.node, condition{}, condition{bytesPerSecond: int(2 * referenceByteRate * bitrateScale)})
-			time.Sleep(clustertest.SelectByMode(4*time.Second+2*scenario.segmentDuration, time.Minute))
+			time.Sleep(testutil.SelectByMode(4*time.Second+2*scenario.segmentDuration, time.Minute))
 			t.Logf("worst delivery delay %v", b.stopViewers(start))
 			b.expectNoFailover(before, b.scrapeNodes())
 		})
@@ -47,7 +47,7 @@ func TestLinkThatCarriesTheStreamCausesNoFailover(t *testing.T) {
 
 // TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves has an edge whose nine streams need 34% of its link.
 func TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	const scale = 0.05 // The buffers of the link then hold seconds of backfill.
 	b := startBroadcast(t, config.TierSizes{Origins: 2, Edges: 1}, encoder.Options{BitrateScale: scale})
 	b.network.setConditions("edge-1", condition{}, condition{bytesPerSecond: int(math.Round(9 * referenceByteRate * scale / 0.34))})
@@ -57,7 +57,7 @@ func TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves(t *testing.T) {
 func TestManyColdStreamsRunBesideTheMainStream(t *testing.T) {
 	b := startTree(t, smallSizes, nil)
 	b.startEncoder(encoder.Options{})
-	b.joinColdStreams(clustertest.SelectByMode(12, 200), 0.005)
+	b.joinColdStreams(testutil.SelectByMode(12, 200), 0.005)
 }
 
 // joinColdStreams starts streamCount further streams. When their windows are full, one viewer joins each on every edge at once.
@@ -67,14 +67,14 @@ func (b *broadcast) joinColdStreams(streamCount int, scale float64) {
 		streams = append(streams, fmt.Sprintf("cold-%d", index))
 	}
 	loadtest.StartEncoder(b, encoder.Options{
-		URL: b.publisher.URL + "/ingest", Streams: streams, BitrateScale: scale, SizeVariation: 0.3, InitialSegments: clustertest.SelectByMode(10, 1), Seed: 2,
+		URL: b.publisher.URL + "/ingest", Streams: streams, BitrateScale: scale, SizeVariation: 0.3, InitialSegments: testutil.SelectByMode(10, 1), Seed: 2,
 	})
 	b.load = loadtest.StartPlaying(b, time.Minute, b.newViewerOptions(20, streamName))
-	time.Sleep(clustertest.SelectByMode(4*time.Second, 32*time.Second))
+	time.Sleep(testutil.SelectByMode(4*time.Second, 32*time.Second))
 
 	before, start := b.scrapeNodes(), time.Now()
 	coldLoad := loadtest.StartPlaying(b, time.Minute, b.newViewerOptions(streamCount*len(b.cluster.ListNodes(config.TierEdge)), streams...))
-	time.Sleep(clustertest.SelectByMode(3*time.Second, 30*time.Second))
+	time.Sleep(testutil.SelectByMode(3*time.Second, 30*time.Second))
 	report := coldLoad.Stop()
 	if err := report.Err(); err != nil || report.Errors > 0 || report.Refusals > 0 {
 		b.Errorf("cold streams: %d errors and %d refusals, expected none: %v\n%v", report.Errors, report.Refusals, err, report)
@@ -84,7 +84,7 @@ func (b *broadcast) joinColdStreams(streamCount int, scale float64) {
 }
 
 func TestViewerAfterAnIdleMinuteCausesNoSecondFetch(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	b := startBroadcast(t, config.TierSizes{Origins: 2, Edges: 1}, encoder.Options{BitrateScale: 0.1})
 	edge := b.cluster.GetNode("edge-1")
 	time.Sleep(64 * time.Second)
@@ -98,14 +98,14 @@ func TestViewerAfterAnIdleMinuteCausesNoSecondFetch(t *testing.T) {
 
 // TestColdEdgesStartTogetherWithoutFailover has 900 edges in the long mode on 32 CPUs.
 func TestColdEdgesStartTogetherWithoutFailover(t *testing.T) {
-	regionalCount := clustertest.SelectByMode(2, max(min(runtime.NumCPU(), 32)*15/8, 2))
+	regionalCount := testutil.SelectByMode(2, max(min(runtime.NumCPU(), 32)*15/8, 2))
 	sizes := config.TierSizes{Origins: 2, Shields: max(regionalCount/5, 2), Regionals: regionalCount, Edges: 15 * regionalCount}
 	b := startTree(t, sizes, nil)
 	b.startEncoder(encoder.Options{BitrateScale: 0.1, InitialSegments: 30})
 	b.waitUntilRanked()
 	before := b.scrapeNodes()
 	b.load = loadtest.StartPlaying(t, time.Minute, b.newViewerOptions(2*sizes.Edges, streamName))
-	time.Sleep(clustertest.SelectByMode(2*time.Second, 10*time.Second))
+	time.Sleep(testutil.SelectByMode(2*time.Second, 10*time.Second))
 	b.expectNoFailover(before, b.scrapeNodes())
 	t.Logf("%d edges: slowest start %v", sizes.Edges, b.load.Stop().Startup.Max())
 }

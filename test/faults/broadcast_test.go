@@ -15,7 +15,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
@@ -32,7 +33,7 @@ const (
 
 var (
 	standardSizes = config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 6}
-	bitrateScale  = clustertest.SelectByMode(0.1, 1)
+	bitrateScale  = testutil.SelectByMode(0.1, 1)
 	relayTiers    = []config.Tier{config.TierShield, config.TierRegional, config.TierEdge}
 )
 
@@ -57,7 +58,7 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Option
 	b := startTree(t, sizes, newNetwork(), edits...)
 	b.startEncoder(options)
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
-		clustertest.WaitUntil(t, 20*time.Second, func() error {
+		testutil.WaitUntil(t, 20*time.Second, func() error {
 			_, err := findMediaPlaylists(edge)
 			return err
 		})
@@ -69,9 +70,9 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Option
 // startTree starts the nodes and a publisher. They connect directly if proxies is nil.
 func startTree(t *testing.T, sizes config.TierSizes, proxies *network, edits ...func(*config.Cluster)) *broadcast {
 	b := &broadcast{T: t, network: proxies, uploads: make(chan struct{})}
-	b.cluster = clustertest.Create(t, localcluster.Options{Sizes: sizes})
+	b.cluster = cluster.Create(t, localcluster.Options{Sizes: sizes})
 	for _, edit := range edits {
-		clustertest.Must(t, b.cluster.EditConfig(edit))
+		testutil.Must(t, b.cluster.EditConfig(edit))
 	}
 	b.publisher = b.cluster.AddPublisher()
 	if proxies != nil {
@@ -82,8 +83,8 @@ func startTree(t *testing.T, sizes config.TierSizes, proxies *network, edits ...
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	clustertest.Must(t, b.cluster.StartNodes(ctx))
-	clustertest.Restart(t, b.publisher.Process)
+	testutil.Must(t, b.cluster.StartNodes(ctx))
+	cluster.Restart(t, b.publisher.Process)
 	return b
 }
 
@@ -106,7 +107,7 @@ func (b *broadcast) startEncoder(options encoder.Options) {
 func (b *broadcast) waitUntilRanked() {
 	rankings := topology.RankParents(b.cluster.Config())
 	for _, node := range b.cluster.ListNodes(relayTiers...) {
-		clustertest.WaitUntil(b, 45*time.Second, func() error {
+		testutil.WaitUntil(b, 45*time.Second, func() error {
 			if actual, _ := node.ReadParent(b.Context()); actual != rankings[node.Name][0] {
 				return fmt.Errorf("%s uses %q, expected %s", node.Name, actual, rankings[node.Name][0])
 			}
@@ -117,7 +118,7 @@ func (b *broadcast) waitUntilRanked() {
 
 // startViewers plays viewers that never change edge, so that only the tree can repair a fault.
 func (b *broadcast) startViewers() {
-	b.load = loadtest.StartPlaying(b, time.Minute, b.newViewerOptions(clustertest.SelectByMode(90, 2600), streamName))
+	b.load = loadtest.StartPlaying(b, time.Minute, b.newViewerOptions(testutil.SelectByMode(90, 2600), streamName))
 	time.Sleep(2 * time.Second)
 }
 
@@ -144,7 +145,7 @@ func (b *broadcast) stopViewers(start time.Time) time.Duration {
 
 func (b *broadcast) getParent(node *localcluster.Node) *localcluster.Node {
 	name, err := node.ReadParent(b.Context())
-	clustertest.Must(b, err)
+	testutil.Must(b, err)
 	return b.cluster.GetNode(name)
 }
 

@@ -19,9 +19,10 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -56,7 +57,7 @@ type mockOrigins struct {
 }
 
 func startMockOrigins(t *testing.T, msn uint64, respond func(w http.ResponseWriter, attempt int64, expected *segment.Segment)) *mockOrigins {
-	cluster := clustertest.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}})
+	testCluster := cluster.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}})
 	mock := &mockOrigins{expected: sealMockSegment(streamName, "720p", msn)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/watch", func(w http.ResponseWriter, r *http.Request) {
@@ -76,35 +77,35 @@ func startMockOrigins(t *testing.T, msn uint64, respond func(w http.ResponseWrit
 			<-r.Context().Done()
 		}
 	})
-	mock.edge = startEdgeBelowMocks(t, cluster, mux)
+	mock.edge = startEdgeBelowMocks(t, testCluster, mux)
 	playlists, err := findMediaPlaylists(mock.edge)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	playlist, _ := url.Parse(playlists[0])
 	mock.segmentURL, _ = playlist.Parse(mock.expected.FileName())
 	return mock
 }
 
 // startEdgeBelowMocks serves handler on the peer address of each origin, and starts edge-1.
-func startEdgeBelowMocks(t *testing.T, cluster *localcluster.Cluster, handler http.Handler) *localcluster.Node {
-	for _, origin := range cluster.ListNodes(config.TierOrigin) {
-		bundle, err := credentials.Load(cluster.Config().CredentialsDirectory, origin.Name)
-		clustertest.Must(t, err)
+func startEdgeBelowMocks(t *testing.T, testCluster *localcluster.Cluster, handler http.Handler) *localcluster.Node {
+	for _, origin := range testCluster.ListNodes(config.TierOrigin) {
+		bundle, err := credentials.Load(testCluster.Config().CredentialsDirectory, origin.Name)
+		testutil.Must(t, err)
 		listener, err := net.Listen("tcp", origin.PeerListen)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		server := &http.Server{Handler: handler, TLSConfig: bundle.ServerTLS()}
 		go func() { _ = server.ServeTLS(listener, "", "") }()
 		t.Cleanup(func() { server.Close() })
 	}
-	edge := cluster.GetNode("edge-1")
-	clustertest.Restart(t, edge.Process)
+	edge := testCluster.GetNode("edge-1")
+	cluster.Restart(t, edge.Process)
 	return edge
 }
 
 func (m *mockOrigins) dialEdge(t *testing.T) net.Conn {
 	connection, err := net.Dial("tcp", m.segmentURL.Host)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	// A reset leaves no socket in TIME_WAIT, where 60,000 would exhaust the ephemeral ports.
-	clustertest.Must(t, connection.(*net.TCPConn).SetLinger(0))
+	testutil.Must(t, connection.(*net.TCPConn).SetLinger(0))
 	t.Cleanup(func() { connection.Close() })
 	return connection
 }
@@ -112,14 +113,14 @@ func (m *mockOrigins) dialEdge(t *testing.T) net.Conn {
 // sendRequest writes a request for the segment, without reading the response, and returns connection.
 func (m *mockOrigins) sendRequest(t *testing.T, connection net.Conn, query string) net.Conn {
 	_, err := fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: edge\r\n\r\n", m.segmentURL.Path, query)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return connection
 }
 
 func (m *mockOrigins) expectSegment(t *testing.T, connection net.Conn) {
-	clustertest.Must(t, connection.SetDeadline(time.Now().Add(20*time.Second)))
+	testutil.Must(t, connection.SetDeadline(time.Now().Add(20*time.Second)))
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	if actual, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(actual, m.expected.Body) {
 		t.Fatalf("status %d, error %v, body %.80q", response.StatusCode, err, actual)
 	}
@@ -151,7 +152,7 @@ func TestConcurrentMissesFetchOnce(t *testing.T) {
 				if scenario.name == "first_requester_disconnects" {
 					first := mock.sendRequest(t, mock.dialEdge(t), "")
 					time.Sleep(100 * time.Millisecond)
-					clustertest.Must(t, first.(*net.TCPConn).SetLinger(-1)) // An orderly close, as a player's.
+					testutil.Must(t, first.(*net.TCPConn).SetLinger(-1)) // An orderly close, as a player's.
 					first.Close()
 				}
 				for index, connection := range connections {
@@ -171,7 +172,7 @@ func TestConcurrentMissesFetchOnce(t *testing.T) {
 }
 
 func TestWrongSegmentFromAParentNeverReachesAViewer(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	encode := func(encoded *segment.Segment) []byte {
 		var frame bytes.Buffer
 		_, _ = encoded.WriteTo(&frame)
@@ -199,10 +200,10 @@ func TestWrongSegmentFromAParentNeverReachesAViewer(t *testing.T) {
 			connection := mock.sendRequest(t, mock.dialEdge(t), "")
 			close(released)
 			mock.expectSegment(t, connection)
-			if retries := clustertest.ReadMetric(t, mock.edge, retriesMetric, "reason", "corrupt"); retries != 1 || mock.attemptCount.Load() != 2 {
+			if retries := cluster.ReadMetric(t, mock.edge, retriesMetric, "reason", "corrupt"); retries != 1 || mock.attemptCount.Load() != 2 {
 				t.Errorf("%v retries for corruption in %d attempts, expected 1 in 2", retries, mock.attemptCount.Load())
 			}
-			if !strings.Contains(mock.edge.ReadLog(), "corrupt segment") || clustertest.ReadMetric(t, mock.edge, failoversMetric) != 1 {
+			if !strings.Contains(mock.edge.ReadLog(), "corrupt segment") || cluster.ReadMetric(t, mock.edge, failoversMetric) != 1 {
 				t.Error("expected a log line and one failover")
 			}
 		})
@@ -210,7 +211,7 @@ func TestWrongSegmentFromAParentNeverReachesAViewer(t *testing.T) {
 }
 
 func TestSegmentThatEveryParentCorruptsIsRetriedWithBackoff(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	released := make(chan struct{})
 	mock := startMockOrigins(t, nextMSN, func(w http.ResponseWriter, attempt int64, expected *segment.Segment) {
 		if <-released; attempt > 5 {
@@ -218,11 +219,11 @@ func TestSegmentThatEveryParentCorruptsIsRetriedWithBackoff(t *testing.T) {
 		}
 	})
 	close(released)
-	clustertest.WaitUntil(t, 30*time.Second, func() error {
+	testutil.WaitUntil(t, 30*time.Second, func() error {
 		_, err := fetchResponse(mock.segmentURL.String())
 		return err
 	})
-	if switches := clustertest.ReadMetric(t, mock.edge, "segrelay_parent_switches_total", "reason", "corrupt"); switches > 1 {
+	if switches := cluster.ReadMetric(t, mock.edge, "segrelay_parent_switches_total", "reason", "corrupt"); switches > 1 {
 		t.Errorf("%v failovers for one corrupt segment, expected at most 1", switches)
 	}
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
@@ -21,11 +22,11 @@ func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 	b.startViewers()
 	startBusyLoops(t.Context(), t, runtime.NumCPU())
 	start := time.Now()
-	time.Sleep(clustertest.SelectByMode(8*time.Second, 10*time.Minute))
+	time.Sleep(testutil.SelectByMode(8*time.Second, 10*time.Minute))
 	t.Logf("worst delivery delay %v", b.stopViewers(start))
 
 	b.encoder.Pause()
-	time.Sleep(clustertest.SelectByMode(5*time.Second, 30*time.Second))
+	time.Sleep(testutil.SelectByMode(5*time.Second, 30*time.Second))
 	if _, err := findMediaPlaylists(b.cluster.GetNode("edge-1")); err != nil {
 		t.Errorf("join while the encoder is paused: %v", err)
 	}
@@ -52,7 +53,7 @@ func startBusyLoops(ctx context.Context, t *testing.T, count int) {
 	for range count {
 		spinner := exec.CommandContext(ctx, "sh", "-c", "sleep 1; while :; do :; done")
 		spinner.SysProcAttr = localcluster.NewChildAttributes()
-		clustertest.Must(t, spinner.Start())
+		testutil.Must(t, spinner.Start())
 		t.Cleanup(func() { _ = spinner.Wait() })
 	}
 	time.Sleep(time.Second) // The loops wait that long, so that the first do not delay the start of the last.
@@ -60,7 +61,7 @@ func startBusyLoops(ctx context.Context, t *testing.T, count int) {
 
 // TestStarvedTreeKeepsItsShape lets 25 busy loops per CPU start at once beside a quarter of the reference tree.
 func TestStarvedTreeKeepsItsShape(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	b := startTree(t, config.TierSizes{Origins: 2, Shields: 4, Regionals: 15, Edges: 225}, nil)
 	b.startEncoder(encoder.Options{BitrateScale: 0.01})
 	b.load = loadtest.StartPlaying(t, time.Minute, b.newViewerOptions(900, streamName))
@@ -86,69 +87,69 @@ func TestPausedEdgeReconnectsAndKeepsItsParent(t *testing.T) {
 
 // checkPausedEdge requires a current first playlist and no failover after an edge was paused for pauseDuration.
 func checkPausedEdge(t *testing.T, pauseDuration time.Duration) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, encoder.Options{})
 	edge := b.cluster.GetNode("edge-1")
 	playlists, err := findMediaPlaylists(edge)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	reference, err := findMediaPlaylists(b.cluster.GetNode("edge-2"))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 
-	clustertest.Must(t, edge.Pause())
+	testutil.Must(t, edge.Pause())
 	time.Sleep(pauseDuration)
 	expected, err := listURIs(reference[0])
-	clustertest.Must(t, err)
-	clustertest.Must(t, edge.Resume())
+	testutil.Must(t, err)
+	testutil.Must(t, edge.Resume())
 	actual, err := listURIs(playlists[0])
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 
 	newest := expected[len(expected)-1]
 	if name := newest[strings.LastIndex(newest, "/"):]; !strings.Contains(strings.Join(actual, " "), name) {
 		t.Errorf("the first playlist after the pause lacks %s: %v", name, actual)
 	}
-	if failovers := clustertest.ReadMetric(t, edge, failoversMetric); failovers != 0 {
+	if failovers := cluster.ReadMetric(t, edge, failoversMetric); failovers != 0 {
 		t.Errorf("%v failovers, expected none", failovers)
 	}
 }
 
 func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, encoder.Options{})
 	edge := b.cluster.GetNode("edge-1")
 	playlists, err := findMediaPlaylists(edge)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	for _, origin := range b.cluster.ListNodes(config.TierOrigin) {
 		origin.Kill()
 	}
 	time.Sleep(4 * time.Second)
 	segments, err := listURIs(playlists[0])
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 
 	b.network.setConditions(edge.Name, condition{isBlocked: true}, condition{isBlocked: true})
 	time.Sleep(3 * time.Second)
 	response, err := client.Get(playlists[0])
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	response.Body.Close()
 	if response.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("an isolated edge answered a playlist with %d, expected 503", response.StatusCode)
 	}
 	for _, uri := range segments {
 		_, err := fetchResponse(uri)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 	}
 }
 
 // TestPausedParentKeepsItsConnections checks that children wait for a process whose host still answers,
 // and so do not all repeat their handshakes when it has least time for them.
 func TestPausedParentKeepsItsConnections(t *testing.T) {
-	clustertest.RunInParallel(t)
-	cluster := clustertest.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})
-	clustertest.Must(t, cluster.StartNodes(t.Context()))
-	origin, edge := cluster.GetNode("origin-1"), cluster.GetNode("edge-1")
+	testutil.RunInParallel(t)
+	testCluster := cluster.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})
+	testutil.Must(t, testCluster.StartNodes(t.Context()))
+	origin, edge := testCluster.GetNode("origin-1"), testCluster.GetNode("edge-1")
 	earlierLog := edge.ReadLog()
-	clustertest.Must(t, origin.Pause())
+	testutil.Must(t, origin.Pause())
 	time.Sleep(6 * time.Second)
-	clustertest.Must(t, origin.Resume())
+	testutil.Must(t, origin.Resume())
 	if log := strings.TrimPrefix(edge.ReadLog(), earlierLog); strings.Contains(log, "watch failed") {
 		t.Errorf("the edge closed its connection:\n%s", log)
 	}

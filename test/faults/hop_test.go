@@ -6,12 +6,12 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // TestEdgeFollowsOneStreamCheaply measures edges without viewers at the reference bitrates.
 func TestEdgeFollowsOneStreamCheaply(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	t.Setenv("GOMAXPROCS", "2") // The reference edge has two cores.
 	const maxCores, edgeCount, duration = 0.01, 4, 20 * time.Second
 	b := startTree(t, config.TierSizes{Origins: 2, Edges: edgeCount}, nil, func(file *config.Cluster) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // condition affects the bytes that one node sends, or those that it receives.
@@ -31,7 +31,7 @@ func newNetwork() *network {
 
 // attach routes the peer connections that process opens through proxies, from its next start.
 func (n *network) attach(t *testing.T, cluster *localcluster.Cluster, name string, process *localcluster.Process) {
-	clustertest.Must(t, cluster.OverrideConfig(process, func(file *config.Cluster) {
+	testutil.Must(t, cluster.OverrideConfig(process, func(file *config.Cluster) {
 		for index, target := range file.Nodes {
 			if target.Name != name {
 				file.Nodes[index].PeerAddress = n.startProxy(t, name, target)
@@ -54,7 +54,7 @@ func (n *network) getCondition(sender, receiver string) condition {
 }
 
 func (n *network) startProxy(t *testing.T, source string, target config.Node) string {
-	return clustertest.StartProxy(t, target.PeerListen, func(client, server net.Conn) {
+	return testutil.StartProxy(t, target.PeerListen, func(client, server net.Conn) {
 		go n.forward(t, client, server, source, target.Name)
 		n.forward(t, server, client, target.Name, source)
 	})

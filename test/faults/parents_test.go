@@ -9,7 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // pathFault is one kind of failure, with the worst delivery delay allowed when it hits three tiers at once and in turn.
@@ -26,7 +26,7 @@ func listPathFaults() []pathFault {
 	blocked, trickle := condition{isBlocked: true}, condition{bytesPerSecond: 20_000}
 	return []pathFault{
 		{"killed", func(_ *broadcast, node *localcluster.Node) { node.Kill() }, 250 * time.Millisecond, 250 * time.Millisecond},
-		{"paused", func(b *broadcast, node *localcluster.Node) { clustertest.Must(b, node.Pause()) }, 500 * time.Millisecond, time.Second},
+		{"paused", func(b *broadcast, node *localcluster.Node) { testutil.Must(b, node.Pause()) }, 500 * time.Millisecond, time.Second},
 		{"partitioned", setConditions(blocked, blocked), time.Second, time.Second},
 		{"cannot_send", setConditions(blocked, condition{}), time.Second, time.Second},
 		{"cannot_receive", setConditions(condition{}, blocked), time.Second, time.Second},
@@ -39,7 +39,7 @@ func listPathFaults() []pathFault {
 // TestOneParentPerTierFails fails the origin, shield and regional on one edge's path. Only the long
 // mode asserts the delay targets.
 func TestOneParentPerTierFails(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	for _, fault := range listPathFaults() {
 		t.Run(fault.name+"/together", func(t *testing.T) { runPathFault(t, fault.inject, 0, fault.together) })
 		if fault.name == "killed" || fault.name == "slow" {
@@ -48,7 +48,7 @@ func TestOneParentPerTierFails(t *testing.T) {
 		t.Run(fault.name+"/staggered", func(t *testing.T) { runPathFault(t, fault.inject, 450*time.Millisecond, fault.staggered) })
 		// Each fault starts just before its node would have repaired the previous one.
 		t.Run(fault.name+"/before_repair", func(t *testing.T) {
-			clustertest.RequireLongMode(t)
+			testutil.RequireLongMode(t)
 			runPathFault(t, fault.inject, 200*time.Millisecond, fault.staggered)
 		})
 	}
@@ -56,7 +56,7 @@ func TestOneParentPerTierFails(t *testing.T) {
 
 // TestLinksNearTheRateOfTheStream covers the rates at which a parent's deficit grows most slowly.
 func TestLinksNearTheRateOfTheStream(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	// Near the rate of the stream, a parent keeps its children longer, and the transfers of two tiers add up.
 	for percent, target := range map[int]time.Duration{40: time.Second, 70: time.Second, 95: 2 * time.Second, 130: 2 * time.Second} {
 		limited := condition{bytesPerSecond: referenceByteRate * percent / 100}
@@ -73,7 +73,7 @@ func TestLinksNearTheRateOfTheStream(t *testing.T) {
 
 // TestMixedFaultsAtRandomTimes draws the kind and the time of each tier's failure.
 func TestMixedFaultsAtRandomTimes(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	faults := listPathFaults()
 	for seed := range uint64(12) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -94,7 +94,7 @@ func TestMixedFaultsAtRandomTimes(t *testing.T) {
 func enableCutThrough(file *config.Cluster) { file.CutThrough = true }
 
 func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), interval, target time.Duration, edits ...func(*config.Cluster)) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, encoder.Options{}, edits...)
 	b.startViewers()
 	regional := b.getParent(b.cluster.GetNode("edge-1"))
@@ -107,11 +107,11 @@ func runPathFault(t *testing.T, inject func(*broadcast, *localcluster.Node), int
 		inject(b, node)
 		time.Sleep(interval)
 	}
-	time.Sleep(clustertest.SelectByMode(5*time.Second, 15*time.Second))
+	time.Sleep(testutil.SelectByMode(5*time.Second, 15*time.Second))
 	worst := b.stopViewers(start)
 	t.Logf("worst delivery delay %v, target %v", worst, target)
 	b.logFailovers()
-	if clustertest.IsLongMode() && worst > target {
+	if testutil.IsLongMode() && worst > target {
 		t.Errorf("worst delivery delay %v exceeds %v", worst, target)
 	}
 	if actual := b.getParent(b.cluster.GetNode("edge-1")); actual == regional && !b.allowsSlowParent {
@@ -156,10 +156,10 @@ func runColdFailover(t *testing.T, restartsSiblings bool) {
 	start := time.Now()
 	if restartsSiblings {
 		for _, sibling := range siblings {
-			clustertest.Must(t, sibling.Start())
+			testutil.Must(t, sibling.Start())
 		}
 	}
-	time.Sleep(clustertest.SelectByMode(6*time.Millisecond, 15*time.Millisecond))
+	time.Sleep(testutil.SelectByMode(6*time.Millisecond, 15*time.Millisecond))
 	failedRegional.Kill()
 	time.Sleep(6 * time.Second)
 	t.Logf("worst delivery delay %v", b.stopViewers(start))

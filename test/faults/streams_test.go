@@ -11,13 +11,14 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // TestUnfetchableStreamDoesNotAffectAnother lets both origins announce segments of one stream that they never send.
 func TestUnfetchableStreamDoesNotAffectAnother(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	const brokenName, coldName = "broken", "cold"
 	startedAt := time.Now()
 	getHead := func() uint64 { return mockHeadMSN + uint64(time.Since(startedAt)/time.Second) }
@@ -37,11 +38,11 @@ func TestUnfetchableStreamDoesNotAffectAnother(t *testing.T) {
 		}
 		_, _ = sealMockSegment(r.PathValue("stream"), "720p", msn).WriteTo(w)
 	})
-	cluster := clustertest.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}})
-	edge := startEdgeBelowMocks(t, cluster, mux)
+	testCluster := cluster.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}})
+	edge := startEdgeBelowMocks(t, testCluster, mux)
 	waitForStatus := func(url string, expected int) {
 		t.Helper()
-		clustertest.WaitUntil(t, 30*time.Second, func() error {
+		testutil.WaitUntil(t, 30*time.Second, func() error {
 			response, err := client.Get(url)
 			if err != nil {
 				return err

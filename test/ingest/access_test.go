@@ -11,7 +11,8 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func setTokens(settings *config.Cluster, tokens ...string) {
@@ -24,13 +25,13 @@ func setTokens(settings *config.Cluster, tokens ...string) {
 
 func TestPublicAddressNeedsTLSAndAToken(t *testing.T) {
 	f := startCluster(t, nil)
-	certificate := clustertest.WriteCertificate(t)
+	certificate := testutil.WriteCertificate(t)
 	for _, expected := range []string{"needs TLS", "no stream in"} {
 		output, err := runCommand(t, "publish", "--config", f.cluster.ConfigPath, "--listen", "0.0.0.0:0", "--data-dir", t.TempDir())
 		if err == nil || !strings.Contains(output, expected) {
 			t.Fatalf("expected a failure with %q, got %v: %s", expected, err, output)
 		}
-		clustertest.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
+		testutil.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
 			settings.Ingest.TLSCert, settings.Ingest.TLSKey = certificate.CertPath, certificate.KeyPath
 		}))
 	}
@@ -38,22 +39,22 @@ func TestPublicAddressNeedsTLSAndAToken(t *testing.T) {
 
 func TestLoopbackPublisherIgnoresTheCertificateOfAnotherPublisher(t *testing.T) {
 	f := startFixture(t, nil)
-	clustertest.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
+	testutil.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
 		settings.Ingest.TLSCert, settings.Ingest.TLSKey = "absent.crt", "absent.key"
 		settings.Ingest.AllowedStreams = []string{"other"}
 	}))
 	waitForNewFile := func() {
 		t.Helper()
-		clustertest.WaitUntil(t, waitTimeout, func() error {
+		testutil.WaitUntil(t, waitTimeout, func() error {
 			if actual := f.put("0.ts", "segment"); actual != http.StatusForbidden {
 				return fmt.Errorf("expected status 403 from ingest.allowed_streams, got %d", actual)
 			}
 			return nil
 		})
 	}
-	clustertest.Must(t, f.publisher.Reload())
+	testutil.Must(t, f.publisher.Reload())
 	waitForNewFile()
-	clustertest.Restart(t, f.publisher.Process)
+	cluster.Restart(t, f.publisher.Process)
 	waitForNewFile()
 
 	validate := []string{"validate", "--config", f.cluster.ConfigPath, "--name", config.PublisherName}
@@ -66,13 +67,13 @@ func TestLoopbackPublisherIgnoresTheCertificateOfAnotherPublisher(t *testing.T) 
 }
 
 func TestFFmpegPushesOverTLSWhileCredentialsRotate(t *testing.T) {
-	oldCertificate, newCertificate := clustertest.WriteCertificate(t), clustertest.WriteCertificate(t)
+	oldCertificate, newCertificate := testutil.WriteCertificate(t), testutil.WriteCertificate(t)
 	f := startCluster(t, func(settings *config.Cluster) {
 		settings.Ingest.TLSCert, settings.Ingest.TLSKey = oldCertificate.CertPath, oldCertificate.KeyPath
 		setTokens(settings, "old-secret")
 	})
 	f.publisher = f.cluster.AddPublisher("--require-token")
-	clustertest.Restart(t, f.publisher.Process)
+	cluster.Restart(t, f.publisher.Process)
 	ingestURL := f.publisher.GetIngestURL(streamName)
 	const arguments = liveInput + pushOutput + "-hls_time 1 -hls_segment_type fmp4"
 
@@ -80,20 +81,20 @@ func TestFFmpegPushesOverTLSWhileCredentialsRotate(t *testing.T) {
 	var trusted []byte
 	for _, path := range []config.Path{oldCertificate.CertPath, newCertificate.CertPath} {
 		content, err := os.ReadFile(string(path))
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		trusted = append(trusted, content...)
 	}
 	trustedPath := filepath.Join(t.TempDir(), "trusted.pem")
-	clustertest.Must(t, os.WriteFile(trustedPath, trusted, 0o600))
+	testutil.Must(t, os.WriteFile(trustedPath, trusted, 0o600))
 	environment := []string{"SSL_CERT_FILE=" + trustedPath}
 
 	encoder := startFFmpegWithEnvironment(t, environment, arguments, "-headers", "Authorization: Bearer old-secret\r\n", ingestURL+"/main.m3u8")
 	watcher := startViewer(t, f.joinURL, 1)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: newCertificate.Roots}, DisableKeepAlives: true}}
 	reloadUntil := func(token string, expectedStatus int, edit func(*config.Cluster)) {
-		clustertest.Must(t, f.cluster.EditConfig(edit))
-		clustertest.Must(t, f.publisher.Reload())
-		clustertest.WaitUntil(t, waitTimeout, func() error {
+		testutil.Must(t, f.cluster.EditConfig(edit))
+		testutil.Must(t, f.publisher.Reload())
+		testutil.WaitUntil(t, waitTimeout, func() error {
 			request, _ := http.NewRequest(http.MethodDelete, ingestURL+"/0.ts", nil)
 			request.Header.Set("Authorization", "Bearer "+token)
 			response, err := client.Do(request)
@@ -115,14 +116,14 @@ func TestFFmpegPushesOverTLSWhileCredentialsRotate(t *testing.T) {
 	startFFmpegWithEnvironment(t, environment, arguments, strings.Replace(ingestURL, "://", "://encoder:new-secret@", 1)+"/main.m3u8")
 	reloadUntil("old-secret", http.StatusForbidden, func(settings *config.Cluster) { setTokens(settings, "new-secret") })
 	histories := watcher.waitForSegments(1, 3)
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
+	testutil.Must(t, checkDiscontinuities(histories, 1))
 	for _, part := range histories["main"].split() {
 		expectFrames(t, part, "160x96")
 	}
 	if log := f.publisher.ReadLog(); strings.Contains(log, "secret") || strings.Count(log, "upload rejected") != 1 {
 		t.Errorf("expected no token and one rejection in the log:\n%s", log)
 	}
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		output, _ := runCommand(t, "status", "--config", f.cluster.ConfigPath)
 		if !strings.Contains(output, "reject") {
 			return fmt.Errorf("the cluster's status lacks the rejected upload:\n%s", output)

@@ -9,8 +9,9 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/publisher"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
@@ -19,7 +20,7 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 	})
 	// The streams have separate publishers, so only the origins know both.
 	huge := *small
-	huge.publisher = clustertest.StartPublisher(t, small.cluster)
+	huge.publisher = cluster.StartPublisher(t, small.cluster)
 	huge.ingestURL = huge.publisher.GetIngestURL("huge")
 	pushSegment := func(f *fixture, index, size int) int {
 		status := f.put(fmt.Sprintf("%d.ts", index), fmt.Sprint(index, strings.Repeat("x", size)))
@@ -31,7 +32,7 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 			t.Fatalf("segment %d: expected both streams to fit, got statuses %v", index, statuses)
 		}
 	}
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if status := huge.put("probe.ts", strings.Repeat("x", 240<<10)); status != http.StatusInsufficientStorage {
 			return fmt.Errorf("expected 507 for a stream that fits only without the other, got %d", status)
 		}
@@ -48,7 +49,7 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 		t.Errorf("expected a problem that names window.max_bytes, got %v", problems)
 	}
 	for _, node := range small.cluster.ListNodes(config.TierOrigin) {
-		clustertest.WaitUntil(t, waitTimeout, func() error {
+		testutil.WaitUntil(t, waitTimeout, func() error {
 			uris, err := fetchURIs(node.GetJoinURL(streamName))
 			if err == nil {
 				uris, err = fetchURIs(uris[0])
@@ -63,7 +64,7 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 			}
 			return nil
 		})
-		clustertest.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual <= float64(8*config.MiB) })
+		cluster.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual <= float64(8*config.MiB) })
 	}
 }
 

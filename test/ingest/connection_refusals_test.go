@@ -16,7 +16,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // expectFailure waits until encoder exits with an error, and with expected in its output.
@@ -34,16 +34,16 @@ func TestInvalidConnectionsDoNotAffectARunningStream(t *testing.T) {
 	watcher := startViewer(t, f.joinURL, 1)
 
 	transport, err := net.Dial("tcp", urls.address)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer transport.Close()
 	_, _, err = handshake.DoClient(transport, false, false)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	nestedCommand := &rawmessage.Message{ChunkStreamID: 3, Type: 20, Body: bytes.Repeat([]byte("\x03\x00\x01a"), 10_000)}
-	clustertest.Must(t, rawmessage.NewWriter(transport, bytecounter.NewWriter(transport), false).Write(nestedCommand))
+	testutil.Must(t, rawmessage.NewWriter(transport, bytecounter.NewWriter(transport), false).Write(nestedCommand))
 	f.waitForProblem("nested more than 16 levels")
 
 	response, err := http.Post(urls.fmp4, "video/mp4", strings.NewReader("#EXTM3U\n"))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
 		t.Errorf("expected status 400 for a playlist, got %s", response.Status)
 	}
@@ -60,13 +60,13 @@ func TestInvalidConnectionsDoNotAffectARunningStream(t *testing.T) {
 	}
 
 	histories := watcher.waitForSegments(0, len(watcher.waitForSegments(0, 1)["video"].segments)+2)
-	clustertest.Must(t, checkDiscontinuities(histories, 0))
+	testutil.Must(t, checkDiscontinuities(histories, 0))
 	expectFrames(t, histories["video"].segments, "160x96")
 }
 
 func TestProtectedListenersNeedATokenOrAPassphrase(t *testing.T) {
-	certificate, passphraseFile := clustertest.WriteCertificate(t), filepath.Join(t.TempDir(), "passphrase")
-	clustertest.Must(t, os.WriteFile(passphraseFile, []byte("\ufeffsecret-passphrase\r\n"), 0o600))
+	certificate, passphraseFile := testutil.WriteCertificate(t), filepath.Join(t.TempDir(), "passphrase")
+	testutil.Must(t, os.WriteFile(passphraseFile, []byte("\ufeffsecret-passphrase\r\n"), 0o600))
 	f, urls := startListeningFixture(t, func(settings *config.Cluster) {
 		settings.Ingest.TLSCert, settings.Ingest.TLSKey = certificate.CertPath, certificate.KeyPath
 		setTokens(settings, "secret-token")
@@ -108,11 +108,11 @@ func TestProtectedListenersNeedATokenOrAPassphrase(t *testing.T) {
 		expectFrames(t, watched.segments, "160x96")
 	}
 
-	clustertest.Must(t, os.WriteFile(passphraseFile, []byte("another-passphrase"), 0o600))
-	clustertest.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
+	testutil.Must(t, os.WriteFile(passphraseFile, []byte("another-passphrase"), 0o600))
+	testutil.Must(t, f.cluster.EditConfig(func(settings *config.Cluster) {
 		settings.Streams[0].IngestTokenSHA256[0] = config.HashIngestToken("another")
 	}))
-	clustertest.Must(t, f.publisher.Reload())
+	testutil.Must(t, f.publisher.Reload())
 	for _, revoked := range encoders {
 		expectFailure(t, revoked, "")
 	}

@@ -17,8 +17,9 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // Arguments for 5 s at 29.97 frames a second with B-frames, and for a live encoder at 10.
@@ -37,7 +38,7 @@ type encoderURLs struct{ address, rtmp, srt, fmp4 string }
 func (f *fixture) startListeningPublisher(flags ...string) (*localcluster.Publisher, encoderURLs) {
 	address := f.cluster.AllocateAddress()
 	started := f.cluster.AddPublisher(append(flags, "--rtmp-listen", address, "--srt-listen", address)...)
-	clustertest.Restart(f.t, started.Process)
+	cluster.Restart(f.t, started.Process)
 	return started, encoderURLs{address, "rtmp://" + address + "/live/" + streamName, "srt://" + address + "?streamid=" + streamName, started.URL + "/fmp4/" + streamName}
 }
 
@@ -54,7 +55,7 @@ func (u encoderURLs) expand(arguments string) string {
 
 func (f *fixture) waitForProblem(expected string) {
 	f.t.Helper()
-	clustertest.WaitUntil(f.t, waitTimeout, func() error {
+	testutil.WaitUntil(f.t, waitTimeout, func() error {
 		if problems := fmt.Sprint(readStatus(f.t, f.publisher).Problems); !strings.Contains(problems, expected) {
 			return fmt.Errorf("expected a problem with %q, got %s", expected, problems)
 		}
@@ -117,7 +118,7 @@ func writeSegments(t *testing.T, segments []received) string {
 	for _, current := range segments {
 		content = append(content, current.body...)
 	}
-	clustertest.Must(t, os.WriteFile(file, content, 0o600))
+	testutil.Must(t, os.WriteFile(file, content, 0o600))
 	return file
 }
 
@@ -150,17 +151,17 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if slices.Contains([]string{"RTMP", "SRT with open GOPs", "fMP4 with absolute offsets", "GStreamer SRT"}, name) {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			if strings.HasPrefix(name, "Enhanced") {
 				requireEnhancedRTMP(t)
 			}
 			f, urls := startListeningFixture(t, func(settings *config.Cluster) { settings.Ingest.EndGracePeriod = 100 * time.Millisecond })
 			clip := filepath.Join(t.TempDir(), "clip.mp4")
-			clustertest.Must(t, startFFmpeg(t, clipInput+test.encoding, clip).command.Wait())
+			testutil.Must(t, startFFmpeg(t, clipInput+test.encoding, clip).command.Wait())
 			program, arguments := findFFmpeg(t), "-nostdin -loglevel error -readrate 2 -i {clip} -map 0 -c copy "+test.output
 			if strings.HasPrefix(name, "GStreamer") {
-				program, arguments = clustertest.RequireProgram(t, "gst-launch-1.0"), test.output
+				program, arguments = testutil.RequireProgram(t, "gst-launch-1.0"), test.output
 			}
 			arguments = strings.ReplaceAll(arguments, "{srt}", "{srt}&linger=5") // Otherwise the caller discards its unsent packets when it closes.
 			if output, err := exec.Command(program, strings.Fields(strings.ReplaceAll(urls.expand(arguments), "{clip}", clip))...).CombinedOutput(); err != nil {
@@ -174,7 +175,7 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 				file := writeSegments(t, segments)
 				expected, actual := listFrames(t, clip, fmt.Sprint("v:", index)), listFrames(t, file, "v:0")
 				offset := actual[0].pts - expected[0].pts
-				clustertest.Must(t, compareFrames(expected, actual, offset, 0))
+				testutil.Must(t, compareFrames(expected, actual, offset, 0))
 				if expected = listFrames(t, clip, "a:0"); strings.HasPrefix(name, "GStreamer") {
 					expected = expected[1 : len(expected)-1] // GStreamer gives the priming frame no time of its own, and omits the last frame.
 				}
@@ -182,7 +183,7 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 				if missingAudioCount > 3 || missingAudioCount > 0 && !strings.Contains(name, "fMP4") {
 					t.Errorf("rendition %s lost its last %d audio frames", rendition, missingAudioCount)
 				}
-				clustertest.Must(t, compareFrames(expected, listFrames(t, file, "a:0"), offset, missingAudioCount))
+				testutil.Must(t, compareFrames(expected, listFrames(t, file, "a:0"), offset, missingAudioCount))
 				if reference := histories[test.renditions[0]].segments; len(segments) < 4 || segments[3].MSN != reference[3].MSN {
 					t.Errorf("rendition %s: expected segments of 1 s with the other variants' MSNs, got %s", rendition, histories[rendition])
 				}
@@ -213,9 +214,9 @@ func countReportedAudioFrames(t *testing.T, f *fixture) map[string]int {
 func expectAttributes(t *testing.T, joinURL string, index int, rendition string, segments []received, isH265 bool) {
 	t.Helper()
 	text, err := fetchBody(joinURL)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	multivariant, err := playlist.ParseMultivariant(text)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	variant := slices.DeleteFunc(multivariant.Items, func(item playlist.Item) bool { return item.Tag != playlist.TagStreamInf })[index]
 	peakBitrate := 0.0
 	for _, current := range segments {
@@ -248,7 +249,7 @@ func TestEncoderReturnsOnAnotherProtocolWithAnotherResolution(t *testing.T) {
 			watcher = startViewer(t, f.joinURL, 1)
 		}
 		histories := watcher.waitForSegments(index, 2)
-		clustertest.Must(t, checkDiscontinuities(histories, index))
+		testutil.Must(t, checkDiscontinuities(histories, index))
 		expectFrames(t, histories["video"].split()[index], step.dimensions)
 		encoder.stop(step.signal)
 	}
@@ -273,7 +274,7 @@ func TestOneConnectionOfALadderReconnects(t *testing.T) {
 		return count >= stoppedCount+6 && !watched.segments[count-1].Gap && !watched.segments[count-2].Gap
 	})
 
-	clustertest.Must(t, checkDiscontinuities(histories, 0))
+	testutil.Must(t, checkDiscontinuities(histories, 0))
 	last := histories["low"].segments[len(histories["low"].segments)-1]
 	high := watcher.waitUntil("the same MSN", func(watched history) bool { return watched.segments[len(watched.segments)-1].MSN >= last.MSN })["high"].segments
 	getStart := func(current received) time.Duration {
@@ -293,7 +294,7 @@ func TestStandbyConnectionTakesOver(t *testing.T) {
 	watcher.waitForSegments(0, 4)
 	active.stop(syscall.SIGKILL)
 	histories := watcher.waitForSegments(1, 2)
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
+	testutil.Must(t, checkDiscontinuities(histories, 1))
 	expectFrames(t, histories["video"].split()[0], "160x96")
 	expectFrames(t, histories["video"].split()[1], "128x72")
 }

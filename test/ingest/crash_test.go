@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestCrashReportsEveryAnsweredUploadThatItLoses(t *testing.T) {
@@ -24,7 +24,7 @@ func TestCrashReportsEveryAnsweredUploadThatItLoses(t *testing.T) {
 	}
 	expectLost := func(expected ...string) {
 		t.Helper()
-		clustertest.Restart(t, f.publisher.Process)
+		cluster.Restart(t, f.publisher.Process)
 		var actual []string
 		for _, problem := range readStatus(t, f.publisher).Problems {
 			actual = append(actual, strings.TrimSuffix(problem.Message, " was not published: the publisher crashed before it was in the spool"))

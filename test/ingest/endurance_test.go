@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // replay pushes recordings as fast as a viewer on the edge can follow them.
@@ -26,8 +27,8 @@ type replay struct {
 // TestHoursOfDriftingMediaLoseNothing pushes three ffmpeg processes of an hour each in long mode. The second is a
 // restart, and the third the standby's. Each has lost uploads and restarts of its publisher.
 func TestHoursOfDriftingMediaLoseNothing(t *testing.T) {
-	processDuration := clustertest.SelectByMode(20*time.Second, time.Hour)
-	faultInterval := clustertest.SelectByMode(12*time.Second, 3*time.Minute)
+	processDuration := testutil.SelectByMode(20*time.Second, time.Hour)
+	faultInterval := testutil.SelectByMode(12*time.Second, 3*time.Minute)
 	for framesPerKeyframe, hasDates := range map[int]bool{30: false, 60: true} {
 		t.Run(fmt.Sprintf("%.2f fps, dates %t", float64(framesPerKeyframe)/1.001, hasDates), func(t *testing.T) {
 			f := startFixture(t, func(settings *config.Cluster) { settings.Window.ListedSegments = 30 })
@@ -37,7 +38,7 @@ func TestHoursOfDriftingMediaLoseNothing(t *testing.T) {
 				recorded := encodeRecording(t, framesPerKeyframe, processDuration, time.Unix(2e9, 0).Add(time.Duration(process)*(processDuration+time.Second)))
 				if process == 2 {
 					r.publisher.Kill()
-					r.publisher = clustertest.StartPublisher(t, r.cluster)
+					r.publisher = cluster.StartPublisher(t, r.cluster)
 					r.ingestURL = r.publisher.GetIngestURL(streamName)
 				}
 				for name, content := range recorded.files {
@@ -74,22 +75,22 @@ func (r *replay) injectFault(index int, mediaTime time.Duration) (outageEnd time
 	r.waitForViewer()
 	switch index % 4 {
 	case 0: // The publisher crashes.
-		clustertest.Restart(r.t, r.publisher.Process)
+		cluster.Restart(r.t, r.publisher.Process)
 		return mediaTime + 2500*time.Millisecond, false
 	case 1:
 		return 0, true
 	case 2: // The publisher restarts between two uploads.
-		clustertest.Must(r.t, r.publisher.Terminate(r.t.Context()))
-		clustertest.Restart(r.t, r.publisher.Process)
+		testutil.Must(r.t, r.publisher.Terminate(r.t.Context()))
+		cluster.Restart(r.t, r.publisher.Process)
 		return 0, false
 	}
 	return mediaTime + 7*time.Second, false // The encoder's network fails for longer than its playlist.
 }
 
 func (r *replay) takeOver() {
-	clustertest.WaitUntil(r.t, waitTimeout, func() error {
+	testutil.WaitUntil(r.t, waitTimeout, func() error {
 		response, err := http.Post(r.publisher.URL+"/v1/streams/"+streamName+"/takeover", "", nil)
-		clustertest.Must(r.t, err)
+		testutil.Must(r.t, err)
 		if response.Body.Close(); response.StatusCode != http.StatusOK {
 			return fmt.Errorf("takeover: %s", response.Status)
 		}
@@ -112,12 +113,12 @@ func (r *replay) pushSegment(next recordedSegment, losesBody bool) {
 // waitForViewer polls the edge until the viewer has the newest accepted segment of each rendition.
 func (r *replay) waitForViewer() {
 	if r.watcher.histories == nil {
-		clustertest.WaitUntil(r.t, waitTimeout, func() error { return r.watcher.join(r.joinURL, len(r.accepted)) })
+		testutil.WaitUntil(r.t, waitTimeout, func() error { return r.watcher.join(r.joinURL, len(r.accepted)) })
 	}
 	for name, watched := range r.watcher.histories {
-		clustertest.WaitUntil(r.t, waitTimeout, func() error {
+		testutil.WaitUntil(r.t, waitTimeout, func() error {
 			knownCount := len(watched.segments)
-			clustertest.Must(r.t, r.watcher.poll(watched))
+			testutil.Must(r.t, r.watcher.poll(watched))
 			r.watched[name] = append(r.watched[name], watched.segments[knownCount:]...)
 			watched.segments, watched.versions = watched.segments[max(0, len(watched.segments)-30):], nil
 			accepted := r.accepted[name]

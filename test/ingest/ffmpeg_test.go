@@ -14,7 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func expectNoProblem(t *testing.T, f *fixture) {
@@ -50,7 +51,7 @@ func TestSeparateAudioAndNewInitializationSectionAcrossARestart(t *testing.T) {
 	start("128x72")
 	histories := watcher.waitForSegments(1, 4)
 
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
+	testutil.Must(t, checkDiscontinuities(histories, 1))
 	for name, watched := range histories {
 		if watched.versions[len(watched.versions)-1].EndList || slices.ContainsFunc(watched.segments, func(current received) bool { return current.Gap }) {
 			t.Errorf("rendition %s: expected no EXT-X-ENDLIST and no gap, got %s", name, watched)
@@ -78,7 +79,7 @@ func TestEmbeddedAudioAndSubtitlesAcrossAKill(t *testing.T) {
 	start("after")
 	histories := watcher.waitForSegments(1, 4)
 
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
+	testutil.Must(t, checkDiscontinuities(histories, 1))
 	expectFrames(t, histories["out_0"].split()[1], "160x96")
 	if !strings.Contains(decodeSegments(t, histories["out_0"].split()[1]), "#media_type 1: audio") {
 		t.Error("the segments have no audio")
@@ -100,9 +101,9 @@ func decryptSegments(t *testing.T, segments []received) []received {
 	segments = slices.Clone(segments)
 	for index, current := range segments {
 		block, err := aes.NewCipher(current.key)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		iv, err := hex.DecodeString(strings.TrimPrefix(current.Keys[0].Get("IV"), "0x"))
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		plain := make([]byte, len(current.body))
 		cipher.NewCBCDecrypter(block, iv).CryptBlocks(plain, current.body)
 		// A wrong IV changes only the first block, whose end is the start of ffmpeg's service description table.
@@ -120,10 +121,10 @@ func TestKeyRotationAcrossARestart(t *testing.T) {
 	infoPath := filepath.Join(directory, "key.info")
 	rotateKey := func(name, key string) {
 		keyPath := filepath.Join(directory, name)
-		clustertest.Must(t, os.WriteFile(keyPath, []byte(key), 0o600))
-		clustertest.Must(t, os.WriteFile(infoPath+".new", []byte(name+"\n"+keyPath+"\n"), 0o600))
+		testutil.Must(t, os.WriteFile(keyPath, []byte(key), 0o600))
+		testutil.Must(t, os.WriteFile(infoPath+".new", []byte(name+"\n"+keyPath+"\n"), 0o600))
 		f.put(name, key)
-		clustertest.Must(t, os.Rename(infoPath+".new", infoPath))
+		testutil.Must(t, os.Rename(infoPath+".new", infoPath))
 	}
 	start := func() *ffmpeg {
 		return startFFmpeg(t, liveInput+pushOutput+"-hls_time 1 -hls_flags periodic_rekey -hls_key_info_file "+infoPath+" "+f.ingestURL+"/main.m3u8")
@@ -161,7 +162,7 @@ func TestSegmentDurations(t *testing.T) {
 			f := startFixture(t, nil)
 			startFFmpeg(t, fmt.Sprintf("%s%s-hls_time %g -http_persistent 1 -hls_flags delete_segments %s/main.m3u8", test.input, pushOutput, test.duration.Seconds(), f.ingestURL))
 			histories := startViewer(t, f.joinURL, 1).waitForSegments(0, test.segmentCount)
-			clustertest.Must(t, checkDiscontinuities(histories, 0))
+			testutil.Must(t, checkDiscontinuities(histories, 0))
 			for _, version := range histories["main"].versions {
 				if last := version.Entries[len(version.Entries)-1]; version.TargetDuration != test.targetDuration || last.Duration != test.duration {
 					t.Fatalf("expected %s with a target duration of %s, got %s and %s", test.duration, test.targetDuration, last.Duration, version.TargetDuration)
@@ -181,7 +182,7 @@ func TestPublisherRestartsUnderARunningFFmpeg(t *testing.T) {
 	watcher.waitForSegments(0, 2)
 	f.publisher.Kill()
 	time.Sleep(1500 * time.Millisecond) // At least one segment is lost.
-	clustertest.Restart(t, f.publisher.Process)
+	cluster.Restart(t, f.publisher.Process)
 	histories := watcher.waitUntil("4 segments after the last discontinuity", func(watched history) bool {
 		parts := watched.split()
 		return len(parts) > 1 && len(parts[len(parts)-1]) >= 4
@@ -189,7 +190,7 @@ func TestPublisherRestartsUnderARunningFFmpeg(t *testing.T) {
 
 	// The segment whose upload failed first lies between two discontinuities, unless the kill interrupted that upload.
 	parts := histories["out_1"].split()[1:]
-	clustertest.Must(t, checkDiscontinuities(histories, min(len(parts), 2)))
+	testutil.Must(t, checkDiscontinuities(histories, min(len(parts), 2)))
 	for _, part := range parts {
 		expectFrames(t, part, "80x48")
 	}
@@ -201,7 +202,7 @@ func TestPublisherRestartsUnderARunningFFmpeg(t *testing.T) {
 func TestByteRangesAreRefusedByName(t *testing.T) {
 	f := startFixture(t, nil)
 	startFFmpeg(t, liveInput+pushOutput+"-hls_time 1 -hls_flags single_file "+f.ingestURL+"/main.m3u8")
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		const expected = "EXT-X-BYTERANGE is not supported"
 		if problems := fmt.Sprint(readStatus(t, f.publisher).Problems); !strings.Contains(problems, expected) || !strings.Contains(f.publisher.ReadLog(), expected) {
 			return fmt.Errorf("expected %q in the log and the status, got %s", expected, problems)

@@ -13,8 +13,9 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/publisher"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const streamName = "final"
@@ -30,19 +31,19 @@ type fixture struct {
 
 func startCluster(t *testing.T, configure func(*config.Cluster)) *fixture {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}, Configure: func(settings *config.Cluster) {
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}, Configure: func(settings *config.Cluster) {
 		// A short window slides within a test. Admission is not the subject, and a busy machine must not trigger it.
 		settings.Window.ListedSegments, settings.Viewer.MeasureSaturation = 12, false
 		if configure != nil {
 			configure(settings)
 		}
 	}})
-	return &fixture{t: t, cluster: cluster, joinURL: cluster.GetNode("edge-1").GetJoinURL(streamName)}
+	return &fixture{t: t, cluster: testCluster, joinURL: testCluster.GetNode("edge-1").GetJoinURL(streamName)}
 }
 
 func startFixture(t *testing.T, configure func(*config.Cluster)) *fixture {
 	f := startCluster(t, configure)
-	f.publisher = clustertest.StartPublisher(t, f.cluster)
+	f.publisher = cluster.StartPublisher(t, f.cluster)
 	f.ingestURL = f.publisher.GetIngestURL(streamName)
 	return f
 }
@@ -51,16 +52,16 @@ func startFixture(t *testing.T, configure func(*config.Cluster)) *fixture {
 func (f *fixture) put(path, content string) int {
 	f.t.Helper()
 	request, err := http.NewRequest(http.MethodPut, f.ingestURL+"/"+path, strings.NewReader(content))
-	clustertest.Must(f.t, err)
+	testutil.Must(f.t, err)
 	response, err := http.DefaultClient.Do(request)
-	clustertest.Must(f.t, err)
+	testutil.Must(f.t, err)
 	response.Body.Close()
 	return response.StatusCode
 }
 
 func readStatus(t *testing.T, source *localcluster.Publisher) (status publisher.Status) {
 	t.Helper()
-	clustertest.Must(t, source.ReadStatus(t.Context(), &status))
+	testutil.Must(t, source.ReadStatus(t.Context(), &status))
 	return status
 }
 
@@ -68,13 +69,13 @@ func readStatus(t *testing.T, source *localcluster.Publisher) (status publisher.
 func runCommand(t *testing.T, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), arguments...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, cluster.BuildBinary(t), arguments...).CombinedOutput()
 	return string(output), err
 }
 
 // findFFmpeg returns the program that the environment variable SEGRELAY_FFMPEG names, by default ffmpeg.
 func findFFmpeg(t *testing.T) string {
-	return clustertest.RequireProgram(t, cmp.Or(os.Getenv("SEGRELAY_FFMPEG"), "ffmpeg"))
+	return testutil.RequireProgram(t, cmp.Or(os.Getenv("SEGRELAY_FFMPEG"), "ffmpeg"))
 }
 
 // ffmpeg is a running encoder.
@@ -98,7 +99,7 @@ func startFFmpegWithEnvironment(t *testing.T, environment []string, arguments st
 	started := &ffmpeg{command: exec.Command(findFFmpeg(t), append(strings.Fields("-nostdin -loglevel warning "+arguments), extraArguments...)...)}
 	started.command.Env = append(os.Environ(), environment...)
 	started.command.Stderr, started.command.SysProcAttr = &started.output, localcluster.NewChildAttributes()
-	clustertest.Must(t, started.command.Start())
+	testutil.Must(t, started.command.Start())
 	t.Cleanup(func() {
 		if started.stop(syscall.SIGKILL); t.Failed() {
 			t.Logf("ffmpeg ended with %s after this output:\n%s", started.command.ProcessState, &started.output)

@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // writeCues returns the path of a subtitle file with the cue "label-N" in each second N below secondCount.
@@ -22,7 +23,7 @@ func writeCues(t *testing.T, label string, secondCount int) string {
 		fmt.Fprintf(&cues, "%d\n%s,100 --> %[2]s,900\n%s-%d\n\n", second+1, time.Unix(int64(second), 0).UTC().Format(time.TimeOnly), label, second)
 	}
 	path := filepath.Join(t.TempDir(), "cues.srt")
-	clustertest.Must(t, os.WriteFile(path, []byte(cues.String()), 0o600))
+	testutil.Must(t, os.WriteFile(path, []byte(cues.String()), 0o600))
 	return path
 }
 
@@ -82,7 +83,7 @@ func TestFFmpegNamingOptions(t *testing.T) {
 			f := startFixture(t, nil)
 			startFFmpeg(t, liveInput+pushOutput+"-hls_time 1 "+strings.ReplaceAll(option+" INGEST/main.m3u8", "INGEST", f.ingestURL))
 			histories := startViewer(t, f.joinURL, 1).waitForSegments(0, 3)
-			clustertest.Must(t, checkDiscontinuities(histories, 0))
+			testutil.Must(t, checkDiscontinuities(histories, 0))
 			expectFrames(t, histories["main"].segments, "160x96")
 			expectNoProblem(t, f)
 		})
@@ -92,7 +93,7 @@ func TestFFmpegNamingOptions(t *testing.T) {
 func TestFFmpegSubtitlesWithABearerToken(t *testing.T) {
 	f := startCluster(t, func(settings *config.Cluster) { setTokens(settings, "secret") })
 	f.publisher = f.cluster.AddPublisher("--require-token")
-	clustertest.Restart(t, f.publisher.Process)
+	cluster.Restart(t, f.publisher.Process)
 	startFFmpeg(t, liveInput+"-i "+writeCues(t, "cue", 59)+pushOutput,
 		append([]string{"-headers", "Authorization: Bearer secret\r\n"}, listSeparateOutputs(f.publisher.GetIngestURL(streamName))...)...)
 	for index, current := range startViewer(t, f.joinURL, 3).waitForSegments(0, 3)["video_vtt"].segments {
@@ -109,7 +110,7 @@ func TestTakeoverWithSeparateAudioAndSubtitlesHasNoGap(t *testing.T) {
 	// With a keyframe every 1.3 s, the audio is soon a segment ahead, as it is after 17 minutes at 29.97 fps.
 	startFFmpeg(t, arguments+"-g 13", listSeparateOutputs(f.ingestURL)...)
 	watcher := startViewer(t, f.joinURL, 3)
-	standby := clustertest.StartPublisher(t, f.cluster)
+	standby := cluster.StartPublisher(t, f.cluster)
 	startFFmpeg(t, arguments, listSeparateOutputs(standby.GetIngestURL(streamName))...)
 	waitForRole(t, standby, "standby")
 	watcher.waitForSegments(0, 4)
@@ -147,18 +148,18 @@ func TestShortSegmentsContinueAboveTheirNumbersAfterAllStateIsLost(t *testing.T)
 		lastMSN = segments[segmentCount-1].MSN
 		for _, process := range f.cluster.ListProcesses() {
 			process.Kill()
-			clustertest.Must(t, process.EraseData())
+			testutil.Must(t, process.EraseData())
 		}
-		clustertest.Must(t, f.cluster.StartNodes(t.Context()))
-		clustertest.Restart(t, f.publisher.Process)
+		testutil.Must(t, f.cluster.StartNodes(t.Context()))
+		cluster.Restart(t, f.publisher.Process)
 	}
 }
 
 func TestSpoolOfTheFirstReleaseIsPublished(t *testing.T) {
 	f := startCluster(t, nil)
 	restored := f.cluster.AddPublisher()
-	clustertest.Must(t, os.CopyFS(restored.DataDirectory, os.DirFS("../../internal/publisher/testdata/first-release")))
-	clustertest.Restart(t, restored.Process)
+	testutil.Must(t, os.CopyFS(restored.DataDirectory, os.DirFS("../../internal/publisher/testdata/first-release")))
+	cluster.Restart(t, restored.Process)
 	first := startViewer(t, f.cluster.GetNode("origin-1").GetJoinURL(streamName), 1).waitForSegments(0, 1)["a"].segments[0]
 	if string(first.body) != "s0" || string(first.init) != "section" || string(first.key) != "0123456789abcdef" {
 		t.Errorf("unexpected body %q, section %q or key %q", first.body, first.init, first.key)

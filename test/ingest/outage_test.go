@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestPublisherOutageLosesOnlyTheVideoWithoutAKeyframe(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	const keyframeInterval, tolerance = 2 * time.Second, 100 * time.Millisecond
 	for _, format := range []string{"fmp4", "mpegts"} {
 		t.Run(format, func(t *testing.T) {
@@ -22,7 +23,7 @@ func TestPublisherOutageLosesOnlyTheVideoWithoutAKeyframe(t *testing.T) {
 			time.Sleep(300 * time.Millisecond) // No upload is in flight between two cuts.
 			f.publisher.Kill()
 			time.Sleep(keyframeInterval + 500*time.Millisecond)
-			clustertest.Restart(t, f.publisher.Process)
+			cluster.Restart(t, f.publisher.Process)
 			histories := watcher.waitForSegments(2, 1)
 
 			for name, watched := range histories {

@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // startProcess starts command, logs its errors and kills it at the end of the test.
 func startProcess(t *testing.T, command *exec.Cmd) {
 	command.Stderr, command.SysProcAttr = t.Output(), localcluster.NewChildAttributes()
-	clustertest.Must(t, command.Start())
+	testutil.Must(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // Both fail harmlessly after an earlier exit.
 		_ = command.Wait()
@@ -27,18 +28,18 @@ func startProcess(t *testing.T, command *exec.Cmd) {
 
 // Shaka Packager exits or hangs when a connection is refused. The test holds the listener, as systemd does for a socket unit.
 func TestShakaPackagerSurvivesARestartOfASocketActivatedPublisher(t *testing.T) {
-	packagerPath := clustertest.RequireProgram(t, "node_modules/shaka-packager/bin/packager-linux-"+strings.Replace(runtime.GOARCH, "amd", "x", 1))
+	packagerPath := testutil.RequireProgram(t, "node_modules/shaka-packager/bin/packager-linux-"+strings.Replace(runtime.GOARCH, "amd", "x", 1))
 	f := startCluster(t, nil)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer listener.Close()
 	socket, err := listener.File()
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer socket.Close()
 	dataDirectory := t.TempDir()
 	startPublisher := func() *exec.Cmd {
 		command := exec.Command("sh", "-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh",
-			clustertest.BuildBinary(t), "publish", "--config", f.cluster.ConfigPath, "--data-dir", dataDirectory)
+			cluster.BuildBinary(t), "publish", "--config", f.cluster.ConfigPath, "--data-dir", dataDirectory)
 		command.ExtraFiles = []*os.File{socket}
 		startProcess(t, command)
 		return command
@@ -54,14 +55,14 @@ func TestShakaPackagerSurvivesARestartOfASocketActivatedPublisher(t *testing.T) 
 			fmt.Sprintf("in=/dev/stdin,stream=%s,playlist_name=%[1]s.m3u8,init_segment=%s%[1]s.mp4,segment_template=%[2]s%[1]s$Number$.m4s", name, ingestURL))
 	}
 	packager.Stdin, err = source.StdoutPipe()
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	startProcess(t, source)
 	startProcess(t, packager)
 	watcher := startViewer(t, f.joinURL, 2)
 	watcher.waitForSegments(0, 3)
 
-	clustertest.Must(t, firstPublisher.Process.Signal(syscall.SIGTERM))
-	clustertest.Must(t, firstPublisher.Wait())
+	testutil.Must(t, firstPublisher.Process.Signal(syscall.SIGTERM))
+	testutil.Must(t, firstPublisher.Wait())
 	time.Sleep(2 * time.Second) // Two segments of each rendition are due meanwhile.
 	startPublisher()
 	for _, part := range watcher.waitForSegments(1, 3)["video"].split() {

@@ -17,12 +17,13 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func (f *fixture) startPull(source string) {
 	f.publisher = f.cluster.AddPublisher("--pull", streamName+"="+source)
-	clustertest.Restart(f.t, f.publisher.Process)
+	cluster.Restart(f.t, f.publisher.Process)
 }
 
 func expectNoGapOrRepetition(t *testing.T, histories map[string]history) {
@@ -59,11 +60,11 @@ func TestPullFollowsRestartsOfTheOriginAndThePublisher(t *testing.T) {
 	encoder.stop(syscall.SIGTERM)
 	start("128x72", "64x36")
 	watcher.waitForSegments(1, 3)
-	clustertest.Restart(t, f.publisher.Process)
+	cluster.Restart(t, f.publisher.Process)
 	histories := watcher.waitForSegments(2, 2)
 
 	expectNoGapOrRepetition(t, histories)
-	clustertest.Must(t, checkDiscontinuities(map[string]history{"high": histories["high"], "low": histories["low"]}, 2))
+	testutil.Must(t, checkDiscontinuities(map[string]history{"high": histories["high"], "low": histories["low"]}, 2))
 	for index, dimensions := range []string{"160x96", "128x72", "128x72"} {
 		expectFrames(t, histories["high"].split()[index], dimensions)
 	}
@@ -90,7 +91,7 @@ func TestPullFetchesEachPartOnce(t *testing.T) {
 	sourceViewer := startViewer(t, sourceURL, 2)
 	sourceViewer.waitForSegments(0, 2)
 	edge, err := url.Parse(sourceURL)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	var fetchedPaths sync.Map
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: edge.Scheme, Host: edge.Host})
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
@@ -113,7 +114,7 @@ func TestPullFetchesEachPartOnce(t *testing.T) {
 		expectFrames(t, copied.segments, map[string]string{"video": "160x96", "video-2": "80x48"}[name])
 		pulled := copied.segments[5]
 		text, err := fetchBody(copied.url.ResolveReference(&url.URL{Path: "parts.m3u8"}).String())
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		index := slices.IndexFunc(source.segments, func(original received) bool { return bytes.Equal(original.body, pulled.body) })
 		if index < 0 || bytes.Count(text, []byte("#EXT-X-PART:DURATION=0.2,")) < 10 {
 			t.Fatalf("rendition %s: expected a segment of the source and its parts, got index %d and:\n%s", name, index, text)

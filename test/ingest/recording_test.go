@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // recording is the output of one ffmpeg process with video, separate audio and subtitles.
@@ -44,13 +44,13 @@ func encodeRecording(t *testing.T, framesPerKeyframe int, duration time.Duration
 	}
 	readFile := func(name string) []byte {
 		content, err := os.ReadFile(filepath.Join(directory, name))
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		return content
 	}
 	result := recording{files: map[string][]byte{"master.m3u8": readFile("master.m3u8")}}
 	for _, rendition := range []string{"audio", "video", "video_vtt"} {
 		media, err := playlist.ParseMedia(readFile(rendition + ".m3u8"))
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		var end time.Duration
 		for index, entry := range media.Entries {
 			if name := entry.Map.Get("URI"); name != "" && index == 0 {

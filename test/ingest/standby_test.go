@@ -8,7 +8,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // startEncoder pushes four small synthetic renditions to target.
@@ -18,7 +19,7 @@ func startEncoder(t *testing.T, target *localcluster.Publisher, streams ...strin
 
 func waitForRole(t *testing.T, target *localcluster.Publisher, role string) {
 	t.Helper()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if stream := readStatus(t, target).Streams[streamName]; stream.Role != role || !stream.EncoderLive {
 			return fmt.Errorf("%s: expected the role %s with a live encoder, got %+v", target.Name, role, stream)
 		}
@@ -31,7 +32,7 @@ func startPair(t *testing.T) (f *fixture, encoder *encoder.Encoder, standby *loc
 	f = startFixture(t, nil)
 	encoder = startEncoder(t, f.publisher, streamName)
 	watcher = startViewer(t, f.joinURL, 4)
-	standby = clustertest.StartPublisher(t, f.cluster)
+	standby = cluster.StartPublisher(t, f.cluster)
 	startEncoder(t, standby, streamName)
 	waitForRole(t, standby, "standby")
 	watcher.waitForSegments(0, 5)
@@ -42,7 +43,7 @@ func startPair(t *testing.T) (f *fixture, encoder *encoder.Encoder, standby *loc
 func readUploadTime(t *testing.T, current received) time.Time {
 	t.Helper()
 	info, err := encoder.VerifySegment(current.body)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return info.UploadStart
 }
 
@@ -57,7 +58,7 @@ func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
 			failedAt := time.Now()
 			injectFault(f, encoder)
 			histories := watcher.waitForSegments(1, 3)
-			clustertest.Must(t, checkDiscontinuities(histories, 1))
+			testutil.Must(t, checkDiscontinuities(histories, 1))
 			for rendition, watched := range histories {
 				first := watched.split()[1][0]
 				delay, backlog := first.listedAt.Sub(failedAt), failedAt.Sub(readUploadTime(t, first))
@@ -68,10 +69,10 @@ func TestStandbyTakesOverWithinFourSeconds(t *testing.T) {
 			waitForRole(t, standby, "active")
 
 			// The repaired pair stays the standby.
-			clustertest.Restart(t, f.publisher.Process)
+			cluster.Restart(t, f.publisher.Process)
 			encoder.Restart()
 			waitForRole(t, f.publisher, "standby")
-			clustertest.Must(t, checkDiscontinuities(watcher.waitForSegments(1, len(histories["720p"].split()[1])+3), 1))
+			testutil.Must(t, checkDiscontinuities(watcher.waitForSegments(1, len(histories["720p"].split()[1])+3), 1))
 		})
 	}
 }
@@ -86,8 +87,8 @@ func TestEncoderRestartLeavesOtherStreamsAlone(t *testing.T) {
 	encoder.Restart()
 	histories := watcher.waitForSegments(1, 4)
 
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
-	clustertest.Must(t, checkDiscontinuities(studioWatcher.waitForSegments(0, 6), 0))
+	testutil.Must(t, checkDiscontinuities(histories, 1))
+	testutil.Must(t, checkDiscontinuities(studioWatcher.waitForSegments(0, 6), 0))
 	for rendition, watched := range histories {
 		for _, current := range watched.split()[1] {
 			if readUploadTime(t, current).Before(restartedAt) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // packager writes the tags that ffmpeg cannot: DRM keys that rotate, an
@@ -109,7 +109,7 @@ func TestTagsSurviveTheSlidingWindowAndARestart(t *testing.T) {
 	f.put("video/index.m3u8", packagers[1].formatPlaylist(packagedCount-1)+"\n#EXT-X-ENDLIST")
 	histories := watcher.waitUntil("EXT-X-ENDLIST", func(watched history) bool { return watched.versions[len(watched.versions)-1].EndList })
 
-	clustertest.Must(t, checkDiscontinuities(histories, 1))
+	testutil.Must(t, checkDiscontinuities(histories, 1))
 	for _, tag := range []string{sessionTag, captionsTag, variantTag} {
 		if !strings.Contains(watcher.multivariant, tag+"\n") {
 			t.Errorf("the multivariant playlist lacks %s:\n%s", tag, watcher.multivariant)
@@ -118,7 +118,7 @@ func TestTagsSurviveTheSlidingWindowAndARestart(t *testing.T) {
 	watched := histories["video"]
 	for index, current := range watched.segments {
 		source, number := packagers[index/packagedCount], index%packagedCount
-		clustertest.Must(t, source.checkEntry(current.Entry, number))
+		testutil.Must(t, source.checkEntry(current.Entry, number))
 		if string(current.body) != fmt.Sprint(source.label, number) || string(current.init) != fmt.Sprint(source.label, "-init", number/7) || !slices.Equal(current.Tags, source.listTags(number)) {
 			t.Errorf("segment %s-%d has the body %s, the initialization section %s and the tags %q", source.label, number, current.body, current.init, current.Tags)
 		}
@@ -141,15 +141,15 @@ func TestTagsSurviveTheSlidingWindowAndARestart(t *testing.T) {
 func checkDelta(t *testing.T, watched history, packagers []packager) {
 	t.Helper()
 	text, err := fetchBody(watched.url.String() + "?_HLS_skip=YES")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	delta, err := playlist.ParseMedia(text)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	if len(watched.segments) >= 12 && delta.SkippedCount != 6 {
 		t.Fatalf("expected 6 skipped segments:\n%s", text)
 	}
 	for _, entry := range delta.Entries {
 		index := int(entry.MSN - watched.segments[0].MSN)
-		clustertest.Must(t, packagers[index/packagedCount].checkEntry(entry, index%packagedCount))
+		testutil.Must(t, packagers[index/packagedCount].checkEntry(entry, index%packagedCount))
 		if expected := watched.segments[index].Map.Get("URI"); entry.Map.Get("URI") != expected {
 			t.Fatalf("MSN %d: expected the initialization section %s:\n%s", entry.MSN, expected, text)
 		}

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const waitTimeout = 40 * time.Second
@@ -63,7 +63,7 @@ func fetchBody(target string) ([]byte, error) {
 func startViewer(t *testing.T, joinURL string, renditionCount int) *viewer {
 	t.Helper()
 	v := &viewer{t: t}
-	clustertest.WaitUntil(t, waitTimeout, func() error { return v.join(joinURL, renditionCount) })
+	testutil.WaitUntil(t, waitTimeout, func() error { return v.join(joinURL, renditionCount) })
 	stop := make(chan struct{})
 	var pollers sync.WaitGroup
 	for _, watched := range v.histories {
@@ -189,7 +189,7 @@ func checkPlaylist(known []received, media *playlist.Media) error {
 func (v *viewer) waitUntil(description string, isSatisfied func(history) bool) map[string]history {
 	v.t.Helper()
 	histories := map[string]history{}
-	clustertest.WaitUntil(v.t, waitTimeout, func() error {
+	testutil.WaitUntil(v.t, waitTimeout, func() error {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		if v.err != nil {

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestInitWritesAFileThatTopologyAndValidateRead(t *testing.T) {
 	t.Parallel()
-	directory, certificate := t.TempDir(), clustertest.WriteCertificate(t)
+	directory, certificate := t.TempDir(), testutil.WriteCertificate(t)
 	path := filepath.Join(directory, "cluster.yaml")
 	mustRunCommand(t, "init", "--dir", directory, "--origins", "1", "--shields", "0", "--regionals", "2", "--edges", "1", "--base-port", "9000",
 		"--max-viewers", "7", "--tls-cert", string(certificate.CertPath), "--tls-key", string(certificate.KeyPath))

@@ -18,8 +18,9 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 )
 
 var (
-	must         = clustertest.Must
+	must         = testutil.Must
 	twoPerTier   = config.TierSizes{Origins: 2, Shields: 2, Regionals: 2, Edges: 2}
 	originsEdges = config.TierSizes{Origins: 2, Edges: 2}
 )
@@ -36,7 +37,7 @@ var (
 // runCommand returns the standard output and standard error of segrelay, and its exit status.
 func runCommand(t *testing.T, arguments ...string) (string, int) {
 	t.Helper()
-	command := exec.Command(clustertest.BuildBinary(t), arguments...)
+	command := exec.Command(cluster.BuildBinary(t), arguments...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil {
 		t.Fatal(err)
@@ -86,7 +87,7 @@ func sendRequest(method, url string, headerPairs ...string) (int, string) {
 func waitForTree(t *testing.T, configPath string, check func(*status.Tree) bool) *status.Tree {
 	t.Helper()
 	var tree *status.Tree
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		output, _ := runCommand(t, "status", "--config", configPath, "--json")
 		if tree = new(status.Tree); json.Unmarshal([]byte(output), tree) != nil || !check(tree) {
 			time.Sleep(200 * time.Millisecond)
@@ -109,7 +110,7 @@ func waitForProblems(t *testing.T, configPath string, expected ...string) *statu
 
 func waitForParent(t *testing.T, node *localcluster.Node, expected string) {
 	t.Helper()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if actual, err := node.ReadParent(t.Context()); err != nil || actual != expected {
 			return fmt.Errorf("%s: expected parent %s, got %q, %v", node.Name, expected, actual, err)
 		}
@@ -128,7 +129,7 @@ type broadcast struct {
 
 func startBroadcast(t *testing.T, options localcluster.Options) *broadcast {
 	t.Helper()
-	b := &broadcast{t: t, Cluster: clustertest.Start(t, options)}
+	b := &broadcast{t: t, Cluster: cluster.Start(t, options)}
 	b.publisher, b.encoder = b.startEncoder()
 	waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool { return len(tree.Streams) == 1 && len(tree.Problems) == 0 })
 	return b
@@ -136,9 +137,9 @@ func startBroadcast(t *testing.T, options localcluster.Options) *broadcast {
 
 // startEncoder pushes the reference load through a new publisher, at a twentieth of its bitrate unless in long mode.
 func (b *broadcast) startEncoder() (*localcluster.Publisher, *encoder.Encoder) {
-	publisher := clustertest.StartPublisher(b.t, b.Cluster)
+	publisher := cluster.StartPublisher(b.t, b.Cluster)
 	options := encoder.Options{URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.05, InitialSegments: 3}
-	if clustertest.IsLongMode() {
+	if testutil.IsLongMode() {
 		options.BitrateScale = 1
 	}
 	return publisher, loadtest.StartEncoder(b.t, options)
@@ -168,7 +169,7 @@ func (b *broadcast) reloadAll() {
 func waitForSegments(t *testing.T, load *viewer.Load, segmentCount int) {
 	t.Helper()
 	start := load.Progress()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if progress := load.Progress(); progress.Segments < start.Segments+int64(segmentCount*start.Playing) {
 			return fmt.Errorf("expected %d more segments per viewer than %+v, got %+v", segmentCount, start, progress)
 		}

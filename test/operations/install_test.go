@@ -9,19 +9,20 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
-	clustertest.RequireLongMode(t) // It compiles everything again without cgo.
-	unpack, directory := clustertest.RequireProgram(t, "dpkg-deb"), t.TempDir()
+	testutil.RequireLongMode(t) // It compiles everything again without cgo.
+	unpack, directory := testutil.RequireProgram(t, "dpkg-deb"), t.TempDir()
 	for _, arguments := range [][]string{
 		{"go", "install", "./cmd/segrelay"},
 		{"deploy/build.sh", directory},
 		{unpack, "--extract", filepath.Join(directory, "segrelay_1.2.3_"+runtime.GOARCH+".deb"), filepath.Join(directory, "root")},
 	} {
 		command := exec.Command(arguments[0], arguments[1:]...)
-		command.Dir, command.Env = clustertest.FindModuleRoot(t), append(os.Environ(), "GOBIN="+directory, "VERSION=1.2.3")
+		command.Dir, command.Env = cluster.FindModuleRoot(t), append(os.Environ(), "GOBIN="+directory, "VERSION=1.2.3")
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v:\n%s", arguments, err, output)
 		}

@@ -14,18 +14,19 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
-	content, err := os.ReadFile(filepath.Join(clustertest.FindModuleRoot(t), path))
+	content, err := os.ReadFile(filepath.Join(cluster.FindModuleRoot(t), path))
 	must(t, err)
 	return string(content)
 }
 
-func setJoinLimit(cluster *config.Cluster) { cluster.Viewer.MaxViewers = 100 }
+func setJoinLimit(settings *config.Cluster) { settings.Viewer.MaxViewers = 100 }
 
 func TestStatusNamesFaultsAndOutlivesTheOrigins(t *testing.T) {
 	t.Parallel()
@@ -58,8 +59,8 @@ func TestStatusNamesFaultsAndOutlivesTheOrigins(t *testing.T) {
 
 func TestAlertRulesFireOnlyOnTheirFaults(t *testing.T) {
 	t.Parallel()
-	command := exec.Command(clustertest.RequireProgram(t, "promtool"), "test", "rules", "alerts_test.yml")
-	command.Dir = filepath.Join(clustertest.FindModuleRoot(t), "deploy", "monitoring")
+	command := exec.Command(testutil.RequireProgram(t, "promtool"), "test", "rules", "alerts_test.yml")
+	command.Dir = filepath.Join(cluster.FindModuleRoot(t), "deploy", "monitoring")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
@@ -67,10 +68,10 @@ func TestAlertRulesFireOnlyOnTheirFaults(t *testing.T) {
 
 func TestPrometheusAnswersEveryPanelAndKnowsEveryAlertMetric(t *testing.T) {
 	t.Parallel()
-	prometheusPath, directory := clustertest.RequireProgram(t, "prometheus"), t.TempDir()
+	prometheusPath, directory := testutil.RequireProgram(t, "prometheus"), t.TempDir()
 	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges, Configure: setJoinLimit})
 	b.startViewers(10)
-	clustertest.Restart(t, b.GetNode("origin-1").Process) // This gives the panel of parent switches a series.
+	cluster.Restart(t, b.GetNode("origin-1").Process) // This gives the panel of parent switches a series.
 	alerts := readRepositoryFile(t, "deploy/monitoring/alerts.yml")
 	for name, content := range map[string]string{
 		"alerts.yml":     alerts,
@@ -94,7 +95,7 @@ func TestPrometheusAnswersEveryPanelAndKnowsEveryAlertMetric(t *testing.T) {
 		queries = append(queries, strings.ReplaceAll(panel.Targets[0].Expr, "$__rate_interval", "1m"))
 	}
 	for _, query := range queries {
-		clustertest.WaitUntil(t, waitTimeout, func() error {
+		testutil.WaitUntil(t, waitTimeout, func() error {
 			if _, body := sendRequest(http.MethodGet, "http://"+address+"/api/v1/query?query="+url.QueryEscape(query)); !strings.Contains(body, `"value"`) {
 				return fmt.Errorf("%s: expected a series, got %s", query, body)
 			}

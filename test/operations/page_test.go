@@ -12,9 +12,10 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/ui/treepage"
 )
@@ -35,7 +36,7 @@ func checkScript(t *testing.T, tab context.Context, expression string) error {
 
 func waitForScript(t *testing.T, tab context.Context, format string, arguments ...any) {
 	t.Helper()
-	clustertest.WaitUntil(t, waitTimeout, func() error { return checkScript(t, tab, fmt.Sprintf(format, arguments...)) })
+	testutil.WaitUntil(t, waitTimeout, func() error { return checkScript(t, tab, fmt.Sprintf(format, arguments...)) })
 }
 
 func requireScript(t *testing.T, tab context.Context, format string, arguments ...any) {
@@ -53,7 +54,7 @@ func requireLayoutAtEveryWidth(t *testing.T, tab context.Context, name string) {
 	t.Helper()
 	for _, size := range [][2]int64{{390, 844}, {1024, 768}, {1366, 768}, {1440, 900}} {
 		must(t, chromedp.Do(tab, chromedp.EmulateViewport(size[0], size[1])))
-		clustertest.WaitUntil(t, waitTimeout, func() error {
+		testutil.WaitUntil(t, waitTimeout, func() error {
 			if clipped := browsertest.ListOverflows(t, tab, "html, #overview > div, .card strong, .group small"); len(clipped) > 0 {
 				return fmt.Errorf("at a width of %d px, these elements overflow: %q", size[0], clipped)
 			}
@@ -76,8 +77,8 @@ func TestPageShowsFailoverWhileTheVideoPlays(t *testing.T) {
 		lastLink = `document.querySelector('#links .on-path[data-child^=edge]')`
 		problems = `document.getElementById('problems').innerText`
 	)
-	clustertest.RequireProgram(t, "chromium")
-	tab := openPage(t, startDemo(t, clustertest.BuildBinary(t), reserveUpPorts(t)).pageURL)
+	testutil.RequireProgram(t, "chromium")
+	tab := openPage(t, startDemo(t, cluster.BuildBinary(t), reserveUpPorts(t)).pageURL)
 	waitForPlayback := func() {
 		t.Helper()
 		position := browsertest.Evaluate[float64](t, tab, video+"?.currentTime ?? 0")
@@ -119,9 +120,9 @@ func TestPageShowsFailoverWhileTheVideoPlays(t *testing.T) {
 
 func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 	const markup = `<img src="x">`
-	cluster := &config.Cluster{Nodes: config.NewLocalNodes(config.TierSizes{Origins: 2, Shields: 12, Regionals: 60, Edges: 900}, 1)}
-	rankings, reports := topology.RankParents(cluster), map[string]*status.Report{}
-	for index, node := range cluster.Nodes {
+	settings := &config.Cluster{Nodes: config.NewLocalNodes(config.TierSizes{Origins: 2, Shields: 12, Regionals: 60, Edges: 900}, 1)}
+	rankings, reports := topology.RankParents(settings), map[string]*status.Report{}
+	for index, node := range settings.Nodes {
 		report := &status.Report{CertificateDays: 100, DelayMilliseconds: new(int64(20 + index%40)), EgressKbps: 170_000}
 		if parents := rankings[node.Name]; len(parents) > 0 && parents[0] == "regional-7" {
 			report.Parent = parents[1]
@@ -131,17 +132,19 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 		if node.Tier == config.TierEdge {
 			report.Viewers, report.Headroom, report.EgressKbps = 1333, new(150), 4_900_000
 			report.StreamViewers = map[string]map[string]int{streamName: {"1080p": 1000, "720p": 333}}
-			cluster.Nodes[index].Zone = []string{"eu", "us"}[index%2]
+			settings.Nodes[index].Zone = []string{"eu", "us"}[index%2]
 		}
 		reports[node.Name] = report
 	}
-	cluster.Nodes[973].PeerAddress = "192.0.2.7:8401"
+	settings.Nodes[973].PeerAddress = "192.0.2.7:8401"
 	delete(reports, "regional-7")
 	delete(reports, "edge-500")
 	reports["edge-20"].ReloadError = markup
 	reports["origin-1"].Ingest = &status.Ingest{Streams: []status.Stream{{Name: streamName, State: status.StreamLive, RenditionCount: 4, NewestMSN: 1799391234}}}
 	server := httptest.NewServer(treepage.NewHandler(t.Context(), treepage.Options{
-		Collect: func(context.Context) (*status.Tree, error) { return status.BuildTree(cluster, rankings, reports), nil },
+		Collect: func(context.Context) (*status.Tree, error) {
+			return status.BuildTree(settings, rankings, reports), nil
+		},
 	}))
 	defer server.Close()
 
@@ -160,10 +163,10 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 	requireLayoutAtEveryWidth(t, tab, "large")
 
 	clickElement(t, tab, "#problems [data-condition]")
-	fallbackCount := status.BuildTree(cluster, rankings, reports).Tiers[3].OnFallbackCount
+	fallbackCount := status.BuildTree(settings, rankings, reports).Tiers[3].OnFallbackCount
 	requireScript(t, tab, "document.querySelectorAll('#problems li:has([aria-expanded=true]) [data-name]').length === %d", fallbackCount)
 	for query, expected := range map[string]string{
-		"Edge 500": "edge-500 · critical", "SHIELD": "12 nodes match", cluster.Nodes[973].PeerAddress: "edge-900 · ok", "mars": "No node matches",
+		"Edge 500": "edge-500 · critical", "SHIELD": "12 nodes match", settings.Nodes[973].PeerAddress: "edge-900 · ok", "mars": "No node matches",
 	} {
 		requireScript(t, tab, "(search.value = %q, search.dispatchEvent(new Event('input')), details.innerText.startsWith(%q))", query, expected)
 	}

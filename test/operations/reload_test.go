@@ -10,8 +10,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestReloadAddsAndDisablesNodesWhileOthersHoldTheOldFile(t *testing.T) {
@@ -26,8 +26,8 @@ func TestReloadAddsAndDisablesNodesWhileOthersHoldTheOldFile(t *testing.T) {
 	inventoryPath := filepath.Join(t.TempDir(), "new.csv")
 	must(t, os.WriteFile(inventoryPath, []byte(inventory), 0o644))
 	mustRunCommand(t, "add-nodes", "--config", b.ConfigPath, "--inventory", inventoryPath)
-	must(t, b.EditConfig(func(cluster *config.Cluster) {
-		cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.Name == "regional-1" })].Disabled = true
+	must(t, b.EditConfig(func(settings *config.Cluster) {
+		settings.Nodes[slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == "regional-1" })].Disabled = true
 	}))
 	must(t, b.StartNodes(t.Context()))
 	addedLoad := b.startViewers(10, b.GetNode("edge-3"))
@@ -44,7 +44,7 @@ func TestReloadAddsAndDisablesNodesWhileOthersHoldTheOldFile(t *testing.T) {
 		t.Errorf("expected 3 ready edges, got %+v", tree.Tiers[2])
 	}
 	for _, edge := range b.ListNodes(config.TierEdge) {
-		if count := clustertest.ReadMetric(t, edge, "segrelay_failovers_total"); count != 0 {
+		if count := cluster.ReadMetric(t, edge, "segrelay_failovers_total"); count != 0 {
 			t.Errorf("%s: expected no failover, got %v", edge.Name, count)
 		}
 	}
@@ -71,7 +71,7 @@ func TestInvalidFileKeepsTheOldOne(t *testing.T) {
 		waitForProblems(t, operatorPath, test.expected)
 		var report status.Report
 		must(t, edge.ReadStatus(t.Context(), &report))
-		if report.ConfigDigest != b.Config().Digest || clustertest.ReadMetric(t, edge, "segrelay_reload_failed") != 1 || !strings.Contains(edge.ReadLog(), "reload failed") {
+		if report.ConfigDigest != b.Config().Digest || cluster.ReadMetric(t, edge, "segrelay_reload_failed") != 1 || !strings.Contains(edge.ReadLog(), "reload failed") {
 			t.Errorf("expected the old digest %s, and the failure in the metrics and the log, got %+v", b.Config().Digest, report)
 		}
 	}

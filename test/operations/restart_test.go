@@ -7,7 +7,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func terminateProcess(t *testing.T, process *localcluster.Process) {
@@ -30,7 +31,7 @@ func TestDrainMovesChildrenWithoutFailoverOrSecondFetch(t *testing.T) {
 	requireUninterruptedPlayback(t, load)
 	b.encoder.Stop()
 	for _, name := range []string{"segrelay_failovers_total", "segrelay_upstream_retries_total"} {
-		if count := clustertest.ReadMetric(t, edge, name); count != 0 {
+		if count := cluster.ReadMetric(t, edge, name); count != 0 {
 			t.Errorf("%s: expected 0, got %v", name, count)
 		}
 	}
@@ -43,7 +44,7 @@ func TestDrainMovesViewersBeforeTheEdgeExits(t *testing.T) {
 	load := b.startViewers(20, draining)
 	start := time.Now()
 	terminateProcess(t, draining.Process)
-	if elapsed, count := time.Since(start), clustertest.ReadMetric(t, backup, "segrelay_viewers"); count != 20 || elapsed >= b.Config().DrainTimeout {
+	if elapsed, count := time.Since(start), cluster.ReadMetric(t, backup, "segrelay_viewers"); count != 20 || elapsed >= b.Config().DrainTimeout {
 		t.Errorf("expected 20 viewers on edge-2 before the drain timeout, got %v after %s", count, elapsed)
 	}
 	requireUninterruptedPlayback(t, load)
@@ -52,7 +53,7 @@ func TestDrainMovesViewersBeforeTheEdgeExits(t *testing.T) {
 func TestRollingRestartOfEveryNodeCausesNoStall(t *testing.T) {
 	t.Parallel()
 	sizes, viewerCount := twoPerTier, 100
-	if clustertest.IsLongMode() {
+	if testutil.IsLongMode() {
 		sizes, viewerCount = config.TierSizes{Origins: 2, Shields: 2, Regionals: 3, Edges: 6}, 2600
 	}
 	b := startBroadcast(t, localcluster.Options{Sizes: sizes})
@@ -61,7 +62,7 @@ func TestRollingRestartOfEveryNodeCausesNoStall(t *testing.T) {
 		start := time.Now()
 		terminateProcess(t, node.Process)
 		drainTime := time.Since(start)
-		clustertest.Restart(t, node.Process)
+		cluster.Restart(t, node.Process)
 		t.Logf("%s: drained in %s, ready after %s", node.Name, drainTime.Round(time.Millisecond), time.Since(start).Round(time.Millisecond))
 	}
 	// Failover alone avoids stalls too, so only the absence of failed requests shows that the drains worked.

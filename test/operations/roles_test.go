@@ -7,23 +7,23 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestEachBundleOpensOnlyTheRoutesOfItsRole(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})
-	origin := cluster.GetNode("origin-1")
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})
+	origin := testCluster.GetNode("origin-1")
 	routesByBundle := map[string]struct{ method, path string }{
 		"edge-1":             {http.MethodGet, "/v1/inventory"},
 		config.PublisherName: {http.MethodPut, protocol.UploadPath},
 		config.OperatorName:  {http.MethodGet, status.SummariesPath},
 	}
 	for name := range routesByBundle {
-		bundle, err := credentials.Load(cluster.Config().CredentialsDirectory, name)
+		bundle, err := credentials.Load(testCluster.Config().CredentialsDirectory, name)
 		must(t, err)
 		connection, err := peer.Dial(t.Context(), origin.PeerAddress, bundle.ClientTLS(origin.Name))
 		must(t, err)

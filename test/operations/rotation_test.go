@@ -16,8 +16,9 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // joinStream starts a session and returns the URL of its first media playlist.
@@ -51,7 +52,7 @@ func TestAuthorityAndSessionKeyRotateWithoutDroppingAViewer(t *testing.T) {
 	// rotate takes step on half of the nodes, makes them connect to the other half, and then takes it everywhere.
 	rotate := func(step, expectedGenerations string) {
 		mustRunCommand(t, "credentials", "rotate", step, "--config", b.ConfigPath)
-		clustertest.Restart(t, b.GetNode("origin-1").Process)
+		cluster.Restart(t, b.GetNode("origin-1").Process)
 		must(t, b.GetNode("edge-1").Reload())
 		waitForProblems(t, b.ConfigPath, "credential generations")
 		b.reloadAll()
@@ -81,9 +82,9 @@ func TestAuthorityAndSessionKeyRotateWithoutDroppingAViewer(t *testing.T) {
 
 func TestViewerCertificateRotatesWithoutDroppingAViewer(t *testing.T) {
 	t.Parallel()
-	first, second := clustertest.WriteCertificate(t), clustertest.WriteCertificate(t)
-	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges, Configure: func(cluster *config.Cluster) {
-		cluster.Viewer.TLSCert, cluster.Viewer.TLSKey = first.CertPath, first.KeyPath
+	first, second := testutil.WriteCertificate(t), testutil.WriteCertificate(t)
+	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges, Configure: func(settings *config.Cluster) {
+		settings.Viewer.TLSCert, settings.Viewer.TLSKey = first.CertPath, first.KeyPath
 	}})
 	secondPEM, err := os.ReadFile(string(second.CertPath))
 	must(t, err)
@@ -112,19 +113,19 @@ func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
 		match := regexp.MustCompile(`(?s)\ntoken: (\w+).*\[(\w+)\]`).FindStringSubmatch(mustRunCommand(t, "token"))
 		tokens, digests = append(tokens, match[1]), append(digests, match[2])
 	}
-	certificate := clustertest.WriteCertificate(t)
+	certificate := testutil.WriteCertificate(t)
 	setDigests := func(digests []string) func(*config.Cluster) {
-		return func(cluster *config.Cluster) {
-			cluster.Ingest.TLSCert, cluster.Ingest.TLSKey = certificate.CertPath, certificate.KeyPath
-			cluster.Streams = []config.Stream{{Name: streamName, IngestTokenSHA256: digests}}
+		return func(settings *config.Cluster) {
+			settings.Ingest.TLSCert, settings.Ingest.TLSKey = certificate.CertPath, certificate.KeyPath
+			settings.Streams = []config.Stream{{Name: streamName, IngestTokenSHA256: digests}}
 		}
 	}
-	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: setDigests(digests[:1])})
-	publisher := cluster.AddPublisher("--require-token", "--log-level", "debug")
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: setDigests(digests[:1])})
+	publisher := testCluster.AddPublisher("--require-token", "--log-level", "debug")
 	must(t, publisher.Start())
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}}
 	waitForAcceptance := func(expected ...bool) {
-		clustertest.WaitUntil(t, waitTimeout, func() error {
+		testutil.WaitUntil(t, waitTimeout, func() error {
 			for index, token := range tokens {
 				request, err := http.NewRequest(http.MethodPut, publisher.GetIngestURL(streamName)+"/0.ts", bytes.NewReader([]byte("segment")))
 				must(t, err)
@@ -141,14 +142,14 @@ func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
 		})
 	}
 	waitForAcceptance(true, false)
-	must(t, cluster.EditConfig(setDigests(digests)))
+	must(t, testCluster.EditConfig(setDigests(digests)))
 	must(t, publisher.Reload())
 	waitForAcceptance(true, true)
-	must(t, cluster.EditConfig(setDigests(digests[1:])))
+	must(t, testCluster.EditConfig(setDigests(digests[1:])))
 	must(t, publisher.Reload())
 	waitForAcceptance(false, true)
 	requireFailure(t, "403 Forbidden", "stream", "end", streamName, "--publisher", publisher.URL, "--ca-cert", string(certificate.CertPath), "--token", tokens[0])
-	waitForProblems(t, cluster.ConfigPath, "a publisher is rejecting uploads")
+	waitForProblems(t, testCluster.ConfigPath, "a publisher is rejecting uploads")
 	if log := publisher.ReadLog(); strings.Contains(log, tokens[0]) || strings.Contains(log, tokens[1]) {
 		t.Errorf("the log contains a token:\n%s", log)
 	}

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func waitForRole(t *testing.T, publisher *localcluster.Publisher, expected string) {
 	t.Helper()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		var actual struct {
 			Streams map[string]struct{ Role string }
 		}
@@ -50,7 +50,7 @@ func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
 	}
 
 	b.encoder.Restart()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if code, playlist := sendRequest(http.MethodGet, playlistURL); code != http.StatusOK || strings.Contains(playlist, "#EXT-X-ENDLIST") {
 			return fmt.Errorf("expected the restarted encoder to start the stream again, got status %d:\n%s", code, playlist)
 		}

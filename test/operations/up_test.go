@@ -15,7 +15,8 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // upPortCount covers the default cluster, its publisher and its page.
@@ -50,7 +51,7 @@ func startDemo(t *testing.T, binary string, basePort int, arguments ...string) *
 		command.Wait()
 	})
 	var match []string
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		printed, err := os.ReadFile(output.Name())
 		if match = regexp.MustCompile(`(?s)Watch +(\S+).*Playlist +(\S+).*--config (\S+).*\nffmpeg .*Ctrl-C`).FindStringSubmatch(string(printed)); match == nil {
 			return fmt.Errorf("expected the URLs, got %v:\n%s", err, printed)
@@ -82,7 +83,7 @@ func (d *demo) checkPortsClosed() error {
 
 func TestUpPlaysTheDemoAndStopsEveryProcess(t *testing.T) {
 	t.Parallel()
-	running := startDemo(t, clustertest.BuildBinary(t), reserveUpPorts(t))
+	running := startDemo(t, cluster.BuildBinary(t), reserveUpPorts(t))
 	running.requireSegment(t)
 	requireFailure(t, "choose other ports with --base-port", "up", "--base-port", strconv.Itoa(running.basePort))
 	if statusCode, body := sendRequest(http.MethodPost, running.pageURL+"v1/nodes/edge-2/pause"); statusCode != http.StatusNoContent {
@@ -102,15 +103,15 @@ func TestUpStartsAgainAfterItWasKilled(t *testing.T) {
 		t.Skip("only Linux kills children with their parent")
 	}
 	basePort, arguments := reserveUpPorts(t), []string{"--dir", t.TempDir(), "--origins", "1", "--shields", "0", "--regionals", "0", "--edges", "0"}
-	running := startDemo(t, clustertest.BuildBinary(t), basePort, arguments...)
+	running := startDemo(t, cluster.BuildBinary(t), basePort, arguments...)
 	must(t, running.command.Process.Signal(syscall.SIGKILL))
-	clustertest.WaitUntil(t, waitTimeout, running.checkPortsClosed)
-	startDemo(t, clustertest.BuildBinary(t), basePort, arguments...).requireSegment(t)
+	testutil.WaitUntil(t, waitTimeout, running.checkPortsClosed)
+	startDemo(t, cluster.BuildBinary(t), basePort, arguments...).requireSegment(t)
 }
 
 func TestOtherWebOriginsCannotControlNodes(t *testing.T) {
 	t.Parallel()
-	running := startDemo(t, clustertest.BuildBinary(t), reserveUpPorts(t), "--no-demo", "--shields", "0", "--regionals", "0", "--edges", "0")
+	running := startDemo(t, cluster.BuildBinary(t), reserveUpPorts(t), "--no-demo", "--shields", "0", "--regionals", "0", "--edges", "0")
 	for name, request := range map[string][]string{
 		"another site":           {http.MethodPost, "Sec-Fetch-Site", "cross-site"},
 		"another port":           {http.MethodPost, "Sec-Fetch-Site", "same-site"},

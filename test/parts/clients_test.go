@@ -17,18 +17,19 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	loadviewer "github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func TestGohlslibPlaysEveryFrameOfAnRTMPStreamFromParts(t *testing.T) {
 	const frameRate, frameCount = 30, 120
-	ffmpeg := clustertest.RequireProgram(t, "ffmpeg")
-	b := &broadcast{t: t, Cluster: clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: 1, Edges: 1}})}
+	ffmpeg := testutil.RequireProgram(t, "ffmpeg")
+	b := &broadcast{t: t, Cluster: cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: 1, Edges: 1}})}
 	address := b.AllocateAddress()
-	clustertest.Restart(t, b.AddPublisher("--rtmp-listen", address).Process)
+	cluster.Restart(t, b.AddPublisher("--rtmp-listen", address).Process)
 	sender := exec.CommandContext(t.Context(), ffmpeg, strings.Fields(fmt.Sprintf("-re -f lavfi -i testsrc2=s=160x96:r=%d[out0];sine[out1] "+
 		"-c:v libx264 -preset ultrafast -tune zerolatency -g %[1]d -c:a aac -f flv rtmp://%s/live/%s", frameRate, address, streamName))...)
-	clustertest.Must(t, sender.Start())
+	testutil.Must(t, sender.Start())
 	t.Cleanup(func() { _ = sender.Wait() })
 	joinURL := b.GetNode("edge-1").GetJoinURL(streamName) + "?latency=low"
 	joinStream(t, joinURL)
@@ -58,7 +59,7 @@ func TestGohlslibPlaysEveryFrameOfAnRTMPStreamFromParts(t *testing.T) {
 		}
 		return nil
 	}
-	clustertest.Must(t, client.Start())
+	testutil.Must(t, client.Start())
 	t.Cleanup(func() {
 		client.Close()
 		t.Log("the client ended with:", client.Wait2())
@@ -67,9 +68,9 @@ func TestGohlslibPlaysEveryFrameOfAnRTMPStreamFromParts(t *testing.T) {
 }
 
 func TestLoadGeneratorPlaysBothKindsOfViewerAcrossAnEncoderRestart(t *testing.T) {
-	b := &broadcast{t: t, Cluster: clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})}
+	b := &broadcast{t: t, Cluster: cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}})}
 	source := loadtest.StartEncoder(t, encoder.Options{
-		URL: clustertest.StartPublisher(t, b.Cluster).URL + "/ingest", Streams: []string{streamName},
+		URL: cluster.StartPublisher(t, b.Cluster).URL + "/ingest", Streams: []string{streamName},
 		BitrateScale: 0.1, PartDuration: partDuration, SeparateAudio: true, InitialSegments: 4,
 	})
 	joinURL := b.GetNode("edge-1").GetJoinURL(streamName)

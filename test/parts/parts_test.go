@@ -11,8 +11,9 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -30,11 +31,11 @@ type broadcast struct {
 }
 
 func startBroadcast(t *testing.T, sizes config.TierSizes, latency config.Latency) *broadcast {
-	b := &broadcast{t: t, Cluster: clustertest.Start(t, localcluster.Options{Sizes: sizes, Configure: func(cluster *config.Cluster) {
-		cluster.Streams = []config.Stream{{Name: streamName, Prewarm: true, Latency: latency}}
-		cluster.CDN.TokenSHA256 = []string{config.HashIngestToken(cdnToken)}
+	b := &broadcast{t: t, Cluster: cluster.Start(t, localcluster.Options{Sizes: sizes, Configure: func(settings *config.Cluster) {
+		settings.Streams = []config.Stream{{Name: streamName, Prewarm: true, Latency: latency}}
+		settings.CDN.TokenSHA256 = []string{config.HashIngestToken(cdnToken)}
 	}})}
-	b.publisher = clustertest.StartPublisher(t, b.Cluster)
+	b.publisher = cluster.StartPublisher(t, b.Cluster)
 	startEncoder(t, "primary", b.publisher.GetIngestURL(streamName))
 	for _, edge := range b.ListNodes(config.TierEdge) {
 		b.addViewer(joinStream(t, edge.GetJoinURL(streamName)+"?latency=low")[0])
@@ -49,7 +50,7 @@ func (b *broadcast) addViewer(playlistURL string) {
 
 func (b *broadcast) waitUntil(description string, isDone func() bool) {
 	b.t.Helper()
-	clustertest.WaitUntil(b.t, timeout, func() error {
+	testutil.WaitUntil(b.t, timeout, func() error {
 		if b.t.Failed() {
 			b.t.FailNow()
 		}
@@ -79,7 +80,7 @@ func (b *broadcast) waitForOpenSegment() {
 
 func (b *broadcast) findParent(child *localcluster.Node) *localcluster.Node {
 	name, err := child.ReadParent(b.t.Context())
-	clustertest.Must(b.t, err)
+	testutil.Must(b.t, err)
 	return b.GetNode(name)
 }
 
@@ -89,7 +90,7 @@ func TestPartsCrossEachLinkOnceAndSurviveParentFailures(t *testing.T) {
 	readBytesPerSegment := func() (byteCount, segmentCount float64) {
 		for _, node := range b.ListNodes() {
 			metrics, err := node.ReadMetrics(t.Context())
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			byteCount, segmentCount = byteCount+metrics.Sum("segrelay_peer_segment_bytes_sent_total"), segmentCount+metrics.Sum("segrelay_peer_segments_sent_total")
 		}
 		return byteCount, segmentCount
@@ -105,7 +106,7 @@ func TestPartsCrossEachLinkOnceAndSurviveParentFailures(t *testing.T) {
 	origin := b.findParent(shield)
 	b.waitForOpenSegment()
 	regional.Kill()
-	clustertest.Must(t, shield.Pause())
+	testutil.Must(t, shield.Pause())
 	origin.Kill()
 	b.waitForHints(3 * partsPerSegment)
 	for _, v := range b.viewers {
@@ -126,18 +127,18 @@ func TestNewWriterClosesTheOpenSegment(t *testing.T) {
 		b.waitForHints(partsPerSegment)
 		// An edge closes a segment itself if the writer's lacks a part. The origin would then list another file.
 		text, _, err := sendRequest(t.Context(), http.MethodGet, joinStream(t, b.GetNode("origin-1").GetJoinURL(streamName))[0], nil)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		listed, _, err := playlist.Parse(text)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		for _, entry := range listed.Entries {
 			if name, isPlayed := b.segmentNames.Load(entry.MSN); isPlayed && name != entry.URI {
 				t.Fatalf("the origin lists %s, and the viewers played %s", entry.URI, name)
 			}
 		}
 	}
-	interruptSegment(func() { clustertest.Restart(t, b.publisher.Process) })
+	interruptSegment(func() { cluster.Restart(t, b.publisher.Process) })
 
-	standby := clustertest.StartPublisher(t, b.Cluster)
+	standby := cluster.StartPublisher(t, b.Cluster)
 	startEncoder(t, "standby", standby.GetIngestURL(streamName))
 	b.waitForHints(2 * partsPerSegment)
 	interruptSegment(b.publisher.Kill)
@@ -153,7 +154,7 @@ func TestLatencyIsKeptOnEveryPath(t *testing.T) {
 		for query, expectsParts := range map[string]bool{"": true, "?latency=low": true, "?latency=normal": false} {
 			for _, playlistURL := range joinStream(t, edge.URL+path+query) {
 				text, _, err := sendRequest(t.Context(), http.MethodGet, playlistURL, nil)
-				clustertest.Must(t, err)
+				testutil.Must(t, err)
 				for _, tag := range []string{"PART-HOLD-BACK=0.6\n", "PART-TARGET=0.2\n", "#EXT-X-PART:", "#EXT-X-PRELOAD-HINT:", "#EXT-X-RENDITION-REPORT:"} {
 					if strings.Contains(string(text), tag) != expectsParts {
 						t.Fatalf("%s%s: expected the presence of %q to be %t:\n%s", path, query, tag, expectsParts, text)

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // viewer follows the parts of the first variant, and fails the test if a playlist or a body breaks a promise.
@@ -47,7 +47,7 @@ func resolveURL(base, reference string) string {
 // joinStream returns the URLs of all variants, backups included.
 func joinStream(t *testing.T, joinURL string) (playlistURLs []string) {
 	t.Helper()
-	clustertest.WaitUntil(t, timeout, func() error {
+	testutil.WaitUntil(t, timeout, func() error {
 		body, finalURL, err := sendRequest(t.Context(), http.MethodGet, joinURL, nil)
 		for line := range strings.FieldsSeq(string(body)) {
 			if err == nil && !strings.HasPrefix(line, "#") {

@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // TestPlayersSurviveStepDownAndHeldBackSwitch first lets a proxy answer as an edge does that has lost
 // capacity, so that all players step down. The edge's max_bandwidth then holds back their return.
 func TestPlayersSurviveStepDownAndHeldBackSwitch(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	runInParallel(t)
 	var isSteppingDown atomic.Bool
 	live := startBroadcast(t, broadcastOptions{sizes: config.TierSizes{Origins: 1, Edges: 1}, configure: func(settings *config.Cluster) {
@@ -41,8 +42,8 @@ func TestPlayersSurviveStepDownAndHeldBackSwitch(t *testing.T) {
 	}
 
 	start = markEvent(viewers, "lower max_bandwidth")
-	clustertest.Must(t, live.cluster.EditConfig(func(settings *config.Cluster) { settings.Viewer.MaxBandwidth = 1e6 }))
-	clustertest.Must(t, live.home.Reload())
+	testutil.Must(t, live.cluster.EditConfig(func(settings *config.Cluster) { settings.Viewer.MaxBandwidth = 1e6 }))
+	testutil.Must(t, live.home.Reload())
 	time.Sleep(time.Second)
 	isSteppingDown.Store(false)
 	time.Sleep(exoExclusionDuration) // video.js excludes a variant for as long.
@@ -50,7 +51,7 @@ func TestPlayersSurviveStepDownAndHeldBackSwitch(t *testing.T) {
 		t.Logf("%-20s got status 410 %d times", observed.player.name, strings.Count(observed.formatLog(math.MaxInt), " 410 http"))
 		requirePlayback(t, observed, start, maxSteadyFreeze)
 	}
-	if clustertest.ReadMetric(t, live.home, `segrelay_viewer_refusals_total`) == 0 {
+	if cluster.ReadMetric(t, live.home, `segrelay_viewer_refusals_total`) == 0 {
 		t.Error("expected the edge to hold back a switch")
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const (
@@ -39,7 +39,7 @@ func (r *recording) checkPlayback(from, to time.Time, maxFreeze time.Duration) e
 // steadyDuration, at the same time and within startTimeout.
 func waitUntilPlaying(t *testing.T, viewers []viewer) {
 	t.Helper()
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		var failures []error
 		now := time.Now()
 		for _, observed := range viewers {

@@ -18,7 +18,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -65,8 +66,8 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 	if options.sizes == (config.TierSizes{}) {
 		options.sizes = config.TierSizes{Origins: 1, Edges: 2}
 	}
-	certificate := clustertest.WriteCertificate(t)
-	cluster := clustertest.Start(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
+	certificate := testutil.WriteCertificate(t)
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
 		// The edges share their cores with the browsers and would measure that load as their own.
 		settings.Viewer.MeasureSaturation = false
 		scheme := "http://"
@@ -82,10 +83,10 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		}
 	}})
 	live := &broadcast{
-		cluster:      cluster,
-		home:         cluster.GetNode("edge-1"),
-		backup:       cluster.GetNode("edge-2"),
-		ingestURL:    clustertest.StartPublisher(t, cluster).GetIngestURL(streamName),
+		cluster:      testCluster,
+		home:         testCluster.GetNode("edge-1"),
+		backup:       testCluster.GetNode("edge-2"),
+		ingestURL:    cluster.StartPublisher(t, testCluster).GetIngestURL(streamName),
 		format:       options.format,
 		joinQuery:    options.joinQuery,
 		client:       &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}},
@@ -97,7 +98,7 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		live.startEncoder(t)
 	}
 
-	mediaPlaylistURL := live.waitForPlaylistURL(t, cluster.GetNode("origin-1"))
+	mediaPlaylistURL := live.waitForPlaylistURL(t, testCluster.GetNode("origin-1"))
 	go live.recordPublishTimes(t.Context(), mediaPlaylistURL)
 	live.waitForSegments(t, minimumListedSegmentCount)
 	if options.format.hasSeparateAudio {
@@ -110,7 +111,7 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 func (b *broadcast) waitForPlaylistURL(t *testing.T, node *localcluster.Node) string {
 	t.Helper()
 	var variantURLs []string
-	clustertest.WaitUntil(t, startTimeout, func() (err error) {
+	testutil.WaitUntil(t, startTimeout, func() (err error) {
 		variantURLs, err = b.listURIs(node.GetJoinURL(streamName) + b.joinQuery)
 		return err
 	})
@@ -120,13 +121,13 @@ func (b *broadcast) waitForPlaylistURL(t *testing.T, node *localcluster.Node) st
 func (b *broadcast) readListing(t *testing.T, playlistURL string) *mediaListing {
 	t.Helper()
 	text, baseURL, err := fetchText(t.Context(), b.client, playlistURL, "")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return parseMediaListing(text, baseURL)
 }
 
 func (b *broadcast) waitForSegments(t *testing.T, expectedCount int) {
 	t.Helper()
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		if count := len(b.getPublishTimes(time.Time{}, time.Now())); count < expectedCount {
 			return fmt.Errorf("the origin lists %d segments, expected %d", count, expectedCount)
 		}

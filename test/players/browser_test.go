@@ -9,7 +9,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
 
 // samplerScript reports the position of the page's video element ten times a

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // The top half of a camera frame shows the low clockBitCount bits of its capture time in Unix milliseconds,
@@ -32,7 +32,7 @@ var (
 func startCamera(t *testing.T, ladder []cameraRendition, rtmpURLs ...string) (stop func(os.Signal)) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		if connection, err := listener.Accept(); err == nil {

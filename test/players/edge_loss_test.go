@@ -12,7 +12,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // observationDuration is how long playback is recorded after a fault.
@@ -28,8 +29,8 @@ type edgeFault struct {
 
 var (
 	killFault  = edgeFault{"kill", func(_ *testing.T, edge *localcluster.Node) { edge.Kill() }, 2 * time.Second}
-	pauseFault = edgeFault{"pause", func(t *testing.T, edge *localcluster.Node) { clustertest.Must(t, edge.Pause()) }, 4 * time.Second}
-	drainFault = edgeFault{"drain", func(t *testing.T, edge *localcluster.Node) { clustertest.Must(t, edge.Terminate(t.Context())) }, 2 * time.Second}
+	pauseFault = edgeFault{"pause", func(t *testing.T, edge *localcluster.Node) { testutil.Must(t, edge.Pause()) }, 4 * time.Second}
+	drainFault = edgeFault{"drain", func(t *testing.T, edge *localcluster.Node) { testutil.Must(t, edge.Terminate(t.Context())) }, 2 * time.Second}
 )
 
 // promisedDelay is the promised bound on how far a viewer's newest segment is behind ingest.
@@ -81,7 +82,7 @@ func TestPlayersFailOverToBackupEdge(t *testing.T) {
 	} {
 		t.Run(testCase.name+"/"+testCase.fault.name, func(t *testing.T) {
 			if testCase.isLong {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
 			live := startBroadcast(t, testCase.options)
@@ -105,7 +106,7 @@ func TestPlayersFailOverToBackupEdge(t *testing.T) {
 }
 
 func TestPlayersReturnToHomeEdgeWhenBackupFailsLater(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	t.Parallel()
 	for _, fault := range []edgeFault{killFault, pauseFault} {
 		t.Run(fault.name, func(t *testing.T) {
@@ -114,7 +115,7 @@ func TestPlayersReturnToHomeEdgeWhenBackupFailsLater(t *testing.T) {
 			viewers := startViewers(t, live.getJoinURL(), documentedPlayers...)
 			waitUntilPlaying(t, viewers)
 			injectFault(t, killFault, live.home, viewers)
-			clustertest.Restart(t, live.home.Process)
+			cluster.Restart(t, live.home.Process)
 			time.Sleep(observationDuration) // players learn of the recovery with their next steering requests
 
 			faultTime := injectFault(t, fault, live.backup, viewers)
@@ -134,17 +135,17 @@ func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
 	for _, fault := range []edgeFault{pauseFault, killFault} {
 		t.Run(fault.name, func(t *testing.T) {
 			if fault.name == killFault.name {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
-			decoy := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}}).GetNode("origin-1")
+			decoy := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}}).GetNode("origin-1")
 			decoyURL := strings.Replace(decoy.URL, "127.0.0.1", "localhost", 1)
 			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
 				settings.Nodes[len(settings.Nodes)-1].URL = decoyURL
 			}})
 			fault.inject(t, decoy)
 			variantURLs, err := live.listURIs(live.getJoinURL())
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			if lastURL := variantURLs[len(variantURLs)-1]; !strings.HasPrefix(lastURL, decoyURL) {
 				t.Fatalf("expected a backup variant on %s, got %s", decoyURL, lastURL)
 			}
@@ -165,11 +166,11 @@ func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
 	for _, fault := range []edgeFault{pauseFault, killFault} {
 		t.Run(fault.name, func(t *testing.T) {
 			if fault.name == killFault.name {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
 			port, releasePort, err := localcluster.ReservePorts(1)
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			t.Cleanup(releasePort)
 			publicAddress := fmt.Sprintf("127.0.0.1:%d", port)
 			live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
@@ -185,9 +186,9 @@ func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
 			startHAProxy(t, publicAddress, live)
 			viewers := startViewers(t, live.getJoinURL(), slices.Concat(singleHostPlayers, defaultPlayers)...)
 			waitUntilPlaying(t, viewers)
-			clustertest.Restart(t, live.backup.Process)
+			cluster.Restart(t, live.backup.Process)
 			time.Sleep(3 * time.Second) // the configuration's health checks need 1 s
-			if count := clustertest.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
+			if count := cluster.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
 				t.Errorf("expected sessions to stay on their edge, but %v moved", count)
 			}
 
@@ -216,9 +217,9 @@ func startHAProxy(t *testing.T, publicAddress string, live *broadcast) {
 		t.Fatal("the documented HAProxy configuration has an example address that the test does not replace")
 	}
 	configurationPath := filepath.Join(t.TempDir(), "haproxy.cfg")
-	clustertest.Must(t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
+	testutil.Must(t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
 	startProcess(t, func(line string) { t.Log("haproxy:", line) }, "haproxy", "-db", "-f", configurationPath)
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		_, err := live.listURIs(live.getJoinURL())
 		return err
 	})

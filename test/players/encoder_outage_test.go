@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -45,7 +46,7 @@ func TestPlayersContinueAfterEncoderInterruption(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
 			live := startBroadcast(t, broadcastOptions{format: testCase.format})
@@ -84,7 +85,7 @@ func TestColdEdgeListsTheSameEntriesInOutage(t *testing.T) {
 	live.waitForSegments(t, 8)
 	live.stopEncoder(syscall.SIGKILL)
 	time.Sleep(6 * time.Second)
-	clustertest.Restart(t, live.backup.Process)
+	cluster.Restart(t, live.backup.Process)
 
 	homeMSN := live.readListing(t, homePlaylistURL).firstMSN
 	backupMSN := live.readListing(t, live.waitForPlaylistURL(t, live.backup)).firstMSN
@@ -94,7 +95,7 @@ func TestColdEdgeListsTheSameEntriesInOutage(t *testing.T) {
 }
 
 func TestLongSegmentKeepsTargetDurationAndPlayback(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	t.Parallel()
 	for name, frameCount := range map[string]int{"1.6 s": 16, "5 s": 50} {
 		t.Run(name, func(t *testing.T) {

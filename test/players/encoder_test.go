@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const (
@@ -84,13 +84,13 @@ func pushEncryptionKey(t *testing.T, ingestURL string) []string {
 	t.Helper()
 	key := []byte(rand.Text()[:aes.BlockSize])
 	response, err := http.Post(ingestURL+"/stream.key", "application/octet-stream", bytes.NewReader(key))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
 		t.Fatalf("upload the key: status %d", response.StatusCode)
 	}
 	keyPath := filepath.Join(t.TempDir(), "stream.key")
-	clustertest.Must(t, os.WriteFile(keyPath, key, 0o600))
-	clustertest.Must(t, os.WriteFile(keyPath+"info", []byte("stream.key\n"+keyPath+"\n"), 0o600))
+	testutil.Must(t, os.WriteFile(keyPath, key, 0o600))
+	testutil.Must(t, os.WriteFile(keyPath+"info", []byte("stream.key\n"+keyPath+"\n"), 0o600))
 	return []string{"-hls_key_info_file", keyPath + "info"}
 }

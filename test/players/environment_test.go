@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // coresPerScenario is the CPU that one cluster with its encoder and players needs at start.
@@ -48,7 +48,7 @@ func (w *lineWriter) Write(data []byte) (int, error) {
 // handleLine. The returned function signals the process and waits for its exit.
 func startProcess(t *testing.T, handleLine func(string), name string, arguments ...string) (stop func(os.Signal)) {
 	t.Helper()
-	command := exec.Command(clustertest.RequireProgram(t, name), arguments...)
+	command := exec.Command(testutil.RequireProgram(t, name), arguments...)
 	command.SysProcAttr = localcluster.NewChildAttributes()
 	output := &lineWriter{handleLine: handleLine}
 	command.Stdout, command.Stderr = output, output
@@ -63,7 +63,7 @@ func startProcess(t *testing.T, handleLine func(string), name string, arguments 
 			handleLine(fmt.Sprintf("%s exited: %v", name, command.Wait()))
 		}
 	}()
-	clustertest.Must(t, <-started)
+	testutil.Must(t, <-started)
 	stop = func(signal os.Signal) {
 		_ = command.Process.Signal(signal) // fails only if the process has exited
 		<-exited

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // firefoxPage frames the watch page and posts its position and state, because Firefox lacks the DevTools protocol.
@@ -64,12 +64,12 @@ func startFirefox(t *testing.T, joinURL string, observed *recording) {
 	t.Cleanup(server.Close)
 	// t.TempDir would fail the test if a content process still wrote to the profile.
 	profileDirectory, err := os.MkdirTemp("", "firefox")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() { os.RemoveAll(profileDirectory) })
 	preferences := fmt.Appendf(nil, firefoxPreferences, server.Listener.Addr().(*net.TCPAddr).Port)
-	clustertest.Must(t, os.WriteFile(filepath.Join(profileDirectory, "user.js"), preferences, 0o600))
+	testutil.Must(t, os.WriteFile(filepath.Join(profileDirectory, "user.js"), preferences, 0o600))
 	startProcess(t, func(line string) { observed.logf("%s", line) }, "env", "HOME="+profileDirectory,
-		clustertest.RequireProgram(t, "firefox-esr"), "--headless", "--no-remote", "--profile", profileDirectory, server.URL+"/firefox")
+		testutil.RequireProgram(t, "firefox-esr"), "--headless", "--no-remote", "--profile", profileDirectory, server.URL+"/firefox")
 }
 
 func TestWatchPageFailsOverInFirefox(t *testing.T) {
@@ -78,7 +78,7 @@ func TestWatchPageFailsOverInFirefox(t *testing.T) {
 	viewers := startViewers(t, live.getJoinURL(), player{name: "Firefox", startCommand: startFirefox})
 	waitForState := func(expected string) {
 		waitUntilPlaying(t, viewers)
-		clustertest.WaitUntil(t, startTimeout, func() error {
+		testutil.WaitUntil(t, startTimeout, func() error {
 			if !strings.Contains(viewers[0].formatLog(1), expected) {
 				return fmt.Errorf("expected %q, got:\n%s", expected, viewers[0].formatLog(failureLogLineCount))
 			}

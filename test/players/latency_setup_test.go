@@ -12,7 +12,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // These prefixes of a player's script log its errors and define selectHeight, which chooses a rendition
@@ -63,26 +64,26 @@ func configureLowLatency(settings *config.Cluster, partDuration time.Duration) {
 }
 
 func startLowLatencyCluster(t *testing.T, sizes config.TierSizes, partDuration time.Duration) *localcluster.Cluster {
-	return clustertest.Start(t, localcluster.Options{Sizes: sizes, Configure: func(settings *config.Cluster) {
+	return cluster.Start(t, localcluster.Options{Sizes: sizes, Configure: func(settings *config.Cluster) {
 		configureLowLatency(settings, partDuration)
 		assignHostNames(settings)
 	}})
 }
 
-func startRTMPPublisher(t *testing.T, cluster *localcluster.Cluster) (publisher *localcluster.Publisher, rtmpURL string) {
-	address := cluster.AllocateAddress()
-	publisher = cluster.AddPublisher("--rtmp-listen", address)
-	clustertest.Restart(t, publisher.Process)
+func startRTMPPublisher(t *testing.T, testCluster *localcluster.Cluster) (publisher *localcluster.Publisher, rtmpURL string) {
+	address := testCluster.AllocateAddress()
+	publisher = testCluster.AddPublisher("--rtmp-listen", address)
+	cluster.Restart(t, publisher.Process)
 	return publisher, "rtmp://" + address + "/live/" + streamName
 }
 
 // startMediaMTX starts a server with only RTMP and low-latency HLS, on loopback.
-func startMediaMTX(t *testing.T, cluster *localcluster.Cluster) (rtmpURL, joinURL string) {
-	rtmpAddress, hlsAddress, path := cluster.AllocateAddress(), cluster.AllocateAddress(), filepath.Join(t.TempDir(), "mediamtx.yml")
-	clustertest.Must(t, os.WriteFile(path, fmt.Appendf(nil, "logLevel: warn\nrtsp: false\nwebrtc: false\nsrt: false\nrtmpAddress: %s\nhlsAddress: %s\n"+
+func startMediaMTX(t *testing.T, testCluster *localcluster.Cluster) (rtmpURL, joinURL string) {
+	rtmpAddress, hlsAddress, path := testCluster.AllocateAddress(), testCluster.AllocateAddress(), filepath.Join(t.TempDir(), "mediamtx.yml")
+	testutil.Must(t, os.WriteFile(path, fmt.Appendf(nil, "logLevel: warn\nrtsp: false\nwebrtc: false\nsrt: false\nrtmpAddress: %s\nhlsAddress: %s\n"+
 		"hlsAlwaysRemux: true\nhlsPartDuration: %s\npaths:\n  all_others:\n", rtmpAddress, hlsAddress, config.DefaultPartDuration), 0o600))
 	startProcess(t, func(line string) { t.Log("MediaMTX:", line) }, "mediamtx", path)
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		connection, err := net.Dial("tcp", rtmpAddress)
 		if err != nil {
 			return err
@@ -93,22 +94,22 @@ func startMediaMTX(t *testing.T, cluster *localcluster.Cluster) (rtmpURL, joinUR
 }
 
 // waitUntilListed returns the join URL of edge-1 once an origin lists enough segments for every player.
-func waitUntilListed(t *testing.T, cluster *localcluster.Cluster) string {
+func waitUntilListed(t *testing.T, testCluster *localcluster.Cluster) string {
 	live := &broadcast{client: &http.Client{Timeout: 5 * time.Second}}
-	playlistURL := live.waitForPlaylistURL(t, cluster.GetNode("origin-1"))
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	playlistURL := live.waitForPlaylistURL(t, testCluster.GetNode("origin-1"))
+	testutil.WaitUntil(t, startTimeout, func() error {
 		if segmentURLs, err := live.listURIs(playlistURL); len(segmentURLs) < minimumListedSegmentCount {
 			return fmt.Errorf("expected %d segments, got %d: %v", minimumListedSegmentCount, len(segmentURLs), err)
 		}
 		return nil
 	})
-	return cluster.GetNode("edge-1").GetJoinURL(streamName)
+	return testCluster.GetNode("edge-1").GetJoinURL(streamName)
 }
 
 // delayPeerLinks adds delay to each direction of every connection to a peer port.
 func delayPeerLinks(t *testing.T, settings *config.Cluster, delay time.Duration) {
 	for index, node := range settings.Nodes {
-		settings.Nodes[index].PeerAddress = clustertest.StartProxy(t, node.PeerListen, func(client, server net.Conn) {
+		settings.Nodes[index].PeerAddress = testutil.StartProxy(t, node.PeerListen, func(client, server net.Conn) {
 			go copyWithDelay(server, client, delay)
 			copyWithDelay(client, server, delay)
 		})

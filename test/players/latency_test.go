@@ -14,8 +14,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -43,7 +43,7 @@ func requireLatency(t *testing.T, viewers []viewer, from time.Time, maxLatency t
 }
 
 func TestLatencyThroughFourTiersMatchesMediaMTX(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	cluster := startLowLatencyCluster(t, twoPerTier, 0)
 	_, rtmpURL := startRTMPPublisher(t, cluster)
 	peerRTMPURL, peerJoinURL := startMediaMTX(t, cluster)
@@ -70,7 +70,7 @@ func TestLatencyThroughFourTiersMatchesMediaMTX(t *testing.T) {
 
 // TestLatencyByPartDuration supplies the figures of journal/part-duration.md.
 func TestLatencyByPartDuration(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	for _, milliseconds := range []time.Duration{100, 200, 333, 500} {
 		partDuration := milliseconds * time.Millisecond
 		t.Run(partDuration.String(), func(t *testing.T) {
@@ -90,15 +90,15 @@ func TestLatencyByPartDuration(t *testing.T) {
 }
 
 func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	duration, err := time.ParseDuration(cmp.Or(os.Getenv("SEGRELAY_LATENCY_DURATION"), "10m"))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	networktest.Run(t, network.Options{Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
 		cluster := networktest.CreateCluster(t, path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
 			configureLowLatency(settings, 0)
 			delayPeerLinks(t, settings, 40*time.Millisecond)
 		}})
-		clustertest.Must(t, cluster.StartNodes(t.Context()))
+		testutil.Must(t, cluster.StartNodes(t.Context()))
 		_, rtmpURL := startRTMPPublisher(t, cluster)
 		startCamera(t, referenceLadder, rtmpURL)
 		viewers := startClockViewers(t, waitUntilListed(t, cluster), lowLatencyPlayers...)
@@ -124,7 +124,7 @@ func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
 }
 
 func TestLatencyRecoversFromFaults(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	catchUpShaka := player{name: "Shaka documented", library: shakaLibrary, catchesUp: true, script: readSnippet(t, "Shaka Player") + readSnippet(t, "Shaka Player with parts")}
 	for _, fault := range []string{"parents crash", "parents hang", "edge crashes", "edge hangs", "encoder crashes", "publisher crashes"} {
 		t.Run(fault, func(t *testing.T) {
@@ -150,12 +150,12 @@ func TestLatencyRecoversFromFaults(t *testing.T) {
 				}
 			case "parents hang":
 				for _, node := range ancestors {
-					clustertest.Must(t, node.Pause())
+					testutil.Must(t, node.Pause())
 				}
 			case "edge crashes":
 				edge.Kill()
 			case "edge hangs":
-				clustertest.Must(t, edge.Pause())
+				testutil.Must(t, edge.Pause())
 			case "encoder crashes":
 				stopCamera(syscall.SIGKILL)
 			case "publisher crashes":
@@ -183,7 +183,7 @@ func TestLatencyRecoversFromFaults(t *testing.T) {
 func listAncestors(t *testing.T, cluster *localcluster.Cluster, node *localcluster.Node) (ancestors []*localcluster.Node) {
 	for node.Tier != config.TierOrigin {
 		parent, err := node.ReadParent(t.Context())
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		node = cluster.GetNode(parent)
 		ancestors = append(ancestors, node)
 	}
@@ -199,9 +199,9 @@ func TestWatchPagePlaysPartsAndKeepsItsEdgeWhenTheyPause(t *testing.T) {
 	const maxDelaySeconds = 2 // Whole segments take at least 3.
 	waitForLiveEdge(t, page, startTimeout, maxDelaySeconds)
 	for _, pause := range []time.Duration{time.Second, 3 * time.Second} {
-		clustertest.Must(t, publisher.Pause())
+		testutil.Must(t, publisher.Pause())
 		time.Sleep(pause)
-		clustertest.Must(t, publisher.Resume())
+		testutil.Must(t, publisher.Resume())
 		time.Sleep(time.Second)
 		waitForLiveEdge(t, page, recoveryTimeout, maxDelaySeconds)
 	}

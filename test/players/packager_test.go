@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestPackagedStreamPlaysInEveryBrowserPlayer(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	const ladder = "-map 0:v -map 0:v -map 0:a -s:v:1 192x108 "
 	for name, test := range map[string]struct{ options, joinQuery string }{
 		"segments":       {ladder, ""},

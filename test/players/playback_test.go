@@ -9,8 +9,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/demo"
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
 
 // TestFFmpegStreamPlaysThroughAllTiers runs the ffmpeg command that segrelay up
@@ -61,7 +61,7 @@ func TestStreamFormatsPlayInEveryPlayer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
 			live := startBroadcast(t, testCase.options)
@@ -83,14 +83,14 @@ func TestStreamFormatsPlayInEveryPlayer(t *testing.T) {
 }
 
 func TestDemoClipLoopsWithoutFreezeInEveryPlayer(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	runInParallel(t)
 	live := startBroadcast(t, broadcastOptions{startSource: func(ingestURL string) {
 		pushErrors := make(chan error)
 		go func() {
 			pushErrors <- demo.Push(t.Context(), demo.Options{IngestURL: strings.Replace(ingestURL, "/ingest/", "/fmp4/", 1)})
 		}()
-		t.Cleanup(func() { clustertest.Must(t, <-pushErrors) })
+		t.Cleanup(func() { testutil.Must(t, <-pushErrors) })
 	}})
 	viewers := startViewers(t, live.getJoinURL(), slices.Concat([]player{watchPage}, defaultPlayers, singleHostPlayers)...)
 	waitUntilPlaying(t, viewers)

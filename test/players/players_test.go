@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 	"github.com/segrelay/segrelay/internal/ui/watchpage"
 )
 
@@ -128,7 +128,7 @@ func newPageHandler(t *testing.T, kind player, joinURL string) http.Handler {
 		page += `<script src="` + embeddedLibrary + `"></script>`
 	} else if kind.library != "" {
 		if _, err := os.Stat(kind.library); err != nil {
-			clustertest.SkipMissing(t, kind.library)
+			testutil.SkipMissing(t, kind.library)
 		}
 		mux.HandleFunc("/library.js", func(writer http.ResponseWriter, request *http.Request) { http.ServeFile(writer, request, kind.library) })
 		page += `<script src="library.js"></script>`
@@ -154,7 +154,7 @@ func getOrigin(t *testing.T, rawURL string) string {
 
 // startPlayerProcess is startProcess with the environment of observed's player.
 func startPlayerProcess(t *testing.T, observed *recording, handleLine func(string), name string, arguments ...string) {
-	startProcess(t, handleLine, "env", slices.Concat(observed.player.environment, []string{clustertest.RequireProgram(t, name)}, arguments)...)
+	startProcess(t, handleLine, "env", slices.Concat(observed.player.environment, []string{testutil.RequireProgram(t, name)}, arguments)...)
 }
 
 // startFFmpegPlayer derives the position from the count of decoded video frames.

@@ -8,7 +8,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // hangFault is pauseFault with the target for the loss of an edge or a zone.
@@ -47,7 +48,7 @@ func listScriptPlayers(fault edgeFault) []player {
 }
 
 func TestPlayersSurviveLossOfTheirZone(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	t.Parallel()
 	for _, fault := range []edgeFault{killFault, hangFault} {
 		t.Run(fault.name, func(t *testing.T) {
@@ -77,7 +78,7 @@ func TestPlayersSurviveLossOfTheirZone(t *testing.T) {
 
 // TestPlayersSurviveRepeatedEdgeFailures fails the edge of each player in turn, and restarts it before the next failure.
 func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		fault   edgeFault
@@ -105,7 +106,7 @@ func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
 					if edge := live.cluster.GetNode(name); receipts[len(receipts)-1].isFrom(edge.URL) {
 						t.Logf("%s %s, the edge of %s", fault.name, name, observed.player.name)
 						requireFailover(t, live, viewers, fault, injectFault(t, fault, edge, viewers))
-						clustertest.Restart(t, edge.Process)
+						cluster.Restart(t, edge.Process)
 						time.Sleep(testCase.interval) // Players learn of the recovery with their next steering requests.
 					}
 				}
@@ -116,11 +117,11 @@ func TestPlayersSurviveRepeatedEdgeFailures(t *testing.T) {
 
 func TestDocumentedPlayersWaitForStreamToStart(t *testing.T) {
 	runInParallel(t)
-	cluster := clustertest.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}, Configure: func(settings *config.Cluster) {
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 1}, Configure: func(settings *config.Cluster) {
 		settings.Viewer.MeasureSaturation = false
 	}})
-	viewers := startViewers(t, cluster.GetNode("edge-1").GetJoinURL(streamName), embeddedPlayer, documentedShaka, documentedVideoJS)
+	viewers := startViewers(t, testCluster.GetNode("edge-1").GetJoinURL(streamName), embeddedPlayer, documentedShaka, documentedVideoJS)
 	time.Sleep(5 * time.Second)
-	(&broadcast{ingestURL: clustertest.StartPublisher(t, cluster).GetIngestURL(streamName)}).startEncoder(t)
+	(&broadcast{ingestURL: cluster.StartPublisher(t, testCluster).GetIngestURL(streamName)}).startEncoder(t)
 	waitUntilPlaying(t, viewers)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
 
 // clockReaderScript records each displayed frame, with the latency from the clock in its picture. Its argument is clockBitCount.

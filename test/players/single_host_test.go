@@ -14,7 +14,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // sharedHostName has the home edge's address, ::1, and then the other edge's, 127.0.0.1.
@@ -35,10 +36,10 @@ func addSharedHostName(t *testing.T, players []player) []player {
 	t.Helper()
 	libraries, _ := filepath.Glob("/usr/lib/*/libnss_wrapper.so") // The pattern is valid.
 	if len(libraries) == 0 {
-		clustertest.SkipMissing(t, "libnss_wrapper.so")
+		testutil.SkipMissing(t, "libnss_wrapper.so")
 	}
 	hostsPath := filepath.Join(t.TempDir(), "hosts")
-	clustertest.Must(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "::1 %s\n127.0.0.1 %[1]s\n", sharedHostName), 0o600))
+	testutil.Must(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "::1 %s\n127.0.0.1 %[1]s\n", sharedHostName), 0o600))
 	players = slices.Clone(players)
 	for index := range players {
 		players[index].environment = []string{"LD_PRELOAD=" + libraries[0], "NSS_WRAPPER_HOSTS=" + hostsPath}
@@ -50,19 +51,19 @@ func addSharedHostName(t *testing.T, players []player) []player {
 func restartWithWatchdog(t *testing.T, edge *localcluster.Node) {
 	t.Helper()
 	unit, err := os.ReadFile("../../deploy/debian/segrelay@.service")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	match := regexp.MustCompile(`(?m)^WatchdogSec=(.*)\nWatchdogSignal=SIGKILL$`).FindSubmatch(unit)
 	if match == nil {
 		t.Fatal("expected WatchdogSec and WatchdogSignal=SIGKILL in the unit")
 	}
 	timeout, err := time.ParseDuration(string(match[1]))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	socket, err := net.ListenPacket("unixgram", fmt.Sprintf("@segrelay-watchdog-%d", edge.GetPID()))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() { socket.Close() })
 
 	edge.CommandPrefix = []string{"env", "NOTIFY_SOCKET=" + socket.LocalAddr().String(), fmt.Sprint("WATCHDOG_USEC=", timeout.Microseconds())}
-	clustertest.Restart(t, edge.Process)
+	cluster.Restart(t, edge.Process)
 	go func() {
 		message := make([]byte, 64)
 		for deadline := time.Now().Add(timeout); socket.SetReadDeadline(deadline) == nil; {
@@ -82,7 +83,7 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 	for _, fault := range []edgeFault{pauseFault, killFault, drainFault} {
 		t.Run(fault.name, func(t *testing.T) {
 			if fault.name != drainFault.name {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
 			players := []player{chromiumNative, gstreamer, exoPlayer}
@@ -94,7 +95,7 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 			restartWithWatchdog(t, live.home)
 			viewers := startViewers(t, live.getJoinURL(), players...)
 			waitUntilPlaying(t, viewers)
-			if count := clustertest.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
+			if count := cluster.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
 				t.Fatalf("expected every player on its home edge before the fault, but %v are on the other", count)
 			}
 			faultTime := injectFault(t, fault, live.home, viewers)
@@ -106,7 +107,7 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 }
 
 func TestPlayersOutlastDrainWithoutSharedHostName(t *testing.T) {
-	clustertest.RequireLongMode(t)
+	testutil.RequireLongMode(t)
 	runInParallel(t)
 	live := startBroadcast(t, broadcastOptions{})
 	viewers := startViewers(t, live.getJoinURL(), chromiumNative, gstreamer, exoPlayer, ffmpeg, mpv)

@@ -13,15 +13,15 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestWatchPageReportsItsBufferAndStopsWhenAccessIsDenied(t *testing.T) {
 	runInParallel(t)
 	secret, secretPath := []byte(strings.Repeat("s", 32)), filepath.Join(t.TempDir(), "secret")
-	clustertest.Must(t, os.WriteFile(secretPath, secret, 0o600))
+	testutil.Must(t, os.WriteFile(secretPath, secret, 0o600))
 	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "account", "exp": time.Now().Add(time.Hour).Unix()}).SignedString(secret)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	live := startBroadcast(t, broadcastOptions{joinQuery: "?token=" + token, configure: func(settings *config.Cluster) {
 		settings.Streams = []config.Stream{{Name: streamName, JWT: &config.JWT{SecretFiles: []config.Path{config.Path(secretPath)}, MaxSessionsPerSubject: 1}}}
 	}})
@@ -34,7 +34,7 @@ func TestWatchPageReportsItsBufferAndStopsWhenAccessIsDenied(t *testing.T) {
 	anonymous := startViewers(t, live.home.GetJoinURL(streamName), watchPage)[0]
 	waitForPageText(t, anonymous, "message", "access token is missing")
 	older := startViewers(t, live.getJoinURL(), watchPage)[0]
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		if output, err := runSessionCommand("find", "--json"); !regexp.MustCompile(`"buffer_ms": *[1-9]`).Match(output) {
 			return fmt.Errorf("expected a positive buffer_ms from CMCD, got %v: %s", err, output)
 		}
@@ -44,7 +44,7 @@ func TestWatchPageReportsItsBufferAndStopsWhenAccessIsDenied(t *testing.T) {
 	waitForPageText(t, older, "message", "too many devices")
 	waitForPageText(t, newer, "state", "live")
 	_, err = runSessionCommand("revoke")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	waitForPageText(t, newer, "message", "has been revoked")
 
 	time.Sleep(2 * time.Second) // exceeds the delay between two joins

@@ -12,8 +12,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 func readPageText(t *testing.T, page viewer, elementID string) string {
@@ -23,7 +24,7 @@ func readPageText(t *testing.T, page viewer, elementID string) string {
 
 func waitForPageText(t *testing.T, page viewer, elementID, expected string) {
 	t.Helper()
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		if actual := readPageText(t, page, elementID); !strings.Contains(actual, expected) {
 			return fmt.Errorf("#%s: expected %q, got %q; the page's log ends:\n%s", elementID, expected, actual, page.formatLog(failureLogLineCount))
 		}
@@ -47,15 +48,15 @@ func TestDocumentedPlayersRetryRefusedJoin(t *testing.T) {
 		}
 	}
 
-	clustertest.Must(t, live.cluster.EditConfig(func(settings *config.Cluster) { settings.Viewer.MaxViewers = 100 }))
-	clustertest.Must(t, live.home.Reload())
+	testutil.Must(t, live.cluster.EditConfig(func(settings *config.Cluster) { settings.Viewer.MaxViewers = 100 }))
+	testutil.Must(t, live.home.Reload())
 	waitUntilPlaying(t, viewers)
 }
 
 // waitForLiveEdge waits until page is live with a delay of at most maxDelaySeconds, and returns that delay.
 func waitForLiveEdge(t *testing.T, page viewer, timeout time.Duration, maxDelaySeconds float64) (delaySeconds float64) {
 	t.Helper()
-	clustertest.WaitUntil(t, timeout, func() error {
+	testutil.WaitUntil(t, timeout, func() error {
 		state, delay := readPageText(t, page, "state"), readPageText(t, page, "delay")
 		if _, err := fmt.Sscan(delay, &delaySeconds); err != nil || state != "live" || delaySeconds > maxDelaySeconds {
 			return fmt.Errorf("expected the state live with a delay of at most %.1f s, got %s with %s", maxDelaySeconds, state, delay)
@@ -69,7 +70,7 @@ func waitForLiveEdge(t *testing.T, page viewer, timeout time.Duration, maxDelayS
 func waitWithoutLiveState(t *testing.T, page viewer, expected string, duration time.Duration) {
 	t.Helper()
 	startTime := time.Now()
-	clustertest.WaitUntil(t, startTimeout, func() error {
+	testutil.WaitUntil(t, startTimeout, func() error {
 		actual := readPageText(t, page, "state")
 		if actual == "live" {
 			t.Fatalf("the page shows old video as live; expected the state %s", expected)
@@ -106,7 +107,7 @@ func TestWatchPageSurvivesTheLossOfEachEdgeInTurn(t *testing.T) {
 
 	live.cluster.GetNode(readPageText(t, page, "edge")).Kill()
 	waitForPageText(t, page, "message", "servers are not responding")
-	clustertest.Restart(t, live.home.Process)
+	cluster.Restart(t, live.home.Process)
 	waitUntilPlaying(t, viewers)
 }
 
@@ -121,14 +122,14 @@ func TestWatchPageNeverShowsAStoppedBroadcastAsLive(t *testing.T) {
 	waitWithoutLiveState(t, latePage, "interrupted", time.Second)
 	waitForPageText(t, page, "message", "The broadcast is interrupted")
 	for _, width := range []int64{390, 1366} {
-		clustertest.Must(t, chromedp.Do(page.tab, chromedp.EmulateViewport(width, 768)))
+		testutil.Must(t, chromedp.Do(page.tab, chromedp.EmulateViewport(width, 768)))
 		saveScreenshot(t, page.tab, fmt.Sprint("interrupted-", width))
 		if clipped := browsertest.ListOverflows(t, page.tab, "html, dt, dd"); len(clipped) > 0 {
 			t.Errorf("at a width of %d px, these elements overflow: %q", width, clipped)
 		}
 	}
 
-	clustertest.Must(t, exec.Command(live.home.Binary, "stream", "end", streamName, "--publisher", getOrigin(t, live.ingestURL)).Run())
+	testutil.Must(t, exec.Command(live.home.Binary, "stream", "end", streamName, "--publisher", getOrigin(t, live.ingestURL)).Run())
 	waitWithoutLiveState(t, page, "ended", time.Second)
 	joinCount := page.countRequests("/master.m3u8")
 	latePage = startViewers(t, live.getJoinURL(), watchPage)[0]
@@ -141,7 +142,7 @@ func TestWatchPageNeverShowsAStoppedBroadcastAsLive(t *testing.T) {
 	waitForPageText(t, page, "state", "live")
 	waitForPageText(t, latePage, "state", "live")
 	// A viewer who is watching plays the last segments first.
-	clustertest.Must(t, exec.Command(live.home.Binary, "stream", "end", streamName, "--publisher", getOrigin(t, live.ingestURL)).Run())
+	testutil.Must(t, exec.Command(live.home.Binary, "stream", "end", streamName, "--publisher", getOrigin(t, live.ingestURL)).Run())
 	live.stopEncoder(syscall.SIGKILL)
 	waitForPageText(t, page, "state", "ended")
 	live.startEncoder(t)

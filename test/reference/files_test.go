@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 var repository = os.DirFS("../..")
@@ -18,7 +18,7 @@ var repository = os.DirFS("../..")
 // It omits dependencies and build output.
 func readFiles(t *testing.T, suffix string) map[string]string {
 	files := map[string]string{}
-	clustertest.Must(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+	testutil.Must(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -34,7 +34,7 @@ func readFiles(t *testing.T, suffix string) map[string]string {
 
 func readFile(t *testing.T, name string) string {
 	content, err := fs.ReadFile(repository, name)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return string(content)
 }
 

@@ -19,7 +19,8 @@ import (
 	figures "github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // runCommand runs a segrelay command on the cluster and returns its standard output.
@@ -33,20 +34,20 @@ func (n *network) runCommand(arguments ...string) []byte {
 }
 
 func TestAudienceFiguresSurviveACrashAndARollingRestart(t *testing.T) {
-	clustertest.RunInParallel(t)
-	n := startNetwork(t, networkOptions{zones: []string{"a"}, edgesPerZone: 3, maxViewers: clustertest.SelectByMode(20, 100)})
+	testutil.RunInParallel(t)
+	n := startNetwork(t, networkOptions{zones: []string{"a"}, edgesPerZone: 3, maxViewers: testutil.SelectByMode(20, 100)})
 	viewers, startedAt := n.fillEdges(), time.Now()
 	time.Sleep(4 * time.Second)
-	if count := clustertest.ReadMetric(t, n.edges[0], "segrelay_stream_viewers", "stream", streamName, "zone", "a"); int(count) != n.options.maxViewers {
+	if count := cluster.ReadMetric(t, n.edges[0], "segrelay_stream_viewers", "stream", streamName, "zone", "a"); int(count) != n.options.maxViewers {
 		t.Errorf("expected %d viewers in the metric, got %v", n.options.maxViewers, count)
 	}
 	n.runOutage(crash, viewers, n.edges[0])
 	for _, node := range n.ListNodes() {
 		time.Sleep(2 * time.Second)
-		clustertest.Must(t, node.Terminate(t.Context()))
-		clustertest.Restart(t, node.Process)
+		testutil.Must(t, node.Terminate(t.Context()))
+		cluster.Restart(t, node.Process)
 	}
-	duration := clustertest.SelectByMode(time.Duration(0), 3*time.Minute)
+	duration := testutil.SelectByMode(time.Duration(0), 3*time.Minute)
 	time.Sleep(time.Until(startedAt.Add(duration)))
 	sessions, expectedSeconds := viewers.listSessions(), 0.0
 	for _, session := range sessions {
@@ -57,7 +58,7 @@ func TestAudienceFiguresSurviveACrashAndARollingRestart(t *testing.T) {
 	}
 	time.Sleep(5 * time.Second)
 	var actual figures.Summary
-	clustertest.Must(t, json.Unmarshal(n.runCommand("audience", "--stream", streamName, "--json"), &actual))
+	testutil.Must(t, json.Unmarshal(n.runCommand("audience", "--stream", streamName, "--json"), &actual))
 	t.Logf("result: %+v and a peak of %d; the load generator had %d sessions and %.0f s", actual.Totals, actual.PeakViewers, len(sessions), expectedSeconds)
 	// The error does not grow with the duration. The tolerance is 1% of the long mode's.
 	if tolerance := 1.8 * float64(len(sessions)); actual.Sessions != len(sessions) || actual.PeakViewers != len(sessions) || math.Abs(actual.WatchSeconds-expectedSeconds) > tolerance {
@@ -71,7 +72,7 @@ func TestAudienceFiguresSurviveACrashAndARollingRestart(t *testing.T) {
 
 func startProtectedNetwork(t *testing.T, maxSessionsPerSubject int) *network {
 	secretPath := filepath.Join(t.TempDir(), "secret")
-	clustertest.Must(t, os.WriteFile(secretPath, []byte(jwtSecret), 0o600))
+	testutil.Must(t, os.WriteFile(secretPath, []byte(jwtSecret), 0o600))
 	return startNetwork(t, networkOptions{zones: []string{"a"}, edgesPerZone: 3, maxViewers: 50, configure: func(settings *config.Cluster) {
 		settings.Streams[0].JWT = &config.JWT{SecretFiles: []config.Path{config.Path(secretPath)}, MaxSessionsPerSubject: maxSessionsPerSubject}
 	}})
@@ -99,7 +100,7 @@ func (n *network) checkReason(edge *localcluster.Node, path, expected string) er
 }
 
 func TestSharedTokenIsReportedFoundAndRevokedEverywhere(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	n := startProtectedNetwork(t, 0)
 	fanPath, fanID := n.joinAs(n.edges[1], "fan")
 	var paths []string
@@ -107,7 +108,7 @@ func TestSharedTokenIsReportedFoundAndRevokedEverywhere(t *testing.T) {
 		path, _ := n.joinAs(n.edges[index%3], "pirate")
 		paths = append(paths, path)
 	}
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		for index, path := range paths {
 			fetchURL(t, n.edges[index%3].URL+path, "")
 		}
@@ -119,35 +120,35 @@ func TestSharedTokenIsReportedFoundAndRevokedEverywhere(t *testing.T) {
 	fetchURL(t, n.edges[1].URL+fanPath+"?CMCD=bl%3D300%2Cbs", "")
 	for _, key := range [][]string{{"--subject", "fan"}, {"--id", fanID}} {
 		var found []figures.Description
-		clustertest.Must(t, json.Unmarshal(n.runCommand("session", "find", "--json", key[0], key[1]), &found))
+		testutil.Must(t, json.Unmarshal(n.runCommand("session", "find", "--json", key[0], key[1]), &found))
 		if len(found) != 1 || found[0].Edge != "edge-2" || found[0].Stalls != 1 || *found[0].BufferMilliseconds != 300 || found[0].Address != "" {
 			t.Errorf("%v: expected one stalled session on edge-2, without an address, got %+v", key, found)
 		}
 	}
 
-	clustertest.Must(t, n.edges[1].Pause())
+	testutil.Must(t, n.edges[1].Pause())
 	n.edges[2].Kill()
 	n.runCommand("session", "revoke", "--subject", "pirate")
-	clustertest.WaitUntil(t, 5*time.Second, func() error { return n.checkReason(n.edges[0], paths[0], "revoked") })
-	clustertest.Must(t, n.edges[1].Resume())
-	clustertest.WaitUntil(t, 5*time.Second, func() error { return n.checkReason(n.edges[1], paths[1], "revoked") })
-	clustertest.Restart(t, n.edges[2].Process)
-	clustertest.Must(t, n.checkReason(n.edges[2], paths[2], "revoked"))
-	clustertest.Must(t, n.checkReason(n.edges[0], fanPath, ""))
+	testutil.WaitUntil(t, 5*time.Second, func() error { return n.checkReason(n.edges[0], paths[0], "revoked") })
+	testutil.Must(t, n.edges[1].Resume())
+	testutil.WaitUntil(t, 5*time.Second, func() error { return n.checkReason(n.edges[1], paths[1], "revoked") })
+	cluster.Restart(t, n.edges[2].Process)
+	testutil.Must(t, n.checkReason(n.edges[2], paths[2], "revoked"))
+	testutil.Must(t, n.checkReason(n.edges[0], fanPath, ""))
 
 	for _, node := range n.ListNodes() {
 		node.Kill()
 	}
 	for _, node := range n.ListNodes() {
-		clustertest.Restart(t, node.Process)
-		clustertest.Must(t, n.checkReason(node, formatSubjectJoinPath("pirate"), "revoked"))
+		cluster.Restart(t, node.Process)
+		testutil.Must(t, n.checkReason(node, formatSubjectJoinPath("pirate"), "revoked"))
 	}
 	n.runCommand("session", "restore", "--subject", "pirate")
-	clustertest.WaitUntil(t, waitTimeout, func() error { return n.checkReason(n.edges[0], formatSubjectJoinPath("pirate"), "") })
+	testutil.WaitUntil(t, waitTimeout, func() error { return n.checkReason(n.edges[0], formatSubjectJoinPath("pirate"), "") })
 }
 
 func TestSubjectKeepsItsNewestSessionsAcrossEdges(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	n := startProtectedNetwork(t, 2)
 	var paths []string
 	for _, edge := range n.edges {
@@ -156,10 +157,10 @@ func TestSubjectKeepsItsNewestSessionsAcrossEdges(t *testing.T) {
 		paths = append(paths, path)
 	}
 	joinedAt := time.Now()
-	clustertest.WaitUntil(t, waitTimeout, func() (err error) {
+	testutil.WaitUntil(t, waitTimeout, func() (err error) {
 		for index, expected := range slices.Backward([]string{"session-limit", "", ""}) {
 			if err = n.checkReason(n.edges[index], paths[index], expected); index > 0 {
-				clustertest.Must(t, err)
+				testutil.Must(t, err)
 			}
 		}
 		return err

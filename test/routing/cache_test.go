@@ -19,7 +19,7 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const (
@@ -41,12 +41,12 @@ http {
 func startCache(t *testing.T, configName, address, upstreamAddress string) {
 	t.Helper()
 	sourceDirectory, err := filepath.Abs("../../deploy/cdn")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	documented, err := os.ReadFile(filepath.Join(sourceDirectory, configName))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	directory := t.TempDir()
 	writeFile := func(name, content string) string {
-		clustertest.Must(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		testutil.Must(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 		return filepath.Join(directory, name)
 	}
 	configPath := writeFile(configName, strings.NewReplacer(
@@ -56,24 +56,24 @@ func startCache(t *testing.T, configName, address, upstreamAddress string) {
 
 	var command *exec.Cmd
 	if filepath.Ext(configName) == ".vcl" {
-		command = exec.Command(clustertest.RequireProgram(t, "/usr/sbin/varnishd"), "-F", "-j", "none", "-T", "none", "-n", filepath.Join(directory, "state"),
-			"-f", configPath, "-a", address, "-s", "malloc,256m", "-l", "2m", "-p", "thread_pool_min="+clustertest.SelectByMode("100", "600"))
+		command = exec.Command(testutil.RequireProgram(t, "/usr/sbin/varnishd"), "-F", "-j", "none", "-T", "none", "-n", filepath.Join(directory, "state"),
+			"-f", configPath, "-a", address, "-s", "malloc,256m", "-l", "2m", "-p", "thread_pool_min="+testutil.SelectByMode("100", "600"))
 	} else {
 		account, err := user.Current()
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		mainPath := writeFile("main.conf", fmt.Sprintf(nginxTemplate, account.Username, configPath))
-		command = exec.Command(clustertest.RequireProgram(t, "/usr/sbin/nginx"), "-p", directory, "-e", "stderr", "-c", mainPath)
+		command = exec.Command(testutil.RequireProgram(t, "/usr/sbin/nginx"), "-p", directory, "-e", "stderr", "-c", mainPath)
 	}
 	var output bytes.Buffer
 	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, localcluster.NewChildAttributes()
-	clustertest.Must(t, command.Start())
+	testutil.Must(t, command.Start())
 	t.Cleanup(func() {
 		syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 		if command.Wait(); t.Failed() {
 			t.Logf("output of %s:\n%.2000s", command.Path, output.String())
 		}
 	})
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		connection, err := net.Dial("tcp", address)
 		if err == nil {
 			connection.Close()

@@ -16,7 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const cdnJoinPath = "/cdn/" + streamName + "/master.m3u8"
@@ -24,7 +24,7 @@ const cdnJoinPath = "/cdn/" + streamName + "/master.m3u8"
 // signJWT returns a JWT that is valid for an hour, with one claim added or replaced.
 func signJWT(t *testing.T, secret, claim string, value any) string {
 	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": time.Now().Unix() + 3600, claim: value}).SignedString([]byte(secret))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return token
 }
 
@@ -36,18 +36,18 @@ func requireStatus(t *testing.T, expected int, address, bearerToken string) {
 }
 
 func TestFullNetworkOverflowsToACache(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	for _, configName := range []string{"varnish.vcl", "nginx.conf", "nginx-jwt.conf"} {
 		t.Run(configName, func(t *testing.T) {
 			port, releasePort, err := localcluster.ReservePorts(1)
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			t.Cleanup(releasePort)
 			cacheAddress, verifiesViewers := fmt.Sprintf("127.0.0.1:%d", port), strings.Contains(configName, "jwt")
 			n := startNetwork(t, networkOptions{zones: []string{""}, edgesPerZone: 1, maxViewers: 10, configure: func(settings *config.Cluster) {
 				settings.CDN.TokenSHA256, settings.CDN.URL = []string{config.HashIngestToken(cdnToken)}, "http://"+cacheAddress
 				if verifiesViewers {
 					secretPath := filepath.Join(t.TempDir(), "secret")
-					clustertest.Must(t, os.WriteFile(secretPath, []byte(jwtSecret), 0o600))
+					testutil.Must(t, os.WriteFile(secretPath, []byte(jwtSecret), 0o600))
 					settings.Streams[0].JWT, settings.CDN.VerifiedStreams = &config.JWT{SecretFiles: []config.Path{config.Path(secretPath)}}, []string{streamName}
 				}
 			}})
@@ -59,9 +59,9 @@ func TestFullNetworkOverflowsToACache(t *testing.T) {
 				entryURLs = append(entryURLs, formatEntryURL(n.edges[0])+"?token="+signJWT(t, jwtSecret, "sub", fmt.Sprint(index)))
 			}
 			admitted := loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: n.options.maxViewers})
-			overflow := loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: clustertest.SelectByMode(50, 1000), JoinRate: 200, PollingFraction: 0.2})
+			overflow := loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: testutil.SelectByMode(50, 1000), JoinRate: 200, PollingFraction: 0.2})
 			audience{overflow}.waitForServers(t, func(session report.Session) bool { return session.Server == cacheAddress })
-			time.Sleep(clustertest.SelectByMode(2*time.Second, 20*time.Second))
+			time.Sleep(testutil.SelectByMode(2*time.Second, 20*time.Second))
 
 			requireStatus(t, http.StatusUnauthorized, n.edges[0].URL+cdnJoinPath, "")
 			if verifiesViewers {

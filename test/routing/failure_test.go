@@ -13,7 +13,8 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // fault is a way in which a node fails, with the limits for its viewers.
@@ -40,7 +41,7 @@ func (n *network) runOutage(injected fault, viewers audience, nodes ...*localclu
 	n.t.Helper()
 	startedAt := time.Now()
 	for _, node := range nodes {
-		clustertest.Must(n.t, injected.inject(node.Process))
+		testutil.Must(n.t, injected.inject(node.Process))
 	}
 	viewers.waitForServers(n.t, func(session report.Session) bool {
 		return !slices.ContainsFunc(nodes, func(node *localcluster.Node) bool { return node.Listen == session.Server })
@@ -48,9 +49,9 @@ func (n *network) runOutage(injected fault, viewers audience, nodes ...*localclu
 	time.Sleep(2 * time.Second)
 	for _, node := range nodes {
 		if node.GetState() == localcluster.StateStopped {
-			clustertest.Restart(n.t, node.Process)
+			cluster.Restart(n.t, node.Process)
 		} else {
-			clustertest.Must(n.t, errors.Join(node.Resume(), node.WaitUntilReady(n.t.Context())))
+			testutil.Must(n.t, errors.Join(node.Resume(), node.WaitUntilReady(n.t.Context())))
 		}
 	}
 	return outage{injected, report.Interval{Start: startedAt, End: time.Now()}}
@@ -88,22 +89,22 @@ func checkOutages(t *testing.T, viewers audience, outages ...outage) {
 }
 
 func TestFullEdgesFailInTurnWhileClientsWait(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	for name, options := range map[string]networkOptions{
-		"OneZone":    {zones: []string{""}, edgesPerZone: 4, maxViewers: clustertest.SelectByMode(30, 200)},
+		"OneZone":    {zones: []string{""}, edgesPerZone: 4, maxViewers: testutil.SelectByMode(30, 200)},
 		"ThreeZones": {zones: []string{"a", "b", "c"}, edgesPerZone: 7, maxViewers: 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if len(options.zones) > 1 {
-				clustertest.RequireLongMode(t)
+				testutil.RequireLongMode(t)
 			}
 			n := startNetwork(t, options)
 			viewers := append(n.fillEdges(), n.startWaitingClients())
-			faults := clustertest.SelectByMode([]fault{crash, crash, crash, hang}, slices.Repeat([]fault{crash, hang, drain}, 7)[:20])
+			faults := testutil.SelectByMode([]fault{crash, crash, crash, hang}, slices.Repeat([]fault{crash, hang, drain}, 7)[:20])
 			var outages []outage
 			for index, injected := range faults {
 				outages = append(outages, n.runOutage(injected, viewers, n.edges[index%len(n.edges)]))
-				time.Sleep(clustertest.SelectByMode(2*time.Second, 7*time.Second))
+				time.Sleep(testutil.SelectByMode(2*time.Second, 7*time.Second))
 			}
 			checkOutages(t, viewers, outages...)
 		})
@@ -113,7 +114,7 @@ func TestFullEdgesFailInTurnWhileClientsWait(t *testing.T) {
 // waitForZoneVerdict waits until segrelay status gives expected as its answer about the largest zone.
 func (n *network) waitForZoneVerdict(expected string) {
 	n.t.Helper()
-	clustertest.WaitUntil(n.t, waitTimeout, func() error {
+	testutil.WaitUntil(n.t, waitTimeout, func() error {
 		output, _ := exec.Command(n.edges[0].Binary, "status", "--config", n.ConfigPath).CombinedOutput() // Problems make the exit code 1.
 		if !strings.Contains(string(output), "can absorb its largest zone: "+expected) {
 			return fmt.Errorf("expected the answer %q in\n%s", expected, output)
@@ -123,11 +124,11 @@ func (n *network) waitForZoneVerdict(expected string) {
 }
 
 func TestViewersOfALostZoneContinueElsewhereAndReturn(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	for _, injected := range []fault{crash, hang} {
 		t.Run(injected.name, func(t *testing.T) {
 			n := startNetwork(t, networkOptions{
-				zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: clustertest.SelectByMode(2, 4), maxViewers: clustertest.SelectByMode(20, 100),
+				zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: testutil.SelectByMode(2, 4), maxViewers: testutil.SelectByMode(20, 100),
 				configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },
 			})
 			viewers := n.fillEdges()

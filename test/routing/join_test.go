@@ -10,12 +10,12 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
-	clustertest.RunInParallel(t)
-	n := startNetwork(t, networkOptions{zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: clustertest.SelectByMode(2, 6), maxViewers: clustertest.SelectByMode(40, 100)})
+	testutil.RunInParallel(t)
+	n := startNetwork(t, networkOptions{zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: testutil.SelectByMode(2, 6), maxViewers: testutil.SelectByMode(40, 100)})
 	var entryURLs []string
 	for _, edge := range n.edges {
 		entryURLs = append(entryURLs, formatEntryURL(edge)+"?zone=eu/paris")
@@ -44,7 +44,7 @@ func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
 	if response, _ := fetchURL(t, entryURLs[0], ""); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
 		t.Errorf("expected 503 with Retry-After from the full network, got %s", response.Status)
 	}
-	if clustertest.IsLongMode() {
+	if testutil.IsLongMode() {
 		n.waitForZoneVerdict("no") // The reserve of a zone with six edges covers only one of them.
 	}
 	for _, result := range viewers.stopAndCheck(t, 2*time.Second) {
@@ -55,7 +55,7 @@ func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
 }
 
 func TestJoinsStayInTheirZoneWithoutAnEncoderAndWithoutOrigins(t *testing.T) {
-	clustertest.RunInParallel(t)
+	testutil.RunInParallel(t)
 	n := startNetwork(t, networkOptions{zones: []string{"a", "b", "c"}, edgesPerZone: 1, maxViewers: 100, configure: func(settings *config.Cluster) {
 		settings.Streams = append(settings.Streams, config.Stream{Name: "other", Prewarm: true})
 	}})
@@ -76,7 +76,7 @@ func TestJoinsStayInTheirZoneWithoutAnEncoderAndWithoutOrigins(t *testing.T) {
 	n.ListNodes(config.TierOrigin)[0].Kill()
 	requireZonesKept()
 	n.edges[2].Kill()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if zone := n.findJoinZone(formatEntryURL(n.edges[0]) + "?zone=c"); zone != "a" && zone != "b" {
 			return fmt.Errorf("expected a join for the dead zone to go to another, got %q", zone)
 		}

@@ -15,7 +15,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 const (
@@ -42,7 +43,7 @@ type network struct {
 func startNetwork(t *testing.T, options networkOptions) *network {
 	t.Helper()
 	zoneCount := len(options.zones)
-	cluster := clustertest.Start(t, localcluster.Options{
+	testCluster := cluster.Start(t, localcluster.Options{
 		Sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: zoneCount, Edges: zoneCount * options.edgesPerZone},
 		Configure: func(settings *config.Cluster) {
 			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
@@ -55,17 +56,17 @@ func startNetwork(t *testing.T, options networkOptions) *network {
 			}
 		},
 	})
-	n := &network{Cluster: cluster, t: t, options: options, edges: cluster.ListNodes(config.TierEdge), ingestURL: clustertest.StartPublisher(t, cluster).URL + "/ingest"}
+	n := &network{Cluster: testCluster, t: t, options: options, edges: testCluster.ListNodes(config.TierEdge), ingestURL: cluster.StartPublisher(t, testCluster).URL + "/ingest"}
 	n.startEncoder(streamName)
 	for _, edge := range n.edges {
-		clustertest.WaitForMetric(t, waitTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 20 })
+		cluster.WaitForMetric(t, waitTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 20 })
 	}
 	return n
 }
 
 func (n *network) startEncoder(stream string) *encoder.Encoder {
 	return loadtest.StartEncoder(n.t, encoder.Options{
-		URL: n.ingestURL, Streams: []string{stream}, BitrateScale: clustertest.SelectByMode(0.02, 1), SizeVariation: 0.2, InitialSegments: 4,
+		URL: n.ingestURL, Streams: []string{stream}, BitrateScale: testutil.SelectByMode(0.02, 1), SizeVariation: 0.2, InitialSegments: 4,
 	})
 }
 
@@ -89,15 +90,15 @@ func formatEntryURL(edge *localcluster.Node) string {
 func fetchURL(t *testing.T, address, bearerToken string) (*http.Response, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	if bearerToken != "" {
 		request.Header.Set("Authorization", "Bearer "+bearerToken)
 	}
 	response, err := http.DefaultTransport.RoundTrip(request)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return response, string(body)
 }
 
@@ -105,7 +106,7 @@ func fetchURL(t *testing.T, address, bearerToken string) (*http.Response, string
 func (n *network) findJoinZone(entryURL string) string {
 	response, _ := fetchURL(n.t, entryURL, "")
 	location, err := url.Parse(response.Header.Get("Location"))
-	clustertest.Must(n.t, err)
+	testutil.Must(n.t, err)
 	return n.findZone(location.Host)
 }
 
@@ -146,7 +147,7 @@ func (a audience) listSessions() (sessions []report.Session) {
 // waitForServers waits until every viewer's latest segment came from a server that isExpected accepts.
 func (a audience) waitForServers(t *testing.T, isExpected func(report.Session) bool) {
 	t.Helper()
-	clustertest.WaitUntil(t, waitTimeout, func() error {
+	testutil.WaitUntil(t, waitTimeout, func() error {
 		if others := slices.DeleteFunc(a.listSessions(), isExpected); len(others) > 0 {
 			return fmt.Errorf("%d viewers play from an unexpected server, such as %+v", len(others), others[0])
 		}

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 var (
@@ -91,7 +91,7 @@ func runSchedules(t *testing.T, selectScenario func(seed uint64) scenario, defau
 	}
 	lastSeed := *seedCount
 	if lastSeed == 0 {
-		if lastSeed = defaultCount; clustertest.IsLongMode() {
+		if lastSeed = defaultCount; testutil.IsLongMode() {
 			lastSeed *= 50
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 var movieFlags = []string{"empty_moov", "cmaf", "delay_moov+omit_tfhd_offset", "delay_moov+separate_moof+default_base_moof", "delay_moov+dash"}
@@ -60,6 +60,6 @@ func FuzzReceive(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		sink, _ := receiveStream(stream)
-		clustertest.Must(t, sink.CheckOutput())
+		testutil.Must(t, sink.CheckOutput())
 	})
 }

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const mediaHeader = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n"
@@ -41,7 +41,7 @@ func (r *recorder) GetMaxFileSize() int64 { return 100 }
 // waitForLog returns the log once it has each of expected.
 func (r *recorder) waitForLog(expected ...string) (log string) {
 	r.t.Helper()
-	clustertest.WaitUntil(r.t, 20*time.Second, func() error {
+	testutil.WaitUntil(r.t, 20*time.Second, func() error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for _, text := range expected {
@@ -56,7 +56,7 @@ func (r *recorder) waitForLog(expected ...string) (log string) {
 
 func startPull(t *testing.T, source string, allowedHosts ...string) *recorder {
 	parsed, err := ParseSource(source)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	output, done := &recorder{t: t}, make(chan struct{})
 	go func(ctx context.Context) {
 		defer close(done)
@@ -187,7 +187,7 @@ func FuzzMirror(f *testing.F) {
 			return
 		}
 		local, err := playlist.ParseMedia(translated.formatPlaylist(media.Entries))
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		for index, expected := range media.Entries {
 			if actual := local.Entries[index]; actual.MSN != expected.MSN || actual.Duration != expected.Duration || !strings.HasPrefix(actual.URI, "local/") {
 				t.Fatalf("expected a local copy of %+v, got %+v", expected, actual)

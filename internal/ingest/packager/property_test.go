@@ -10,8 +10,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func drawValue[Value any](random *rand.Rand, values ...Value) Value {
@@ -19,7 +19,7 @@ func drawValue[Value any](random *rand.Rand, values ...Value) Value {
 }
 
 func runSeeds(t *testing.T, test func(*testing.T, *rand.Rand, encoder, *packagertest.Recorder)) {
-	for seed := range clustertest.SelectByMode[uint64](100, 3000) {
+	for seed := range testutil.SelectByMode[uint64](100, 3000) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			random, recorder := rand.New(rand.NewPCG(seed, 0)), packagertest.NewRecorder()
@@ -39,8 +39,8 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 	runSeeds(t, func(t *testing.T, _ *rand.Rand, e encoder, recorder *packagertest.Recorder) {
 		source := recorder.AddSource("", "test")
 		arrivals := e.generateFrames(source)
-		clustertest.Must(t, writeFrames(arrivals)[source])
-		clustertest.Must(t, source.Close(true, startTime.Add(e.duration)))
+		testutil.Must(t, writeFrames(arrivals)[source])
+		testutil.Must(t, source.Close(true, startTime.Add(e.duration)))
 		if recorder.RunCount != 1 || !recorder.HasEnded {
 			t.Fatalf("expected one run that ends, got %d runs and %q", recorder.RunCount, recorder.Problems)
 		}
@@ -50,7 +50,7 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 		expectTrack := func(rendition string, trackID int, codec packager.Codec, id int, timescale int64) {
 			expected := slices.DeleteFunc(slices.Clone(arrivals), func(sent arrival) bool { return sent.Codec != codec || sent.ID != id })
 			actual, err := readSamples(recorder.Media[rendition], trackID, timescale)
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			// Multiplexed audio may outlast the last picture.
 			if len(actual) > len(expected) || len(actual) < len(expected) && (trackID == 1 || expected[len(actual)].DTS-e.firstDTS < e.duration-e.frameDuration) {
 				t.Fatalf("%s of %s: expected %d samples, got %d", codec, rendition, len(expected), len(actual))
@@ -66,7 +66,7 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 					t.Fatalf("%s of %s: expected %q at %s without a hole, got %v", codec, rendition, getText(expected[index].Data), expected[index].PTS+offset, actual[max(0, index-1):index+1])
 				}
 			}
-			clustertest.Must(t, packagertest.CheckParts(recorder.Media[rendition], true))
+			testutil.Must(t, packagertest.CheckParts(recorder.Media[rendition], true))
 		}
 		for id, rendition := range []string{"video", "video-2", "video-3"}[:e.videoCount] {
 			if expectTrack(rendition, 1, packager.CodecH264, id, 90000); e.audioCount == 1 {
@@ -92,7 +92,7 @@ func expectTimelyPartsWithinBandwidth(t *testing.T, e encoder, recorder *package
 	var duration time.Duration
 	entries, parts := recorder.Multivariant.Entries, recorder.Media["video"]
 	_, err := fmt.Sscanf(entries[len(entries)-e.videoCount].Attributes, "BANDWIDTH=%f", &bandwidth)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	for _, part := range parts {
 		end := part.Start + part.Duration - parts[0].Start
 		if delay := part.IngestedAt.Sub(startTime) - end; part.IngestedAt != parts[0].IngestedAt && end < e.duration-e.frameDuration && delay > e.audioDelay+2*time.Millisecond {
@@ -130,17 +130,17 @@ func TestLossJitterAndJumpsKeepTheOutputValid(t *testing.T) {
 			isBroken = isBroken && !strings.Contains(string(next.Data), pps)
 			arrivals, isDecodable[getText(next.Data)] = append(arrivals, next), !isBroken
 		}
-		clustertest.Must(t, writeFrames(arrivals)[source])
-		clustertest.Must(t, source.Close(true, startTime.Add(e.duration)))
+		testutil.Must(t, writeFrames(arrivals)[source])
+		testutil.Must(t, source.Close(true, startTime.Add(e.duration)))
 
 		for _, parts := range recorder.Media {
-			clustertest.Must(t, packagertest.CheckParts(parts, false))
+			testutil.Must(t, packagertest.CheckParts(parts, false))
 		}
 		parts := recorder.Media[[]string{"video", "video-2", "video-3"}[e.videoCount-1]]
 		var previous storedSample
 		for index, part := range parts {
 			samples, err := readSamples(parts[index:index+1], 1, 90000)
-			if clustertest.Must(t, err); index > 0 && part.Run != parts[index-1].Run {
+			if testutil.Must(t, err); index > 0 && part.Run != parts[index-1].Run {
 				previous = storedSample{}
 			}
 			for _, sample := range samples {
@@ -160,8 +160,8 @@ func TestPartChecksFindPlantedFaults(t *testing.T) {
 	recorder := packagertest.NewRecorder()
 	source := recorder.AddSource("", "test")
 	writeFrames(newEncoder(0, 2*time.Second).generateFrames(source))
-	clustertest.Must(t, source.Close(true, startTime))
-	clustertest.Must(t, packagertest.CheckParts(recorder.Media["video"], true))
+	testutil.Must(t, source.Close(true, startTime))
+	testutil.Must(t, packagertest.CheckParts(recorder.Media["video"], true))
 	for name, plantFault := range map[string]func([]sequencer.Media){
 		"skipped index":    func(parts []sequencer.Media) { parts[1].Part++ },
 		"long part":        func(parts []sequencer.Media) { parts[1].PartTarget /= 2 },

@@ -15,7 +15,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // recordedConn reads a recorded client and discards the responses.
@@ -44,10 +44,10 @@ func formatSession(t testing.TB, messages ...rawmessage.Message) []byte {
 	var chunks bytes.Buffer
 	writer := rawmessage.NewWriter(&chunks, bytecounter.NewWriter(&chunks), false)
 	body, err := amf0.Data{"publish", 1.0, nil, "live/final"}.Marshal()
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	for _, next := range append([]rawmessage.Message{{Type: typeCommandAMF0, Body: body}}, messages...) {
 		next.ChunkStreamID = next.Type
-		clustertest.Must(t, writer.Write(&next))
+		testutil.Must(t, writer.Write(&next))
 	}
 	return chunks.Bytes()
 }
@@ -126,6 +126,6 @@ func FuzzReceive(f *testing.F) {
 	f.Add(formatSession(f, convertToMultitrack(encodeMessages(f))...))
 	f.Fuzz(func(t *testing.T, chunks []byte) {
 		sink, _ := receiveChunks(chunks)
-		clustertest.Must(t, sink.CheckOutput())
+		testutil.Must(t, sink.CheckOutput())
 	})
 }

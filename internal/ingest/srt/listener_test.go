@@ -10,13 +10,13 @@ import (
 
 	gosrt "github.com/datarhei/gosrt"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // The library parses handshakes in its own goroutines, where a panic would end the publisher.
 func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 	listener, err := Listen("127.0.0.1:0")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer listener.Close()
 	settings := gosrt.DefaultConfig()
 	settings.StreamId, settings.Passphrase = "final", "passphrase"
@@ -41,17 +41,17 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 
 	// A proxy records the caller's conclusion, whose cookie is valid for the address of upstream.
 	proxy, err := net.ListenPacket("udp", "127.0.0.1:0")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer proxy.Close()
 	upstream, err := net.Dial("udp", listener.Addr().String())
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer upstream.Close()
 	go dial(proxy.LocalAddr(), time.Minute)
 	const inductionSize, socketIDOffset = 64, 40
 	var conclusion []byte
 	for buffer := make([]byte, 1500); len(conclusion) <= inductionSize; {
 		size, caller, err := proxy.ReadFrom(buffer)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		conclusion = bytes.Clone(buffer[:size])
 		_, _ = upstream.Write(conclusion)
 		size, _ = upstream.Read(buffer)
@@ -59,7 +59,7 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 	}
 
 	random := rand.New(rand.NewPCG(1, 0))
-	for range clustertest.SelectByMode(1000, 30_000) {
+	for range testutil.SelectByMode(1000, 30_000) {
 		corrupt := bytes.Clone(conclusion)
 		binary.BigEndian.PutUint32(corrupt[socketIDOffset:], random.Uint32())
 		for range 1 + random.IntN(4) {
@@ -69,5 +69,5 @@ func TestListenerSurvivesCorruptHandshakes(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	// A handshake is dropped while the backlog is full.
-	clustertest.WaitUntil(t, time.Minute, func() error { return dial(listener.Addr(), 2*time.Second) })
+	testutil.WaitUntil(t, time.Minute, func() error { return dial(listener.Addr(), 2*time.Second) })
 }

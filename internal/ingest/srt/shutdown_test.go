@@ -9,15 +9,15 @@ import (
 	gosrt "github.com/datarhei/gosrt"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestFramesWithinTheLatencyArePublishedAfterAShutdown(t *testing.T) {
 	stream := packagertest.Encode(t, packagertest.H264+"-f mpegts")
 	expected, err := receiveStream(stream, packetSize)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	listener, err := Listen("127.0.0.1:0")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer listener.Close()
 	sink, result := packagertest.NewSink(), make(chan error, 1)
 	go func() {
@@ -31,12 +31,12 @@ func TestFramesWithinTheLatencyArePublishedAfterAShutdown(t *testing.T) {
 	settings := gosrt.DefaultConfig()
 	settings.PeerLatency = time.Second
 	conn, err := gosrt.Dial("srt", listener.Addr().String(), settings)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	for packet := range slices.Chunk(stream, packetSize) {
 		_, err := conn.Write(packet)
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 	}
-	clustertest.WaitUntil(t, 10*time.Second, func() error {
+	testutil.WaitUntil(t, 10*time.Second, func() error {
 		var statistics gosrt.Statistics
 		if conn.Stats(&statistics); statistics.Accumulated.ByteSentUnique < uint64(len(stream)) || statistics.Instantaneous.PktSendBuf > 0 {
 			return fmt.Errorf("expected %d acknowledged bytes, got %+v", len(stream), statistics)

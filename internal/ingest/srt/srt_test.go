@@ -8,7 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func receiveStream(stream []byte, payloadSize int) (*packagertest.Sink, error) {
@@ -26,7 +26,7 @@ func receiveStream(stream []byte, payloadSize int) (*packagertest.Sink, error) {
 func TestPayloadSizeAndDuplicatePacketsDoNotChangeTheFrames(t *testing.T) {
 	stream := packagertest.Encode(t, packagertest.H264+"-f mpegts")
 	expected, err := receiveStream(stream, 7*packetSize)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	var doubled []byte
 	for packet := range slices.Chunk(stream, packetSize) {
 		doubled = slices.Concat(doubled, packet, packet)
@@ -76,6 +76,6 @@ func FuzzTransportStream(f *testing.F) {
 	f.Add(packagertest.Encode(f, packagertest.H265+"-f mpegts -pat_period 9 -sdt_period 9"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		sink, _ := receiveStream(stream, 1000)
-		clustertest.Must(t, sink.CheckOutput())
+		testutil.Must(t, sink.CheckOutput())
 	})
 }

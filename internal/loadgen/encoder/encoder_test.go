@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestEncoderRestartReusesNamesWithOtherBytes(t *testing.T) {
@@ -75,7 +75,7 @@ func FuzzEveryChangedByteFailsVerification(f *testing.F) {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	clustertest.WaitUntil(t, 20*time.Second, func() error {
+	testutil.WaitUntil(t, 20*time.Second, func() error {
 		if !condition() {
 			return errors.New("expected " + description)
 		}

@@ -8,14 +8,14 @@ import (
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // StartEncoder starts a synthetic encoder.
 func StartEncoder(t testing.TB, options encoder.Options) *encoder.Encoder {
 	t.Helper()
 	encoder, err := encoder.Start(options)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(encoder.Stop)
 	return encoder
 }
@@ -25,7 +25,7 @@ func StartLoad(t testing.TB, options viewer.Options) *viewer.Load {
 	t.Helper()
 	options.KeepSessions = true
 	load, err := viewer.Start(options)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() { load.Stop() })
 	return load
 }
@@ -36,6 +36,6 @@ func StartPlaying(t testing.TB, timeout time.Duration, options viewer.Options) *
 	load := StartLoad(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	clustertest.Must(t, load.WaitUntilPlaying(ctx, options.Viewers))
+	testutil.Must(t, load.WaitUntilPlaying(ctx, options.Viewers))
 	return load
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/memoryorigin"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestUnequalRenditionsPlayUntilTheAudioIsLate(t *testing.T) {
@@ -38,7 +38,7 @@ func TestUnequalRenditionsPlayUntilTheAudioIsLate(t *testing.T) {
 		options.Renditions = append(options.Renditions, encoder.Rendition{Name: name, BitsPerSecond: 80_000 << index, SegmentDuration: durations[name], IsAudio: index == 0})
 	}
 	source := StartEncoder(t, options)
-	clustertest.WaitUntil(t, time.Minute, func() error {
+	testutil.WaitUntil(t, time.Minute, func() error {
 		if stats := source.Stats(); stats.Segments < 30 {
 			return fmt.Errorf("expected the initial segments, got %+v", stats)
 		}
@@ -46,7 +46,7 @@ func TestUnequalRenditionsPlayUntilTheAudioIsLate(t *testing.T) {
 	})
 	load := StartPlaying(t, time.Minute, viewer.Options{URLs: []string{server.URL + "/live/final/master.m3u8"}, Viewers: 20, JoinRate: 20, SwitchInterval: 500 * time.Millisecond})
 	waitForProgress := func(condition func(report.Progress) bool) (progress report.Progress) {
-		clustertest.WaitUntil(t, time.Minute, func() error {
+		testutil.WaitUntil(t, time.Minute, func() error {
 			if progress = load.Progress(); !condition(progress) {
 				return fmt.Errorf("got %+v", progress)
 			}

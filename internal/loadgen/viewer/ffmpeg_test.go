@@ -11,13 +11,13 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestViewersPlayFFmpegFromAFileServerToTheEnd(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	ffmpeg := exec.CommandContext(t.Context(), clustertest.RequireProgram(t, "ffmpeg"), "-v", "error", "-re", "-t", "7", "-f", "lavfi", "-i", "testsrc2=s=160x90:r=10",
+	ffmpeg := exec.CommandContext(t.Context(), testutil.RequireProgram(t, "ffmpeg"), "-v", "error", "-re", "-t", "7", "-f", "lavfi", "-i", "testsrc2=s=160x90:r=10",
 		"-t", "7", "-f", "lavfi", "-i", "sine", "-map", "0:v", "-map", "0:v", "-map", "1:a", "-c:v", "libx264", "-preset", "ultrafast", "-tune", "zerolatency",
 		"-g", "10", "-b:v:0", "50k", "-b:v:1", "100k", "-f", "hls", "-hls_time", "1", "-hls_segment_type", "fmp4", "-hls_flags", "temp_file",
 		"-var_stream_map", "v:0,agroup:a v:1,agroup:a a:0,agroup:a,name:audio", "-master_pl_name", "master.m3u8", filepath.Join(directory, "%v.m3u8"))

@@ -18,8 +18,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"pgregory.net/rapid"
 
-	"github.com/segrelay/segrelay/internal/localcluster/browsertest"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
 
 const testTimeout = time.Minute
@@ -34,12 +34,12 @@ type testServer struct {
 
 func listen(t testing.TB) (net.Listener, *Config) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
-	clustertest.Must(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout)))
-	paths := clustertest.WriteCertificate(t)
+	testutil.Must(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout)))
+	paths := testutil.WriteCertificate(t)
 	certificate, err := tls.LoadX509KeyPair(string(paths.CertPath), string(paths.KeyPath))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	return listener, NewConfig(&tls.Config{Certificates: []tls.Certificate{certificate}})
 }
 
@@ -47,8 +47,8 @@ func listen(t testing.TB) (net.Listener, *Config) {
 func acceptClient(t testing.TB, listener net.Listener, config *Config) *testServer {
 	for {
 		peer, err := listener.Accept()
-		clustertest.Must(t, err)
-		clustertest.Must(t, peer.SetDeadline(time.Now().Add(testTimeout)))
+		testutil.Must(t, err)
+		testutil.Must(t, peer.SetDeadline(time.Now().Add(testTimeout)))
 		s := &testServer{t: t, peer: peer}
 		s.Conn = NewConn(config, func(buffer []byte) (int, error) {
 			s.flush()
@@ -70,7 +70,7 @@ func (s *testServer) flush() {
 }
 
 func (s *testServer) send(prefix, body []byte) {
-	clustertest.Must(s.t, s.Seal(slices.Clip(prefix), body))
+	testutil.Must(s.t, s.Seal(slices.Clip(prefix), body))
 	s.flush()
 }
 
@@ -178,7 +178,7 @@ func TestUnknownLibraryRecordEndsSending(t *testing.T) {
 }
 
 func TestOpenSSLClientRequestsKeyUpdates(t *testing.T) {
-	program := clustertest.RequireProgram(t, "openssl")
+	program := testutil.RequireProgram(t, "openssl")
 	for _, suite := range []uint16{tls.TLS_AES_128_GCM_SHA256, tls.TLS_AES_256_GCM_SHA384, tls.TLS_CHACHA20_POLY1305_SHA256} {
 		// crypto/tls lacks X448, so the second list causes a HelloRetryRequest.
 		for groups, recordsPerKey := range map[string]uint64{"X25519": maxRecordsPerKey, "X448:X25519": 2} {
@@ -188,10 +188,10 @@ func TestOpenSSLClientRequestsKeyUpdates(t *testing.T) {
 			var actual bytes.Buffer
 			client.Stdout = &actual
 			commands, err := client.StdinPipe()
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			messages, err := client.StderrPipe()
-			clustertest.Must(t, err)
-			clustertest.Must(t, client.Start())
+			testutil.Must(t, err)
+			testutil.Must(t, client.Start())
 			server, body, lines := acceptClient(t, listener, config), createBody(50_000), bufio.NewScanner(messages)
 			server.writer.recordsPerKey = recordsPerKey
 			const updateCount = 3
@@ -201,7 +201,7 @@ func TestOpenSSLClientRequestsKeyUpdates(t *testing.T) {
 				}
 				fmt.Fprintln(commands, "data")
 				_, err := server.Read(make([]byte, 16))
-				clustertest.Must(t, err)
+				testutil.Must(t, err)
 				server.send(body[:9], body[9:])
 			}
 			server.CloseWrite()
@@ -227,7 +227,7 @@ func TestChromiumReadsAcrossKeyUpdates(t *testing.T) {
 	expected := hex.EncodeToString(createBody(100_000))
 	server.writer.recordsPerKey = 3
 	server.send(fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nContent-Type: text/plain\r\nContent-Length: %d\r\n\r\n", len(expected)), []byte(expected))
-	clustertest.Must(t, <-navigated)
+	testutil.Must(t, <-navigated)
 	if actual := browsertest.Evaluate[string](t, tab, "document.body.textContent"); actual != expected {
 		t.Errorf("expected %d given characters, got %d that differ", len(expected), len(actual))
 	}
@@ -254,7 +254,7 @@ func BenchmarkSealDataFrame(b *testing.B) {
 				output = output[:0]
 				_ = writer.writeData(frame[:9], frame[9:])
 			}
-			clustertest.Must(b, writer.err)
+			testutil.Must(b, writer.err)
 		})
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // Recorder is a packager with a record of its output.
@@ -92,7 +92,7 @@ const (
 func Encode(t testing.TB, options string) []byte {
 	t.Helper()
 	arguments := "-loglevel error -f lavfi -i color=s=64x64:r=5:d=3[out0];anullsrc=r=8000:d=3[out1] -c:a aac " + options + " -"
-	encoded, err := exec.Command(clustertest.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
-	clustertest.Must(t, err)
+	encoded, err := exec.Command(testutil.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output()
+	testutil.Must(t, err)
 	return encoded
 }

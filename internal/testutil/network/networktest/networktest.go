@@ -17,7 +17,8 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
@@ -32,19 +33,19 @@ func Run(t *testing.T, options network.Options, body func(path *network.Path)) {
 		runInNamespace(t)
 		return
 	}
-	settings, err := os.ReadFile(filepath.Join(clustertest.FindModuleRoot(t), network.KernelSettingsPath))
-	clustertest.Must(t, err)
+	settings, err := os.ReadFile(filepath.Join(cluster.FindModuleRoot(t), network.KernelSettingsPath))
+	testutil.Must(t, err)
 	_, err = network.ApplyKernelSettings(string(settings))
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	path, err := network.Start(options)
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() {
 		if counters, err := path.ReadCounters(); err != nil {
 			t.Errorf("read the emulator's counters: %v", err)
 		} else if err := counters.CheckTiming(); err != nil {
 			t.Log(err)
 		}
-		clustertest.Must(t, path.Close())
+		testutil.Must(t, path.Close())
 	})
 	body(path)
 }
@@ -55,7 +56,7 @@ func runInNamespace(t *testing.T) {
 	if err := network.CheckSupport(); err != nil {
 		t.Skip(err)
 	}
-	clustertest.RequireProgram(t, "ip")
+	testutil.RequireProgram(t, "ip")
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	command := network.NewIsolatedCommand(t.Context(), "-test.v", "-test.run="+pattern, fmt.Sprint("-test.short=", testing.Short()))
 	if deadline, ok := t.Deadline(); ok {
@@ -63,7 +64,7 @@ func runInNamespace(t *testing.T) {
 		command.Args = append(command.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)*99/100))
 	}
 	// The namespace cannot reach a module proxy, so the binary is built here.
-	command.Env = append(command.Env, "SEGRELAY_BINARY="+clustertest.BuildBinary(t))
+	command.Env = append(command.Env, "SEGRELAY_BINARY="+cluster.BuildBinary(t))
 	var output bytes.Buffer
 	command.Stdout = io.MultiWriter(&output, t.Output())
 	command.Stderr = command.Stdout
@@ -77,11 +78,11 @@ func runInNamespace(t *testing.T) {
 	}
 }
 
-// CreateCluster is clustertest.Create with one HTTPS edge on each of path.Edges, in order.
+// CreateCluster is cluster.Create with one HTTPS edge on each of path.Edges, in order.
 // options.Sizes.Edges is ignored, and there is at least one origin.
 func CreateCluster(t testing.TB, path *network.Path, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	certificate, configure := clustertest.WriteCertificate(t), options.Configure
+	certificate, configure := testutil.WriteCertificate(t), options.Configure
 	options.Sizes.Origins, options.Sizes.Edges = max(options.Sizes.Origins, 1), len(path.Edges)
 	options.Configure = func(settings *config.Cluster) {
 		settings.Viewer.TLSCert, settings.Viewer.TLSKey = certificate.CertPath, certificate.KeyPath
@@ -89,7 +90,7 @@ func CreateCluster(t testing.TB, path *network.Path, options localcluster.Option
 		for index, edge := range path.Edges {
 			node := &edgeNodes[index]
 			_, port, err := net.SplitHostPort(node.Listen)
-			clustertest.Must(t, err)
+			testutil.Must(t, err)
 			node.Listen = net.JoinHostPort(edge.Address, port)
 			node.URL = "https://" + node.Listen
 		}
@@ -97,11 +98,11 @@ func CreateCluster(t testing.TB, path *network.Path, options localcluster.Option
 			configure(settings)
 		}
 	}
-	cluster := clustertest.Create(t, options)
-	for index, node := range cluster.ListNodes(config.TierEdge) {
+	testCluster := cluster.Create(t, options)
+	for index, node := range testCluster.ListNodes(config.TierEdge) {
 		node.CommandPrefix = path.Edges[index].CPUs.BuildPrefix()
 	}
-	return cluster
+	return testCluster
 }
 
 // ConfigureViewers returns options with TLS, HTTP/2 and a line for each viewer. Simultaneous loads

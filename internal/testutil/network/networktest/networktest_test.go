@@ -14,7 +14,8 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
@@ -23,7 +24,7 @@ import (
 func timeDownload(t *testing.T, edge *network.Edge, lineIndex, byteCount int) (setup, transfer time.Duration) {
 	t.Helper()
 	listener, err := net.Listen("tcp", edge.Address+":0")
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer listener.Close()
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
@@ -35,7 +36,7 @@ func timeDownload(t *testing.T, edge *network.Edge, lineIndex, byteCount int) (s
 	source[3] = byte(lineIndex)
 	dialer, start := net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Timeout: 10 * time.Second}, time.Now()
 	connection, err := dialer.Dial("tcp", listener.Addr().String())
-	clustertest.Must(t, err)
+	testutil.Must(t, err)
 	defer connection.Close()
 	setup = time.Since(start)
 	if actual, err := io.Copy(io.Discard, connection); err != nil || actual != int64(byteCount) {
@@ -70,12 +71,12 @@ func TestLinkRateChangesDuringARun(t *testing.T) {
 			_, transfer := timeDownload(t, edge, 1, 400_000)
 			return transfer > 2*time.Second
 		}
-		clustertest.Must(t, path.Edges[0].SetLinkRate(1e9))
-		clustertest.Must(t, path.Edges[0].SetLinkRate(1e6))
+		testutil.Must(t, path.Edges[0].SetLinkRate(1e9))
+		testutil.Must(t, path.Edges[0].SetLinkRate(1e6))
 		if !isLimited(path.Edges[0]) || isLimited(path.Edges[1]) {
 			t.Error("expected a limit on the first edge only")
 		}
-		if clustertest.Must(t, path.Edges[0].SetLinkRate(0)); isLimited(path.Edges[0]) {
+		if testutil.Must(t, path.Edges[0].SetLinkRate(0)); isLimited(path.Edges[0]) {
 			t.Error("expected no limit after its removal")
 		}
 	})
@@ -84,14 +85,14 @@ func TestLinkRateChangesDuringARun(t *testing.T) {
 func TestCPUShareLimitsAProcessAndIsNotItsCost(t *testing.T) {
 	Run(t, network.Options{Edges: []network.EdgeOptions{{CPUCount: 1, CPUShare: 0.8}}}, func(path *network.Path) {
 		edge := path.Edges[0]
-		clustertest.Must(t, edge.SetCPUShare(0.3))
+		testutil.Must(t, edge.SetCPUShare(0.3))
 		start := time.Now()
 		before, err := edge.ReadBusyTime()
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		busyLoop := exec.Command("timeout", "1", "taskset", "-c", edge.CPUs.String(), "sh", "-c", "while :; do :; done")
 		_ = busyLoop.Run() // The timeout is its only exit.
 		after, err := edge.ReadBusyTime()
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		processTime, busyShare := busyLoop.ProcessState.UserTime(), (after-before).Seconds()/time.Since(start).Seconds()
 		if t.Logf("process time %v, busy share %.2f", processTime, busyShare); processTime > 500*time.Millisecond || busyShare < 0.1 || busyShare > 0.5 {
 			t.Error("expected about 300 ms and 0.3")
@@ -114,29 +115,29 @@ func TestNamespaceIsReusableAndMachineSettingsStayUnchanged(t *testing.T) {
 	}
 	for range 2 {
 		path, err := network.Start(network.Options{})
-		clustertest.Must(t, err)
+		testutil.Must(t, err)
 		if setup, _ := timeDownload(t, path.Edges[0], 0, 1); setup < path.Lines.DrawLine(0).RoundTrip/2 {
 			t.Errorf("a connection setup of %v bypassed the emulator", setup)
 		}
-		clustertest.Must(t, path.Close())
+		testutil.Must(t, path.Close())
 	}
 }
 
 func TestViewersPlayAndFailOverOnTheHouseholdPath(t *testing.T) {
 	Run(t, network.Options{Edges: []network.EdgeOptions{{CPUCount: 1}, {LinkBitsPerSecond: 100e6}}}, func(path *network.Path) {
-		cluster := CreateCluster(t, path, localcluster.Options{Configure: func(settings *config.Cluster) {
+		testCluster := CreateCluster(t, path, localcluster.Options{Configure: func(settings *config.Cluster) {
 			settings.Streams = []config.Stream{{Name: "final", Prewarm: true}}
 		}})
-		clustertest.Must(t, cluster.StartNodes(t.Context()))
+		testutil.Must(t, testCluster.StartNodes(t.Context()))
 		loadtest.StartEncoder(t, encoder.Options{
-			URL: clustertest.StartPublisher(t, cluster).URL + "/ingest", Streams: []string{"final"}, BitrateScale: 0.2, InitialSegments: 4, SeparateAudio: true,
+			URL: cluster.StartPublisher(t, testCluster).URL + "/ingest", Streams: []string{"final"}, BitrateScale: 0.2, InitialSegments: 4, SeparateAudio: true,
 		})
-		edge := cluster.GetNode("edge-1")
-		clustertest.WaitForMetric(t, time.Minute, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 25 })
+		edge := testCluster.GetNode("edge-1")
+		cluster.WaitForMetric(t, time.Minute, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 25 })
 		load := loadtest.StartPlaying(t, time.Minute, ConfigureViewers(viewer.Options{URLs: []string{edge.GetJoinURL("final")}, Viewers: 10, Adaptive: true}))
 		edge.Kill()
 		expected := load.Progress().Segments + 120
-		clustertest.WaitUntil(t, time.Minute, func() error {
+		testutil.WaitUntil(t, time.Minute, func() error {
 			if progress := load.Progress(); progress.Segments < expected {
 				return fmt.Errorf("expected %d segments, got %+v", expected, progress)
 			}

@@ -1,4 +1,4 @@
-package clustertest
+package testutil
 
 import (
 	"crypto/ecdsa"

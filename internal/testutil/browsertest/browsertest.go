@@ -8,7 +8,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/segrelay/segrelay/internal/localcluster/clustertest"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
@@ -20,7 +20,7 @@ func Start(t testing.TB) context.Context {
 		resolverRules += ", EXCLUDE 198.18.*" // the edges of a network.Path
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(clustertest.RequireProgram(t, "chromium")),
+		chromedp.ExecPath(testutil.RequireProgram(t, "chromium")),
 		chromedp.WindowSize(1280, 900),
 		chromedp.DisableGPU,
 		chromedp.IgnoreCertErrors,

@@ -1,6 +1,6 @@
-// Package clustertest adapts package localcluster to tests: it builds the binary,
+// Package cluster adapts package localcluster to tests: it builds the binary,
 // stops every process at the end of a test, and prints their logs if the test failed.
-package clustertest
+package cluster
 
 import (
 	"context"
@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 const (
 	startTimeout     = time.Minute
-	pollInterval     = 25 * time.Millisecond
 	failureLineCount = 25
 )
 
@@ -29,7 +29,7 @@ func Create(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 		options.Directory = t.TempDir()
 	}
 	cluster, err := localcluster.Create(options)
-	Must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(func() {
 		cluster.Close()
 		for _, process := range cluster.ListProcesses() {
@@ -50,7 +50,7 @@ func Create(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	cluster := Create(t, options)
-	Must(t, cluster.StartNodes(newStartContext(t)))
+	testutil.Must(t, cluster.StartNodes(newStartContext(t)))
 	return cluster
 }
 
@@ -58,53 +58,33 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 func StartPublisher(t testing.TB, cluster *localcluster.Cluster) *localcluster.Publisher {
 	t.Helper()
 	publisher, err := cluster.StartPublisher(newStartContext(t))
-	Must(t, err)
+	testutil.Must(t, err)
 	return publisher
 }
 
 // Restart kills process if it is alive, starts it, and waits until it is ready.
 func Restart(t testing.TB, process *localcluster.Process) {
 	t.Helper()
-	Must(t, process.Restart(newStartContext(t)))
+	testutil.Must(t, process.Restart(newStartContext(t)))
 }
 
 // ReadMetric returns Metrics.Sum(name, labelPairs...) of a new scrape of node.
 func ReadMetric(t testing.TB, node *localcluster.Node, name string, labelPairs ...string) float64 {
 	t.Helper()
 	metrics, err := node.ReadMetrics(t.Context())
-	Must(t, err)
+	testutil.Must(t, err)
 	return metrics.Sum(name, labelPairs...)
 }
 
 // WaitForMetric fails the test unless isExpected accepts the sum of node's metric called name within timeout.
 func WaitForMetric(t testing.TB, timeout time.Duration, node *localcluster.Node, name string, isExpected func(float64) bool) {
 	t.Helper()
-	WaitUntil(t, timeout, func() error {
+	testutil.WaitUntil(t, timeout, func() error {
 		if value := ReadMetric(t, node, name); !isExpected(value) {
 			return fmt.Errorf("%s of %s is %g", name, node.Name, value)
 		}
 		return nil
 	})
-}
-
-// WaitUntil polls check until it returns nil, and fails the test with its last error after timeout.
-func WaitUntil(t testing.TB, timeout time.Duration, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(timeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: %v", timeout, err)
-		}
-		time.Sleep(pollInterval)
-	}
-}
-
-// Must fails the test if err is not nil.
-func Must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func newStartContext(t testing.TB) context.Context {

@@ -1,4 +1,4 @@
-package clustertest
+package cluster
 
 import (
 	"fmt"
@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 var (
@@ -25,7 +27,7 @@ func BuildBinary(t testing.TB) string {
 		return path
 	}
 	path, err := buildBinaryOnce()
-	Must(t, err)
+	testutil.Must(t, err)
 	return path
 }
 
@@ -33,7 +35,7 @@ func BuildBinary(t testing.TB) string {
 func FindModuleRoot(t testing.TB) string {
 	t.Helper()
 	root, err := findModuleRootOnce()
-	Must(t, err)
+	testutil.Must(t, err)
 	return root
 }
 

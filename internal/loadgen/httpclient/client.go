@@ -83,6 +83,7 @@ type Client struct {
 	options  Options
 	server   Server
 	socket   *socket
+	tls      *tlsStream
 	protocol protocol
 	response Response
 	// tlsSessions lets a new connection resume the TLS session, as in a browser.
@@ -113,8 +114,11 @@ func (c *Client) Get(server Server, target string, timeouts Timeouts, sink Sink)
 func (c *Client) Close() {
 	if c.socket != nil {
 		c.socket.Close()
-		c.socket, c.protocol = nil, nil
 	}
+	if c.tls != nil {
+		c.tls.reader.Close()
+	}
+	c.socket, c.tls, c.protocol = nil, nil, nil
 }
 
 func (c *Client) send(server Server, target string, timeouts Timeouts, sink Sink) error {
@@ -166,18 +170,17 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
 	c.socket.startRequest(timeouts)
-	connection := tls.Client(c.socket, config)
-	if err := connection.Handshake(); err != nil {
+	if c.tls, err = startTLS(c.socket, config); err != nil {
 		return fmt.Errorf("TLS handshake with %s: %w", server.Host, err)
 	}
 	if !c.options.HTTP2 {
-		c.protocol = newHTTP1(&tlsStream{Conn: connection}, server.Host, c.options.Gzip)
+		c.protocol = newHTTP1(c.tls, server.Host, c.options.Gzip)
 		return nil
 	}
-	if negotiated := connection.ConnectionState().NegotiatedProtocol; negotiated != "h2" {
+	if negotiated := c.tls.ConnectionState().NegotiatedProtocol; negotiated != "h2" {
 		return fmt.Errorf("TLS handshake with %s: expected protocol \"h2\", got %q", server.Host, negotiated)
 	}
-	c.protocol, err = newHTTP2(connection, server.Host, c.options.Gzip)
+	c.protocol, err = newHTTP2(c.tls, server.Host, c.options.Gzip)
 	return err
 }
 

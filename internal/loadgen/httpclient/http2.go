@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"strconv"
@@ -27,7 +26,7 @@ const (
 // http2Connection is an HTTP/2 connection (RFC 9113) with one stream at a time, and one prefetch.
 type http2Connection struct {
 	writer        *bufio.Writer
-	reader        countingReader
+	reader        frameReader
 	framer        *http2.Framer
 	encoder       *hpack.Encoder
 	headerBlock   bytes.Buffer
@@ -52,10 +51,9 @@ type http2Stream struct {
 	hasEnded   bool
 }
 
-func newHTTP2(connection io.ReadWriter, host string, gzip bool) (*http2Connection, error) {
-	h := &http2Connection{writer: bufio.NewWriterSize(connection, 1024), reader: countingReader{Reader: connection}, nextStreamID: 1}
+func newHTTP2(connection stream, host string, gzip bool) (*http2Connection, error) {
+	h := &http2Connection{writer: bufio.NewWriterSize(connection, 1024), reader: frameReader{stream: connection}, nextStreamID: 1}
 	h.framer = http2.NewFramer(h.writer, &h.reader)
-	h.framer.SetReuseFrames()
 	h.framer.SetMaxReadFrameSize(defaultFrameSize)
 	h.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	h.encoder = hpack.NewEncoder(&h.headerBlock)
@@ -95,23 +93,14 @@ func (h *http2Connection) roundTrip(target string, response *Response, sink Sink
 		if err := h.writer.Flush(); err != nil {
 			return false, err
 		}
-		h.reader.byteCount = 0
-		frame, err := h.framer.ReadFrame()
-		if err != nil {
-			isBetweenFrames := errors.Is(err, os.ErrDeadlineExceeded) && h.reader.byteCount == 0
+		if _, err := h.reader.peek(); err != nil {
 			// A second timeout in a row closes the connection, which may be broken.
-			reusable := isBetweenFrames && !h.hasTimedOut && h.cancelStream(current.id)
+			reusable := errors.Is(err, os.ErrDeadlineExceeded) && !h.hasTimedOut && h.cancelStream(current.id)
 			h.hasTimedOut = true
 			return reusable, err
 		}
-		if h.hasTimedOut = false; frame.Header().StreamID == current.id {
-			current.hasEnded, err = h.handleStreamFrame(frame, &current)
-		} else if h.prefetch != nil && frame.Header().StreamID == h.prefetch.id {
-			h.prefetch.hasEnded, err = h.handleStreamFrame(frame, &h.prefetch.http2Stream)
-		} else {
-			err = h.handleConnectionFrame(frame, current.id)
-		}
-		if err != nil {
+		h.hasTimedOut = false
+		if err := h.readFrame(&current); err != nil {
 			return current.isRejected && h.cancelStream(current.id), err
 		}
 	}
@@ -119,6 +108,56 @@ func (h *http2Connection) roundTrip(target string, response *Response, sink Sink
 		return false, fmt.Errorf("body length: expected %d, got %d", response.ContentLength, current.receivedBytes)
 	}
 	return !h.goingAway, nil
+}
+
+// readFrame reads one frame of current, of the prefetch, of a cancelled stream or of the connection.
+func (h *http2Connection) readFrame(current *http2Stream) error {
+	header, err := h.reader.readHeader()
+	if err != nil {
+		return err
+	}
+	var receiver *http2Stream
+	if header.StreamID == current.id {
+		receiver = current
+	} else if h.prefetch != nil && header.StreamID == h.prefetch.id {
+		receiver = &h.prefetch.http2Stream
+	}
+	if header.Type == http2.FrameData {
+		return h.readData(header, receiver)
+	}
+	h.reader.unreadHeader()
+	frame, err := h.framer.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if receiver == nil {
+		return h.handleConnectionFrame(frame, current.id)
+	}
+	receiver.hasEnded, err = h.handleStreamFrame(frame, receiver)
+	return err
+}
+
+// readData passes the payload of a DATA frame to receiver, which is nil for a cancelled stream.
+func (h *http2Connection) readData(header http2.FrameHeader, receiver *http2Stream) error {
+	h.returnCredit(0, &h.connectionCredit, header.Length, connectionWindowSize)
+	if receiver == nil {
+		return h.reader.readData(header, func([]byte) {})
+	}
+	if receiver.response.Status < http.StatusOK {
+		return fmt.Errorf("DATA before HEADERS on stream %d", receiver.id)
+	}
+	h.returnCredit(receiver.id, &receiver.credit, header.Length, streamWindowSize)
+	var sinkError error
+	err := h.reader.readData(header, func(chunk []byte) {
+		if receiver.receivedBytes += int64(len(chunk)); sinkError == nil {
+			sinkError = receiver.sink.Consume(chunk)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	receiver.hasEnded, receiver.isRejected = header.Flags.Has(http2.FlagDataEndStream), sinkError != nil
+	return sinkError
 }
 
 // cancelStream resets a stream, as a browser does for an aborted request, and reports whether the connection is reusable.
@@ -145,16 +184,6 @@ func (h *http2Connection) handleStreamFrame(frame http2.Frame, current *http2Str
 			current.sink = current.response.beginBody(current.sink)
 		}
 		return frame.StreamEnded(), nil
-	case *http2.DataFrame:
-		if current.response.Status < http.StatusOK {
-			return false, fmt.Errorf("DATA before HEADERS on stream %d", current.id)
-		}
-		current.receivedBytes += int64(len(frame.Data()))
-		h.returnCredit(0, &h.connectionCredit, frame.Length, connectionWindowSize)
-		h.returnCredit(current.id, &current.credit, frame.Length, streamWindowSize)
-		err = current.sink.Consume(frame.Data())
-		current.isRejected = err != nil
-		return frame.StreamEnded(), err
 	case *http2.RSTStreamFrame:
 		return false, fmt.Errorf("server reset stream %d: %v", current.id, frame.ErrCode)
 	}
@@ -163,8 +192,6 @@ func (h *http2Connection) handleStreamFrame(frame http2.Frame, current *http2Str
 
 func (h *http2Connection) handleConnectionFrame(frame http2.Frame, streamID uint32) error {
 	switch frame := frame.(type) {
-	case *http2.DataFrame: // The remainder of a cancelled stream.
-		h.returnCredit(0, &h.connectionCredit, frame.Length, connectionWindowSize)
 	case *http2.SettingsFrame:
 		if size, ok := frame.Value(http2.SettingHeaderTableSize); ok {
 			h.encoder.SetMaxDynamicTableSizeLimit(size)
@@ -191,15 +218,4 @@ func (h *http2Connection) returnCredit(streamID uint32, credit *uint32, byteCoun
 		h.framer.WriteWindowUpdate(streamID, *credit)
 		*credit = 0
 	}
-}
-
-type countingReader struct {
-	io.Reader
-	byteCount int
-}
-
-func (r *countingReader) Read(destination []byte) (int, error) {
-	byteCount, err := r.Reader.Read(destination)
-	r.byteCount += byteCount
-	return byteCount, err
 }

@@ -2,7 +2,6 @@ package httpclient
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"os"
@@ -17,7 +16,6 @@ const (
 	// limitedReadSize is the read size and the receive buffer of a rate-limited
 	// socket, so that the sender experiences the limit.
 	limitedReadSize = 16 << 10
-	tlsRecordSize   = 16 << 10
 )
 
 // readBuffers lends buffers only to sockets that have unread bytes, so all
@@ -80,33 +78,39 @@ func (s *socket) startRequest(timeouts Timeouts) {
 	s.idleTimeout, s.deadline = timeouts.Idle, time.Now().Add(timeouts.Total)
 }
 
-func (s *socket) peek() ([]byte, error) {
-	if len(s.unread) > 0 {
-		return s.unread, nil
+func (s *socket) peek() ([]byte, error) { return s.peekAtLeast(1) }
+
+// peekAtLeast returns minCount or more unread bytes. minCount is at most readBufferSize less limitedReadSize.
+func (s *socket) peekAtLeast(minCount int) ([]byte, error) {
+	for len(s.unread) < minCount {
+		deadline, previousCount := time.Now().Add(s.idleTimeout), len(s.unread)
+		if s.deadline.Before(deadline) {
+			deadline = s.deadline
+		}
+		if err := s.SetReadDeadline(deadline); err != nil {
+			return nil, err
+		}
+		if err := s.raw.Read(s.readCallback); err != nil {
+			return nil, err
+		}
+		if s.readError != nil {
+			return nil, s.readError
+		}
+		if s.bitsPerSecond > 0 {
+			time.Sleep(time.Duration(len(s.unread)-previousCount) * 8 * time.Second / time.Duration(s.bitsPerSecond))
+		}
 	}
-	deadline := time.Now().Add(s.idleTimeout)
-	if s.deadline.Before(deadline) {
-		deadline = s.deadline
-	}
-	if err := s.SetReadDeadline(deadline); err != nil {
-		return nil, err
-	}
-	if err := s.raw.Read(s.readCallback); err != nil {
-		return nil, err
-	}
-	if s.bitsPerSecond > 0 {
-		time.Sleep(time.Duration(len(s.unread)) * 8 * time.Second / time.Duration(s.bitsPerSecond))
-	}
-	return s.unread, s.readError
+	return s.unread, nil
 }
 
-// readAvailable reads once from descriptor. It returns false, holding no
-// buffer, if the goroutine must wait for the socket to become readable.
+// readAvailable appends one read of descriptor to s.unread. It returns false, holding no
+// empty buffer, if the goroutine must wait for the socket to become readable.
 func (s *socket) readAvailable(descriptor uintptr) bool {
 	if s.buffer == nil {
 		s.buffer = readBuffers.Get().(*[readBufferSize]byte)
 	}
-	buffer := s.buffer[:]
+	s.unread = append(s.buffer[:0], s.unread...)
+	buffer := s.buffer[len(s.unread):]
 	if s.bitsPerSecond > 0 {
 		buffer = buffer[:limitedReadSize]
 	}
@@ -123,7 +127,7 @@ func (s *socket) readAvailable(descriptor uintptr) bool {
 	case byteCount == 0:
 		s.readError = io.EOF
 	default:
-		s.unread = buffer[:byteCount]
+		s.unread = s.buffer[:len(s.unread)+byteCount]
 	}
 	return true
 }
@@ -136,31 +140,3 @@ func (s *socket) releaseEmptyBuffer() {
 		s.buffer, s.unread = nil, nil
 	}
 }
-
-// Read serves crypto/tls, which then needs no system call per record.
-func (s *socket) Read(destination []byte) (int, error) {
-	chunk, err := s.peek()
-	byteCount := copy(destination, chunk)
-	s.discard(byteCount)
-	return byteCount, err
-}
-
-// tlsStream adapts a TLS connection to stream, one record at a time.
-type tlsStream struct {
-	*tls.Conn
-	buffer [tlsRecordSize]byte
-	unread []byte
-}
-
-func (s *tlsStream) peek() ([]byte, error) {
-	for len(s.unread) == 0 {
-		byteCount, err := s.Read(s.buffer[:])
-		if byteCount == 0 && err != nil {
-			return nil, err
-		}
-		s.unread = s.buffer[:byteCount]
-	}
-	return s.unread, nil
-}
-
-func (s *tlsStream) discard(byteCount int) { s.unread = s.unread[byteCount:] }

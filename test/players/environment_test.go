@@ -56,6 +56,7 @@ func startProcess(t *testing.T, handleLine func(string), name string, arguments 
 	go func() {
 		// Linux kills the child when the thread that started it exits.
 		runtime.LockOSThread()
+		defer runtime.UnlockOSThread() // A locked thread would exit, and kill the children that it started for other goroutines.
 		defer close(exited)
 		err := command.Start()
 		started <- err

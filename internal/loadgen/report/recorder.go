@@ -76,12 +76,29 @@ func (r *Recorder) AddDelay(edge string, sample DelaySample) {
 	r.report.DelayFromListing = r.report.DelayFromListing || sample.FromListing
 }
 
-func (r *Recorder) AddListingDelay(edge string, uploadStart, listingTime time.Time) {
+// addSample records value, which belongs to eventTime, in the histograms that selectHistogram returns.
+func (r *Recorder) addSample(edge string, eventTime time.Time, value time.Duration, selectHistogram func(*Measurements) *Histogram) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, measurements := range r.listMeasurements(edge, uploadStart) {
-		measurements.ListingDelay.Record(listingTime.Sub(uploadStart), 1)
+	for _, measurements := range r.listMeasurements(edge, eventTime) {
+		selectHistogram(measurements).Record(value, 1)
 	}
+}
+
+func (r *Recorder) AddListingDelay(edge string, uploadStart, listingTime time.Time) {
+	r.addSample(edge, uploadStart, listingTime.Sub(uploadStart), func(m *Measurements) *Histogram { return &m.ListingDelay })
+}
+
+func (r *Recorder) AddFirstPartDelay(edge string, uploadStart time.Time, delay time.Duration) {
+	r.addSample(edge, uploadStart, delay, func(m *Measurements) *Histogram { return &m.FirstPartDelay })
+}
+
+func (r *Recorder) AddStall(edge string, duration time.Duration) {
+	r.addSample(edge, time.Now(), duration, func(m *Measurements) *Histogram { return &m.StallDuration })
+}
+
+func (r *Recorder) AddHandoff(edge string, delay time.Duration) {
+	r.addSample(edge, time.Now(), delay, func(m *Measurements) *Histogram { return &m.HandoffDelay })
 }
 
 func (r *Recorder) AddStartup(startup time.Duration) {

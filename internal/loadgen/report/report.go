@@ -23,6 +23,9 @@ const (
 	RefusesJoinsOnly  Promise = "P6"
 )
 
+// IncidentDuration is the time in which a viewer's failures and stalls are attributed to one fault.
+const IncidentDuration = 10 * time.Second
+
 // maxExampleCount bounds the messages kept per promise and for errors.
 const maxExampleCount = 5
 
@@ -34,6 +37,8 @@ type Counters struct {
 	Refusals int64 `json:"refusals,omitzero"`
 	// NeverStarted counts the sessions that ended without a segment.
 	NeverStarted int64 `json:"never_started,omitzero"`
+	// Completions counts the sessions that started and have ended.
+	Completions int64 `json:"completions,omitzero"`
 	// Segments and Bytes count verified segment responses.
 	Segments int64 `json:"segments,omitzero"`
 	Bytes    int64 `json:"bytes,omitzero"`
@@ -43,6 +48,8 @@ type Counters struct {
 	Stalls         int64 `json:"stalls,omitzero"`
 	FailoverStalls int64 `json:"failover_stalls,omitzero"`
 	EncoderStalls  int64 `json:"encoder_stalls,omitzero"`
+	// RepeatedStalls counts the stalls within IncidentDuration of the session's previous one, if no outage exempts either.
+	RepeatedStalls int64 `json:"repeated_stalls,omitzero"`
 	// StalledViewers counts the sessions with at least one stall.
 	StalledViewers int64 `json:"stalled_viewers,omitzero"`
 	// SlowViewerStalls counts the stalls of rate-limited viewers.
@@ -67,6 +74,8 @@ func (c *Counters) add(other Counters) {
 	c.Joins += other.Joins
 	c.Refusals += other.Refusals
 	c.NeverStarted += other.NeverStarted
+	c.Completions += other.Completions
+	c.RepeatedStalls += other.RepeatedStalls
 	c.Segments += other.Segments
 	c.Bytes += other.Bytes
 	c.Stalls += other.Stalls
@@ -99,6 +108,12 @@ type Measurements struct {
 	// first playlist that lists it, with one sample per server and segment. For
 	// a server that lists only what it holds, it bounds the upload-to-edge delay.
 	ListingDelay Histogram `json:"listing_delay,omitzero"`
+	// FirstPartDelay is PartDelay for each server's first delivery of a part. It bounds the upload-to-edge delay.
+	FirstPartDelay Histogram `json:"first_part_delay,omitzero"`
+	// StallDuration has one sample per stall, without the time that an encoder outage exempts, and none for EncoderStalls.
+	StallDuration Histogram `json:"stall_duration,omitzero"`
+	// HandoffDelay is the time that a viewer took to move between two load generators. The other delays include it.
+	HandoffDelay Histogram `json:"handoff_delay,omitzero"`
 }
 
 // Merge adds other to m.
@@ -107,6 +122,9 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.Delay.Merge(other.Delay)
 	m.PartDelay.Merge(other.PartDelay)
 	m.ListingDelay.Merge(other.ListingDelay)
+	m.FirstPartDelay.Merge(other.FirstPartDelay)
+	m.StallDuration.Merge(other.StallDuration)
+	m.HandoffDelay.Merge(other.HandoffDelay)
 }
 
 // computeWorstDelay returns the greater of the quantiles of Delay and PartDelay.
@@ -159,6 +177,9 @@ type Report struct {
 	// Checksums holds the CRC-32 of each recent segment by rendition and MSN,
 	// so that Merge can compare what different machines received.
 	Checksums map[string]map[int64]uint32 `json:"checksums,omitempty"`
+	// Displaced, if not nil, holds instead of this Report the events within IncidentDuration after a viewer's
+	// failed request, under the edge that failed. Merge ignores it.
+	Displaced *Report `json:"displaced,omitempty"`
 }
 
 // New returns an empty Report.

@@ -19,7 +19,15 @@ const (
 // fetchURL follows redirects and returns the final URL and its 200 response.
 // Errors name only the host and the file, since a path may contain a token.
 func (v *viewer) fetchURL(url location, timeouts httpclient.Timeouts, sink httpclient.Sink) (location, httpclient.Response, error) {
-	for redirectCount := 0; ; redirectCount++ {
+	redirectCount := 0
+	if v.pending != nil {
+		url, redirectCount, v.pending = v.pending.url, v.pending.redirectCount, nil
+	}
+	for ; ; redirectCount++ {
+		if handoff := v.options.Handoff; handoff != nil && !handoff.IsLocal(url.server.Host) {
+			v.pending = &pendingRequest{url, redirectCount, time.Now()}
+			return url, httpclient.Response{}, errRemoteServer
+		}
 		response, err := v.client.Get(url.server, url.target, timeouts, sink)
 		if err == nil && response.Status/100 == 3 && response.Location != "" && redirectCount < maxRedirectCount {
 			if next, err := url.resolveURI(response.Location); err == nil {

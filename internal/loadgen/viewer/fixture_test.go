@@ -86,7 +86,7 @@ func (f *fixture) startLoad(server *httptest.Server, options Options) *Load {
 	if options.Viewers == 0 {
 		options.Viewers = 10
 	}
-	options.TLS, options.KeepSessions = &tls.Config{InsecureSkipVerify: true}, true
+	options.TLS, options.KeepSessions = &tls.Config{InsecureSkipVerify: true}, options.Handoff == nil
 	load, err := Start(options)
 	if err != nil {
 		f.t.Fatal(err)

@@ -19,6 +19,8 @@ type history struct {
 	lastArrival  time.Time
 	playback
 	hasStalled bool
+	// stallTime is the end of the last stall that no outage exempts.
+	stallTime time.Time
 	// failureTime and failoverTime are the times of the last failed request and of the last failover.
 	failureTime, failoverTime time.Time
 }
@@ -48,6 +50,7 @@ func (h *history) recordRefusal() {
 
 func (h *history) recordFailure(err error) {
 	h.failureTime = time.Now()
+	h.viewer.selectRecorder()
 	h.viewer.editSession(func(session *report.Session) {
 		session.Failures = append(session.Failures, report.Failure{Time: h.failureTime, Status: getStatus(err), Message: err.Error()})
 	})
@@ -174,6 +177,9 @@ func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegmen
 	if sample.Blocking && verified.synthetic && !sample.UsesParts && msn >= v.video.firstNewMSN {
 		v.recorder.AddListingDelay(v.edge, sample.UploadStart, v.video.loadTime)
 	}
+	if listed.isPart && verified.synthetic && v.video.rendition.observePart(v.video.finalURL.server.Host, sample.UploadStart) {
+		v.recorder.AddFirstPartDelay(v.edge, sample.UploadStart, sample.Delay)
+	}
 	if limit := v.getMaxDelay(); sample.Delay > limit {
 		h.addViolation(report.BoundedDelay, "MSN %d arrived after %s, limit %v", msn, report.FormatDelay(sample.Delay), limit)
 	}
@@ -195,13 +201,14 @@ func (h *history) recordArrival(now time.Time) {
 		if v.video.usesParts {
 			h.addCounters(report.Counters{PartJoins: 1})
 		}
-		v.recorder.AddPlaying(1)
+		v.load.recorder.AddPlaying(1)
 		if !v.profile.slow {
 			v.recorder.AddStartup(now.Sub(h.joinTime))
 		}
 	}
 	h.lastArrival = now
 	h.segmentCount++
+	v.selectRecorder()
 }
 
 // hasSlowLink reports whether the viewer's own link exempts its stalls.
@@ -245,8 +252,19 @@ func (h *history) recordStall(stall report.Interval) {
 	if h.viewer.video.usesParts {
 		counters.PartStalls = 1
 	}
+	var countedDuration time.Duration
+	for _, part := range stall.ExcludeOutages(h.outage) {
+		countedDuration += part.Duration()
+	}
+	if countedDuration > 0 {
+		if stall.Start.Sub(h.stallTime) < report.IncidentDuration {
+			counters.RepeatedStalls = 1
+		}
+		h.stallTime = stall.End
+		h.viewer.recorder.AddStall(h.viewer.edge, countedDuration)
+	}
 	switch {
-	case len(stall.ExcludeOutages(h.outage)) == 0:
+	case countedDuration == 0:
 		counters.EncoderStalls = 1
 	case h.failoverTime.After(h.lastArrival):
 		counters.FailoverStalls = 1
@@ -271,7 +289,8 @@ func (h *history) recordEnd(endTime time.Time) {
 		}
 		return
 	}
-	v.recorder.AddPlaying(-1)
+	v.load.recorder.AddPlaying(-1)
+	h.addCounters(report.Counters{Completions: 1})
 	if endTime.IsZero() || v.profile.slow {
 		return
 	}

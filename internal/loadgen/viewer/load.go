@@ -26,6 +26,8 @@ type Load struct {
 	recorder  *report.Recorder
 	log       sessionLog
 	playlists playlistCache
+	// displacedRecorder stays empty unless Options.SeparateDisplaced is set.
+	displacedRecorder *report.Recorder
 	// renditions maps a renditionState's name to it.
 	renditions sync.Map
 	// highestOnly makes every viewer switch to the highest rendition.
@@ -47,6 +49,7 @@ func Start(options Options) (*Load, error) {
 		return nil, err
 	}
 	load := &Load{options: options, recorder: report.NewRecorder(options.Viewers, options.ClockOffset)}
+	load.displacedRecorder = report.NewRecorder(0, options.ClockOffset)
 	for _, text := range options.URLs {
 		joinURL, err := parseLocation(text)
 		if err != nil {
@@ -59,6 +62,9 @@ func Start(options Options) (*Load, error) {
 	}
 	load.running, load.stopRunning = context.WithCancel(context.Background())
 	load.viewers.Go(func() { load.startViewers(time.Now()) })
+	if options.Handoff != nil {
+		load.viewers.Go(load.playArrivals)
+	}
 	return load, nil
 }
 
@@ -82,7 +88,7 @@ func (l *Load) startViewers(start time.Time) {
 		random := rand.New(rand.NewPCG(l.options.Seed, uint64(index)))
 		l.viewers.Go(func() {
 			for l.running.Err() == nil {
-				if streamEnded := newViewer(l, profile, random).runSession(); streamEnded {
+				if isLastSession := newViewer(l, profile, random).runSession(); isLastSession {
 					return
 				}
 			}
@@ -164,6 +170,9 @@ func (l *Load) Stop() *report.Report {
 		l.stopRunning()
 		l.viewers.Wait()
 		l.finalReport = l.recorder.FinishReport(l.stopTime)
+		if l.options.SeparateDisplaced {
+			l.finalReport.Displaced = l.displacedRecorder.FinishReport(l.stopTime)
+		}
 	})
 	return l.finalReport
 }

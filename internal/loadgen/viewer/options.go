@@ -84,6 +84,10 @@ type Options struct {
 	// GetLinkRate, if not nil, returns the bits per second of the link of viewer number index.
 	// Its stalls on a rendition above that rate count as those of a slow viewer.
 	GetLinkRate func(index int) float64
+	// SeparateDisplaced moves what follows a viewer's failed request to Report.Displaced.
+	SeparateDisplaced bool
+	// Handoff, if not nil, restricts the Load to the servers of its machine.
+	Handoff *Handoff
 }
 
 // applyDefaults returns o with its defaults, or the first invalid value as an error.
@@ -106,6 +110,8 @@ func (o Options) applyDefaults() (Options, error) {
 		return o, fmt.Errorf("source addresses %v: expected an IPv4 range", o.SourceAddresses)
 	case o.Adaptive && (len(o.RenditionWeights) > 0 || o.SwitchInterval > 0):
 		return o, errors.New("adaptive viewers choose their renditions: expected no rendition weights and no switch interval")
+	case o.Handoff != nil && (o.Adaptive || o.KeepSessions || o.ForgetRedirects || o.SwitchInterval > 0 || o.SessionDuration > 0):
+		return o, errors.New("handoff: expected no adaptation, session records, forgotten redirects, switch interval or session duration")
 	case !(o.JoinRate > 0):
 		return o, fmt.Errorf("join rate %v: expected above 0", o.JoinRate)
 	case !(o.PollingFraction >= 0 && o.PollingFraction <= 1):

@@ -38,6 +38,8 @@ type viewer struct {
 	client       *httpclient.Pool
 	playlistSink playlistSink
 	verifier     verifier
+	// pending is nil except from the start of a handoff until the next request.
+	pending *pendingRequest
 
 	// edge is the server at which the session joined.
 	edge           string
@@ -76,9 +78,9 @@ func newViewer(load *Load, profile viewerProfile, random *rand.Rand) *viewer {
 	return v
 }
 
-// runSession joins and plays until the session's time is up, the Load stops or
-// the stream ends. It returns true in the last case.
-func (v *viewer) runSession() (streamEnded bool) {
+// runSession joins and plays until the session's time is up or the Load stops. It returns
+// true if the stream ends first, or the viewer continues in another Load.
+func (v *viewer) runSession() (isLastSession bool) {
 	ctx, abort := context.WithCancel(context.Background())
 	defer abort()
 	v.ctx = ctx
@@ -97,7 +99,11 @@ func (v *viewer) runSession() (streamEnded bool) {
 		}
 	})()
 
-	if !v.join() {
+	if v.levels == nil && !v.join() {
+		if v.pending != nil && !v.options.Handoff.IsLocal(v.pending.url.server.Host) {
+			v.sendHandoff()
+			return true
+		}
 		v.history.recordEnd(time.Now())
 		return false
 	}
@@ -114,6 +120,9 @@ func (v *viewer) runSession() (streamEnded bool) {
 		switch err := v.advancePlayback(); {
 		case err == nil:
 			v.failureCount = 0
+		case errors.Is(err, errRemoteServer):
+			v.sendHandoff()
+			return true
 		case errors.Is(err, errStreamEnded):
 			v.history.recordEnd(time.Time{})
 			return true
@@ -148,13 +157,13 @@ func (v *viewer) findEndTime(leaveTime time.Time) (endTime time.Time, over bool)
 
 func (v *viewer) getMaxDelay() time.Duration { return cmp.Or(v.options.MaxDelay, 6*v.targetDuration) }
 
-// join requests the join URL until it is admitted. It returns false if the Load stops first.
+// join requests the join URL until it is admitted. It returns false if the Load stops first, or a handoff is due.
 func (v *viewer) join() bool {
 	for v.load.running.Err() == nil {
 		v.history.recordJoinAttempt()
 		err := v.requestJoin()
-		if err == nil {
-			return true
+		if err == nil || errors.Is(err, errRemoteServer) {
+			return err == nil
 		}
 		pause := retryDelay
 		if refusal := findRefusal(err); refusal != nil {

@@ -7,14 +7,13 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/segrelay/segrelay/bench/internal/certificate"
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
@@ -97,12 +96,7 @@ func (w *workspace) writeCertificate(useRSA bool) error {
 	if err != nil {
 		return err
 	}
-	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotBefore: time.Now(), NotAfter: time.Now().AddDate(1, 0, 0)}
-	certificateDER, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	return errors.Join(certificateErr, keyErr,
-		os.WriteFile(w.certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o600),
-		os.WriteFile(w.keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600))
+	return certificate.WriteSelfSigned(w.certificatePath, w.keyPath, key, "localhost")
 }
 
 // coreLayout assigns cores to the edge, to everything upstream of it, and to the viewers.

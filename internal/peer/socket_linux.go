@@ -5,13 +5,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/transport/congestion"
 )
 
 // configureSocket selects BBR, which keeps its congestion window across idle time and random loss.
 // A kernel that refuses BBR keeps its default. It also sets unacknowledgedTimeout. Accepted sockets inherit both.
 func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
-		_ = selectCongestionControl(fd, "bbr")
+		_ = congestion.SelectAlgorithm(int(fd), "bbr")
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	})
 }
@@ -22,7 +24,7 @@ func checkCongestionControl(listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	_ = socket.Control(func(fd uintptr) { err = selectCongestionControl(fd, "bbr") })
+	_ = socket.Control(func(fd uintptr) { err = congestion.SelectAlgorithm(int(fd), "bbr") })
 	return err
 }
 
@@ -32,14 +34,5 @@ func restartCongestionControl(connection net.Conn) {
 	if err != nil {
 		return
 	}
-	_ = socket.Control(func(fd uintptr) {
-		if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
-			_ = selectCongestionControl(fd, "reno") // Selecting the algorithm in use would do nothing.
-			_ = selectCongestionControl(fd, name)
-		}
-	})
-}
-
-func selectCongestionControl(fd uintptr, name string) error {
-	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	_ = socket.Control(func(fd uintptr) { congestion.RestartBBR(int(fd)) })
 }

@@ -31,10 +31,9 @@ type Request struct {
 	UserAgent      string
 	CMCDRequest    string
 	CMCDStatus     string
-	// ForwardedFor (X-Forwarded-For) and Forwarded hold all of their values, joined with ", ". Only
+	// ForwardedFor (X-Forwarded-For) holds all of its values, joined with ", ". Only
 	// the last elements, which trusted proxies appended, are reliable.
 	ForwardedFor string
-	Forwarded    string
 
 	// PeerAddress is the remote address of the connection. An IPv4 address is never IPv4-mapped.
 	PeerAddress netip.Addr

@@ -54,14 +54,13 @@ func (r *Request) SetField(name, value string, seen *FieldSet) {
 		{"range", &r.Range},
 		{"user-agent", &r.UserAgent},
 		{"x-forwarded-for", &r.ForwardedFor},
-		{"forwarded", &r.Forwarded},
 		{"cmcd-request", &r.CMCDRequest},
 		{"cmcd-status", &r.CMCDStatus},
 	} {
 		if bit := FieldSet(1) << index; IsField(name, field.name) {
 			if *seen&bit == 0 {
 				*field.value = value
-			} else if field.value == &r.ForwardedFor || field.value == &r.Forwarded {
+			} else if field.value == &r.ForwardedFor {
 				*field.value += ", " + value
 			}
 			*seen |= bit

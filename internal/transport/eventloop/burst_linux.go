@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/segrelay/segrelay/internal/transport/congestion"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/shaper"
 )
 
 // framingBytes is the allowance in each write for a response header and for the framing of its records.
@@ -19,7 +21,7 @@ func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time
 	if c.path.MinRoundTripTime >= nearbyRoundTripTime {
 		c.samplePath()
 		if c.shaper.PlanRestart(c.loop.now, c.path.socket, e.BodyBytes) {
-			restartBBR(c.fd)
+			congestion.RestartBBR(c.fd)
 			c.samplePath()
 		}
 		write := c.shaper.PlanWrite(c.loop.now, c.path.socket, e.BodyBytes, e.DueAt.Sub(e.ReadyAt))
@@ -27,7 +29,7 @@ func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time
 			return write.BurstBytes - framingBytes, write.NextAt
 		}
 	} else {
-		c.burstBytes = scheduler.MaxBurstBytes
+		c.burstBytes = shaper.MaxBurstBytes
 	}
 	return max(min(c.measureSendRoom(), maxWriteBytes), 8*framingBytes) - framingBytes, time.Time{}
 }
@@ -47,7 +49,7 @@ func (c *connection) waitForNextWrite(nextAt time.Time) error {
 }
 
 func (c *connection) allowsLargestBursts() bool {
-	return c.burstBytes+c.path.socket.PacketBytes > scheduler.MaxBurstBytes
+	return c.burstBytes+c.path.socket.PacketBytes > shaper.MaxBurstBytes
 }
 
 // sendBursts is sendBytes, except that TCP joins at most burstBytes into one offloaded packet.

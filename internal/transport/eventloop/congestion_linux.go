@@ -1,10 +1,11 @@
 package eventloop
 
 import (
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/segrelay/segrelay/internal/transport/congestion"
 )
 
 // nearbyRoundTripTime separates peers on the same host or LAN, such as a load balancer, from others.
@@ -17,10 +18,9 @@ const nearbyRoundTripTime = time.Millisecond
 // nearbyRoundTripTime, its timer for each packet nearly doubles the CPU cost. A socket that has ever
 // used BBR keeps that timer, so sockets start without it (journal/congestion-control.md).
 func prepareCongestionControl(listenerFD int) (string, error) {
-	name, err := unix.GetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	if err == nil && strings.HasPrefix(name, "bbr") {
-		// Every user may select Reno. If that fails, every peer keeps BBR.
-		_ = unix.SetsockoptString(listenerFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	if name, isBBR := congestion.FindBBR(listenerFD); isBBR {
+		// If this fails, every peer keeps BBR.
+		_ = congestion.SelectAlgorithm(listenerFD, "reno")
 		return name, nil
 	}
 	probeFD, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -28,20 +28,10 @@ func prepareCongestionControl(listenerFD int) (string, error) {
 		return "", err
 	}
 	defer unix.Close(probeFD)
-	if err := unix.SetsockoptString(probeFD, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
+	if err := congestion.SelectAlgorithm(probeFD, "bbr"); err != nil {
 		return "", err
 	}
 	return "bbr", nil
-}
-
-// restartBBR returns the socket fd to BBR's startup phase. Other algorithms are not changed.
-func restartBBR(fd int) {
-	name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	if err == nil && strings.HasPrefix(name, "bbr") {
-		// Linux initializes an algorithm only when it changes. This process has selected name before, and may select Reno.
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
-	}
 }
 
 // selectForDistantPeer selects algorithm for the socket fd, unless its handshake took less than
@@ -50,6 +40,6 @@ func selectForDistantPeer(fd int, algorithm string, threshold time.Duration) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	// Rtt is 0 when the handshake gave no sample.
 	if err != nil || info.Rtt == 0 || time.Duration(info.Rtt)*time.Microsecond >= threshold {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // The initial algorithm works too.
+		_ = congestion.SelectAlgorithm(fd, algorithm) // The initial algorithm works too.
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/http1"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/shaper"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -65,8 +66,8 @@ type connection struct {
 	task   scheduler.Task
 	class  scheduler.Class
 	meter  scheduler.RequestMeter
-	shaper scheduler.Shaper
-	// burstBytes is that of the latest scheduler.Write.
+	shaper shaper.Shaper
+	// burstBytes is that of the latest shaper.Write.
 	burstBytes int
 	// pacingTask is in the loop's paced queue between two bursts.
 	pacingTask scheduler.Task
@@ -80,7 +81,7 @@ type connection struct {
 
 func newConnection(loop *eventLoop, fd int, id int32) *connection {
 	c := &connection{loop: loop, fd: fd, id: id, isWritable: true, class: scheduler.ClassJoining}
-	c.task.Run, c.pacingTask.Run, c.burstBytes = c.runTurn, c.schedule, scheduler.MaxBurstBytes
+	c.task.Run, c.pacingTask.Run, c.burstBytes = c.runTurn, c.schedule, shaper.MaxBurstBytes
 	if loop.options.TLS == nil {
 		c.protocol = http1.New(c, &loop.output)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/poller"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/shaper"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -161,7 +162,7 @@ func (l *eventLoop) park() {
 		considerDeadline(l.sweepAt)
 	}
 	if !l.paced.IsEmpty() {
-		considerDeadline(l.now.Add(scheduler.PacingResolution))
+		considerDeadline(l.now.Add(shaper.PacingResolution))
 	}
 	if len(l.unacknowledged) > 0 {
 		considerDeadline(l.sampleAt)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
-	"github.com/segrelay/segrelay/internal/transport/scheduler"
+	"github.com/segrelay/segrelay/internal/transport/shaper"
 )
 
 // sampleLead is how long before each multiple of PathSampleInterval on the wall clock the loops sample.
@@ -27,7 +27,7 @@ type pathState struct {
 	retransmittedBytes, reportedRetransmittedBytes int64
 	// deliveries lists the observed responses that are written but not acknowledged, in order.
 	deliveries []pendingDelivery
-	socket     scheduler.SocketState
+	socket     shaper.SocketState
 	// isListed is set while the connection is in the loop's unacknowledged.
 	isListed bool
 }
@@ -111,7 +111,7 @@ func (c *connection) samplePath() {
 	path.IsApplicationLimited = (*[8]byte)(unsafe.Pointer(&info))[7]&1 != 0
 
 	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
-	path.socket = scheduler.SocketState{
+	path.socket = shaper.SocketState{
 		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), DeliveryRate: path.DeliveryRate, PeakDeliveryRate: path.PeakDeliveryRate,
 		AcknowledgedBytes: acknowledgedBytes, RetransmittedBytes: int64(info.Bytes_retrans),
 		UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),

@@ -105,7 +105,6 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		CMCDRequest:    source.Header.Get("CMCD-Request"),
 		CMCDStatus:     source.Header.Get("CMCD-Status"),
 		ForwardedFor:   strings.Join(source.Header.Values("X-Forwarded-For"), ", "),
-		Forwarded:      strings.Join(source.Header.Values("Forwarded"), ", "),
 		ReceivedAt:     now,
 	}
 	if peer, err := netip.ParseAddrPort(source.RemoteAddr); err == nil {

@@ -33,7 +33,7 @@ func TestRequestReachesHandler(t *testing.T) {
 		request.Header = http.Header{
 			"Range": {"bytes=1-2", "bytes=3-4"}, "If-Range": {"a"}, "If-None-Match": {"b"},
 			"Accept-Encoding": {"gzip"}, "Authorization": {"Bearer " + strings.Repeat("t", 8000)}, "User-Agent": {"player"},
-			"X-Forwarded-For": {"192.0.2.1", "192.0.2.2"}, "Forwarded": {"for=192.0.2.3"},
+			"X-Forwarded-For": {"192.0.2.1", "192.0.2.2"},
 		}
 		response, err := f.client.Do(request)
 		requireNoError(t, err)
@@ -43,8 +43,8 @@ func TestRequestReachesHandler(t *testing.T) {
 			Method: "OPTIONS", Path: "/a%20b//../c", Query: "d=%2F&e", Host: "edge.example", Range: "bytes=1-2",
 			IfRange: "a", IfNoneMatch: "b", AcceptEncoding: "gzip", UserAgent: "player",
 			Authorization: request.Header.Get("Authorization"), ReceivedAt: actual.ReceivedAt,
-			ForwardedFor: "192.0.2.1, 192.0.2.2", Forwarded: "for=192.0.2.3",
-			PeerAddress: netip.MustParseAddr("127.0.0.1"), RoundTripTime: actual.RoundTripTime,
+			ForwardedFor: "192.0.2.1, 192.0.2.2",
+			PeerAddress:  netip.MustParseAddr("127.0.0.1"), RoundTripTime: actual.RoundTripTime,
 		}
 		if actual != expected || actual.ReceivedAt.IsZero() {
 			t.Errorf("expected %+v, got %+v", expected, actual)

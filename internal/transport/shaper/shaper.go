@@ -1,4 +1,5 @@
-package scheduler
+// Package shaper sizes and times the bursts of one connection. It does no I/O and reads no clock.
+package shaper
 
 import "time"
 
@@ -11,7 +12,7 @@ const (
 	slowLineBurstDuration = 3 * time.Millisecond
 	// A line is slow if a body takes longer than both slowTransferTime and 1/slowBufferDivisor of the
 	// viewer's buffer. Both are about a third of a segment's duration.
-	slowTransferTime  = deliveryHorizon / 3
+	slowTransferTime  = time.Second / 3
 	slowBufferDivisor = 8
 	// slowStartBytes is how much a connection delivers before TCP has found the rate of a fast line. A
 	// slow line needs half.
@@ -65,7 +66,7 @@ func (s *Shaper) PlanRestart(now time.Time, socket SocketState, bodyBytes int) b
 	hasCollapsed := isSlow && socket.PacingRate < s.peakRate/collapseDivisor
 	// A queue that grows during BBR's startup, whose gain exceeds 2, ends it below the line's rate.
 	endedStartupEarly := s.restartedAt.IsZero() && socket.InterfaceDelay > 0 && socket.PacingRate < 2*s.peakRate &&
-		float64(socket.PacingRate)*deliveryHorizon.Seconds() < float64(bodyBytes)
+		socket.PacingRate < int64(bodyBytes)
 	if !hasCollapsed && !endedStartupEarly || now.Sub(s.restartedAt) < minRestartInterval {
 		return false
 	}

@@ -1,4 +1,4 @@
-package scheduler
+package shaper
 
 import (
 	"math"
@@ -7,6 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 )
+
+var start = time.Unix(1e9, 0)
 
 func describeLine(megabitsPerSecond int64) SocketState {
 	rate := megabitsPerSecond * 1e6 / 8

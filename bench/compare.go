@@ -38,7 +38,7 @@ func (c *compareCommand) Run(ctx context.Context) error {
 		if _, err := c.listServers("", io.Discard); err != nil {
 			return err
 		}
-		return runIsolated(ctx)
+		return c.runIsolated(ctx)
 	}
 	w, err := openWorkspace(c.trialFlags)
 	if err != nil {

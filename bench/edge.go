@@ -21,7 +21,7 @@ type edgeCommand struct {
 
 func (c *edgeCommand) Run(ctx context.Context) error {
 	if !network.IsIsolated() && (slices.Contains(c.Protocols, household) || c.LinesAlone || len(c.Sysctl) > 0) {
-		return runIsolated(ctx)
+		return c.runIsolated(ctx)
 	}
 	w, err := openWorkspace(c.trialFlags)
 	if err != nil {

@@ -32,12 +32,12 @@ type workloadFlags struct {
 }
 
 // runIsolated repeats this command in a network namespace of its own.
-func runIsolated(ctx context.Context) error {
+func (f trialFlags) runIsolated(ctx context.Context) error {
 	if err := network.CheckSupport(); err != nil {
 		return fmt.Errorf("%w; the loopback scenarios, such as plain, need no privileges", err)
 	}
-	// The namespace cannot reach a module proxy.
-	if err := network.RunCommand("go", "list", "-deps", mainPackage); err != nil {
+	// The namespace cannot reach a package registry.
+	if err := f.buildCheckout(os.DevNull); err != nil {
 		return err
 	}
 	command := network.NewIsolatedCommand(ctx, os.Args[1:]...)

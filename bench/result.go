@@ -30,7 +30,7 @@ type result struct {
 	HeldP99 time.Duration `json:"held_p99_ns,omitzero"`
 	// MemoryMB has a sample every 30 s and one at the end.
 	MemoryMB []float64 `json:"memory_mb"`
-	// SocketMemoryMB is the peak of all TCP buffers on the machine, the viewers' included.
+	// SocketMemoryMB is the peak of the unacknowledged bytes in all TCP sockets.
 	SocketMemoryMB float64           `json:"socket_memory_mb"`
 	Refusals       int64             `json:"refusals"`
 	Emulator       emulator.Counters `json:"emulator,omitzero"`

@@ -221,18 +221,21 @@ func sampleInterval(ctx context.Context, start time.Time, duration time.Duration
 	}
 	sleepUntil(ctx, start)
 	before, earlierCounters := readTimes(), readCounters()
-	const sampleCount = 50 // per second; a burst lasts about 100 ms
-	for index := 1; index <= sampleCount*int(duration.Seconds()); index++ {
-		if err := sleepUntil(ctx, start.Add(time.Duration(index)*time.Second/sampleCount)); err != nil {
+	// socketSampleInterval does not divide a second, so the samples cover every phase of the bursts.
+	const socketSampleInterval, memorySampleInterval = 230 * time.Millisecond, 30 * time.Second
+	for elapsed := socketSampleInterval; elapsed < duration-socketSampleInterval; elapsed += socketSampleInterval {
+		if err := sleepUntil(ctx, start.Add(elapsed)); err != nil {
 			return cpuTimes{}, err
 		}
-		if byteCount, err := usage.ReadSocketMemory(); err == nil {
-			measured.SocketMemoryMB = max(measured.SocketMemoryMB, float64(byteCount)/1e6)
+		if time.Since(start) < elapsed+socketSampleInterval/2 { // With many sockets, a sample outlasts the interval.
+			byteCount, err := usage.ReadSendQueueBytes()
+			measured.SocketMemoryMB, failures = max(measured.SocketMemoryMB, float64(byteCount)/1e6), append(failures, err)
 		}
-		if index%(30*sampleCount) == sampleCount/2 && index > sampleCount {
+		if elapsed%memorySampleInterval < socketSampleInterval {
 			readMemory()
 		}
 	}
+	failures = append(failures, sleepUntil(ctx, start.Add(duration)))
 	after := readTimes()
 	measured.Emulator = readCounters().Sub(earlierCounters)
 	readMemory()

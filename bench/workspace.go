@@ -33,6 +33,7 @@ const mainPackage = "github.com/segrelay/segrelay/cmd/segrelay"
 // trialFlags are the flags of the commands that measure one edge.
 type trialFlags struct {
 	Binary    string        `type:"existingfile" placeholder:"FILE" help:"Measure this segrelay binary, such as a release build, instead of the checkout."`
+	Cipher    string        `default:"openssl" enum:"openssl,go" help:"Cipher of the checkout's build. The release for amd64 has openssl, which needs micromamba and a C compiler."`
 	Viewers   int           `default:"1300" help:"Viewers at the reference load."`
 	Seconds   int           `default:"12" help:"Length of the measured interval."`
 	EdgeCores int           `default:"0" help:"Cores of the edge. 0 means 2, or 1 on a machine with fewer than 4."`
@@ -55,6 +56,17 @@ func (f trialFlags) buildTrial(w *workspace) trial {
 	}
 }
 
+// buildCheckout writes the checkout's binary to path.
+func (f trialFlags) buildCheckout(path string) error {
+	if f.Cipher == "go" {
+		return network.RunCommand("go", "build", "-o", path, mainPackage)
+	}
+	if err := network.RunCommand("deploy/with-openssl.sh", "go", "build", "-tags", "openssl", "-o", path, mainPackage); err != nil {
+		return fmt.Errorf("%w; --cipher go needs only Go", err)
+	}
+	return nil
+}
+
 // openWorkspace builds the checkout into a temporary directory, which the
 // caller removes with close.
 func openWorkspace(flags trialFlags) (*workspace, error) {
@@ -70,7 +82,7 @@ func openWorkspace(flags trialFlags) (*workspace, error) {
 		directory: directory, binary: filepath.Join(directory, "segrelay"), cores: cores, machine: usage.DescribeMachine(),
 		certificatePath: filepath.Join(directory, "certificate.pem"), keyPath: filepath.Join(directory, "key.pem"),
 	}
-	err = errors.Join(network.RunCommand("go", "build", "-o", w.binary, mainPackage), w.writeCertificate(flags.Workload.RSA))
+	err = errors.Join(flags.buildCheckout(w.binary), w.writeCertificate(flags.Workload.RSA))
 	if network.IsIsolated() {
 		err = errors.Join(err, applyKernelSettings(flags.Sysctl))
 	}

@@ -67,22 +67,17 @@ func (g Group) ReadMemory() (int64, error) {
 	return total, nil
 }
 
-// ReadSocketMemory returns the bytes in all TCP buffers of the machine.
-func ReadSocketMemory() (int64, error) {
+// ReadSendQueueBytes returns the unacknowledged bytes of all IPv4 TCP sockets in the network namespace.
+func ReadSendQueueBytes() (int64, error) {
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, err
 	}
-	sockets, err := filesystem.NetSockstat()
+	sockets, err := filesystem.NetTCPSummary()
 	if err != nil {
 		return 0, err
 	}
-	for _, protocol := range sockets.Protocols {
-		if protocol.Protocol == "TCP" && protocol.Mem != nil {
-			return int64(*protocol.Mem * os.Getpagesize()), nil
-		}
-	}
-	return 0, nil
+	return int64(sockets.TxQueueLength), nil
 }
 
 var modelName = regexp.MustCompile(`model name\s*: (.*)`)

@@ -3,10 +3,27 @@ package session
 import (
 	"cmp"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
 )
 
 // UseParts makes the session reserve the requests of a viewer of parts from now on.
 func (s *Session) UseParts() { s.usesParts.Store(true) }
+
+// IsJoining reports whether the session has requested nothing since its join.
+func (s *Session) IsJoining() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isActive && s.claim.Phase == admission.PhaseJoined
+}
+
+// GetThroughput returns the bytes a second of the latest timed transfer, including one round trip, or 0 without one.
+func (s *Session) GetThroughput() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	latest := &s.transfers.latest
+	return float64(latest.ByteCount) / max(latest.ReceivedAt.Sub(latest.RequestedAt), timingError).Seconds()
+}
 
 // SelectMedia returns media, or media.WithParts for a viewer of parts.
 func (s *Session) SelectMedia(media *Media) *Media {

@@ -57,6 +57,10 @@ func (r *run) buildMultivariant() *segment.Multivariant {
 	var groupEntries, variantEntries []segment.MultivariantEntry
 	for _, variant := range variants {
 		attributes := variant.formatVariantAttributes(audioRenditions)
+		// Without the attribute, Shaka Player searches three whole segments for captions, and that time adds to its latency.
+		if variant.main.isVideo() && !slices.ContainsFunc(variants, func(other *rendition) bool { return other.hasCaptions }) {
+			attributes += ",CLOSED-CAPTIONS=NONE"
+		}
 		if len(audioRenditions) > 0 {
 			group := separateGroup
 			if variant.audio != nil {

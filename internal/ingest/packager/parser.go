@@ -36,6 +36,8 @@ type frameParser struct {
 	hasNewSets bool
 	// hasKeyframe is true if nothing was lost since the last keyframe.
 	hasKeyframe bool
+	// hasCaptions is true once a frame has carried closed captions.
+	hasCaptions bool
 }
 
 // parseFrame returns a sample without a payload if frame has no picture or sound.
@@ -107,7 +109,7 @@ func (p *frameParser) scanUnits(codec Codec, units [][]byte) (hasKind [unitOther
 		if kind <= unitPPS && !hasKind[kind] && !bytes.Equal(unit, p.sets[kind]) {
 			p.sets[kind], p.hasNewSets = bytes.Clone(unit), true
 		}
-		hasKind[kind] = true
+		hasKind[kind], p.hasCaptions = true, p.hasCaptions || carriesCaptions(codec, unit)
 	}
 	return hasKind
 }

@@ -32,6 +32,8 @@ type rendition struct {
 	// hasOpenGOP is true after a leading picture. Their number varies, and with it the DTS of a keyframe.
 	hasOpenGOP bool
 	audioQueue []sample
+	// hasCaptions is main.parser.hasCaptions as of the last multivariant playlist.
+	hasCaptions bool
 
 	// mainFormat and audioFormat are those of init, which is nil until the first part.
 	mainFormat, audioFormat *format
@@ -51,7 +53,7 @@ type rendition struct {
 func newRendition(name string, source *Source, owner *run, main, audio *track) *rendition {
 	first, measured := main.probe[0], main.measureProbe()
 	created := &rendition{
-		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format,
+		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format, hasCaptions: main.parser.hasCaptions,
 		cutter: cutter{partTarget: max(owner.partTarget, computePartTarget(0, measured.frameDuration)), frameDuration: measured.frameDuration},
 	}
 	created.cutter.maxSegmentDuration = owner.getTargetDuration() + 499*time.Millisecond
@@ -198,6 +200,10 @@ func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (
 		changed := next.samples[0].format
 		media.Discontinuity = r.init != nil && len(r.run.renditions) == 1 && (changed.width != r.mainFormat.width || changed.height != r.mainFormat.height)
 		r.mainFormat, r.init = changed, nil
+		r.source.packager.output.Describe(r.run.buildMultivariant())
+	}
+	if r.main.parser.hasCaptions && !r.hasCaptions {
+		r.hasCaptions = true
 		r.source.packager.output.Describe(r.run.buildMultivariant())
 	}
 	tracks := []fragmentTrack{{r.mainFormat, next.samples}}

@@ -111,7 +111,7 @@ func TestVideoContinuesWhenAudioStops(t *testing.T) {
 }
 
 func TestAudioLayouts(t *testing.T) {
-	const video = `CODECS="avc1.42c00b,mp4a.40.2",RESOLUTION=160x96,FRAME-RATE=25.000`
+	const video = `CODECS="avc1.42c00b,mp4a.40.2",RESOLUTION=160x96,FRAME-RATE=25.000,CLOSED-CAPTIONS=NONE`
 	for expected, connections := range map[string]map[string][2]int{
 		`audio: CODECS="mp4a.40.2"`: {"": {0, 1}},
 		`audio: TYPE=AUDIO,GROUP-ID="audio",NAME="audio",AUTOSELECT=YES,CHANNELS="2",LANGUAGE="eng",DEFAULT=YES
@@ -135,6 +135,23 @@ video: ` + video + `,AUDIO="alternative"`: {"": {1, 1}, "commentary": {0, 1}},
 		}
 		if actual := strings.Join(lines, "\n"); actual != expected {
 			t.Errorf("expected\n%s\ngot\n%s", expected, actual)
+		}
+	}
+}
+
+func TestVariantsDeclareNoCaptionsUntilOneCarriesThem(t *testing.T) {
+	for captionTime, expectedCount := range map[time.Duration]int{0: 0, 2 * time.Second: 0, time.Hour: 2} {
+		recorder, ladder := packagertest.NewRecorder(), newEncoder(0, 3*time.Second)
+		ladder.videoCount = 2
+		arrivals := ladder.generateFrames(recorder.AddSource("", "test"))
+		for index, next := range arrivals {
+			if next.Codec == packager.CodecH264 && next.ID == 1 && next.at == captionTime {
+				arrivals[index].Data = append([]byte(startCode+"\x06\x04\x0e\xb5\x00\x31GA94\x03\x41\xff\xfc\x94\x2c\xff\x80"), next.Data...)
+			}
+		}
+		writeFrames(arrivals)
+		if actual := fmt.Sprint(recorder.Multivariant); strings.Count(actual, "CLOSED-CAPTIONS=NONE") != expectedCount {
+			t.Errorf("caption at %s: expected %d variants without captions, got %s", captionTime, expectedCount, actual)
 		}
 	}
 }

@@ -28,6 +28,9 @@ const clockReaderScript = `{
     video.requestVideoFrameCallback(readFrame);
   };
   video.requestVideoFrameCallback(readFrame);
+  for (const type of ['playing', 'waiting', 'seeking', 'resize', 'ratechange']) {
+    video.addEventListener(type, () => console.info(type, 'at', video.currentTime, 'rate', video.playbackRate, 'latency', displayedFrames.at(-1)?.latency));
+  }
 }`
 
 // minFreeze is the shortest time between two displayed frames that counts as a freeze.
@@ -70,15 +73,15 @@ func measureScreen(t *testing.T, observed viewer, from time.Time) screenSummary 
 
 func summarizeFrames(frames []displayedFrame, from, to time.Time, logf func(string, ...any)) screenSummary {
 	summary := screenSummary{medianLatency: neverDelivered, p99Latency: neverDelivered}
+	var latencies []time.Duration
 	advanceTo := func(displayTime time.Time) {
 		gap := displayTime.Sub(from)
 		if gap >= minFreeze {
 			summary.freezeCount++
-			logf("freeze of %v from %s", gap, from.Format(logTimeFormat))
+			logf("freeze of %v from %s at a latency of %v", gap, from.Format(logTimeFormat), latencies[max(len(latencies)-1, 0):])
 		}
 		summary.longestGap, from = max(summary.longestGap, gap), displayTime
 	}
-	var latencies []time.Duration
 	for index, frame := range frames {
 		advanceTo(time.UnixMilli(frame.UnixMilliseconds))
 		latencies = append(latencies, time.Duration(frame.LatencyMilliseconds)*time.Millisecond)

@@ -1,69 +1,122 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
-	"os/exec"
-	"runtime"
+	"path/filepath"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/report"
-	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
-// runGenerator runs one segrelay load process from the join phase to the end,
-// and merges its report into the host's.
-func (r *hostRun) runGenerator(ctx context.Context, generator generatorPlan) error {
-	if !r.waitUntil(ctx, r.plan.Phases[r.plan.findPhase(phaseJoin)].Start) {
-		return nil
+// generateCommand is one load generator. It exchanges handoffs with its host on its standard input and output.
+type generateCommand struct {
+	hostFlags
+	Index       int           `required:"" help:"Index among the host's generators."`
+	ClockOffset time.Duration `required:"" help:"This host's clock minus the reference clock."`
+	Output      string        `required:"" help:"File for the report."`
+}
+
+func (c *generateCommand) Run(ctx context.Context) error {
+	p, hostIndex, err := c.readHostPlan()
+	if err != nil {
+		return err
 	}
-	viewerCount, hostViewerCount := generator.countViewers(), 0
-	for _, other := range r.host.Generators {
-		hostViewerCount += other.countViewers()
+	certificatePEM, err := os.ReadFile(filepath.Join(c.Dir, certificateFileName))
+	if err != nil {
+		return err
 	}
-	var weights []string
-	arguments := append([]string{"-n", strconv.Itoa(r.plan.GeneratorNice), r.binary, "load"}, r.plan.LoadArguments...)
-	for index, edge := range generator.Edges {
-		arguments, weights = append(arguments, r.cluster.GetNode(edge).GetJoinURL(streamName)), append(weights, strconv.Itoa(generator.ViewerCounts[index]))
+	generator, start := p.Hosts[hostIndex].Generators[c.Index], time.Unix(c.Start, 0).Add(c.ClockOffset)
+	departures, arrivals := make(chan handoff, handoffQueueLength), make(chan []byte, handoffQueueLength)
+	options := viewer.Options{
+		Viewers: generator.ViewerCount, FirstIndex: generator.FirstViewer, JoinRate: p.JoinRate * float64(generator.ViewerCount) / float64(p.Viewers),
+		TLS: &tls.Config{RootCAs: x509.NewCertPool()}, HTTP2: true, ClockOffset: c.ClockOffset, SeparateDisplaced: true,
+		Handoff: &viewer.Handoff{
+			IsLocal:  func(address string) bool { return address == generator.Address },
+			Send:     func(address string, state []byte) { departures <- handoff{generatorID{address, generator.Kind}, state} },
+			Arrivals: arrivals,
+		},
 	}
-	arguments = append(arguments, "--json", "--weights="+strings.Join(weights, ","), fmt.Sprint("--viewers=", viewerCount),
-		fmt.Sprint("--join-rate=", r.plan.JoinRate*float64(viewerCount)/float64(r.plan.Viewers)),
-		fmt.Sprint("--duration=", time.Until(r.start.Add(r.plan.getEnd()))), fmt.Sprint("--clock-offset=", r.offset))
-	var output, messages bytes.Buffer
-	command := exec.CommandContext(ctx, "nice", arguments...)
-	command.Stdout, command.Stderr, command.SysProcAttr = &output, &messages, localcluster.NewChildAttributes()
-	// Threads beyond its share of the cores would only look for work.
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", (r.host.Cores*viewerCount+hostViewerCount-1)/hostViewerCount))
-	// Linux sends the parent-death signal when the forking thread exits, so that thread is held.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
+	options.TLS.RootCAs.AppendCertsFromPEM(certificatePEM)
+	// The random order and phase keep the generators from asking for the same zone at the same instant.
+	random := rand.New(rand.NewPCG(uint64(generator.FirstViewer), 0))
+	latency := map[viewerKind]string{kindSegments: "normal", kindParts: "low"}[generator.Kind]
+	for _, zoneIndex := range random.Perm(len(p.ZoneShares)) {
+		options.URLs = append(options.URLs, fmt.Sprintf("https://%s/join/%s.m3u8?zone=%s&latency=%s", generator.Address, streamName, formatZoneName(zoneIndex), latency))
+		options.Weights = append(options.Weights, p.ZoneShares[zoneIndex])
+	}
+	options.StartTime = start.Add(p.Phases[p.findPhase(phaseJoin)].Start + time.Duration(random.Float64()/options.JoinRate*float64(time.Second)))
+	load, err := viewer.Start(options)
+	if err != nil {
+		return err
+	}
+	go writeHandoffs(ctx, departures, os.Stdout)
+	go func() {
+		defer close(arrivals)
+		readHandoffs(os.Stdin, func(message handoff) { arrivals <- message.State })
+	}()
+	tick.SleepUntil(ctx, start.Add(p.getEnd()))
+	content, err := json.Marshal(load.Stop())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.Output, content, 0o644)
+}
+
+// runGenerator runs the host's generator number index to its end, and merges its report into the host's.
+func (r *hostRun) runGenerator(ctx context.Context, index int) error {
+	generator := r.host.Generators[index]
+	name := generator.Edge + "-" + string(generator.Kind)
+	reportPath := filepath.Join(r.cluster.DataDirectory, name+".json")
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	niceness := map[viewerKind]int{kindSegments: r.plan.GeneratorNice}[generator.Kind]
+	command := buildCommand(ctx, slices.Concat(r.cluster.GetNode(generator.Edge).CommandPrefix, []string{
+		"nice", "-n", strconv.Itoa(niceness), executable, "generate", "--dir=" + r.flags.Dir, "--name=" + r.flags.Name,
+		fmt.Sprint("--start=", r.flags.Start), fmt.Sprint("--index=", index), fmt.Sprint("--clock-offset=", r.offset), "--output=" + reportPath,
+	})...)
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cmp.Or(r.plan.GeneratorThreads, r.host.countCoresPerNode())))
+	input, err := command.StdinPipe()
+	if err != nil {
+		return err
+	}
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	go readHandoffs(output, r.forwardHandoff)
+	go func() {
+		ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.plan.getEnd()+encoderStopDelay))
+		defer cancel()
+		defer input.Close()
+		r.reportProblem(writeHandoffs(ctx, r.handoffQueues[generator.generatorID], input))
+	}()
+	if err := r.runChild(name, command, &r.generatorPIDs[index]); err != nil {
+		return err
+	}
+	var played report.Report
+	content, err := os.ReadFile(reportPath)
+	if err == nil {
+		err = json.Unmarshal(content, &played)
+	}
+	if err != nil {
 		return err
 	}
 	r.mu.Lock()
-	r.generatorPIDs = append(r.generatorPIDs, command.Process.Pid)
-	r.mu.Unlock()
-	exitErr := command.Wait() // A broken promise is an exit status too, and is in the report.
-	var played report.Report
-	if json.Unmarshal(output.Bytes(), &played) != nil {
-		return fmt.Errorf("generator of %s: %v: %.500s", generator.Edges[0], exitErr, messages.Bytes())
-	}
-	for _, edge := range generator.Edges {
-		if address := strings.TrimPrefix(r.cluster.GetNode(edge).URL, "http://"); played.Edges[address] != nil {
-			played.Edges[edge] = played.Edges[address]
-			delete(played.Edges, address)
-		}
-	}
-	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.result.Reports[generator.Audience] == nil {
-		r.result.Reports[generator.Audience] = report.New()
-	}
-	r.result.Reports[generator.Audience].Merge(&played)
+	r.result.Reports[generator.Kind].Merge(&played)
+	r.result.Reports[generator.Kind].Displaced.Merge(played.Displaced)
 	return nil
 }

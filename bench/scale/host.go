@@ -1,25 +1,27 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/bench/internal/usage"
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen/encoder"
-	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/provision"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // These delays follow the end of the last phase. The encoder outlasts the
@@ -31,13 +33,25 @@ const (
 	shutdownDelay    = 12 * time.Second
 )
 
-// logByteLimit bounds the uncompressed log excerpt of one host.
-const logByteLimit = 200 << 10
+// hostFlags select one host's part of one run.
+type hostFlags struct {
+	Dir   string `required:"" help:"Directory that scale plan created."`
+	Name  string `required:"" help:"This host's name in the host list."`
+	Start int64  `required:"" placeholder:"UNIX_SECONDS" help:"Common start time. Every host must be running by then."`
+}
+
+func (f hostFlags) readHostPlan() (p *plan, hostIndex int, err error) {
+	if p, err = readPlan(f.Dir); err != nil {
+		return nil, 0, err
+	}
+	if hostIndex = findHost(p.Hosts, f.Name); hostIndex < 0 {
+		return nil, 0, fmt.Errorf("--name %q: expected a host of the plan, such as %q", f.Name, p.Hosts[0].Name)
+	}
+	return p, hostIndex, nil
+}
 
 type hostCommand struct {
-	Dir     string `required:"" help:"Directory that scale plan created."`
-	Name    string `required:"" help:"This host's name in the host list."`
-	Start   int64  `required:"" placeholder:"UNIX_SECONDS" help:"Common start time. Every host must be running by then."`
+	hostFlags
 	Binary  string `required:"" help:"The segrelay executable."`
 	DataDir string `required:"" help:"Directory in which a new subdirectory gets the nodes' data and logs."`
 	Output  string `required:"" help:"Directory for NAME.result.json.gz and NAME.log.gz."`
@@ -45,6 +59,7 @@ type hostCommand struct {
 
 // hostRun executes one host's part of a plan.
 type hostRun struct {
+	flags   hostFlags
 	plan    *plan
 	host    hostPlan
 	binary  string
@@ -53,10 +68,13 @@ type hostRun struct {
 	// start is the common start on this host's clock.
 	start  time.Time
 	offset time.Duration
+	// loadListener is nil except on the first host.
+	loadListener  net.Listener
+	handoffQueues map[generatorID]chan handoff
+	generatorPIDs []atomic.Int64
 
-	mu            sync.Mutex
-	result        hostResult
-	generatorPIDs []int
+	mu     sync.Mutex
+	result hostResult
 }
 
 func (c *hostCommand) Run(ctx context.Context) error {
@@ -65,16 +83,27 @@ func (c *hostCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer run.cluster.Close()
-	referenceHost, clockPort := run.plan.Hosts[0].Name, strconv.Itoa(run.plan.ClockPort)
-	if c.Name == referenceHost {
-		socket, err := net.ListenPacket("udp", net.JoinHostPort(getListenHost(c.Name), clockPort))
+	if c.Name == run.plan.Hosts[0].Name {
+		address := run.plan.formatAddress(getListenHost(c.Name), referencePort)
+		socket, err := net.ListenPacket("udp", address)
 		if err != nil {
 			return err
 		}
 		defer socket.Close()
 		go serveClock(socket, time.Now)
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		run.loadListener = listener
 	}
-	clockAddress := net.JoinHostPort(referenceHost, clockPort)
+	version, err := buildCommand(ctx, c.Binary, "version").Output()
+	if err != nil {
+		return err
+	}
+	run.result.Version = strings.TrimSpace(string(version))
+	clockAddress := run.plan.formatAddress(run.plan.Hosts[0].Name, referencePort)
 	clock, err := measureClockOffset(ctx, clockAddress, time.Unix(c.Start, 0).Add(run.plan.Phases[0].Start/2))
 	if err != nil {
 		return err
@@ -91,9 +120,11 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		run.reportProblem(errors.New("interrupted"))
 	}
-	for _, report := range run.result.Reports {
-		for _, second := range report.Seconds {
+	for _, played := range run.result.Reports {
+		for _, second := range played.Seconds {
 			second.Delay.Coarsen()
+			second.PartDelay.Coarsen()
+			second.HandoffDelay.Coarsen()
 		}
 	}
 	content, err := json.Marshal(&run.result)
@@ -102,13 +133,9 @@ func (c *hostCommand) Run(ctx context.Context) error {
 }
 
 func (c *hostCommand) prepareRun() (*hostRun, error) {
-	p, err := readPlan(c.Dir)
+	p, hostIndex, err := c.readHostPlan()
 	if err != nil {
 		return nil, err
-	}
-	hostIndex := findHost(p.Hosts, c.Name)
-	if hostIndex < 0 {
-		return nil, fmt.Errorf("--name %q: expected a host of the plan, such as %q", c.Name, p.Hosts[0].Name)
 	}
 	if late := time.Since(time.Unix(c.Start, 0)); late > p.Phases[0].Start/2 {
 		return nil, fmt.Errorf("--start %d was %v ago: expected a time in the future", c.Start, late.Round(time.Second))
@@ -124,16 +151,21 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 	if err != nil {
 		return nil, err
 	}
-	run := &hostRun{plan: p, host: p.Hosts[hostIndex], binary: c.Binary, cluster: localcluster.Open(c.Binary, c.Dir, settings, p.ClockPort+1)}
+	run := &hostRun{flags: c.hostFlags, plan: p, host: p.Hosts[hostIndex], binary: c.Binary, cluster: localcluster.Open(c.Binary, c.Dir, settings, p.BasePort+firstPublisherPort+hostIndex)}
+	run.generatorPIDs = make([]atomic.Int64, len(run.host.Generators))
 	run.cluster.DataDirectory, run.cluster.LogDirectory = directory, directory
 	run.result = hostResult{
 		Host: c.Name, Machine: usage.DescribeMachine(), Start: c.Start,
-		Reports: map[audience]*report.Report{}, Phases: make([]hostUsage, len(p.Phases)),
+		Reports: newViewerReports(), Faults: make([]faultRecord, len(p.Phases)), Phases: make([]hostUsage, len(p.Phases)),
 	}
 	for _, node := range run.cluster.ListNodes() {
 		if slices.Contains(run.host.Nodes, node.Name) {
 			node.DataDirectory, node.LogPath = filepath.Join(directory, node.Name), filepath.Join(directory, node.Name+".log")
-			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", run.host.countCoresPerNode()))
+			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", cmp.Or(map[bool]int{true: p.NodeThreads}[node.Tier == config.TierEdge], run.host.countCoresPerNode())), "SSL_CERT_FILE="+string(settings.Viewer.TLSCert))
+			if p.IsPinned && node.Tier == config.TierEdge {
+				cpus, _ := network.ListAllowedCPUs()
+				node.CommandPrefix = cpus[len(run.nodes)*len(cpus)/len(run.host.Nodes):][:run.host.countCoresPerNode()].BuildPrefix()
+			}
 			monitored := newMonitoredNode(node, len(p.Phases))
 			run.nodes, run.result.Nodes = append(run.nodes, monitored), append(run.result.Nodes, monitored.result)
 		}
@@ -147,18 +179,18 @@ func (r *hostRun) executeSchedule(ctx context.Context) {
 	tasks.Go(func() { r.startNodes(ctx) })
 	tasks.Go(func() { r.sampleUsage(ctx) })
 	tasks.Go(func() { r.scrapePhases(ctx) })
-	if r.host.Name == r.plan.Hosts[0].Name {
-		tasks.Go(func() { r.reportProblem(r.runIngest(ctx)) })
+	if r.loadListener != nil {
+		go http.Serve(r.loadListener, r.newLoadHandler(ctx))
 	}
-	for _, generator := range r.host.Generators {
-		tasks.Go(func() { r.reportProblem(r.runGenerator(ctx, generator)) })
+	if hostIndex := findHost(r.plan.Hosts, r.host.Name); hostIndex < ingestHostCount {
+		tasks.Go(func() { r.reportProblem(r.runIngest(ctx, hostIndex)) })
 	}
-	for _, current := range r.plan.Phases {
-		for _, node := range r.nodes {
-			if slices.Contains(current.Victims, node.Name) {
-				tasks.Go(func() { r.reportProblem(r.injectFault(ctx, current, node)) })
-			}
-		}
+	r.reportProblem(r.connectHosts(ctx))
+	for index := range r.host.Generators {
+		tasks.Go(func() { r.reportProblem(r.runGenerator(ctx, index)) })
+	}
+	for index := range r.plan.Phases {
+		tasks.Go(func() { r.reportProblem(r.injectFaults(ctx, index)) })
 	}
 	tasks.Wait()
 }
@@ -190,56 +222,4 @@ func (r *hostRun) startNodes(ctx context.Context) {
 		}
 		r.reportProblem(node.Start())
 	}
-}
-
-func (r *hostRun) runIngest(ctx context.Context) error {
-	if !r.waitUntil(ctx, r.plan.Phases[0].Start/2) {
-		return nil
-	}
-	publisher, err := r.cluster.StartPublisher(ctx)
-	if err != nil || !r.waitUntil(ctx, r.plan.Phases[r.plan.findPhase(phaseStream)].Start) {
-		return err
-	}
-	encoder, err := encoder.Start(encoder.Options{
-		URL: publisher.URL + "/ingest", Streams: []string{streamName},
-		BitrateScale: r.plan.BitrateScale, SizeVariation: r.plan.SizeVariation, Logger: slog.Default(),
-	})
-	if err != nil {
-		return err
-	}
-	r.waitUntil(ctx, r.plan.getEnd()+encoderStopDelay+time.Second/2)
-	if encoder.Stop(); encoder.Stats().Failures > 0 {
-		return fmt.Errorf("encoder: %d uploads failed", encoder.Stats().Failures)
-	}
-	return nil
-}
-
-func (r *hostRun) injectFault(ctx context.Context, fault phase, node *monitoredNode) error {
-	// A crash loses the counters, so they are read just before the burst that it hits.
-	if !r.waitUntil(ctx, fault.FaultStart-200*time.Millisecond) {
-		return nil
-	}
-	if fault.Name == phaseCrash {
-		r.reportProblem(node.carryCounters(ctx))
-	}
-	r.waitUntil(ctx, fault.FaultStart)
-	slog.Info("injecting a fault", "fault", fault.Name, "node", node.Name)
-	if fault.Name == phaseCrash {
-		node.Kill()
-		r.waitUntil(ctx, fault.FaultEnd)
-		return node.Start()
-	}
-	err := node.Pause()
-	r.waitUntil(ctx, fault.FaultEnd)
-	return errors.Join(err, node.Resume())
-}
-
-// collectLogs returns the end of each process's log.
-func (r *hostRun) collectLogs() (excerpt []byte) {
-	for _, process := range r.cluster.ListProcesses() {
-		if content := process.ReadLog(); content != "" && filepath.Dir(process.LogPath) == r.cluster.LogDirectory {
-			excerpt = fmt.Appendf(excerpt, "==> %s\n%s\n", filepath.Base(process.LogPath), content[max(0, len(content)-logByteLimit/(len(r.nodes)+1)):])
-		}
-	}
-	return excerpt
 }

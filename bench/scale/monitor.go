@@ -20,6 +20,8 @@ const (
 	scrapeConcurrency = 16
 	// scrapeTimeout bounds the scrape of all nodes at one phase boundary.
 	scrapeTimeout = 20 * time.Second
+	// A scrape precedes the end of a segment by scrapeLead, so as not to disturb its burst.
+	scrapeLead = 130 * time.Millisecond
 )
 
 // monitoredNode is a node whose counters continue across a planned crash.
@@ -30,50 +32,51 @@ type monitoredNode struct {
 	mu sync.Mutex
 	// carried holds the final counters of the node's earlier process.
 	carried counters
+	// hasEnded is true if no process follows that one.
+	hasEnded bool
 }
 
 func newMonitoredNode(node *localcluster.Node, phaseCount int) *monitoredNode {
-	return &monitoredNode{Node: node, result: &nodeResult{Name: node.Name, Tier: node.Tier, Phases: make([]nodeUsage, phaseCount)}}
+	return &monitoredNode{Node: node, result: &nodeResult{Name: node.Name, Tier: node.Tier, Zone: node.Zone, Phases: make([]nodeUsage, phaseCount)}}
 }
 
 // readCounters returns the node's counters since the start of the run.
 func (n *monitoredNode) readCounters(ctx context.Context) (counters, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.hasEnded {
+		return n.carried, nil
+	}
 	metrics, err := n.ReadMetrics(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("scrape %s, which is %s: %w\n%s", n.Name, n.GetState(), err, n.ReadLogTail(3))
 	}
 	values := counters(ingestdelay.ReadBuckets(metrics))
-	for _, name := range []string{fetchesMetric, storedMetric, sentMetric, sentBytesMetric, watchBytesMetric, retriesMetric, failoversMetric, refusalsMetric} {
+	for _, name := range []string{fetchesMetric, storedMetric, sentMetric, sentBytesMetric, watchBytesMetric, retriesMetric, failoversMetric} {
 		values[name] = metrics.Sum(name)
 	}
-	for name, event := range map[string]string{retriesMetric: "retry ", "segrelay_parent_switches_total": "switch "} {
+	for name, event := range map[string]string{retriesMetric: "retry ", "segrelay_parent_switches_total": "switch ", "segrelay_viewer_refusals_total": "error "} {
 		for _, metric := range metrics[name].GetMetric() {
 			for _, label := range metric.GetLabel() {
 				values[reasonPrefix+event+label.GetValue()] += metric.GetCounter().GetValue()
 			}
 		}
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	return values.addScaled(n.carried, 1), nil
 }
 
-// carryCounters saves the counters of a process that is about to be killed.
-func (n *monitoredNode) carryCounters(ctx context.Context) error {
-	values, err := n.readCounters(ctx)
+// carryCounters saves the finalCounters of a killed process. isLast is true if the node stays down.
+func (n *monitoredNode) carryCounters(finalCounters counters, isLast bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.carried = values
-	return err
+	n.carried, n.hasEnded = finalCounters, isLast
 }
 
-// scrapePhases reads every node's counters and memory at each phase boundary,
-// shortly before an upload so as not to disturb a burst, and once at rest.
+// scrapePhases reads every node's counters and memory at each phase boundary, and once at rest.
 func (r *hostRun) scrapePhases(ctx context.Context) {
-	const lead = 150 * time.Millisecond
-	r.scrapeNodes(ctx, r.plan.Phases[0].Start-lead, func(*monitoredNode, counters) {})
+	r.scrapeNodes(ctx, r.plan.Phases[0].Start-scrapeLead, func(*monitoredNode, counters) {})
 	for index, current := range r.plan.Phases {
-		r.scrapeNodes(ctx, current.End-lead, func(node *monitoredNode, increase counters) {
+		r.scrapeNodes(ctx, current.End-scrapeLead, func(node *monitoredNode, increase counters) {
 			node.result.Phases[index].Counters = increase
 			if process, err := usage.OpenProcess(node.GetPID()); err == nil {
 				byteCount, _ := process.ReadMemory() // The next scrape reports a process that has exited.
@@ -172,12 +175,15 @@ func (r *hostRun) sampleHost(meter rateMeter, cores []int, used *hostUsage) erro
 		return err
 	}
 	used.Busy.addSample(meter.computeRate("busy", busyTime.Seconds()) / float64(len(cores)))
-	var generatorCores, sent, received float64
-	r.mu.Lock()
-	for _, pid := range r.generatorPIDs {
-		generatorCores += meter.measureCores(pid)
+	stolenTime, err := network.CPUSet(cores).ReadStolenTime()
+	if err != nil {
+		return err
 	}
-	r.mu.Unlock()
+	used.Stolen.addSample(meter.computeRate("stolen", stolenTime.Seconds()) / float64(len(cores)))
+	var generatorCores, sent, received float64
+	for index := range r.generatorPIDs {
+		generatorCores += meter.measureCores(int(r.generatorPIDs[index].Load()))
+	}
 	used.GeneratorCores.addSample(generatorCores)
 	self, err := procfs.Self()
 	if err != nil {

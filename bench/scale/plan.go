@@ -3,58 +3,74 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 )
 
 const (
-	planFileName = "plan.json"
-	streamName   = "final"
+	planFileName        = "plan.json"
+	certificateFileName = "viewer-certificate.pem"
+	keyFileName         = "viewer-key.pem"
+	streamName          = "final"
+	partDuration        = 200 * time.Millisecond
 )
 
-// The phases of a run, in order. A plan may omit the last three.
+// The ports of a run, as offsets from plan.BasePort.
 const (
-	phaseIdle   = "idle"       // every node runs, without a stream
-	phaseStream = "no viewers" // every node follows the stream
-	phaseJoin   = "join"
-	phasePeak   = "peak"
-	phaseCrash  = "crash"
-	phaseHang   = "hang"
-	phaseCutOff = "cut-off"
+	// The first host tells its time on referencePort over UDP, and its measurement of the load over HTTP.
+	referencePort = 0
+	handoffPort   = 1
+	// Each of the two publishers listens on loopback.
+	firstPublisherPort = 2
+	firstNodePort      = 4
 )
 
-// audience says which faults a group of viewers is directly exposed to.
-type audience string
+// The phases of a run, in order. A plan may omit any of the faults.
+const (
+	phaseStream  = "no viewers"
+	phaseJoin    = "join"
+	phasePeak    = "peak"
+	phaseCrash   = "crash"
+	phaseHang    = "hang"
+	phaseEncoder = "encoder"
+	phaseZone    = "zone"
+)
+
+// viewerKind is what a viewer asks for at its join.
+type viewerKind string
 
 const (
-	healthyEdges audience = "healthy edges"
-	failedEdges  audience = "failed edges"
-	// cutOffEdges share the cut-off machine with their viewers, who can reach no other edge.
-	cutOffEdges audience = "cut-off edges"
+	kindSegments viewerKind = "segments"
+	kindParts    viewerKind = "parts"
 )
+
+func listKinds() []viewerKind { return []viewerKind{kindSegments, kindParts} }
 
 // plan is everything that the hosts must agree on. Times are relative to the common start.
 type plan struct {
-	// Hosts[0] runs the encoder and the publisher, and its clock is the reference.
-	Hosts []hostPlan `json:"hosts"`
-	// ClockPort is the UDP port on which Hosts[0] tells its time. The
-	// publisher listens on the next port, on loopback.
-	ClockPort     int     `json:"clock_port"`
-	Viewers       int     `json:"viewers"`
-	JoinRate      float64 `json:"join_rate"`
-	BitrateScale  float64 `json:"bitrate_scale"`
-	SizeVariation float64 `json:"size_variation"`
-	GeneratorNice int     `json:"generator_nice"`
-	// LoadArguments is appended to every segrelay load command.
-	LoadArguments []string `json:"load_arguments"`
-	Phases        []phase  `json:"phases"`
+	// Hosts[0] runs the active encoder and its publisher, and its clock is the reference. Hosts[1] runs the standby pair.
+	Hosts    []hostPlan `json:"hosts"`
+	BasePort int        `json:"base_port"`
+	Viewers  int        `json:"viewers"`
+	JoinRate float64    `json:"join_rate"`
+	// ZoneShares holds the fraction of the viewers that asks for each zone.
+	ZoneShares                    []float64 `json:"zone_shares"`
+	BitrateScale                  float64   `json:"bitrate_scale"`
+	SizeVariation                 float64   `json:"size_variation"`
+	GeneratorNice                 int       `json:"generator_nice"`
+	IsPinned                      bool      `json:"pinned"`
+	NodeThreads, GeneratorThreads int
+	Phases                        []phase `json:"phases"`
 }
 
 type hostPlan struct {
 	Name       string          `json:"name"`
 	Cores      int             `json:"cores"`
+	Tiers      []string        `json:"tiers"`
 	Nodes      []string        `json:"nodes"`
 	Generators []generatorPlan `json:"generators"`
 }
@@ -63,29 +79,30 @@ type hostPlan struct {
 // node's share of the cores would only look for work.
 func (h hostPlan) countCoresPerNode() int { return max(1, h.Cores/max(1, len(h.Nodes))) }
 
-// generatorPlan is one segrelay load process. Its edges are on its own host.
-type generatorPlan struct {
-	Audience     audience `json:"audience"`
-	Edges        []string `json:"edges"`
-	ViewerCounts []int    `json:"viewer_counts"`
+// generatorID names the one process that plays the viewers of Kind at the edge whose URL has the authority Address.
+type generatorID struct {
+	Address string     `json:"address"`
+	Kind    viewerKind `json:"kind"`
 }
 
-func (g generatorPlan) countViewers() (total int) {
-	for _, count := range g.ViewerCounts {
-		total += count
-	}
-	return total
+// generatorPlan is a load generator whose ViewerCount new viewers request /join from Edge.
+type generatorPlan struct {
+	generatorID
+	Edge        string `json:"edge"`
+	FirstViewer int    `json:"first_viewer"`
+	ViewerCount int    `json:"viewer_count"`
 }
 
 type phase struct {
 	Name  string        `json:"name"`
 	Start time.Duration `json:"start_ns"`
 	End   time.Duration `json:"end_ns"`
-	// Victims, which are nodes or the cut-off host, fail from FaultStart to FaultEnd.
-	Victims    []string      `json:"victims,omitempty"`
+	// FaultStart is zero in a phase without a fault, and FaultEnd if nothing returns.
 	FaultStart time.Duration `json:"fault_start_ns,omitempty"`
 	FaultEnd   time.Duration `json:"fault_end_ns,omitempty"`
 }
+
+func (p phase) hasNodeFault() bool { return p.FaultStart > 0 && p.Name != phaseEncoder }
 
 // findPhase returns the index of the phase called name, or -1.
 func (p *plan) findPhase(name string) int {
@@ -94,6 +111,12 @@ func (p *plan) findPhase(name string) int {
 
 // getEnd returns the time at which the viewers stop.
 func (p *plan) getEnd() time.Duration { return p.Phases[len(p.Phases)-1].End }
+
+func (p *plan) formatAddress(host string, portOffset int) string {
+	return net.JoinHostPort(host, strconv.Itoa(p.BasePort+portOffset))
+}
+
+func formatZoneName(index int) string { return fmt.Sprint("zone-", index+1) }
 
 func readPlan(directory string) (*plan, error) {
 	path := filepath.Join(directory, planFileName)

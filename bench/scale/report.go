@@ -25,10 +25,8 @@ func (m *mergedRun) formatReport() (string, int) {
 	m.writeHosts(table)
 	m.writeFetches(table)
 	table.Flush()
-	for _, class := range []audience{healthyEdges, failedEdges, cutOffEdges} {
-		if report := m.reports[class]; report != nil {
-			fmt.Fprintf(&text, "\n== Viewers of %s, whole run ==\n%v", class, report)
-		}
+	for _, group := range listAudiences() {
+		fmt.Fprintf(&text, "\n== Whole run: %s ==\n%v", group, m.reports.getReport(group))
 	}
 	fmt.Fprintln(table, "\n== Targets ==")
 	missCount := 0
@@ -82,11 +80,13 @@ func (m *mergedRun) describeClocks() string {
 
 func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintf(table, "%s, joining at %.0f a second.\n", m.describeSize(), m.plan.JoinRate)
-	fmt.Fprintln(table, "Each viewer has its own TCP connection, verifies every byte, and runs on its edge's machine.")
+	fmt.Fprintf(table, "%s\n%d viewers ask for parts. All join through /join, and %.0f%% ask for the first of %d zones.\n",
+		m.hosts[0].Version, m.reports[kindParts].Viewers, 100*m.plan.ZoneShares[0], len(m.plan.ZoneShares))
+	fmt.Fprintln(table, "Each viewer has its own TLS and HTTP/2 connection, verifies every byte, and runs on its edge's machine.")
+	fmt.Fprintln(table, "A viewer who is sent to another edge is handed, with its buffer and clock, to that edge's load generator.")
+	fmt.Fprintf(table, "The delays include those handoffs: %v.\n", m.all.HandoffDelay)
+	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. Faults spare the load generators.\n", report.IncidentDuration)
 	fmt.Fprintln(table, "Each node's GOMAXPROCS is its machine's cores divided by the nodes on it, and at least 1.")
-	if m.plan.GeneratorNice != 0 {
-		fmt.Fprintf(table, "The viewers run at niceness %d.\n", m.plan.GeneratorNice)
-	}
 	machineCounts := map[string]int{}
 	for _, host := range m.hosts {
 		machineCounts[host.Machine]++
@@ -95,34 +95,49 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 		fmt.Fprintf(table, "  %d x %s\n", machineCounts[machine], machine)
 	}
 	fmt.Fprintf(table, "Every delay is corrected for %s.\n", m.describeClocks())
-	for _, current := range m.plan.Phases {
-		if len(current.Victims) > 0 {
-			fmt.Fprintf(table, "%s of %s from %.0f s to %.0f s\n", current.Name, strings.Join(current.Victims, ", "), current.FaultStart.Seconds(), current.FaultEnd.Seconds())
+	for index, current := range m.plan.Phases {
+		if current.FaultStart > 0 {
+			fmt.Fprintf(table, "%s at %.0f s: %s\n", current.Name, current.FaultStart.Seconds(), m.describeVictims(index))
 		}
 	}
-	unstalledCount := m.all.Joins - m.all.StalledViewers
-	fmt.Fprintf(table, "Never stalled: %d of %d sessions (%.4f%%)\n", unstalledCount, m.all.Joins+m.all.NeverStarted,
-		100*float64(unstalledCount)/float64(max(m.all.Joins+m.all.NeverStarted, 1)))
-	fmt.Fprintf(table, "Delivery delay of all viewers: %v\n", m.all.Delay)
+	fmt.Fprintf(table, "Whole run with its faults, segments: %v\nWhole run with its faults, parts: %v\n", m.all.Delay, m.all.PartDelay)
 	for _, problem := range m.problems[:min(len(m.problems), 20)] {
 		fmt.Fprintln(table, "PROBLEM:", problem)
 	}
 }
 
+func (m *mergedRun) describeVictims(phaseIndex int) string {
+	fault := m.faults[phaseIndex]
+	if fault.Busiest == nil {
+		return strings.Join(fault.Victims, ", ")
+	}
+	if zone := fault.Busiest.Zone; m.plan.Phases[phaseIndex].Name == phaseZone {
+		return fmt.Sprintf("the %d nodes of %s, with %d edges and %d viewers", len(fault.Victims), zone.Zone, zone.EdgeCount, zone.Viewers)
+	}
+	var descriptions []string
+	for _, tier := range config.ListTiers() {
+		if node, exists := fault.Busiest.Nodes[tier]; exists {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%d Mbit/s)", node.Name, node.EgressKbps/1000))
+		}
+	}
+	return fmt.Sprintf("%s with %d viewers", strings.Join(descriptions, ", "), fault.Busiest.Nodes[config.TierEdge].Viewers)
+}
+
 func (m *mergedRun) writePhases(table io.Writer) {
-	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%) ==\nphase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tlisting p99\tstalls\trefusals\tfailovers")
-	for _, current := range m.plan.Phases[m.plan.findPhase(phaseJoin):] {
-		for _, class := range []audience{healthyEdges, failedEdges, cutOffEdges} {
-			if m.reports[class] == nil {
+	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%; first is an edge's first listing or part; an encoder outage exempts stalls) ==\n"+
+		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tfirst p99\tstalls\texempt\trefusals\tfailovers\thandoffs")
+	for index, current := range m.plan.Phases {
+		for _, group := range listAudiences() {
+			s := m.measurePhase(group, index)
+			if s.Counters == (report.Counters{}) && s.Delay.Count() == 0 {
 				continue
 			}
-			s := m.measurePhase(m.reports[class], current)
-			duration := m.locateBoundary(current.End).Sub(m.locateBoundary(current.Start))
-			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, class, float64(s.Bytes)*8/1e9/duration.Seconds())
+			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, group, float64(s.Bytes)*8/1e9/(current.End-current.Start).Seconds())
+			s.ListingDelay.Merge(s.FirstPartDelay)
 			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max(), s.ListingDelay.Quantile(0.99)} {
 				fmt.Fprintf(table, "\t%s", report.FormatDelay(delay))
 			}
-			fmt.Fprintf(table, "\t%d\t%d\t%d\n", s.Stalls, s.Refusals, s.Failovers)
+			fmt.Fprintf(table, "\t%s\t%d\t%d\t%d\t%d\n", formatStalls(s.StallDuration), s.EncoderStalls, s.Refusals, s.Failovers, s.HandoffDelay.Count())
 		}
 	}
 }
@@ -139,10 +154,10 @@ func (m *mergedRun) sumPhase(tier config.Tier, phaseIndex int) counters {
 // measureHeldDelay bounds the time from upload until the nodes of tier held a
 // segment. It omits the nodes that fail in the phase, which catch up afterwards.
 func (m *mergedRun) measureHeldDelay(tier config.Tier, phaseIndex int) (delay report.Histogram) {
-	victims := m.plan.Phases[phaseIndex].Victims
+	victims := m.faults[phaseIndex].Victims
 	for _, host := range m.hosts {
 		for _, node := range host.Nodes {
-			if node.Tier == tier && !slices.Contains(victims, node.Name) && !slices.Contains(victims, host.Host) {
+			if node.Tier == tier && !slices.Contains(victims, node.Name) {
 				delay.Merge(ingestdelay.BuildHistogram(node.Phases[phaseIndex].Counters, host.Clock[0].Offset))
 			}
 		}
@@ -179,7 +194,7 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 
 func (m *mergedRun) writeHosts(table io.Writer) {
 	fmt.Fprintln(table, "\n== Machines (peak is the busiest second of any machine) ==\n"+
-		"phase\tmachines with\tbusy mean\tbusy peak\tgenerator cores\tpeak Mbps out\tpeak Mbps in\tloopback Mbps mean\tpeak")
+		"phase\tmachines with\tbusy mean\tbusy peak\tstolen mean\tstolen peak\tgenerator cores\tpeak Mbps out\tpeak Mbps in\tloopback Mbps mean\tpeak")
 	for index, current := range m.plan.Phases {
 		for _, tier := range config.ListTiers() {
 			var sum hostUsage
@@ -188,6 +203,7 @@ func (m *mergedRun) writeHosts(table io.Writer) {
 				if len(host.Nodes) > 0 && host.Nodes[len(host.Nodes)-1].Tier == tier {
 					used := host.Phases[index]
 					sum.Busy.merge(used.Busy)
+					sum.Stolen.merge(used.Stolen)
 					sum.GeneratorCores.merge(used.GeneratorCores)
 					sum.SentMbps.merge(used.SentMbps)
 					sum.ReceivedMbps.merge(used.ReceivedMbps)
@@ -195,7 +211,8 @@ func (m *mergedRun) writeHosts(table io.Writer) {
 				}
 			}
 			if sum.Busy.Count > 0 {
-				fmt.Fprintf(table, "%s\t%ss\t%.0f%%\t%.0f%%\t%.2f\t%.0f\t%.0f\t%.1f\t%.0f\n", current.Name, tier, 100*sum.Busy.computeMean(), 100*sum.Busy.Peak,
+				fmt.Fprintf(table, "%s\t%ss\t%.0f%%\t%.0f%%\t%.1f%%\t%.0f%%\t%.2f\t%.0f\t%.0f\t%.1f\t%.0f\n", current.Name, tier, 100*sum.Busy.computeMean(), 100*sum.Busy.Peak,
+					100*sum.Stolen.computeMean(), 100*sum.Stolen.Peak,
 					sum.GeneratorCores.computeMean(), sum.SentMbps.Peak, sum.ReceivedMbps.Peak, sum.LoopbackMbps.computeMean(), sum.LoopbackMbps.Peak)
 			}
 		}

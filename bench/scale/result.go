@@ -9,24 +9,32 @@ import (
 	"os"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 const resultSuffix = ".result.json.gz"
 
-// hostResult is all that one host measured. Slices called Phases follow plan.Phases.
+// hostResult is all that one host measured. Phases and Faults follow plan.Phases.
 type hostResult struct {
 	Host    string `json:"host"`
 	Machine string `json:"machine"`
+	// Version is the output of segrelay version.
+	Version string `json:"version"`
 	// Start is the common start, in Unix seconds on the reference clock.
 	Start int64 `json:"start"`
 	// Clock holds the offset before the run, which was applied, and the one after it.
-	Clock   []clockOffset               `json:"clock"`
-	Reports map[audience]*report.Report `json:"reports"`
-	Nodes   []*nodeResult               `json:"nodes"`
-	Phases  []hostUsage                 `json:"phases"`
+	Clock   []clockOffset `json:"clock"`
+	Reports viewerReports `json:"reports"`
+	Nodes   []*nodeResult `json:"nodes"`
+	Phases  []hostUsage   `json:"phases"`
+	Faults  []faultRecord `json:"faults"`
 	// Problems lists what went wrong outside the plan, such as a node that exited.
 	Problems []string `json:"problems"`
+}
+
+// faultRecord names what failed in a phase. Only the first host sets Busiest.
+type faultRecord struct {
+	Victims []string     `json:"victims,omitempty"`
+	Busiest *busiestLoad `json:"busiest,omitempty"`
 }
 
 // gauge is the mean and the peak of a rate that is sampled every second.
@@ -46,8 +54,9 @@ func (g gauge) computeMean() float64 { return float64(g.Sum) / float64(max(g.Cou
 
 // hostUsage is one phase of a whole machine.
 type hostUsage struct {
-	// Busy is the fraction of all cores in use.
+	// Busy is the fraction of all cores in use, and Stolen the fraction that a hypervisor withheld.
 	Busy           gauge `json:"busy"`
+	Stolen         gauge `json:"stolen"`
 	GeneratorCores gauge `json:"generator_cores"`
 	// SentMbps and ReceivedMbps are those of the busiest interface other than loopback.
 	SentMbps     gauge `json:"sent_mbps"`
@@ -58,6 +67,7 @@ type hostUsage struct {
 type nodeResult struct {
 	Name   string      `json:"name"`
 	Tier   config.Tier `json:"tier"`
+	Zone   string      `json:"zone"`
 	Phases []nodeUsage `json:"phases"`
 	// Totals holds the counters of the whole run, read after the encoder stopped.
 	Totals counters `json:"totals"`
@@ -83,8 +93,7 @@ const (
 	watchBytesMetric = "segrelay_peer_watch_bytes_total"
 	retriesMetric    = "segrelay_upstream_retries_total"
 	failoversMetric  = "segrelay_failovers_total"
-	refusalsMetric   = "segrelay_joins_refused_total"
-	// reasonPrefix precedes the reason of a retry or of a parent switch.
+	// reasonPrefix precedes the reason of a retry, of a parent switch or of an error response.
 	reasonPrefix = "reason:"
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/status"
 )
 
 // createPlan runs scale plan for hostList. It contacts no host.
@@ -34,41 +35,42 @@ func createPlan(t *testing.T, hostList string, arguments ...string) (*plan, erro
 }
 
 func TestFullPlanPlacesEveryNodeAndViewer(t *testing.T) {
-	hostList := "\ufeff# machines\r\n\r\n"
-	for index := range 140 {
-		hostList += fmt.Sprintf("host%d.example %d\r\n", index, 4+4*(index%2))
+	hostList := "\ufeff# machines\r\n\r\nfirst.example 4 origin\r\nsecond.example 4 origin shield regional\r\n"
+	for index := range 225 {
+		hostList += fmt.Sprintf("host%d.example 8 edge\r\n", index)
 	}
-	p, err := createPlan(t, hostList, "--dedicated-ingest")
-	if err != nil || len(p.Hosts[0].Nodes) > 0 {
-		t.Fatalf("expected no node on the first host, error %v", err)
+	p, err := createPlan(t, hostList)
+	if err != nil {
+		t.Fatal(err)
 	}
-	var nodeCount, viewerCount, failedCount int
-	for index, host := range p.Hosts {
-		hostViewerCount := 0
+	viewerCounts := map[viewerKind]int{}
+	for _, host := range p.Hosts[2:] {
 		for _, generator := range host.Generators {
-			hostViewerCount += generator.countViewers()
-			if generator.Audience == failedEdges {
-				failedCount += len(generator.Edges)
-			}
-			if !slices.Contains(host.Nodes, generator.Edges[0]) {
-				t.Errorf("%s has a generator for %s, which is elsewhere", host.Name, generator.Edges[0])
+			if viewerCounts[generator.Kind] += generator.ViewerCount; len(host.Nodes) != 4 || !slices.Contains(host.Nodes, generator.Edge) {
+				t.Errorf("%s: expected 4 edges with %s among them, got %v", host.Name, generator.Edge, host.Nodes)
 			}
 		}
-		if perCore := hostViewerCount / host.Cores; index >= 28 && perCore != 1785 || index < 28 && perCore != 0 || len(listTier(host, config.TierOrigin)) > 1 {
-			t.Errorf("%s has %d viewers per core and the nodes %v", host.Name, perCore, host.Nodes)
-		}
-		nodeCount, viewerCount = nodeCount+len(host.Nodes), viewerCount+hostViewerCount
 	}
-	if victims := p.Phases[p.findPhase(phaseHang)].Victims; nodeCount != 974 || viewerCount != 1_200_000 || failedCount != 2 || len(victims) != 4 {
-		t.Errorf("got %d nodes, %d viewers, %d failed edges and the victims %v", nodeCount, viewerCount, failedCount, victims)
+	if len(p.Hosts[0].Nodes) != 1 || len(p.Hosts[1].Nodes) != 73 || viewerCounts[kindSegments] != 900_000 || viewerCounts[kindParts] != 300_000 {
+		t.Errorf("got the viewers %v and the upstream nodes %v and %v", viewerCounts, p.Hosts[0].Nodes, p.Hosts[1].Nodes)
 	}
 }
 
 func TestInvalidHostListNamesTheLine(t *testing.T) {
-	for _, hostList := range []string{"a\na", "a\nb many", "a\nb 0"} {
-		if _, err := createPlan(t, hostList); err == nil || !strings.Contains(err.Error(), "hosts:2:") {
-			t.Errorf("%q: expected an error for line 2, got %v", hostList, err)
+	for _, line := range []string{"a 1", "b", "b many", "b 0", "b 1 cache"} {
+		if _, err := createPlan(t, "a 1\n"+line); err == nil || !strings.Contains(err.Error(), "hosts:2:") {
+			t.Errorf("%q: expected an error for line 2, got %v", line, err)
 		}
+	}
+}
+
+func TestBusiestNodesAndZoneFollowTheStatus(t *testing.T) {
+	tree := &status.Tree{Nodes: []status.Node{{Name: "silent", Tier: config.TierEdge}}, Zones: []status.Zone{{Zone: "a", Viewers: 1}, {Zone: "b", Viewers: 2}}}
+	for _, egress := range []int64{5, 9, 7} {
+		tree.Nodes = append(tree.Nodes, status.Node{Name: fmt.Sprint("edge-", egress), Tier: config.TierEdge, Reporting: true, Report: &status.Report{EgressKbps: egress}})
+	}
+	if busiest := findBusiest(tree); busiest.Nodes[config.TierEdge].Name != "edge-9" || busiest.Zone.Zone != "b" {
+		t.Errorf("expected edge-9 and zone b, got %+v", busiest)
 	}
 }
 
@@ -85,20 +87,26 @@ func TestClockOffsetIsMeasuredWithinItsUncertainty(t *testing.T) {
 	}
 }
 
-// buildCleanResult returns a result of p's only host that meets every target.
+// buildCleanResult returns a result that meets every target of p, as if its first host ran everything.
 func buildCleanResult(p *plan) *hostResult {
-	result := &hostResult{Host: p.Hosts[0].Name, Clock: []clockOffset{{}}, Phases: make([]hostUsage, len(p.Phases)), Reports: map[audience]*report.Report{}}
-	for _, class := range []audience{healthyEdges, failedEdges} {
-		played := report.New()
-		played.Viewers, played.Joins = p.Viewers/2, int64(p.Viewers/2)
+	result := &hostResult{Host: p.Hosts[0].Name, Clock: []clockOffset{{}}, Phases: make([]hostUsage, len(p.Phases)), Reports: newViewerReports()}
+	for _, group := range listAudiences() {
+		played := result.Reports.getReport(group)
+		played.Completions = int64(p.Viewers / len(listAudiences()))
 		played.Startup.Record(time.Millisecond, 1)
 		for _, current := range p.Phases {
 			second := &report.Measurements{}
-			second.Delay.Record(100*time.Millisecond, 10)
+			second.Delay.Record(90*time.Millisecond, 10)
+			second.FirstPartDelay.Record(90*time.Millisecond, 10)
 			played.Seconds[int64(current.Start.Seconds())] = second
 		}
-		result.Reports[class] = played
 	}
+	result.Faults = make([]faultRecord, len(p.Phases))
+	for index := p.findPhase(phaseCrash); index < len(p.Phases); index++ {
+		result.Faults[index] = faultRecord{[]string{"edge-1"}, &busiestLoad{}}
+	}
+	result.Reports[kindParts].Displaced.Errors = 3
+	result.Reports[kindParts].Displaced.Edges["edge-1"] = &report.Measurements{Counters: report.Counters{Errors: 3}}
 	edge := &nodeResult{Tier: config.TierEdge, Phases: make([]nodeUsage, len(p.Phases)), Totals: counters{fetchesMetric: 100, storedMetric: 100, sentMetric: 100}}
 	edge.Phases[p.findPhase(phasePeak)].Counters = counters{"le:0.1": 100, "le:0.3": 100, "le:+Inf": 100}
 	result.Nodes = []*nodeResult{edge}
@@ -106,44 +114,62 @@ func buildCleanResult(p *plan) *hostResult {
 }
 
 func TestPlantedFaultMissesItsTarget(t *testing.T) {
-	p, err := createPlan(t, "127.0.0.1", "--shields=1", "--regionals=1", "--edges=4", "--viewers=8")
+	p, err := createPlan(t, "127.0.0.1 1 origin edge\n127.0.0.2 1", "--shields=0", "--regionals=0", "--edges=2", "--zones=2", "--viewers=8", "--part-share=0.5")
 	if err != nil {
 		t.Fatal(err)
 	}
-	addDelay := func(class audience, name string, delay time.Duration) func(*hostResult) {
-		return func(r *hostResult) {
-			r.Reports[class].Seconds[int64(p.Phases[p.findPhase(name)].Start.Seconds())].Delay.Record(delay, 1)
-		}
+	p.Hosts = p.Hosts[:1]
+	result := buildCleanResult(p)
+	segments, displacedSegments, parts, displacedParts := audience{kindSegments, false}, audience{kindSegments, true}, audience{kindParts, false}, audience{kindParts, true}
+	getSecond := func(group audience, phaseName string) *report.Measurements {
+		return result.Reports.getReport(group).Seconds[int64(p.Phases[p.findPhase(phaseName)].Start.Seconds())]
 	}
-	peakCounters := func(r *hostResult) counters { return r.Nodes[0].Phases[p.findPhase(phasePeak)].Counters }
-	if actual := ingestdelay.BuildHistogram(peakCounters(buildCleanResult(p)), 30*time.Millisecond).Quantile(0.99); actual != 70*time.Millisecond {
+	getPeak := func() *nodeUsage { return &result.Nodes[0].Phases[p.findPhase(phasePeak)] }
+	if actual := ingestdelay.BuildHistogram(getPeak().Counters, 30*time.Millisecond).Quantile(0.99); actual != 70*time.Millisecond {
 		t.Errorf("held p99 on a clock that is 30ms ahead: expected 70ms, got %v", actual)
 	}
-	for expected, plant := range map[string]func(*hostResult){
-		"":                           func(*hostResult) {},
-		"no problem":                 func(r *hostResult) { r.Problems = []string{"edge-1 exited"} },
-		"no viewer who never played": func(r *hostResult) { r.Reports[healthyEdges].Joins-- },
-		"no broken promise": func(r *hostResult) {
-			r.Reports[failedEdges].Violations[report.BoundedDelay] = report.Findings{Count: 1}
-		},
-		"no stall":                            func(r *hostResult) { r.Reports[healthyEdges].Stalls++ },
-		"no node failover":                    func(r *hostResult) { peakCounters(r)[failoversMetric]++ },
-		"upload to edge":                      func(r *hostResult) { peakCounters(r)["le:0.1"] = 98 },
-		"delivery p99":                        addDelay(healthyEdges, phasePeak, time.Second),
-		"crash: worst delay on healthy edges": addDelay(healthyEdges, phaseCrash, 3*time.Second),
-		"hang: worst delay on failed edges":   addDelay(failedEdges, phaseHang, report.Infinite),
-		"no node with more fetches":           func(r *hostResult) { r.Nodes[0].Totals[fetchesMetric]++ },
-		"no more bodies sent":                 func(r *hostResult) { r.Nodes[0].Totals[sentMetric] += 50 },
+	for _, test := range []struct {
+		// expected holds the beginnings of the missed targets, separated by semicolons.
+		expected string
+		plant    func()
+	}{
+		{"", func() {}},
+		{"", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(time.Second, 1) }},
+		{"no problem", func() { result.Problems = []string{"edge-1 exited"} }},
+		{"no viewer who never played;peak, parts: delivery;crash, parts: worst;hang, parts: worst;zone, parts: worst", func() { result.Reports[kindParts].Completions-- }},
+		{"no refused join", func() { result.Reports[kindSegments].Refusals++ }},
+		{"no join for parts", func() { result.Reports[kindParts].Joins++ }},
+		{"no step down", func() { result.Reports[kindSegments].StepDowns++ }},
+		{"no failed request", func() { result.Reports[kindSegments].Displaced.Errors++ }},
+		{"no wrong byte", func() { result.Reports[kindParts].Displaced.Violations[report.RightBytes] = report.Findings{Count: 1} }},
+		{"startup", func() { result.Reports[kindParts].Startup.Record(2*time.Second, 1) }},
+		{"no node failover", func() { getPeak().Counters[failoversMetric]++ }},
+		{"before the faults: no stall", func() { getSecond(parts, phaseJoin).StallDuration.Record(1, 1) }},
+		{"peak, segments: upload to edge", func() { getPeak().Counters["le:0.1"] = 98 }},
+		{"peak, parts: upload to", func() { getSecond(parts, phasePeak).FirstPartDelay.Record(110*time.Millisecond, 1) }},
+		{"peak, segments: delivery", func() { getSecond(segments, phasePeak).Delay.Record(510*time.Millisecond, 1) }},
+		{"peak, parts: delivery", func() { getSecond(parts, phasePeak).PartDelay.Record(260*time.Millisecond, 1) }},
+		{"peak: every edge's memory", func() { getPeak().MemoryMB = 201 }},
+		{"encoder: every victim", func() { result.Faults[p.findPhase(phaseEncoder)].Victims = nil }},
+		{"crash, segments: worst delay", func() { getSecond(segments, phaseCrash).Delay.Record(2100*time.Millisecond, 1) }},
+		{"hang, displaced parts: worst delay", func() { getSecond(displacedParts, phaseHang).PartDelay.Record(report.Infinite, 1) }},
+		{"hang, segments: no stall", func() { getSecond(segments, phaseHang).StallDuration.Record(1, 1) }},
+		{"hang, displaced segments: one stall", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(1100*time.Millisecond, 1) }},
+		{"hang, displaced segments: one stall", func() { getSecond(displacedSegments, phaseHang).RepeatedStalls++ }},
+		{"zone, displaced segments: no stall", func() { getSecond(displacedSegments, phaseZone).StallDuration.Record(1, 1) }},
+		{"no node with more fetches", func() { result.Nodes[0].Totals[fetchesMetric]++ }},
+		{"no more bodies sent", func() { result.Nodes[0].Totals[sentMetric] += 50 }},
 	} {
-		result := buildCleanResult(p)
-		plant(result)
+		result = buildCleanResult(p)
+		test.plant()
 		run, err := mergeResults(p, []*hostResult{result})
 		if err != nil {
 			t.Fatal(err)
 		}
 		text, missCount := run.formatReport()
-		if missCount != min(len(expected), 1) || expected != "" && !strings.Contains(text, "MISSED  "+expected) {
-			t.Errorf("expected only %q to be missed:\n%s", expected, text)
+		expected := strings.FieldsFunc(test.expected, func(character rune) bool { return character == ';' })
+		if missCount != len(expected) || slices.ContainsFunc(expected, func(target string) bool { return !strings.Contains(text, "MISSED  "+target) }) {
+			t.Errorf("expected only %q to be missed:\n%s", expected, text[strings.Index(text, "== Targets"):])
 		}
 	}
 }

@@ -2,11 +2,24 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
+)
+
+const (
+	maxStartup         = 1500 * time.Millisecond
+	maxFaultDelay      = 2 * time.Second
+	maxHungEdgeDelay   = 3 * time.Second
+	maxHungEdgeStall   = time.Second
+	maxEdgeMemoryMB    = 200
+	maxSegmentDelay    = 500 * time.Millisecond
+	maxPartDelay       = 250 * time.Millisecond
+	maxSegmentEdgeTime = 200 * time.Millisecond
+	maxPartEdgeTime    = 100 * time.Millisecond
 )
 
 // checkedTarget is one target of the run and its outcome.
@@ -15,76 +28,151 @@ type checkedTarget struct {
 	met            bool
 }
 
-func checkDelay(name string, actual, limit time.Duration, sampleCount int64) checkedTarget {
-	return checkedTarget{fmt.Sprintf("%s at most %v", name, limit), report.FormatDelay(actual), actual <= limit && sampleCount > 0}
+func checkDelay(name string, delay report.Histogram, quantile float64, limit time.Duration) checkedTarget {
+	actual := delay.Quantile(quantile)
+	return checkedTarget{fmt.Sprintf("%s at most %v", name, limit), report.FormatDelay(actual), actual <= limit && delay.Count() > 0}
 }
 
 func checkNone(name string, count int64) checkedTarget {
 	return checkedTarget{"no " + name, fmt.Sprint(count), count == 0}
 }
 
+func checkNoStall(prefix string, stalls report.Histogram) checkedTarget {
+	return checkedTarget{prefix + "no stall", formatStalls(stalls), stalls.Count() == 0}
+}
+
+func formatStalls(stalls report.Histogram) string {
+	if stalls.Count() == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%d of up to %s", stalls.Count(), report.FormatDelay(stalls.Max()))
+}
+
 func (m *mergedRun) checkTargets() []checkedTarget {
-	healthy, peakIndex := m.reports[healthyEdges], m.plan.findPhase(phasePeak)
-	// Viewers on a cut-off machine can only be expected to get no wrong byte.
-	var violationCount int64
-	for _, class := range []audience{healthyEdges, failedEdges} {
-		if report := m.reports[class]; report != nil {
-			for _, findings := range report.Violations {
-				violationCount += findings.Count
+	targets := slices.Concat(m.checkWholeRun(), m.checkFetches(), m.checkPeak())
+	for index, current := range m.plan.Phases {
+		if current.FaultStart > 0 {
+			targets = append(targets, m.checkFault(index)...)
+		}
+	}
+	return targets
+}
+
+func (m *mergedRun) checkWholeRun() []checkedTarget {
+	// The viewers report most stalls under P6 too. Stalls have their own targets.
+	violationCount := -(m.all.Stalls - m.all.FailoverStalls - m.all.EncoderStalls)
+	for _, findings := range m.all.Violations {
+		violationCount += findings.Count
+	}
+	unexplainedCount := m.all.Errors
+	for _, played := range m.reports {
+		for edge, measured := range played.Displaced.Edges {
+			if slices.ContainsFunc(m.faults, func(fault faultRecord) bool { return slices.Contains(fault.Victims, edge) }) {
+				unexplainedCount -= measured.Errors
 			}
 		}
 	}
-	var healthyFailovers float64
-	for index := range peakIndex + 1 {
-		for _, tier := range config.ListTiers() {
-			healthyFailovers += m.sumPhase(tier, index)[failoversMetric]
-		}
-	}
-	peak, held := m.measurePhase(m.all, m.plan.Phases[peakIndex]), m.measureHeldDelay(config.TierEdge, peakIndex)
-	targets := []checkedTarget{
+	return []checkedTarget{
 		checkNone("problem with the run itself", int64(len(m.problems))),
-		checkNone("viewer who never played", int64(m.plan.Viewers)-min(m.all.Joins, int64(m.plan.Viewers))),
-		checkNone("wrong byte", m.all.Violations[report.RightBytes].Count),
-		checkNone("broken promise", violationCount),
-		checkNone("stall on a healthy edge", healthy.Stalls),
-		checkNone("node failover before the faults", int64(healthyFailovers)),
-		checkDelay("startup p99", m.all.Startup.Quantile(0.99), time.Second, m.all.Startup.Count()),
-		checkDelay("upload to edge p99 at the peak (bucket bound)", held.Quantile(0.99), 250*time.Millisecond, held.Count()),
-		checkDelay("delivery p99 at the peak", peak.Delay.Quantile(0.99), 750*time.Millisecond, peak.Delay.Count()),
+		checkNone("viewer who never played or was lost", m.countAbsentViewers(kindSegments)+m.countAbsentViewers(kindParts)),
+		checkNone("refused join", m.all.Refusals),
+		checkNone("join for parts that got whole segments", m.reports[kindParts].Joins-m.reports[kindParts].PartJoins),
+		checkNone("step down to a lower rendition", m.all.StepDowns),
+		checkNone("failed request, except by a failed edge's viewers", unexplainedCount),
+		checkNone("wrong byte or other broken promise", violationCount),
+		checkDelay("startup p99", m.all.Startup, 0.99, maxStartup),
 	}
-	for _, current := range m.plan.Phases[peakIndex+1:] {
-		delay := m.measurePhase(healthy, current).Delay
-		targets = append(targets, checkDelay(current.Name+": worst delay on healthy edges", delay.Max(), 2*time.Second, delay.Count()))
-		if m.reports[failedEdges] != nil && current.Name != phaseCutOff {
-			delay = m.measurePhase(m.reports[failedEdges], current).Delay
-			targets = append(targets, checkDelay(current.Name+": worst delay on failed edges", delay.Max(), 4*time.Second, delay.Count()))
-		}
-	}
-	return append(targets, m.checkFetches()...)
 }
 
-// checkFetches checks P7 at both ends. The receivers' count is per node. The
-// senders' is for the whole network, and allows for one round of segments that
-// a crashed node fetched after its counters were read.
+func (m *mergedRun) checkPeak() []checkedTarget {
+	peakIndex := m.plan.findPhase(phasePeak)
+	var failoverCount float64
+	for index := range peakIndex + 1 {
+		for _, tier := range config.ListTiers() {
+			failoverCount += m.sumPhase(tier, index)[failoversMetric]
+		}
+	}
+	var memoryMB int64
+	for _, edge := range m.listNodes(config.TierEdge) {
+		memoryMB = max(memoryMB, edge.Phases[peakIndex].MemoryMB)
+	}
+	segments, parts := m.measurePhase(audience{kind: kindSegments}, peakIndex), m.measurePhase(audience{kind: kindParts}, peakIndex)
+	return []checkedTarget{
+		checkNone("node failover before the faults", int64(failoverCount)),
+		checkNoStall("before the faults: ", m.all.MergeSeconds(m.start, m.start.Add(m.plan.Phases[peakIndex].End)).StallDuration),
+		checkDelay("peak, segments: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, peakIndex), 0.99, maxSegmentEdgeTime),
+		checkDelay("peak, segments: delivery p99", segments.Delay, 0.99, maxSegmentDelay),
+		checkDelay("peak, parts: upload to an edge's first viewer p99", parts.FirstPartDelay, 0.99, maxPartEdgeTime),
+		checkDelay("peak, parts: delivery p99", parts.Delay, 0.99, maxPartDelay),
+		{fmt.Sprintf("peak: every edge's memory at most %d MB", maxEdgeMemoryMB), fmt.Sprint(memoryMB, " MB"), memoryMB <= maxEdgeMemoryMB},
+	}
+}
+
+// checkFault has no target for the stalls of a failed edge's viewers of parts, whose buffer is shorter than a failover.
+func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
+	name, victimCount := m.plan.Phases[phaseIndex].Name, len(m.faults[phaseIndex].Victims)
+	expectedCount := m.countExpectedVictims(phaseIndex)
+	targets := []checkedTarget{{name + ": every victim failed", fmt.Sprintf("%d of %d", victimCount, expectedCount), victimCount == expectedCount && victimCount > 0}}
+	for _, group := range listAudiences() {
+		measured, prefix := m.measurePhase(group, phaseIndex), fmt.Sprintf("%s, %s: ", name, group)
+		isOnHungEdge := name == phaseHang && group.isDisplaced
+		if isOnHungEdge {
+			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxHungEdgeDelay))
+		} else if name != phaseEncoder {
+			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxFaultDelay))
+		}
+		if isOnHungEdge && group.kind == kindSegments {
+			targets = append(targets, checkedTarget{
+				fmt.Sprintf("%sone stall each at most, of %v", prefix, maxHungEdgeStall), fmt.Sprintf("%s, %d repeated", formatStalls(measured.StallDuration), measured.RepeatedStalls),
+				measured.RepeatedStalls == 0 && measured.StallDuration.Max() <= maxHungEdgeStall,
+			})
+		} else if group.kind == kindSegments || !group.isDisplaced {
+			targets = append(targets, checkNoStall(prefix, measured.StallDuration))
+		}
+	}
+	return targets
+}
+
+func (m *mergedRun) countExpectedVictims(phaseIndex int) (count int) {
+	name, busiest := m.plan.Phases[phaseIndex].Name, m.faults[phaseIndex].Busiest
+	if name == phaseEncoder {
+		return 1
+	}
+	for _, tier := range config.ListTiers() {
+		for index, node := range m.listNodes(tier) {
+			isInBusiestZone := busiest != nil && node.Zone == busiest.Zone.Zone
+			if name == phaseZone && isInBusiestZone || name != phaseZone && index == 0 {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// checkFetches checks P7 at both ends. The receivers' count is per node, and the senders' is for the whole
+// network. A killed process had one segment of each rendition in progress.
 func (m *mergedRun) checkFetches() []checkedTarget {
 	var excessCount int64
-	total := counters{}
+	var killed []string
+	for index, fault := range m.faults {
+		if m.plan.Phases[index].Name != phaseHang {
+			killed = append(killed, fault.Victims...)
+		}
+	}
+	total, renditionCount := counters{}, float64(len(encoder.ReferenceRenditions()))
 	for _, tier := range config.ListTiers() {
 		for _, node := range m.listNodes(tier) {
-			if node.Totals[fetchesMetric] > node.Totals[storedMetric]+node.Totals[retriesMetric] {
+			killCount := len(killed) - len(slices.DeleteFunc(slices.Clone(killed), func(name string) bool { return name == node.Name }))
+			if node.Totals[fetchesMetric] > node.Totals[storedMetric]+node.Totals[retriesMetric]+float64(killCount)*renditionCount {
 				excessCount++
 			}
 			total.addScaled(node.Totals, 1)
 		}
 	}
-	var uncounted float64
-	if index := m.plan.findPhase(phaseCrash); index >= 0 {
-		uncounted = float64(len(m.plan.Phases[index].Victims) * len(encoder.ReferenceRenditions()))
-	}
 	sent, received, retries := total[sentMetric], total[fetchesMetric], total[retriesMetric]
 	return []checkedTarget{
 		checkNone("node with more fetches than segments and retries", excessCount),
 		{"no more bodies sent than received and retried", fmt.Sprintf("%.0f sent, %.0f received, %.0f retries", sent, received, retries),
-			received > 0 && sent <= received+retries+uncounted},
+			received > 0 && sent <= received+retries+float64(len(killed))*renditionCount},
 	}
 }

@@ -37,7 +37,7 @@ func (r *Report) String() string {
 	if count := r.BlockingDelay.Count(); count > 0 && count != r.Delay.Count() {
 		fmt.Fprintf(table, "  blocking viewers\t%v\n", r.BlockingDelay)
 	}
-	if r.PartJoins > 0 {
+	if r.Parts > 0 {
 		fmt.Fprintf(table, "Viewers of parts\t%d sessions, %d parts, %d stalls\n", r.PartJoins, r.Parts, r.PartStalls)
 		fmt.Fprintf(table, "  delivery delay\t%v\n", r.PartDelay)
 	}

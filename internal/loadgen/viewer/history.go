@@ -123,6 +123,9 @@ func (h *history) isBlocking() bool { return h.viewer.video.canBlock && !h.viewe
 func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *verifiedSegment, now time.Time) {
 	t.continuous = t.continuous && !listed.discontinuity
 	if verified != nil && verified.synthetic {
+		if t.previous != nil && t.previous.Instance != verified.info.Instance && t == &h.viewer.video {
+			h.recordTakeover(verified.firstResponseTime)
+		}
 		h.checkOrder(t, msn, listed, &verified.info)
 	}
 	if t == &h.viewer.video {

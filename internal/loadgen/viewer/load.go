@@ -61,7 +61,7 @@ func Start(options Options) (*Load, error) {
 		load.joinURLs = append(load.joinURLs, joinURL)
 	}
 	load.running, load.stopRunning = context.WithCancel(context.Background())
-	load.viewers.Go(func() { load.startViewers(time.Now()) })
+	load.viewers.Go(func() { load.startViewers(options.StartTime) })
 	if options.Handoff != nil {
 		load.viewers.Go(load.playArrivals)
 	}

@@ -23,6 +23,8 @@ type Options struct {
 	Viewers int
 	// JoinRate is the number of viewers that start per second. The default is 1,000.
 	JoinRate float64
+	// StartTime is the time of the first join. The default is now.
+	StartTime time.Time
 	// RenditionWeights divides the viewers among the renditions, lowest
 	// bandwidth first. The default is 1, 2, 3, ..., as in the reference load.
 	RenditionWeights []float64
@@ -93,6 +95,7 @@ type Options struct {
 // applyDefaults returns o with its defaults, or the first invalid value as an error.
 func (o Options) applyDefaults() (Options, error) {
 	o.JoinRate = cmp.Or(o.JoinRate, 1000)
+	o.StartTime = cmp.Or(o.StartTime, time.Now())
 	o.SlowBitsPerSecond = cmp.Or(o.SlowBitsPerSecond, 500_000)
 	if len(o.Weights) == 0 {
 		o.Weights = slices.Repeat([]float64{1}, len(o.URLs))

@@ -36,6 +36,12 @@ func (p *playback) extendBuffer(playableDuration time.Duration, now time.Time) (
 	return stall, stall.Duration() > 0
 }
 
+// recordTakeover notes that another encoder's media has resumed the stream at resumeTime. A standby
+// uploads during the outage too, so its upload times do not show one.
+func (p *playback) recordTakeover(resumeTime time.Time) {
+	p.outage = report.Interval{Start: p.lastUpload, End: resumeTime}
+}
+
 // recordUpload notes the upload of the next video segment, which has duration. An upload that is over
 // half a segment late ends an outage. The outage has consumed the hold-back, which the player restores
 // within the exempt time. Otherwise any jitter would stall it for the rest of the session.

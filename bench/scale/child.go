@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/segrelay/segrelay/internal/localcluster"
+)
+
+// logByteLimit bounds the uncompressed log excerpt of one host.
+const logByteLimit = 200 << 10
+
+// buildCommand returns a command that gets SIGKILL when ctx or this process ends.
+func buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.SysProcAttr = localcluster.NewChildAttributes()
+	return command
+}
+
+// runChild runs command with its standard error in the log called name, and stores its process ID in pid.
+func (r *hostRun) runChild(name string, command *exec.Cmd, pid *atomic.Int64) error {
+	logFile, err := os.Create(filepath.Join(r.cluster.LogDirectory, name+".log"))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command.Stderr = logFile
+	// Linux sends the parent-death signal when the forking thread exits, so that thread is held.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err = command.Start(); err == nil {
+		pid.Store(int64(command.Process.Pid))
+		err = command.Wait()
+	}
+	if err != nil {
+		return fmt.Errorf("run %s: %w", name, err)
+	}
+	return nil
+}
+
+// collectLogs returns the end of each process's log.
+func (r *hostRun) collectLogs() (excerpt []byte) {
+	paths, _ := filepath.Glob(filepath.Join(r.cluster.LogDirectory, "*.log"))
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); len(content) > 0 {
+			excerpt = fmt.Appendf(excerpt, "==> %s\n%s\n", filepath.Base(path), content[max(0, len(content)-logByteLimit/(len(r.nodes)+1)):])
+		}
+	}
+	return excerpt
+}

@@ -24,7 +24,16 @@ type Metrics = admin.Metrics
 
 // ReadMetrics scrapes the node's /metrics.
 func (n *Node) ReadMetrics(ctx context.Context) (Metrics, error) {
-	body, err := fetchBody(ctx, n.AdminURL+"/metrics")
+	return fetchMetrics(ctx, n.AdminURL)
+}
+
+// ReadMetrics scrapes the publisher's /metrics.
+func (p *Publisher) ReadMetrics(ctx context.Context) (Metrics, error) {
+	return fetchMetrics(ctx, p.URL)
+}
+
+func fetchMetrics(ctx context.Context, baseURL string) (Metrics, error) {
+	body, err := fetchBody(ctx, baseURL+"/metrics")
 	if err != nil {
 		return nil, err
 	}

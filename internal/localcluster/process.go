@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -43,35 +42,17 @@ type Process struct {
 	name, readyURL string
 
 	mutex sync.Mutex
-	run   *processRun
-}
-
-// processRun is one execution. exitError is valid once exited is closed.
-type processRun struct {
-	process   *os.Process
-	paused    bool
-	exited    chan struct{}
-	exitError error
-}
-
-func (r *processRun) isAlive() bool {
-	if r == nil {
-		return false
-	}
-	select {
-	case <-r.exited:
-		return false
-	default:
-		return true
-	}
+	// child is the latest execution, or nil.
+	child    *Child
+	isPaused bool
 }
 
 // Start starts the process without waiting for it to be ready.
 func (p *Process) Start() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.run.isAlive() {
-		return fmt.Errorf("start %s: already running as process %d", p.name, p.run.process.Pid)
+	if p.child.IsAlive() {
+		return fmt.Errorf("start %s: already running as process %d", p.name, p.child.Process.Pid)
 	}
 	if err := os.MkdirAll(filepath.Dir(p.LogPath), 0o755); err != nil {
 		return fmt.Errorf("start %s: %w", p.name, err)
@@ -83,43 +64,30 @@ func (p *Process) Start() error {
 	defer logFile.Close()
 	arguments := slices.Concat(p.CommandPrefix, []string{p.Binary}, p.Arguments, []string{"--config", p.ConfigPath, "--data-dir", p.DataDirectory})
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdout, command.Stderr, command.Env, command.SysProcAttr = logFile, logFile, p.Environment, NewChildAttributes()
-	run := &processRun{exited: make(chan struct{})}
-	started := make(chan error)
-	go func() {
-		// Linux sends the parent-death signal when the forking thread exits, so that thread is held.
-		runtime.LockOSThread()
-		// A goroutine that ends while locked takes its thread along, which kills other children forked from it.
-		defer runtime.UnlockOSThread()
-		err := command.Start()
-		started <- err
-		if err == nil {
-			run.exitError = command.Wait()
-			close(run.exited)
-		}
-	}()
-	if err := <-started; err != nil {
+	command.Stdout, command.Stderr, command.Env = logFile, logFile, p.Environment
+	child, err := StartChild(command)
+	if err != nil {
 		return fmt.Errorf("start %s: %w", p.name, err)
 	}
-	run.process, p.run = command.Process, run
+	p.child, p.isPaused = child, false
 	return nil
 }
 
 // WaitUntilReady waits until a node's /readyz, or a publisher's /v1/status, answers 200.
 // It fails with the end of the log if the process exits or ctx ends first.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
-	run := p.getRun()
-	if run == nil {
+	child := p.getChild()
+	if child == nil {
 		return fmt.Errorf("wait for %s: not started", p.name)
 	}
 	for {
 		_, err := fetchBody(ctx, p.readyURL)
-		if err == nil && run.isAlive() {
+		if err == nil && child.IsAlive() {
 			return nil
 		}
 		select {
-		case <-run.exited:
-			return fmt.Errorf("%s exited before it was ready (%v):\n%s", p.name, run.exitError, p.ReadLogTail(10))
+		case <-child.exited:
+			return fmt.Errorf("%s exited before it was ready (%v):\n%s", p.name, child.exitError, p.ReadLogTail(10))
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not ready: %w:\n%s", p.name, err, p.ReadLogTail(10))
 		case <-time.After(readyPollInterval):
@@ -129,22 +97,21 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 
 // Kill sends SIGKILL and waits for the exit. It does nothing to a stopped process.
 func (p *Process) Kill() {
-	if run := p.getRun(); run != nil {
-		run.process.Kill()
-		<-run.exited
+	if child := p.getChild(); child != nil {
+		child.Stop(os.Kill)
 	}
 }
 
 // Terminate sends SIGTERM, which drains a node, and returns nil if the process exits with status 0.
 // When ctx ends first, it kills the process.
 func (p *Process) Terminate(ctx context.Context) error {
-	run := p.getRun()
+	child := p.getChild()
 	if err := p.Signal(syscall.SIGTERM); err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { run.process.Kill() })()
-	if <-run.exited; run.exitError != nil {
-		return fmt.Errorf("terminate %s: %w:\n%s", p.name, run.exitError, p.ReadLogTail(10))
+	defer context.AfterFunc(ctx, func() { child.Process.Kill() })()
+	if err := child.Wait(); err != nil {
+		return fmt.Errorf("terminate %s: %w:\n%s", p.name, err, p.ReadLogTail(10))
 	}
 	return nil
 }
@@ -177,13 +144,13 @@ func (p *Process) Reload() error { return p.Signal(syscall.SIGHUP) }
 func (p *Process) Signal(signal syscall.Signal) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.run.isAlive() {
+	if !p.child.IsAlive() {
 		return fmt.Errorf("send signal %q to %s: not running", signal, p.name)
 	}
-	if err := p.run.process.Signal(signal); err != nil {
+	if err := p.child.Process.Signal(signal); err != nil {
 		return fmt.Errorf("send signal %q to %s: %w", signal, p.name, err)
 	}
-	p.run.paused = signal == syscall.SIGSTOP || (p.run.paused && signal != syscall.SIGCONT)
+	p.isPaused = signal == syscall.SIGSTOP || (p.isPaused && signal != syscall.SIGCONT)
 	return nil
 }
 
@@ -192,9 +159,9 @@ func (p *Process) GetState() State {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
-	case !p.run.isAlive():
+	case !p.child.IsAlive():
 		return StateStopped
-	case p.run.paused:
+	case p.isPaused:
 		return StatePaused
 	}
 	return StateRunning
@@ -202,8 +169,8 @@ func (p *Process) GetState() State {
 
 // GetPID returns the process ID, or 0 if the process is stopped.
 func (p *Process) GetPID() int {
-	if run := p.getRun(); run.isAlive() {
-		return run.process.Pid
+	if child := p.getChild(); child.IsAlive() {
+		return child.Process.Pid
 	}
 	return 0
 }
@@ -220,8 +187,8 @@ func (p *Process) ReadLogTail(lineCount int) string {
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 
-func (p *Process) getRun() *processRun {
+func (p *Process) getChild() *Child {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.run
+	return p.child
 }

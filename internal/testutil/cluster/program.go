@@ -1,0 +1,23 @@
+package cluster
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+// StartProgram runs the executable called name, such as an encoder or a player, until the test ends.
+// Its standard output and standard error go to output.
+func StartProgram(t testing.TB, output io.Writer, name string, arguments ...string) *localcluster.Child {
+	t.Helper()
+	command := exec.Command(testutil.RequireProgram(t, name), arguments...)
+	command.Stdout, command.Stderr = output, output
+	child, err := localcluster.StartChild(command)
+	testutil.Must(t, err)
+	t.Cleanup(func() { child.Stop(os.Kill) })
+	return child
+}

@@ -1,0 +1,69 @@
+package endurance
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+var (
+	runDuration = flag.Duration("duration", time.Hour, "duration of the endurance run")
+	seed        = flag.Uint64("seed", 1, "seed of the faults and of the viewers' churn")
+)
+
+// A cycle begins with one fault. Its last measurementDuration, after the recovery, gives one sample of each series.
+const (
+	cycleDuration       = 30 * time.Second
+	measurementDuration = 5 * time.Second
+	minFaultDuration    = time.Second
+	maxFaultDuration    = 8 * time.Second
+)
+
+func TestResourcesAndLatencyStayFlat(t *testing.T) {
+	testutil.RequireLongMode(t)
+	b := startBroadcast(t)
+	load, players := b.startViewers(*seed), b.startPlayers()
+	faults, random := b.listFaults(), rand.New(rand.NewPCG(*seed, 0))
+
+	recorded, startTime := history{}, time.Now()
+	var sampleTimes []time.Time
+	for index := range int(*runDuration / cycleDuration) {
+		if index%len(faults) == 0 {
+			random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+		}
+		next := faults[index%len(faults)]
+		faultDuration := minFaultDuration + time.Duration(random.Int64N(int64(maxFaultDuration-minFaultDuration)))
+		next.inject()
+		time.Sleep(faultDuration)
+		next.repair()
+		b.superviseEncoders(startTime.Add(time.Duration(index+1) * cycleDuration))
+
+		sampleTimes = append(sampleTimes, time.Now())
+		b.sampleProcesses(recorded)
+		progress := load.Progress()
+		t.Logf("%s: %s for %.1f s: %d playing, %d joins, %d stalls (%d with parts), %d violations; %s; %s",
+			time.Now().Format(time.TimeOnly), next.name, faultDuration.Seconds(), progress.Playing, progress.Joins,
+			progress.Stalls, progress.PartStalls, progress.Violations, players[0].recordSample(t, recorded), players[1].recordSample(t, recorded))
+	}
+
+	result := load.Stop()
+	for _, sampleTime := range sampleTimes {
+		measured := result.MergeSeconds(sampleTime.Add(-measurementDuration), sampleTime)
+		if measured.Delay.Count() == 0 || measured.PartDelay.Count() == 0 {
+			t.Errorf("%s: expected deliveries of segments and of parts, got %d and %d",
+				sampleTime.Format(time.TimeOnly), measured.Delay.Count(), measured.PartDelay.Count())
+		}
+		recorded.addSample("viewers of segments", deliveryDelay, measured.Delay.Quantile(0.5).Seconds())
+		recorded.addSample("viewers of parts", deliveryDelay, measured.PartDelay.Quantile(0.5).Seconds())
+	}
+	t.Logf("\n%s\n%s", recorded.formatTable(), result)
+	if err := result.Err(); err != nil {
+		t.Error(err)
+	}
+	if err := recorded.checkFlat(); err != nil {
+		t.Error(err)
+	}
+}

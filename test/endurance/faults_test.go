@@ -1,0 +1,61 @@
+package endurance
+
+import (
+	"os"
+	"strings"
+
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+type fault struct {
+	name           string
+	inject, repair func()
+}
+
+// isRestartable selects one node of each tier. A restart would hide a leak, so the other processes run throughout.
+func isRestartable(node *localcluster.Node) bool { return strings.HasSuffix(node.Name, "-2") }
+
+func (b *broadcast) listFaults() []fault {
+	var faults []fault
+	for _, node := range b.ListNodes() {
+		if isRestartable(node) {
+			faults = append(faults, b.listRestartFaults(node)...)
+		} else {
+			faults = append(faults, b.listTransientFaults(node.Name, node.Process)...)
+		}
+	}
+	for _, source := range b.sources {
+		faults = append(faults, b.listTransientFaults(source.publisher.Name, source.publisher.Process)...)
+		faults = append(faults, fault{
+			"kill the encoder of " + source.publisher.Name,
+			func() { source.encoder.Stop(os.Kill) },
+			func() { source.ensureEncoder(b.t) },
+		})
+	}
+	return faults
+}
+
+func (b *broadcast) listRestartFaults(node *localcluster.Node) []fault {
+	restart := func() { cluster.Restart(b.t, node.Process) }
+	return []fault{
+		{"kill " + node.Name, node.Kill, restart},
+		{"erase " + node.Name, func() { testutil.Must(b.t, node.EraseData()) }, restart},
+		{"drain " + node.Name, func() { testutil.Must(b.t, node.Terminate(b.t.Context())) }, restart},
+	}
+}
+
+// listTransientFaults returns the faults that process survives.
+func (b *broadcast) listTransientFaults(name string, process *localcluster.Process) []fault {
+	impairLinks := func(condition networktest.Condition) func() {
+		return func() { b.links.SetConditions(name, condition, condition) }
+	}
+	restoreLinks := impairLinks(networktest.Condition{})
+	return []fault{
+		{"pause " + name, func() { testutil.Must(b.t, process.Pause()) }, func() { testutil.Must(b.t, process.Resume()) }},
+		{"partition " + name, impairLinks(networktest.Condition{IsBlocked: true}), restoreLinks},
+		{"throttle " + name, impairLinks(networktest.Condition{BytesPerSecond: 20_000}), restoreLinks},
+	}
+}

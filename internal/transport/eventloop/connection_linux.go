@@ -122,14 +122,23 @@ func (c *connection) markActive() {
 	}
 }
 
+func (c *connection) hasIdleExpired() bool {
+	return c.idleElement != nil && c.loop.now.After(c.idleDeadline)
+}
+
+// awaitsClientHello reports whether the connection needs a TLS handshake that has not begun.
+func (c *connection) awaitsClientHello() bool { return c.tls == nil && c.loop.options.TLS != nil }
+
+// enforceDeadlines gives an expired connection one more turn. That turn serves a request that arrived
+// in time and waited for the loop, and otherwise closes in order, with GOAWAY and close_notify.
 func (c *connection) enforceDeadlines() {
-	switch now := c.loop.now; {
-	case !c.isWritable && now.After(c.blockedDeadline):
+	switch {
+	case !c.isWritable && c.loop.now.After(c.blockedDeadline):
 		c.loop.counters.SlowConsumers.Add(1)
 		c.close()
-	case c.idleElement != nil && now.After(c.idleDeadline), c.hasFinishedClosing():
+	case c.hasIdleExpired() && (c.isClosing || c.awaitsClientHello()), c.hasFinishedClosing():
 		c.close()
-	case slices.ContainsFunc(c.exchanges, c.isOverdue):
+	case c.hasIdleExpired(), slices.ContainsFunc(c.exchanges, c.isOverdue):
 		c.requestTurn()
 	}
 }

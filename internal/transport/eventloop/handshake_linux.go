@@ -34,6 +34,8 @@ func (c *connection) continueHandshake() error {
 		loop.output.Reset(c.tls)
 	}
 	switch err := c.tls.ContinueHandshake(); {
+	case err == errWouldBlock && c.hasIdleExpired():
+		return errClosed
 	case err == errWouldBlock:
 		c.hasInput = c.isReadable
 		return err

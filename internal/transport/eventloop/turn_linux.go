@@ -27,7 +27,7 @@ func (c *connection) requestTurn() {
 
 // schedule queues the connection with the priority of its most urgent work, if it has any.
 func (c *connection) schedule() {
-	if c.tls == nil && c.loop.options.TLS != nil {
+	if c.awaitsClientHello() {
 		c.scheduleHandshake()
 		return
 	}
@@ -93,7 +93,7 @@ func (c *connection) advance() error {
 		if err := c.advanceExchanges(); err != nil {
 			return err
 		}
-		if c.loop.isDraining {
+		if c.loop.isDraining || c.hasIdleExpired() {
 			c.protocol.Drain()
 		}
 		if err := c.sendResponses(); err != nil {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -149,20 +151,36 @@ func TestHalfClosedClientReceivesItsResponse(t *testing.T) {
 	}, plainHTTP1, tlsHTTP1)
 }
 
-func TestSilentAndIdleConnectionsAreClosed(t *testing.T) {
+func TestSilentConnectionsAreClosed(t *testing.T) {
 	runVariants(t, func(t *testing.T, v variant) {
-		f := v.start(t, transport.Options{Handler: serveBody(nil), HeaderTimeout: time.Second, IdleTimeout: 200 * time.Millisecond})
+		f := v.start(t, transport.Options{Handler: serveBody(nil), HeaderTimeout: 200 * time.Millisecond, IdleTimeout: time.Hour})
 		silent, incomplete := f.dialTCP(), f.dialTCP()
 		sendText(t, incomplete, "\x16\x03\x01") // The start of a TLS record, or of a request line.
-		f.checkBody("/", nil)
 		requireClosed(t, silent)
 		requireClosed(t, incomplete)
 		f.waitForStats("no connection", func(s transport.Stats) bool { return s.Connections == 0 })
 	})
 }
 
+func TestIdleConnectionIsClosed(t *testing.T) {
+	runVariantsAlone(t, func(t *testing.T, v variant) {
+		f := v.start(t, transport.Options{Handler: serveBody(nil), HeaderTimeout: time.Hour, IdleTimeout: time.Second})
+		if v.protocol == tlsHTTP2 {
+			client := dialHTTP2(f, 1000)
+			client.sendRequest(1, "/")
+			// GOAWAY tells the client that it may repeat a request that is in flight (RFC 9113, section 6.8).
+			if actual := readUntil[*http2.GoAwayFrame](client); actual.ErrCode != http2.ErrCodeNo {
+				t.Errorf("expected GOAWAY with NO_ERROR, got %v", actual.ErrCode)
+			}
+		} else {
+			f.checkBody("/", nil)
+		}
+		f.waitForStats("no connection", func(s transport.Stats) bool { return s.Connections == 0 })
+	})
+}
+
 func TestTrickledHeaderDoesNotExtendTimeout(t *testing.T) {
-	runVariants(t, func(t *testing.T, v variant) {
+	runVariantsAlone(t, func(t *testing.T, v variant) {
 		f := v.start(t, transport.Options{Handler: serveBody(nil), HeaderTimeout: time.Second})
 		connection := f.dial()
 		sendText(t, connection, minimalRequest)
@@ -179,7 +197,7 @@ func TestStoppedReaderIsDisconnectedAndDelaysNobody(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("MaxUnsentBytes requires Linux")
 	}
-	runVariants(t, func(t *testing.T, v variant) {
+	runVariantsAlone(t, func(t *testing.T, v variant) {
 		body := createBody(1, largeBodyBytes) // Its write deadline is 2 s after WriteTimeout.
 		var observer countingObserver
 		f := v.start(t, transport.Options{Handler: observer.observe(serveBody(body)), WriteTimeout: 500 * time.Millisecond, MaxUnsentBytes: 16 << 10})

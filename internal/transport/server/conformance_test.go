@@ -76,6 +76,9 @@ func TestResponseHeaderAndFraming(t *testing.T) {
 			header := []transport.HeaderField{{Name: "vary", Value: "a"}, {Name: "Vary", Value: "b"}, {Name: "Location", Value: "x\r\nInjected: 1"}, {Name: "Long", Value: longValue}}
 			return transport.Result{Response: transport.NewResponse(status, header, []byte("<html>"))}
 		})})
+		if v.protocol != tlsHTTP2 {
+			f.pinConnection()
+		}
 		for _, test := range []struct {
 			method, status, body, contentLength string
 		}{
@@ -156,10 +159,10 @@ func TestClosingTheChannelResumesEveryWaiter(t *testing.T) {
 }
 
 func TestWaitKeepsStateAndEndsAtDeadline(t *testing.T) {
-	runVariants(t, func(t *testing.T, v variant) {
+	runVariantsAlone(t, func(t *testing.T, v variant) {
 		open, closed := make(chan struct{}), make(chan struct{})
 		close(closed)
-		const delay = 150 * time.Millisecond
+		const delay = time.Second
 		// The timeouts are shorter than the wait, which they must not end.
 		f := v.start(t, transport.Options{IdleTimeout: delay, WriteTimeout: 2 * delay, Handler: transport.HandlerFunc(func(request *transport.Request, now time.Time) transport.Result {
 			switch request.WaitCount {

@@ -93,6 +93,7 @@ func TestServingContinuesWithoutFileDescriptors(t *testing.T) {
 	initialCount := countOpenFiles(t)
 	body := createBody(1, 500_000)
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: serveBody(body)})
+	f.pinConnection()
 	f.checkBody("/", body)
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	requireNoError(t, err)
@@ -113,6 +114,7 @@ func TestServingContinuesWithoutFileDescriptors(t *testing.T) {
 	f.waitForStats("the late viewer to be accepted", func(s transport.Stats) bool { return s.Connections == 2 })
 
 	late.Close()
+	f.client.CloseIdleConnections()
 	f.Close()
 	f.waitForStats("every descriptor to be closed", func(transport.Stats) bool { return countOpenFiles(t) <= initialCount })
 }
@@ -194,6 +196,7 @@ func TestCongestionControlIsSelectable(t *testing.T) {
 	t.Parallel()
 	body := createBody(1, 200_000)
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: serveBody(body), CongestionControl: "reno", MaxPacingRate: 50 << 20})
+	f.pinConnection()
 	f.checkBody("/", body)
 	fd := f.findAcceptedSocket()
 	name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/ecdsa"
@@ -57,6 +58,12 @@ func listEngines() []transport.Engine {
 // runVariants runs test in parallel for each engine and each of protocols, by default all.
 func runVariants(t *testing.T, test func(*testing.T, variant), protocols ...string) {
 	t.Parallel()
+	runVariantsAlone(t, test, protocols...)
+}
+
+// runVariantsAlone is runVariants without other tests in parallel. It is for tests in which a request
+// must succeed within a shortened timeout, because the other tests can occupy every CPU for seconds.
+func runVariantsAlone(t *testing.T, test func(*testing.T, variant), protocols ...string) {
 	if len(protocols) == 0 {
 		protocols = []string{plainHTTP1, tlsHTTP1, tlsHTTP2}
 	}
@@ -124,6 +131,27 @@ func (f *fixture) dial() net.Conn {
 	encrypted := tls.Client(connection, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{applicationProtocol}})
 	requireNoError(f.t, encrypted.Handshake())
 	return encrypted
+}
+
+// pinConnection makes f.client send all requests over one HTTP/1.1 connection. http.Transport
+// discards a connection whose writing goroutine is descheduled for 50 ms.
+func (f *fixture) pinConnection() {
+	connection := f.dial()
+	f.client.Transport = pinnedTransport{connection, bufio.NewReader(connection)}
+}
+
+type pinnedTransport struct {
+	connection net.Conn
+	reader     *bufio.Reader
+}
+
+func (p pinnedTransport) CloseIdleConnections() { p.connection.Close() }
+
+func (p pinnedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := request.Write(p.connection); err != nil {
+		return nil, err
+	}
+	return http.ReadResponse(p.reader, request)
 }
 
 // checkBody fetches path and compares the body. It may be called from any goroutine.

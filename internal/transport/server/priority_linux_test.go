@@ -253,6 +253,7 @@ func TestSessionlessTimeExcludesConnectionsThatGetASession(t *testing.T) {
 		time.Sleep(handlerTime)
 		return transport.Result{Response: transport.NewResponse(http.StatusOK, nil, nil), HasSession: request.Path == "/viewer"}
 	})})
+	f.pinConnection()
 	f.checkBody("/join", nil)
 	f.waitForStats("the join's time", func(s transport.Stats) bool { return s.SessionlessTime >= handlerTime })
 	f.checkBody("/viewer", nil)

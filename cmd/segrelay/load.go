@@ -43,6 +43,7 @@ type loadCommand struct {
 	Gzip             bool          `group:"Player" default:"true" negatable:"" help:"Accept compressed playlists."`
 	NoKeepAlive      bool          `group:"Player" help:"Open a connection for every request."`
 	ForgetRedirects  bool          `group:"Player" help:"Request a redirected media playlist at its listed URL on every reload."`
+	FollowSteering   bool          `group:"Player" help:"Follow content steering."`
 	TLS12            bool          `group:"Player" name:"tls12" help:"Use TLS 1.2."`
 	HTTP2            bool          `group:"Player" name:"http2" help:"Use HTTP/2, which needs https URLs."`
 	PlaylistTimeout  time.Duration `group:"Player" placeholder:"TIME" help:"Silence before a failover (default: 2 target durations)."`
@@ -87,7 +88,7 @@ func (c *loadCommand) playViewers(ctx context.Context) (*report.Report, error) {
 		SwitchInterval: c.SwitchInterval, SessionDuration: c.SessionDuration, IgnoreRetryAfter: c.IgnoreRetryAfter,
 		DisableFailover: c.NoFailover, DisableDeltaUpdates: c.NoDeltaUpdates, DisableGzip: !c.Gzip,
 		Adaptive: c.Adaptive, SourceAddresses: c.SourceAddresses, FirstIndex: int(c.FirstViewer),
-		DisableKeepAlive: c.NoKeepAlive, ForgetRedirects: c.ForgetRedirects,
+		DisableKeepAlive: c.NoKeepAlive, ForgetRedirects: c.ForgetRedirects, FollowSteering: c.FollowSteering,
 		PlaylistTimeout: c.PlaylistTimeout, SegmentTimeout: c.SegmentTimeout, MaxDelay: c.MaxDelay,
 		TLS: tlsConfig, HTTP2: c.HTTP2, ClockOffset: c.ClockOffset, Seed: c.Seed,
 	})

@@ -52,7 +52,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: getRoundTripTime(request)}
 	verdict := h.sessions.Join(join, now, func() string {
 		if canFailOver(request) {
-			if chosen, exists := h.router.ChooseBackup(); exists && settings.canSendViewersTo(chosen) {
+			if chosen, exists := h.router.ChooseBackup(claims.zone); exists && settings.canSendViewersTo(chosen) {
 				backup, claims.backup = chosen, routing.ComputeEdgeID(chosen.Name)
 			}
 		}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,9 +23,7 @@ func describeSession(request *transport.Request, t *target) routing.Session {
 }
 
 func (h *Handler) describeReload(request *transport.Request, t *target) routing.Reload {
-	msn, isBlocking := findQueryValue(request.Query, "_HLS_msn")
-	part, _ := findQueryValue(request.Query, "_HLS_part")
-	reload := routing.Reload{URLHash: xxhash.Sum64String(t.rendition) ^ xxhash.Sum64String(msn) + xxhash.Sum64String(part), IsBlocking: isBlocking, SegmentDuration: time.Second}
+	reload := routing.Reload{PlaylistHash: xxhash.Sum64String(t.rendition), SegmentDuration: time.Second}
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
 		if window := rendition.Window(); window != nil {
 			reload.SegmentDuration *= time.Duration(playlist.GetTargetDuration(window.Segments))
@@ -39,7 +38,8 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	settings, claims := h.settings.Load(), readClaims(t.token)
 	mustMove := h.isDraining.Load() || t.session.ShouldMove(now)
 	// A player without a backup would depend on two edges after a return, so it stays.
-	mayReturn := claims.backup != 0 && claims.zone != routing.ComputeZoneID(settings.Self.Zone)
+	isDisplaced := claims.zone != routing.ComputeZoneID(settings.Self.Zone) || strings.Contains(request.Query, viaParameter)
+	mayReturn := isDisplaced && claims.backup != 0
 	mayMove := request.WaitCount == 0 && (mayReturn || h.router.HasPlacement(computeSessionKey(t.token)))
 	if !settings.HasBackupVariants || !mustMove && !mayMove {
 		return nil

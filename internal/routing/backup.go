@@ -33,10 +33,19 @@ func (r *Router) rankBackup(edge *edgeState) []int {
 }
 
 // ChooseBackup returns an edge outside this one's failure domain: in another zone, or else on another
-// machine. It takes them in turn, so that the viewers spread evenly. It returns false only if there is no other edge.
-func (r *Router) ChooseBackup() (Edge, bool) {
+// machine. It takes them in turn, so that the viewers spread evenly. A viewer from another homeZone gets an
+// edge there, to which steering can return it. It returns false only if there is no other edge.
+func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for _, zone := range r.zones {
+		if zone.id != homeZone || zone == r.self.zone {
+			continue
+		}
+		if healthy := listEdges([]*zoneState{zone}, func(edge *edgeState) bool { return edge.load.IsHealthy && edge.URL != r.self.URL }); len(healthy) > 0 {
+			return healthy[r.random.IntN(len(healthy))].Edge, true
+		}
+	}
 	if len(r.backups) == 0 {
 		return Edge{}, false
 	}

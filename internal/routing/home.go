@@ -1,16 +1,11 @@
 package routing
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
-	// returnDelay is how long a session plays outside its home zone before it may return. By then the
+	// returnDelay is how long a session plays on an edge before it may return. By then the
 	// failure that displaced it is in the reports.
 	returnDelay = 3 * time.Second
-	// returnRetryDelay follows a return that failed. The viewer's own path to its zone is the likely cause.
-	returnRetryDelay = 5 * time.Minute
 	// returnReserveShare of the home zone's reserve is open to sessions that occupy the reserve here. Otherwise
 	// the last of them would compete with joins for the last room.
 	returnReserveShare = 0.1
@@ -18,90 +13,96 @@ const (
 
 // Reload describes a media playlist request.
 type Reload struct {
-	// URLHash is equal for two requests with the same path and query.
-	URLHash uint64
-	// IsBlocking is true if the request names an MSN.
-	IsBlocking      bool
+	// PlaylistHash is equal for two requests for the same media playlist.
+	PlaylistHash    uint64
 	SegmentDuration time.Duration
 }
 
-// returnState is the progress of a session's return to its home zone.
+// returnState is the progress of a session's return by redirect.
 type returnState struct {
-	// isSteered is true if the player follows content steering, which then replaces the redirect.
-	isSteered bool
-	// allowedAt is zero until the session plays here.
-	allowedAt     time.Time
-	isRedirecting bool
-	lastURLHash   uint64
-	lastReloadAt  time.Time
+	// isDisabled is true if the player follows content steering, or has come back after a redirect.
+	isDisabled bool
+	// playingSince is the start of the present series of reloads, which ends at lastReloadAt.
+	playingSince, lastReloadAt time.Time
+	// redirectedAt is the time of the return's first redirect, which was for playlistHash. It is zero without a return.
+	redirectedAt time.Time
+	playlistHash uint64
+	// attemptCount is the number of returns so far.
+	attemptCount int
 }
 
-// isInterrupted reports whether more time has passed since the previous reload than playback permits.
-func (s *returnState) isInterrupted(reload Reload, now time.Time) bool {
-	return now.Sub(s.lastReloadAt) > 3*reload.SegmentDuration
+// isContinuous reports whether a reload at now can belong to the same playback as one at previous.
+func (r Reload) isContinuous(previous, now time.Time) bool {
+	return now.Sub(previous) <= 3*r.SegmentDuration
 }
 
-// detectFailure reports whether the previous redirect to the home zone has failed: the player comes back late,
-// or repeats its request without the pause of a poll. A return is optional, so it must never strand a viewer.
-func (s *returnState) detectFailure(reload Reload, now time.Time) bool {
-	if !s.isRedirecting {
+// detectEnd reports whether reload ends a return, because the player asks for a playlist that it was redirected
+// from. If it does so at once, it cannot reach the target, or it would need both edges for every reload.
+func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
+	if s.redirectedAt.IsZero() || reload.PlaylistHash != s.playlistHash {
 		return false
 	}
-	isRetry := reload.URLHash == s.lastURLHash && (reload.IsBlocking || now.Sub(s.lastReloadAt) < reload.SegmentDuration/3)
-	hasFailed := isRetry || s.isInterrupted(reload, now)
-	// A player that keeps the redirected URL comes back only after a later failure. Its return had succeeded.
-	if hasFailed && reload.URLHash == s.lastURLHash {
-		s.allowedAt = now.Add(returnRetryDelay)
-	} else if hasFailed {
-		s.allowedAt = now.Add(returnDelay)
-	}
-	s.lastURLHash, s.lastReloadAt = reload.URLHash, now
-	return hasFailed
+	s.isDisabled = s.isDisabled || reload.isContinuous(s.redirectedAt, now)
+	return true
 }
 
-// ReturnHome chooses an edge in the home zone of a session that plays here, if that zone has room for joins
-// again, and remembers it for FindForward. isReachable confirms the choice, and must not block.
+// ReturnHome chooses a better edge for a session that plays here, and remembers it for FindForward: one in its
+// home zone, or one that is independent of its alternate. isReachable confirms the choice, and must not block.
 func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edge) bool, now time.Time) (Hop, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := &r.touchPlacement(session.Key, now).homeward
-	if earliest := now.Add(returnDelay); state.isInterrupted(reload, now) && state.allowedAt.Before(earliest) {
-		state.allowedAt = earliest
+	if !reload.isContinuous(state.lastReloadAt, now) {
+		state.playingSince = now
 	}
-	state.lastURLHash, state.lastReloadAt = reload.URLHash, now
-	zoneIndex := slices.IndexFunc(r.zones, func(zone *zoneState) bool { return zone.id == session.HomeZone })
-	if zoneIndex < 0 || state.isSteered || now.Before(state.allowedAt) || !r.hasReturnBudget(r.zones[zoneIndex]) {
+	// The delay doubles, because a player that comes back late may have waited for a long timeout.
+	if state.lastReloadAt = now; state.isDisabled || now.Sub(state.playingSince) < returnDelay<<state.attemptCount {
 		return Hop{}, false
 	}
-	home, alternate := r.zones[zoneIndex], r.findAlternate(session)
-	candidates := slices.DeleteFunc(slices.Clone(home.edges), func(edge *edgeState) bool { return edge.estimateSessionRoom() <= 0 })
-	if len(candidates) == 0 {
-		return Hop{}, false
-	} else if len(candidates) > 1 {
-		candidates = slices.DeleteFunc(candidates, func(edge *edgeState) bool { return edge == alternate })
-	}
-	target := chooseInTurn(candidates, alternate)
-	if !isReachable(target.Edge) {
+	target := r.chooseReturnTarget(session)
+	if target == nil || !isReachable(target.Edge) {
 		return Hop{}, false
 	}
-	r.returnBudgets[home]--
-	state.isRedirecting, session.Via = true, nil
+	r.returnBudgets[target.zone]--
+	*state = returnState{redirectedAt: now, playlistHash: reload.PlaylistHash, attemptCount: state.attemptCount + 1}
+	session.Via = r.truncateVia(session.Via)
 	return r.recordForward(session, target, true, now), true
 }
 
-// hasReturnBudget reports whether this edge may send one more session to home. Every edge outside a zone sees the
+// chooseReturnTarget returns the edge to which session should move, or nil. In the zone of its alternate that
+// is only the alternate itself: after the failure of any other edge there, the player would try the
+// same zone again. The caller holds r.mu.
+func (r *Router) chooseReturnTarget(session Session) *edgeState {
+	alternate := r.findAlternate(session)
+	for _, zone := range r.zones {
+		isHome := zone.id == session.HomeZone && zone != r.self.zone
+		sharesZone := len(r.zones) > 1 && zone == r.self.zone && zone == alternate.zone && alternate != r.self && r.findEntry(session).zone != zone
+		if !isHome && !sharesZone || !r.hasReturnBudget(zone) {
+			continue
+		}
+		candidates := listEdges([]*zoneState{zone}, func(edge *edgeState) bool {
+			return edge.estimateSessionRoom() > 0 && (zone != alternate.zone || edge == alternate)
+		})
+		if len(candidates) > 0 {
+			return chooseInTurn(candidates, alternate)
+		}
+	}
+	return nil
+}
+
+// hasReturnBudget reports whether this edge may send one more session to zone. Every edge outside a zone sees the
 // same room in it, so each takes an equal share per reportDelay, rounded at random. The caller holds r.mu.
-func (r *Router) hasReturnBudget(home *zoneState) bool {
-	if _, exists := r.returnBudgets[home]; !exists && home != r.self.zone {
-		outsideCount, sessionRoom := len(r.edges)-len(home.edges), 0
-		for _, edge := range home.edges {
+func (r *Router) hasReturnBudget(zone *zoneState) bool {
+	if _, exists := r.returnBudgets[zone]; !exists {
+		outsideCount, sessionRoom := len(r.edges)-len(zone.edges), 0
+		for _, edge := range zone.edges {
 			if r.self.load.JoinRoom < 0 {
 				sessionRoom += edge.load.SessionRoom
 			}
 		}
-		r.returnBudgets[home] = (home.joinRoom + int(returnReserveShare*float64(sessionRoom)) + r.random.IntN(outsideCount)) / outsideCount
+		r.returnBudgets[zone] = (zone.joinRoom + int(returnReserveShare*float64(sessionRoom)) + r.random.IntN(outsideCount)) / outsideCount
 	}
-	return r.returnBudgets[home] > 0
+	return r.returnBudgets[zone] > 0
 }
 
 // RecordSteering notes that the player of the session with key follows content steering.
@@ -109,7 +110,7 @@ func (r *Router) RecordSteering(key uint64, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.zones) > 1 {
-		r.touchPlacement(key, now).homeward.isSteered = true
+		r.touchPlacement(key, now).homeward.isDisabled = true
 	}
 }
 

@@ -101,7 +101,7 @@ func TestBackupIsOutsideTheFailureDomain(t *testing.T) {
 	n.edges[1].Host = n.edges[0].Host
 	n.routers["0"].SetEdges(n.edges[0], n.edges[1:])
 	for _, expectedName := range []string{"3", "4", "2", "1", "3"} {
-		backup, _ := n.routers["0"].ChooseBackup()
+		backup, _ := n.routers["0"].ChooseBackup(ComputeZoneID("eu/paris"))
 		requireEdge(t, backup, expectedName)
 		n.setLoad(Load{}, expectedName)
 	}
@@ -153,10 +153,10 @@ func TestEdgesThatAllShedOneSessionNeverFormALoop(t *testing.T) {
 	})
 }
 
-// reloadAway makes one blocking reload of session at edge 2, a second after the previous one, and returns the redirect's target.
-func (n *testNetwork) reloadAway(session Session, msn int, isReachable bool) Edge {
+// reloadAway makes one reload of session at edge 2, a second after the previous one, and returns the redirect's target.
+func (n *testNetwork) reloadAway(session Session, playlistHash uint64, isReachable bool) Edge {
 	n.advanceTime(time.Second)
-	reload := Reload{URLHash: uint64(msn), IsBlocking: true, SegmentDuration: time.Second}
+	reload := Reload{PlaylistHash: playlistHash, SegmentDuration: time.Second}
 	hop, exists := n.routers["2"].FindForward(session, reload, n.now)
 	if !exists {
 		hop, _ = n.routers["2"].ReturnHome(session, reload, func(Edge) bool { return isReachable }, n.now)
@@ -164,26 +164,35 @@ func (n *testNetwork) reloadAway(session Session, msn int, isReachable bool) Edg
 	return hop.Edge
 }
 
-func TestSessionReturnsWhenItsZoneHasRoomAndStaysIfThatFails(t *testing.T) {
+func TestSessionReturnsWhenItsZoneHasRoomAndStaysIfItComesBack(t *testing.T) {
+	const video, audio = 1, 2
 	n, session := newTestNetwork(newHealthyLoad(0, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
-	for msn := range 10 {
-		requireEdge(t, n.reloadAway(session, msn, true), "")
+	for range 10 {
+		requireEdge(t, n.reloadAway(session, video, true), "")
 	}
-	n.setLoad(newHealthyLoad(5, 15), "0")
-	requireEdge(t, n.reloadAway(session, 10, false), "")
-	for msn := 11; msn <= 20; msn++ {
-		requireEdge(t, n.reloadAway(session, msn, true), "1")
+	n.setLoad(newHealthyLoad(5, 15), "1")
+	requireEdge(t, n.reloadAway(session, video, false), "")
+	requireEdge(t, n.reloadAway(session, video, true), "0")
+	requireEdge(t, n.reloadAway(session, audio, true), "0")
+	for index := range uint64(1000) {
+		requireEdge(t, n.reloadAway(session, video+index%2, true), "")
 	}
-	for msn := 20; msn < 100; msn++ {
-		requireEdge(t, n.reloadAway(session, msn, true), "")
+}
+
+func TestViewerFromAnotherZoneGetsItsBackupThere(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(0, 10), "eu/paris", "eu/rome", "us/east")
+	for _, expectedName := range []string{"2", "1"} {
+		backup, _ := n.routers["0"].ChooseBackup(ComputeZoneID("us/east"))
+		requireEdge(t, backup, expectedName)
+		n.setLoad(Load{}, expectedName)
 	}
 }
 
 func TestSteeredSessionReturnsOnlyBySteering(t *testing.T) {
 	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
 	n.routers["2"].RecordSteering(session.Key, n.now)
-	for msn := range 60 {
-		requireEdge(t, n.reloadAway(session, msn, true), "")
+	for range 60 {
+		requireEdge(t, n.reloadAway(session, 1, true), "")
 	}
 	if !n.routers["0"].ShouldSteerHere(session.HomeZone, session.Backup) || n.routers["2"].ShouldSteerHere(session.HomeZone, session.Primary) {
 		t.Error("expected only the edge in the home zone to steer the player to itself")

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -68,8 +69,8 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	placed := r.touchPlacement(session.Key, now)
 	target := r.byID[placed.target]
 	if target == nil || !target.load.IsHealthy || slices.Contains(session.Via, target.id) || len(session.Via) >= maxHopCount ||
-		placed.homeward.detectFailure(reload, now) {
-		placed.target, placed.homeward.isRedirecting = 0, false
+		placed.homeward.detectEnd(reload, now) {
+		placed.target, placed.homeward.redirectedAt = 0, time.Time{}
 		return Hop{}, false
 	}
 	return r.buildHop(target, session.Via), true
@@ -89,11 +90,11 @@ func ComputeForwardDelay(via Via) time.Duration {
 func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	target := r.chooseTarget(session, isPlaying)
+	target := r.chooseTarget(session, session.Via, isPlaying)
 	if isPlaying {
 		// Via describes how the session once came here. Those edges may have room again.
-		if session.Via = nil; target == nil {
-			target = r.chooseTarget(session, isPlaying)
+		if session.Via = r.truncateVia(session.Via); target == nil {
+			target = r.chooseTarget(session, nil, isPlaying)
 		}
 	}
 	if target == nil || len(session.Via) >= maxHopCount {
@@ -112,10 +113,26 @@ func (r *Router) recordForward(session Session, target *edgeState, isPlaying boo
 	return r.buildHop(target, session.Via)
 }
 
+// truncateVia returns the Via of a new move of a session that came here through via. It keeps only the entry.
+func (r *Router) truncateVia(via Via) Via {
+	if len(via) == 0 || via[0] == r.self.id {
+		return nil
+	}
+	return via[:1]
+}
+
+// findEntry returns the listed edge whose variants the player has selected. The caller holds r.mu.
+func (r *Router) findEntry(session Session) *edgeState {
+	if len(session.Via) == 0 {
+		return r.self
+	}
+	return cmp.Or(r.byID[session.Via[0]], r.self)
+}
+
 // findAlternate returns the listed edge that the player turns to after a failure, or this edge if there is none.
 func (r *Router) findAlternate(session Session) *edgeState {
 	for _, id := range []EdgeID{session.Backup, session.Primary} {
-		if edge := r.byID[id]; edge != nil && edge != r.self && !slices.Contains(session.Via, id) {
+		if edge := r.byID[id]; edge != nil && edge != r.findEntry(session) {
 			return edge
 		}
 	}
@@ -126,8 +143,8 @@ func (r *Router) findAlternate(session Session) *edgeState {
 func (r *Router) rankZone(zone *zoneState, session Session, isPlaying bool) int {
 	isVisited := func(id EdgeID) bool { return r.byID[id] != nil && r.byID[id].zone == zone }
 	switch {
-	case !isPlaying && zone != r.self.zone && zone == r.findAlternate(session).zone:
-		return -2 // The player has just left that zone, and its failure may not be reported yet.
+	case zone == r.findAlternate(session).zone && zone != r.findEntry(session).zone && session.Backup != 0:
+		return -2 // One failure would take both the session's edge and its alternate. It may also have happened already.
 	case isPlaying || len(session.Via) == 0:
 		return measureProximity(r.self.Zone, zone.name)
 	case zone == r.self.zone || slices.ContainsFunc(session.Via, isVisited):
@@ -136,15 +153,18 @@ func (r *Router) rankZone(zone *zoneState, session Session, isPlaying bool) int 
 	return 0
 }
 
-// chooseTarget returns an edge with room in the best zone, or nil. The caller holds r.mu.
-func (r *Router) chooseTarget(session Session, isPlaying bool) *edgeState {
+// chooseTarget returns an edge with room in the best zone that is not in excluded, or nil. The caller holds r.mu.
+func (r *Router) chooseTarget(session Session, excluded Via, isPlaying bool) *edgeState {
 	alternate := r.findAlternate(session)
 	zoneGroups := r.groupZones(func(zone *zoneState) int { return r.rankZone(zone, session, isPlaying) })
 	hasRoom := func(edge *edgeState) bool {
-		return edge.load.SessionRoom > 0 && edge.URL != r.self.URL && !slices.Contains(session.Via, edge.id)
+		return edge.load.SessionRoom > 0 && edge.URL != r.self.URL && !slices.Contains(excluded, edge.id)
 	}
-	// A session that plays from its alternate has no backup, so every other edge is preferred.
+	// A session that plays from its alternate's machine has no backup, so every other edge is preferred.
 	for _, isEligible := range []func(*edgeState) bool{
+		func(edge *edgeState) bool {
+			return hasRoom(edge) && edge.estimateSessionRoom() > 0 && edge.Host != alternate.Host
+		},
 		func(edge *edgeState) bool {
 			return hasRoom(edge) && edge.estimateSessionRoom() > 0 && edge != alternate
 		},

@@ -51,7 +51,7 @@ func TestSimulatedZoneLossFitsInTheReserve(t *testing.T) {
 			for _, edge := range s.zoneEdges[formatZone(2)] {
 				for index := range edge.viewerCount {
 					key++
-					backup, _ := edge.router.ChooseBackup()
+					backup, _ := edge.router.ChooseBackup(ComputeZoneID(edge.Zone))
 					session := Session{Key: key, Primary: ComputeEdgeID(edge.Name), Backup: ComputeEdgeID(backup.Name)}
 					s.schedule(viewerRoundTrip+time.Duration(index%25)*simulationStep, func() { s.requestPlaylist(s.byName[backup.Name], session, 0, s.now) })
 				}

@@ -129,15 +129,20 @@ func TestViewersOfALostZoneContinueElsewhereAndReturn(t *testing.T) {
 		t.Run(injected.name, func(t *testing.T) {
 			n := startNetwork(t, networkOptions{
 				zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: testutil.SelectByMode(2, 4), maxViewers: testutil.SelectByMode(20, 100),
-				configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },
+				hasHostNames: true, configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },
 			})
 			viewers := n.fillEdges()
 			n.startWaitingClients()
 			n.waitForZoneVerdict("yes")
-			loss := n.runOutage(injected, viewers, n.listZoneNodes("eu/paris")...)
-			viewers.waitForServers(t, func(session report.Session) bool { return n.findZone(session.Server) == n.findZone(session.Edge) })
-			t.Logf("result: every viewer was back %v after its zone", time.Since(loss.End).Round(100*time.Millisecond))
-			checkOutages(t, viewers, loss)
+			var losses []outage
+			for range 2 { // The second loss meets sessions that have returned.
+				loss := n.runOutage(injected, viewers, n.listZoneNodes("eu/paris")...)
+				viewers.waitForServers(t, func(session report.Session) bool { return n.findZone(session.Server) == n.findZone(session.Edge) })
+				t.Logf("result: every viewer was back %v after its zone", time.Since(loss.End).Round(100*time.Millisecond))
+				losses = append(losses, loss)
+				time.Sleep(2 * time.Second)
+			}
+			checkOutages(t, viewers, losses...)
 			for _, session := range viewers.listSessions() {
 				if n.findZone(session.Edge) != "eu/paris" && len(session.Moves)+len(session.Stalls)+len(session.Failures) > 0 {
 					t.Fatalf("expected a viewer of another zone to notice nothing, got %+v", session)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +29,9 @@ type networkOptions struct {
 	// zones each get one regional and edgesPerZone edges.
 	zones                    []string
 	edgesPerZone, maxViewers int
-	configure                func(*config.Cluster)
+	// hasHostNames gives each edge an address of its own, which content steering requires.
+	hasHostNames bool
+	configure    func(*config.Cluster)
 }
 
 // network is a cluster of several zones that carries one synthetic stream.
@@ -49,7 +52,11 @@ func startNetwork(t *testing.T, options networkOptions) *network {
 			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
 			settings.Viewer.MaxViewers, settings.Viewer.MeasureSaturation = options.maxViewers, false
 			for index := range settings.Nodes[2:] {
-				settings.Nodes[2+index].Zone = options.zones[index%zoneCount]
+				node := &settings.Nodes[2+index]
+				if node.Zone = options.zones[index%zoneCount]; options.hasHostNames && node.Tier == config.TierEdge {
+					node.Listen = strings.Replace(node.Listen, "127.0.0.1", fmt.Sprint("127.0.0.", 100+index), 1)
+					node.URL = "http://" + node.Listen
+				}
 			}
 			if options.configure != nil {
 				options.configure(settings)
@@ -113,7 +120,8 @@ func (n *network) findJoinZone(entryURL string) string {
 // audience is a set of loads.
 type audience []*viewer.Load
 
-// fillEdges brings every edge to its join limit. Half of the viewers keep the target of a redirect, and half forget it.
+// fillEdges brings every edge to its join limit. Half of the viewers keep the target of a redirect, and half forget
+// it and follow content steering.
 func (n *network) fillEdges() (viewers audience) {
 	var joinURLs []string
 	for _, edge := range n.edges {
@@ -121,7 +129,7 @@ func (n *network) fillEdges() (viewers audience) {
 	}
 	for _, forgetsRedirects := range []bool{false, true} {
 		viewers = append(viewers, loadtest.StartPlaying(n.t, waitTimeout, viewer.Options{
-			URLs: joinURLs, Viewers: len(n.edges) * n.options.maxViewers / 2, ForgetRedirects: forgetsRedirects,
+			URLs: joinURLs, Viewers: len(n.edges) * n.options.maxViewers / 2, ForgetRedirects: forgetsRedirects, FollowSteering: forgetsRedirects,
 		}))
 	}
 	time.Sleep(2 * time.Second)

@@ -28,6 +28,7 @@ func (v *viewer) fetchURL(url location, timeouts httpclient.Timeouts, sink httpc
 			v.pending = &pendingRequest{url, redirectCount, time.Now()}
 			return url, httpclient.Response{}, errRemoteServer
 		}
+		v.lastServer = url.server
 		response, err := v.client.Get(url.server, url.target, timeouts, sink)
 		if err == nil && response.Status/100 == 3 && response.Location != "" && redirectCount < maxRedirectCount {
 			if next, err := url.resolveURI(response.Location); err == nil {

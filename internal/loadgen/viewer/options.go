@@ -59,6 +59,8 @@ type Options struct {
 	// ForgetRedirects requests a media playlist's listed URL on every reload, as hls.js and video.js do.
 	// By default a viewer keeps the target of a redirect, as Shaka Player does.
 	ForgetRedirects bool
+	// FollowSteering moves to the pathway that content steering prefers, as hls.js, Shaka Player and video.js do.
+	FollowSteering bool
 
 	// PlaylistTimeout and SegmentTimeout bound the silence of a server when the
 	// viewer has a backup. The defaults, 2 and 1.5 target durations, are those

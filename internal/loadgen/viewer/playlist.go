@@ -16,7 +16,8 @@ type playlist struct {
 	// variants and audio are set only in a multivariant playlist.
 	variants []variant
 	// audio maps a GROUP-ID to the URI of its default rendition.
-	audio map[string]string
+	audio       map[string]string
+	steeringURI string
 
 	targetDuration time.Duration
 	canBlock       bool
@@ -39,6 +40,7 @@ type variant struct {
 	uri        string
 	bandwidth  int
 	audioGroup string
+	pathway    string
 }
 
 // entry is a segment or a part.
@@ -117,8 +119,10 @@ func (p *playlistParser) addURI(uri string) {
 
 func (p *playlistParser) parseTag(name, value string) (err error) {
 	switch name {
+	case "#EXT-X-CONTENT-STEERING":
+		p.steeringURI = findAttribute(value, "SERVER-URI")
 	case "#EXT-X-STREAM-INF":
-		p.nextVariant = &variant{audioGroup: findAttribute(value, "AUDIO")}
+		p.nextVariant = &variant{audioGroup: findAttribute(value, "AUDIO"), pathway: findAttribute(value, "PATHWAY-ID")}
 		p.nextVariant.bandwidth, err = strconv.Atoi(findAttribute(value, "BANDWIDTH"))
 	case "#EXT-X-MEDIA":
 		group := findAttribute(value, "GROUP-ID")

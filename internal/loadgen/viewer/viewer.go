@@ -38,6 +38,9 @@ type viewer struct {
 	client       *httpclient.Pool
 	playlistSink playlistSink
 	verifier     verifier
+	// lastServer received the latest request. steering is nil unless the viewer follows content steering.
+	lastServer httpclient.Server
+	steering   *steering
 	// pending is nil except from the start of a handoff until the next request.
 	pending *pendingRequest
 
@@ -106,6 +109,9 @@ func (v *viewer) runSession() (isLastSession bool) {
 		}
 		v.history.recordEnd(time.Now())
 		return false
+	}
+	if v.steering != nil {
+		go v.steering.reloadManifests(ctx, clientOptions)
 	}
 	var leaveTime time.Time
 	if v.options.SessionDuration > 0 {
@@ -189,6 +195,9 @@ func (v *viewer) requestJoin() error {
 		return err
 	}
 	v.edge = base.server.Host
+	if v.options.FollowSteering {
+		v.steering = newSteering(base, parsed)
+	}
 	if v.options.Adaptive && len(parsed.variants) > 0 {
 		v.levelIndex = v.adaptation.chooseFirstLevel(v.levels, parsed.variants[0].bandwidth)
 	} else {
@@ -216,6 +225,9 @@ func (v *viewer) getSourceCount() int { return len(v.levels[v.levelIndex].source
 
 // advancePlayback makes the next request, or the few that one segment needs.
 func (v *viewer) advancePlayback() error {
+	if v.steering != nil {
+		v.applySteering()
+	}
 	if levelIndex := v.chooseLevel(); levelIndex != v.levelIndex {
 		v.beginSwitch(levelIndex)
 		return v.reloadPlaylist(&v.video)
@@ -257,7 +269,10 @@ func (v *viewer) handleFailure(err error) {
 	if v.getSourceCount() > 1 {
 		v.history.recordFailover()
 	}
-	v.selectSource(v.sourceIndex + 1)
+	// After a redirect, the next source may be the server that has just failed.
+	if v.selectSource(v.sourceIndex + 1); v.getSource().video.url.server == v.lastServer {
+		v.selectSource(v.sourceIndex + 1)
+	}
 }
 
 // statusError is a response other than 200.

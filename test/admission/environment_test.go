@@ -3,10 +3,8 @@ package admission
 import (
 	"cmp"
 	"context"
-	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -100,29 +99,20 @@ func requireUndisturbed(t *testing.T, load *viewer.Load) *report.Report {
 	return report
 }
 
-// response is a finished HTTP exchange.
-type response struct {
-	*http.Response
-	body string
-}
+var httpClient = hlsclient.Client{Timeout: 10 * time.Second, ReturnsRedirects: true}
 
-// fetchURL makes a GET request without following redirects.
-func fetchURL(t *testing.T, address string) response {
+func fetchURL(t *testing.T, address string) *hlsclient.Response {
 	t.Helper()
-	client := http.Client{Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	received, err := client.Get(address)
+	response, err := httpClient.SendRequest(http.MethodGet, address, nil)
 	testutil.Must(t, err)
-	defer received.Body.Close()
-	body, err := io.ReadAll(received.Body)
-	testutil.Must(t, err)
-	return response{received, string(body)}
+	return response
 }
 
-func requireStatus(t *testing.T, address string, expected int) response {
+func requireStatus(t *testing.T, address string, expected int) *hlsclient.Response {
 	t.Helper()
 	actual := fetchURL(t, address)
 	if actual.StatusCode != expected {
-		t.Fatalf("GET %s: expected status %d, got %d: %.200s", address, expected, actual.StatusCode, actual.body)
+		t.Fatalf("GET %s: expected status %d, got %d: %.200s", address, expected, actual.StatusCode, actual.Body)
 	}
 	return actual
 }
@@ -130,15 +120,8 @@ func requireStatus(t *testing.T, address string, expected int) response {
 // listURIs fetches a playlist and returns its URI lines as absolute URLs.
 func listURIs(t *testing.T, playlistURL string) []string {
 	t.Helper()
-	fetched := requireStatus(t, playlistURL, http.StatusOK)
-	var addresses []string
-	for line := range strings.FieldsFuncSeq(fetched.body, func(r rune) bool { return r == '\n' }) {
-		if !strings.HasPrefix(line, "#") {
-			address, err := fetched.Request.URL.Parse(line)
-			testutil.Must(t, err)
-			addresses = append(addresses, address.String())
-		}
-	}
+	addresses, err := httpClient.FetchURIs(playlistURL)
+	testutil.Must(t, err)
 	return addresses
 }
 

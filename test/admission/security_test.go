@@ -56,7 +56,7 @@ func TestSessionGuardsEveryTierAndOutlivesTheJWT(t *testing.T) {
 			requireStatus(t, strings.Replace(address, session, forged, 1), http.StatusForbidden)
 			requireStatus(t, strings.Replace(address, "/s/"+session, "", 1), http.StatusNotFound)
 		}
-		if text := node.ReadLog() + fetchURL(t, node.AdminURL+"/metrics").body; strings.Contains(text, session) || strings.Contains(text, token) {
+		if text := node.ReadLog() + string(fetchURL(t, node.AdminURL+"/metrics").Body); strings.Contains(text, session) || strings.Contains(text, token) {
 			t.Errorf("the log or the metrics of %s contain a token", node.Name)
 		}
 	}

@@ -1,8 +1,6 @@
 package durability
 
 import (
-	"io"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 // The writer's links carry 75% of the stream, so its highest MSN never stands still for the silence timeout.
@@ -28,10 +27,11 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 	b := createBroadcast(t, 1)
 	testutil.Must(t, b.cluster.StartNodes(t.Context()))
 	var bytesPerSecond atomic.Int64
+	getCondition := func() networktest.Condition { return networktest.Condition{BytesPerSecond: int(bytesPerSecond.Load())} }
 	slow := b.cluster.AddPublisher()
 	testutil.Must(t, b.cluster.OverrideConfig(slow.Process, func(settings *config.Cluster) {
 		for index, node := range settings.Nodes {
-			settings.Nodes[index].PeerAddress = startThrottlingProxy(t, node.PeerListen, &bytesPerSecond)
+			settings.Nodes[index].PeerAddress = networktest.Proxy{Target: node.PeerListen, GetRequestCondition: getCondition}.Start(t)
 		}
 	}))
 	cluster.Restart(t, slow.Process)
@@ -62,27 +62,4 @@ func checkSlowLinkTakeover(t *testing.T, injectFault func(*localcluster.Process)
 			}
 		}
 	}
-}
-
-// startThrottlingProxy returns an address that forwards to target. bytesPerSecond, unless 0, limits what each
-// connection sends to target.
-func startThrottlingProxy(t *testing.T, target string, bytesPerSecond *atomic.Int64) string {
-	return testutil.StartProxy(t, target, func(client, server net.Conn) {
-		defer client.Close()
-		defer server.Close()
-		go func() {
-			defer client.Close()
-			_, _ = io.Copy(client, server)
-		}()
-		buffer := make([]byte, 16<<10)
-		for {
-			byteCount, err := client.Read(buffer)
-			if rate := bytesPerSecond.Load(); rate > 0 {
-				time.Sleep(time.Duration(byteCount) * time.Second / time.Duration(rate))
-			}
-			if _, writeErr := server.Write(buffer[:byteCount]); err != nil || writeErr != nil {
-				return
-			}
-		}
-	})
 }

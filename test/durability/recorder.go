@@ -10,9 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -20,6 +18,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 // WindowLength is the number of segments, up to the saved MSN, that must stay fetchable.
@@ -230,20 +229,6 @@ func (p Playlist) fetchDigest(ctx context.Context, fileName string) (string, err
 	return hex.EncodeToString(digest[:]), nil
 }
 
-func fetchBody(ctx context.Context, target string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: status %d", target, response.StatusCode)
-	}
-	return io.ReadAll(response.Body)
+func fetchBody(ctx context.Context, address string) ([]byte, error) {
+	return hlsclient.Client{Context: ctx, Timeout: requestTimeout}.FetchBody(address)
 }

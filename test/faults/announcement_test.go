@@ -12,6 +12,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 // TestListedURIIsDeliverableOnEveryTier polls every node over slow links. The moment one lists a
@@ -24,7 +25,7 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 	}})
 	var playlists [][]string // by node, then by rendition
 	for _, node := range b.cluster.ListNodes() {
-		b.network.setConditions(node.Name, condition{delay: 60 * time.Millisecond, bytesPerSecond: testutil.SelectByMode(2_000_000, 20_000_000)}, condition{})
+		b.links.SetConditions(node.Name, networktest.Condition{Delay: 60 * time.Millisecond, BytesPerSecond: testutil.SelectByMode(2_000_000, 20_000_000)}, networktest.Condition{})
 		own, err := findMediaPlaylists(node)
 		testutil.Must(t, err)
 		playlists = append(playlists, own)
@@ -34,7 +35,7 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 	var requested sync.Map
 	var checkedCount atomic.Int64
 	checkSegment := func(uri string) {
-		body, err := fetchResponse(uri)
+		body, err := client.FetchBody(uri)
 		info, _ := encoder.VerifySegment(body)
 		expected, _ := uploaded.Load([2]any{path.Base(path.Dir(uri)), info.Number})
 		if err != nil || expected == nil || !bytes.Equal(body, expected.([]byte)) {
@@ -48,7 +49,7 @@ func TestListedURIIsDeliverableOnEveryTier(t *testing.T) {
 		for rendition, playlist := range own {
 			group.Go(func() {
 				for newest := ""; ctx.Err() == nil; time.Sleep(testutil.SelectByMode(40*time.Millisecond, 5*time.Millisecond)) {
-					uris, err := listURIs(playlist)
+					uris, err := client.FetchURIs(playlist)
 					if err != nil {
 						t.Error(err)
 						return

@@ -11,6 +11,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 // referenceByteRate is the sum of the reference renditions.
@@ -37,7 +38,7 @@ func TestLinkThatCarriesTheStreamCausesNoFailover(t *testing.T) {
 			b := startBroadcast(t, smallSizes, encoder.Options{SegmentDuration: scenario.segmentDuration})
 			b.load = loadtest.StartPlaying(t, time.Minute, b.newViewerOptions(20, streamName))
 			before, start := b.scrapeNodes(), time.Now()
-			b.network.setConditions(scenario.node, condition{}, condition{bytesPerSecond: int(2 * referenceByteRate * bitrateScale)})
+			b.links.SetConditions(scenario.node, networktest.Condition{}, networktest.Condition{BytesPerSecond: int(2 * referenceByteRate * bitrateScale)})
 			time.Sleep(testutil.SelectByMode(4*time.Second+2*scenario.segmentDuration, time.Minute))
 			t.Logf("worst delivery delay %v", b.stopViewers(start))
 			b.expectNoFailover(before, b.scrapeNodes())
@@ -50,7 +51,7 @@ func TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves(t *testing.T) {
 	testutil.RunInParallel(t)
 	const scale = 0.05 // The buffers of the link then hold seconds of backfill.
 	b := startBroadcast(t, config.TierSizes{Origins: 2, Edges: 1}, encoder.Options{BitrateScale: scale})
-	b.network.setConditions("edge-1", condition{}, condition{bytesPerSecond: int(math.Round(9 * referenceByteRate * scale / 0.34))})
+	b.links.SetConditions("edge-1", networktest.Condition{}, networktest.Condition{BytesPerSecond: int(math.Round(9 * referenceByteRate * scale / 0.34))})
 	b.joinColdStreams(8, scale)
 }
 

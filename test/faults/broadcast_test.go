@@ -17,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 	"github.com/segrelay/segrelay/internal/topology"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
@@ -42,7 +43,7 @@ var (
 type broadcast struct {
 	*testing.T
 	cluster   *localcluster.Cluster
-	network   *network
+	links     *networktest.PeerLinks
 	publisher *localcluster.Publisher
 	encoder   *encoder.Encoder
 	load      *viewer.Load
@@ -55,7 +56,7 @@ type broadcast struct {
 
 // startBroadcast starts a cluster behind proxies in which every edge follows the stream.
 func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Options, edits ...func(*config.Cluster)) *broadcast {
-	b := startTree(t, sizes, newNetwork(), edits...)
+	b := startTree(t, sizes, &networktest.PeerLinks{}, edits...)
 	b.startEncoder(options)
 	for _, edge := range b.cluster.ListNodes(config.TierEdge) {
 		testutil.WaitUntil(t, 20*time.Second, func() error {
@@ -68,8 +69,8 @@ func startBroadcast(t *testing.T, sizes config.TierSizes, options encoder.Option
 }
 
 // startTree starts the nodes and a publisher. They connect directly if proxies is nil.
-func startTree(t *testing.T, sizes config.TierSizes, proxies *network, edits ...func(*config.Cluster)) *broadcast {
-	b := &broadcast{T: t, network: proxies, uploads: make(chan struct{})}
+func startTree(t *testing.T, sizes config.TierSizes, proxies *networktest.PeerLinks, edits ...func(*config.Cluster)) *broadcast {
+	b := &broadcast{T: t, links: proxies, uploads: make(chan struct{})}
 	b.cluster = cluster.Create(t, localcluster.Options{Sizes: sizes})
 	for _, edit := range edits {
 		testutil.Must(t, b.cluster.EditConfig(edit))
@@ -77,9 +78,9 @@ func startTree(t *testing.T, sizes config.TierSizes, proxies *network, edits ...
 	b.publisher = b.cluster.AddPublisher()
 	if proxies != nil {
 		for _, node := range b.cluster.ListNodes() {
-			proxies.attach(t, b.cluster, node.Name, node.Process)
+			proxies.AttachProcess(t, b.cluster, node.Name, node.Process)
 		}
-		proxies.attach(t, b.cluster, b.publisher.Name, b.publisher.Process)
+		proxies.AttachProcess(t, b.cluster, b.publisher.Name, b.publisher.Process)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

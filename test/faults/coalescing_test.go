@@ -220,7 +220,7 @@ func TestSegmentThatEveryParentCorruptsIsRetriedWithBackoff(t *testing.T) {
 	})
 	close(released)
 	testutil.WaitUntil(t, 30*time.Second, func() error {
-		_, err := fetchResponse(mock.segmentURL.String())
+		_, err := client.FetchBody(mock.segmentURL.String())
 		return err
 	})
 	if switches := cluster.ReadMetric(t, mock.edge, "segrelay_parent_switches_total", "reason", "corrupt"); switches > 1 {

@@ -15,6 +15,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
@@ -97,10 +98,10 @@ func checkPausedEdge(t *testing.T, pauseDuration time.Duration) {
 
 	testutil.Must(t, edge.Pause())
 	time.Sleep(pauseDuration)
-	expected, err := listURIs(reference[0])
+	expected, err := client.FetchURIs(reference[0])
 	testutil.Must(t, err)
 	testutil.Must(t, edge.Resume())
-	actual, err := listURIs(playlists[0])
+	actual, err := client.FetchURIs(playlists[0])
 	testutil.Must(t, err)
 
 	newest := expected[len(expected)-1]
@@ -122,19 +123,18 @@ func TestEdgesServeTheFrozenWindowUntilTheyReachNoParent(t *testing.T) {
 		origin.Kill()
 	}
 	time.Sleep(4 * time.Second)
-	segments, err := listURIs(playlists[0])
+	segments, err := client.FetchURIs(playlists[0])
 	testutil.Must(t, err)
 
-	b.network.setConditions(edge.Name, condition{isBlocked: true}, condition{isBlocked: true})
+	b.links.SetConditions(edge.Name, networktest.Condition{IsBlocked: true}, networktest.Condition{IsBlocked: true})
 	time.Sleep(3 * time.Second)
-	response, err := client.Get(playlists[0])
+	response, err := client.SendRequest(http.MethodGet, playlists[0], nil)
 	testutil.Must(t, err)
-	response.Body.Close()
 	if response.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("an isolated edge answered a playlist with %d, expected 503", response.StatusCode)
 	}
 	for _, uri := range segments {
-		_, err := fetchResponse(uri)
+		_, err := client.FetchBody(uri)
 		testutil.Must(t, err)
 	}
 }

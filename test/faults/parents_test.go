@@ -10,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 // pathFault is one kind of failure, with the worst delivery delay allowed when it hits three tiers at once and in turn.
@@ -20,19 +21,19 @@ type pathFault struct {
 }
 
 func listPathFaults() []pathFault {
-	setConditions := func(outgoing, incoming condition) func(*broadcast, *localcluster.Node) {
-		return func(b *broadcast, node *localcluster.Node) { b.network.setConditions(node.Name, outgoing, incoming) }
+	setConditions := func(outgoing, incoming networktest.Condition) func(*broadcast, *localcluster.Node) {
+		return func(b *broadcast, node *localcluster.Node) { b.links.SetConditions(node.Name, outgoing, incoming) }
 	}
-	blocked, trickle := condition{isBlocked: true}, condition{bytesPerSecond: 20_000}
+	blocked, trickle := networktest.Condition{IsBlocked: true}, networktest.Condition{BytesPerSecond: 20_000}
 	return []pathFault{
 		{"killed", func(_ *broadcast, node *localcluster.Node) { node.Kill() }, 250 * time.Millisecond, 250 * time.Millisecond},
 		{"paused", func(b *broadcast, node *localcluster.Node) { testutil.Must(b, node.Pause()) }, 500 * time.Millisecond, time.Second},
 		{"partitioned", setConditions(blocked, blocked), time.Second, time.Second},
-		{"cannot_send", setConditions(blocked, condition{}), time.Second, time.Second},
-		{"cannot_receive", setConditions(condition{}, blocked), time.Second, time.Second},
+		{"cannot_send", setConditions(blocked, networktest.Condition{}), time.Second, time.Second},
+		{"cannot_receive", setConditions(networktest.Condition{}, blocked), time.Second, time.Second},
 		{"slow", setConditions(trickle, trickle), time.Second, time.Second},
-		{"sends_slowly", setConditions(trickle, condition{}), time.Second, time.Second},
-		{"receives_slowly", setConditions(condition{}, trickle), time.Second, time.Second},
+		{"sends_slowly", setConditions(trickle, networktest.Condition{}), time.Second, time.Second},
+		{"receives_slowly", setConditions(networktest.Condition{}, trickle), time.Second, time.Second},
 	}
 }
 
@@ -59,12 +60,12 @@ func TestLinksNearTheRateOfTheStream(t *testing.T) {
 	testutil.RequireLongMode(t)
 	// Near the rate of the stream, a parent keeps its children longer, and the transfers of two tiers add up.
 	for percent, target := range map[int]time.Duration{40: time.Second, 70: time.Second, 95: 2 * time.Second, 130: 2 * time.Second} {
-		limited := condition{bytesPerSecond: referenceByteRate * percent / 100}
-		for name, incoming := range map[string]condition{"sending": {}, "both": limited} {
+		limited := networktest.Condition{BytesPerSecond: referenceByteRate * percent / 100}
+		for name, incoming := range map[string]networktest.Condition{"sending": {}, "both": limited} {
 			t.Run(strconv.Itoa(percent)+"/"+name, func(t *testing.T) {
 				runPathFault(t, func(b *broadcast, node *localcluster.Node) {
 					b.allowsSlowParent = true
-					b.network.setConditions(node.Name, limited, incoming)
+					b.links.SetConditions(node.Name, limited, incoming)
 				}, 0, target)
 			})
 		}

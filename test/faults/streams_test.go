@@ -43,11 +43,11 @@ func TestUnfetchableStreamDoesNotAffectAnother(t *testing.T) {
 	waitForStatus := func(url string, expected int) {
 		t.Helper()
 		testutil.WaitUntil(t, 30*time.Second, func() error {
-			response, err := client.Get(url)
+			response, err := client.SendRequest(http.MethodGet, url, nil)
 			if err != nil {
 				return err
 			}
-			if response.Body.Close(); response.StatusCode != expected {
+			if response.StatusCode != expected {
 				return fmt.Errorf("%s: status %d, expected %d", url, response.StatusCode, expected)
 			}
 			return nil

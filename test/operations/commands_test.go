@@ -20,9 +20,9 @@ func TestInitWritesAFileThatTopologyAndValidateRead(t *testing.T) {
 		t.Errorf("unexpected output of validate: %s", output)
 	}
 	var entries []map[string]any
-	must(t, json.Unmarshal([]byte(mustRunCommand(t, "topology", "--config", path, "--json")), &entries))
+	testutil.Must(t, json.Unmarshal([]byte(mustRunCommand(t, "topology", "--config", path, "--json")), &entries))
 	actual, err := json.Marshal([]any{entries[0], entries[1]["parents"], entries[3]["url"], len(entries[3]["parents"].([]any))})
-	must(t, err)
+	testutil.Must(t, err)
 	expected := `[{"admin_url":"http://127.0.0.1:9002","name":"origin-1","parents":[],"peer_address":"127.0.0.1:9001","tier":"origin","url":"http://127.0.0.1:9000"},` +
 		`["origin-1"],"https://127.0.0.1:9009",2]`
 	if string(actual) != expected {
@@ -35,8 +35,8 @@ func TestInvalidCommandsNameTheCause(t *testing.T) {
 	directory := t.TempDir()
 	path, invalidPath, unused := filepath.Join(directory, "cluster.yaml"), filepath.Join(directory, "invalid.yaml"), filepath.Join(directory, "unused")
 	mustRunCommand(t, "init", "--dir", directory)
-	must(t, os.WriteFile(invalidPath, []byte("version: 1\nnode: []\n"), 0o644))
-	must(t, os.Rename(filepath.Join(directory, "credentials", "edge-2.pem"), filepath.Join(directory, "credentials", "edge-1.pem")))
+	testutil.Must(t, os.WriteFile(invalidPath, []byte("version: 1\nnode: []\n"), 0o644))
+	testutil.Must(t, os.Rename(filepath.Join(directory, "credentials", "edge-2.pem"), filepath.Join(directory, "credentials", "edge-1.pem")))
 	for expected, arguments := range map[string][]string{
 		`did you mean "topology"`:                          {"topolgy"},
 		"cluster.yaml: file already exists":                {"init", "--dir", directory},

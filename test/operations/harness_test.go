@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/status"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 const (
@@ -29,7 +29,6 @@ const (
 )
 
 var (
-	must         = testutil.Must
 	twoPerTier   = config.TierSizes{Origins: 2, Shields: 2, Regionals: 2, Edges: 2}
 	originsEdges = config.TierSizes{Origins: 2, Edges: 2}
 )
@@ -63,24 +62,15 @@ func requireFailure(t *testing.T, expected string, arguments ...string) {
 
 // sendRequest returns the status and body of a request with headerPairs (name, value...), or 0 and the error.
 func sendRequest(method, url string, headerPairs ...string) (int, string) {
-	request, err := http.NewRequest(method, url, nil)
-	if err != nil {
-		return 0, err.Error()
-	}
+	client := hlsclient.Client{Timeout: waitTimeout, Header: http.Header{}}
 	for pair := range slices.Chunk(headerPairs, 2) {
-		request.Header.Set(pair[0], pair[1])
+		client.Header.Set(pair[0], pair[1])
 	}
-	request.Host = request.Header.Get("Host")
-	response, err := (&http.Client{Timeout: waitTimeout}).Do(request)
+	response, err := client.SendRequest(method, url, nil)
 	if err != nil {
 		return 0, err.Error()
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, err.Error()
-	}
-	return response.StatusCode, string(body)
+	return response.StatusCode, string(response.Body)
 }
 
 // waitForTree returns the first result of segrelay status that check accepts.
@@ -161,7 +151,7 @@ func (b *broadcast) startViewers(viewerCount int, nodes ...*localcluster.Node) *
 func (b *broadcast) reloadAll() {
 	b.t.Helper()
 	for _, process := range b.ListProcesses() {
-		must(b.t, process.Reload())
+		testutil.Must(b.t, process.Reload())
 	}
 }
 

@@ -29,7 +29,7 @@ func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
 	}
 	staticBinary := filepath.Join(directory, "segrelay-linux-"+runtime.GOARCH)
 	executable, err := elf.Open(staticBinary)
-	must(t, err)
+	testutil.Must(t, err)
 	defer executable.Close()
 	if version, err := exec.Command(staticBinary, "version").Output(); err != nil || !strings.HasPrefix(string(version), "segrelay 1.2.3 ") || executable.Section(".interp") != nil {
 		t.Errorf("expected a static binary of version 1.2.3, got %s, %v", version, err)
@@ -38,7 +38,7 @@ func TestEachInstallationRunsTheDemoOutsideTheCheckout(t *testing.T) {
 		t.Errorf("expected OpenSSL's cipher in the package, got %s, %v", version, err)
 	}
 	_, err = os.Stat(filepath.Join(directory, "root/lib/systemd/system/segrelay@.service"))
-	must(t, err)
+	testutil.Must(t, err)
 	dependencies, err := exec.Command(unpack, "--field", filepath.Join(directory, "segrelay_1.2.3_"+runtime.GOARCH+".deb"), "Depends").Output()
 	if !strings.Contains(string(dependencies), "procps") {
 		t.Errorf("expected a dependency on procps for the units' ExecReload, got %s, %v", dependencies, err)

@@ -22,7 +22,7 @@ import (
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(cluster.FindModuleRoot(t), path))
-	must(t, err)
+	testutil.Must(t, err)
 	return string(content)
 }
 
@@ -42,8 +42,8 @@ func TestStatusNamesFaultsAndOutlivesTheOrigins(t *testing.T) {
 
 	edge := b.GetNode("edge-1")
 	parent, err := edge.ReadParent(t.Context())
-	must(t, err)
-	must(t, b.GetNode(parent).Pause())
+	testutil.Must(t, err)
+	testutil.Must(t, b.GetNode(parent).Pause())
 	b.GetNode("origin-1").Kill()
 	waitForProblems(t, b.ConfigPath, "origin-1, "+parent+": not reporting", "edge-1: on a fallback instead of "+parent, "not saved on two origins")
 	requireFailure(t, "critical problem", "status", "--config", b.ConfigPath, "--check")
@@ -78,18 +78,17 @@ func TestPrometheusAnswersEveryPanelAndKnowsEveryAlertMetric(t *testing.T) {
 		"prometheus.yml": strings.Replace(readRepositoryFile(t, "deploy/monitoring/prometheus.yml"), "5s", "500ms", 1),
 		"targets.json":   mustRunCommand(t, "topology", "--config", b.ConfigPath, "--prometheus"),
 	} {
-		must(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
+		testutil.Must(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
 	}
 	address := b.AllocateAddress()
 	server := exec.CommandContext(t.Context(), prometheusPath, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
-	server.Dir, server.SysProcAttr = directory, localcluster.NewChildAttributes()
-	must(t, server.Start())
-	t.Cleanup(func() { server.Wait() })
+	server.Dir = directory
+	cluster.StartCommand(t, server)
 
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	must(t, json.Unmarshal([]byte(readRepositoryFile(t, "deploy/monitoring/dashboard.json")), &dashboard))
+	testutil.Must(t, json.Unmarshal([]byte(readRepositoryFile(t, "deploy/monitoring/dashboard.json")), &dashboard))
 	queries := regexp.MustCompile(`segrelay_\w+`).FindAllString(alerts, -1)
 	for _, panel := range dashboard.Panels {
 		queries = append(queries, strings.ReplaceAll(panel.Targets[0].Expr, "$__rate_interval", "1m"))

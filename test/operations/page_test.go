@@ -22,7 +22,7 @@ import (
 
 func openPage(t *testing.T, url string) context.Context {
 	tab := browsertest.Start(t)
-	must(t, chromedp.Do(tab, chromedp.EmulateViewport(1440, 900), chromedp.Navigate(url)))
+	testutil.Must(t, chromedp.Do(tab, chromedp.EmulateViewport(1440, 900), chromedp.Navigate(url)))
 	return tab
 }
 
@@ -41,7 +41,7 @@ func waitForScript(t *testing.T, tab context.Context, format string, arguments .
 
 func requireScript(t *testing.T, tab context.Context, format string, arguments ...any) {
 	t.Helper()
-	must(t, checkScript(t, tab, fmt.Sprintf(format, arguments...)))
+	testutil.Must(t, checkScript(t, tab, fmt.Sprintf(format, arguments...)))
 }
 
 func clickElement(t *testing.T, tab context.Context, selector string) {
@@ -53,7 +53,7 @@ func clickElement(t *testing.T, tab context.Context, selector string) {
 func requireLayoutAtEveryWidth(t *testing.T, tab context.Context, name string) {
 	t.Helper()
 	for _, size := range [][2]int64{{390, 844}, {1024, 768}, {1366, 768}, {1440, 900}} {
-		must(t, chromedp.Do(tab, chromedp.EmulateViewport(size[0], size[1])))
+		testutil.Must(t, chromedp.Do(tab, chromedp.EmulateViewport(size[0], size[1])))
 		testutil.WaitUntil(t, waitTimeout, func() error {
 			if clipped := browsertest.ListOverflows(t, tab, "html, #overview > div, .card strong, .group small"); len(clipped) > 0 {
 				return fmt.Errorf("at a width of %d px, these elements overflow: %q", size[0], clipped)
@@ -67,8 +67,8 @@ func requireLayoutAtEveryWidth(t *testing.T, tab context.Context, name string) {
 
 func saveScreenshot(t *testing.T, tab context.Context, name string) {
 	image, err := chromedp.Run(tab, chromedp.CaptureScreenshot())
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name+".png"), image, 0o644))
+	testutil.Must(t, err)
+	testutil.Must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name+".png"), image, 0o644))
 }
 
 func TestPageShowsFailoverWhileTheVideoPlays(t *testing.T) {
@@ -85,7 +85,7 @@ func TestPageShowsFailoverWhileTheVideoPlays(t *testing.T) {
 		waitForScript(t, tab, "%s?.currentTime > %f", video, position+4)
 	}
 	clickAction := func(label, name string) {
-		must(t, chromedp.Do(tab, chromedp.Click(chromedp.CSS(fmt.Sprintf(`#tree button[aria-label="%s %s"]`, label, name)))))
+		testutil.Must(t, chromedp.Do(tab, chromedp.Click(chromedp.CSS(fmt.Sprintf(`#tree button[aria-label="%s %s"]`, label, name)))))
 	}
 	waitForScript(t, tab, "document.querySelectorAll('#links .on-path').length === 3 && %s.includes('No problems') && %s?.currentTime", problems, video)
 	waitForPlayback()
@@ -150,7 +150,7 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 
 	tab := openPage(t, server.URL)
 	waitForScript(t, tab, "document.querySelectorAll('.node').length === 974")
-	must(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#search"), "edge-20")))
+	testutil.Must(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#search"), "edge-20")))
 	waitForScript(t, tab, "document.querySelectorAll('.on-path').length === 4 && document.getElementById('details').innerText.includes('viewers 1,333')")
 	saveScreenshot(t, tab, "large")
 	problems := strings.Split(browsertest.Evaluate[string](t, tab, "document.getElementById('problems').innerText"), "\n")

@@ -15,7 +15,7 @@ func terminateProcess(t *testing.T, process *localcluster.Process) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	must(t, process.Terminate(ctx))
+	testutil.Must(t, process.Terminate(ctx))
 }
 
 func TestDrainMovesChildrenWithoutFailoverOrSecondFetch(t *testing.T) {
@@ -23,7 +23,7 @@ func TestDrainMovesChildrenWithoutFailoverOrSecondFetch(t *testing.T) {
 	b := startBroadcast(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Regionals: 2, Edges: 1}})
 	load, edge := b.startViewers(20), b.GetNode("edge-1")
 	oldParent, err := edge.ReadParent(t.Context())
-	must(t, err)
+	testutil.Must(t, err)
 	terminateProcess(t, b.GetNode(oldParent).Process)
 	if newParent, err := edge.ReadParent(t.Context()); err != nil || newParent == oldParent || newParent == "" {
 		t.Errorf("expected another parent when %s exits, got %q, %v", oldParent, newParent, err)

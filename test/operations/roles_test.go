@@ -10,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
@@ -24,13 +25,13 @@ func TestEachBundleOpensOnlyTheRoutesOfItsRole(t *testing.T) {
 	}
 	for name := range routesByBundle {
 		bundle, err := credentials.Load(testCluster.Config().CredentialsDirectory, name)
-		must(t, err)
+		testutil.Must(t, err)
 		connection, err := peer.Dial(t.Context(), origin.PeerAddress, bundle.ClientTLS(origin.Name))
-		must(t, err)
+		testutil.Must(t, err)
 		defer connection.Close()
 		for owner, route := range routesByBundle {
 			response, err := connection.Do(t.Context(), route.method, route.path, nil)
-			must(t, err)
+			testutil.Must(t, err)
 			response.Body.Close()
 			if expectsRefusal := owner != name; (response.StatusCode == http.StatusForbidden) != expectsRefusal {
 				t.Errorf("%s with the bundle of %s: expected refusal %v, got %s", route.path, name, expectsRefusal, response.Status)

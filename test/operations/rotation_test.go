@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,32 +18,26 @@ import (
 	"github.com/segrelay/segrelay/internal/status"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
-// joinStream starts a session and returns the URL of its first media playlist.
-func joinStream(t *testing.T, joinURL string) string {
+// fetchFirstURI returns the first variant or segment of a playlist. With a join URL it starts a session.
+func fetchFirstURI(t *testing.T, playlistURL string) string {
 	t.Helper()
-	statusCode, playlist := sendRequest(http.MethodGet, joinURL)
-	variant := regexp.MustCompile(`(?m)^[^#\n].*$`).FindString(playlist)
-	if statusCode != http.StatusOK || variant == "" {
-		t.Fatalf("GET %s: %d %s", joinURL, statusCode, playlist)
-	}
-	base, err := url.Parse(joinURL)
-	must(t, err)
-	resolved, err := base.Parse(variant)
-	must(t, err)
-	return resolved.String()
+	uris, err := hlsclient.Client{Timeout: waitTimeout}.FetchURIs(playlistURL)
+	testutil.Must(t, err)
+	return uris[0]
 }
 
 func TestAuthorityAndSessionKeyRotateWithoutDroppingAViewer(t *testing.T) {
 	t.Parallel()
 	b := startBroadcast(t, localcluster.Options{Sizes: originsEdges})
 	directory, oldDirectory := b.Config().CredentialsDirectory, t.TempDir()
-	must(t, os.CopyFS(filepath.Join(oldDirectory, "credentials"), os.DirFS(string(directory))))
+	testutil.Must(t, os.CopyFS(filepath.Join(oldDirectory, "credentials"), os.DirFS(string(directory))))
 	// An edge remembers a token that it has verified, so each check moves another old session to edge-2.
 	var oldSessionURLs []string
 	for range 2 {
-		sessionURL := joinStream(t, b.GetNode("edge-1").GetJoinURL(streamName))
+		sessionURL := fetchFirstURI(t, b.GetNode("edge-1").GetJoinURL(streamName))
 		oldSessionURLs = append(oldSessionURLs, strings.Replace(sessionURL, b.GetNode("edge-1").URL, b.GetNode("edge-2").URL, 1))
 	}
 	firstLoad := b.startViewers(20)
@@ -53,7 +46,7 @@ func TestAuthorityAndSessionKeyRotateWithoutDroppingAViewer(t *testing.T) {
 	rotate := func(step, expectedGenerations string) {
 		mustRunCommand(t, "credentials", "rotate", step, "--config", b.ConfigPath)
 		cluster.Restart(t, b.GetNode("origin-1").Process)
-		must(t, b.GetNode("edge-1").Reload())
+		testutil.Must(t, b.GetNode("edge-1").Reload())
 		waitForProblems(t, b.ConfigPath, "credential generations")
 		b.reloadAll()
 		waitForTree(t, b.ConfigPath, func(tree *status.Tree) bool {
@@ -76,7 +69,7 @@ func TestAuthorityAndSessionKeyRotateWithoutDroppingAViewer(t *testing.T) {
 	if statusCode, body := sendRequest(http.MethodGet, oldSessionURLs[1]); statusCode != http.StatusForbidden {
 		t.Errorf("expected 403 for an old session on another edge after step retire, got %d %s", statusCode, body)
 	}
-	must(t, os.Rename(filepath.Join(oldDirectory, "credentials", "operator.pem"), credentials.GetBundlePath(directory, config.OperatorName)))
+	testutil.Must(t, os.Rename(filepath.Join(oldDirectory, "credentials", "operator.pem"), credentials.GetBundlePath(directory, config.OperatorName)))
 	requireFailure(t, "no node answered", "status", "--config", b.ConfigPath)
 }
 
@@ -87,19 +80,19 @@ func TestViewerCertificateRotatesWithoutDroppingAViewer(t *testing.T) {
 		settings.Viewer.TLSCert, settings.Viewer.TLSKey = first.CertPath, first.KeyPath
 	}})
 	secondPEM, err := os.ReadFile(string(second.CertPath))
-	must(t, err)
+	testutil.Must(t, err)
 	b.viewerTLS = &tls.Config{RootCAs: first.Roots}
 	first.Roots.AppendCertsFromPEM(secondPEM)
 	load := b.startViewers(20)
 
-	must(t, os.Rename(string(second.CertPath), string(first.CertPath)))
+	testutil.Must(t, os.Rename(string(second.CertPath), string(first.CertPath)))
 	b.reloadAll()
 	waitForProblems(t, b.ConfigPath, "edge-1, edge-2: reload failed")
-	must(t, os.Rename(string(second.KeyPath), string(first.KeyPath)))
+	testutil.Must(t, os.Rename(string(second.KeyPath), string(first.KeyPath)))
 	b.reloadAll()
 	waitForProblems(t, b.ConfigPath)
 	connection, err := tls.Dial("tcp", b.GetNode("edge-1").Listen, &tls.Config{RootCAs: second.Roots})
-	must(t, err)
+	testutil.Must(t, err)
 	connection.Close()
 	if report := requireUninterruptedPlayback(t, load); report.Errors > 0 {
 		t.Errorf("expected no failed request:\n%v", report)
@@ -122,13 +115,13 @@ func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
 	}
 	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: setDigests(digests[:1])})
 	publisher := testCluster.AddPublisher("--require-token", "--log-level", "debug")
-	must(t, publisher.Start())
+	testutil.Must(t, publisher.Start())
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}}
 	waitForAcceptance := func(expected ...bool) {
 		testutil.WaitUntil(t, waitTimeout, func() error {
 			for index, token := range tokens {
 				request, err := http.NewRequest(http.MethodPut, publisher.GetIngestURL(streamName)+"/0.ts", bytes.NewReader([]byte("segment")))
-				must(t, err)
+				testutil.Must(t, err)
 				request.SetBasicAuth("encoder", token)
 				response, err := client.Do(request)
 				if err != nil {
@@ -142,11 +135,11 @@ func TestIngestTokenRotatesAndNoSecretIsLogged(t *testing.T) {
 		})
 	}
 	waitForAcceptance(true, false)
-	must(t, testCluster.EditConfig(setDigests(digests)))
-	must(t, publisher.Reload())
+	testutil.Must(t, testCluster.EditConfig(setDigests(digests)))
+	testutil.Must(t, publisher.Reload())
 	waitForAcceptance(true, true)
-	must(t, testCluster.EditConfig(setDigests(digests[1:])))
-	must(t, publisher.Reload())
+	testutil.Must(t, testCluster.EditConfig(setDigests(digests[1:])))
+	testutil.Must(t, publisher.Reload())
 	waitForAcceptance(false, true)
 	requireFailure(t, "403 Forbidden", "stream", "end", streamName, "--publisher", publisher.URL, "--ca-cert", string(certificate.CertPath), "--token", tokens[0])
 	waitForProblems(t, testCluster.ConfigPath, "a publisher is rejecting uploads")

@@ -6,6 +6,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
@@ -20,8 +21,8 @@ func TestCheckFailsUntilANodeRestartsForAReloadedKey(t *testing.T) {
 		},
 		setJoinLimit,
 	} {
-		must(t, testCluster.EditConfig(edit))
-		must(t, origin.Reload())
+		testutil.Must(t, testCluster.EditConfig(edit))
+		testutil.Must(t, origin.Reload())
 		waitForTree(t, testCluster.ConfigPath, func(tree *status.Tree) bool {
 			return tree.Nodes[0].Reporting && tree.Nodes[0].ConfigDigest == testCluster.Config().Digest
 		})

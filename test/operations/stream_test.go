@@ -30,7 +30,7 @@ func TestOperatorSwitchesToTheStandbyAndEndsTheStream(t *testing.T) {
 	standby, _ := b.startEncoder()
 	waitForRole(t, standby, "standby")
 	load := b.startViewers(20)
-	playlistURL := joinStream(t, b.GetNode("edge-1").GetJoinURL(streamName))
+	playlistURL := fetchFirstURI(t, b.GetNode("edge-1").GetJoinURL(streamName))
 
 	requireFailure(t, "address the active publisher", "stream", "end", streamName, "--publisher", standby.URL)
 	mustRunCommand(t, "stream", "takeover", streamName, "--publisher", standby.URL)

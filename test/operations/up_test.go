@@ -31,7 +31,7 @@ type demo struct {
 
 func reserveUpPorts(t *testing.T) int {
 	basePort, release, err := localcluster.ReservePorts(upPortCount)
-	must(t, err)
+	testutil.Must(t, err)
 	t.Cleanup(release)
 	return basePort
 }
@@ -41,11 +41,11 @@ func startDemo(t *testing.T, binary string, basePort int, arguments ...string) *
 	t.Helper()
 	directory := t.TempDir()
 	output, err := os.Create(filepath.Join(directory, "output"))
-	must(t, err)
+	testutil.Must(t, err)
 	defer output.Close()
 	command := exec.Command(binary, append([]string{"up", "--base-port", strconv.Itoa(basePort)}, arguments...)...)
 	command.Dir, command.Stdout, command.Stderr, command.Env = directory, output, output, append(os.Environ(), "TMPDIR="+directory)
-	must(t, command.Start())
+	testutil.Must(t, command.Start())
 	t.Cleanup(func() {
 		command.Process.Signal(os.Interrupt)
 		command.Wait()
@@ -63,11 +63,9 @@ func startDemo(t *testing.T, binary string, basePort int, arguments ...string) *
 
 func (d *demo) requireSegment(t *testing.T) {
 	t.Helper()
-	playlistURL := joinStream(t, d.playlistURL)
-	_, playlist := sendRequest(http.MethodGet, playlistURL)
-	segmentURL := playlistURL[:strings.LastIndex(playlistURL, "/")+1] + regexp.MustCompile(`(?m)^\d.*$`).FindString(playlist)
+	segmentURL := fetchFirstURI(t, fetchFirstURI(t, d.playlistURL))
 	if statusCode, body := sendRequest(http.MethodGet, segmentURL); statusCode != http.StatusOK || !strings.Contains(body, "moof") {
-		t.Fatalf("GET %s: expected an fMP4 segment, got status %d, from the playlist:\n%s", segmentURL, statusCode, playlist)
+		t.Fatalf("GET %s: expected an fMP4 segment, got status %d", segmentURL, statusCode)
 	}
 }
 
@@ -89,9 +87,9 @@ func TestUpPlaysTheDemoAndStopsEveryProcess(t *testing.T) {
 	if statusCode, body := sendRequest(http.MethodPost, running.pageURL+"v1/nodes/edge-2/pause"); statusCode != http.StatusNoContent {
 		t.Errorf("expected 204 for a pause, got %d %s", statusCode, body)
 	}
-	must(t, running.command.Process.Signal(os.Interrupt))
-	must(t, running.command.Wait())
-	must(t, running.checkPortsClosed())
+	testutil.Must(t, running.command.Process.Signal(os.Interrupt))
+	testutil.Must(t, running.command.Wait())
+	testutil.Must(t, running.checkPortsClosed())
 	if _, err := os.Stat(running.configPath); err == nil {
 		t.Errorf("the temporary directory of %s remains", running.configPath)
 	}
@@ -104,7 +102,7 @@ func TestUpStartsAgainAfterItWasKilled(t *testing.T) {
 	}
 	basePort, arguments := reserveUpPorts(t), []string{"--dir", t.TempDir(), "--origins", "1", "--shields", "0", "--regionals", "0", "--edges", "0"}
 	running := startDemo(t, cluster.BuildBinary(t), basePort, arguments...)
-	must(t, running.command.Process.Signal(syscall.SIGKILL))
+	testutil.Must(t, running.command.Process.Signal(syscall.SIGKILL))
 	testutil.WaitUntil(t, waitTimeout, running.checkPortsClosed)
 	startDemo(t, cluster.BuildBinary(t), basePort, arguments...).requireSegment(t)
 }

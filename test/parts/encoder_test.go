@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 const (
@@ -73,25 +74,5 @@ func formatPlaylist(lastPosition int) []byte {
 }
 
 func putFile(ctx context.Context, url string, body []byte) {
-	_, _, _ = sendRequest(ctx, http.MethodPut, url, body) // The publisher may be down.
-}
-
-// sendRequest returns the body and the final URL of a 200 response.
-func sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, string, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, "", err
-	}
-	if method == http.MethodGet {
-		request.Header.Set("Authorization", "Bearer "+cdnToken)
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, "", err
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s %s: status %d, reason %s", method, url, response.StatusCode, response.Header.Get("Segrelay-Reason"))
-	}
-	return body, response.Request.URL.String(), err
+	_, _ = hlsclient.Client{Context: ctx}.SendRequest(http.MethodPut, url, body) // The publisher may be down.
 }

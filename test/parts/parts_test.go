@@ -3,7 +3,6 @@ package parts
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -126,7 +125,7 @@ func TestNewWriterClosesTheOpenSegment(t *testing.T) {
 		b.waitUntil("a discontinuity", func() bool { return b.viewers[0].discontinuityCount.Load() > previousCount })
 		b.waitForHints(partsPerSegment)
 		// An edge closes a segment itself if the writer's lacks a part. The origin would then list another file.
-		text, _, err := sendRequest(t.Context(), http.MethodGet, joinStream(t, b.GetNode("origin-1").GetJoinURL(streamName))[0], nil)
+		text, err := newClient(t).FetchBody(joinStream(t, b.GetNode("origin-1").GetJoinURL(streamName))[0])
 		testutil.Must(t, err)
 		listed, _, err := playlist.Parse(text)
 		testutil.Must(t, err)
@@ -153,7 +152,7 @@ func TestLatencyIsKeptOnEveryPath(t *testing.T) {
 	for _, path := range []string{"/live/final/master.m3u8", "/join/final.m3u8", "/cdn/final/master.m3u8"} {
 		for query, expectsParts := range map[string]bool{"": true, "?latency=low": true, "?latency=normal": false} {
 			for _, playlistURL := range joinStream(t, edge.URL+path+query) {
-				text, _, err := sendRequest(t.Context(), http.MethodGet, playlistURL, nil)
+				text, err := newClient(t).FetchBody(playlistURL)
 				testutil.Must(t, err)
 				for _, tag := range []string{"PART-HOLD-BACK=0.6\n", "PART-TARGET=0.2\n", "#EXT-X-PART:", "#EXT-X-PRELOAD-HINT:", "#EXT-X-RENDITION-REPORT:"} {
 					if strings.Contains(string(text), tag) != expectsParts {

@@ -2,11 +2,10 @@ package parts
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 // viewer follows the parts of the first variant, and fails the test if a playlist or a body breaks a promise.
@@ -38,22 +38,16 @@ type viewer struct {
 	openPartCount atomic.Int64
 }
 
-func resolveURL(base, reference string) string {
-	parsed, _ := url.Parse(base)
-	resolved, _ := parsed.Parse(reference)
-	return resolved.String()
+// newClient returns a client that may also fetch /cdn/.
+func newClient(t *testing.T) hlsclient.Client {
+	return hlsclient.Client{Context: t.Context(), Header: http.Header{"Authorization": {"Bearer " + cdnToken}}}
 }
 
 // joinStream returns the URLs of all variants, backups included.
 func joinStream(t *testing.T, joinURL string) (playlistURLs []string) {
 	t.Helper()
-	testutil.WaitUntil(t, timeout, func() error {
-		body, finalURL, err := sendRequest(t.Context(), http.MethodGet, joinURL, nil)
-		for line := range strings.FieldsSeq(string(body)) {
-			if err == nil && !strings.HasPrefix(line, "#") {
-				playlistURLs = append(playlistURLs, resolveURL(finalURL, line))
-			}
-		}
+	testutil.WaitUntil(t, timeout, func() (err error) {
+		playlistURLs, err = newClient(t).FetchURIs(joinURL)
 		return err
 	})
 	return playlistURLs
@@ -72,8 +66,7 @@ func startViewer(t *testing.T, playlistURL string, segmentNames *sync.Map) *view
 }
 
 func (v *viewer) fetch(reference string) ([]byte, error) {
-	body, _, err := sendRequest(v.t.Context(), http.MethodGet, resolveURL(v.playlistURL, reference), nil)
-	return body, err
+	return newClient(v.t).FetchBody(hlsclient.ResolveURL(v.playlistURL, reference))
 }
 
 func (v *viewer) play() error {
@@ -81,7 +74,7 @@ func (v *viewer) play() error {
 	var getHint func() ([]byte, error)
 	for {
 		text, err := v.fetch(query)
-		if err != nil && strings.HasSuffix(err.Error(), "reload-timeout") {
+		if refusal, isRefusal := errors.AsType[hlsclient.StatusError](err); isRefusal && refusal.GetReason() == "reload-timeout" {
 			continue
 		} else if err != nil {
 			return err

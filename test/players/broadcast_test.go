@@ -1,15 +1,11 @@
 package players
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
-	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -20,6 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 const (
@@ -53,7 +50,7 @@ type broadcast struct {
 	joinQuery    string
 	format       streamFormat
 	stopEncoder  func(os.Signal)
-	client       *http.Client
+	client       hlsclient.Client
 
 	mutex sync.Mutex
 	// publishTimes holds the time at which the origin first listed each segment.
@@ -89,7 +86,7 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		ingestURL:    cluster.StartPublisher(t, testCluster).GetIngestURL(streamName),
 		format:       options.format,
 		joinQuery:    options.joinQuery,
-		client:       &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}},
+		client:       hlsclient.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: certificate.Roots}}},
 		publishTimes: map[segmentID]time.Time{},
 	}
 	if options.startSource != nil {
@@ -112,7 +109,7 @@ func (b *broadcast) waitForPlaylistURL(t *testing.T, node *localcluster.Node) st
 	t.Helper()
 	var variantURLs []string
 	testutil.WaitUntil(t, startTimeout, func() (err error) {
-		variantURLs, err = b.listURIs(node.GetJoinURL(streamName) + b.joinQuery)
+		variantURLs, err = b.client.FetchURIs(node.GetJoinURL(streamName) + b.joinQuery)
 		return err
 	})
 	return variantURLs[0]
@@ -120,9 +117,9 @@ func (b *broadcast) waitForPlaylistURL(t *testing.T, node *localcluster.Node) st
 
 func (b *broadcast) readListing(t *testing.T, playlistURL string) *mediaListing {
 	t.Helper()
-	text, baseURL, err := fetchText(t.Context(), b.client, playlistURL, "")
+	response, err := b.client.FetchResponse(playlistURL)
 	testutil.Must(t, err)
-	return parseMediaListing(text, baseURL)
+	return parseMediaListing(string(response.Body), response.URL)
 }
 
 func (b *broadcast) waitForSegments(t *testing.T, expectedCount int) {
@@ -146,38 +143,11 @@ func (b *broadcast) startEncoder(t *testing.T) {
 
 func (b *broadcast) getJoinURL() string { return b.home.GetJoinURL(streamName) + b.joinQuery }
 
-// listURIs returns the absolute form of the URI lines of a playlist, at least one.
-func (b *broadcast) listURIs(playlistURL string) ([]string, error) {
-	response, err := b.client.Get(playlistURL)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return nil, errors.Join(fmt.Errorf("GET %s: status %d", playlistURL, response.StatusCode), err)
-	}
-	var uris []string
-	for line := range bytes.Lines(body) {
-		if line = bytes.TrimSpace(line); len(line) > 0 && line[0] != '#' {
-			reference, err := url.Parse(string(line))
-			if err != nil {
-				return nil, err
-			}
-			uris = append(uris, response.Request.URL.ResolveReference(reference).String())
-		}
-	}
-	if len(uris) == 0 {
-		return nil, fmt.Errorf("%s lists nothing", playlistURL)
-	}
-	return uris, nil
-}
-
 // recordPublishTimes polls the origin's playlist until ctx ends. A failed poll
 // is repeated; requireDelivery fails if too few segments were recorded.
 func (b *broadcast) recordPublishTimes(ctx context.Context, mediaPlaylistURL string) {
 	for ; ctx.Err() == nil; time.Sleep(25 * time.Millisecond) {
-		segmentURLs, _ := b.listURIs(mediaPlaylistURL)
+		segmentURLs, _ := b.client.FetchURIs(mediaPlaylistURL)
 		b.mutex.Lock()
 		for _, segmentURL := range segmentURLs {
 			if id, ok := parseSegmentID(segmentURL); ok && b.publishTimes[id].IsZero() {

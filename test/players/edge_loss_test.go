@@ -144,7 +144,7 @@ func TestPlayersIgnoreFailedBackupEdge(t *testing.T) {
 				settings.Nodes[len(settings.Nodes)-1].URL = decoyURL
 			}})
 			fault.inject(t, decoy)
-			variantURLs, err := live.listURIs(live.getJoinURL())
+			variantURLs, err := live.client.FetchURIs(live.getJoinURL())
 			testutil.Must(t, err)
 			if lastURL := variantURLs[len(variantURLs)-1]; !strings.HasPrefix(lastURL, decoyURL) {
 				t.Fatalf("expected a backup variant on %s, got %s", decoyURL, lastURL)
@@ -220,7 +220,7 @@ func startHAProxy(t *testing.T, publicAddress string, live *broadcast) {
 	testutil.Must(t, os.WriteFile(configurationPath, []byte(configuration), 0o600))
 	startProcess(t, func(line string) { t.Log("haproxy:", line) }, "haproxy", "-db", "-f", configurationPath)
 	testutil.WaitUntil(t, startTimeout, func() error {
-		_, err := live.listURIs(live.getJoinURL())
+		_, err := live.client.FetchURIs(live.getJoinURL())
 		return err
 	})
 }

@@ -4,16 +4,14 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
 
-	"github.com/segrelay/segrelay/internal/localcluster"
-	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // coresPerScenario is the CPU that one cluster with its encoder and players needs at start.
@@ -48,28 +46,14 @@ func (w *lineWriter) Write(data []byte) (int, error) {
 // handleLine. The returned function signals the process and waits for its exit.
 func startProcess(t *testing.T, handleLine func(string), name string, arguments ...string) (stop func(os.Signal)) {
 	t.Helper()
-	command := exec.Command(testutil.RequireProgram(t, name), arguments...)
-	command.SysProcAttr = localcluster.NewChildAttributes()
-	output := &lineWriter{handleLine: handleLine}
-	command.Stdout, command.Stderr = output, output
-	started, exited := make(chan error), make(chan struct{})
-	go func() {
-		// Linux kills the child when the thread that started it exits.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread() // A locked thread would exit, and kill the children that it started for other goroutines.
-		defer close(exited)
-		err := command.Start()
-		started <- err
-		if err == nil {
-			handleLine(fmt.Sprintf("%s exited: %v", name, command.Wait()))
-		}
-	}()
-	testutil.Must(t, <-started)
+	child := cluster.StartProgram(t, &lineWriter{handleLine: handleLine}, name, arguments...)
+	var exitReport sync.WaitGroup
+	exitReport.Go(func() { handleLine(fmt.Sprintf("%s exited: %v", name, child.Wait())) })
 	stop = func(signal os.Signal) {
-		_ = command.Process.Signal(signal) // fails only if the process has exited
-		<-exited
+		child.Stop(signal)
+		exitReport.Wait()
 	}
-	t.Cleanup(func() { stop(syscall.SIGKILL) })
+	t.Cleanup(func() { stop(os.Kill) })
 	return stop
 }
 

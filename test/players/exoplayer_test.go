@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -14,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 // ExoPlayer needs Android, so the tests run a model of the rules under which media3 1.8 to 1.11 ends
@@ -150,7 +151,7 @@ func (m *exoPlayerModel) reload(ctx context.Context, playlistURL string, held *m
 func (m *exoPlayerModel) load(ctx context.Context, target string, finalStatuses []statusError) (string, *url.URL, error) {
 	for retryCount := 0; ; retryCount++ {
 		m.observed.logf("GET %s", target)
-		body, finalURL, err := fetchText(ctx, m.client, target, exoUserAgent)
+		body, finalURL, err := m.fetchText(ctx, target)
 		if err != nil {
 			m.observed.logf("%v %s", err, target)
 		}
@@ -167,20 +168,14 @@ func hasStatus(err error, statuses []statusError) bool {
 }
 
 // fetchText returns the body of a response with status 200, and its URL after redirects.
-func fetchText(ctx context.Context, client *http.Client, target, userAgent string) (string, *url.URL, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+func (m *exoPlayerModel) fetchText(ctx context.Context, target string) (string, *url.URL, error) {
+	client := hlsclient.Client{Context: ctx, Timeout: m.client.Timeout, Transport: m.client.Transport, Header: http.Header{"User-Agent": {exoUserAgent}}}
+	response, err := client.SendRequest(http.MethodGet, target, nil)
 	if err != nil {
 		return "", nil, err
 	}
-	request.Header.Set("User-Agent", userAgent)
-	response, err := client.Do(request)
-	if err != nil {
-		return "", nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
 		err = statusError(response.StatusCode)
 	}
-	return string(body), response.Request.URL, err
+	return string(response.Body), response.URL, err
 }

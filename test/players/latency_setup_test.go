@@ -1,10 +1,8 @@
 package players
 
 import (
-	"bytes"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +12,8 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 // These prefixes of a player's script log its errors and define selectHeight, which chooses a rendition
@@ -95,10 +95,10 @@ func startMediaMTX(t *testing.T, testCluster *localcluster.Cluster) (rtmpURL, jo
 
 // waitUntilListed returns the join URL of edge-1 once an origin lists enough segments for every player.
 func waitUntilListed(t *testing.T, testCluster *localcluster.Cluster) string {
-	live := &broadcast{client: &http.Client{Timeout: 5 * time.Second}}
+	live := &broadcast{client: hlsclient.Client{Timeout: 5 * time.Second}}
 	playlistURL := live.waitForPlaylistURL(t, testCluster.GetNode("origin-1"))
 	testutil.WaitUntil(t, startTimeout, func() error {
-		if segmentURLs, err := live.listURIs(playlistURL); len(segmentURLs) < minimumListedSegmentCount {
+		if segmentURLs, err := live.client.FetchURIs(playlistURL); len(segmentURLs) < minimumListedSegmentCount {
 			return fmt.Errorf("expected %d segments, got %d: %v", minimumListedSegmentCount, len(segmentURLs), err)
 		}
 		return nil
@@ -108,35 +108,10 @@ func waitUntilListed(t *testing.T, testCluster *localcluster.Cluster) string {
 
 // delayPeerLinks adds delay to each direction of every connection to a peer port.
 func delayPeerLinks(t *testing.T, settings *config.Cluster, delay time.Duration) {
+	getCondition := func() networktest.Condition { return networktest.Condition{Delay: delay} }
 	for index, node := range settings.Nodes {
-		settings.Nodes[index].PeerAddress = testutil.StartProxy(t, node.PeerListen, func(client, server net.Conn) {
-			go copyWithDelay(server, client, delay)
-			copyWithDelay(client, server, delay)
-		})
-	}
-}
-
-func copyWithDelay(destination, source net.Conn, delay time.Duration) {
-	type chunk struct {
-		data    []byte
-		dueTime time.Time
-	}
-	chunks := make(chan chunk, 1024)
-	go func() {
-		defer close(chunks)
-		for buffer := make([]byte, 64<<10); ; {
-			byteCount, err := source.Read(buffer)
-			if err != nil {
-				return
-			}
-			chunks <- chunk{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)}
-		}
-	}()
-	defer destination.Close()
-	for next := range chunks {
-		time.Sleep(time.Until(next.dueTime))
-		if _, err := destination.Write(next.data); err != nil {
-			source.Close()
-		}
+		settings.Nodes[index].PeerAddress = networktest.Proxy{
+			Target: node.PeerListen, GetRequestCondition: getCondition, GetResponseCondition: getCondition, QueueLength: 1024,
+		}.Start(t)
 	}
 }

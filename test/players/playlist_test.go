@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 // playlistTag holds a tag's attributes without quotes. URI is absolute, and a variant has one too.
@@ -34,7 +36,7 @@ func parseMultivariant(text string, baseURL *url.URL) (variants, renditions []pl
 			renditions = append(renditions, tag)
 		}
 		if tag["URI"] != "" {
-			tag["URI"] = resolveURL(baseURL, tag["URI"])
+			tag["URI"] = hlsclient.ResolveURL(baseURL.String(), tag["URI"])
 		}
 	}
 	return variants, renditions
@@ -65,18 +67,9 @@ func parseMediaListing(text string, baseURL *url.URL) *mediaListing {
 		case name == "#EXTINF":
 			seconds, _ = strconv.ParseFloat(strings.TrimSuffix(value, ","), 64)
 		case line != "" && line[0] != '#':
-			listing.entries = append(listing.entries, mediaEntry{resolveURL(baseURL, line), seconds})
+			listing.entries = append(listing.entries, mediaEntry{hlsclient.ResolveURL(baseURL.String(), line), seconds})
 		}
 	}
 	listing.nextMSN = listing.firstMSN + uint64(len(listing.entries))
 	return listing
-}
-
-// resolveURL returns an invalid reference unchanged, so that its request fails.
-func resolveURL(baseURL *url.URL, reference string) string {
-	resolved, err := baseURL.Parse(reference)
-	if err != nil {
-		return reference
-	}
-	return resolved.String()
 }

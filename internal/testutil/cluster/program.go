@@ -16,6 +16,12 @@ func StartProgram(t testing.TB, output io.Writer, name string, arguments ...stri
 	t.Helper()
 	command := exec.Command(testutil.RequireProgram(t, name), arguments...)
 	command.Stdout, command.Stderr = output, output
+	return StartCommand(t, command)
+}
+
+// StartCommand runs command until the test ends.
+func StartCommand(t testing.TB, command *exec.Cmd) *localcluster.Child {
+	t.Helper()
 	child, err := localcluster.StartChild(command)
 	testutil.Must(t, err)
 	t.Cleanup(func() { child.Stop(os.Kill) })

@@ -1,0 +1,2 @@
+// Package faults checks the promises of docs/guarantees.md on real processes while parents fail.
+package faults

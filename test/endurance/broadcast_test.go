@@ -1,14 +1,13 @@
 package endurance
 
 import (
-	"crypto/tls"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
@@ -19,7 +18,6 @@ const (
 	// partStream arrives by RTMP and SRT and has parts. segmentStream arrives by HLS push and has none.
 	partStream, segmentStream = "final", "studio"
 
-	viewerCount  = 48
 	startTimeout = time.Minute
 )
 
@@ -92,6 +90,15 @@ func (s *source) ensureEncoder(t *testing.T) {
 	}
 }
 
+// fillSpools makes each publisher the writer for a whole window, so that its first takeover does not look like a leak.
+func (b *broadcast) fillSpools() {
+	for _, source := range b.sources {
+		source.encoder.Stop(os.Kill)
+		time.Sleep(maxFaultDuration)
+		b.superviseEncoders(time.Now().Add(time.Duration(b.Config().Window.RetainedSegments) * time.Second))
+	}
+}
+
 // superviseEncoders restarts, until deadline, each ffmpeg process that exits because it lost its connection.
 func (b *broadcast) superviseEncoders(deadline time.Time) {
 	for ; time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
@@ -99,21 +106,4 @@ func (b *broadcast) superviseEncoders(deadline time.Time) {
 			source.ensureEncoder(b.t)
 		}
 	}
-}
-
-// startViewers starts simulated viewers that join through every edge, switch renditions, leave and are replaced.
-func (b *broadcast) startViewers(seed uint64) *viewer.Load {
-	options := viewer.Options{
-		Viewers: viewerCount, LowLatencyFraction: 0.5, PollingFraction: 0.1, Seed: seed,
-		SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second,
-		TLS: &tls.Config{RootCAs: b.certificate.Roots}, HTTP2: true,
-	}
-	for _, edge := range b.ListNodes(config.TierEdge) {
-		options.URLs = append(options.URLs, edge.GetJoinURL(partStream), edge.GetJoinURL(segmentStream))
-		options.Weights = append(options.Weights, 3, 1)
-	}
-	load, err := viewer.Start(options)
-	testutil.Must(b.t, err)
-	b.t.Cleanup(func() { load.Stop() })
-	return load
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
@@ -25,7 +26,9 @@ const (
 func TestResourcesAndLatencyStayFlat(t *testing.T) {
 	testutil.RequireLongMode(t)
 	b := startBroadcast(t)
-	load, players := b.startViewers(*seed), b.startPlayers()
+	segmentViewers, partViewers := b.startViewers(config.LatencyNormal, partStream, segmentStream), b.startViewers(config.LatencyLow, partStream)
+	players := b.startPlayers()
+	b.fillSpools()
 	faults, random := b.listFaults(), rand.New(rand.NewPCG(*seed, 0))
 
 	recorded, startTime := history{}, time.Now()
@@ -43,26 +46,13 @@ func TestResourcesAndLatencyStayFlat(t *testing.T) {
 
 		sampleTimes = append(sampleTimes, time.Now())
 		b.sampleProcesses(recorded)
-		progress := load.Progress()
-		t.Logf("%s: %s for %.1f s: %d playing, %d joins, %d stalls (%d with parts), %d violations; %s; %s",
-			time.Now().Format(time.TimeOnly), next.name, faultDuration.Seconds(), progress.Playing, progress.Joins,
-			progress.Stalls, progress.PartStalls, progress.Violations, players[0].recordSample(t, recorded), players[1].recordSample(t, recorded))
+		t.Logf("%s: %s for %.1f s: %s; %s; %s; %s", time.Now().Format(time.TimeOnly), next.name, faultDuration.Seconds(),
+			segmentViewers, partViewers, players[0].recordSample(t, recorded), players[1].recordSample(t, recorded))
 	}
 
-	result := load.Stop()
-	for _, sampleTime := range sampleTimes {
-		measured := result.MergeSeconds(sampleTime.Add(-measurementDuration), sampleTime)
-		if measured.Delay.Count() == 0 || measured.PartDelay.Count() == 0 {
-			t.Errorf("%s: expected deliveries of segments and of parts, got %d and %d",
-				sampleTime.Format(time.TimeOnly), measured.Delay.Count(), measured.PartDelay.Count())
-		}
-		recorded.addSample("viewers of segments", deliveryDelay, measured.Delay.Quantile(0.5).Seconds())
-		recorded.addSample("viewers of parts", deliveryDelay, measured.PartDelay.Quantile(0.5).Seconds())
-	}
-	t.Logf("\n%s\n%s", recorded.formatTable(), result)
-	if err := result.Err(); err != nil {
-		t.Error(err)
-	}
+	segmentViewers.stopAndCheck(t, recorded, sampleTimes)
+	partViewers.stopAndCheck(t, recorded, sampleTimes)
+	t.Log(recorded.formatTable())
 	if err := recorded.checkFlat(); err != nil {
 		t.Error(err)
 	}

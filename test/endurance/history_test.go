@@ -23,6 +23,7 @@ var (
 	descriptorCount = quantity{"descriptors", 5, 0}
 	goroutineCount  = quantity{"goroutines", 10, 0}
 	deliveryDelay   = quantity{"median delay s", 0.05, 0}
+	stallCount      = quantity{"stalls", 0, 0}
 	playerLatency   = quantity{"latency s", 0.2, 0.1}
 	playerHeap      = quantity{"JavaScript heap MiB", 2, 0.1}
 )

@@ -174,7 +174,7 @@ func listViewerNodes(cluster *localcluster.Cluster) []*localcluster.Node {
 func waitForStream(ctx context.Context, collector *status.Collector, stream string) error {
 	for {
 		tree, _ := collector.Collect(ctx) // A tree without streams follows from an error.
-		if slices.ContainsFunc(tree.Streams, func(known status.Stream) bool { return known.Name == stream }) {
+		if slices.ContainsFunc(tree.Streams, func(candidate status.Stream) bool { return candidate.Name == stream }) {
 			return nil
 		}
 		select {

@@ -59,11 +59,11 @@ func (f Figures) AddReports(reports []Report, now time.Time) bool {
 }
 
 func (s *StreamFigures) addReport(report StreamReport) (hasChanged bool) {
-	known, previous := s.Counters[report.CounterID], s.lastReports[report.CounterID]
-	if known.merge(report.Totals) == known {
+	knownTotals, previous := s.Counters[report.CounterID], s.lastReports[report.CounterID]
+	if knownTotals.merge(report.Totals) == knownTotals {
 		return false
 	}
-	s.Counters[report.CounterID], s.lastReports[report.CounterID] = known.merge(report.Totals), report
+	s.Counters[report.CounterID], s.lastReports[report.CounterID] = knownTotals.merge(report.Totals), report
 	for index, viewerCount := range report.RecentViewers {
 		second := report.Second - int64(index)
 		if previousIndex := previous.Second - second; previousIndex >= 0 && previousIndex < int64(len(previous.RecentViewers)) {

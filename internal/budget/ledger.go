@@ -78,17 +78,17 @@ func (l *Ledger) checkSize(streamName string, size, ownBytes int64) error {
 }
 
 // Record adds a segment that has passed Check, or that is held regardless, such as one that was saved earlier.
-func (l *Ledger) Record(held Segment) {
-	fitsDeclared := l.Check(Segment{Stream: held.Stream, Rendition: held.Rendition, Size: held.DeclaredSize}) == nil
-	l.updateStream(held.Stream, func(stream *streamAccount) {
-		rendition := stream.renditions[held.Rendition]
+func (l *Ledger) Record(added Segment) {
+	fitsDeclared := l.Check(Segment{Stream: added.Stream, Rendition: added.Rendition, Size: added.DeclaredSize}) == nil
+	l.updateStream(added.Stream, func(stream *streamAccount) {
+		rendition := stream.renditions[added.Rendition]
 		if rendition == nil {
 			rendition = &renditionAccount{}
-			stream.renditions[held.Rendition] = rendition
+			stream.renditions[added.Rendition] = rendition
 		}
-		rendition.recentSizes = append(rendition.recentSizes[max(0, len(rendition.recentSizes)+1-l.windowSegments):], held.Size)
+		rendition.recentSizes = append(rendition.recentSizes[max(0, len(rendition.recentSizes)+1-l.windowSegments):], added.Size)
 		if fitsDeclared {
-			rendition.declaredSize = held.DeclaredSize
+			rendition.declaredSize = added.DeclaredSize
 		}
 		reservedBytes := max(slices.Max(rendition.recentSizes), rendition.declaredSize) * int64(l.windowSegments)
 		stream.localBytes += reservedBytes - rendition.reservedBytes

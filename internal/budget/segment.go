@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"strconv"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/playlist"
@@ -29,9 +28,8 @@ func ComputeDeclaredSize(multivariant *segment.Multivariant, rendition string, t
 	}
 	for _, entry := range multivariant.Entries {
 		if entry.Rendition == rendition {
-			attributes, _ := playlist.ParseAttributes(entry.Attributes)          // Ingest has validated the attributes.
-			bitRate, _ := strconv.ParseUint(attributes.Get("BANDWIDTH"), 10, 64) // EXT-X-MEDIA has none.
-			return int64(min(float64(bitRate)/8*targetDuration.Seconds(), segment.MaxBodySize))
+			attributes, _ := playlist.ParseAttributes(entry.Attributes) // Ingest has validated the attributes.
+			return int64(min(attributes.GetDeclaredByteRate()*targetDuration.Seconds(), segment.MaxBodySize))
 		}
 	}
 	return 0

@@ -27,9 +27,9 @@ type Entry struct {
 	partFiles []*PartFile
 }
 
-func newEntry(held *segment.Segment) *Entry {
-	entry := &Entry{Segment: held, partFiles: listPartFiles(held)}
-	for _, resource := range held.Resources() {
+func newEntry(record *segment.Segment) *Entry {
+	entry := &Entry{Segment: record, partFiles: listPartFiles(record)}
+	for _, resource := range record.Resources() {
 		if entry.resources == nil {
 			entry.resources = map[string]*segment.Resource{}
 		}

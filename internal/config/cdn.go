@@ -28,7 +28,7 @@ func (c *Cluster) validateCDN(report *errorReport) {
 	}
 	if c.CDN.URL = strings.TrimRight(c.CDN.URL, "/"); c.CDN.URL != "" {
 		parsed, err := url.Parse(c.CDN.URL)
-		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(c.CDN.URL, "?#@ ") {
+		if err != nil || !hasHTTPScheme(parsed) || parsed.Host == "" || strings.ContainsAny(c.CDN.URL, "?#@ ") {
 			report.add(key.join("url"), "expected a base URL such as https://cdn.example.com, without credentials or a query")
 		}
 	}

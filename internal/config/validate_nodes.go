@@ -132,8 +132,7 @@ func validateDialAddress(address string) error {
 
 func validateBaseURL(text string) error {
 	parsed, err := url.Parse(text)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || text != parsed.Scheme+"://"+parsed.Host ||
-		!IsValidHost(parsed.Hostname()) || (parsed.Port() != "" && !isValidPort(parsed.Port())) {
+	if err != nil || !hasHTTPScheme(parsed) || !hasValidHostPort(parsed) || text != parsed.Scheme+"://"+parsed.Host {
 		return fmt.Errorf("expected http://host[:port] or https://host[:port] without a path, got %q", text)
 	}
 	if IsWildcardHost(parsed.Hostname()) {
@@ -157,4 +156,10 @@ func IsValidHost(host string) bool {
 func IsWildcardHost(host string) bool {
 	address, err := netip.ParseAddr(host)
 	return host == "" || (err == nil && address.IsUnspecified())
+}
+
+func hasHTTPScheme(parsed *url.URL) bool { return parsed.Scheme == "http" || parsed.Scheme == "https" }
+
+func hasValidHostPort(parsed *url.URL) bool {
+	return IsValidHost(parsed.Hostname()) && (parsed.Port() == "" || isValidPort(parsed.Port()))
 }

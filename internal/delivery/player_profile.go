@@ -33,8 +33,9 @@ func isBrowserWithoutAVPlayer(request *transport.Request) bool {
 // player and those built on libavformat, such as mpv, send Range with the join under any User-Agent.
 func canFailOver(request *transport.Request) bool {
 	agent := request.UserAgent
-	return (request.Range == "" || mayBeAVPlayer(request)) && !isGStreamer(request) &&
-		!strings.HasPrefix(agent, "Lavf/") && !strings.HasPrefix(strings.TrimPrefix(agent, "lib"), "mpv")
+	usesLibavformat := strings.HasPrefix(agent, "Lavf/") || strings.HasPrefix(strings.TrimPrefix(agent, "lib"), "mpv")
+	joinsWithRange := request.Range != "" && !mayBeAVPlayer(request)
+	return !usesLibavformat && !joinsWithRange && !isGStreamer(request)
 }
 
 func mayBeAVPlayer(request *transport.Request) bool {

@@ -107,6 +107,7 @@ func decodeClaims(payload []byte) tokenClaims {
 func (h *Handler) verifyToken(token, stream string, now time.Time) (tokenClaims, bool) {
 	settings := h.settings.Load()
 	claims, isSigned := parseToken(token, stream, h.options.GetSessionKeys())
-	return claims, isSigned && now.Sub(claims.issuedAt) <= settings.SessionLifetime &&
-		(claims.isAuthenticated || settings.Verifiers[stream] == nil)
+	isUnexpired := now.Sub(claims.issuedAt) <= settings.SessionLifetime
+	isAuthorized := claims.isAuthenticated || settings.Verifiers[stream] == nil
+	return claims, isSigned && isUnexpired && isAuthorized
 }

@@ -266,6 +266,6 @@ func (s *Store) wakeWriter() {
 
 // formatFileName shortens the names so that the result fits the 255 bytes of common file systems. The
 // digest makes it unique.
-func formatFileName(held *segment.Segment) string {
-	return fmt.Sprintf("%.64s.%.64s.%d.%.32s%s", held.Stream, held.Rendition, held.MSN, held.Digest, segmentSuffix)
+func formatFileName(record *segment.Segment) string {
+	return fmt.Sprintf("%.64s.%.64s.%d.%.32s%s", record.Stream, record.Rendition, record.MSN, record.Digest, segmentSuffix)
 }

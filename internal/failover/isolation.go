@@ -56,8 +56,10 @@ func (p *Policy) addLag(state *progress) {
 	lag.isLoading = lag.isLoading || head.IsLoading
 	lag.isLate = lag.isLate || state.dueAge > duration
 	lag.isBehind = lag.isBehind || isHeld && state.announcedEnd > head.NextMSN && state.heldAge > duration*5/2+p.overloadMargin
-	lag.isCatchingUp = lag.isCatchingUp || isHeld && state.announcedEnd > head.NextMSN+1 ||
-		state.highestEnd > head.NextMSN && !isRecent && p.current != nil && !p.current.isReady
+	lacksSeveralSegments := isHeld && state.announcedEnd > head.NextMSN+1
+	hasUnreadyParent := p.current != nil && !p.current.isReady
+	awaitsUnreadyParent := hasUnreadyParent && state.highestEnd > head.NextMSN && !isRecent
+	lag.isCatchingUp = lag.isCatchingUp || lacksSeveralSegments || awaitsUnreadyParent
 	lag.isReceivingSlowly = lag.isReceivingSlowly || head.IsReceiving && p.clock-state.requestedAt > duration
 	lag.isStalled = lag.isStalled || !head.Ended && !isRecent
 	lag.isAdvancing = lag.isAdvancing || isHeld && !head.Ended && isRecent
@@ -77,7 +79,8 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.
-		state.isIsolated = p.isDisconnected || state.lag.isBehind || state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
+		remainsIsolated := state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
+		state.isIsolated = p.isDisconnected || state.lag.isBehind || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
 		hasSlowLink = hasSlowLink || state.hasSlowLink
 		if state.isIsolated {

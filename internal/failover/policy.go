@@ -48,16 +48,16 @@ func New(options Options) *Policy {
 
 // SetRanking applies a reloaded cluster file. The node keeps its parent until a better one is connected.
 func (p *Policy) SetRanking(names []string, depth int) {
-	known := map[string]*parent{}
+	parentsByName := map[string]*parent{}
 	for _, candidate := range slices.Concat(p.ranking, p.watched) {
-		known[candidate.name] = candidate
+		parentsByName[candidate.name] = candidate
 	}
 	p.options.Depth, p.ranking = depth, nil
 	for _, name := range names {
-		if known[name] == nil {
-			known[name] = &parent{name: name}
+		if parentsByName[name] == nil {
+			parentsByName[name] = &parent{name: name}
 		}
-		p.ranking = append(p.ranking, known[name])
+		p.ranking = append(p.ranking, parentsByName[name])
 	}
 }
 
@@ -203,8 +203,9 @@ func (p *Policy) findBest(candidates []*parent) *parent {
 // everything that a watched node has held for minDeadline.
 func (p *Policy) mayFailBack(candidate *parent) bool {
 	rank, currentRank := slices.Index(p.ranking, candidate), slices.Index(p.ranking, p.current)
-	if rank < 0 || currentRank >= 0 && rank > currentRank ||
-		p.clock < max(max(candidate.readinessAt, p.switchedAt)+stableDuration, candidate.penaltyUntil)+p.options.FailbackJitter {
+	outranksCurrent := rank >= 0 && (currentRank < 0 || rank <= currentRank)
+	stableAt := max(candidate.readinessAt, p.switchedAt) + stableDuration
+	if !outranksCurrent || p.clock < max(stableAt, candidate.penaltyUntil)+p.options.FailbackJitter {
 		return false
 	}
 	for key, state := range p.progress {

@@ -100,7 +100,7 @@ func (c *Cluster) applyConfig(settings *config.Cluster) {
 	defer c.mutex.Unlock()
 	c.config = settings
 	for _, node := range settings.Nodes {
-		if !slices.ContainsFunc(c.nodes, func(known *Node) bool { return known.Name == node.Name }) {
+		if !slices.ContainsFunc(c.nodes, func(candidate *Node) bool { return candidate.Name == node.Name }) {
 			c.nodes = append(c.nodes, &Node{Node: node, Process: c.newProcess(node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name)})
 		}
 	}

@@ -32,7 +32,6 @@ type nodeStatus struct {
 // startAdmin serves the admin port and the operators' route of the peer port.
 func (n *Node) startAdmin() error {
 	n.monitor = newMonitor(n)
-	n.onClose(n.monitor.close)
 	n.peers.Handle("GET "+status.SummariesPath, []credentials.Role{credentials.RoleOperator}, func(writer http.ResponseWriter, _ *http.Request) {
 		summaries := append(n.peers.GetSummaries(true), n.buildSummary())
 		for index := range summaries {

@@ -57,19 +57,10 @@ func (n *Node) startAudienceRole() *audienceRole {
 	n.registry.MustRegister(viewerCollector{a.Tracker, prometheus.NewDesc("segrelay_stream_viewers",
 		"Sessions that play from this node, by stream and rendition. The label zone is the node's.",
 		[]string{"stream", "rendition"}, prometheus.Labels{"zone": n.self.Zone})})
-	n.runUntilClose(a.runTicks)
+	n.onClose(func() { a.Tick(time.Now()) }) // Logs the sessions that have just ended.
+	n.repeatUntilClose(audience.TickInterval, a.Tick)
 	n.runUntilClose(a.maintainRules)
 	return a
-}
-
-func (a *audienceRole) runTicks(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-tick.After(audience.TickInterval):
-		}
-		a.Tick(time.Now())
-	}
 }
 
 func (a *audienceRole) maintainRules(ctx context.Context) {

@@ -66,13 +66,11 @@ func encodeLoads(message []byte) json.RawMessage {
 
 // startLoadExchange sends the table's messages until the node closes.
 func (n *Node) startLoadExchange() {
-	ctx, cancel := context.WithCancel(context.Background())
-	n.onClose(cancel)
 	tiers := config.ListTiers()
 	reportPhase, digestPhase := routing.ComputePhases(len(tiers) - 1 - slices.Index(tiers, n.self.Tier))
-	go runAtPhase(ctx, reportPhase, n.loads.reportDue, n.sendLoadReport)
+	n.runUntilClose(func(ctx context.Context) { runAtPhase(ctx, reportPhase, n.loads.reportDue, n.sendLoadReport) })
 	if n.self.Tier != config.TierEdge {
-		go runAtPhase(ctx, digestPhase, n.loads.digestDue, n.sendLoadDigest)
+		n.runUntilClose(func(ctx context.Context) { runAtPhase(ctx, digestPhase, n.loads.digestDue, n.sendLoadDigest) })
 	}
 }
 
@@ -82,6 +80,7 @@ func runAtPhase(ctx context.Context, phase time.Duration, due <-chan struct{}, s
 		send()
 		select {
 		case <-time.After((tick.Until(routing.ExchangeInterval) + phase) % routing.ExchangeInterval):
+		case <-ctx.Done():
 		case <-due:
 			time.Sleep(minExchangeInterval)
 		}

@@ -21,8 +21,7 @@ const sampleInterval = 2 * time.Second
 
 // monitor samples a node's metrics for its status.Report.
 type monitor struct {
-	node  *Node
-	close context.CancelFunc
+	node *Node
 	// scrapeRegistry holds the metrics that sampling does not read, so only a scrape pays for them.
 	scrapeRegistry *prometheus.Registry
 
@@ -35,19 +34,13 @@ type monitor struct {
 }
 
 func newMonitor(n *Node) *monitor {
-	ctx, cancel := context.WithCancel(context.Background())
-	m := &monitor{node: n, close: cancel, scrapeRegistry: prometheus.NewRegistry()}
+	m := &monitor{node: n, scrapeRegistry: prometheus.NewRegistry()}
 	m.recordLoad(nil)
 	m.registerMetrics()
-	go func() {
-		for ctx.Err() == nil {
-			m.sample()
-			select {
-			case <-tick.After(sampleInterval):
-			case <-ctx.Done():
-			}
-		}
-	}()
+	n.runUntilClose(func(ctx context.Context) {
+		m.sample()
+		tick.Repeat(ctx, sampleInterval, func(time.Time) { m.sample() })
+	})
 	return m
 }
 

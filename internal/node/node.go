@@ -17,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
 
@@ -207,6 +208,11 @@ func (n *Node) runUntilClose(work func(context.Context)) {
 		cancel()
 		group.Wait()
 	})
+}
+
+// repeatUntilClose calls work in the background at each multiple of interval.
+func (n *Node) repeatUntilClose(interval time.Duration, work func(now time.Time)) {
+	n.runUntilClose(func(ctx context.Context) { tick.Repeat(ctx, interval, work) })
 }
 
 // CheckFiles returns the error that Start would return for the cluster file, the bundle,

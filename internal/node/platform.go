@@ -25,8 +25,11 @@ func (n *Node) getCipherName() string {
 // listMissingKernelSettings returns status.Report.MissingKernelSettings. Loopback needs none of them.
 func (n *Node) listMissingKernelSettings() []string {
 	address, err := url.Parse(n.self.URL)
-	if err != nil || n.self.Tier != config.TierEdge || address.Hostname() == "localhost" || net.ParseIP(address.Hostname()).IsLoopback() ||
-		n.viewer.server.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if err != nil || n.self.Tier != config.TierEdge {
+		return nil
+	}
+	hasLoopbackURL := address.Hostname() == "localhost" || net.ParseIP(address.Hostname()).IsLoopback()
+	if hasLoopbackURL || n.viewer.server.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return nil
 	}
 	return server.ListMissingKernelSettings(os.DirFS("/proc/sys"))

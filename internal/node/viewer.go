@@ -13,7 +13,6 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
-	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/server"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
@@ -62,26 +61,20 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	n.onClose(v.server.Close)
 	n.registry.MustRegister(v.handler.ListCollectors()...)
 	n.registry.MustRegister(v.newTransportCollectors()...)
-	go v.runTicks(ctx)
+	n.repeatUntilClose(admission.TickInterval, v.updateAdmission)
 	return v, nil
 }
 
-func (v *viewerRole) runTicks(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.After(admission.TickInterval):
-		}
-		stats := v.server.Stats()
-		workerCount := time.Duration(stats.WorkerCount)
-		usage := admission.Usage{
-			BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged,
-			BusyTime:        stats.BusyTime / workerCount,
-			SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
-		}
-		v.server.SetSendRate(v.handler.Tick(time.Now(), usage))
+// updateAdmission passes the server's usage to admission control, and applies the resulting send rate.
+func (v *viewerRole) updateAdmission(time.Time) {
+	stats := v.server.Stats()
+	workerCount := time.Duration(stats.WorkerCount)
+	usage := admission.Usage{
+		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged,
+		BusyTime:        stats.BusyTime / workerCount,
+		SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
 	}
+	v.server.SetSendRate(v.handler.Tick(time.Now(), usage))
 }
 
 func (v *viewerRole) newTransportCollectors() []prometheus.Collector {

@@ -35,8 +35,8 @@ func (o *Origin) readUpload(r *http.Request) (*segment.Segment, error) {
 
 // recoverOpenSegments copies the parts of stream that the neighbors hold and this origin lacks, except from those in unreachable.
 func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, unreachable []string) {
-	held := o.options.Store.Stream(stream)
-	if held == nil || !o.replica.HasParts(stream) {
+	cachedStream := o.options.Store.Stream(stream)
+	if cachedStream == nil || !o.replica.HasParts(stream) {
 		return
 	}
 	o.surveyNeighbors(ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
@@ -47,7 +47,7 @@ func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, unreach
 		if err != nil {
 			return err
 		}
-		return conn.FetchOpenParts(ctx, held, func(part *segment.Part) {
+		return conn.FetchOpenParts(ctx, cachedStream, func(part *segment.Part) {
 			o.update(func(now time.Time) { o.replica.StorePart(part, now) })
 		})
 	})

@@ -109,7 +109,7 @@ func (o *Origin) Follow(stream string) bool {
 
 // Fetch implements cache.Source. An origin never forwards a miss.
 func (o *Origin) Fetch(stream, rendition string, msn uint64) bool {
-	if held := o.options.Store.Rendition(stream, rendition); held != nil && msn > held.Head().MSN {
+	if cachedRendition := o.options.Store.Rendition(stream, rendition); cachedRendition != nil && msn > cachedRendition.Head().MSN {
 		return true // Every child waits for the next segment, so this case takes no lock.
 	}
 	o.mu.Lock()

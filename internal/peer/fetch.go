@@ -67,18 +67,18 @@ func (c *Conn) Fetch(ctx context.Context, span Span, receiver Receiver) error {
 }
 
 // FetchHeld returns the verified segment of one inventory entry. It is otherwise like Fetch.
-func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (held *segment.Segment, err error) {
+func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (heldSegment *segment.Segment, err error) {
 	err = c.readFrames(ctx, "/v1/held/"+entry.Stream+"/"+entry.Rendition+"/"+entry.FileName, 1, Receiver{
 		OnBody: onBody, OnProgress: func([]byte) {},
 		OnRecord: func(fetched *segment.Segment) error {
 			if DescribeSegment(fetched) != entry {
 				return newSwapError(&fetched.Record, fetched.FileName())
 			}
-			held = fetched
+			heldSegment = fetched
 			return nil
 		},
 	})
-	return held, err
+	return heldSegment, err
 }
 
 // readFrames requests path and reads frames until the end of the response, or of maxCount segments.

@@ -34,15 +34,15 @@ func (s *Server) serveOpenParts(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// FetchOpenParts passes to receive the parts of the node's open segments that held lacks. It does not block for more.
-func (c *Conn) FetchOpenParts(ctx context.Context, held *cache.Stream, receive func(*segment.Part)) error {
+// FetchOpenParts passes to receive the parts of the node's open segments that cachedStream lacks. It does not block for more.
+func (c *Conn) FetchOpenParts(ctx context.Context, cachedStream *cache.Stream, receive func(*segment.Part)) error {
 	query := url.Values{}
-	for name, rendition := range held.Renditions {
+	for name, rendition := range cachedStream.Renditions {
 		if open := rendition.OpenSegment(); len(open) > 0 {
 			query.Set(name, open.GetLastName())
 		}
 	}
-	response, err := c.Do(ctx, http.MethodGet, "/v1/parts/"+held.Name+"?"+query.Encode(), nil)
+	response, err := c.Do(ctx, http.MethodGet, "/v1/parts/"+cachedStream.Name+"?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (c *Conn) FetchOpenParts(ctx context.Context, held *cache.Stream, receive f
 		return NewStatusError(response)
 	}
 	return segment.ReadParts(response.Body, func(part *segment.Part) error {
-		if part.Stream != held.Name {
+		if part.Stream != cachedStream.Name {
 			return newSwapError(&part.Record, part.FileName())
 		}
 		receive(part)

@@ -73,11 +73,11 @@ type InventoryEntry struct {
 	FileName string `json:"file_name"`
 }
 
-// DescribeSegment returns the inventory entry of held.
-func DescribeSegment(held *segment.Segment) InventoryEntry {
+// DescribeSegment returns the inventory entry of record.
+func DescribeSegment(record *segment.Segment) InventoryEntry {
 	return InventoryEntry{
-		Stream: held.Stream, Rendition: held.Rendition, MSN: held.MSN, Epoch: held.Epoch,
-		DiscontinuitySequence: held.DiscontinuitySequence, FileName: held.FileName(),
+		Stream: record.Stream, Rendition: record.Rendition, MSN: record.MSN, Epoch: record.Epoch,
+		DiscontinuitySequence: record.DiscontinuitySequence, FileName: record.FileName(),
 	}
 }
 

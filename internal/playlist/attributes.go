@@ -3,6 +3,7 @@ package playlist
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -120,4 +121,10 @@ func (a Attributes) String() string {
 		}
 	}
 	return strings.Join(pairs, ",")
+}
+
+// GetDeclaredByteRate returns BANDWIDTH in bytes per second, or 0 if there is none, as in EXT-X-MEDIA.
+func (a Attributes) GetDeclaredByteRate() float64 {
+	bitsPerSecond, _ := strconv.ParseUint(a.Get("BANDWIDTH"), 10, 63) // ParseMultivariant has validated it.
+	return float64(bitsPerSecond) / 8
 }

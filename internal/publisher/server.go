@@ -253,7 +253,8 @@ func (s *Server) Close() {
 func (s *Server) hasUnpublished() bool {
 	for _, stream := range s.origins.Status() {
 		for _, rendition := range stream.Renditions {
-			if stream.Role == spool.RoleActive && rendition.SealedMSN != nil && (rendition.PublishedMSN == nil || *rendition.PublishedMSN < *rendition.SealedMSN) {
+			isBehind := rendition.SealedMSN != nil && (rendition.PublishedMSN == nil || *rendition.PublishedMSN < *rendition.SealedMSN)
+			if stream.Role == spool.RoleActive && isBehind {
 				return true
 			}
 		}

@@ -17,10 +17,10 @@ type History []*segment.Segment
 func (h History) IterateCurrent() iter.Seq[*segment.Segment] {
 	return func(yield func(*segment.Segment) bool) {
 		var highest segment.Epoch
-		for _, held := range h {
-			if held.Epoch.Compare(highest) >= 0 {
-				highest = held.Epoch
-				if !yield(held) {
+		for _, record := range h {
+			if record.Epoch.Compare(highest) >= 0 {
+				highest = record.Epoch
+				if !yield(record) {
 					return
 				}
 			}
@@ -30,16 +30,16 @@ func (h History) IterateCurrent() iter.Seq[*segment.Segment] {
 
 // GetNewest returns the last segment that is not superseded, or nil if h is empty.
 func (h History) GetNewest() (newest *segment.Segment) {
-	for held := range h.IterateCurrent() {
-		newest = held
+	for record := range h.IterateCurrent() {
+		newest = record
 	}
 	return newest
 }
 
 // Find returns the segment with entry's MSN and epoch, or nil.
 func (h History) Find(entry Entry) *segment.Segment {
-	index, isFound := slices.BinarySearchFunc(h, entry, func(held *segment.Segment, target Entry) int {
-		return cmp.Or(cmp.Compare(held.MSN, target.MSN), target.Epoch.Compare(held.Epoch))
+	index, isFound := slices.BinarySearchFunc(h, entry, func(record *segment.Segment, target Entry) int {
+		return cmp.Or(cmp.Compare(record.MSN, target.MSN), target.Epoch.Compare(record.Epoch))
 	})
 	if !isFound {
 		return nil
@@ -49,7 +49,7 @@ func (h History) Find(entry Entry) *segment.Segment {
 
 // Supersedes reports whether a segment of h supersedes entry.
 func (h History) Supersedes(entry Entry) bool {
-	return slices.ContainsFunc(h, func(held *segment.Segment) bool { return DescribeSegment(held).Supersedes(entry) })
+	return slices.ContainsFunc(h, func(record *segment.Segment) bool { return DescribeSegment(record).Supersedes(entry) })
 }
 
 // Insert returns h with added at its sorted index.
@@ -60,11 +60,11 @@ func (h History) Insert(added *segment.Segment) History {
 
 // Remove deletes from h and from disk the segments for which isRemoved is true.
 func (h History) Remove(disk Disk, isRemoved func(*segment.Segment) bool) History {
-	return slices.DeleteFunc(h, func(held *segment.Segment) bool {
-		if !isRemoved(held) {
+	return slices.DeleteFunc(h, func(record *segment.Segment) bool {
+		if !isRemoved(record) {
 			return false
 		}
-		disk.Remove(held)
+		disk.Remove(record)
 		return true
 	})
 }

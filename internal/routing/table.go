@@ -92,8 +92,8 @@ func (e *tableEntry) computePriority(rotationLength float64) float64 {
 	return 2*e.measureRoomError() + float64(e.skipCount)/rotationLength
 }
 
-func measureRelativeError(known, actual int) float64 {
-	return math.Abs(float64(known-actual)) / (math.Abs(float64(known)) + math.Abs(float64(actual)) + 1)
+func measureRelativeError(lastValue, actual int) float64 {
+	return math.Abs(float64(lastValue-actual)) / (math.Abs(float64(lastValue)) + math.Abs(float64(actual)) + 1)
 }
 
 func (e *tableEntry) measureRoomError() float64 {

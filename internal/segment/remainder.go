@@ -38,10 +38,10 @@ func (s *Segment) EncodeRemainder(heldPartName string) [][]byte {
 	return [][]byte{slices.Concat([]byte(remainderMagic), []byte{byte(len(heldPartName))}, []byte(heldPartName), header), body}
 }
 
-// ReadNext reads and verifies a part, a segment, or the remainder of the segment that starts with held. It calls
+// ReadNext reads and verifies a part, a segment, or the remainder of the segment that starts with heldParts. It calls
 // onSegment as soon as it knows that the frame is not a part, and onProgress as ReadWithProgress does, but with nil for a part.
 // The error wraps io.EOF only if reader was empty.
-func ReadNext(reader io.Reader, held OpenSegment, onSegment func(), onProgress func(prefix []byte)) (*Part, *Segment, error) {
+func ReadNext(reader io.Reader, heldParts OpenSegment, onSegment func(), onProgress func(prefix []byte)) (*Part, *Segment, error) {
 	magic := make([]byte, len(frameMagic))
 	if _, err := io.ReadFull(reader, magic); err != nil {
 		return nil, nil, fmt.Errorf("read frame preamble: %w", err)
@@ -53,7 +53,7 @@ func ReadNext(reader io.Reader, held OpenSegment, onSegment func(), onProgress f
 	}
 	var err error
 	if onSegment(); string(magic) == remainderMagic {
-		if frameReader, err = insertHeldParts(reader, held); err != nil {
+		if frameReader, err = insertHeldParts(reader, heldParts); err != nil {
 			return nil, nil, fmt.Errorf("read remainder: %w", err)
 		}
 	}
@@ -62,7 +62,7 @@ func ReadNext(reader io.Reader, held OpenSegment, onSegment func(), onProgress f
 }
 
 // insertHeldParts returns the whole frame of the remainder in reader, whose magic has been read.
-func insertHeldParts(reader io.Reader, held OpenSegment) (io.Reader, error) {
+func insertHeldParts(reader io.Reader, heldParts OpenSegment) (io.Reader, error) {
 	nameSize, err := readExactly(reader, 1)
 	if err != nil {
 		return nil, err
@@ -72,12 +72,12 @@ func insertHeldParts(reader io.Reader, held OpenSegment) (io.Reader, error) {
 		return nil, err
 	}
 	name, preamble := string(header[:nameSize[0]]), header[nameSize[0]:]
-	heldCount := held.CountPartsThrough(name)
+	heldCount := heldParts.CountPartsThrough(name)
 	if heldCount == 0 {
-		return nil, fmt.Errorf("%w: expected parts through %q, have %q", ErrMissingParts, name, held.GetLastName())
+		return nil, fmt.Errorf("%w: expected parts through %q, have %q", ErrMissingParts, name, heldParts.GetLastName())
 	}
 	readers := []io.Reader{bytes.NewReader(preamble), io.LimitReader(reader, int64(binary.BigEndian.Uint32(preamble[4:])))}
-	for _, part := range held[:heldCount] {
+	for _, part := range heldParts[:heldCount] {
 		readers = append(readers, bytes.NewReader(part.Body))
 	}
 	return io.MultiReader(append(readers, reader)...), nil
@@ -109,9 +109,9 @@ func ReadParts(reader io.Reader, receive func(*Part) error) error {
 	}
 }
 
-// ReadRemainder is Read, and also accepts the remainder of the segment that starts with held.
-func ReadRemainder(reader io.Reader, held OpenSegment) (*Segment, error) {
-	part, whole, err := ReadNext(reader, held, func() {}, func([]byte) {})
+// ReadRemainder is Read, and also accepts the remainder of the segment that starts with heldParts.
+func ReadRemainder(reader io.Reader, heldParts OpenSegment) (*Segment, error) {
+	part, whole, err := ReadNext(reader, heldParts, func() {}, func([]byte) {})
 	if part != nil {
 		return nil, fmt.Errorf("%w: expected a segment, got part %s", ErrCorrupt, part.FileName())
 	}

@@ -113,8 +113,7 @@ func listVariants(multivariant *segment.Multivariant, measured map[string]admiss
 				demand.RequestRate += measured[member].RequestRate
 			}
 		}
-		declaredBitsPerSecond, _ := strconv.ParseUint(attributes.Get("BANDWIDTH"), 10, 63)
-		demand.ByteRate = max(demand.ByteRate, float64(declaredBitsPerSecond)/8)
+		demand.ByteRate = max(demand.ByteRate, attributes.GetDeclaredByteRate())
 		variants = append(variants, variant{entry.Rendition, describeCodecs(attributes), demand})
 	}
 	return variants

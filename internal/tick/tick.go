@@ -3,7 +3,10 @@
 // each causing one. Only the cost depends on the clocks. See journal/idle-cost.md.
 package tick
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Until returns the time to the next multiple of interval. It is never more than interval.
 func Until(interval time.Duration) time.Duration {
@@ -12,3 +15,15 @@ func Until(interval time.Duration) time.Duration {
 
 // After returns a channel that receives at the next multiple of interval.
 func After(interval time.Duration) <-chan time.Time { return time.After(Until(interval)) }
+
+// Repeat calls work at each multiple of interval until ctx ends.
+func Repeat(ctx context.Context, interval time.Duration, work func(now time.Time)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-After(interval):
+			work(time.Now())
+		}
+	}
+}

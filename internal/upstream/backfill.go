@@ -90,14 +90,14 @@ func (u *Upstream) getBackfillInterval() time.Duration {
 // planBackfill fills the backfill window: first with what requests wait for, then, unless the live edge occupies the
 // link, with what each stream needs to be listed, and last with the rest of the windows. Streams keep their order of arrival.
 func (u *Upstream) planBackfill(ctx context.Context, now time.Time) {
-	u.loading = slices.DeleteFunc(u.loading, func(known *stream) bool {
-		known.isLoading = !known.isLoaded()
-		return !known.isLoading
+	u.loading = slices.DeleteFunc(u.loading, func(followedStream *stream) bool {
+		followedStream.isLoading = !followedStream.isLoaded()
+		return !followedStream.isLoading
 	})
 	budget := u.backfill.getBudget(u.getBackfillInterval(), time.Now())
-	for _, known := range u.loading {
-		for key := range known.requested {
-			followed := known.renditions[key.Rendition]
+	for _, followedStream := range u.loading {
+		for key := range followedStream.requested {
+			followed := followedStream.renditions[key.Rendition]
 			if followed != nil && followed.held != nil && !u.startBackfill(ctx, followed, []uint64{key.msn}, &budget, now) {
 				return
 			}
@@ -107,8 +107,8 @@ func (u *Upstream) planBackfill(ctx context.Context, now time.Time) {
 		return
 	}
 	for _, isRequiredOnly := range []bool{true, false} {
-		for _, known := range u.loading {
-			for _, followed := range known.renditions {
+		for _, followedStream := range u.loading {
+			for _, followed := range followedStream.renditions {
 				missing := followed.missing
 				if len(missing) == 0 || slices.Contains(budget.blockedStreams, followed.key.Stream) {
 					continue

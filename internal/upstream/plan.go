@@ -22,15 +22,15 @@ const (
 // planFetches starts the missing fetches of every stream.
 func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 	maps.DeleteFunc(u.failures, func(_ fetchKey, failed failure) bool { return now.Sub(failed.retryAt) > failureRetention })
-	for _, known := range u.streams {
-		u.planStream(ctx, known, now)
+	for _, followedStream := range u.streams {
+		u.planStream(ctx, followedStream, now)
 	}
 	u.planBackfill(ctx, now)
 }
 
 // planStream starts one stream's fetches at the live edge, lists what is loaded, and queues the rest for planBackfill.
-func (u *Upstream) planStream(ctx context.Context, known *stream, now time.Time) {
-	for _, followed := range known.renditions {
+func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now time.Time) {
+	for _, followed := range followedStream.renditions {
 		followed.findHeld(u.options.Store, now)
 		u.updateOffer(followed)
 		u.planLiveEdge(ctx, followed, now)
@@ -47,13 +47,13 @@ func (u *Upstream) planStream(ctx context.Context, known *stream, now time.Time)
 		}
 	}
 	// A request stays until its segment is held, denied or out of range, so one retry serves all its waiters.
-	maps.DeleteFunc(known.requested, func(key fetchKey, _ struct{}) bool {
-		followed := known.renditions[key.Rendition]
+	maps.DeleteFunc(followedStream.requested, func(key fetchKey, _ struct{}) bool {
+		followed := followedStream.renditions[key.Rendition]
 		return followed == nil || followed.held != nil &&
 			(followed.held.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(followed.held, followed.offer))
 	})
-	if !known.isLoading && !known.isLoaded() {
-		known.isLoading, u.loading = true, append(u.loading, known)
+	if !followedStream.isLoading && !followedStream.isLoaded() {
+		followedStream.isLoading, u.loading = true, append(u.loading, followedStream)
 	}
 }
 

@@ -227,13 +227,13 @@ func (u *Upstream) takeMessages(now time.Time) (concerned map[*stream]struct{}, 
 	for _, result := range results {
 		u.finishFetch(result, now)
 		needsPass = needsPass || result.hasFailed()
-		if known := u.streams[result.fetch.Stream]; known != nil {
-			concerned[known] = struct{}{}
+		if followedStream := u.streams[result.fetch.Stream]; followedStream != nil {
+			concerned[followedStream] = struct{}{}
 		}
 	}
 	for key := range requested {
-		if known := u.streams[key.Stream]; known != nil {
-			known.requested[key], concerned[known] = struct{}{}, struct{}{}
+		if followedStream := u.streams[key.Stream]; followedStream != nil {
+			followedStream.requested[key], concerned[followedStream] = struct{}{}, struct{}{}
 		}
 	}
 	return concerned, needsPass
@@ -245,8 +245,8 @@ func (u *Upstream) continueStreams(ctx context.Context, now time.Time) bool {
 	if needsPass || u.isCatchingUp() || u.hasMissedPasses(now) {
 		return false
 	}
-	for known := range concerned {
-		u.planStream(ctx, known, now)
+	for followedStream := range concerned {
+		u.planStream(ctx, followedStream, now)
 	}
 	u.planBackfill(ctx, now)
 	return true

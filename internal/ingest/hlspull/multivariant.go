@@ -19,7 +19,8 @@ func (p *puller) localizeMultivariant(ctx context.Context, multivariant *playlis
 	urls, items, isListed := map[string]*url.URL{}, removeOtherPathways(multivariant.Items), map[string]bool{}
 	multivariant.Items = nil
 	for _, item := range items {
-		if (item.Tag == playlist.TagSessionKey || item.Tag == playlist.TagSessionData) && item.Attributes.Has("URI") && !isAbsoluteURI(item.Attributes.Get("URI")) {
+		isSessionTag := item.Tag == playlist.TagSessionKey || item.Tag == playlist.TagSessionData
+		if isSessionTag && item.Attributes.Has("URI") && !isAbsoluteURI(item.Attributes.Get("URI")) {
 			p.reportError(ctx, fmt.Errorf("%s with a relative URI is not carried", item.Tag))
 			continue
 		}

@@ -129,7 +129,8 @@ func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry
 // listsRunStart reports whether the oldest entry of h is the first of its encoder process.
 func (h *history) listsRunStart() bool {
 	oldestNumber := h.entries[0].number
-	return !h.hasChangedRun && (oldestNumber == 0 || len(h.firstListing.entries) == 1 && oldestNumber == h.firstListing.getFirstNumber())
+	wasListedAlone := len(h.firstListing.entries) == 1 && oldestNumber == h.firstListing.getFirstNumber()
+	return !h.hasChangedRun && (oldestNumber == 0 || wasListedAlone)
 }
 
 // findSavedStart returns the media time that next would have had in the previous process of the publisher.

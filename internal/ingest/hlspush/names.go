@@ -64,8 +64,10 @@ func (a *Adapter) mayBeAbandoned(holder, successor string) bool {
 
 // isNameContested reports whether holder, for which mayBeAbandoned is true, still has time to list a segment.
 func (a *Adapter) isNameContested(holder, successor string, now time.Time) bool {
-	return a.sources[holder] != nil && !a.uploaded.lists(successor) && !a.isDraining &&
-		(!a.sources[successor].hasPaired || now.Sub(a.sources[successor].firstListedAt) < a.getReorderTimeout())
+	if a.sources[holder] == nil || a.uploaded.lists(successor) || a.isDraining {
+		return false
+	}
+	return !a.sources[successor].hasPaired || now.Sub(a.sources[successor].firstListedAt) < a.getReorderTimeout()
 }
 
 // findNameHolder returns the path that has the rendition name, or "".

@@ -84,7 +84,7 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 // wasResourceMissing reports whether an entry of h that is still pending lacked the resource path before cutoff.
 func (h *history) wasResourceMissing(path string, cutoff time.Time) bool {
 	return slices.ContainsFunc(h.entries, func(waiting *entry) bool {
-		return waiting.state == statePending && !waiting.resourceMissingAt.IsZero() && waiting.resourceMissingAt.Before(cutoff) &&
-			(slices.Contains(waiting.initPaths, path) || waiting.usesKey(path))
+		wasMissing := !waiting.resourceMissingAt.IsZero() && waiting.resourceMissingAt.Before(cutoff)
+		return waiting.state == statePending && wasMissing && (slices.Contains(waiting.initPaths, path) || waiting.usesKey(path))
 	})
 }

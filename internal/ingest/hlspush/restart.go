@@ -48,33 +48,34 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		followsRestart:  current.run.hasSuccessor,
 	}
 	for _, listed := range received.entries {
-		body, known := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
+		body, knownEntry := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
 		isFirstPart := body == nil && len(listed.parts) > 0
 		if isFirstPart {
 			body = files.files[files.resolvePath(listed.parts[0].paths)]
 		}
-		if listed.isListedTwice && known != nil && result.advances {
+		if listed.isListedTwice && knownEntry != nil && result.advances {
 			body = nil // The upload belongs to a new entry with the same path.
 		}
 		result.hasBody = result.hasBody || body != nil
 		switch {
-		case known == nil && listed.number >= current.entries[0].number && listed.number <= lastNumber:
+		case knownEntry == nil && listed.number >= current.entries[0].number && listed.number <= lastNumber:
 			result.matchCount++ // It fills a hole that an overtaking listing left.
-		case known == nil, listed.isGap, known.isGap:
-		case known.getPath() != listed.getPath() || known.duration != listed.duration || hasTimeConflict(known.listedEntry, listed):
+		case knownEntry == nil, listed.isGap, knownEntry.isGap:
+		case knownEntry.getPath() != listed.getPath() || knownEntry.duration != listed.duration || hasTimeConflict(knownEntry.listedEntry, listed):
 			result.hasConflict = true
-			result.hasPathConflict = result.hasPathConflict || known.getPath() != listed.getPath()
+			result.hasPathConflict = result.hasPathConflict || knownEntry.getPath() != listed.getPath()
 			result.hasConflictingBody = result.hasConflictingBody || body != nil
 		default:
 			result.matchCount++
-			if body == nil || !known.isPaired && !isLateBody(known, body) {
+			if body == nil || !knownEntry.isPaired && !isLateBody(knownEntry, body) {
 				continue
 			}
-			if len(listed.parts) > 0 && (!known.isPaired || body.isOverdue && (isFirstPart || body.checksum == known.checksum)) {
+			isDelayedUpload := body.isOverdue && (isFirstPart || body.checksum == knownEntry.checksum)
+			if len(listed.parts) > 0 && (!knownEntry.isPaired || isDelayedUpload) {
 				continue // The file is delayed, and has arrived only once.
 			}
 			// The same bytes with the same program date-time are a retry.
-			isChanged := known.isPaired && body.checksum != known.checksum
+			isChanged := knownEntry.isPaired && body.checksum != knownEntry.checksum
 			if isChanged || listed.programDateTime.IsZero() {
 				result.reuploadCount++
 			}
@@ -84,16 +85,18 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 	return result
 }
 
-func hasTimeConflict(known, listed listedEntry) bool {
-	if known.programDateTime.IsZero() || listed.programDateTime.IsZero() {
+func hasTimeConflict(knownEntry, listed listedEntry) bool {
+	if knownEntry.programDateTime.IsZero() || listed.programDateTime.IsZero() {
 		return false
 	}
-	return known.programDateTime.Sub(listed.programDateTime).Abs() > listed.duration/2
+	return knownEntry.programDateTime.Sub(listed.programDateTime).Abs() > listed.duration/2
 }
 
 // isUnrelated reports whether the listing cannot be merged into the history.
 func (c comparison) isUnrelated() bool {
-	return c.hasPathConflict || c.regresses && c.matchCount == 0 || c.isDisjoint && (c.hasShrunk || c.isDistant || c.resumesAfterEnd)
+	regressesWithoutMatch := c.regresses && c.matchCount == 0
+	startsNewSequence := c.isDisjoint && (c.hasShrunk || c.isDistant || c.resumesAfterEnd)
+	return c.hasPathConflict || regressesWithoutMatch || startsNewSequence
 }
 
 // isRestart reports whether the listing is certainly from a new encoder process.

@@ -51,8 +51,9 @@ func (a *Adapter) startRun(first *history, isResumed bool) {
 	a.newestRun = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
 	first.run = a.newestRun
 	for _, owner := range a.sources {
-		if other := owner.getHistory(); other != nil && other.run != nil && other.anchor == nil && other.hasJoinedLate() &&
-			first.startedAt.Sub(other.startedAt) <= settleDelay {
+		other := owner.getHistory()
+		isUnanchored := other != nil && other.run != nil && other.anchor == nil
+		if isUnanchored && other.hasJoinedLate() && first.startedAt.Sub(other.startedAt) <= settleDelay {
 			other.run = a.newestRun
 		}
 	}
@@ -70,7 +71,8 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		return false
 	}
 	_, isKnown := a.restored.ListedCounts[owner.path]
-	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || !isKnown && !current.isEnded && current.listsRunStart())
+	isNewPlaylist := !isKnown && !current.isEnded
+	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart())
 	if isNewProcess && current.run == a.newestRun && !owner.isSubtitles && current.hasJoinedLate() && a.hasRunStopped(owner, now) {
 		a.startRun(current, false) // The encoder restarted with other playlist names.
 	}
@@ -87,6 +89,8 @@ func (a *Adapter) hasRunStopped(added *source, now time.Time) bool {
 // hasOutlivedRun reports whether next, an entry of current, was produced after another source had restarted. Each
 // rendition then has its own encoder process, and current must join the newest run to share its discontinuity.
 func (a *Adapter) hasOutlivedRun(current *history, next *entry) bool {
-	return current.run != a.newestRun && !current.isClosed && next.listedAt.Sub(a.newestRun.startedAt) > settleDelay &&
-		(current.anchor == nil || current.getStart(next.number) >= current.run.restartTime+next.duration*3/4)
+	if current.run == a.newestRun || current.isClosed || next.listedAt.Sub(a.newestRun.startedAt) <= settleDelay {
+		return false
+	}
+	return current.anchor == nil || current.getStart(next.number) >= current.run.restartTime+next.duration*3/4
 }

@@ -70,7 +70,8 @@ func (s *elementaryStream) readPayload(isStart bool, payload []byte) error {
 // readHeader starts a frame, unless the PES packet continues one.
 func (s *elementaryStream) readHeader(header []byte) error {
 	hasPTS, hasDTS, fields := header[7]&0x80 != 0, header[7]&0x40 != 0, header[pesHeaderSize:]
-	if !bytes.HasPrefix(header, []byte{0, 0, 1}) || hasPTS && len(fields) < timestampSize || hasDTS && len(fields) < 2*timestampSize {
+	isTruncated := hasPTS && len(fields) < timestampSize || hasDTS && len(fields) < 2*timestampSize
+	if !bytes.HasPrefix(header, []byte{0, 0, 1}) || isTruncated {
 		return errors.New("a PES header is malformed")
 	}
 	if !hasPTS {

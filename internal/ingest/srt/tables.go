@@ -106,7 +106,7 @@ func (d *demuxer) readPMT(body cryptobyte.String) error {
 			if err := d.sink.SkipTrack(fmt.Sprintf("PID %d", pid), formatName); err != nil {
 				return err
 			}
-		} else if known := d.streams[pid]; known == nil || known.frame.Codec != codec {
+		} else if knownStream := d.streams[pid]; knownStream == nil || knownStream.frame.Codec != codec {
 			d.streams[pid] = &elementaryStream{demuxer: d, frame: packager.Frame{Track: packager.Track{ID: int(pid), Codec: codec, Language: language}}}
 		}
 		if len(d.streams) > packager.MaxTrackCount {

@@ -245,7 +245,7 @@ func (r *Report) addChecksum(rendition string, msn int64, checksum uint32) {
 	if r.Checksums[rendition] == nil {
 		r.Checksums[rendition] = map[int64]uint32{}
 	}
-	if expected, known := r.Checksums[rendition][msn]; known && expected != checksum {
+	if expected, isKnown := r.Checksums[rendition][msn]; isKnown && expected != checksum {
 		r.addViolation(RightBytes, fmt.Sprintf("segment %d of %s has two bodies, with checksums %08x and %08x", msn, rendition, expected, checksum))
 	}
 	r.Checksums[rendition][msn] = checksum

@@ -131,8 +131,8 @@ func (l *Load) buildProfile(urlIndex int, ordinal float64) viewerProfile {
 // getRendition returns the shared state of a rendition of the stream at path.
 func (l *Load) getRendition(path, label string, bandwidth int) *renditionState {
 	name := path + "#" + label
-	state, known := l.renditions.Load(name)
-	if !known {
+	state, isKnown := l.renditions.Load(name)
+	if !isKnown {
 		var stream string
 		if match := joinPath.FindStringSubmatch(path); match != nil {
 			stream = match[1]

@@ -59,8 +59,8 @@ func (l location) resolveURI(reference string) (location, error) {
 // isPlainFileName reports whether reference resolves by concatenation.
 func isPlainFileName(reference string) bool {
 	for _, character := range []byte(reference) {
-		letter := 'a' <= character|0x20 && character|0x20 <= 'z'
-		if !letter && (character < '0' || character > '9') && character != '.' && character != '-' && character != '_' {
+		isLetter := 'a' <= character|0x20 && character|0x20 <= 'z'
+		if !isLetter && strings.IndexByte("0123456789.-_", character) < 0 {
 			return false
 		}
 	}

@@ -93,8 +93,13 @@ func (v *viewer) finishPlayedSegment(t *track) {
 
 // needsPreload reports whether the next request of t is for the preload hint.
 func (t *track) needsPreload() bool {
-	return t.usesParts && t.positioned && t.mode == reloadBlocking && t.playlist != nil && t.findNext() == nil &&
-		t.nextMSN == t.playlist.getEndMSN() && t.nextPart == len(t.playlist.openParts) && t.playlist.hintURI != "" && t.playlist.hintURI != t.preload.uri
+	followsParts := t.usesParts && t.positioned && t.mode == reloadBlocking
+	if !followsParts || t.playlist == nil || t.findNext() != nil {
+		return false
+	}
+	isAtLiveEdge := t.nextMSN == t.playlist.getEndMSN() && t.nextPart == len(t.playlist.openParts)
+	hasNewHint := t.playlist.hintURI != "" && t.playlist.hintURI != t.preload.uri
+	return isAtLiveEdge && hasNewHint
 }
 
 // fetchHint waits for the hinted part. A server may withdraw it, or time out in an encoder outage.

@@ -163,9 +163,9 @@ type verifier struct {
 	rendition *renditionState
 	key       referenceKey
 	reference *reference
-	// known is a prefix of reference.body, which may be read without the mutex.
-	known  []byte
-	offset int
+	// knownPrefix is a prefix of reference.body, which may be read without the mutex.
+	knownPrefix []byte
+	offset      int
 	// mismatch is the first difference from the reference.
 	mismatch error
 }
@@ -181,7 +181,7 @@ func (v *verifier) Begin(contentLength int64) {
 	if v.reference.body == nil {
 		v.reference.body = slices.Grow([]byte{}, int(min(max(contentLength, 0), maxSegmentSize)))
 	}
-	v.known, v.offset, v.mismatch = v.reference.body, 0, nil
+	v.knownPrefix, v.offset, v.mismatch = v.reference.body, 0, nil
 }
 
 func (v *verifier) Consume(chunk []byte) error {
@@ -189,15 +189,15 @@ func (v *verifier) Consume(chunk []byte) error {
 	if end > maxSegmentSize {
 		return fmt.Errorf("segment exceeds %d bytes", maxSegmentSize)
 	}
-	if end > len(v.known) {
+	if end > len(v.knownPrefix) {
 		v.rendition.mu.Lock()
 		if missing := end - len(v.reference.body); missing > 0 {
 			v.reference.body = append(v.reference.body, chunk[len(chunk)-missing:]...)
 		}
-		v.known = v.reference.body
+		v.knownPrefix = v.reference.body
 		v.rendition.mu.Unlock()
 	}
-	if v.mismatch == nil && !bytes.Equal(chunk, v.known[v.offset:end]) {
+	if v.mismatch == nil && !bytes.Equal(chunk, v.knownPrefix[v.offset:end]) {
 		v.mismatch = fmt.Errorf("bytes %d to %d differ from another response for the same segment", v.offset, end)
 	}
 	v.offset = end
@@ -212,7 +212,7 @@ func (v *verifier) finishBody() (verified *verifiedSegment, first bool, err erro
 	if v.mismatch != nil {
 		return nil, false, v.mismatch
 	}
-	body := v.known[:v.offset]
+	body := v.knownPrefix[:v.offset]
 	if verified = v.reference.verified; verified == nil {
 		if verified, err = v.rendition.verifyBody(v.key, body); err != nil {
 			// A wrong reference would make every later response look wrong.

@@ -157,8 +157,9 @@ func (v *viewer) findEndTime(leaveTime time.Time) (endTime time.Time, over bool)
 		return endTime, false
 	}
 	caughtUp := v.video.positioned && v.video.rendition.countListedBefore(v.video.nextMSN, endTime) == 0
-	return endTime, caughtUp || v.profile.slow || v.ctx.Err() != nil || time.Since(endTime) > v.getMaxDelay() ||
-		!v.video.positioned && (v.failureCount > 0 || v.video.playlist != nil)
+	hasTimedOut := v.ctx.Err() != nil || time.Since(endTime) > v.getMaxDelay()
+	hasFailedToStart := !v.video.positioned && (v.failureCount > 0 || v.video.playlist != nil)
+	return endTime, caughtUp || v.profile.slow || hasTimedOut || hasFailedToStart
 }
 
 func (v *viewer) getMaxDelay() time.Duration { return cmp.Or(v.options.MaxDelay, 6*v.targetDuration) }

@@ -77,7 +77,7 @@ func (r *dateRange) formatLine() string {
 // forward while it applies, because the segment that it came with leaves the
 // window before the range ends (HLS section 6.2.2).
 type dateRangeTracker struct {
-	known []*dateRange // oldest first
+	knownRanges []*dateRange // oldest first
 }
 
 // restore remembers the ranges of the record that an earlier writer sealed last.
@@ -92,7 +92,7 @@ func (t *dateRangeTracker) restore(head *segment.Record) {
 // annotate sets record.Tags and record.OpenDateRanges. tags are the segment's own
 // tags, and listed the date ranges that the encoder's playlist had up to the segment.
 func (t *dateRangeTracker) annotate(record *segment.Record, tags, listed []string) {
-	earlier := slices.Clone(t.known)
+	earlier := slices.Clone(t.knownRanges)
 	foreign := slices.DeleteFunc(slices.Clone(listed), func(line string) bool { return slices.Contains(tags, line) })
 	for _, tag := range slices.Concat(foreign, tags) {
 		if !playlist.IsDateRange(tag) {
@@ -101,39 +101,39 @@ func (t *dateRangeTracker) annotate(record *segment.Record, tags, listed []strin
 			record.Tags = append(record.Tags, added.formatLine())
 		}
 	}
-	for _, known := range earlier {
-		if known.end.After(record.ProgramDateTime) || slices.Contains(listed, known.line) {
-			known.lastMSN = record.MSN
-			record.OpenDateRanges = append(record.OpenDateRanges, known.formatLine())
+	for _, knownRange := range earlier {
+		if knownRange.end.After(record.ProgramDateTime) || slices.Contains(listed, knownRange.line) {
+			knownRange.lastMSN = record.MSN
+			record.OpenDateRanges = append(record.OpenDateRanges, knownRange.formatLine())
 		}
 	}
 	record.OpenDateRanges = record.OpenDateRanges[max(0, len(record.OpenDateRanges)-maxOpenDateRangeCount):]
-	t.known = slices.DeleteFunc(t.known, func(known *dateRange) bool { return known.lastMSN+historyLength < record.MSN })
-	t.known = slices.Delete(t.known, 0, max(0, len(t.known)-maxKnownDateRangeCount))
+	t.knownRanges = slices.DeleteFunc(t.knownRanges, func(knownRange *dateRange) bool { return knownRange.lastMSN+historyLength < record.MSN })
+	t.knownRanges = slices.Delete(t.knownRanges, 0, max(0, len(t.knownRanges)-maxKnownDateRangeCount))
 }
 
 // add remembers line and returns its range, or returns nil if it is already known.
 func (t *dateRangeTracker) add(line string, msn uint64) *dateRange {
 	added, err := parseDateRange(line)
-	if err != nil || slices.ContainsFunc(t.known, func(known *dateRange) bool { return known.line == line }) {
+	if err != nil || slices.ContainsFunc(t.knownRanges, func(knownRange *dateRange) bool { return knownRange.line == line }) {
 		return nil
 	}
 	id := added.attributes.Get("ID")
-	for _, known := range t.known {
-		isSameRange := added.start.IsZero() || added.start.Equal(known.start)
+	for _, knownRange := range t.knownRanges {
+		isSameRange := added.start.IsZero() || added.start.Equal(knownRange.start)
 		switch {
-		case known.attributes.Get("ID") == id && isSameRange:
-			added.publishedID = known.publishedID
-		case known.attributes.Get("ID") == id && !known.start.IsZero():
+		case knownRange.attributes.Get("ID") == id && isSameRange:
+			added.publishedID = knownRange.publishedID
+		case knownRange.attributes.Get("ID") == id && !knownRange.start.IsZero():
 			// Tags with one ID must not contradict each other (HLS section 4.4.5.1).
 			added.publishedID = id + "-" + strconv.FormatInt(added.start.UnixMilli(), 10)
 		}
-		if known.attributes.Has("END-ON-NEXT") && known.attributes.Get("CLASS") == added.attributes.Get("CLASS") &&
-			added.start.After(known.start) && added.start.Before(known.end) {
-			known.end = added.start
+		if knownRange.attributes.Has("END-ON-NEXT") && knownRange.attributes.Get("CLASS") == added.attributes.Get("CLASS") &&
+			added.start.After(knownRange.start) && added.start.Before(knownRange.end) {
+			knownRange.end = added.start
 		}
 	}
 	added.lastMSN = msn
-	t.known = append(t.known, added)
+	t.knownRanges = append(t.knownRanges, added)
 	return added
 }

@@ -27,7 +27,8 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 		}
 	}
 	for _, current := range s.tracks {
-		if run.hasEncoderDates || current.head == nil || !current.mediaType.isAudioOrVideo() || current.period != nil && current.period.run == run {
+		isInRun := current.period != nil && current.period.run == run
+		if run.hasEncoderDates || current.head == nil || !current.mediaType.isAudioOrVideo() || isInRun {
 			continue
 		}
 		start := first.Start

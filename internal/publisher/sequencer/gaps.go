@@ -57,7 +57,8 @@ func (s *Sequencer) fillStoppedTracks(now time.Time) {
 		}
 		// Media time alone would run out in a burst, and the clock alone while the whole encoder pauses.
 		timeout := stopTimeouts[current.mediaType]*current.getSegmentInterval() + 2*current.getLateness()
-		if now.Sub(current.behindSince) <= timeout || missedDuration <= timeout && len(missed) < historyLength && !current.isStopped() {
+		mayCatchUp := missedDuration <= timeout && len(missed) < historyLength && !current.isStopped()
+		if now.Sub(current.behindSince) <= timeout || mayCatchUp {
 			continue
 		}
 		for _, other := range missed[:len(missed)-1] {

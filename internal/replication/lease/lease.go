@@ -82,7 +82,7 @@ func (l *Lease) Restart(now time.Time) {
 // Renew records a segment, or corrects the estimate that ObserveNumber made of it. required names the audio and
 // video renditions that the source declared with that segment.
 func (l *Lease) Renew(added Segment, required []string, now time.Time) {
-	if known := l.meters[added.Rendition]; known == nil || added.Number+1 >= known.nextNumber {
+	if knownMeter := l.meters[added.Rendition]; knownMeter == nil || added.Number+1 >= knownMeter.nextNumber {
 		l.setRequired(required, added.TargetDuration, now)
 	}
 	rendition := l.ensureMeter(added.Rendition, added.TargetDuration, now)

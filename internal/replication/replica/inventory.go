@@ -85,16 +85,16 @@ func (r *Replica) BuildInventoryAfter(streamName string, version uint64) replica
 	inventory := replication.Inventory{Progress: stream.progress, Renditions: map[string]replication.RenditionInventory{}}
 	for name, rendition := range stream.renditions {
 		built, firstChangedMSN := replication.RenditionInventory{Floor: rendition.floor}, rendition.changes.findFirstChangedMSN(version)
-		for held := range rendition.segments.IterateCurrent() {
-			if held.MSN < firstChangedMSN {
+		for record := range rendition.segments.IterateCurrent() {
+			if record.MSN < firstChangedMSN {
 				if built.Unchanged.Count == 0 {
-					built.Unchanged.FirstMSN = held.MSN
+					built.Unchanged.FirstMSN = record.MSN
 				}
-				built.Unchanged.LastMSN, built.Unchanged.Count = held.MSN, built.Unchanged.Count+1
+				built.Unchanged.LastMSN, built.Unchanged.Count = record.MSN, built.Unchanged.Count+1
 				continue
 			}
-			entry := replication.DescribeSegment(held)
-			entry.IsDurable = r.options.Disk.IsDurable(held)
+			entry := replication.DescribeSegment(record)
+			entry.IsDurable = r.options.Disk.IsDurable(record)
 			built.Entries = append(built.Entries, entry)
 		}
 		inventory.Renditions[name] = built

@@ -195,8 +195,8 @@ func (r *Replica) fillCache(now time.Time) {
 			}
 			// The first insertion becomes the head. The others ascend, so each is accepted before it can be evicted.
 			r.options.Cache.Insert(rendition.segments.GetNewest())
-			for _, held := range rendition.segments {
-				r.options.Cache.Insert(held)
+			for _, record := range rendition.segments {
+				r.options.Cache.Insert(record)
 			}
 			r.dropEvicted(name, renditionName, rendition)
 		}
@@ -223,10 +223,11 @@ func (r *Replica) MayReceive(streamName, renditionName string, msn uint64) bool 
 	}
 	headMSN := cached.Head().MSN
 	isRetained := msn >= cached.Floor() && msn+uint64(r.options.Cache.Limits().RetainedSegments) > headMSN
-	return msn > headMSN || isRetained && r.hasUnanswered(func(neighbor *surveyedNeighbor) bool { return neighbor.IsOrigin }) ||
-		r.hasRepair(func(repair *pendingRepair) bool {
-			return repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN == msn
-		})
+	isOrigin := func(neighbor *surveyedNeighbor) bool { return neighbor.IsOrigin }
+	fetchesSegment := func(repair *pendingRepair) bool {
+		return repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN == msn
+	}
+	return msn > headMSN || (isRetained && r.hasUnanswered(isOrigin)) || r.hasRepair(fetchesSegment)
 }
 
 // ExtendCatalog adds to catalog, which describes the cache, what the recovery has yet to copy. The tier below

@@ -263,8 +263,8 @@ func (h *replicaRendition) skipHeld(entries []replication.Entry) []replication.E
 	if h == nil {
 		return entries
 	}
-	for _, held := range h.segments {
-		for len(entries) > 0 && (entries[0].MSN < h.floor || entries[0].MSN == held.MSN && entries[0].Epoch == held.Epoch) {
+	for _, record := range h.segments {
+		for len(entries) > 0 && (entries[0].MSN < h.floor || entries[0].MSN == record.MSN && entries[0].Epoch == record.Epoch) {
 			entries = entries[1:]
 		}
 	}
@@ -284,17 +284,17 @@ func (r *Replica) CountUnsaved(now time.Time) int {
 	for _, stream := range r.streams {
 		for name, rendition := range stream.renditions {
 			newest := rendition.segments.GetNewest()
-			for held := range rendition.segments.IterateCurrent() {
-				isOutsideWindow := newest.MSN-held.MSN >= uint64(r.options.Cache.Limits().ListedSegments)
-				if isOutsideWindow || held == newest && now.Sub(rendition.storedAt) < time.Second {
+			for record := range rendition.segments.IterateCurrent() {
+				isOutsideWindow := newest.MSN-record.MSN >= uint64(r.options.Cache.Limits().ListedSegments)
+				if isOutsideWindow || record == newest && now.Sub(rendition.storedAt) < time.Second {
 					continue
 				}
 				copyCount := 0
-				if r.options.Disk.IsDurable(held) {
+				if r.options.Disk.IsDurable(record) {
 					copyCount++
 				}
 				for _, inventory := range stream.peerInventories {
-					if inventory.Renditions[name].HoldsDurably(replication.DescribeSegment(held)) {
+					if inventory.Renditions[name].HoldsDurably(replication.DescribeSegment(record)) {
 						copyCount++
 					}
 				}

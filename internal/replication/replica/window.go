@@ -129,10 +129,10 @@ func (h *replicaRendition) findSkipTarget(head *segment.Segment) *segment.Segmen
 	if h.segments[len(h.segments)-1].MSN <= head.MSN {
 		return nil
 	}
-	for held := range h.segments.IterateCurrent() {
-		epochOrder := held.Epoch.Compare(head.Epoch)
-		if held.MSN > head.MSN && (epochOrder == 0 || epochOrder > 0 && held.DiscontinuitySequence > head.DiscontinuitySequence) {
-			return held
+	for record := range h.segments.IterateCurrent() {
+		epochOrder := record.Epoch.Compare(head.Epoch)
+		if record.MSN > head.MSN && (epochOrder == 0 || epochOrder > 0 && record.DiscontinuitySequence > head.DiscontinuitySequence) {
+			return record
 		}
 	}
 	return nil
@@ -157,17 +157,17 @@ func (r *Replica) dropEvicted(streamName, renditionName string, rendition *repli
 	}
 	// Removing the oldest record leaves the other entries unchanged, unless it has superseded one.
 	hasSuperseded := !slices.IsSortedFunc(rendition.segments, func(a, b *segment.Segment) int { return a.Epoch.Compare(b.Epoch) })
-	rendition.segments = rendition.segments.Remove(r.options.Disk, func(held *segment.Segment) bool {
-		if cached.Find(held.MSN, held.FileName()) != nil {
+	rendition.segments = rendition.segments.Remove(r.options.Disk, func(record *segment.Segment) bool {
+		if cached.Find(record.MSN, record.FileName()) != nil {
 			return false
 		}
-		if held.MSN < entries[0].MSN {
-			rendition.floor = max(rendition.floor, held.MSN+1)
+		if record.MSN < entries[0].MSN {
+			rendition.floor = max(rendition.floor, record.MSN+1)
 		}
-		if held.MSN < entries[0].MSN && !hasSuperseded {
+		if record.MSN < entries[0].MSN && !hasSuperseded {
 			r.markChanged(streamName)
 		} else {
-			r.MarkSegmentChanged(held)
+			r.MarkSegmentChanged(record)
 		}
 		return true
 	})

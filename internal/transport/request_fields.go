@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -38,33 +39,32 @@ func isOrdinaryTarget(target string) bool {
 	return strings.HasPrefix(target, "/")
 }
 
+// Field identifies a header field that Request has. It is an index of fieldNames.
+type Field uint8
+
+// NoField stands for every other header field.
+const NoField Field = 0
+
+var fieldNames = [...]string{1: "accept-encoding", "authorization", "if-none-match", "if-range", "range", "user-agent", "x-forwarded-for", "cmcd-request", "cmcd-status"}
+
+// FindField returns the Field that has name, or NoField.
+func FindField(name string) Field {
+	return Field(max(slices.IndexFunc(fieldNames[:], func(expected string) bool { return IsField(name, expected) }), 0))
+}
+
 // FieldSet records which header fields of a Request are set, one bit each.
 type FieldSet uint16
 
-// SetField stores the first value of each header field that Request has.
-func (r *Request) SetField(name, value string, seen *FieldSet) {
-	for index, field := range [...]struct {
-		name  string
-		value *string
-	}{
-		{"accept-encoding", &r.AcceptEncoding},
-		{"authorization", &r.Authorization},
-		{"if-none-match", &r.IfNoneMatch},
-		{"if-range", &r.IfRange},
-		{"range", &r.Range},
-		{"user-agent", &r.UserAgent},
-		{"x-forwarded-for", &r.ForwardedFor},
-		{"cmcd-request", &r.CMCDRequest},
-		{"cmcd-status", &r.CMCDStatus},
-	} {
-		if bit := FieldSet(1) << index; IsField(name, field.name) {
-			if *seen&bit == 0 {
-				*field.value = value
-			} else if field.value == &r.ForwardedFor {
-				*field.value += ", " + value
-			}
-			*seen |= bit
-			return
-		}
+// SetField stores the first value of each field.
+func (r *Request) SetField(field Field, value string, seen *FieldSet) {
+	if field == NoField {
+		return
 	}
+	stored := [len(fieldNames)]*string{1: &r.AcceptEncoding, &r.Authorization, &r.IfNoneMatch, &r.IfRange, &r.Range, &r.UserAgent, &r.ForwardedFor, &r.CMCDRequest, &r.CMCDStatus}[field]
+	if *seen&(1<<field) == 0 {
+		*stored = value
+	} else if stored == &r.ForwardedFor {
+		*stored += ", " + value
+	}
+	*seen |= 1 << field
 }

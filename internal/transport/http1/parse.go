@@ -79,7 +79,7 @@ func parseRequest(header string, request *transport.Request) (closesConnection b
 				return true, http.StatusExpectationFailed
 			}
 		default:
-			request.SetField(name, value, &seenFields)
+			request.SetField(transport.FindField(name), value, &seenFields)
 		}
 	}
 	if framingCount > 1 || hostCount > 1 || hostCount == 0 && minor > 0 || !httpguts.ValidHostHeader(host) {

@@ -1,15 +1,12 @@
 // Package http2 is the server side of HTTP/2 as a state machine without I/O. The Framer of x/net parses
-// and validates each frame once it is completely buffered.
+// and validates each frame other than HEADERS once it is completely buffered.
 package http2
 
 import (
-	"bytes"
-	"io"
 	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 )
@@ -20,18 +17,17 @@ const (
 	maxFrameBytes      = 16 << 10
 	initialWindowBytes = 65535
 	headerTableBytes   = 4096
+	// inlineStreamCount covers a blocking reload and a preload hint.
+	inlineStreamCount = 2
 )
 
 // Protocol implements exchange.Protocol.
 type Protocol struct {
-	connection  exchange.Connection
-	output      *exchange.Output
-	framer      *http2.Framer
-	frameReader bytes.Reader
+	connection exchange.Connection
+	output     *exchange.Output
+	decoder    headerDecoder
 
-	streams []*stream
-	// spareStream is a closed stream, which the next request reuses.
-	spareStream  *stream
+	streams      []*stream
 	lastStreamID uint32
 	// sendWindow is the connection's flow-control window, and initialStreamWindow a new stream's.
 	sendWindow          int64
@@ -46,6 +42,10 @@ type Protocol struct {
 	// overheadPaidAt is the time at which the token bucket will be full again.
 	overheadPaidAt        time.Time
 	freeWindowUpdateCount int
+
+	// The first streams are next to the other fields, which saves allocations and cache misses. An unused one has the ID 0.
+	streamStorage [inlineStreamCount]*stream
+	inlineStreams [inlineStreamCount]stream
 }
 
 type stream struct {
@@ -58,11 +58,7 @@ type stream struct {
 // New returns the protocol of a new connection, and writes its SETTINGS to output.
 func New(connection exchange.Connection, output *exchange.Output) *Protocol {
 	p := &Protocol{connection: connection, output: output, sendWindow: initialWindowBytes, initialStreamWindow: initialWindowBytes}
-	p.framer = http2.NewFramer(io.Discard, &p.frameReader)
-	p.framer.SetMaxReadFrameSize(maxFrameBytes)
-	// The Framer fails the connection for a longer string. Huffman decoding less than doubles a block.
-	p.framer.MaxHeaderListSize = 2 * maxHeaderBlockBytes
-	p.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	p.decoder.sizeLimit, p.streams = headerTableBytes, p.streamStorage[:0]
 	p.appendSettings()
 	return p
 }
@@ -82,12 +78,19 @@ func (p *Protocol) Drain() { p.appendGoAway(http2.ErrCodeNo) }
 // IsFinished reports whether the last stream after GOAWAY has ended.
 func (p *Protocol) IsFinished() bool { return p.hasSentGoAway && len(p.streams) == 0 }
 
-func (p *Protocol) newStream(id uint32, isRequestOpen bool) *stream {
-	opened := p.spareStream
-	if p.spareStream = nil; opened == nil {
+func (p *Protocol) openStream(id uint32, isRequestOpen bool) *stream {
+	var opened *stream
+	for index := range p.inlineStreams {
+		if p.inlineStreams[index].id == 0 {
+			opened = &p.inlineStreams[index]
+			break
+		}
+	}
+	if opened == nil {
 		opened = new(stream)
 	}
 	opened.id, opened.sendWindow, opened.isRequestOpen = id, p.initialStreamWindow, isRequestOpen
+	p.streams = append(p.streams, opened)
 	return opened
 }
 
@@ -109,5 +112,5 @@ func (p *Protocol) findOwner(e *exchange.Exchange) *stream {
 func (p *Protocol) removeStream(closed *stream) {
 	p.connection.FinishExchange(&closed.Exchange)
 	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == closed })
-	p.spareStream = closed
+	closed.id = 0
 }

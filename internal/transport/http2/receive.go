@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"net/http"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -67,25 +66,7 @@ func (p *Protocol) receiveMessage(input []byte) (int, error) {
 	if length == 0 {
 		return 0, err
 	}
-	p.frameReader.Reset(input[:length])
-	defer p.frameReader.Reset(nil)
-	return length, p.receiveFrame()
-}
-
-// refuseHeaderBlock answers the stream id with 431 without decoding its header. That loses the HPACK
-// state, so the connection ends after its open streams.
-func (p *Protocol) refuseHeaderBlock(id uint32) error {
-	if id%2 == 0 || id <= p.lastStreamID {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
-	p.lastStreamID, p.isDiscardingHeaders = id, true
-	if !p.hasSentGoAway {
-		stream := p.newStream(id, false)
-		p.streams = append(p.streams, stream)
-		p.connection.RefuseRequest(&stream.Exchange, http.StatusRequestHeaderFieldsTooLarge)
-		p.Drain()
-	}
-	return nil
+	return length, p.receiveFrames(input[:length])
 }
 
 // parseFrameHeader decodes the first frameHeaderBytes of input.
@@ -128,26 +109,20 @@ func measureFrames(input []byte) (int, error) {
 	return 0, http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 }
 
-// receiveFrame handles the frame in frameReader. It returns only errors of the whole connection.
-func (p *Protocol) receiveFrame() error {
-	header, err := p.framer.ReadFrameHeader()
-	var frame http2.Frame
-	if err == nil {
-		frame, err = p.framer.ReadFrameForHeader(header)
-	}
-	if err == nil {
-		err = p.handleFrame(frame)
+// receiveFrames handles one frame with its CONTINUATION frames. It returns only errors of the whole connection.
+func (p *Protocol) receiveFrames(frames []byte) (err error) {
+	if header := parseFrameHeader(frames); header.Type == http2.FrameHeaders {
+		err = p.receiveHeaders(header, frames)
+	} else {
+		var frame http2.Frame
+		if frame, err = http2.NewFramer(nil, bytes.NewReader(frames)).ReadFrame(); err == nil {
+			err = p.handleFrame(frame)
+		}
 	}
 	switch err := err.(type) {
 	case nil, http2.ConnectionError:
 		return err
 	case http2.StreamError:
-		if header.Type == http2.FrameHeaders {
-			if p.frameReader.Len() > 0 || header.StreamID%2 == 0 { // The HPACK state is lost.
-				return http2.ConnectionError(http2.ErrCodeProtocol)
-			}
-			p.lastStreamID = max(p.lastStreamID, header.StreamID)
-		}
 		p.resetStream(err.StreamID, err.Code)
 		return p.chargeOverhead()
 	default:
@@ -163,8 +138,6 @@ func (p *Protocol) handleFrame(frame http2.Frame) error {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	switch frame := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		return p.handleHeaders(frame)
 	case *http2.WindowUpdateFrame:
 		return p.handleWindowUpdate(frame)
 	case *http2.SettingsFrame:
@@ -206,34 +179,6 @@ func (p *Protocol) continueRequest(id uint32, endsRequest bool) error {
 		stream.isRequestOpen = !endsRequest
 	}
 	return p.chargeOverhead()
-}
-
-func (p *Protocol) handleHeaders(frame *http2.MetaHeadersFrame) error {
-	id := frame.StreamID
-	if id%2 == 0 {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
-	if id <= p.lastStreamID { // Only trailers may follow on a stream that was opened or skipped.
-		if !frame.StreamEnded() || len(frame.PseudoFields()) > 0 {
-			return http2.ConnectionError(http2.ErrCodeProtocol)
-		}
-		return p.continueRequest(id, frame.StreamEnded())
-	}
-	p.lastStreamID = id
-	if p.hasSentGoAway || len(p.streams) >= transport.MaxConcurrentStreams {
-		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
-	}
-	stream, isTooLarge := p.newStream(id, !frame.StreamEnded()), isHeaderTooLarge(frame)
-	if !isTooLarge && !parseRequest(frame, &stream.Request) {
-		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
-	}
-	p.streams = append(p.streams, stream)
-	if isTooLarge {
-		p.connection.RefuseRequest(&stream.Exchange, http.StatusRequestHeaderFieldsTooLarge)
-		return p.chargeOverhead()
-	}
-	p.connection.StartRequest(&stream.Exchange)
-	return nil
 }
 
 func (p *Protocol) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {

@@ -86,6 +86,7 @@ func parseCipherSuite(serverHello cryptobyte.String) (suite uint16) {
 func (c *Conn) ContinueHandshake() error {
 	if c.resume == nil {
 		c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
+			growStack(0)
 			c.socket.yield = yield
 			c.handshakeError = c.tls.Handshake()
 			c.socket.yield = nil
@@ -96,6 +97,14 @@ func (c *Conn) ContinueHandshake() error {
 	}
 	c.resume, c.stop = nil, nil
 	return c.handshakeError
+}
+
+// growStack enlarges a new goroutine's stack for the key exchange. That costs less than doubling it repeatedly, deep in the handshake.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [20 << 10]byte
+	return frame[index]
 }
 
 // GetApplicationProtocol returns the result of ALPN.

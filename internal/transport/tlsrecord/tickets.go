@@ -1,10 +1,13 @@
 package tlsrecord
 
 import (
+	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,8 +17,15 @@ const (
 	ticketKeyRetention = 4
 )
 
+// ticketKeys holds, in config, the keys that were derived from secrets for period.
+type ticketKeys struct {
+	secrets [][]byte
+	period  int64
+	config  tls.Config
+}
+
 // ShareSessionTickets lets a TLS 1.3 session of config resume on every server that has the same secret.
-// The first result of getSecrets encrypts, and all decrypt.
+// The first result of getSecrets encrypts, and all decrypt. They must not change afterwards.
 //
 // TLS 1.2 keeps the random keys of the process. Its ticket holds the secret of the original connection,
 // so a key that can be derived later would end forward secrecy.
@@ -24,13 +34,18 @@ func ShareSessionTickets(config *tls.Config, getSecrets func() [][]byte) {
 	if readClock == nil {
 		readClock = time.Now
 	}
+	var sharedKeys atomic.Pointer[ticketKeys]
 	selectKeys := func(state tls.ConnectionState) *tls.Config {
 		if state.Version < tls.VersionTLS13 {
 			return localKeys
 		}
-		sharedKeys := new(tls.Config)
-		sharedKeys.SetSessionTicketKeys(deriveTicketKeys(getSecrets(), readClock()))
-		return sharedKeys
+		keys, secrets, period := sharedKeys.Load(), getSecrets(), readClock().Unix()/int64(ticketKeyPeriod.Seconds())
+		if keys == nil || keys.period != period || !slices.EqualFunc(keys.secrets, secrets, bytes.Equal) {
+			keys = &ticketKeys{secrets: secrets, period: period}
+			keys.config.SetSessionTicketKeys(deriveTicketKeys(secrets, period))
+			sharedKeys.Store(keys)
+		}
+		return &keys.config
 	}
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 		return selectKeys(state).EncryptTicket(state, session)
@@ -40,10 +55,9 @@ func ShareSessionTickets(config *tls.Config, getSecrets func() [][]byte) {
 	}
 }
 
-// deriveTicketKeys returns the keys that are valid at now, the one that encrypts first. They include
+// deriveTicketKeys returns the keys that are valid in period, the one that encrypts first. They include
 // the next period's, which a server whose clock is ahead already uses.
-func deriveTicketKeys(secrets [][]byte, now time.Time) (keys [][32]byte) {
-	period := now.Unix() / int64(ticketKeyPeriod.Seconds())
+func deriveTicketKeys(secrets [][]byte, period int64) (keys [][32]byte) {
 	for _, secret := range secrets {
 		for age := range int64(ticketKeyRetention + 1) {
 			keys = append(keys, deriveTicketKey(secret, period-age))

@@ -27,7 +27,7 @@ const (
 
 func newAcceptor(loop *eventLoop, fd int) *acceptor {
 	a := &acceptor{fd: fd, loop: loop}
-	a.task.Run = a.acceptConnections
+	a.task.Runner = scheduler.RunnerFunc(a.acceptConnections)
 	return a
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/transport/congestion"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/shaper"
 )
@@ -18,6 +19,9 @@ const framingBytes = 512
 
 // planWrite returns how many body bytes to write now. nextAt, unless it is zero, is the time of the next write.
 func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time.Time) {
+	if c.tls != nil {
+		prefetch.LoadBytes(e.UnsentBody[:min(len(e.UnsentBody), c.burstBytes)])
+	}
 	if c.path.MinRoundTripTime >= nearbyRoundTripTime {
 		c.samplePath()
 		if c.shaper.PlanRestart(c.loop.now, c.path.socket, e.BodyBytes) {

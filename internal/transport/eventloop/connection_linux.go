@@ -11,6 +11,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/http1"
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/shaper"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
@@ -24,6 +25,13 @@ var (
 
 // connection is a viewer's socket. It belongs to one event loop.
 type connection struct {
+	task scheduler.Task
+	// sendState is the memory that every turn reads, and receiveState what input needs too.
+	sendState prefetch.List
+	// pacingTask is in the loop's paced queue between two bursts.
+	pacingTask   scheduler.Task
+	receiveState prefetch.List
+
 	loop        *eventLoop
 	fd          int // -1 after close.
 	id          int32
@@ -63,14 +71,11 @@ type connection struct {
 	// isBetweenRequests is set while IdleTimeout applies: no byte of the next request has arrived.
 	isBetweenRequests bool
 
-	task   scheduler.Task
 	class  scheduler.Class
 	meter  scheduler.RequestMeter
 	shaper shaper.Shaper
 	// burstBytes is that of the latest shaper.Write.
 	burstBytes int
-	// pacingTask is in the loop's paced queue between two bursts.
-	pacingTask scheduler.Task
 	// hasSession is set by the first Result.HasSession.
 	hasSession bool
 	// isTurnRequested is set for work that needs neither input nor a writable socket.
@@ -81,12 +86,29 @@ type connection struct {
 
 func newConnection(loop *eventLoop, fd int, id int32) *connection {
 	c := &connection{loop: loop, fd: fd, id: id, isWritable: true, class: scheduler.ClassJoining}
-	c.task.Run, c.pacingTask.Run, c.burstBytes = c.runTurn, c.schedule, shaper.MaxBurstBytes
+	prefetch.AddValue(&c.sendState, c)
+	c.task.Runner, c.pacingTask.Runner, c.burstBytes = c, c, shaper.MaxBurstBytes
 	if loop.options.TLS == nil {
-		c.protocol = http1.New(c, &loop.output)
+		setProtocol(c, http1.New(c, &loop.output))
 	}
 	c.markIdle(loop.options.HeaderTimeout)
 	return c
+}
+
+func (c *connection) prefetchState(isReceiving bool) {
+	c.sendState.LoadRegions()
+	if isReceiving {
+		c.receiveState.LoadRegions()
+	}
+}
+
+// setProtocol starts protocol, a pointer to T, on c.
+func setProtocol[T any, P interface {
+	*T
+	exchange.Protocol
+}](c *connection, protocol P) {
+	c.protocol = protocol
+	prefetch.AddValue(&c.sendState, (*T)(protocol))
 }
 
 func (c *connection) handleEvents(events uint32) {

@@ -43,9 +43,10 @@ func (c *connection) continueHandshake() error {
 		loop.options.Logger.Debug("TLS handshake failed", "error", err)
 		return err
 	case c.tls.GetApplicationProtocol() == "h2":
-		c.protocol = http2.New(c, &loop.output)
+		setProtocol(c, http2.New(c, &loop.output))
 	default:
-		c.protocol = http1.New(c, &loop.output)
+		setProtocol(c, http1.New(c, &loop.output))
 	}
+	c.tls.ListState(&c.sendState, &c.receiveState)
 	return nil
 }

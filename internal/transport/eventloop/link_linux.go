@@ -50,7 +50,7 @@ func (q *linkQueue) add(c *connection, e *exchange.Exchange) {
 		q.timer.Reset(delay)
 	}
 	task := new(scheduler.Task)
-	task.Run = func() {
+	task.Runner = scheduler.RunnerFunc(func() {
 		q.pacer.CountResponse(time.Now(), byteCount)
 		c.loop.post(func() {
 			if e.LinkTask == task { // Otherwise e has finished.
@@ -58,7 +58,7 @@ func (q *linkQueue) add(c *connection, e *exchange.Exchange) {
 				c.schedule()
 			}
 		})
-	}
+	})
 	e.LinkTask = task
 	q.queue.Push(task, e.Priority)
 }
@@ -78,6 +78,6 @@ func (q *linkQueue) releaseDue() {
 			q.timer.Reset(delay)
 			return
 		}
-		q.queue.Pop().Run()
+		q.queue.Pop().RunTask()
 	}
 }

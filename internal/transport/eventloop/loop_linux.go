@@ -220,10 +220,14 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 		if due == nil {
 			break
 		}
-		due.Connection.(*connection).requestTurn()
+		c := due.Connection.(*connection)
+		c.prefetchState(false)
+		c.requestTurn()
 	}
 	for l.paced.MeasureDelay(scheduler.ClassPlaying, l.now) > 0 {
-		l.paced.Pop().Run()
+		c := l.paced.Pop().Runner.(*connection)
+		c.prefetchState(false)
+		c.schedule()
 	}
 	l.samplePaths()
 	if !l.now.Before(l.sweepAt) {
@@ -237,7 +241,7 @@ func (l *eventLoop) runQueue() {
 	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
 		task, startedAt := l.queue.Pop(), l.now
 		class := task.Priority().Class
-		task.Run()
+		task.RunTask()
 		l.now = time.Now()
 		if !class.HasSession() {
 			l.sessionlessNanoseconds.Add(int64(l.now.Sub(startedAt)))

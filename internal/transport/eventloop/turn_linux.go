@@ -49,8 +49,9 @@ func (c *connection) canReceive() bool {
 	return c.hasInput && (c.protocol == nil || c.protocol.IsReceiving())
 }
 
-// runTurn does a bounded amount of the connection's work, and queues the rest.
-func (c *connection) runTurn() {
+// RunTask does a bounded amount of the connection's work, and queues the rest.
+func (c *connection) RunTask() {
+	c.prefetchState(c.hasInput)
 	c.isTurnRequested, c.remainingReadCount = false, readsPerTurn
 	c.loop.output.Reset(c.tls)
 	err := c.advance()

@@ -50,15 +50,22 @@ func (p Priority) Before(other Priority) bool {
 	return p.Class < other.Class || p.Class == other.Class && p.StartBy.Before(other.StartBy)
 }
 
+// Runner does the work of a Task.
+type Runner interface{ RunTask() }
+
+// RunnerFunc adapts a function to Runner.
+type RunnerFunc func()
+
+// RunTask calls f.
+func (f RunnerFunc) RunTask() { f() }
+
 // Task is work that is in at most one Queue, at most once.
 type Task struct {
-	// Run is for the caller of Pop.
-	Run      func()
+	// Runner is for the caller of Pop.
+	Runner
 	priority Priority
 	isQueued bool
 	index    int
-	// sequence orders equal priorities by their arrival.
-	sequence uint64
 }
 
 // IsQueued reports whether the task is in a Queue.
@@ -76,6 +83,8 @@ type Queue struct {
 	virtualNow time.Duration
 	taskCount  int
 	pushCount  uint64
+	// epoch is the StartBy of the first task since the queue was empty.
+	epoch time.Time
 }
 
 // IsEmpty reports whether no task is queued.
@@ -87,11 +96,16 @@ func (q *Queue) Push(task *Task, priority Priority) {
 		return
 	}
 	q.Remove(task)
+	if q.IsEmpty() {
+		q.epoch = priority.StartBy
+	}
 	q.taskCount++
 	q.pushCount++
-	task.priority, task.isQueued, task.sequence = priority, true, q.pushCount
+	tasks := &q.tasks[priority.Class]
+	task.priority, task.isQueued, task.index = priority, true, len(*tasks)
 	q.virtualTimes[priority.Class] = max(q.virtualTimes[priority.Class], q.virtualNow)
-	heap.Push(&q.tasks[priority.Class], task)
+	*tasks = append(*tasks, heapEntry{priority.StartBy.Sub(q.epoch), q.pushCount, task})
+	heap.Push(tasks, nil)
 }
 
 // Remove takes task out of the queue, if it is in it.
@@ -111,7 +125,7 @@ func (q *Queue) Pop() *Task {
 			next = class
 		}
 	}
-	task := q.tasks[next][0]
+	task := q.tasks[next][0].task
 	q.virtualNow = q.virtualTimes[next]
 	q.Remove(task)
 	return task
@@ -130,33 +144,36 @@ func (q *Queue) MeasureDelay(class Class, now time.Time) time.Duration {
 	if len(q.tasks[class]) == 0 {
 		return 0
 	}
-	return max(now.Sub(q.tasks[class][0].priority.StartBy), 0)
+	return max(now.Sub(q.epoch)-q.tasks[class][0].startOffset, 0)
 }
 
 // taskHeap implements heap.Interface, the earliest StartBy first.
-type taskHeap []*Task
+type taskHeap []heapEntry
+
+// heapEntry holds the keys itself, so that a comparison does not load the task.
+type heapEntry struct {
+	// startOffset is the task's StartBy, relative to Queue.epoch. sequence orders equal ones by their arrival.
+	startOffset time.Duration
+	sequence    uint64
+	task        *Task
+}
 
 func (h taskHeap) Len() int { return len(h) }
 
 func (h taskHeap) Less(i, j int) bool {
-	order := h[i].priority.StartBy.Compare(h[j].priority.StartBy)
-	return order < 0 || order == 0 && h[i].sequence < h[j].sequence
+	return h[i].startOffset < h[j].startOffset || h[i].startOffset == h[j].startOffset && h[i].sequence < h[j].sequence
 }
 
 func (h taskHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
+	h[i].task.index, h[j].task.index = i, j
 }
 
-func (h *taskHeap) Push(value any) {
-	task := value.(*Task)
-	task.index = len(*h)
-	*h = append(*h, task)
-}
+// Push does nothing: Queue.Push has appended the entry, which saves an allocation.
+func (*taskHeap) Push(any) {}
 
+// Pop returns nil, because no caller uses the entry.
 func (h *taskHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	task := (*h)[lastIndex]
-	*h = slices.Delete(*h, lastIndex, lastIndex+1)
-	return task
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
 )
 
 // MaxPlaintextBytes is the most that one record holds.
@@ -105,6 +107,20 @@ func (c *Conn) ContinueHandshake() error {
 func growStack(index int) byte {
 	var frame [20 << 10]byte
 	return frame[index]
+}
+
+// ListState adds the memory that Seal and Read use after the handshake to sendState and receiveState.
+func (c *Conn) ListState(sendState, receiveState *prefetch.List) {
+	prefetch.AddValue(sendState, c)
+	if c.writer == nil {
+		prefetch.AddValue(sendState, c.tls)
+		return
+	}
+	prefetch.AddValue(receiveState, c.tls)
+	prefetch.AddValue(sendState, c.writer)
+	if c.writer.sealer != nil {
+		c.writer.sealer.listState(sendState)
+	}
 }
 
 // GetApplicationProtocol returns the result of ALPN.

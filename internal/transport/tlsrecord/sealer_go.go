@@ -2,7 +2,11 @@
 
 package tlsrecord
 
-import "crypto/cipher"
+import (
+	"crypto/cipher"
+
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
+)
 
 // GetCipherName names the library that encrypts TLS 1.3 records.
 func GetCipherName() string { return "Go" }
@@ -26,5 +30,7 @@ func (s *sealer) seal(record []byte, nonce [nonceBytes]byte, prefix, body []byte
 	s.aead.Seal(payload, s.nonce[:], append(append(append(payload, prefix...), body...), contentType), record[:recordHeaderBytes])
 	return nil
 }
+
+func (s *sealer) listState(state *prefetch.List) { prefetch.AddValue(state, s) }
 
 func (*sealer) close() {}

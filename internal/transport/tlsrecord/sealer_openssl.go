@@ -35,6 +35,8 @@ import (
 	"fmt"
 	"sync"
 	"unsafe"
+
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
 )
 
 // GetCipherName names the library that encrypts TLS 1.3 records.
@@ -75,6 +77,13 @@ func (s *sealer) seal(record []byte, nonce [nonceBytes]byte, prefix, body []byte
 		return fmt.Errorf("encrypt a record of %d bytes: OpenSSL failed", len(record))
 	}
 	return nil
+}
+
+// listState includes the memory after the context, where malloc usually places the key schedule.
+func (s *sealer) listState(state *prefetch.List) {
+	const contextBytes = 1200
+	prefetch.AddValue(state, s)
+	state.AddRegion(unsafe.Pointer(s.context), contextBytes)
 }
 
 func (s *sealer) close() { C.EVP_CIPHER_CTX_free(s.context) }

@@ -30,8 +30,8 @@ type result struct {
 	HeldP99 time.Duration `json:"held_p99_ns,omitzero"`
 	// MemoryMB has a sample every 30 s and one at the end.
 	MemoryMB []float64 `json:"memory_mb"`
-	// SocketMemoryMB is the peak of the unacknowledged bytes in all TCP sockets.
-	SocketMemoryMB float64           `json:"socket_memory_mb"`
+	// SocketMemoryMB is the peak of the unacknowledged bytes in the edge's sockets.
+	SocketMemoryMB float64           `json:"socket_memory_mb,omitzero"`
 	Refusals       int64             `json:"refusals"`
 	Emulator       emulator.Counters `json:"emulator,omitzero"`
 	// StolenShare is the fraction of the edge cores' time that the hypervisor took.
@@ -85,8 +85,8 @@ func convertToMilliseconds(delay time.Duration) float64 {
 }
 
 func printResultHeader() {
-	fmt.Printf("%-16s %-22s %7s %7s %7s %8s %8s %8s %8s %7s %7s %9s\n", "scenario", "server", "viewers", "CPU µs", "core µs",
-		"p50 ms", "p99 ms", "max ms", "list p99", "mem MB", "TCP MB", "generator")
+	fmt.Printf("%-16s %-22s %7s %7s %7s %8s %8s %8s %8s %7s %9s\n", "scenario", "server", "viewers", "CPU µs", "core µs",
+		"p50 ms", "p99 ms", "max ms", "list p99", "mem MB", "generator")
 }
 
 func (r result) printRow() {
@@ -106,13 +106,13 @@ func (r result) printRow() {
 	if r.Refusals > 0 {
 		notes += fmt.Sprintf("  %d refusals", r.Refusals)
 	}
-	if len(r.MemoryMB) > 2 {
-		notes += fmt.Sprintf("  MB every 30 s: %.0f", r.MemoryMB)
+	if r.SocketMemoryMB > 0 {
+		notes += fmt.Sprintf("  MB every 30 s: %.0f, and at most %.0f in sockets", r.MemoryMB, r.SocketMemoryMB)
 	}
 	if r.Failure != "" {
 		notes += "  FAILED: " + r.Failure
 	}
-	fmt.Printf("%-16s %-22s %7d %7.1f %7.1f %8.1f %8.1f %8.1f %8.1f %7.0f %7.0f %3.0fµs %2.0f%%%s\n", r.Scenario, r.Server, r.Viewers, r.EdgeCPU, r.EdgeCoreCPU,
+	fmt.Printf("%-16s %-22s %7d %7.1f %7.1f %8.1f %8.1f %8.1f %8.1f %7.0f %3.0fµs %2.0f%%%s\n", r.Scenario, r.Server, r.Viewers, r.EdgeCPU, r.EdgeCoreCPU,
 		convertToMilliseconds(r.Delay.Quantile(0.5)), convertToMilliseconds(r.Delay.Quantile(0.99)), convertToMilliseconds(r.Delay.Max()),
-		convertToMilliseconds(r.ListingDelay.Quantile(0.99)), slices.Max(r.MemoryMB), r.SocketMemoryMB, r.GeneratorCPU, 100*r.computeGeneratorShare(), notes)
+		convertToMilliseconds(r.ListingDelay.Quantile(0.99)), slices.Max(r.MemoryMB), r.GeneratorCPU, 100*r.computeGeneratorShare(), notes)
 }

@@ -66,7 +66,7 @@ func listScenarios(base trial, memoryDuration time.Duration) []scenario {
 		{group: "generator", name: "half generator", metrics: usual, trial: vary(func(t *trial) { t.halvedGenerator = true })},
 		scaleViewers("1300 viewers", 1300), scaleViewers("4000 viewers", 4000), scaleViewers("13000 viewers", 13000),
 		scaleCores("1 core", 1), scaleCores("2 cores", 2), scaleCores("4 cores", 4), scaleCores("8 cores", 8),
-		{group: "memory", name: "memory", relayOnly: true, metrics: []metric{memory}, trial: vary(func(t *trial) { t.protocol, t.duration = household, memoryDuration })},
+		{group: "memory", name: "memory", relayOnly: true, metrics: []metric{memory}, trial: vary(func(t *trial) { t.protocol, t.duration, t.samplesSockets = household, memoryDuration, true })},
 		{group: "capacity", name: "capacity", searchesCapacity: true, metrics: []metric{viewers}, trial: vary(func(t *trial) { t.viewerCount = 2000 * t.edgeCores })},
 	}
 }

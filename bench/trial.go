@@ -54,6 +54,8 @@ type trial struct {
 	halvedGenerator bool
 	// sharedUpstream lets the upstream processes use the generator's cores too.
 	sharedUpstream bool
+	// samplesSockets reads the edge's socket memory, which costs it CPU.
+	samplesSockets bool
 	// linesAlone plays the viewers in batches. firstLine is the index of a batch's first line.
 	linesAlone bool
 	firstLine  int
@@ -174,7 +176,7 @@ func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout,
 	joinDuration := time.Duration(t.viewerCount) * t.SegmentDuration / joinsPerSegment
 	start := time.Now().Add(joinDuration*3/2 + warmUpDuration + max(t.SegmentDuration, time.Second)).Truncate(time.Second)
 	measured := result{Viewers: t.viewerCount, EdgeCores: len(layout.edge), GeneratorCores: len(layout.generator)}
-	used, err := sampleInterval(ctx, start, t.duration, layout.edge, d, generator.Process.Pid, &measured)
+	used, err := sampleInterval(ctx, start, t, layout.edge, d, generator.Process.Pid, &measured)
 	generator.Process.Signal(syscall.SIGINT)
 	exitErr := generator.Wait()
 	if err != nil {
@@ -193,7 +195,7 @@ type cpuTimes struct{ edge, edgeCores, generator, stolen time.Duration }
 
 // sampleInterval returns the CPU time used from start for duration, and stores
 // the memory figures in measured.
-func sampleInterval(ctx context.Context, start time.Time, duration time.Duration, edgeCores network.CPUSet, d *deployment, generatorPID int, measured *result) (cpuTimes, error) {
+func sampleInterval(ctx context.Context, start time.Time, t trial, edgeCores network.CPUSet, d *deployment, generatorPID int, measured *result) (cpuTimes, error) {
 	sleepUntil(ctx, start.Add(-time.Second/2))
 	edge, edgeErr := usage.FindGroup(d.edgePID)
 	generator, generatorErr := usage.OpenProcess(generatorPID)
@@ -223,19 +225,19 @@ func sampleInterval(ctx context.Context, start time.Time, duration time.Duration
 	before, earlierCounters := readTimes(), readCounters()
 	// socketSampleInterval does not divide a second, so the samples cover every phase of the bursts.
 	const socketSampleInterval, memorySampleInterval = 230 * time.Millisecond, 30 * time.Second
-	for elapsed := socketSampleInterval; elapsed < duration-socketSampleInterval; elapsed += socketSampleInterval {
+	for elapsed := socketSampleInterval; elapsed < t.duration-socketSampleInterval; elapsed += socketSampleInterval {
 		if err := sleepUntil(ctx, start.Add(elapsed)); err != nil {
 			return cpuTimes{}, err
 		}
-		if time.Since(start) < elapsed+socketSampleInterval/2 { // With many sockets, a sample outlasts the interval.
-			byteCount, err := usage.ReadSendQueueBytes()
-			measured.SocketMemoryMB, failures = max(measured.SocketMemoryMB, float64(byteCount)/1e6), append(failures, err)
+		if t.samplesSockets {
+			metrics, err := d.edgeNode.ReadMetrics(ctx)
+			measured.SocketMemoryMB, failures = max(measured.SocketMemoryMB, metrics.Sum("segrelay_viewer_socket_bytes")/1e6), append(failures, err)
 		}
 		if elapsed%memorySampleInterval < socketSampleInterval {
 			readMemory()
 		}
 	}
-	failures = append(failures, sleepUntil(ctx, start.Add(duration)))
+	failures = append(failures, sleepUntil(ctx, start.Add(t.duration)))
 	after := readTimes()
 	measured.Emulator = readCounters().Sub(earlierCounters)
 	readMemory()

@@ -67,19 +67,6 @@ func (g Group) ReadMemory() (int64, error) {
 	return total, nil
 }
 
-// ReadSendQueueBytes returns the unacknowledged bytes of all IPv4 TCP sockets in the network namespace.
-func ReadSendQueueBytes() (int64, error) {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, err
-	}
-	sockets, err := filesystem.NetTCPSummary()
-	if err != nil {
-		return 0, err
-	}
-	return int64(sockets.TxQueueLength), nil
-}
-
 var modelName = regexp.MustCompile(`model name\s*: (.*)`)
 
 // DescribeMachine names the processor, the number of allowed cores and the kernel.

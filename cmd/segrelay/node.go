@@ -4,14 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"runtime/debug"
 
 	"github.com/segrelay/segrelay/internal/node"
 )
-
-// nodeGCPercent keeps the collector from doubling a heap that is mostly segment bodies.
-// They contain no pointers, so the more frequent collections cost little.
-const nodeGCPercent = 25
 
 type nodeCommand struct {
 	configFlag
@@ -21,7 +16,7 @@ type nodeCommand struct {
 
 func (c nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(nodeGCPercent)
+		adjustGCPercent()
 	}
 	if err := startWatchdogKeepAlive(logger); err != nil {
 		return err

@@ -124,8 +124,9 @@ func (h *Handler) serveSegment(request *transport.Request, t *target, now time.T
 	prepared := entry.Memo.Load(func() any {
 		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(&entry.Record)}
 	}).(*preparedSegment)
-
-	return h.scheduleMedia(request, t, prepared, now)
+	result := h.scheduleMedia(request, t, prepared, now)
+	result.IsCatchUp = rendition.Get(msn+1) != nil
+	return result
 }
 
 // scheduleMedia answers a request for a segment or part that the node holds.

@@ -65,6 +65,8 @@ type Result struct {
 	// IsStartup marks a response to a session that is not playing yet. Whatever its DueAt, it uses
 	// the time that playing viewers leave. See package scheduler.
 	IsStartup bool
+	// IsCatchUp marks a segment that is not the newest. While DueAt is far, it shares the CPU with joins.
+	IsCatchUp bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
 	DeliveryObserver DeliveryObserver
 

@@ -31,10 +31,10 @@ func newAcceptor(loop *eventLoop, fd int) *acceptor {
 	return a
 }
 
-// schedule queues a turn if connections can be accepted.
+// schedule queues a turn if connections can be accepted. It precedes the joins, because a viewer may be reconnecting.
 func (a *acceptor) schedule() {
-	if a.isReadable && !a.loop.now.Before(a.retryAt) {
-		a.loop.queue.Push(&a.task, scheduler.Priority{Class: scheduler.ClassJoining, StartBy: a.loop.now})
+	if a.isReadable && !a.task.IsQueued() && !a.loop.now.Before(a.retryAt) {
+		a.loop.queue.Push(&a.task, a.loop.queue.PrioritizeFirst(scheduler.ClassJoining, a.loop.now))
 	}
 }
 

@@ -14,28 +14,27 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/shaper"
 )
 
-// framingBytes is the allowance in each write for a response header and for the framing of its records.
-const framingBytes = 512
-
 // planWrite returns how many body bytes to write now. nextAt, unless it is zero, is the time of the next write.
 func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time.Time) {
 	if c.tls != nil {
 		prefetch.LoadBytes(e.UnsentBody[:min(len(e.UnsentBody), c.burstBytes)])
 	}
 	if c.path.MinRoundTripTime >= nearbyRoundTripTime {
-		c.samplePath()
-		if c.shaper.PlanRestart(c.loop.now, c.path.socket, e.BodyBytes) {
+		if c.path.writtenBytes+int64(c.burstBytes) > c.path.windowEndOffset || !e.IsHeaderSent && len(c.path.deliveries) > 0 {
+			c.samplePath()
+		}
+		if c.shaper.PlanRestart(c.loop.now, e.BodyBytes) {
 			congestion.RestartBBR(c.fd)
 			c.samplePath()
 		}
-		write := c.shaper.PlanWrite(c.loop.now, c.path.socket, e.BodyBytes, e.DueAt.Sub(e.ReadyAt))
+		write := c.shaper.PlanWrite(c.loop.now, e.BodyBytes, e.DueAt.Sub(e.ReadyAt), !e.IsHeaderSent)
 		if c.burstBytes = write.BurstBytes; !write.NextAt.IsZero() {
-			return write.BurstBytes - framingBytes, write.NextAt
+			return min(len(c.loop.output.Wire)+write.BodyBytes, write.BurstBytes-shaper.FramingBytes), write.NextAt
 		}
 	} else {
 		c.burstBytes = shaper.MaxBurstBytes
 	}
-	return max(min(c.measureSendRoom(), maxWriteBytes), 8*framingBytes) - framingBytes, time.Time{}
+	return max(min(c.measureSendRoom(), maxWriteBytes), 8*shaper.FramingBytes) - shaper.FramingBytes, time.Time{}
 }
 
 // waitForNextWrite sends the output and ends the turn. The next one follows at nextAt or, if that is
@@ -53,7 +52,7 @@ func (c *connection) waitForNextWrite(nextAt time.Time) error {
 }
 
 func (c *connection) allowsLargestBursts() bool {
-	return c.burstBytes+c.path.socket.PacketBytes > shaper.MaxBurstBytes
+	return c.burstBytes+c.path.packetBytes > shaper.MaxBurstBytes
 }
 
 // sendBursts is sendBytes, except that TCP joins at most burstBytes into one offloaded packet.

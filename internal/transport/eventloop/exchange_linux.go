@@ -103,9 +103,13 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 	e.BodyBytes = len(e.UnsentBody)
 	e.ClosesConnection = e.ClosesConnection || result.Close
 	e.Priority = scheduler.PrioritizeResponse(c.class, loop.now, result.DueAt, e.BodyBytes, c.path.Path)
-	e.Priority.StartBy = e.Priority.StartBy.Add(c.meter.GetPenalty(loop.now))
+	penalty := c.meter.GetPenalty(loop.now)
+	e.Priority.StartBy = e.Priority.StartBy.Add(penalty)
 	if !result.DueAt.IsZero() {
 		loop.engine.link.add(c, e)
+	}
+	if result.IsCatchUp && c.class == scheduler.ClassPlaying && penalty == 0 { // Only the CPU is shared with joins, so the link has the priority above.
+		e.Priority = scheduler.PrioritizeCatchUp(loop.now, result.DueAt, e.BodyBytes, c.path.Path)
 	}
 	loop.counters.Responses.Add(1)
 	loop.counters.ResponsesInFlight.Add(1)

@@ -18,7 +18,7 @@ func (c *connection) scheduleHandshake() {
 		c.close() // The handshake cannot finish, so it is not worth a key exchange.
 	case c.hasInput && !c.task.IsQueued():
 		c.markIdle(handshakeQueueFactor * loop.options.HeaderTimeout)
-		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(c.class, loop.now, loop.options.HeaderTimeout/2))
+		loop.queue.Push(&c.task, loop.queue.PrioritizeHandshake(c.class, loop.now, c.path.MinRoundTripTime, loop.options.HeaderTimeout/2))
 	}
 }
 

@@ -52,7 +52,7 @@ type eventLoop struct {
 	waiters *exchange.WaiterSet
 	bodies  hotBodies
 	// unacknowledged lists the connections that samplePaths reads at sampleAt.
-	unacknowledged []*connection
+	unacknowledged []sampledConnection
 	sampleAt       time.Time
 
 	// Buffers that the connection being served borrows.
@@ -240,13 +240,13 @@ func (l *eventLoop) runQueue() {
 	l.now = time.Now()
 	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
 		task, startedAt := l.queue.Pop(), l.now
-		class := task.Priority().Class
+		priority := task.Priority()
 		task.RunTask()
 		l.now = time.Now()
-		if !class.HasSession() {
+		if !priority.Class.HasSession() {
 			l.sessionlessNanoseconds.Add(int64(l.now.Sub(startedAt)))
 		}
-		l.queue.Charge(class, l.now.Sub(startedAt))
+		l.queue.Charge(priority, startedAt, l.now.Sub(startedAt))
 	}
 	l.handshakeDelay.Store(int64(max(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now), l.queue.MeasureDelay(scheduler.ClassJoining, l.now))))
 }

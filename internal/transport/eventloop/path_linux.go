@@ -26,10 +26,18 @@ type pathState struct {
 	// reportedRetransmittedBytes is the part of retransmittedBytes that a Delivery has reported.
 	retransmittedBytes, reportedRetransmittedBytes int64
 	// deliveries lists the observed responses that are written but not acknowledged, in order.
-	deliveries []pendingDelivery
-	socket     shaper.SocketState
+	deliveries  []pendingDelivery
+	packetBytes int
+	// windowEndOffset is the value of writtenBytes up to which TCP can send without a further acknowledgement.
+	windowEndOffset int64
 	// isListed is set while the connection is in the loop's unacknowledged.
 	isListed bool
+}
+
+type sampledConnection struct {
+	connection *connection
+	// firstAcknowledgementAt is a round trip after the write that listed the connection. An earlier sample would show nothing new.
+	firstAcknowledgementAt time.Time
 }
 
 type pendingDelivery struct {
@@ -42,10 +50,11 @@ type pendingDelivery struct {
 // countWrittenBytes records that the socket accepted count bytes.
 func (c *connection) countWrittenBytes(count int) {
 	c.path.writtenBytes += int64(count)
+	c.shaper.RecordWrite(count, c.burstBytes)
 	c.loop.counters.UnacknowledgedBytes.Add(int64(count))
 	if !c.path.isListed {
 		c.path.isListed = true
-		c.loop.unacknowledged = append(c.loop.unacknowledged, c)
+		c.loop.unacknowledged = append(c.loop.unacknowledged, sampledConnection{c, c.loop.now.Add(c.path.MinRoundTripTime)})
 	}
 }
 
@@ -84,7 +93,11 @@ func (l *eventLoop) samplePaths() {
 		return
 	}
 	l.sampleAt = l.now.Add(transport.PathSampleInterval - (time.Duration(l.now.UnixNano())+sampleLead)%transport.PathSampleInterval)
-	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(c *connection) bool {
+	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(listed sampledConnection) bool {
+		if l.now.Before(listed.firstAcknowledgementAt) {
+			return false
+		}
+		c := listed.connection
 		if c.fd >= 0 {
 			c.samplePath()
 		}
@@ -111,13 +124,15 @@ func (c *connection) samplePath() {
 	path.IsApplicationLimited = (*[8]byte)(unsafe.Pointer(&info))[7]&1 != 0
 
 	acknowledgedBytes := min(int64(info.Bytes_acked), path.writtenBytes) // TCP also counts FIN.
-	path.socket = shaper.SocketState{
-		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), DeliveryRate: path.DeliveryRate, PeakDeliveryRate: path.PeakDeliveryRate,
+	c.shaper.RecordSocket(shaper.SocketState{
+		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), DeliveryRate: path.DeliveryRate,
 		AcknowledgedBytes: acknowledgedBytes, RetransmittedBytes: int64(info.Bytes_retrans),
-		UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
-	}
-	if c.loop.engine.link.isLimited.Load() {
-		path.socket.InterfaceDelay = path.RoundTripTime - path.MinRoundTripTime
+		UnacknowledgedBytes: int(path.writtenBytes - acknowledgedBytes), UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
+		QueueingDelay: path.RoundTripTime - path.MinRoundTripTime, HasInterfaceQueue: c.loop.engine.link.isLimited.Load(),
+	})
+	path.packetBytes, path.windowEndOffset = int(info.Snd_mss), acknowledgedBytes
+	if info.Notsent_bytes == 0 {
+		path.windowEndOffset += min(int64(info.Snd_cwnd)*int64(info.Snd_mss), int64(info.Snd_wnd))
 	}
 	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
 	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)

@@ -34,7 +34,7 @@ func (c *connection) schedule() {
 	if c.isTurnRequested || c.isWritable && (len(c.pendingOutput) > 0 || c.canReceive()) {
 		startBy := c.loop.now
 		if !c.class.HasSession() && len(c.exchanges) > 0 && c.exchanges[0].NeedsHandler() {
-			startBy = startBy.Add(-c.loop.queue.MeasureDelay(c.class, startBy) - 1) // A held join does not wait for the whole class twice.
+			startBy = c.loop.queue.PrioritizeFirst(c.class, startBy).StartBy // A held join does not wait for the whole class twice.
 		}
 		c.loop.queue.Push(&c.task, scheduler.Priority{Class: c.class, StartBy: startBy.Add(c.meter.GetPenalty(c.loop.now))})
 	}

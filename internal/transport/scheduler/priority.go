@@ -12,6 +12,8 @@ const (
 	deliveryHorizon = time.Second
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
 	initialWindowBytes = 14600
+	// reconnectionRoundTripCount is what a new connection needs for its handshake and the slow start of a segment.
+	reconnectionRoundTripCount = 8
 )
 
 // PrioritizeResponse returns the priority of a body of byteCount bytes that is ready at now and must
@@ -24,6 +26,15 @@ func PrioritizeResponse(class Class, now, dueAt time.Time, byteCount int, path t
 	return Priority{class, now.Add(min(dueAt.Sub(now), deliveryHorizon) - estimateTransferTime(byteCount, path))}
 }
 
+// PrioritizeCatchUp is PrioritizeResponse for a playing viewer who is behind the live edge. No delivery delay depends on the
+// body, so it may wait for half of the slack beyond deliveryHorizon.
+func PrioritizeCatchUp(now, dueAt time.Time, byteCount int, path transport.Path) Priority {
+	if spareTime := max(dueAt.Sub(now), 0) - estimateTransferTime(byteCount, path) - deliveryHorizon; spareTime > 0 {
+		return Priority{ClassCatchingUp, now.Add(spareTime / 2)}
+	}
+	return PrioritizeResponse(ClassPlaying, now, dueAt, byteCount, path)
+}
+
 func estimateTransferTime(byteCount int, path transport.Path) time.Duration {
 	if path.MinRoundTripTime == 0 {
 		return 0
@@ -34,17 +45,22 @@ func estimateTransferTime(byteCount int, path transport.Path) time.Duration {
 
 // PrioritizeHandshake returns the priority of the handshake of a connection of class, which arrives at now.
 //
-// A viewer who reconnects follows the responses that are ready. Of the others the oldest is first, which
+// A viewer who reconnects follows the responses that are ready and have a shorter path. Of the others the oldest is first, which
 // lets the largest surge finish in time. In a lasting overload that would delay every client until its
 // timeout, so the newest is first while the oldest has waited longer than maxDelay.
-func (q *Queue) PrioritizeHandshake(class Class, now time.Time, maxDelay time.Duration) Priority {
+func (q *Queue) PrioritizeHandshake(class Class, now time.Time, roundTripTime, maxDelay time.Duration) Priority {
 	if class.HasSession() {
-		return Priority{class, now.Add(deliveryHorizon)}
+		return Priority{class, now.Add(max(deliveryHorizon-reconnectionRoundTripCount*roundTripTime, 0))}
 	}
-	if delay := q.MeasureDelay(ClassHandshake, now); delay > maxDelay {
-		return Priority{ClassHandshake, now.Add(-delay - 1)}
+	if q.MeasureDelay(ClassHandshake, now) > maxDelay {
+		return q.PrioritizeFirst(ClassHandshake, now)
 	}
 	return Priority{ClassHandshake, now}
+}
+
+// PrioritizeFirst returns a priority that precedes now and every queued task of class.
+func (q *Queue) PrioritizeFirst(class Class, now time.Time) Priority {
+	return Priority{class, now.Add(-q.MeasureDelay(class, now) - 1)}
 }
 
 const (

@@ -18,6 +18,9 @@ const (
 	ClassPlaying Class = iota
 	// ClassStarting is a session that has not begun to play.
 	ClassStarting
+	// ClassCatchingUp is a response to a playing session that is behind the live edge, and has buffer to spare. It shares
+	// the time with joins until its StartBy, and then has the weight of ClassPlaying.
+	ClassCatchingUp
 	// ClassJoining is a connection without a session, apart from the next two classes.
 	ClassJoining
 	// ClassHandshake is the key exchange of a TLS handshake.
@@ -28,12 +31,12 @@ const (
 )
 
 // HasSession reports whether c is a class of admitted viewers.
-func (c Class) HasSession() bool { return c <= ClassStarting }
+func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 
 // classWeights divides the time among the classes that have work. Connections without a session get under
 // 4% while a playing viewer waits. They need more than nothing, because a health check or a viewer from
 // another edge is indistinguishable from a join until its request is read.
-var classWeights = [classCount]time.Duration{ClassPlaying: 128, ClassStarting: 8, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
+var classWeights = [classCount]time.Duration{ClassPlaying: 128, ClassStarting: 8, ClassCatchingUp: 1, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
 
 // maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
 const maxCharge = 2 * time.Millisecond
@@ -131,9 +134,13 @@ func (q *Queue) Pop() *Task {
 	return task
 }
 
-// Charge records that a task of class ran for elapsed.
-func (q *Queue) Charge(class Class, elapsed time.Duration) {
-	q.virtualTimes[class] += min(elapsed, maxCharge) / classWeights[class]
+// Charge records that a task with priority ran for elapsed from startedAt.
+func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Duration) {
+	class, weight := priority.Class, classWeights[priority.Class]
+	if class == ClassCatchingUp && !startedAt.Before(priority.StartBy) {
+		weight = classWeights[ClassPlaying]
+	}
+	q.virtualTimes[class] += min(elapsed, maxCharge) / weight
 	if class == ClassPlaying { // A class that gets work next does not start ahead of it.
 		q.virtualNow = q.virtualTimes[class]
 	}

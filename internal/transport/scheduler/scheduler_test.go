@@ -45,22 +45,22 @@ func TestEachClassRunsInOrderOfItsMostUrgentPriorities(t *testing.T) {
 					}
 				}
 				delete(expected, task)
-				queue.Charge(task.Priority().Class, time.Millisecond)
+				queue.Charge(task.Priority(), start, time.Millisecond)
 			},
 		})
 	})
 }
 
-// measureShares keeps each of classes busy for a second, and returns the share of the time that it got.
-func measureShares(queue *Queue, classes ...Class) (shares [classCount]float64) {
-	turnTimes := [classCount]time.Duration{100e3, 100e3, 10e3, 400e3, 10e3}
+// measureShares keeps each of classes busy for a second with tasks that are due at start, and returns the share of the time that it got.
+func measureShares(queue *Queue, now time.Time, classes ...Class) (shares [classCount]float64) {
+	turnTimes := [classCount]time.Duration{100e3, 100e3, 100e3, 10e3, 400e3, 10e3}
 	var tasks [classCount]Task
 	for elapsed := time.Duration(0); elapsed < time.Second; {
 		for _, class := range classes {
 			queue.Push(&tasks[class], Priority{class, start})
 		}
 		class := queue.Pop().Priority().Class
-		queue.Charge(class, turnTimes[class])
+		queue.Charge(Priority{class, start}, now, turnTimes[class])
 		shares[class] += turnTimes[class].Seconds()
 		elapsed += turnTimes[class]
 	}
@@ -72,13 +72,26 @@ func measureShares(queue *Queue, classes ...Class) (shares [classCount]float64) 
 
 func TestFloodsGetLittleTimeWhileViewersWaitAndAllOfTheRest(t *testing.T) {
 	var queue Queue
-	measureShares(&queue, ClassPlaying)        // The other classes must save no credit meanwhile.
-	queue.Charge(ClassPlaying, 10*time.Second) // Nor during a pause of the process.
-	if shares := measureShares(&queue, ClassPlaying, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.96 || shares[ClassHandshake] < 0.01 {
+	measureShares(&queue, start, ClassPlaying)                         // The other classes must save no credit meanwhile.
+	queue.Charge(Priority{ClassPlaying, start}, start, 10*time.Second) // Nor during a pause of the process.
+	if shares := measureShares(&queue, start, ClassPlaying, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.96 || shares[ClassHandshake] < 0.01 {
 		t.Errorf("expected 96%% for playing viewers and 1%% for handshakes, got %v", shares)
 	}
-	if shares := measureShares(&queue, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.66 || shares[ClassRefused] < 0.33 {
+	if shares := measureShares(&queue, start, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.66 || shares[ClassRefused] < 0.33 {
 		t.Errorf("expected 66%% for handshakes and 33%% for refused clients, got %v", shares)
+	}
+}
+
+func TestCatchUpYieldsToJoinsOnlyWhileItHasSpareTime(t *testing.T) {
+	var queue Queue
+	early, due := measureShares(&queue, start.Add(-1), ClassCatchingUp, ClassHandshake), measureShares(&queue, start, ClassCatchingUp, ClassHandshake)
+	if early[ClassHandshake] < 0.66 || due[ClassCatchingUp] < 0.98 {
+		t.Errorf("expected 66%% for handshakes before StartBy and 98%% for viewers after it, got %v and %v", early, due)
+	}
+	for bufferedTime, expected := range map[time.Duration]Priority{time.Second: {ClassPlaying, start.Add(time.Second)}, 5 * time.Second: {ClassCatchingUp, start.Add(2 * time.Second)}} {
+		if actual := PrioritizeCatchUp(start, start.Add(bufferedTime), 750e3, transport.Path{}); actual != expected {
+			t.Errorf("with %v buffered: expected %v, got %v", bufferedTime, expected, actual)
+		}
 	}
 }
 
@@ -108,8 +121,8 @@ func TestLastingHandshakeOverloadServesTheNewestFirst(t *testing.T) {
 	for delay, isNewestExpected := range map[time.Duration]bool{5 * time.Second: false, 6 * time.Second: true} {
 		var queue Queue
 		var oldest, newest Task
-		queue.Push(&oldest, queue.PrioritizeHandshake(ClassJoining, start, 5*time.Second))
-		queue.Push(&newest, queue.PrioritizeHandshake(ClassJoining, start.Add(delay), 5*time.Second))
+		queue.Push(&oldest, queue.PrioritizeHandshake(ClassJoining, start, 0, 5*time.Second))
+		queue.Push(&newest, queue.PrioritizeHandshake(ClassJoining, start.Add(delay), 0, 5*time.Second))
 		if isNewest := queue.Pop() == &newest; isNewest != isNewestExpected {
 			t.Errorf("after %v: expected newest first to be %t", delay, isNewestExpected)
 		}

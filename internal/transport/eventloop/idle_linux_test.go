@@ -35,7 +35,7 @@ func TestRequestThatWaitsForItsTurnOutlivesHeaderTimeout(t *testing.T) {
 	loop.now = loop.now.Add(2 * time.Second)
 	loop.collectWork(loop.poller.Poll(0))
 	for !loop.queue.IsEmpty() {
-		loop.queue.Pop().Run()
+		loop.queue.Pop().RunTask()
 	}
 	loop.closeConnections()
 	if actual, err := io.ReadAll(client); !strings.HasPrefix(string(actual), "HTTP/1.1 200") {

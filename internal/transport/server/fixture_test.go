@@ -137,7 +137,7 @@ func (f *fixture) dial() net.Conn {
 // discards a connection whose writing goroutine is descheduled for 50 ms.
 func (f *fixture) pinConnection() {
 	connection := f.dial()
-	f.client.Transport = pinnedTransport{connection, bufio.NewReader(connection)}
+	f.client = &http.Client{Transport: pinnedTransport{connection, bufio.NewReader(connection)}} // The connection has a deadline.
 }
 
 type pinnedTransport struct {

@@ -47,6 +47,20 @@ func listPartBugs() []recordBug {
 			r.Playlists = append(r.Playlists, r.Playlists[listing.PlaylistIndex]+"#EXT-X-PART:DURATION=0.3,URI=\"part.m4s\"\n")
 			r.Exchanges = append(r.Exchanges, longer, listing)
 		}},
+		{"viewer of parts skips a segment", "P3", "viewer-sequence", func(r mutableRecord) {
+			first := *r.findExchange(probe, part)
+			first.Client, first.Role = "viewer", history.RoleViewer
+			second := first
+			second.MSN += 2
+			r.Exchanges = append(r.Exchanges, first, second)
+		}},
+		{"viewer's part refused", "P6", "watching-not-refused", func(r mutableRecord) {
+			exchange := r.findExchange(probe, part)
+			exchange.Role, exchange.Status = history.RoleViewer, http.StatusTooManyRequests
+		}},
+		{"interrupted segment repeated", "P3", "content-order", func(r mutableRecord) {
+			r.changeUploads(func(u *history.Upload) { u.IsPrefix, u.Captured.Start = true, 5*history.TickDuration })
+		}},
 		{"part renamed", "P3", "stable-part", func(r mutableRecord) {
 			exchange := r.findExchange(probe, part)
 			text := &r.Playlists[r.findPartPlaylist(exchange)]

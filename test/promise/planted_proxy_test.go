@@ -127,7 +127,6 @@ func listProxyBugs() []proxyBug {
 
 // TestValidatorsCatchPlantedBugs runs one stream per bug through a healthy
 // cluster, and then plants the remaining bugs in the record of an unchanged stream.
-// It does not run in parallel, because its streams need most of two cores.
 func TestValidatorsCatchPlantedBugs(t *testing.T) {
 	// Planted delays can look like a full link to the edge, and the control record needs all its viewers.
 	cluster, _ := startCluster(t, harness.Options{ShieldCount: 1, EdgeCount: 1, JoinLimit: 500, AdmitsByLimitOnly: true})
@@ -143,18 +142,21 @@ func TestValidatorsCatchPlantedBugs(t *testing.T) {
 	for index, bug := range proxyBugs {
 		t.Run("proxy/"+bug.name, func(t *testing.T) { expectViolation(t, histories[index], bug.promise, bug.rule) })
 	}
-	for index, recordBugs := range [][]recordBug{listRecordBugs(), listPartBugs()} {
-		control := histories[len(proxyBugs)+index]
-		if report := validate.Check(control); report.CountViolations(false) > 0 {
-			t.Fatalf("expected no violation without a planted bug:\n%s", formatReport(report))
-		}
-		for _, bug := range recordBugs {
-			t.Run("record/"+bug.name, func(t *testing.T) {
-				record := copyRecord(t, control)
-				bug.apply(record)
-				expectViolation(t, record.History, bug.promise, bug.rule)
-			})
-		}
+	plantRecordBugs(t, histories[len(proxyBugs)], listRecordBugs())
+	plantRecordBugs(t, histories[len(proxyBugs)+1], listPartBugs())
+}
+
+// plantRecordBugs expects no violation in control, and its violation in a copy with each of bugs.
+func plantRecordBugs(t *testing.T, control *history.History, bugs []recordBug) {
+	if report := validate.Check(control); report.CountViolations(false) > 0 {
+		t.Fatalf("expected no violation without a planted bug:\n%s", formatReport(report))
+	}
+	for _, bug := range bugs {
+		t.Run("record/"+bug.name, func(t *testing.T) {
+			record := copyRecord(t, control)
+			bug.apply(record)
+			expectViolation(t, record.History, bug.promise, bug.rule)
+		})
 	}
 }
 
@@ -168,7 +170,7 @@ func expectViolation(t *testing.T, recorded *history.History, promise, rule stri
 	t.Errorf("expected a violation of %s %s:\n%s", promise, rule, formatReport(report))
 }
 
-// recordThroughProxies records 13 s of a stream of its own, with bug in front of
+// recordThroughProxies records a stream of its own, with bug in front of
 // the publisher and the edge.
 func recordThroughProxies(t *testing.T, cluster *harness.Cluster, index int, bug proxyBug, usesParts bool) *history.History {
 	nodes := slices.Clone(cluster.Nodes)
@@ -178,14 +180,19 @@ func recordThroughProxies(t *testing.T, cluster *harness.Cluster, index int, bug
 	edge := &nodes[len(nodes)-1]
 	edge.URL, edge.AdminURL = startProxy(t, edge.URL, bug), startProxy(t, edge.AdminURL, bug)
 	publisher := workload.Publisher{Name: cluster.Publishers[0].Name, URL: startProxy(t, cluster.Publishers[0].URL, bug)}
-	recorder := history.NewRecorder(history.History{Nodes: nodes})
 	options := workload.Options{
 		Seed: uint64(index), Nodes: nodes, Publishers: []workload.Publisher{publisher},
-		Stream: "planted" + strconv.Itoa(index), ViewerCount: 3, BitrateScale: 0.01,
+		Stream: "planted" + strconv.Itoa(index), ViewerCount: 3, BitrateScale: 0.01, HasOneRendition: bug.promise != "",
 	}
 	if usesParts {
 		options.UsesParts, options.BitrateScale = true, 0.1 // A second copy must exceed the allowance for heartbeats.
 	}
+	return recordBroadcast(options)
+}
+
+// recordBroadcast records 13 s without faults.
+func recordBroadcast(options workload.Options) *history.History {
+	recorder := history.NewRecorder(history.History{Nodes: options.Nodes})
 	load := workload.Start(options, recorder)
 	time.Sleep(13 * time.Second)
 	load.Stop()

@@ -94,6 +94,14 @@ func (r mutableRecord) addFault(kind history.FaultKind, target string) {
 	r.Faults = append(r.Faults, history.Fault{Interval: interval, Stopped: interval, Kind: kind, Target: target})
 }
 
+// delayDuringFault returns a bug that adds delay to every segment, beside a fault of kind on target.
+func delayDuringFault(kind history.FaultKind, target string, delay time.Duration) func(mutableRecord) {
+	return func(r mutableRecord) {
+		r.addFault(kind, target)
+		r.delayViewers(delay)
+	}
+}
+
 // addOtherStreamFault claims that a publisher that carries only another stream failed throughout the run.
 func (r mutableRecord) addOtherStreamFault() {
 	r.Uploads = append(r.Uploads, history.Upload{Track: history.Track{Stream: "other"}, Publisher: "publisher-2"})
@@ -199,18 +207,12 @@ func listRecordBugs() []recordBug {
 		}},
 		{"malformed playlist", "P4", "well-formed", func(r mutableRecord) { r.replaceInPlaylist("#EXTM3U", "") }},
 		{"connection reset", "P4", "deliverable", func(r mutableRecord) { r.findExchange(history.RoleProbe, segment).Error = "connection reset" }},
-		{"just over six seconds", "P5", "six-seconds", func(r mutableRecord) {
-			r.addFault(history.FaultPause, "shield-1")
-			r.delayViewers(6 * time.Second)
-		}},
+		{"just over six seconds", "P5", "six-seconds", delayDuringFault(history.FaultPause, "shield-1", 6*time.Second)},
 		{"nobody admitted", "P5", "viewers-played", func(r mutableRecord) { r.Sessions = nil }},
-		{"stall under overload", "P6", "no-stall", func(r mutableRecord) {
-			r.addFault(history.FaultOverload, "")
-			r.delayViewers(2500 * time.Millisecond)
-		}},
+		{"stall under overload", "P6", "no-stall", delayDuringFault(history.FaultOverload, "", 2500*time.Millisecond)},
 		{"own rendition held back", "P6", "watching-not-refused", func(r mutableRecord) {
 			exchange := r.findExchange(viewer, segment)
-			exchange.Rendition, exchange.Status, exchange.SwitchHeld = "360p", 429, true
+			exchange.Rendition, exchange.Status, exchange.Reason = "360p", 429, history.ReasonSwitchHeld
 		}},
 		{"join redirected by a paused edge", "P6", "refusal-form", func(r mutableRecord) {
 			exchange := r.findExchange(viewer, segment)
@@ -233,10 +235,15 @@ func listRecordBugs() []recordBug {
 			r.changeEdgeSamples(func(s *history.NodeSample) { s.ReceivedBytes = 10 << 20 })
 		}},
 		{"crash", "H", "no-incident", func(r mutableRecord) { r.Incidents = []history.Incident{{Process: "edge-1", Message: "exited"}} }},
-		{"slow failover", "T", "parent-fault-delay", func(r mutableRecord) {
-			r.addFault(history.FaultKill, "shield-1")
-			r.delayViewers(2500 * time.Millisecond)
+		{"slow failover", "T", "parent-fault-delay", delayDuringFault(history.FaultKill, "shield-1", 2500*time.Millisecond)},
+		{"slow without a fault", "T", "healthy-delay", func(r mutableRecord) { r.delayViewers(1600 * time.Millisecond) }},
+		{"slow move from a crashed edge", "T", "edge-crash-delay", delayDuringFault(history.FaultKill, "edge-1", 2600*time.Millisecond)},
+		{"slow move from a hung edge", "T", "edge-hang-delay", delayDuringFault(history.FaultPause, "edge-1", 3600*time.Millisecond)},
+		{"slow takeover", "T", "takeover-delay", func(r mutableRecord) {
+			r.Uploads = append(r.Uploads, history.Upload{Track: r.Uploads[0].Track, Publisher: "publisher-2"})
+			delayDuringFault(history.FaultKill, "publisher-1", 4600*time.Millisecond)(r)
 		}},
+		{"slow without a fault log", "T", "unknown-fault-delay", delayDuringFault(history.FaultUnknown, "", 4600*time.Millisecond)},
 		{"cascading failover", "T", "no-spurious-failover", func(r mutableRecord) {
 			r.addFault(history.FaultKill, "origin-1")
 			r.changeEdgeSamples(func(s *history.NodeSample) { s.Failovers++ })

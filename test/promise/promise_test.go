@@ -13,12 +13,19 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/harness"
+	"github.com/segrelay/segrelay/test/promise/history"
 	"github.com/segrelay/segrelay/test/promise/validate"
 	"github.com/segrelay/segrelay/test/promise/workload"
 )
 
 // binaryPath is the segrelay binary under test.
 var binaryPath = os.Getenv("SEGRELAY_BINARY")
+
+var isLongMode = os.Getenv("SEGRELAY_LONG") == "1"
+
+// machinePauseDuration is the time without CPU from which the default mode, which may run on any
+// machine, counts an outage. Two such pauses exceed the slack of a viewer or of the writer's lease.
+const machinePauseDuration = history.SegmentDuration / 2
 
 func TestMain(m *testing.M) {
 	if binaryPath != "" {
@@ -38,7 +45,6 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
 	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, ZoneCount: 3, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
 	report := runCheck(t, options, workload.Options{SecondStream: "studio", ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
 		for _, episode := range harness.ListShortEpisodes() {
@@ -55,7 +61,6 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldForParts(t *testing.T) {
-	t.Parallel()
 	options := harness.Options{ShieldCount: 2, EdgeCount: 2, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
 	report := runCheck(t, options, workload.Options{ViewerCount: 12, BitrateScale: 0.1, UsesParts: true}, func(injector *harness.Injector) {
 		for _, episode := range harness.ListPartEpisodes() {
@@ -67,15 +72,27 @@ func TestPromisesHoldForParts(t *testing.T) {
 	}
 }
 
+// source is one way in which the main stream reaches the publishers.
+type source struct {
+	ingest    workload.Ingest
+	usesParts bool
+}
+
+var sources = []source{
+	{workload.IngestPush, false}, {workload.IngestPush, true}, {workload.IngestPull, false}, {workload.IngestPull, true},
+	{workload.IngestRTMP, true}, {workload.IngestSRT, true}, {workload.IngestFMP4, true},
+}
+
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	if os.Getenv("SEGRELAY_LONG") != "1" {
+	if !isLongMode {
 		t.Skip("set SEGRELAY_LONG=1 to run")
 	}
 	options := harness.Options{ShieldCount: 2, RegionalCount: 3, EdgeCount: 6, ZoneCount: 3, Seed: readNumber(t, "SEGRELAY_SEED", uint64(rand.Uint32()))}
-	load := workload.Options{ViewerCount: int(readNumber(t, "SEGRELAY_VIEWERS", 100)), BitrateScale: float64(readNumber(t, "SEGRELAY_BITRATE_PERCENT", 25)) / 100}
-	options.JoinLimit, options.UsesTLS = load.ViewerCount/3+20, options.Seed%4 != 0
-	load.SecondStream, load.UsesParts = "studio", options.Seed%3 == 0
-	fmt.Printf("SEGRELAY_SEED=%d\n", options.Seed)
+	load := workload.Options{ViewerCount: int(readNumber(t, "SEGRELAY_VIEWERS", 200)), BitrateScale: float64(readNumber(t, "SEGRELAY_BITRATE_PERCENT", 100)) / 100}
+	options.JoinLimit, options.UsesTLS, options.UsesCDN = load.ViewerCount/3+20, options.Seed%4 != 0, options.Seed%3 == 0
+	source := sources[options.Seed%uint64(len(sources))]
+	load.SecondStream, load.Ingest, load.UsesParts = "studio", source.ingest, source.usesParts
+	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v\n", options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN)
 	report := runCheck(t, options, load, func(injector *harness.Injector) {
 		injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)))
 	})
@@ -87,10 +104,13 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 // runCheck loads a new cluster, calls injectFaults and validates the history. It
 // fails the test if a validator had nothing to check.
 func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload.Options, injectFaults func(*harness.Injector)) *validate.Report {
+	loadOptions.Stream = "final"
+	if loadOptions.Ingest == workload.IngestPull {
+		clusterOptions.PulledStream = loadOptions.Stream
+	}
 	cluster, directory := startCluster(t, clusterOptions)
 	loadOptions.Seed, loadOptions.Nodes, loadOptions.Publishers = clusterOptions.Seed, cluster.Nodes, cluster.Publishers
-	loadOptions.Stream, loadOptions.GetReceivedBytes = "final", cluster.GetReceivedBytes
-	loadOptions.TLS = cluster.ClientTLS
+	loadOptions.TLS, loadOptions.CDN, loadOptions.GetReceivedBytes = cluster.ClientTLS, cluster.CDN, cluster.GetReceivedBytes
 	load := workload.Start(loadOptions, cluster.Recorder)
 	injector := harness.NewInjector(cluster, load, loadOptions.BitrateScale)
 	injector.WarmUp()
@@ -100,6 +120,9 @@ func runCheck(t *testing.T, clusterOptions harness.Options, loadOptions workload
 	load.Stop()
 
 	recorded := cluster.Recorder.Snapshot()
+	if !isLongMode {
+		recorded.DeclareMachinePauses(machinePauseDuration)
+	}
 	if err := recorded.Write(filepath.Join(directory, "history.json.gz")); err != nil {
 		t.Error(err)
 	}

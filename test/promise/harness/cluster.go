@@ -3,6 +3,8 @@
 package harness
 
 import (
+	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -36,6 +38,10 @@ type Options struct {
 	UsesTLS bool
 	// AdmitsByLimitOnly turns the edges' measure_saturation off.
 	AdmitsByLimitOnly bool
+	// PulledStream, unless empty, is the stream that each publisher pulls from its PullAddress.
+	PulledStream string
+	// UsesCDN gives the edges Cluster.CDN as their overflow.
+	UsesCDN bool
 }
 
 // Cluster is a running cluster whose peer traffic passes through fault proxies.
@@ -45,6 +51,8 @@ type Cluster struct {
 	Publishers []workload.Publisher
 	// ClientTLS trusts the edges' certificate. It is nil without Options.UsesTLS.
 	ClientTLS *tls.Config
+	// CDN is nil without Options.UsesCDN.
+	CDN *workload.CDN
 
 	options   Options
 	network   *network
@@ -58,6 +66,9 @@ const (
 	firstPort      = 9000
 	portBlockSize  = 100
 	portBlockCount = 10
+	// The lock is followed by the ports of two publishers, the CDN and the nodes.
+	publisherPortCount = 3
+	cdnPortOffset      = 1 + 2*publisherPortCount
 )
 
 // StartCluster starts every process and waits until all are ready. The caller
@@ -80,7 +91,10 @@ func (c *Cluster) start() error {
 	arguments := []string{"init", "--dir", c.options.Directory, "--origins", "2",
 		"--shields", strconv.Itoa(c.options.ShieldCount), "--regionals", strconv.Itoa(c.options.RegionalCount),
 		"--edges", strconv.Itoa(c.options.EdgeCount), "--max-viewers", strconv.Itoa(c.options.JoinLimit),
-		"--base-port", strconv.Itoa(basePort + 3)}
+		"--base-port", strconv.Itoa(basePort + cdnPortOffset + 1)}
+	if c.options.UsesCDN {
+		c.CDN = &workload.CDN{Address: formatAddress(basePort + cdnPortOffset), Token: cryptorand.Text()}
+	}
 	if c.options.UsesTLS {
 		certificatePath := filepath.Join(c.options.Directory, "viewer.pem")
 		if c.ClientTLS, err = writeCertificate(certificatePath); err != nil {
@@ -105,11 +119,8 @@ func (c *Cluster) start() error {
 	for _, node := range c.Nodes {
 		err = errors.Join(err, c.addProcess(configPath, node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name))
 	}
-	for number := 1; number <= 2; number++ {
-		address := fmt.Sprint("127.0.0.1:", basePort+number)
-		publisher := workload.Publisher{Name: fmt.Sprint("publisher-", number), URL: "http://" + address}
-		c.Publishers = append(c.Publishers, publisher)
-		err = errors.Join(err, c.addProcess(configPath, publisher.Name, publisher.URL+"/v1/status", "publish", "--listen", address))
+	for index := range 2 {
+		err = errors.Join(err, c.addPublisher(configPath, basePort+1+index*publisherPortCount))
 	}
 	if err != nil {
 		return err
@@ -125,13 +136,29 @@ func (c *Cluster) start() error {
 	return nil
 }
 
+func formatAddress(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// addPublisher adds a publisher that uses publisherPortCount ports from port up. SRT uses the number of RTMP's, in UDP.
+func (c *Cluster) addPublisher(configPath string, port int) error {
+	publisher := workload.Publisher{
+		Name: fmt.Sprint("publisher-", len(c.Publishers)+1), URL: "http://" + formatAddress(port),
+		RTMPAddress: formatAddress(port + 1), SRTAddress: formatAddress(port + 1), PullAddress: formatAddress(port + 2),
+	}
+	c.Publishers = append(c.Publishers, publisher)
+	arguments := []string{"publish", "--listen", formatAddress(port), "--rtmp-listen", publisher.RTMPAddress, "--srt-listen", publisher.SRTAddress}
+	if stream := c.options.PulledStream; stream != "" {
+		arguments = append(arguments, "--pull", stream+"="+publisher.FormatPullURL(stream))
+	}
+	return c.addProcess(configPath, publisher.Name, publisher.URL+"/v1/status", arguments...)
+}
+
 // reservePorts locks a block whose ports are all free and returns its first port.
 func (c *Cluster) reservePorts() (int, error) {
 	for _, blockIndex := range rand.Perm(portBlockCount) {
 		basePort := firstPort + blockIndex*portBlockSize
 		var listeners []net.Listener
 		for port := basePort; port < basePort+portBlockSize; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			listener, err := net.Listen("tcp", formatAddress(port))
 			if err != nil {
 				break
 			}
@@ -186,6 +213,9 @@ func editClusterFile(sourcePath, targetPath string, edit func(*clusterFile) erro
 // applyOptions sets the options for which `segrelay init` has no flag.
 func (c *Cluster) applyOptions(file *clusterFile) error {
 	file.Rest["viewer"].(map[string]any)["measure_saturation"] = !c.options.AdmitsByLimitOnly
+	if c.CDN != nil {
+		file.Rest["cdn"] = map[string]any{"url": "http://" + c.CDN.Address, "token_sha256": []string{fmt.Sprintf("%x", sha256.Sum256([]byte(c.CDN.Token)))}}
+	}
 	if c.options.ZoneCount == 0 {
 		return nil
 	}

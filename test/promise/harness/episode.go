@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -75,7 +76,7 @@ func (i *Injector) drawEpisode() Episode {
 		(*Injector).RestartEncoder, (*Injector).RestartEncoder, (*Injector).FailPublisher, (*Injector).FailPublisher,
 		(*Injector).OverloadEdges, (*Injector).CutPower, (*Injector).ReplaceOrigins, (*Injector).FailMany,
 		(*Injector).FailMany, (*Injector).RestartEncoderRepeatedly, (*Injector).RestartAllNodes, (*Injector).SplitNetwork,
-		(*Injector).DegradeEncoder, (*Injector).DegradeEncoder, (*Injector).FailZone, (*Injector).FailEdgesInTurn)
+		(*Injector).DegradeEncoder, (*Injector).DegradeEncoder, (*Injector).FailZone, (*Injector).FailEdgesInTurn, (*Injector).NarrowLink)
 }
 
 // WarmUp waits for a loaded cluster and takes the first snapshot of each disk.
@@ -138,6 +139,13 @@ func (i *Injector) drawFaultDuration() time.Duration {
 		return i.drawDuration(300*time.Millisecond, 3*time.Second)
 	}
 	return i.drawDuration(7*time.Second, 9*time.Second)
+}
+
+// NarrowLink leaves one node 35 to 90% of the streams' rate for 20 s. It falls behind so slowly
+// that a shorter fault would end before a missing reaction breaks P5.
+func (i *Injector) NarrowLink() {
+	rate := i.workload.ComputeBytesPerSecond() * (35 + i.random.IntN(56)) / 100
+	i.impairLinks(history.FaultSlow, choose(i.random, i.cluster.Nodes...).Name, fmt.Sprint(rate, " bytes/s"), Condition{BytesPerSecond: rate}, 20*time.Second)()
 }
 
 // RestartEncoder pauses, terminates or kills the active encoder. The standby
@@ -220,10 +228,10 @@ func (i *Injector) runWhileFull(duration time.Duration, fault step) {
 	runTogether(func() { i.workload.Overload(i.cluster.options.JoinLimit, duration) }, delayStep(i.drawDuration(4*time.Second, 5*time.Second), fault))
 }
 
-// FailZone kills or pauses every edge of one zone while the edges are full.
+// FailZone kills, pauses or cuts off every edge of one zone while the edges are full.
 func (i *Injector) FailZone() {
 	edges := i.cluster.listTier(history.TierEdge)
-	zone, kind := i.findNode(choose(i.random, edges...)).Zone, choose(i.random, history.FaultKill, history.FaultPause)
+	zone, kind := i.findNode(choose(i.random, edges...)).Zone, choose(i.random, history.FaultKill, history.FaultPause, history.FaultPartition)
 	var steps []step
 	for _, name := range edges {
 		if i.findNode(name).Zone == zone {

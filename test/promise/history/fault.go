@@ -36,6 +36,9 @@ const (
 	FaultUnknown FaultKind = "unknown"
 )
 
+// DetailWithoutAudio is the Fault.Detail of an encoder that loses its audio.
+const DetailWithoutAudio = "without audio"
+
 // Fault is one injected fault. It ends when its cause has been removed and,
 // after a restart, the target reports ready.
 type Fault struct {
@@ -86,4 +89,14 @@ func (h *History) ApplyFaultLog(text string) error {
 	}
 	h.Faults = faults
 	return nil
+}
+
+// DeclareMachinePauses records each stall of the recorder of at least minimumDuration as a pause
+// of every process, which it is if the cluster and the encoders share the recorder's CPUs.
+func (h *History) DeclareMachinePauses(minimumDuration time.Duration) {
+	for _, stall := range h.RecorderStalls {
+		if stall.End-stall.Start >= minimumDuration {
+			h.Faults = append(h.Faults, Fault{Interval: stall, Kind: FaultOutage, Detail: "machine paused"}, Fault{Interval: stall, Kind: FaultUnknown})
+		}
+	}
 }

@@ -36,13 +36,20 @@ type History struct {
 	// Exclusive is true if the cluster carried only the recorded streams and
 	// started empty, so that its counters can be compared with Uploads.
 	Exclusive bool
+	// HasCDN is true if the edges know the workload's cache as their CDN.
+	HasCDN bool
 
 	Nodes   []Node
 	Uploads []Upload
 	// Parts holds the uploaded parts. Index is that of their segment.
-	Parts     []Upload
-	Sessions  []Session
-	Exchanges []Exchange
+	Parts []Upload
+	// Frames holds what was sent by RTMP, SRT or streamed fMP4. Uploads and Parts then hold
+	// the frames' ranges, and PackagedFiles each distinct body that a client received.
+	Frames        []Frame
+	PackagedFiles []PackagedFile
+	Handshakes    []Handshake
+	Sessions      []Session
+	Exchanges     []Exchange
 	// Playlists holds each distinct media playlist body once.
 	Playlists        []string
 	PublisherSamples []PublisherSample
@@ -51,7 +58,7 @@ type History struct {
 	Faults           []Fault
 	Incidents        []Incident
 	// RecorderStalls lists when the recording process itself was not scheduled.
-	// They explain a delay; they never excuse one.
+	// They excuse nothing, unless DeclareMachinePauses is called.
 	RecorderStalls []Interval
 }
 
@@ -80,6 +87,9 @@ const (
 	TierRegional = "regional"
 	TierEdge     = "edge"
 )
+
+// CDNNode is the Exchange.Node of a request to the workload's own cache.
+const CDNNode = "cdn"
 
 // ListTier returns the names of the nodes of tier.
 func ListTier(nodes []Node, tier string) []string {
@@ -149,6 +159,9 @@ type Upload struct {
 	Start, End time.Duration
 	// Accepted is true if the segment and its playlist both got a 2xx status.
 	Accepted bool
+	// IsUnacknowledged is true if Accepted means only that the media was offered: it was
+	// written to a connection, or stored on the server from which the publisher pulls.
+	IsUnacknowledged bool `json:",omitempty"`
 }
 
 // Role says why a client makes requests.
@@ -159,6 +172,8 @@ const (
 	RoleViewer Role = "viewer"
 	// RoleProbe fetches URIs from one node as soon as that node lists them.
 	RoleProbe Role = "probe"
+	// RoleCache is a probe that uses /cdn/.
+	RoleCache Role = "cache"
 	// RoleSlowReader reads segments more slowly than they are produced.
 	RoleSlowReader Role = "slow-reader"
 	// RoleAudit fetches a saved segment from a node whose playlist has reached it.
@@ -173,10 +188,12 @@ const (
 // has one Session and one client for each kind of media that it plays.
 type Session struct {
 	Interval
-	Client    string
-	Stream    string
-	Kind      Kind
-	Home      string
+	Client string
+	Stream string
+	Kind   Kind
+	Home   string
+	// Zone is the zone that the viewer named, or else that of the edge which it asked first.
+	Zone      string
 	UsesParts bool
 	// PollInterval is 0 for a viewer that uses blocking reloads.
 	PollInterval time.Duration
@@ -231,8 +248,10 @@ type Exchange struct {
 	BackupNode string `json:",omitempty"`
 	// ListsSubtitles is true if a join returned a subtitle rendition.
 	ListsSubtitles bool `json:",omitempty"`
-	// SwitchHeld is true if the response has "Segrelay-Reason: switch-held".
-	SwitchHeld bool `json:",omitempty"`
+	// Reason is the Segrelay-Reason header.
+	Reason string `json:",omitempty"`
+	// SharedLifetime is how long a shared cache may keep the response. It is set only for RoleCache.
+	SharedLifetime time.Duration `json:",omitempty"`
 	// CloseDelimited is true if only the end of the connection framed the body.
 	CloseDelimited bool `json:",omitempty"`
 	// PlaylistIndex indexes History.Playlists for a successful playlist request.
@@ -242,12 +261,33 @@ type Exchange struct {
 // Succeeded reports whether the response was complete and had status 200.
 func (e *Exchange) Succeeded() bool { return e.Error == "" && e.Status == 200 }
 
+// The values of Exchange.Reason with which an edge refuses one rendition but not the session.
+const (
+	ReasonSwitchHeld = "switch-held"
+	ReasonStepDown   = "step-down"
+)
+
+// IsRenditionRefused reports whether the edge told the client to play a lower rendition.
+func (e *Exchange) IsRenditionRefused() bool {
+	return e.Reason == ReasonSwitchHeld || e.Reason == ReasonStepDown
+}
+
+// IsRouted reports whether e is a request for /join, or a join to which a redirect led.
+func (e *Exchange) IsRouted() bool { return e.Resource == ResourceRedirect || e.RedirectCount > 0 }
+
 // IsTimeout reports whether the client gave up waiting.
 func (e *Exchange) IsTimeout() bool { return strings.HasSuffix(e.Error, "timeout") }
 
 func (e *Exchange) String() string {
 	return fmt.Sprintf("%s requested %s %s %s from %s at %.3fs: status %d %s%s after %.3fs",
 		e.Client, e.Resource, e.Track, e.URI, e.Node, e.Start.Seconds(), e.Status, e.Message, e.Error, (e.End - e.Start).Seconds())
+}
+
+// Handshake is a TLS handshake in which the client offered a session ticket of any edge.
+type Handshake struct {
+	At        time.Duration
+	Node      string
+	IsResumed bool
 }
 
 // PublisherSample is one rendition in one answer of a publisher's /v1/status.

@@ -32,18 +32,19 @@ type checkFlags struct {
 }
 
 type runCommand struct {
-	Topology     string        `required:"" type:"existingfile" help:"Output of 'segrelay topology --json', or the part of it to observe. It must hold every edge."`
-	Publisher    []string      `required:"" help:"Base URL of a publisher. A second one gets the standby encoder. They are named publisher-1 and publisher-2."`
-	Duration     time.Duration `default:"2m" help:"Length of the broadcast. Remove all faults 15 s before its end."`
-	Viewers      int           `default:"100" help:"Number of viewers."`
-	BitrateScale float64       `default:"1" help:"Factor on the bitrates of 0.8, 1.6, 3 and 6 Mbps."`
-	Stream       string        `help:"Name of a stream that has not been used before (default: promise-SEED)."`
-	Seed         uint64        `help:"Seed of the segments and the viewers' behaviour (default: random)."`
-	Parts        bool          `help:"Push EXT-X-PART, and let some of the viewers play parts."`
-	JoinLimit    int           `help:"The edges' max_viewers. If set, a crowd overloads the edges for 12 s in the middle of the run."`
-	IngestToken  string        `env:"SEGRELAY_INGEST_TOKEN" help:"Bearer token for the publishers."`
-	CAFile       string        `name:"ca-file" type:"existingfile" help:"PEM certificates to trust for HTTPS."`
-	Output       string        `default:"history.json.gz" type:"path" help:"Where to write the history."`
+	Topology     string          `required:"" type:"existingfile" help:"Output of 'segrelay topology --json', or the part of it to observe. It must hold every edge."`
+	Publisher    []string        `required:"" help:"Base URL of a publisher. A second one gets the standby encoder. They are named publisher-1 and publisher-2."`
+	Duration     time.Duration   `default:"2m" help:"Length of the broadcast. Remove all faults 15 s before its end."`
+	Viewers      int             `default:"100" help:"Number of viewers."`
+	BitrateScale float64         `default:"1" help:"Factor on the bitrates of 0.8, 1.6, 3 and 6 Mbps."`
+	Stream       string          `help:"Name of a stream that has not been used before (default: promise-SEED)."`
+	Seed         uint64          `help:"Seed of the segments and the viewers' behaviour (default: random)."`
+	Parts        bool            `help:"Push EXT-X-PART, and let some of the viewers play parts."`
+	Ingest       workload.Ingest `enum:"push,fmp4" default:"push" help:"Send HLS (push) or one streamed fMP4 per variant (fmp4)."`
+	JoinLimit    int             `help:"The edges' max_viewers. If set, a crowd overloads the edges for 12 s in the middle of the run."`
+	IngestToken  string          `env:"SEGRELAY_INGEST_TOKEN" help:"Bearer token for the publishers."`
+	CAFile       string          `name:"ca-file" type:"existingfile" help:"PEM certificates to trust for HTTPS."`
+	Output       string          `default:"history.json.gz" type:"path" help:"Where to write the history."`
 	checkFlags
 }
 
@@ -93,7 +94,7 @@ func (c *runCommand) Run() error {
 }
 
 func (c *runCommand) buildOptions() (workload.Options, error) {
-	options := workload.Options{Seed: c.Seed, Stream: c.Stream, ViewerCount: c.Viewers, BitrateScale: c.BitrateScale, IngestToken: c.IngestToken, UsesParts: c.Parts}
+	options := workload.Options{Seed: c.Seed, Stream: c.Stream, ViewerCount: c.Viewers, BitrateScale: c.BitrateScale, IngestToken: c.IngestToken, UsesParts: c.Parts, Ingest: c.Ingest}
 	if options.Seed == 0 {
 		options.Seed = uint64(rand.Uint32())
 	}

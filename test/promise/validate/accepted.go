@@ -50,6 +50,8 @@ func validateAcceptedUploads(x *index, result *Result) {
 			switch {
 			case !isAccounted && x.mayBeLostInCrash(upload):
 				result.CheckCounts["(exempt: crash)"]++
+			case !isAccounted && upload.IsUnacknowledged && x.mayBeStopped(upload.Publisher, upload.Start-recoveryAllowance, upload.End+spoolTimeout):
+				result.CheckCounts["(exempt: not received)"]++
 			case !isAccounted && x.mayHaveMissedReport(upload):
 				result.CheckCounts["(exempt: list overflow)"]++
 			default:
@@ -100,6 +102,9 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 // the newest that the publisher had assigned before upload.
 func (r lossReport) matchesUpload(upload *history.Upload, sealedMSN int64) bool {
 	stem := strings.TrimSuffix(upload.Path, path.Ext(upload.Path)) + "."
+	if upload.Path == "" {
+		stem = "rendition " + upload.Rendition // Frames have no file name.
+	}
 	return r.Publisher == upload.Publisher && followsUpload(r.At, upload) && (r.msn > sealedMSN || strings.Contains(r.Message, stem))
 }
 

@@ -21,6 +21,8 @@ type index struct {
 	uploadsByContent map[history.Content]*history.Upload
 	partsByContent   map[history.Content]*history.Upload
 	listedParts      map[fileKey]*listedPart
+	// framesByUpload holds the frames of each file that a publisher cut.
+	framesByUpload map[*history.Upload]*packagedFrames
 	// isReceived holds the segments that any client received.
 	isReceived map[*history.Upload]bool
 	// streamsByPublisher holds the streams that each publisher's encoders sent.
@@ -65,6 +67,11 @@ func buildIndex(h *history.History) *index {
 		}
 		x.streamsByPublisher[upload.Publisher][upload.Stream] = true
 	}
+	x.partsByContent = map[history.Content]*history.Upload{}
+	for i, part := range h.Parts {
+		x.partsByContent[part.Content] = &h.Parts[i]
+	}
+	x.indexPackagedFiles()
 	for _, text := range h.Playlists {
 		media, _ := hls.ParseMedia(text) // validateListings reports the error.
 		x.playlists = append(x.playlists, media)
@@ -80,6 +87,7 @@ func buildIndex(h *history.History) *index {
 			found.upload = x.getSegmentUpload(exchange)
 		}
 	}
+	x.markReceivedFrames()
 	x.indexParts()
 	x.deliveries = x.listDeliveries()
 	return x
@@ -179,9 +187,11 @@ func (x *index) mayBeDraining(node string, start, end time.Duration) bool {
 	})
 }
 
-// mayHaveFailed reports whether process may have had any fault in [start, end].
+// mayHaveFailed reports whether process may have had any fault in [start, end]. The CDN depends on every edge.
 func (x *index) mayHaveFailed(process string, start, end time.Duration) bool {
-	return x.hasFault(start, end, func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown || fault.Target == process })
+	return x.hasFault(start, end, func(fault history.Fault) bool {
+		return fault.Kind == history.FaultUnknown || fault.Target == process || process == history.CDNNode && x.isEdgeFault(fault)
+	})
 }
 
 // isIngestFault reports whether fault may interrupt an encoder or a publisher of

@@ -21,6 +21,7 @@ func validateOrder(x *index, result *Result) {
 	}
 	validateStableEntries(x, result)
 	validateParts(x, result)
+	validateFrames(x, result)
 	for _, track := range x.listTracks() {
 		validateContentOrder(x, result, track)
 		validateAlignment(x, result, track)
@@ -94,7 +95,7 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 		key := source{exchange.Node, exchange.Track}
 		previous := previousBySource[key]
 		previousBySource[key] = exchange
-		if previous == nil {
+		if previous == nil || exchange.Node == history.CDNNode { // A cache may answer with an older playlist.
 			continue
 		}
 		earlier := x.getMedia(previous)
@@ -203,9 +204,7 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 			continue
 		}
 		if newest := newestByPublisher[upload.Publisher]; newest != nil {
-			// A new writer closes an interrupted segment, and can resume only at its keyframe.
-			isResumed := newest.IsPrefix && upload.Captured.Start == newest.Captured.Start
-			result.require("content-order", upload.Captured.Start > newest.Captured.Start || isResumed, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
+			result.require("content-order", upload.Captured.Start > newest.Captured.Start, at, "%s MSN %d is %v, after %v", track, msn, uploadName{upload}, uploadName{newest})
 		}
 		newestByPublisher[upload.Publisher] = upload
 		if previous != nil && previous.upload.Publisher != upload.Publisher && !x.hasOutage(previous.listing.End-recoveryAllowance, at) {
@@ -216,7 +215,9 @@ func validateContentOrder(x *index, result *Result, track history.Track) {
 		if previous != nil && previous.entry.MSN+1 == msn && previous.hasSequence && found.hasSequence {
 			isContinuous := !previous.upload.IsPrefix && isSameRun(upload, previous.upload) && upload.Index == previous.upload.Index+1
 			increase := int64(found.entry.DiscontinuitySequence - previous.entry.DiscontinuitySequence)
-			result.require("one-discontinuity", increase == 0 && isContinuous || increase > 0 && x.areSequencesUsed(track.Stream, previous, found), at,
+			// Where frames are missing, the picture freezes on the same timeline, which frame-times checks.
+			sharesTimeline := isContinuous || x.framesByUpload[upload] != nil && isSameRun(upload, previous.upload)
+			result.require("one-discontinuity", increase == 0 && sharesTimeline || increase > 0 && x.areSequencesUsed(track.Stream, previous, found), at,
 				"%s MSN %d is %v after %v, and the discontinuity sequence rises by %d", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)
 			result.require("nothing-dropped", isContinuous && increase == 0 || x.hasIngestFault(track.Stream, previous.upload.Start-ingestMargin, at), at,
 				"%s MSN %d is %v after %v with %d discontinuities, but no encoder or publisher failed", track, msn, uploadName{upload}, uploadName{previous.upload}, increase)

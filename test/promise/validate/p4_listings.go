@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -27,7 +28,7 @@ func validateListings(x *index, result *Result) {
 				}
 				result.require("well-formed", err == nil, exchange.End, "%v: %v", exchange, err)
 			case history.ResourceSegment, history.ResourcePart, history.ResourceInitialization:
-				if listing != nil && (exchange.Role == history.RoleProbe || exchange.Role == history.RoleViewer) && !x.isExemptFromListing(listing, exchange) {
+				if listing != nil && slices.Contains([]history.Role{history.RoleProbe, history.RoleCache, history.RoleViewer}, exchange.Role) && !x.isExemptFromListing(listing, exchange) {
 					result.require("deliverable", exchange.Succeeded(), exchange.End, "%v: the node listed it at %.3fs", exchange, listing.End.Seconds())
 				}
 			}
@@ -55,9 +56,6 @@ func validateSubtitlesListed(x *index, result *Result) {
 // isExemptFromListing reports whether the node may fail exchange although it
 // listed the URI in listing.
 func (x *index) isExemptFromListing(listing, exchange *history.Exchange) bool {
-	if exchange.SwitchHeld {
-		return true // validateAdmission checks that it was a switch to a higher rendition.
-	}
 	// A node that answers at all is running, so only a restart excuses a status.
 	if exchange.Error == "" {
 		return x.hasFault(listing.Start, exchange.End, func(fault history.Fault) bool {

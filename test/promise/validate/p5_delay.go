@@ -23,6 +23,18 @@ type delivery struct {
 
 func (d delivery) getEnd() time.Duration { return d.ingestedAt + d.delay }
 
+func (d delivery) usesCDN() bool {
+	return d.session.Home == history.CDNNode || d.receipt != nil && d.receipt.Node == history.CDNNode
+}
+
+// getPollDelay returns what polling adds to the delay, in the viewer and in a cache.
+func (d delivery) getPollDelay() time.Duration {
+	if d.session.PollInterval > 0 && d.usesCDN() {
+		return d.session.PollInterval + polledPlaylistLifetime
+	}
+	return d.session.PollInterval
+}
+
 // listDeliveries measures against what the encoders sent, not against what the
 // cluster published, so that a stream that freezes anywhere counts as late.
 func (x *index) listDeliveries() []delivery {
@@ -130,7 +142,9 @@ func validateTakeovers(x *index, result *Result, rule string, timeout time.Durat
 			isStandbyFailing := x.hasFault(fault.Start, deadline, func(other history.Fault) bool {
 				return other.Target != fault.Target && x.isIngestFault(other, track.Stream)
 			})
-			if track.GetKind() != history.KindSubtitles && x.hasStandby(track.Stream) && !isStandbyFailing {
+			// The lease counts renditions, so it outlasts the loss of audio that is within the variants.
+			keepsRenditions := fault.Detail == history.DetailWithoutAudio && x.published[history.Track{Stream: track.Stream, Rendition: string(history.KindAudio)}] == nil
+			if track.GetKind() != history.KindSubtitles && x.hasStandby(track.Stream) && !isStandbyFailing && !keepsRenditions {
 				result.require(rule, x.findNewestPublisher(track, deadline) != fault.Target, deadline,
 					"%s still comes from %s, %v after the start of: %v", track, fault.Target, timeout, fault)
 			}

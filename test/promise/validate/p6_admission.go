@@ -23,14 +23,14 @@ func validateAdmission(x *index, result *Result) {
 			case exchange.Role != history.RoleViewer || exchange.Error != "":
 			case exchange.Resource == history.ResourceJoin || exchange.Resource == history.ResourceRedirect:
 				validateJoin(x, result, exchange)
-			case exchange.SwitchHeld:
-				result.require("watching-not-refused", played != nil && averageSizes[exchange.Track] > averageSizes[played.Track], exchange.End,
-					"%v: refused as a switch, but the viewer's last segment was: %v", exchange, played)
-			case !x.mayBeUnavailable(exchange) || exchange.Status != http.StatusServiceUnavailable || exchange.RetryAfter != "":
-				// A 400 answers a blocking reload that is too far ahead, and a 404 is a matter of P4.
-				isRefusal := exchange.Status == http.StatusForbidden || exchange.Status == http.StatusGone || exchange.Status == http.StatusTooManyRequests ||
-					exchange.Status == http.StatusServiceUnavailable && !x.mayBeReloadTimeout(exchange)
-				result.require("watching-not-refused", !isRefusal, exchange.End, "%v: the viewer was already watching", exchange)
+			case exchange.IsRenditionRefused():
+				// Players change rendition, instead of stopping, on a 410 for a video playlist.
+				hasAlternative := exchange.Status == http.StatusGone && exchange.Resource == history.ResourcePlaylist && hasLowerVariant(averageSizes, exchange.Track)
+				isSwitch := played == nil || averageSizes[exchange.Track] > averageSizes[played.Track]
+				result.require("watching-not-refused", hasAlternative && (isSwitch || exchange.Reason == history.ReasonStepDown), exchange.End,
+					"%v: refused as %s, and the viewer's last segment was: %v", exchange, exchange.Reason, played)
+			default:
+				result.require("watching-not-refused", !x.isRefusal(exchange), exchange.End, "%v: the viewer was already watching", exchange)
 			}
 			if exchange.Resource.IsPlayable() && exchange.Succeeded() {
 				played = exchange
@@ -39,7 +39,7 @@ func validateAdmission(x *index, result *Result) {
 	}
 	for _, d := range x.deliveries {
 		if x.hasOverload(d.ingestedAt, d.getEnd()) && x.isTolerated(d) && !x.isDisplaced(d) {
-			requireDelay(result, "no-stall", d, stallDelay+d.session.PollInterval)
+			requireDelay(result, "no-stall", d, stallDelay+d.getPollDelay())
 		}
 	}
 	validateJoinLimit(x, result)
@@ -47,14 +47,48 @@ func validateAdmission(x *index, result *Result) {
 
 func validateJoin(x *index, result *Result, exchange *history.Exchange) {
 	// A join that asks an edge directly is redirected only if that edge is draining.
-	isRouted := exchange.Resource == history.ResourceRedirect || exchange.RedirectCount > 0
-	isRedirected := exchange.Status == http.StatusFound && (isRouted || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
+	isRedirected := exchange.Status == http.StatusFound && (exchange.IsRouted() || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
 	if exchange.Status == http.StatusOK || isRedirected || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
 		return
 	}
 	seconds, err := strconv.Atoi(exchange.RetryAfter)
 	result.require("refusal-form", exchange.Status == http.StatusServiceUnavailable && err == nil && seconds > 0, exchange.End,
 		"%v: expected 503 with a positive Retry-After, got Retry-After %q", exchange, exchange.RetryAfter)
+}
+
+// isRefusal reports whether the edge refused exchange for another reason than its own failure.
+// A 400 answers a blocking reload that is too far ahead, and a 404 is a matter of P4.
+func (x *index) isRefusal(exchange *history.Exchange) bool {
+	if exchange.Status == http.StatusServiceUnavailable {
+		isFailing := x.mayBeUnavailable(exchange) && exchange.RetryAfter == ""
+		return !isFailing && !x.mayBeReloadTimeout(exchange)
+	}
+	return exchange.Status == http.StatusForbidden || exchange.Status == http.StatusGone || exchange.Status == http.StatusTooManyRequests
+}
+
+// hasLowerVariant reports whether track is a video rendition above the lowest of its stream.
+func hasLowerVariant(averageSizes map[history.Track]int64, track history.Track) bool {
+	for other, size := range averageSizes {
+		if sharesNumbers(track, other) && size < averageSizes[track] {
+			return true
+		}
+	}
+	return false
+}
+
+// validateStepDownCauses checks that a viewer is stepped down only after its edge's link was slowed.
+// It is a target, because an edge also loses capacity when other processes take its CPU time.
+func validateStepDownCauses(x *index, result *Result) {
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		takesCapacity := func(fault history.Fault) bool {
+			return fault.Kind == history.FaultUnknown || fault.Kind == history.FaultSlow && fault.AffectsClients && fault.Target == exchange.Node
+		}
+		if exchange.Role == history.RoleViewer && exchange.Resource == history.ResourcePlaylist {
+			result.require("step-down-has-cause", exchange.Reason != history.ReasonStepDown || x.hasFault(exchange.Start-sessionTimeout, exchange.End, takesCapacity),
+				exchange.End, "%v: no fault took capacity from the edge", exchange)
+		}
+	}
 }
 
 // mayBeUnavailable reports whether the edge of exchange may be answering 503
@@ -95,7 +129,7 @@ func validateJoinLimit(x *index, result *Result) {
 	}
 	viewerCounts := map[edgeSecond]int{}
 	for _, session := range x.Sessions {
-		if session.Kind != history.KindVideo {
+		if session.Kind != history.KindVideo || session.Home == history.CDNNode {
 			continue
 		}
 		end := session.End

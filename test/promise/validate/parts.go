@@ -3,6 +3,7 @@ package validate
 import (
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/segrelay/segrelay/test/promise/history"
 	"github.com/segrelay/segrelay/test/promise/hls"
@@ -22,12 +23,9 @@ type listedPart struct {
 	upload *history.Upload
 }
 
-// indexParts sets x.listedParts and x.partsByContent.
+// indexParts sets x.listedParts.
 func (x *index) indexParts() {
-	x.listedParts, x.partsByContent = map[fileKey]*listedPart{}, map[history.Content]*history.Upload{}
-	for i, part := range x.Parts {
-		x.partsByContent[part.Content] = &x.Parts[i]
-	}
+	x.listedParts = map[fileKey]*listedPart{}
 	for exchange, media := range x.iterateDistinctPlaylists {
 		for _, part := range media.Parts {
 			if key := (fileKey{exchange.Track, part.URI}); x.listedParts[key] == nil {
@@ -65,8 +63,9 @@ func validateParts(x *index, result *Result) {
 	validatePartListings(x, result)
 	for key, part := range x.listedParts {
 		if part.upload != nil {
-			expected := (part.upload.Captured.End - part.upload.Captured.Start).Seconds()
-			result.require("true-part", part.upload.PartCount == part.Index+1 && math.Abs(part.Duration-expected) < 0.001, part.listing.End,
+			expected := (part.upload.MediaTime.End - part.upload.MediaTime.Start).Seconds()
+			hasIndex := part.upload.PartCount == part.Index+1 || x.framesByUpload[part.upload] != nil // frame-order checks the latter.
+			result.require("true-part", hasIndex && math.Abs(part.Duration-expected) < 0.001, part.listing.End,
 				"%s lists %+v, which is part %d of %v and lasts %v s", part.listing.Node, part.Part, part.upload.PartCount-1, uploadName{part.upload}, expected)
 		}
 		validatePartIsKept(x, result, key.Track, part)
@@ -90,12 +89,27 @@ func validatePartIsKept(x *index, result *Result, track history.Track, part *lis
 		found := x.published[track][msn]
 		isKept := msn == part.MSN && !found.entry.Gap
 		if whole := found.upload; isKept && whole != nil {
-			isKept = part.Index < whole.PartCount && (part.upload == nil || isSameRun(part.upload, whole) && part.upload.Index == whole.Index)
+			isKept = x.containsPart(whole, part)
 		}
 		result.require("part-never-withdrawn", isKept || x.maySupersede(part, found.listing), found.listing.End,
 			"%s listed %s %+v at %.3fs, but the next segment is %+v: %v", part.listing.Node, track, part.Part, part.listing.End.Seconds(), found.entry, uploadName{found.upload})
 		return
 	}
+}
+
+// containsPart reports whether the segment whole contains part, as far as clients received it.
+func (x *index) containsPart(whole *history.Upload, part *listedPart) bool {
+	frames, partFrames := x.framesByUpload[whole], x.framesByUpload[part.upload]
+	if frames == nil {
+		return part.Index < whole.PartCount && (part.upload == nil || isSameRun(part.upload, whole) && part.upload.Index == whole.Index)
+	}
+	if partFrames == nil {
+		return true
+	}
+	contained := slices.Concat(frames.video, frames.audio)
+	isMissing := func(frame packagedFrame) bool { return !slices.Contains(contained, frame) }
+	startsSegment := part.upload.MediaTime.Start == whole.MediaTime.Start
+	return startsSegment == (part.Index == 0) && !slices.ContainsFunc(slices.Concat(partFrames.video, partFrames.audio), isMissing)
 }
 
 // validatePartListings checks that all playlists agree on each part, and that a hint names a later part.
@@ -106,11 +120,14 @@ func validatePartListings(x *index, result *Result) {
 	}
 	firstParts, isSuperseded := map[positionKey]*listedPart{}, map[positionKey]bool{}
 	for exchange, media := range x.iterateDistinctPlaylists {
-		for _, part := range media.Parts {
+		for index, part := range media.Parts {
 			result.require("part-target", part.Duration <= media.PartTarget, exchange.End, "%v: lists %+v, but PART-TARGET is %v", exchange, part, media.PartTarget)
 			key := positionKey{exchange.Track, part.Position}
 			if firstParts[key] == nil {
 				firstParts[key] = x.listedParts[fileKey{exchange.Track, part.URI}]
+				if part.Index > 0 {
+					validateFrameOrder(x, result, x.listedParts[fileKey{exchange.Track, media.Parts[index-1].URI}].upload, firstParts[key].upload, exchange)
+				}
 			}
 			first := firstParts[key]
 			isSuperseded[key] = isSuperseded[key] || part.URI != first.URI && x.maySupersede(first, exchange)

@@ -126,9 +126,54 @@ func TestRoutingRules(t *testing.T) {
 		{"the same zone", true, addResponse(history.ResourceJoin, http.StatusOK, "edge-2", 0)},
 		{"none", true, addResponse(history.ResourceJoin, http.StatusOK, "", 0)},
 	})
+	runRuleCases(t, "returns-to-zone", func(h testHistory) {
+		addZones(h)
+		h.addListing("edge-3", testTrack, "first.ts", 40*time.Second)
+		h.Sessions = []history.Session{{Client: h.getLastExchange().Client, Kind: history.KindVideo, Zone: "a"}}
+	}, []ruleCase{
+		{"away from a zone with room", true, func(testHistory) {}},
+		{"in its zone", false, func(h testHistory) { h.getLastExchange().Node = "edge-2" }},
+		{"away from a full zone", false, func(h testHistory) { h.JoinLimit = 1 }},
+		{"soon after a fault", false, func(h testHistory) { h.addFault(history.FaultKill, "edge-1", 20*time.Second, 30*time.Second) }},
+		{"long after a fault", true, func(h testHistory) { h.addFault(history.FaultKill, "edge-1", 12*time.Second, 15*time.Second) }},
+	})
 	runRuleCases(t, "join-stays-in-zone", addZones, []ruleCase{
 		{"the same zone", false, addResponse(history.ResourceRedirect, http.StatusFound, "edge-2", 0)},
 		{"another zone", true, addResponse(history.ResourceRedirect, http.StatusFound, "edge-3", 0)},
 		{"refused", true, addResponse(history.ResourceRedirect, http.StatusServiceUnavailable, "", 0)},
+	})
+}
+
+func TestRefusalOfOneRendition(t *testing.T) {
+	const playlist, stepDown, switchHeld = history.ResourcePlaylist, history.ReasonStepDown, history.ReasonSwitchHeld
+	addRequest := func(h testHistory, resource history.Resource, rendition string, status int, reason string) {
+		exchange := h.addExchange("edge-1", resource, status, 20*time.Second)
+		exchange.Client, exchange.Role, exchange.Rendition, exchange.Reason = "viewer", history.RoleViewer, rendition, reason
+	}
+	play720p := func(h testHistory) {
+		for rendition, size := range map[string]int64{"audio": 100, "360p": 800, "720p": 3000, "1080p": 12000} {
+			h.Uploads = append(h.Uploads, history.Upload{Track: history.Track{Stream: testTrack.Stream, Rendition: rendition}, Content: history.Content{Size: size}})
+		}
+		addRequest(h, history.ResourceSegment, "720p", http.StatusOK, "")
+	}
+	refuse := func(resource history.Resource, rendition string, status int, reason string) func(testHistory) {
+		return func(h testHistory) { addRequest(h, resource, rendition, status, reason) }
+	}
+	runRuleCases(t, "watching-not-refused", play720p, []ruleCase{
+		{"switch up held", false, refuse(playlist, "1080p", http.StatusGone, switchHeld)},
+		{"switch up held with 429", true, refuse(playlist, "1080p", http.StatusTooManyRequests, switchHeld)},
+		{"own rendition held", true, refuse(playlist, "720p", http.StatusGone, switchHeld)},
+		{"step down", false, refuse(playlist, "720p", http.StatusGone, stepDown)},
+		{"step down without its reason", true, refuse(playlist, "720p", http.StatusGone, "")},
+		{"step down on a segment", true, refuse(history.ResourceSegment, "720p", http.StatusGone, stepDown)},
+		{"step down from the lowest", true, refuse(playlist, "360p", http.StatusGone, stepDown)},
+		{"step down from audio", true, refuse(playlist, "audio", http.StatusGone, stepDown)},
+	})
+	runRuleCases(t, "step-down-has-cause", refuse(playlist, "720p", http.StatusGone, stepDown), []ruleCase{
+		{"overload", true, func(h testHistory) { h.addFault(history.FaultOverload, "", 15*time.Second, 25*time.Second) }},
+		{"slow link to the viewers", false, func(h testHistory) {
+			h.addFault(history.FaultSlow, "edge-1", 15*time.Second, 25*time.Second)
+			h.Faults[0].AffectsClients = true
+		}},
 	})
 }

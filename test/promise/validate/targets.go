@@ -22,13 +22,18 @@ func validateTargets(x *index, result *Result) {
 			continue
 		}
 		start := d.ingestedAt - history.SegmentDuration
+		// An encoder resumes at the next tick. Its first two segments then have no parts, and a cache may still hold a reload that timed out.
+		resumeDuration := history.TickDuration
+		if d.session.UsesParts || d.usesCDN() {
+			resumeDuration += 2 * history.SegmentDuration
+		}
 		rule, limit := "parent-fault-delay", parentFaultDelay
 		switch {
 		case !x.hasProcessFault(start, d.getEnd()):
 			rule = "healthy-delay"
 		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown }):
 			rule, limit = "unknown-fault-delay", max(edgeHangDelay, takeoverDelay)
-		case x.hasIngestFault(d.session.Stream, start-time.Second, d.getEnd()):
+		case x.hasIngestFault(d.session.Stream, start-resumeDuration, d.getEnd()):
 			rule, limit = "takeover-delay", takeoverDelay
 		case !x.hasFault(start, d.getEnd(), x.isEdgeFault) || !x.isDisplaced(d):
 		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return x.isEdgeFault(fault) && fault.Kind != history.FaultKill }):
@@ -39,9 +44,10 @@ func validateTargets(x *index, result *Result) {
 		if x.hasOverload(start, d.getEnd()) {
 			limit = max(limit, stallDelay) // The only target under overload is that nobody stalls.
 		}
-		requireDelay(result, rule, d, limit+d.session.PollInterval)
+		requireDelay(result, rule, d, limit+d.getPollDelay())
 	}
-	validateJoinZones(x, result)
+	validateZones(x, result)
+	validateStepDownCauses(x, result)
 	// A fault of an encoder takes effect at the next tick.
 	validateTakeovers(x, result, "takeover-time", history.TickDuration+maximumDelay)
 	for _, node := range x.Nodes {

@@ -12,6 +12,8 @@ import (
 // segments that the audited node does not list.
 type catalog struct {
 	recorder *history.Recorder
+	// packagedContents holds, as keys, the history.Content of each recorded history.PackagedFile.
+	packagedContents sync.Map
 
 	mu        sync.Mutex
 	playlists map[playlistKey]parsedPlaylist

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ const joinTimeout = 5 * time.Second
 // slowReaderBytesPerSecond keeps the sender's socket full at the highest rendition.
 const slowReaderBytesPerSecond = 300_000
 
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // timeouts limits the wait for a response's header, for the next bytes of its
 // body, and for the whole response.
 type timeouts struct{ playlistHeader, segmentHeader, stall, total time.Duration }
@@ -39,8 +42,8 @@ type client struct {
 	timeouts  timeouts
 	transport *http.Transport
 	buffer    []byte
-	// isSwitchHeld is true if the last response refused a switch to a higher rendition.
-	isSwitchHeld bool
+	// isRenditionRefused is true if the last response asked for a lower rendition.
+	isRenditionRefused bool
 }
 
 // newClient returns a client with a unique name. Over TLS, every second client
@@ -93,7 +96,7 @@ func (r *response) findRedirectURL(requestURL *url.URL) *url.URL {
 func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exchange) response {
 	recorder := c.workload.recorder
 	exchange.Client, exchange.Role, exchange.Node = c.name, c.role, c.workload.findNodeName(target)
-	exchange.Start, c.isSwitchHeld = recorder.Now(), false
+	exchange.Start, c.isRenditionRefused = recorder.Now(), false
 	result := response{Exchange: exchange}
 	if err := c.transfer(ctx, target, &result); err != nil {
 		result.Error = err.Error()
@@ -156,6 +159,9 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	if err != nil {
 		return err
 	}
+	if c.role == history.RoleCache {
+		setBearerToken(request, c.workload.options.CDN.Token)
+	}
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx) // The HTTP/2 transport returns only ctx.Err().
@@ -168,15 +174,22 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 	defer reply.Body.Close()
 	headerTimer.Stop()
 	result.Status, result.RetryAfter, result.location = reply.StatusCode, reply.Header.Get("Retry-After"), reply.Header.Get("Location")
-	result.SwitchHeld = reply.Header.Get("Segrelay-Reason") == "switch-held"
-	c.isSwitchHeld = result.SwitchHeld
+	result.Reason = reply.Header.Get("Segrelay-Reason")
+	c.isRenditionRefused = result.IsRenditionRefused()
+	if c.role == history.RoleCache {
+		result.SharedLifetime = parseSharedLifetime(reply.Header)
+	}
 	result.CloseDelimited = reply.ProtoMajor == 1 && reply.ContentLength < 0 && len(reply.TransferEncoding) == 0 && !reply.Uncompressed
 
 	digest := xxhash.New()
 	var destination io.Writer = digest
-	var body bytes.Buffer
-	if !isMedia || reply.StatusCode != http.StatusOK {
-		destination = io.MultiWriter(digest, &body)
+	body := bodyBuffers.Get().(*bytes.Buffer)
+	defer bodyBuffers.Put(body)
+	body.Reset()
+	isText := !isMedia || reply.StatusCode != http.StatusOK
+	isPackaged := !isText && result.Stream == c.workload.options.Stream && c.workload.options.Ingest.sendsFrames()
+	if isText || isPackaged {
+		destination = io.MultiWriter(digest, body)
 	}
 	stallTimer := time.AfterFunc(c.timeouts.stall, func() { cancel(errors.New("stall timeout")) })
 	defer stallTimer.Stop()
@@ -186,7 +199,12 @@ func (c *client) transfer(ctx context.Context, target *url.URL, result *response
 		}
 		stallTimer.Reset(c.timeouts.stall)
 	}}, reply.Body, c.buffer)
-	result.Digest, result.body = digest.Sum64(), body.Bytes()
+	result.Digest = digest.Sum64()
+	if isText {
+		result.body = bytes.Clone(body.Bytes())
+	} else if isPackaged && err == nil {
+		c.workload.catalog.addPackagedFile(result.Content, result.Resource, body.Bytes())
+	}
 	if reply.StatusCode != http.StatusOK {
 		result.Message = strings.TrimSpace(string(result.body[:min(len(result.body), 120)]))
 	}
@@ -259,6 +277,9 @@ func (w *Workload) findNodeName(target *url.URL) string {
 		if strings.HasSuffix(node.URL, "//"+target.Host) {
 			return node.Name
 		}
+	}
+	if w.options.CDN != nil && target.Host == w.options.CDN.Address {
+		return history.CDNNode
 	}
 	return target.Host
 }

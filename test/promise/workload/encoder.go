@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -47,7 +48,7 @@ const slowEncoderFactor = 1.7
 func (s EncoderState) endsRun() bool { return s == EncoderTerminated || s == EncoderKilled }
 
 func (s EncoderState) String() string {
-	return [...]string{"running", "paused", "terminated", "killed", "slow", "without variants", "without audio"}[s]
+	return [...]string{"running", "paused", "terminated", "killed", "slow", "without variants", history.DetailWithoutAudio}[s]
 }
 
 // SetEncoderState changes the state of every encoder of the named publisher. A
@@ -67,10 +68,12 @@ type encoder struct {
 	workload  *Workload
 	publisher Publisher
 	stream    stream
-	client    *http.Client
-	random    *rand.Rand
-	state     atomic.Int32
-	uploads   sync.WaitGroup
+	// baseURL is that of the publisher, or of the server from which it pulls.
+	baseURL string
+	client  *http.Client
+	random  *rand.Rand
+	state   atomic.Int32
+	uploads sync.WaitGroup
 	// acceptedParts maps a part's history.Content to whether its upload got a 2xx status.
 	acceptedParts sync.Map
 
@@ -82,20 +85,32 @@ type encoder struct {
 func newEncoder(w *Workload, publisher Publisher, stream stream) *encoder {
 	transport := w.newTransport()
 	transport.DisableKeepAlives = true
+	baseURL := publisher.URL
+	if stream.ingest == IngestPull {
+		baseURL = "http://" + publisher.PullAddress
+	}
 	return &encoder{
-		workload: w, publisher: publisher, stream: stream, random: w.newRandom(publisher.Name + stream.name),
+		workload: w, publisher: publisher, stream: stream, baseURL: baseURL, random: w.newRandom(publisher.Name + stream.name),
 		client: &http.Client{Transport: transport, Timeout: 15 * time.Second},
 	}
 }
 
-// run schedules, at every tick, the uploads that are due before the next one. It
-// begins tickOffset ticks from now.
-func (e *encoder) run(ctx context.Context, tickOffset int) {
+// iterateTicks waits for each tick and yields it, from tickOffset ticks from now until ctx ends.
+func (e *encoder) iterateTicks(ctx context.Context, tickOffset int) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		now := e.workload.recorder.Now().Truncate(history.TickDuration) + time.Duration(tickOffset)*history.TickDuration
+		for e.workload.sleepUntil(ctx, now) && yield(now) {
+			now += history.TickDuration
+		}
+	}
+}
+
+// sendFiles schedules, at every tick, the uploads that are due before the next one.
+func (e *encoder) sendFiles(ctx context.Context, tickOffset int) {
 	defer e.uploads.Wait()
 	// A rendition's parts are uploaded in order. Each channel closes when its rendition's last tick is done.
 	partUploads := map[int]chan struct{}{}
-	first := e.workload.recorder.Now().Truncate(history.TickDuration) + time.Duration(tickOffset)*history.TickDuration
-	for now := first; e.workload.sleepUntil(ctx, now); now += history.TickDuration {
+	for now := range e.iterateTicks(ctx, tickOffset) {
 		state := EncoderState(e.state.Load())
 		if e.timeline == nil {
 			if state != EncoderRunning || !e.startRun(ctx) {
@@ -155,10 +170,11 @@ func (e *encoder) startRun(ctx context.Context) bool {
 	return e.put(ctx, "master.m3u8", strings.NewReader(e.stream.formatMultivariantPlaylist(e.workload.options.BitrateScale)))
 }
 
-// uploadBatch uploads the new segments of batch in order. The playlist races the last one.
+// uploadBatch uploads the new segments of batch in order. The playlist races the last one,
+// unless the stream is pulled: a server must not list a file that it lacks.
 func (e *encoder) uploadBatch(ctx context.Context, rendition rendition, runNumber int, batch batch, state EncoderState, random *rand.Rand) {
 	playlist := e.stream.formatMediaPlaylist(rendition, batch.listed, batch.isLast && state == EncoderTerminated, e.workload.recorder.ToTime(0))
-	playlistAccepted := make(chan bool, 1)
+	uploadPlaylist := sync.OnceValue(func() bool { return e.put(ctx, rendition.name+"/index.m3u8", strings.NewReader(playlist)) })
 	var uploads []history.Upload
 	for index := batch.firstNewIndex; index < len(batch.listed); index++ {
 		segment := batch.listed[index]
@@ -170,17 +186,15 @@ func (e *encoder) uploadBatch(ctx context.Context, rendition rendition, runNumbe
 		if batch.isLast && state == EncoderKilled && index == batch.firstNewIndex && e.abortUpload(ctx, upload.Path, body, random) {
 			return
 		}
-		if index == len(batch.listed)-1 {
-			time.AfterFunc(drawDuration(random, 0, 15*time.Millisecond), func() {
-				playlistAccepted <- e.put(ctx, rendition.name+"/index.m3u8", strings.NewReader(playlist))
-			})
+		if index == len(batch.listed)-1 && e.stream.ingest != IngestPull {
+			time.AfterFunc(drawDuration(random, 0, 15*time.Millisecond), func() { uploadPlaylist() })
 			time.Sleep(drawDuration(random, 0, 10*time.Millisecond))
 		}
 		upload.Start = e.workload.recorder.Now()
 		upload.Accepted = e.put(ctx, upload.Path, bytes.NewReader(body))
 		uploads = append(uploads, upload)
 	}
-	isListed := <-playlistAccepted
+	isListed := uploadPlaylist()
 	for _, upload := range uploads {
 		upload.Accepted = upload.Accepted && isListed
 		e.record(upload)
@@ -222,7 +236,7 @@ func (e *encoder) generateUpload(rendition rendition, runNumber, index, size int
 
 // put uploads body with chunked framing and reports whether the status was 2xx.
 func (e *encoder) put(ctx context.Context, path string, body io.Reader) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, e.publisher.URL+"/ingest/"+e.stream.name+"/"+path, io.NopCloser(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, e.baseURL+"/ingest/"+e.stream.name+"/"+path, io.NopCloser(body))
 	if err != nil {
 		return false
 	}
@@ -240,6 +254,6 @@ func (e *encoder) put(ctx context.Context, path string, body io.Reader) bool {
 }
 
 func (e *encoder) record(upload history.Upload) {
-	upload.End = e.workload.recorder.Now()
+	upload.End, upload.IsUnacknowledged = e.workload.recorder.Now(), e.stream.ingest == IngestPull
 	e.workload.recorder.Update(func(h *history.History) { h.Uploads = append(h.Uploads, upload) })
 }

@@ -24,6 +24,7 @@ func (e *encoder) generatePart(rendition rendition, runNumber, partNumber int, p
 	upload, body := e.generateUpload(rendition, runNumber, partNumber, e.drawSize(rendition, part, random))
 	upload.Index, upload.PartCount = partNumber/partsPerSegment, partNumber%partsPerSegment+1
 	upload.Path, upload.Captured, upload.HasDate = rendition.name+"/"+formatPartName(partNumber), part.captured, true
+	upload.MediaTime = part.captured
 	return upload, body
 }
 
@@ -51,6 +52,7 @@ func (e *encoder) uploadPart(ctx context.Context, rendition rendition, runNumber
 		wholeBody, whole.Accepted = append(memberBody, wholeBody...), whole.Accepted && isAccepted == true
 		if number < partNumber && !whole.IsPrefix {
 			member.Content, member.Captured, member.Start = describeContent(wholeBody), joinParts(batch.listed[number:]).captured, part.Start
+			member.MediaTime = member.Captured
 			remainders = append(remainders, member)
 		}
 	}

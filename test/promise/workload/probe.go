@@ -15,10 +15,14 @@ import (
 const recoveryTimeout = 6 * time.Second
 
 // probeTrack follows track on node with blocking reloads. It fetches each new
-// entry at once, newest first, and on every fifth reload also the oldest one.
-func (w *Workload) probeTrack(ctx context.Context, node history.Node, track history.Track) {
-	c := w.newClient(history.RoleProbe)
+// entry at once, newest first, and on every fifth reload also the oldest one. role is RoleProbe or RoleCache.
+func (w *Workload) probeTrack(ctx context.Context, role history.Role, node history.Node, track history.Track) {
+	c := w.newClient(role)
 	defer c.close()
+	joinURL := buildJoinURL(node, track.Stream)
+	if role == history.RoleCache {
+		joinURL = buildURL(node, "/cdn/"+track.Stream+"/master.m3u8")
+	}
 	stream := w.streams[slices.IndexFunc(w.streams, func(s stream) bool { return s.name == track.Stream })]
 	var found variants
 	for found[track.Rendition] == nil {
@@ -29,10 +33,12 @@ func (w *Workload) probeTrack(ctx context.Context, node history.Node, track hist
 		if !sleep(ctx, delay) {
 			return
 		}
-		found, _ = c.join(ctx, buildJoinURL(node, track.Stream), stream, history.Exchange{Resource: history.ResourceJoin})
+		found, _ = c.join(ctx, joinURL, stream, history.Exchange{Resource: history.ResourceJoin})
 	}
 	playlistURL := found[track.Rendition][0]
-	w.catalog.setProbeURL(probeKey{node.Name, track}, playlistURL)
+	if role == history.RoleProbe {
+		w.catalog.setProbeURL(probeKey{node.Name, track}, playlistURL)
+	}
 
 	var lastMSN uint64
 	var query, initializationURI string

@@ -12,9 +12,25 @@ import (
 // encoderWindowLength is the number of segments in an encoder's playlist.
 const encoderWindowLength = 5
 
+// Ingest is the protocol by which a stream reaches its publishers.
+type Ingest string
+
+// The values of Ingest. The zero value acts as IngestPush.
+const (
+	IngestPush Ingest = "push"
+	IngestPull Ingest = "pull"
+	IngestRTMP Ingest = "rtmp"
+	IngestSRT  Ingest = "srt"
+	IngestFMP4 Ingest = "fmp4"
+)
+
+// sendsFrames reports whether the publisher, and not the encoder, cuts segments and parts.
+func (i Ingest) sendsFrames() bool { return i == IngestRTMP || i == IngestSRT || i == IngestFMP4 }
+
 // stream describes what the encoders of one stream produce.
 type stream struct {
-	name string
+	name   string
+	ingest Ingest
 	// fragmented selects fMP4 with program date-times, instead of MPEG-TS without.
 	fragmented bool
 	// hasParts makes the audio and video renditions upload parts.
@@ -37,7 +53,7 @@ var (
 		{"720p", 3000e3, history.TickDuration, 1}, {"1080p", 6000e3, history.TickDuration, 1},
 	}
 	// With 45 AAC frames at 48 kHz per segment, audio gains one MSN on video every 23 s.
-	audioRendition    = rendition{string(history.KindAudio), 128e3, 960 * time.Millisecond, 1}
+	audioRendition    = rendition{string(history.KindAudio), 128e3, history.AudioSegmentDuration, 1}
 	subtitleRendition = rendition{string(history.KindSubtitles), 2e3, 2 * history.TickDuration, 2}
 )
 

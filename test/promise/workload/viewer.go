@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ const (
 	holdBackCount = 3
 	// redirectLimit is the number of consecutive redirects that a browser follows.
 	redirectLimit = 20
+	// nonceParameter starts a cache-busting query.
+	nonceParameter = "nonce="
 )
 
 // viewerProfile is the behaviour of one session.
@@ -41,6 +44,8 @@ type viewerProfile struct {
 	ignoresRetryAfter bool
 	// alternatives holds the audio and subtitle renditions that the viewer plays.
 	alternatives []rendition
+	// zone is history.Session.Zone. The join sets it.
+	zone string
 }
 
 func (w *Workload) drawViewerProfile(random *rand.Rand) viewerProfile {
@@ -104,7 +109,7 @@ func (w *Workload) playSession(ctx context.Context, random *rand.Rand, profile v
 			continue
 		}
 		v := &viewer{
-			client: w.newClient(history.RoleViewer), viewerProfile: profile, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+			client: w.newClient(history.RoleViewer), viewerProfile: video.viewerProfile, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 			pathways: video.pathways, renditions: []rendition{alternative},
 		}
 		v.transport, v.renditionIndex = video.transport, 0
@@ -120,7 +125,7 @@ func (w *Workload) playSession(ctx context.Context, random *rand.Rand, profile v
 // playMedia plays until ctx ends, and records a session that the edge home admitted.
 func (v *viewer) playMedia(ctx context.Context, home string) {
 	recorder := v.workload.recorder
-	session := history.Session{Client: v.name, Stream: v.stream.name, Kind: v.getTrack().GetKind(), Home: home, PollInterval: v.pollInterval}
+	session := history.Session{Client: v.name, Stream: v.stream.name, Kind: v.getTrack().GetKind(), Home: home, Zone: v.zone, PollInterval: v.pollInterval}
 	session.Start = recorder.Now()
 	playNext := v.playNextSegments
 	// An edge that is short of CPU may answer a request for parts with whole segments.
@@ -133,11 +138,11 @@ func (v *viewer) playMedia(ctx context.Context, home string) {
 			failureCount = 0
 			continue
 		}
-		if v.isSwitchHeld && v.renditionIndex != v.playedRenditionIndex {
+		if v.isRenditionRefused && v.renditionIndex > v.playedRenditionIndex {
 			v.renditionIndex = v.playedRenditionIndex
 			continue
 		}
-		if v.isSwitchHeld && v.renditionIndex > 0 {
+		if v.isRenditionRefused && v.renditionIndex > 0 {
 			v.renditionIndex--
 			v.playedRenditionIndex = v.renditionIndex
 			continue
@@ -161,13 +166,15 @@ func (v *viewer) joinAnyEdge(ctx context.Context) (variants, string) {
 	// The minimum of two draws makes the first edges and zones busier than the last.
 	drawEdge := func() history.Node { return edges[min(v.random.IntN(len(edges)), v.random.IntN(len(edges)))] }
 	for ctx.Err() == nil {
-		target, request := buildJoinURL(drawEdge(), v.stream.name), history.Exchange{Resource: history.ResourceJoin}
+		edge := drawEdge()
+		target, request := buildJoinURL(edge, v.stream.name), history.Exchange{Resource: history.ResourceJoin}
 		if v.random.IntN(2) == 0 {
 			target.Path, request.Resource = "/join/"+v.stream.name+".m3u8", history.ResourceRedirect
 			if zone := drawEdge().Zone; zone != "" && v.random.IntN(2) == 0 {
 				request.Zone, target.RawQuery = zone, "zone="+url.QueryEscape(zone)
 			}
 		}
+		v.zone = cmp.Or(request.Zone, edge.Zone)
 		if v.requestsParts {
 			target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+lowLatencyQuery, "&")
 		}
@@ -261,7 +268,7 @@ func (v *viewer) playNextSegments(ctx context.Context) bool {
 // drawQuery sometimes returns a unique query, which must not cause an upstream fetch.
 func (v *viewer) drawQuery(entry hls.Entry) string {
 	if v.random.Float64() < v.changeProbability {
-		return fmt.Sprint("nonce=", v.name, entry.MSN)
+		return fmt.Sprint(nonceParameter, v.name, entry.MSN)
 	}
 	return ""
 }

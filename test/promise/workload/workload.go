@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +19,12 @@ import (
 )
 
 // Publisher is the address of one `segrelay publish` process.
-type Publisher struct{ Name, URL string }
+type Publisher struct {
+	Name, URL string
+	// RTMPAddress and SRTAddress are its listeners, and PullAddress is where the workload
+	// serves the stream that it pulls. Each is needed only for its Ingest.
+	RTMPAddress, SRTAddress, PullAddress string
+}
 
 // Options configures a Workload.
 type Options struct {
@@ -31,8 +39,14 @@ type Options struct {
 	// only: two MPEG-TS variants and separate audio, without program date-times.
 	SecondStream string
 	// UsesParts gives the main stream parts, and only its lowest and highest variant.
-	UsesParts   bool
-	ViewerCount int
+	UsesParts bool
+	// Ingest is the main stream's protocol. RTMP, SRT and fMP4 imply UsesParts, and carry the audio within each variant.
+	Ingest Ingest
+	// CDN, unless nil, is the cache that the workload runs.
+	CDN *CDN
+	// HasOneRendition reduces the main stream to its highest variant.
+	HasOneRendition bool
+	ViewerCount     int
 	// BitrateScale multiplies the reference bitrates of 0.8, 1.6, 3 and 6 Mbps.
 	BitrateScale float64
 	// IngestToken, unless empty, is sent to publishers as a Bearer token.
@@ -62,9 +76,15 @@ type Workload struct {
 // Start starts the workload. The caller must call Stop.
 func Start(options Options, recorder *history.Recorder) *Workload {
 	w := &Workload{options: options, recorder: recorder, catalog: newCatalog(recorder)}
-	w.streams = []stream{{name: options.Stream, fragmented: true, variants: videoRenditions, alternatives: []rendition{audioRendition, subtitleRendition}}}
-	if options.UsesParts {
+	w.streams = []stream{{name: options.Stream, ingest: options.Ingest, fragmented: true, variants: videoRenditions, alternatives: []rendition{audioRendition, subtitleRendition}}}
+	if options.Ingest.sendsFrames() {
+		w.streams[0].alternatives = nil
+	}
+	if options.UsesParts || options.Ingest.sendsFrames() {
 		w.streams[0].hasParts, w.streams[0].variants = true, []rendition{videoRenditions[0], videoRenditions[3]}
+	}
+	if options.HasOneRendition {
+		w.streams[0].variants, w.streams[0].alternatives = videoRenditions[3:], nil
 	}
 	if options.SecondStream != "" {
 		// The names equal the main stream's, so that a cache key without the stream collides.
@@ -75,30 +95,24 @@ func Start(options Options, recorder *history.Recorder) *Workload {
 	w.clientContext, w.stopClients = context.WithCancel(context.Background())
 	ctx := w.clientContext
 
+	w.edges = slices.DeleteFunc(slices.Clone(options.Nodes), func(node history.Node) bool { return node.Tier != history.TierEdge })
 	for index, publisher := range options.Publishers {
 		w.monitors.Go(func() { w.monitorPublisher(monitorContext, publisher) })
-		for _, stream := range w.streams {
-			if index == 0 || stream.name == options.Stream {
-				encoder := newEncoder(w, publisher, stream)
-				w.encoders = append(w.encoders, encoder)
-				// A standby starts two ticks late, so that the primary is active first.
-				w.clients.Go(func() { encoder.run(ctx, 1+2*index) })
-			}
-		}
+		w.startEncoders(publisher, index)
 	}
 	for _, node := range options.Nodes {
-		if node.Tier == history.TierEdge {
-			w.edges = append(w.edges, node)
-			w.clients.Go(func() { w.readSlowly(ctx, node, history.Track{Stream: options.Stream, Rendition: "1080p"}) })
-		}
 		w.monitors.Go(func() { w.monitorNode(monitorContext, node) })
-		for _, track := range w.listTracks() {
-			w.clients.Go(func() { w.probeTrack(ctx, node, track) })
-			hasParts := options.UsesParts && track.Stream == options.Stream && track.GetKind() != history.KindSubtitles
-			if hasParts && (node.Tier == history.TierOrigin || node.Name == history.ListTier(options.Nodes, node.Tier)[0]) {
-				w.clients.Go(func() { w.probeParts(ctx, node, track) })
-			}
-		}
+		w.startProbes(node)
+	}
+	if options.TLS != nil {
+		w.clients.Go(func() { w.probeResumption(ctx) })
+	}
+	if options.CDN != nil {
+		recorder.Update(func(h *history.History) { h.HasCDN = true })
+		cache := &cdnCache{workload: w, transport: w.newTransport()}
+		cache.transport.MaxIdleConnsPerHost = 32
+		w.clients.Go(func() { cache.checkHealth(ctx) })
+		w.startServer(options.CDN.Address, cache)
 	}
 	w.monitors.Go(func() { w.monitorScheduling(monitorContext) })
 	w.clients.Go(func() { w.auditContinuously(ctx) })
@@ -112,6 +126,57 @@ func Start(options Options, recorder *history.Recorder) *Workload {
 		})
 	}
 	return w
+}
+
+// startEncoders starts the encoders of publisher, which has publisherIndex in Options.Publishers.
+func (w *Workload) startEncoders(publisher Publisher, publisherIndex int) {
+	if w.options.Ingest == IngestPull {
+		w.startServer(publisher.PullAddress, &pullOrigin{})
+	}
+	for _, stream := range w.streams {
+		if publisherIndex > 0 && stream.name != w.options.Stream {
+			continue
+		}
+		encoder := newEncoder(w, publisher, stream)
+		w.encoders = append(w.encoders, encoder)
+		send := encoder.sendFiles
+		if stream.ingest.sendsFrames() {
+			send = encoder.sendFrames
+		}
+		// A standby starts two ticks late, so that the primary is active first.
+		w.clients.Go(func() { send(w.clientContext, 1+2*publisherIndex) })
+	}
+}
+
+func (w *Workload) startProbes(node history.Node) {
+	ctx := w.clientContext
+	if node.Tier == history.TierEdge {
+		w.clients.Go(func() { w.readSlowly(ctx, node, history.Track{Stream: w.options.Stream, Rendition: "1080p"}) })
+		if w.options.CDN != nil {
+			w.clients.Go(func() {
+				w.probeTrack(ctx, history.RoleCache, node, history.Track{Stream: w.options.Stream, Rendition: "360p"})
+			})
+		}
+	}
+	for _, track := range w.listTracks() {
+		w.clients.Go(func() { w.probeTrack(ctx, history.RoleProbe, node, track) })
+		hasParts := w.streams[0].hasParts && track.Stream == w.options.Stream && track.GetKind() != history.KindSubtitles
+		if hasParts && (node.Tier == history.TierOrigin || node.Name == history.ListTier(w.options.Nodes, node.Tier)[0]) {
+			w.clients.Go(func() { w.probeParts(ctx, node, track) })
+		}
+	}
+}
+
+// startServer serves handler at address until the clients stop. A failure to listen is an incident.
+func (w *Workload) startServer(address string, handler http.Handler) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		w.recorder.AddIncident("workload", err.Error())
+		return
+	}
+	server := &http.Server{Handler: handler}
+	context.AfterFunc(w.clientContext, func() { server.Close() })
+	w.clients.Go(func() { server.Serve(listener) })
 }
 
 // Stop ends the workload and waits until everything is recorded.
@@ -145,6 +210,17 @@ func (w *Workload) Overload(joinLimit int, duration time.Duration) {
 		Interval: history.Interval{Start: start, End: w.recorder.Now()},
 		Kind:     history.FaultOverload, Detail: fmt.Sprint(viewerCount, " more viewers"),
 	})
+}
+
+// ComputeBytesPerSecond returns the average rate of all renditions of all streams.
+func (w *Workload) ComputeBytesPerSecond() int {
+	bitsPerSecond := 0
+	for _, stream := range w.streams {
+		for _, rendition := range stream.listRenditions() {
+			bitsPerSecond += rendition.bitsPerSecond
+		}
+	}
+	return int(float64(bitsPerSecond) / 8 * w.options.BitrateScale)
 }
 
 func (w *Workload) listTracks() []history.Track {

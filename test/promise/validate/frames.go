@@ -1,0 +1,176 @@
+package validate
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/test/promise/history"
+)
+
+// timestampTolerance covers RTMP's rounding of two timestamps to milliseconds.
+const timestampTolerance = 2 * time.Millisecond
+
+// packagedFrame is a frame that an encoder sent, as a publisher packaged it.
+type packagedFrame struct {
+	*history.Frame
+	// played is its range on the timeline of the fMP4 file.
+	played history.Interval
+	isSync bool
+}
+
+// packagedFrames holds the frames of a segment or part, in the file's order.
+type packagedFrames struct{ video, audio []packagedFrame }
+
+// indexPackagedFiles gives each file that consists only of one run's frames an upload,
+// so that the rules for pushed files apply to it. The rule uploaded-bytes reports any other file.
+func (x *index) indexPackagedFiles() {
+	x.framesByUpload = map[*history.Upload]*packagedFrames{}
+	framesByDigest, timescales := map[uint64]*history.Frame{}, map[int]uint32{}
+	for i, frame := range x.Frames {
+		framesByDigest[frame.Digest] = &x.Frames[i]
+	}
+	for _, file := range x.PackagedFiles {
+		if section := x.uploadsByContent[file.PictureParameters]; section != nil {
+			x.uploadsByContent[file.Content] = section
+			maps.Copy(timescales, file.Timescales)
+		}
+	}
+	for _, file := range x.PackagedFiles {
+		if frames := resolveFrames(file, framesByDigest, timescales); frames != nil {
+			upload := frames.buildUpload(file.Content)
+			x.uploadsByContent[file.Content], x.partsByContent[file.Content], x.framesByUpload[upload] = upload, upload, frames
+		}
+	}
+}
+
+// resolveFrames returns nil unless file has samples, and all are frames of one rendition and run.
+func resolveFrames(file history.PackagedFile, framesByDigest map[uint64]*history.Frame, timescales map[int]uint32) *packagedFrames {
+	var frames *packagedFrames
+	var first *history.Frame
+	for trackID, samples := range file.Tracks {
+		toDuration := func(ticks uint64) time.Duration {
+			return time.Duration(float64(ticks) / float64(timescales[trackID]) * float64(time.Second))
+		}
+		for _, sample := range samples {
+			frame := framesByDigest[sample.Digest]
+			if frames == nil {
+				frames, first = &packagedFrames{}, frame
+			}
+			if frame == nil || frame.Track != first.Track || frame.Publisher != first.Publisher || frame.Run != first.Run {
+				return nil
+			}
+			packaged := packagedFrame{frame, history.Interval{Start: toDuration(sample.DecodeTime), End: toDuration(sample.DecodeTime + sample.Duration)}, sample.IsSync}
+			if frame.IsAudio {
+				frames.audio = append(frames.audio, packaged)
+			} else {
+				frames.video = append(frames.video, packaged)
+			}
+		}
+	}
+	return frames
+}
+
+func (f *packagedFrames) buildUpload(content history.Content) *history.Upload {
+	frames := f.video
+	if len(frames) == 0 {
+		frames = f.audio
+	}
+	first, last := frames[0], frames[len(frames)-1]
+	return &history.Upload{
+		Track: first.Track, Content: content, Publisher: first.Publisher, Run: first.Run, Index: int(first.GetTimestamp() / history.TickDuration),
+		PartCount: 1, IsPrefix: (last.Number+1)%history.FramesPerSegment != 0, Start: last.SentAt, End: last.SentAt,
+		Captured:  history.Interval{Start: first.Captured.Start, End: last.Captured.End},
+		MediaTime: history.Interval{Start: first.GetTimestamp(), End: first.GetTimestamp() + last.played.End - first.played.Start},
+	}
+}
+
+// markReceivedFrames sets isReceived for each keyframe interval that an encoder sent and whose pictures all reached a client.
+func (x *index) markReceivedFrames() {
+	type intervalKey struct {
+		history.Track
+		publisher  string
+		run, index int
+	}
+	frameCounts := map[intervalKey]int{}
+	for upload, frames := range x.framesByUpload {
+		for _, frame := range frames.video {
+			if x.isReceived[upload] {
+				frameCounts[intervalKey{frame.Track, frame.Publisher, frame.Run, frame.Number / history.FramesPerSegment}]++
+			}
+		}
+	}
+	for i, upload := range x.Uploads {
+		if frameCounts[intervalKey{upload.Track, upload.Publisher, upload.Run, upload.Index}] >= history.FramesPerSegment {
+			x.isReceived[&x.Uploads[i]] = true
+		}
+	}
+}
+
+// validateFrames checks the frames within and across the segments that a publisher cut.
+func validateFrames(x *index, result *Result) {
+	type sequenceKey struct {
+		stream   string
+		sequence uint64
+	}
+	references := map[sequenceKey]packagedFrame{}
+	for _, track := range x.listTracks() {
+		var previous *publication
+		for _, found := range x.listSurvivingPublications(track) {
+			frames := x.framesByUpload[found.upload]
+			if frames == nil {
+				continue
+			}
+			for _, frame := range slices.Concat(frames.video, frames.audio) {
+				key := sequenceKey{track.Stream, found.entry.DiscontinuitySequence}
+				if _, isKnown := references[key]; !isKnown {
+					references[key] = frame
+				}
+				skew := frame.played.Start - references[key].played.Start - (frame.GetTimestamp() - references[key].GetTimestamp())
+				result.require("frame-times", skew.Abs() <= timestampTolerance, found.listing.End,
+					"%s MSN %d moves frame %+v by %v against frame %+v of the same discontinuity sequence", track, found.entry.MSN, frame.Frame, skew, references[key].Frame)
+			}
+			var predecessor *history.Upload
+			if previous != nil && previous.entry.MSN+1 == found.entry.MSN && previous.entry.DiscontinuitySequence == found.entry.DiscontinuitySequence {
+				predecessor = previous.upload
+			}
+			validateFrameOrder(x, result, predecessor, found.upload, found.listing)
+			if previous != nil && previous.entry.MSN+1 == found.entry.MSN && predecessor == nil && len(frames.video) > 0 {
+				result.require("decodable", frames.video[0].isSync, found.listing.End, "%s MSN %d follows a discontinuity without a keyframe", track, found.entry.MSN)
+			}
+			previous = found
+		}
+	}
+}
+
+// validateFrameOrder checks the frames of upload, a segment or part that listing listed. predecessor,
+// unless nil, is played immediately before it. It does nothing for a file that the encoder cut.
+func validateFrameOrder(x *index, result *Result, predecessor, upload *history.Upload, listing *history.Exchange) {
+	frames, earlier := x.framesByUpload[upload], x.framesByUpload[predecessor]
+	if frames == nil {
+		return
+	}
+	if earlier == nil {
+		earlier = &packagedFrames{}
+	}
+	at := listing.End
+	mayLoseFrames := x.hasIngestFault(upload.Stream, upload.Start-ingestMargin, at)
+	for _, pair := range [][2][]packagedFrame{{earlier.video, frames.video}, {earlier.audio, frames.audio}} {
+		var previous *packagedFrame
+		if len(pair[0]) > 0 {
+			previous = &pair[0][len(pair[0])-1]
+		}
+		for _, frame := range pair[1] {
+			isKeyframe := frame.IsAudio || frame.Number%history.FramesPerSegment == 0
+			isConsecutive := previous == nil || frame.Number == previous.Number+1
+			const message = "%v has frame %+v (sync sample: %v) after frame %+v"
+			arguments := []any{uploadName{upload}, frame.Frame, frame.isSync, nil}
+			if previous != nil {
+				arguments[3] = previous.Frame
+				result.require("frame-order", isConsecutive || frame.Number > previous.Number && mayLoseFrames, at, message, arguments...)
+			}
+			result.require("decodable", frame.isSync == isKeyframe && (isConsecutive || isKeyframe), at, message, arguments...)
+			previous = &frame
+		}
+	}
+}

@@ -31,6 +31,8 @@ type http2Connection struct {
 	encoder       *hpack.Encoder
 	headerBlock   bytes.Buffer
 	requestFields []hpack.HeaderField
+	// indexedFields is the encoding of requestFields once the encoder's table holds them all.
+	indexedFields []byte
 	nextStreamID  uint32
 	goingAway     bool
 	hasTimedOut   bool
@@ -58,7 +60,7 @@ func newHTTP2(connection stream, host string, gzip bool) (*http2Connection, erro
 	h.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	h.encoder = hpack.NewEncoder(&h.headerBlock)
 	h.requestFields = append([]hpack.HeaderField{
-		{Name: ":path"}, {Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: host},
+		{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: host},
 	}, listRequestFields(gzip)...)
 	// bufio.Writer retains the first write error, so only Flush is checked in this file.
 	h.writer.WriteString(http2.ClientPreface)
@@ -74,9 +76,17 @@ func (h *http2Connection) sendRequest(target string, response *Response, sink Si
 	current := http2Stream{id: h.nextStreamID, response: response, sink: sink}
 	h.nextStreamID += 2
 	h.headerBlock.Reset()
-	h.requestFields[0].Value = target
-	for _, field := range h.requestFields {
-		h.encoder.WriteField(field)
+	// As in Chromium, the path does not enter the table, so it evicts no other field.
+	h.encoder.WriteField(hpack.HeaderField{Name: ":path", Value: target, Sensitive: true})
+	if pathSize := h.headerBlock.Len(); h.indexedFields == nil {
+		for _, field := range h.requestFields {
+			h.encoder.WriteField(field)
+		}
+		if encoded := h.headerBlock.Bytes()[pathSize:]; len(encoded) == len(h.requestFields) {
+			h.indexedFields = bytes.Clone(encoded)
+		}
+	} else {
+		h.headerBlock.Write(h.indexedFields)
 	}
 	h.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: current.id, BlockFragment: h.headerBlock.Bytes(), EndStream: true, EndHeaders: true,
@@ -195,6 +205,7 @@ func (h *http2Connection) handleConnectionFrame(frame http2.Frame, streamID uint
 	case *http2.SettingsFrame:
 		if size, ok := frame.Value(http2.SettingHeaderTableSize); ok {
 			h.encoder.SetMaxDynamicTableSizeLimit(size)
+			h.indexedFields = nil
 		}
 		if !frame.IsAck() {
 			h.framer.WriteSettingsAck()

@@ -64,6 +64,8 @@ type preparedWindow struct {
 	listedAt time.Time
 	// forms holds the responses by the bits of their form.
 	forms [formCount]func() playlistForm
+	// parts is nil unless the window is that of a playlist with parts.
+	parts *scriptWindow
 }
 
 const (
@@ -185,6 +187,8 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		return result
 	}
 	prepared, directives := reload.prepared, reload.reloadDirectives
+	isScriptOfParts := prepared.parts != nil && isBrowserScript(request) && acceptsGzip(request.AcceptEncoding)
+	isFirstRequest := isScriptOfParts && directives.msn == 0 && request.WaitCount == 0 && t.session.IsJoining()
 	if request.State != (admittedReload{}) {
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
@@ -195,6 +199,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			return h.refuse(request, reasonSwitchHeld, now)
 		}
 		request.State = admittedReload{}
+	}
+	if isFirstRequest && !reload.hasEnded && prepared.parts.target > 0 {
+		// A player takes the end of its first playlist for the present, so the age of the last part would add to its latency.
+		return transport.Result{Wait: reload.changed, Deadline: now.Add(prepared.parts.target)}
 	}
 	if prepared.media.IsVariant {
 		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {
@@ -212,7 +220,13 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	}
 	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
-	return transport.Result{Response: prepared.selectResponse(request, directives), Close: h.isDraining.Load()}
+	result = transport.Result{Close: h.isDraining.Load()}
+	if isScriptOfParts {
+		result.Response = prepared.parts.selectResponse(request, directives, t.session)
+	} else {
+		result.Response = prepared.selectResponse(request, directives)
+	}
+	return result
 }
 
 // getReloadTimeout returns how long request, a blocking reload, is held, and whether it then gets 503 instead
@@ -245,11 +259,14 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	} else if isGStreamer(request) {
 		index |= formExactDurations
 	}
-	form := p.forms[index]()
-	if request.IfNoneMatch != "" && matchesETag(request.IfNoneMatch, form.etag) {
-		return form.notModified
+	return p.forms[index]().selectResponse(request)
+}
+
+func (f playlistForm) selectResponse(request *transport.Request) *transport.Response {
+	if request.IfNoneMatch != "" && matchesETag(request.IfNoneMatch, f.etag) {
+		return f.notModified
 	}
-	return form.whole
+	return f.whole
 }
 
 // isUndeclared reports whether the node holds a multivariant playlist of t's stream that omits t's rendition.

@@ -55,7 +55,9 @@ func (h *Handler) chooseJoinMedia(request *transport.Request, offer *streamOffer
 func (h *Handler) preparePartWindow(rendition *cache.Rendition, listed *cache.PartWindow, now time.Time) *preparedWindow {
 	return listed.Memo.Load(func() any {
 		prepared := *h.prepareWindow(rendition, listed.Window, now)
-		h.prepareForms(&prepared, listed.Window, h.buildPartOptions(listed))
+		options := h.buildPartOptions(listed)
+		h.prepareForms(&prepared, listed.Window, options)
+		prepared.parts = h.prepareScriptWindow(listed.Window, options)
 		return &prepared
 	}).(*preparedWindow)
 }
@@ -64,9 +66,10 @@ func (h *Handler) buildPartOptions(listed *cache.PartWindow) playlist.PartOption
 	options := playlist.PartOptions{Target: playlist.GetPartTarget(listed.Window.Segments, listed.Open), Open: listed.Open}
 	last := listed.Window.Last()
 	renditions := h.getRenditions(last.Stream)
+	options.HoldBack = playlist.ComputePartHoldBack(listed.Window.Segments, listed.Open, isSwitchable(last.Multivariant, last.Rendition))
 	for _, name := range slices.Sorted(maps.Keys(renditions)) {
 		if other := renditions[name].PartWindow(); other != nil && name != last.Rendition && isReported(last.Multivariant, name) {
-			options.StreamTarget = max(options.StreamTarget, playlist.GetPartTarget(other.Window.Segments, other.Open))
+			options.HoldBack = max(options.HoldBack, playlist.ComputePartHoldBack(other.Window.Segments, other.Open, isSwitchable(last.Multivariant, name)))
 			options.Reports = append(options.Reports, playlist.BuildRenditionReport(other.Window.Last(), other.Open))
 		}
 	}
@@ -78,6 +81,16 @@ func isReported(multivariant *segment.Multivariant, rendition string) bool {
 	return multivariant != nil && slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
 		return entry.Rendition == rendition && (entry.Tag == playlist.TagStreamInf || entry.Tag == playlist.TagMedia)
 	})
+}
+
+// isSwitchable reports whether multivariant, which may be nil, lists both rendition and another one as variants.
+func isSwitchable(multivariant *segment.Multivariant, rendition string) bool {
+	hasVariant := func(isSame bool) bool {
+		return slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+			return entry.Tag == playlist.TagStreamInf && (entry.Rendition == rendition) == isSame
+		})
+	}
+	return multivariant != nil && hasVariant(true) && hasVariant(false)
 }
 
 // servePart serves a listed part, and holds the request for a preload hint until the node has verified that part.

@@ -81,6 +81,17 @@ func TestListedPartOutlivesItsWriterAndTheHintDoesNot(t *testing.T) {
 	}
 }
 
+func TestRenditionsShareTheLongestPartHoldBack(t *testing.T) {
+	f := newPartFixture(t)
+	for index := range 4 {
+		f.store.InsertPart(f.sealPart("high", 111, index))
+	}
+	f.closeOpenSegment("high")
+	for _, rendition := range []string{"low", "high"} {
+		requireContains(t, f.get(f.join("?latency=low")+rendition+"/parts.m3u8", 200), "PART-HOLD-BACK=1.2\n")
+	}
+}
+
 func TestEndedPlaylistHasNoHint(t *testing.T) {
 	f := newPartFixture(t)
 	f.store.Insert(f.seal("low", 111, segment.KindEnd))

@@ -68,7 +68,7 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	targetDuration := GetTargetDuration(segments)
 	skippedCount := 0
 	if options.Delta && !options.Ended {
-		skippedCount = countSkippable(segments, time.Duration(skipBoundaryMultiple*targetDuration)*time.Second)
+		skippedCount = countSkippable(segments)
 	}
 	// The first segment keeps its EXT-X-DISCONTINUITY until it is removed (section 6.2.2).
 	first := segments[0]
@@ -84,7 +84,7 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(minHoldBackMultiple*targetDuration) {
 		writer.WriteString(",HOLD-BACK=" + strconv.FormatFloat(holdBack, 'f', -1, 64))
 	}
-	writer.writePartControl(segments, targetDuration)
+	writer.writePartControl(segments)
 	writer.writeLines(segments[len(segments)-1].PlaylistTags...)
 	fmt.Fprintf(&writer, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.MSN, writer.discontinuitySequence)
 	writer.writeLines(first.OpenDateRanges...)
@@ -102,16 +102,20 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	return writer.Bytes()
 }
 
-// countSkippable returns the number of segments that end at least boundary before the playlist's end.
-func countSkippable(segments []*segment.Segment, boundary time.Duration) int {
+// CountSegmentsBefore returns the number of segments that end at least targetDurationCount target durations before the last one does.
+func CountSegmentsBefore(segments []*segment.Segment, targetDurationCount int) int {
 	count := len(segments)
-	for ; count > 0 && boundary > 0; count-- {
-		boundary -= segments[count-1].Duration
-	}
-	if count < minSkippedCount {
-		return 0
+	for remaining := time.Duration(targetDurationCount*GetTargetDuration(segments)) * time.Second; count > 0 && remaining > 0; count-- {
+		remaining -= CapDuration(segments[count-1])
 	}
 	return count
+}
+
+func countSkippable(segments []*segment.Segment) int {
+	if count := CountSegmentsBefore(segments, skipBoundaryMultiple); count >= minSkippedCount {
+		return count
+	}
+	return 0
 }
 
 // computeVersion returns the least protocol version that the playlist needs (section 8).

@@ -12,16 +12,21 @@ import (
 const PartPlaylistName = "parts.m3u8"
 
 const (
-	// partHoldBackMultiple is PART-HOLD-BACK in part targets, as section 4.4.3.8 recommends.
+	// partHoldBackMultiple is the least PART-HOLD-BACK in part targets, as section 4.4.3.8 recommends.
 	partHoldBackMultiple = 3
+	// switchDuration covers, on a household line, the download of a part, of the new variant's playlist and of its
+	// first part, and the frames that Chromium decodes in advance.
+	switchDuration = 450 * time.Millisecond
+	// holdBackResolution keeps PART-HOLD-BACK constant although the durations of parts vary slightly.
+	holdBackResolution = 50 * time.Millisecond
 	// partListingMultiple is the distance from the playlist's end, in target durations, within which parts are listed (section 6.2.2).
 	partListingMultiple = 3
 )
 
 // PartOptions add the tags of low-latency HLS to a media playlist. The zero value adds none.
 type PartOptions struct {
-	// Target is the result of GetPartTarget, and StreamTarget its maximum over the stream's renditions.
-	Target, StreamTarget time.Duration
+	// Target is the result of GetPartTarget. HoldBack is the maximum of ComputePartHoldBack over the stream's renditions.
+	Target, HoldBack time.Duration
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport
@@ -53,19 +58,38 @@ func GetPartTarget(segments []*segment.Segment, open segment.OpenSegment) (targe
 	return target
 }
 
+// ComputePartHoldBack returns the least PART-HOLD-BACK for a playlist that lists segments and open. isSwitchable is true
+// for one of several variants. A player that switches loads the new variant from its last keyframe, and Chromium
+// freezes until the next one if it has already decoded that position. See journal/part-hold-back.md.
+func ComputePartHoldBack(segments []*segment.Segment, open segment.OpenSegment, isSwitchable bool) time.Duration {
+	holdBack := partHoldBackMultiple * GetPartTarget(segments, open).Round(time.Microsecond)
+	if !isSwitchable {
+		return holdBack
+	}
+	for _, listed := range segments {
+		var keyframeAge time.Duration
+		for _, part := range listed.Parts {
+			if part.IsIndependent {
+				keyframeAge = 0
+			} else {
+				holdBack = max(holdBack, (keyframeAge + switchDuration).Round(holdBackResolution))
+			}
+			keyframeAge += part.Duration
+		}
+	}
+	return holdBack
+}
+
 func formatSeconds(duration time.Duration) string {
 	return strconv.FormatFloat(float64(duration.Round(time.Microsecond).Microseconds())/1e6, 'f', -1, 64)
 }
 
 // writePartControl ends the line of EXT-X-SERVER-CONTROL, and chooses the segments whose parts are listed.
-func (w *mediaWriter) writePartControl(segments []*segment.Segment, targetDuration int) {
+func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 	parts, count := w.options.Parts, len(segments)
 	if parts.Target > 0 {
-		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s",
-			formatSeconds(partHoldBackMultiple*max(parts.Target, parts.StreamTarget).Round(time.Microsecond)), formatSeconds(parts.Target))
-		for remaining := time.Duration(partListingMultiple*targetDuration) * time.Second; count > 0 && remaining > 0; count-- {
-			remaining -= segments[count-1].Duration
-		}
+		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", formatSeconds(parts.HoldBack), formatSeconds(parts.Target))
+		count = CountSegmentsBefore(segments, partListingMultiple)
 	}
 	w.firstPartMSN = segments[0].MSN + uint64(count)
 	w.WriteByte('\n')

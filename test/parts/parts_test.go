@@ -154,7 +154,7 @@ func TestLatencyIsKeptOnEveryPath(t *testing.T) {
 			for _, playlistURL := range joinStream(t, edge.URL+path+query) {
 				text, err := newClient(t).FetchBody(playlistURL)
 				testutil.Must(t, err)
-				for _, tag := range []string{"PART-HOLD-BACK=0.6\n", "PART-TARGET=0.2\n", "#EXT-X-PART:", "#EXT-X-PRELOAD-HINT:", "#EXT-X-RENDITION-REPORT:"} {
+				for _, tag := range []string{"PART-HOLD-BACK=1.25\n", "PART-TARGET=0.2\n", "#EXT-X-PART:", "#EXT-X-PRELOAD-HINT:", "#EXT-X-RENDITION-REPORT:"} {
 					if strings.Contains(string(text), tag) != expectsParts {
 						t.Fatalf("%s%s: expected the presence of %q to be %t:\n%s", path, query, tag, expectsParts, text)
 					}

@@ -2,6 +2,7 @@ package players
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -21,11 +22,12 @@ const (
 	clockBitCount             = 20
 )
 
-type cameraRendition struct{ height, kbps int }
+// cameraRendition has a keyframe every keyframeInterval frames, or every second if that is 0.
+type cameraRendition struct{ height, kbps, keyframeInterval int }
 
 var (
-	smallLadder     = []cameraRendition{{180, 1000}}
-	referenceLadder = []cameraRendition{{180, 6000}, {144, 3000}, {108, 1600}, {72, 800}}
+	smallLadder     = []cameraRendition{{180, 1000, 0}}
+	referenceLadder = []cameraRendition{{180, 6000, 0}, {144, 3000, 0}, {108, 1600, 0}, {72, 800, 0}}
 )
 
 // startCamera encodes frames with a clock in real time, and pushes the same bytes to each of rtmpURLs.
@@ -42,12 +44,12 @@ func startCamera(t *testing.T, ladder []cameraRendition, rtmpURLs ...string) (st
 	}()
 
 	arguments := fmt.Sprintf("-hide_banner -nostdin -loglevel error -filter_threads 1 -probesize 32 -f rawvideo -pix_fmt yuv420p -s %dx%d -r %d -i tcp://%s"+
-		" -f lavfi -i sine=r=48000 -sws_flags neighbor -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %[3]d"+
+		" -f lavfi -i sine=r=48000 -sws_flags neighbor -c:v libx264 -preset ultrafast -tune zerolatency -threads 1"+
 		" -c:a aac -aac_coder fast -b:a 64k -flags +global_header", cameraWidth, cameraHeight, cameraFrameRate, listener.Addr())
 	var outputs []string
 	for index, rendition := range ladder {
-		arguments += fmt.Sprintf(" -map 0:v -s:v:%d %dx%d -b:v:%[1]d %[4]dk -maxrate:v:%[1]d %[4]dk -bufsize:v:%[1]d %[5]dk",
-			index, rendition.height*16/9, rendition.height, rendition.kbps, rendition.kbps/2)
+		arguments += fmt.Sprintf(" -map 0:v -s:v:%d %dx%d -b:v:%[1]d %[4]dk -maxrate:v:%[1]d %[4]dk -bufsize:v:%[1]d %[5]dk -g:v:%[1]d %[6]d",
+			index, rendition.height*16/9, rendition.height, rendition.kbps, rendition.kbps/2, cmp.Or(rendition.keyframeInterval, cameraFrameRate))
 		for _, rtmpURL := range rtmpURLs {
 			if len(ladder) > 1 {
 				rtmpURL += fmt.Sprintf("/%dp", rendition.height)

@@ -35,7 +35,11 @@ const (
 	shakaControl = `
 		window.selectHeight = (height) => {
 			player.configure({abr: {enabled: false}});
-			player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === height));
+			const selectTrack = () => {
+				player.removeEventListener('segmentappended', selectTrack);
+				player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === height));
+			};
+			player.addEventListener('segmentappended', selectTrack);
 		};`
 )
 

@@ -1,23 +1,16 @@
 package players
 
 import (
-	"cmp"
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/browsertest"
-	"github.com/segrelay/segrelay/internal/testutil/network"
-	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 const (
@@ -87,40 +80,6 @@ func TestLatencyByPartDuration(t *testing.T) {
 			requireLatency(t, viewers[3:], startTime, 3*partDuration+400*time.Millisecond)
 		})
 	}
-}
-
-func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
-	testutil.RequireLongMode(t)
-	duration, err := time.ParseDuration(cmp.Or(os.Getenv("SEGRELAY_LATENCY_DURATION"), "10m"))
-	testutil.Must(t, err)
-	networktest.Run(t, network.Options{Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
-		cluster := networktest.CreateCluster(t, path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
-			configureLowLatency(settings, 0)
-			delayPeerLinks(t, settings, 40*time.Millisecond)
-		}})
-		testutil.Must(t, cluster.StartNodes(t.Context()))
-		_, rtmpURL := startRTMPPublisher(t, cluster)
-		startCamera(t, referenceLadder, rtmpURL)
-		viewers := startClockViewers(t, waitUntilListed(t, cluster), lowLatencyPlayers...)
-		playRendition := func(rendition cameraRendition, duration time.Duration) {
-			markEvent(viewers, fmt.Sprintf("select %dp", rendition.height))
-			for _, observed := range viewers {
-				browsertest.Evaluate[chromedp.Void](t, observed.tab, fmt.Sprintf("selectHeight(%d)", rendition.height))
-			}
-			time.Sleep(duration + rand.N(time.Second))
-		}
-		time.Sleep(warmUpDuration)
-		startTime, cycleCount := time.Now(), 0
-		for ; time.Since(startTime) < duration; cycleCount++ {
-			playRendition(referenceLadder[1+cycleCount%3], 5*time.Second)
-			playRendition(referenceLadder[0], 20*time.Second)
-		}
-		for index, actual := range requireLatency(t, viewers, startTime, 1500*time.Millisecond) {
-			if actual.switchCount < 2*cycleCount-1 {
-				t.Errorf("%s: expected %d rendition switches, got %d", viewers[index].player.name, 2*cycleCount, actual.switchCount)
-			}
-		}
-	})
 }
 
 func TestLatencyRecoversFromFaults(t *testing.T) {

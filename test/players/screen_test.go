@@ -67,8 +67,12 @@ func startClockViewers(t *testing.T, joinURL string, players ...player) []viewer
 func measureScreen(t *testing.T, observed viewer, from time.Time) screenSummary {
 	t.Helper()
 	now := time.Now()
-	frames := browsertest.Evaluate[[]displayedFrame](t, observed.tab, fmt.Sprintf("displayedFrames.filter(({time}) => time >= %d)", from.UnixMilli()))
-	return summarizeFrames(frames, from, now, observed.logf)
+	return summarizeFrames(listFrames(t, observed, from), from, now, observed.logf)
+}
+
+func listFrames(t *testing.T, observed viewer, from time.Time) []displayedFrame {
+	t.Helper()
+	return browsertest.Evaluate[[]displayedFrame](t, observed.tab, fmt.Sprintf("displayedFrames.filter(({time}) => time >= %d)", from.UnixMilli()))
 }
 
 func summarizeFrames(frames []displayedFrame, from, to time.Time, logf func(string, ...any)) screenSummary {

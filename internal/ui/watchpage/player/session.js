@@ -7,6 +7,9 @@ const MINIMUM_FAILOVER_INTERVAL_MS = 50;
 const EDGES_PER_SESSION = 2;
 const CATCH_UP_RATE = 1.1;
 const REFILL_RATE = 0.95;
+const HOLD_BACK_PART_COUNT = 3;
+// A part's request and download take two round trips, and the recovery of a lost packet two more.
+const HOLD_BACK_ROUND_TRIP_COUNT = 4;
 
 /**
  * @param {number | undefined} status HTTP status; 0 or undefined without a response.
@@ -74,6 +77,8 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
         this.#lastPart = part;
       }
     });
+    // One lost packet would make hls.js abandon a part, and switch within its segment.
+    hls.on(Hls.Events.FRAG_LOADING, (_event, { part }) => part && this.clearTimer());
   }
 
   get nextAutoLevel() {
@@ -82,11 +87,15 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
     // Until the next segment's first part is listed, hls.js would load the finished segment again in the new rendition.
     const isWithinSegment = last && details && (last.fragment.sn >= details.lastPartSn
       || details.partList?.some((part) => part.fragment.sn === last.fragment.sn && part.index > last.index));
-    return isWithinSegment && this.hls.loadLevel >= 0 ? this.hls.loadLevel : super.nextAutoLevel;
+    const isPlaying = this.hls.media?.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+    return isWithinSegment && isPlaying && this.forcedAutoLevel < 0 && this.hls.loadLevel >= 0 ? this.hls.loadLevel : super.nextAutoLevel;
   }
 
   set nextAutoLevel(level) {
-    super.nextAutoLevel = level;
+    // hls.js assigns the getter's result, which would then override its estimate until the next part has loaded.
+    if (level !== this.hls.loadLevel || !this.#lastPart) {
+      super.nextAutoLevel = level;
+    }
   }
 };
 
@@ -170,6 +179,11 @@ class PlaybackSession {
     this.endedPlaylistUrl = details.live ? '' : details.url.split('?')[0];
     // An edge answers a blocking reload within 1.5 target durations.
     this.#playlistPolicy.default.maxTimeToFirstByteMs = details.targetduration * 1500 + 500;
+
+    if (details.partTarget) {
+      // PART-HOLD-BACK also covers a switch within a segment, which this player avoids.
+      this.hls.targetLatency = HOLD_BACK_PART_COUNT * details.partTarget + Math.min(HOLD_BACK_ROUND_TRIP_COUNT * this.hls.ttfbEstimate / 1000, details.targetduration);
+    }
 
     // Renditions may be numbered differently, so only consecutive playlists of one rendition are compared.
     const previous = this.#head;

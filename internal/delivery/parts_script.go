@@ -1,0 +1,61 @@
+package delivery
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/session"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+const (
+	// scriptWindowMultiple is the length of a scriptWindow in target durations. Shaka Player resumes 5 s after the
+	// start of a window that it has left.
+	scriptWindowMultiple = 4
+	// maxExtensionCount bounds the segments by which a scriptWindow is extended for a reload that asks for an earlier one.
+	maxExtensionCount = 30
+)
+
+// scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
+// the live edge by default only when their position is no longer listed. See journal/latency-recovery.md.
+type scriptWindow struct {
+	target   time.Duration
+	firstMSN uint64
+	// forms[extensionCount] is the compressed playlist from firstMSN less extensionCount.
+	forms []func() playlistForm
+}
+
+func (h *Handler) prepareScriptWindow(window *cache.Window, parts playlist.PartOptions) *scriptWindow {
+	firstIndex := playlist.CountSegmentsBefore(window.Segments, scriptWindowMultiple)
+	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN}
+	for extensionCount := range min(firstIndex, maxExtensionCount) + 1 {
+		prepared.forms = append(prepared.forms, sync.OnceValue(func() playlistForm {
+			return h.renderForm(&cache.Window{Segments: window.Segments[firstIndex-extensionCount:], Ended: window.Ended}, parts, formGzip)
+		}))
+	}
+	return prepared
+}
+
+// selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.
+func (w *scriptWindow) selectResponse(request *transport.Request, directives reloadDirectives, viewer *session.Session) *transport.Response {
+	extensionCount := uint64(0)
+	if directives.msn != 0 && directives.msn <= w.firstMSN {
+		extensionCount = min(w.firstMSN-directives.msn+1, uint64(len(w.forms)-1))
+	}
+	response := w.forms[extensionCount]().selectResponse(request)
+	if directives.partIndex > 0 {
+		return response
+	}
+	// Shaka Player counts the wait for a preload hint as download time, and by its own estimate never leaves the lowest variant.
+	kilobitsPerSecond := int(viewer.GetThroughput() * 8 / 1000)
+	if kilobitsPerSecond == 0 {
+		return response
+	}
+	header := slices.DeleteFunc(slices.Clone(response.Header()), func(field transport.HeaderField) bool { return field.Name == "Content-Length" })
+	header = append(header, transport.HeaderField{Name: "CMSD-Dynamic", Value: fmt.Sprintf(`"segrelay";etp=%d`, kilobitsPerSecond)})
+	return transport.NewResponse(response.Status(), header, response.Body())
+}

@@ -1,0 +1,60 @@
+package delivery
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+var scriptRequest = transport.Request{UserAgent: "Mozilla/5.0 Chrome/156", AcceptEncoding: "gzip", RoundTripTime: 30 * time.Millisecond}
+
+func requireCompressedText(t *testing.T, response *transport.Response, expected string) {
+	t.Helper()
+	reader, err := gzip.NewReader(bytes.NewReader(response.Body()))
+	testutil.Must(t, err)
+	if text, err := io.ReadAll(reader); err != nil || !strings.Contains(string(text), expected) {
+		t.Errorf("expected %q, got error %v and:\n%s", expected, err, text)
+	}
+}
+
+func TestFirstPlaylistOfAScriptEndsWithANewPart(t *testing.T) {
+	f := newPartFixture(t)
+	path, part := f.join("?latency=low")+"low/parts.m3u8", f.sealPart("low", 111, 0)
+	first := f.start(path, scriptRequest).requireHeld()
+	f.store.InsertPart(part)
+	requireCompressedText(t, first.finishAfter(0, 200), part.FileName()+`",INDEPENDENT=YES`)
+	f.start(strings.Replace(path, "/low/", "/high/", 1), scriptRequest).finishAfter(0, 200)
+	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(part.PartTarget, 200)
+	f.start(f.join("?latency=low")+"low/parts.m3u8", transport.Request{}).finishAfter(0, 200)
+}
+
+func TestWindowOfAScriptIsShortAndSkipsNoRequestedSegment(t *testing.T) {
+	f := newPartFixture(t)
+	path := f.join("?latency=low") + "low/parts.m3u8"
+	for requestedMSN, expectedMSN := range map[int]int{110: 106, 107: 106, 106: 105, 103: 102, 1: 100} {
+		target := fmt.Sprintf("%s?_HLS_msn=%d&_HLS_part=0&_HLS_skip=YES", path, requestedMSN)
+		requireCompressedText(t, f.start(target, scriptRequest).finishAfter(0, 200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", expectedMSN))
+	}
+	requireContains(t, f.get(path, 200), "#EXT-X-MEDIA-SEQUENCE:100\n")
+}
+
+func TestScriptIsToldItsThroughputOncePerSegment(t *testing.T) {
+	f := newPartFixture(t)
+	directory := f.join("?latency=low") + "low/"
+	requireEstimate := func(partIndex int, expected string) {
+		t.Helper()
+		requireHeader(t, f.start(fmt.Sprint(directory, "parts.m3u8?_HLS_msn=110&_HLS_part=", partIndex), scriptRequest).finish(200), "CMSD-Dynamic", expected)
+	}
+	requireEstimate(0, "")
+	download := f.start(directory+f.sealPart("low", 110, 0).FileName(), scriptRequest)
+	download.result.DeliveryObserver.ObserveDelivery(transport.Delivery{IsComplete: true, BodyBytes: 100_000, ReadyAt: f.now, StartedAt: f.now, EndedAt: f.now.Add(50 * time.Millisecond)})
+	requireEstimate(0, `"segrelay";etp=16000`)
+	requireEstimate(1, "")
+}

@@ -1,0 +1,33 @@
+package playlist
+
+import (
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+func TestPartHoldBackCoversASwitchFromTheLastKeyframe(t *testing.T) {
+	const partDuration = 200 * time.Millisecond
+	for _, testCase := range []struct {
+		// parts has a K for each independent part, and a dash for each other one.
+		parts        string
+		isSwitchable bool
+		expected     time.Duration
+	}{
+		{"K----", false, 3 * partDuration},
+		{"K----", true, 4*partDuration + switchDuration},
+		{"-----", true, 4*partDuration + switchDuration},
+		{"K--K--", true, 2*partDuration + switchDuration},
+		{"K-K---K", true, 3*partDuration + switchDuration},
+		{"KKKKK", true, 3 * partDuration},
+	} {
+		listed := &segment.Segment{Record: segment.Record{PartTarget: partDuration}}
+		for index, symbol := range testCase.parts {
+			listed.Parts = append(listed.Parts, segment.PartEntry{Duration: partDuration - time.Duration(index%2)*time.Millisecond, IsIndependent: symbol == 'K'})
+		}
+		if actual := ComputePartHoldBack([]*segment.Segment{listed}, nil, testCase.isSwitchable); actual != testCase.expected {
+			t.Errorf("%+v: got %s", testCase, actual)
+		}
+	}
+}

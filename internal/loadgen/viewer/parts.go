@@ -71,8 +71,9 @@ func (t *track) isLive(msn int64, listed *entry) bool {
 }
 
 // positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too few parts are listed.
+// It holds back at most three part targets, as the segrelay player does, because it switches only between segments.
 func (t *track) positionAtPartHoldBack() {
-	media, remaining := t.playlist, t.playlist.partHoldBack-time.Millisecond // Listed durations are rounded.
+	media, remaining := t.playlist, min(t.playlist.partHoldBack, 3*t.playlist.partTarget)-time.Millisecond // Listed durations are rounded.
 	for msn := media.getEndMSN(); msn >= media.getFirstMSN(); msn-- {
 		for index, part := range slices.Backward(media.listParts(msn)) {
 			if remaining -= part.duration; remaining <= 0 {

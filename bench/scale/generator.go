@@ -87,7 +87,7 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 		"nice", "-n", strconv.Itoa(niceness), executable, "generate", "--dir=" + r.flags.Dir, "--name=" + r.flags.Name,
 		fmt.Sprint("--start=", r.flags.Start), fmt.Sprint("--index=", index), fmt.Sprint("--clock-offset=", r.offset), "--output=" + reportPath,
 	})...)
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cmp.Or(r.plan.GeneratorThreads, r.host.countCoresPerNode())))
+	command.Env = append(os.Environ(), "GOGC=300", fmt.Sprint("GOMAXPROCS=", cmp.Or(r.plan.GeneratorThreads, r.host.countCoresPerNode())))
 	input, err := command.StdinPipe()
 	if err != nil {
 		return err

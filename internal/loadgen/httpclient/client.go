@@ -5,6 +5,7 @@
 package httpclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -34,6 +35,8 @@ type Options struct {
 	BitsPerSecond int
 	// SourceAddress, if not nil, is the local address of every connection.
 	SourceAddress net.Addr
+	// Headers, if not nil, is shared with other clients.
+	Headers *HeaderCache
 }
 
 // Server identifies the endpoint of a connection.
@@ -92,6 +95,7 @@ type Client struct {
 
 // New returns a Client whose requests fail once ctx is cancelled.
 func New(ctx context.Context, options Options) *Client {
+	options.Headers = cmp.Or(options.Headers, &HeaderCache{})
 	return &Client{ctx: ctx, options: options, tlsSessions: tls.NewLRUClientSessionCache(1)}
 }
 
@@ -180,7 +184,7 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 	if negotiated := c.tls.ConnectionState().NegotiatedProtocol; negotiated != "h2" {
 		return fmt.Errorf("TLS handshake with %s: expected protocol \"h2\", got %q", server.Host, negotiated)
 	}
-	c.protocol, err = newHTTP2(c.tls, server.Host, c.options.Gzip)
+	c.protocol, err = newHTTP2(c.tls, server.Host, c.options)
 	return err
 }
 

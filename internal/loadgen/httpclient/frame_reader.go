@@ -39,6 +39,19 @@ func (r *frameReader) readHeader() (http2.FrameHeader, error) {
 
 func (r *frameReader) unreadHeader() { r.repeated = r.header[:] }
 
+// peekStatelessBlock returns the payload that follows header, if it is a whole header block for which
+// isStatelessBlock holds, has arrived in one piece, and precedes a body. Otherwise it returns nil.
+func (r *frameReader) peekStatelessBlock(header http2.FrameHeader) ([]byte, error) {
+	if header.Type != http2.FrameHeaders || header.Flags != http2.FlagHeadersEndHeaders || header.Length == 0 {
+		return nil, nil
+	}
+	chunk, err := r.peek()
+	if len(chunk) < int(header.Length) || !isStatelessBlock(chunk[:header.Length]) {
+		return nil, err
+	}
+	return chunk[:header.Length], nil
+}
+
 // readData passes the payload that follows header to consume, without its padding.
 func (r *frameReader) readData(header http2.FrameHeader, consume func(chunk []byte)) error {
 	dataSize, paddingSize := int(header.Length), 0

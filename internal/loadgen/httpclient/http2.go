@@ -27,6 +27,7 @@ const (
 type http2Connection struct {
 	writer        *bufio.Writer
 	reader        frameReader
+	headers       *HeaderCache
 	framer        *http2.Framer
 	encoder       *hpack.Encoder
 	headerBlock   bytes.Buffer
@@ -38,7 +39,9 @@ type http2Connection struct {
 	hasTimedOut   bool
 	// connectionCredit counts received bytes not yet returned by WINDOW_UPDATE.
 	connectionCredit uint32
-	prefetch         *prefetch
+	// prefetch is nil or points to prefetchStorage, whose buffer is reused.
+	prefetch        *prefetch
+	prefetchStorage prefetch
 }
 
 // http2Stream is the state of one response.
@@ -53,15 +56,15 @@ type http2Stream struct {
 	hasEnded   bool
 }
 
-func newHTTP2(connection stream, host string, gzip bool) (*http2Connection, error) {
-	h := &http2Connection{writer: bufio.NewWriterSize(connection, 1024), reader: frameReader{stream: connection}, nextStreamID: 1}
+func newHTTP2(connection stream, host string, options Options) (*http2Connection, error) {
+	h := &http2Connection{writer: bufio.NewWriterSize(connection, 1024), reader: frameReader{stream: connection}, headers: options.Headers, nextStreamID: 1}
 	h.framer = http2.NewFramer(h.writer, &h.reader)
 	h.framer.SetMaxReadFrameSize(defaultFrameSize)
 	h.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	h.encoder = hpack.NewEncoder(&h.headerBlock)
 	h.requestFields = append([]hpack.HeaderField{
 		{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "https"}, {Name: ":authority", Value: host},
-	}, listRequestFields(gzip)...)
+	}, listRequestFields(options.Gzip)...)
 	// bufio.Writer retains the first write error, so only Flush is checked in this file.
 	h.writer.WriteString(http2.ClientPreface)
 	h.framer.WriteSettings(
@@ -135,6 +138,19 @@ func (h *http2Connection) readFrame(current *http2Stream) error {
 	if header.Type == http2.FrameData {
 		return h.readData(header, receiver)
 	}
+	block, err := h.reader.peekStatelessBlock(header)
+	if err != nil {
+		return err
+	}
+	var cacheKey string
+	if block != nil && receiver != nil && receiver.response.Status == 0 {
+		if cached, exists := h.headers.findResponse(block); exists {
+			h.reader.discard(len(block))
+			*receiver.response, receiver.sink = cached, cached.beginBody(receiver.sink)
+			return nil
+		}
+		cacheKey = string(block)
+	}
 	h.reader.unreadHeader()
 	frame, err := h.framer.ReadFrame()
 	if err != nil {
@@ -144,6 +160,9 @@ func (h *http2Connection) readFrame(current *http2Stream) error {
 		return h.handleConnectionFrame(frame, current.id)
 	}
 	receiver.hasEnded, err = h.handleStreamFrame(frame, receiver)
+	if err == nil && cacheKey != "" && receiver.response.Status == http.StatusOK {
+		h.headers.addResponse(cacheKey, *receiver.response)
+	}
 	return err
 }
 

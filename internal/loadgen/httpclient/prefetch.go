@@ -12,6 +12,7 @@ const maxPrefetchSize = 8 << 20
 type prefetch struct {
 	http2Stream
 	target string
+	header Response
 	body   []byte
 }
 
@@ -31,8 +32,9 @@ func (p *Pool) Prefetch(server Server, target string) {
 		if h.prefetch != nil && !h.prefetch.hasEnded {
 			h.cancelStream(h.prefetch.id)
 		}
-		h.prefetch = &prefetch{target: target}
-		h.prefetch.http2Stream = h.sendRequest(target, &Response{ContentLength: -1}, h.prefetch)
+		h.prefetch = &h.prefetchStorage
+		*h.prefetch = prefetch{target: target, header: Response{ContentLength: -1}, body: h.prefetch.body[:0]}
+		h.prefetch.http2Stream = h.sendRequest(target, &h.prefetch.header, h.prefetch)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 func TestSecondConnectionResumesTheSession(t *testing.T) {
@@ -80,4 +81,34 @@ func FuzzDataFrame(f *testing.F) {
 			t.Fatalf("expected %v, error %v; got %q, error %v", expected, expectedErr, actual, err)
 		}
 	})
+}
+
+func TestOnlyStatelessHeadersAreSharedBetweenConnections(t *testing.T) {
+	var headers HeaderCache
+	for _, tableSize := range []uint32{0, headerTableSize} {
+		for _, expected := range []string{"a", "a", "bb"} {
+			var input, block bytes.Buffer
+			framer, encoder := http2.NewFramer(&input, nil), hpack.NewEncoder(&block)
+			// With a table, the second response has the same block on every connection, with another meaning.
+			for _, streamID := range []uint32{1, 3} {
+				block.Reset()
+				encoder.SetMaxDynamicTableSize(tableSize)
+				encoder.WriteField(hpack.HeaderField{Name: ":status", Value: "200"})
+				encoder.WriteField(hpack.HeaderField{Name: "content-length", Value: fmt.Sprint(len(expected))})
+				framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true})
+				framer.WriteData(streamID, true, []byte(expected))
+			}
+			connection, _ := newHTTP2(&scriptedStream{io.Discard, input.Bytes(), input.Len()}, "host", Options{Headers: &headers})
+			for range 2 {
+				var sink bufferSink
+				var response Response
+				if _, err := connection.roundTrip("/", &response, &sink); err != nil || sink.String() != expected {
+					t.Errorf("table size %d: expected %q, got %q, error %v", tableSize, expected, sink.String(), err)
+				}
+			}
+		}
+	}
+	if len(headers.responses) != 2 {
+		t.Errorf("expected 2 cached headers, got %v", headers.responses)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/loadgen/httpclient"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/tick"
 )
@@ -26,6 +27,7 @@ type Load struct {
 	recorder  *report.Recorder
 	log       sessionLog
 	playlists playlistCache
+	headers   httpclient.HeaderCache
 	// displacedRecorder stays empty unless Options.SeparateDisplaced is set.
 	displacedRecorder *report.Recorder
 	// renditions maps a renditionState's name to it.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -101,5 +102,22 @@ func TestMigrationKeepsAffinity(t *testing.T) {
 	requireNoError(t, unix.SchedGetaffinity(0, &actual))
 	if actual != expected || movedCount < attemptCount/2 {
 		t.Errorf("expected migrations with affinity %x, got %d of %d with affinity %x", expected[0], movedCount, attemptCount, actual[0])
+	}
+}
+
+func TestHeldJoinsResumeInTheirOrderAndBeforeNewerJoins(t *testing.T) {
+	loop := &eventLoop{now: time.Unix(1e9, 0), options: &transport.Options{}}
+	for id := range int32(5) {
+		c := newConnection(loop, -1, id)
+		if isHeld := id >= 2; isHeld {
+			c.StartRequest(new(exchange.Exchange))
+		}
+		c.requestTurn()
+		loop.now = loop.now.Add(time.Millisecond)
+	}
+	for _, expected := range []int32{0, 2, 3, 4, 1} {
+		if actual := loop.queue.Pop().Runner.(*connection).id; actual != expected {
+			t.Fatalf("expected connection %d next, got %d", expected, actual)
+		}
 	}
 }

@@ -34,7 +34,8 @@ func (c *connection) schedule() {
 	if c.isTurnRequested || c.isWritable && (len(c.pendingOutput) > 0 || c.canReceive()) {
 		startBy := c.loop.now
 		if !c.class.HasSession() && len(c.exchanges) > 0 && c.exchanges[0].NeedsHandler() {
-			startBy = c.loop.queue.PrioritizeFirst(c.class, startBy).StartBy // A held join does not wait for the whole class twice.
+			// A held join does not wait for the whole class twice. Held joins get equal times, which keeps their order.
+			startBy = startBy.Add(-c.loop.queue.MeasureDelay(c.class, startBy))
 		}
 		c.loop.queue.Push(&c.task, scheduler.Priority{Class: c.class, StartBy: startBy.Add(c.meter.GetPenalty(c.loop.now))})
 	}

@@ -15,7 +15,7 @@ const (
 	TickInterval = 125 * time.Millisecond
 	// MaxHeadroom is the headroom of a node that knows of no limit.
 	MaxHeadroom = 100_000
-	// MaxJoinDelay is the longest time for which a join is deferred.
+	// MaxJoinDelay is the longest time for which one request of a join is deferred. It is below the players' timeouts.
 	MaxJoinDelay = 4 * time.Second
 	// LongDeferral belongs to the verdict DeferLonger.
 	LongDeferral = 4 * TickInterval
@@ -49,10 +49,14 @@ const (
 	Defer
 	// DeferLonger is Defer for a join that is unlikely to fit soon. The caller asks again after LongDeferral, because asking costs CPU.
 	DeferLonger
+	// Repeat means that the join may still fit, but its request has waited MaxJoinDelay. The caller redirects it to itself.
+	Repeat
 	// RefuseFull means that the session does not fit.
 	RefuseFull
-	// RefuseSwitch means that the rendition does not fit. A lower one does.
+	// RefuseSwitch means that a higher rendition does not fit. The session keeps its own.
 	RefuseSwitch
+	// StepDown means that the node has lost the capacity for the session's rendition. A lower one fits.
+	StepDown
 )
 
 // Controller holds the reservations and the capacity of one node. It is safe for concurrent use.
@@ -102,14 +106,17 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
 	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= meanJoinShare
 	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, meanJoinShare), join.Demand, priority.measuredShare) >= meanJoinShare
-	hasTime := join.WaitTime < MaxJoinDelay
+	// Starting sessions reserve more than they will keep, and their bytes cost more CPU.
+	isUndecided := mayFit || !c.reservations.isSettled()
 	switch {
 	case c.countConfiguredRoom(join.Demand, priority) < 1 || c.isRecovering():
 		return RefuseFull
 	case fits && c.canStart(join):
 		c.reservations.setClaim(reservation, join.Claim)
 		return Admit
-	case hasTime && (mayFit || max(join.WaitTime, c.fullTime) < minFullTime):
+	case isUndecided && join.WaitTime >= MaxJoinDelay:
+		return Repeat
+	case isUndecided || max(join.WaitTime, c.fullTime) < minFullTime:
 		c.deferredDemand = c.deferredDemand.add(join.Demand, 1)
 		if c.handshakeQueueTime >= minFullTime || !fits {
 			return DeferLonger

@@ -107,7 +107,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if c.handshakeQueueTime += TickInterval; usage.HandshakeDelay <= maxHandshakeDelay {
 		c.handshakeQueueTime = 0
 	}
-	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= meanJoinShare {
+	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= meanJoinShare || !c.reservations.isSettled() {
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)

@@ -9,6 +9,8 @@ import (
 // moveTimeout is how long a shed session is expected to leave. One that stays counts again afterwards.
 const moveTimeout = 3 * time.Second
 
+const maxSettledStartingShare = 0.25
+
 // Demand is what one viewer needs each second.
 type Demand struct {
 	ByteRate, RequestRate float64
@@ -75,6 +77,11 @@ func (l *reservationList) sumSessionDemand() Demand {
 
 func (l *reservationList) sumStartingDemand() Demand {
 	return l.totals[PhaseJoined].add(l.totals[PhaseStarting], 1)
+}
+
+// isSettled reports whether starting sessions have at most maxSettledStartingShare of the demand.
+func (l *reservationList) isSettled() bool {
+	return l.totals[PhaseStarting].ByteRate <= maxSettledStartingShare*l.sumSessionDemand().ByteRate
 }
 
 // setClaim adds reservation to the list if necessary.

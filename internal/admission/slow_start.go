@@ -19,8 +19,7 @@ const (
 	stillPictureShare = 0.34
 	// probeShareGrowth is added to provenShare in each second in which joins wait, unless the sessions
 	// that are starting already probe the link, or transfers are nearly slow enough to show saturation.
-	probeShareGrowth                             = 0.1
-	maxProbeStartingShare, maxProbeTransferShare = 0.25, 0.3
+	probeShareGrowth, maxProbeTransferShare = 0.1, 0.3
 	// Transfers have slowed down when their rate is below slowedRateShare of its best.
 	slowedRateShare = 0.75
 	// Evidence is recent for evidenceTickCount ticks, which include a burst of 1 s segments.
@@ -61,7 +60,7 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 
 	// Viewers who spread their requests evenly prove only what they use, so the limit rises slowly until they queue.
 	s.probeShare = min(s.probeShare, max(reservedRate/max(link.provenRate, 1)-provenShare+probeShareGrowth/2, 0))
-	isSteady := audience.IsPlaying && reservations.totals[PhaseStarting].ByteRate < maxProbeStartingShare*reservedRate
+	isSteady := audience.IsPlaying && reservations.isSettled()
 	// Behind a proxy, slower transfers are the only sign of a queue.
 	if s.hiddenQueueTickCount--; !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise &&
 		audience.TransferRate < slowedRateShare*link.bestTransferRate {

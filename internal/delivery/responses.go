@@ -42,6 +42,7 @@ const (
 	reasonNoEdge
 	reasonReserveFull
 	reasonSwitchHeld
+	reasonStepDown
 	reasonTokenRate
 	reasonDraining
 	reasonCatchingUp
@@ -88,6 +89,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
 		// On 410 every player changes the variant at once. hls.js would retry a 5xx, and ExoPlayer a 429.
 		reasonSwitchHeld:      {"switch-held", http.StatusGone, "there is no room for this rendition now; play a lower one", 5, 15, nil},
+		reasonStepDown:        {"step-down", http.StatusGone, "this edge has lost capacity; play a lower rendition", 5, 15, nil},
 		reasonTokenRate:       {"token-rate", tooMany, "this session exceeds the byte rate of one viewer", 1, 3, nil},
 		reasonDraining:        {"draining", unavailable, "this node is shutting down", 0, 0, nil},
 		reasonCatchingUp:      {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},
@@ -162,7 +164,7 @@ func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time
 // refuseWith is refuse with a response that the caller has built.
 func (h *Handler) refuseWith(request *transport.Request, cause reason, response *transport.Response, now time.Time) transport.Result {
 	h.metrics.refusals[cause].Inc()
-	isUrgent := cause == reasonSwitchHeld || cause == reasonIsolated || cause == reasonReserveFull || cause == reasonHintWithdrawn
+	isUrgent := slices.Contains([]reason{reasonSwitchHeld, reasonStepDown, reasonIsolated, reasonReserveFull, reasonHintWithdrawn}, cause)
 	delay := errorDelay
 	if !h.floodLimiter.AllowN(now, 1) && h.controller.IsConstrained() {
 		delay = floodErrorDelay

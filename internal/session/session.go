@@ -64,7 +64,7 @@ func (s *Session) Release(now time.Time) {
 	defer s.mu.Unlock()
 	s.hasMoved, s.hasExpired, s.lastActiveAt = true, false, now
 	if s.isActive {
-		s.deactivate(EndMoved)
+		s.deactivate()
 	}
 }
 
@@ -82,10 +82,13 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 		return admission.RefuseFull
 	}
 	s.transfers.recordReload(s.table.controller, media, awaitedMSN, now)
-	if !s.selectRendition(media, now) {
-		return admission.RefuseSwitch
+	switch {
+	case s.selectRendition(media, now):
+		return admission.Admit
+	case s.reservation.IsShed():
+		return admission.StepDown
 	}
-	return admission.Admit
+	return admission.RefuseSwitch
 }
 
 // RecordPlaylist records that the session gets the playlist whose newest segment is media.
@@ -158,17 +161,11 @@ func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
 	s.startMSN = media.MSN
 	s.renditionState = renditionState{claim: claim, reserved: media, highestRate: media.Demand.ByteRate}
-	for _, observer := range s.table.observers {
-		observer.ObserveStart(s, claim.Phase == admission.PhaseJoined, now)
-	}
 }
 
-func (s *Session) deactivate(cause EndCause) {
-	s.isActive, s.isWaitingForEncoder, s.hasExpired = false, false, cause == EndIdle
+func (s *Session) deactivate() {
+	s.isActive, s.isWaitingForEncoder = false, false
 	s.table.controller.Release(s.reservation)
-	for _, observer := range s.table.observers {
-		observer.ObserveEnd(s, cause, s.lastActiveAt)
-	}
 }
 
 // applyTimeouts does not count a pause of the process as idle time.
@@ -186,6 +183,7 @@ func (s *Session) applyTimeouts(now time.Time) {
 		timeout *= waitingTimeoutFactor
 	}
 	if idleTime > timeout {
-		s.deactivate(EndIdle)
+		s.hasExpired = true
+		s.deactivate()
 	}
 }

@@ -20,23 +20,14 @@ type driver struct {
 	usage      admission.Usage
 	tokenCount int
 	stoppedMSN uint64
-	events     []string
 }
 
 func newDriver(limits admission.Limits) *driver {
 	d := &driver{now: time.Unix(1e9, 0)}
 	d.SetLimits(limits)
-	d.table = NewTable(&d.Controller, d)
+	d.table = NewTable(&d.Controller)
 	d.advance(time.Second)
 	return d
-}
-
-func (d *driver) ObserveStart(session *Session, isJoin bool, _ time.Time) {
-	d.events = append(d.events, fmt.Sprint("start ", session.token, " ", isJoin))
-}
-
-func (d *driver) ObserveEnd(session *Session, cause EndCause, _ time.Time) {
-	d.events = append(d.events, fmt.Sprint("end ", session.token, " ", cause))
 }
 
 func (d *driver) describeMedia(rate float64) *Media {
@@ -145,10 +136,11 @@ func TestSessionEndsWhenItStopsFetchingOrMoves(t *testing.T) {
 		d.reload(polling, 1e5)
 		d.fetchSegment(moving, d.describeMedia(1e5), 1e5)
 	}
-	d.play(polling, 1e5)
-	expected := []string{"start 1 true", "start 2 true", "start 3 true", fmt.Sprint("end 3 ", EndMoved), fmt.Sprint("end 2 ", EndIdle), "start 2 false"}
-	if !slices.Equal(d.events, expected) {
-		t.Errorf("expected the events %q, got %q", expected, d.events)
+	if !watching.IsActive() || watching.hasExpired || polling.IsActive() || moving.IsActive() {
+		t.Errorf("expected only the watching session to have stayed active, got %+v", d.GetStatus())
+	}
+	if d.play(polling, 1e5); !polling.IsActive() {
+		t.Error("expected a segment request to activate an expired session")
 	}
 	if d.advance(time.Minute); d.GetStatus().Viewers != 0 || d.table.Find(watching.token) != nil {
 		t.Errorf("expected an empty table, got %+v", d.GetStatus())
@@ -167,8 +159,8 @@ func TestReservationOutlastsAnEncoderOutageAndAPause(t *testing.T) {
 	d.stoppedMSN = 0
 	d.play(session, 1e5)
 	d.now = d.now.Add(time.Minute)
-	if d.advance(10 * time.Second); d.join(1e5) != nil || len(d.events) != 1 {
-		t.Errorf("expected the session to keep the only reservation, got %q", d.events)
+	if d.advance(10 * time.Second); d.join(1e5) != nil || session.hasExpired {
+		t.Error("expected the session to keep the only reservation")
 	}
 }
 
@@ -345,8 +337,8 @@ func TestTotalsReturnToZero(t *testing.T) {
 			},
 		})
 		d.advance(time.Minute)
-		if status := d.GetStatus(); status.Viewers != 0 || d.table.sessions.count.Load() != 0 || len(d.events)%2 != 0 {
-			t.Fatalf("expected no session and an end for every start, got %+v and %q", status, d.events)
+		if status := d.GetStatus(); status.Viewers != 0 || d.table.sessions.count.Load() != 0 {
+			t.Fatalf("expected no session, got %+v", status)
 		}
 	})
 }

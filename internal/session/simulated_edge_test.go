@@ -47,8 +47,6 @@ type simulatedEdge struct {
 	sendRate             int64
 	cpuBudget            float64
 	sendBudget           float64
-	// lostSessionCount counts the sessions that ended although their viewers were watching.
-	lostSessionCount int
 }
 
 func newSimulatedEdge(seed uint64, limits admission.Limits) *simulatedEdge {
@@ -56,19 +54,11 @@ func newSimulatedEdge(seed uint64, limits admission.Limits) *simulatedEdge {
 		random: rand.New(rand.NewPCG(seed, 0)), start: time.Unix(1e9, 0), linkRate: 1e12, cpuRate: 1e12,
 		maxQueueSeconds: 0.03, bitrateFraction: 1, newestMSN: 100, sizeFactors: map[uint64]float64{},
 	}
-	e.now, e.table = e.start, NewTable(&e.controller, e)
+	e.now, e.table = e.start, NewTable(&e.controller)
 	e.nextSegmentAt = e.now.Add(time.Duration(e.random.Float64() * float64(time.Second)))
 	e.controller.SetLimits(limits)
 	e.runFor(time.Second)
 	return e
-}
-
-func (e *simulatedEdge) ObserveStart(*Session, bool, time.Time) {}
-
-func (e *simulatedEdge) ObserveEnd(_ *Session, cause EndCause, _ time.Time) {
-	if cause == EndIdle {
-		e.lostSessionCount++
-	}
 }
 
 // limitCPU gives the edge a CPU for viewerCount viewers of the reference load.

@@ -40,7 +40,7 @@ type simulatedViewer struct {
 	level, targetLevel            int
 	nextMSN, listedMSN            uint64
 	schedule                      Schedule
-	segmentBytes                  int
+	segmentBytes, repeatCount     int
 	remainingBytes                float64
 	windowBytes                   float64
 	lossFactor                    float64
@@ -91,7 +91,7 @@ func (v *simulatedViewer) scheduleRequest(request func(*simulatedViewer), delay 
 
 func (v *simulatedViewer) requestJoin() {
 	e := v.edge
-	if v.sentAt == v.requestAt && !(v.wasRefused && v.retryWithoutPause) { // The handshake takes what the sessions leave.
+	if v.sentAt == v.requestAt && v.repeatCount == 0 && !(v.wasRefused && v.retryWithoutPause) { // The handshake takes what the sessions leave.
 		if len(e.queued) > 0 || e.cpuBudget <= 0 {
 			return
 		}
@@ -99,7 +99,14 @@ func (v *simulatedViewer) requestJoin() {
 		v.sentAt = e.now
 	}
 	join := Join{Stream: "final", Highest: describeVariant(v.ladder, len(v.ladder)-1, e.newestMSN), ReceivedAt: v.sentAt, RoundTripTime: v.getVisibleRoundTrip()}
-	switch e.table.Join(join, e.now, func() string { return v.token }) {
+	verdict := e.table.Join(join, e.now, func() string { return v.token })
+	if verdict == admission.Repeat && v.repeatCount == 2 {
+		verdict = admission.RefuseFull
+	}
+	switch verdict {
+	case admission.Repeat:
+		v.repeatCount++
+		v.scheduleRequest((*simulatedViewer).requestJoin, 0)
 	case admission.Admit:
 		v.session, v.joinedAt, v.startupTime = e.table.Find(v.token), e.now, e.now.Sub(v.sentAt)+3*v.line.RoundTrip
 		v.scheduleRequest((*simulatedViewer).requestPlaylist, 0)
@@ -109,7 +116,7 @@ func (v *simulatedViewer) requestJoin() {
 		v.requestAt = e.now.Truncate(admission.TickInterval).Add(admission.TickInterval + simulationStep)
 	default:
 		retryDelay := time.Duration(3+e.random.IntN(10)) * time.Second
-		if v.wasRefused = true; v.retryWithoutPause {
+		if v.wasRefused, v.repeatCount = true, 0; v.retryWithoutPause {
 			retryDelay = 500 * time.Millisecond // The handler delays frequent errors.
 		}
 		v.scheduleRequest((*simulatedViewer).requestJoin, retryDelay)

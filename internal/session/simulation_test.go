@@ -58,8 +58,9 @@ func (e *simulatedEdge) computeUsedShare() float64 {
 
 // checkPromise returns an error if a viewer stalled or lost its session, or less than minUsedShare of the capacity is in use.
 func (e *simulatedEdge) checkPromise(minUsedShare float64) error {
-	if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || e.lostSessionCount > 0 || usedShare < minUsedShare || usedShare > 1 {
-		return fmt.Errorf("expected no stall, no lost session and a used share of %.2f to 1, got %d, %d and %.2f", minUsedShare, stalledCount, e.lostSessionCount, usedShare)
+	lostSessionCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.session != nil && v.session.hasExpired })
+	if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || lostSessionCount > 0 || usedShare < minUsedShare || usedShare > 1 {
+		return fmt.Errorf("expected no stall, no lost session and a used share of %.2f to 1, got %d, %d and %.2f", minUsedShare, stalledCount, lostSessionCount, usedShare)
 	}
 	if reducedCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasReduced }); reducedCount > 0 {
 		return fmt.Errorf("expected no viewer to be shed, got %d", reducedCount)

@@ -10,28 +10,9 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// EndCause tells why a session stopped being a viewer of this node.
-type EndCause int
-
-const (
-	// EndIdle means that the session stopped fetching segments.
-	EndIdle EndCause = iota
-	// EndMoved means that the session was sent to another edge.
-	EndMoved
-)
-
-// Observer learns when a session becomes a viewer of this node, and when it ceases to be one. The two
-// calls alternate for each session. They hold the session's lock, and must not block.
-type Observer interface {
-	// ObserveStart has isJoin false for a session from another edge, or one that returns after its end.
-	ObserveStart(session *Session, isJoin bool, now time.Time)
-	ObserveEnd(session *Session, cause EndCause, lastActiveAt time.Time)
-}
-
 // Table holds the sessions of one node. It is safe for concurrent use.
 type Table struct {
 	controller *admission.Controller
-	observers  []Observer
 	sessions   sessionIndex
 	// requestCount counts the sessions' requests.
 	requestCount atomic.Int64
@@ -42,8 +23,8 @@ type Table struct {
 }
 
 // NewTable returns a table whose sessions reserve their demand with controller.
-func NewTable(controller *admission.Controller, observers ...Observer) *Table {
-	return &Table{controller: controller, observers: observers}
+func NewTable(controller *admission.Controller) *Table {
+	return &Table{controller: controller}
 }
 
 // Find returns the session of token, or nil. It does not allocate or lock.

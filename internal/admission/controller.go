@@ -136,6 +136,9 @@ func (c *Controller) canStart(join Join) bool {
 	if isSurge && (join.WaitTime < MaxJoinDelay || computeWork(reserved) > surgeShare*c.cpu.getCapacity()) {
 		return false
 	}
+	if c.link.sharedDelay > 0 && !c.reservations.isSettled() {
+		return false
+	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&
 		(c.link.isSaturated() || !c.link.hasLongQueue() && c.slowStart.admitJoin(join, c.reservations.sumSessionDemand().ByteRate))
 }

@@ -111,14 +111,27 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
-	if !c.limits.IsMeasured || !c.link.hasQueuedRecently() || !c.link.isSaturated() && !c.link.hasLongQueue() {
+	return int64(c.computeSendRate(audience))
+}
+
+// computeSendRate returns the bytes a second at which responses should start, or 0 for no limit.
+func (c *Controller) computeSendRate(audience Audience) float64 {
+	link := &c.link
+	if !c.limits.IsMeasured || !link.hasQueuedRecently() {
 		return 0
+	}
+	if !link.isSaturated() && !link.hasHadLongQueue && link.sharedDelay == 0 {
+		return 0
+	}
+	rate := link.computeSendRate(link.getPacedCapacity())
+	if link.hasLongQueue() && !c.reservations.isSettled() { // A viewer with one segment of buffer cannot wait for a gradual drain.
+		rate = min(rate, link.provenRate/2)
 	}
 	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
 	// measurement recover quickly from a link that delivered nothing.
-	minRate := reserved.ByteRate * audience.FetchedShare / watchingShare
-	if c.link.hasLongQueue() {
+	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / watchingShare
+	if link.hasLongQueue() {
 		minRate /= 2
 	}
-	return int64(max(c.link.computeSendRate(c.link.getPacedCapacity()), minRate))
+	return max(rate, minRate)
 }

@@ -25,15 +25,18 @@ type acknowledgementSample struct {
 	bytesAcknowledged int64
 }
 
-// addSample returns the recent bytes a second.
+// addSample returns the bytes a second of the measured ticks, or of their later half if that is higher. An
+// interruption that has ended is then no loss of capacity.
 func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, audience Audience) (rate float64) {
 	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], acknowledgementSample{now, bytesAcknowledged})
 	d.lateTickCount++
 	if audience.FastCount < minViewerCount || audience.SlowRate <= minSlowShare*audience.FastRate || audience.LateRate <= minLateShare*audience.FastRate {
 		d.lateTickCount = 0
 	}
-	oldest := d.samples[0]
-	return max(float64(bytesAcknowledged-oldest.bytesAcknowledged)/max(now.Sub(oldest.takenAt), TickInterval).Seconds(), 1)
+	for _, since := range []acknowledgementSample{d.samples[0], d.samples[len(d.samples)/2]} {
+		rate = max(rate, float64(bytesAcknowledged-since.bytesAcknowledged)/max(now.Sub(since.takenAt), TickInterval).Seconds(), 1)
+	}
+	return rate
 }
 
 // shedLostCapacity acts when the node has worked without pause, and has still delivered less than its

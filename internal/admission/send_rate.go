@@ -53,7 +53,9 @@ type sendRateController struct {
 	standingTickCount int
 	recentRate        float64
 	// queueCount counts the times that a queue has formed since the send rate was last unlimited.
-	queueCount int
+	// hasHadLongQueue is true if one of them was long.
+	queueCount      int
+	hasHadLongQueue bool
 	// gain is the ratio of the send rate to the capacity, or 0 for no limit.
 	gain float64
 }
@@ -124,10 +126,11 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		if s.gain == 0 || s.gain > 1 {
 			s.queueCount++
 		}
+		s.hasHadLongQueue = s.hasHadLongQueue || s.hasLongQueue()
 		s.gain = max(1-math.Pow(s.sharedDelay.Seconds()/stopDelay.Seconds(), 2), minGain)
 	} else if s.gain > 0 {
 		if s.gain = 1 + max(s.gain-1, 0)*gainGrowth + gainStep; s.gain > maxGain {
-			s.gain, s.queueCount = 0, 0
+			s.gain, s.queueCount, s.hasHadLongQueue = 0, 0, false
 		}
 	}
 }

@@ -29,11 +29,15 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, n
 		}
 		b.requestedMSN = media.MSN
 	}
+	if media.PartDuration > 0 {
+		return now // The player holds back only three part targets.
+	}
 	if isStarting && b.segmentCount <= 1 {
 		return now.Add(media.Duration) // A player that has not started cannot stall.
 	}
 	if now.Sub(b.playsAt) > media.Duration/2 {
-		return now.Add(media.Duration * 3 / 4) // The player has stalled already, so those that are about to stall come first.
+		return now // The player has stalled already, so those that are about to stall come first.
 	}
-	return b.playsAt.Add(-min(media.Duration/3+b.pathTime, media.Duration)) // The margin covers the error of the model, and packet loss.
+	// The margin of one segment covers the error of the model and packet loss, and lets a short buffer pass a whole burst.
+	return b.playsAt.Add(-media.Duration - min(b.pathTime, media.Duration))
 }

@@ -46,15 +46,6 @@ func (m *Media) follows(previous *Media) bool {
 	return m.MSN == previous.MSN+1 || m.MSN == previous.MSN && m.PartIndex > previous.PartIndex
 }
 
-// limitDueTime returns dueAt, or an earlier time for a part. Its player holds back only three part targets, of
-// which one has passed when the part is complete.
-func (m *Media) limitDueTime(dueAt, now time.Time) time.Time {
-	if partDueAt := now.Add(m.PartDuration); m.PartDuration > 0 && partDueAt.Before(dueAt) {
-		return partDueAt
-	}
-	return dueAt
-}
-
 // getPlayingTime returns the duration of the latest transfer's media, in a rendition like that of reserved.
 func (t *transferTimer) getPlayingTime(reserved *Media) time.Duration {
 	return cmp.Or(t.partDuration, reserved.Duration)

@@ -109,7 +109,7 @@ func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 type Schedule struct {
 	// RetryDelay is positive if the token is over its byte rate. The caller then asks again.
 	RetryDelay time.Duration
-	// DueAt is when the viewer's buffer empties without the segment.
+	// DueAt is when the viewer's buffer becomes too short without the segment.
 	DueAt time.Time
 	// IsLowPriority is true for a viewer who fetches a rendition although its playlist was refused.
 	IsLowPriority bool
@@ -142,7 +142,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
 		s.finishStartup()
 	}
-	return Schedule{DueAt: media.limitDueTime(dueAt, now), IsLowPriority: !isReserved && !s.hasMoved && !s.ShouldMove(now)}
+	return Schedule{DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !s.ShouldMove(now)}
 }
 
 // resume activates a session that was admitted earlier or elsewhere, if media fits.

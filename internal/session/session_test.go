@@ -213,7 +213,7 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 		}
 		d.advance(250 * time.Millisecond)
 	}
-	if expected := []time.Duration{time.Second, time.Second - time.Second/3, 2*time.Second - time.Second/3}; !slices.Equal(dueTimes, expected) {
+	if expected := []time.Duration{time.Second, 0, time.Second}; !slices.Equal(dueTimes, expected) {
 		t.Errorf("expected the first three segments to be due at %v, got %v", expected, dueTimes)
 	}
 }

@@ -39,10 +39,7 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 		m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: 10, JoinRate: 50}), 10)
 		isFull = m.viewerCount > 100 && cluster.ReadMetric(t, m.edges[0], "segrelay_join_headroom") < 17
 	}
-	testutil.Must(t, m.EditConfig(func(settings *config.Cluster) { setOtherEdgeDisabled(settings, false) }))
-	for _, node := range m.ListNodes() {
-		testutil.Must(t, node.Reload())
-	}
+	m.reloadConfig(func(settings *config.Cluster) { setOtherEdgeDisabled(settings, false) })
 	time.Sleep(10 * time.Second)
 	before, utilization := m.summarize(), cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio")
 	if bottleneck.edge.CPUShare > 0 {

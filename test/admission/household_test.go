@@ -65,7 +65,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 }
 
 // runOverloadCase fails the test unless the edge keeps its promise and fills 80% of capacity, in viewers of the reference load.
-func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity int, joinRate float64) {
+func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity int, bottleneck bottleneck) {
 	t.Logf("%+v", c)
 	var options environmentOptions
 	if c.stillPicture {
@@ -78,12 +78,12 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if c.displaced {
 		displace = m.addViewersElsewhere(capacity / 25)
 	}
-	audience := viewer.Options{Viewers: 3 * capacity, JoinRate: joinRate, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
+	audience := viewer.Options{Viewers: 3 * capacity, JoinRate: bottleneck.joinRate, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
 	if c.polling {
 		audience.PollingFraction = 1
 	}
 	load := m.addViewers(audience)
-	time.Sleep(time.Duration(float64(audience.Viewers)/joinRate*float64(time.Second)) + fillDuration)
+	time.Sleep(time.Duration(float64(audience.Viewers)/bottleneck.joinRate*float64(time.Second)) + fillDuration)
 	t.Logf("filled at %s: %v", time.Now().Format("15:04:05.000"), m.summarize())
 
 	var group sync.WaitGroup
@@ -103,32 +103,47 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	time.Sleep(recoveryDuration)
 
 	result := m.summarize()
+	if bottleneck.edge.CPUShare > 0 { // The speed of a virtual CPU changes by a third within minutes.
+		m.reloadConfig(disableAdmission)
+		capacity = m.measureCapacity(bottleneck.rampRate)
+	}
 	usedShare := result.bitsPerSecond / referenceBitsPerSecond / float64(capacity)
 	if t.Logf("result: %.0f%% used, %v", 100*usedShare, result); !result.isPromiseKept() || usedShare < 0.8 {
 		t.Error("expected at least 80% of the capacity in use, and no effect but refused joins and held switches")
 	}
 }
 
-// measureCapacity returns the largest audience that the edge can carry. It adds viewers
-// slowly with admission off until one stalls, and takes the rate of the last 6 s, when the edge was saturated.
-// SEGRELAY_CAPACITY replaces the measurement.
-func measureCapacity(t *testing.T, path *network.Path, joinRate float64) (capacity int) {
+func disableAdmission(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }
+
+// measureCapacity returns the largest audience that the edge can carry with admission off. It adds viewers
+// slowly until one stalls, and takes the rate of the last 6 s, when the edge was saturated.
+func (m *match) measureCapacity(joinRate float64) (capacity int) {
+	const spanSeconds, maxSeconds = 6, 180
+	m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate})
+	var byteCounts, stallCounts []int64
+	for second, tick := 0, time.Tick(time.Second); second < maxSeconds; second++ {
+		var byteCount, stallCount int64
+		for _, load := range m.loads {
+			byteCount, stallCount = byteCount+load.Progress().Bytes, stallCount+load.Progress().Stalls
+		}
+		if byteCounts, stallCounts = append(byteCounts, byteCount), append(stallCounts, stallCount); second >= spanSeconds && stallCount > stallCounts[0] {
+			capacity = int(8 * float64(byteCount-byteCounts[second-spanSeconds]) / spanSeconds / referenceBitsPerSecond)
+			m.t.Logf("result: capacity of %d viewers after %d s", capacity, second)
+			return capacity
+		}
+		<-tick
+	}
+	m.t.Fatalf("expected a stall within %d s", maxSeconds)
+	return 0
+}
+
+// measureColdCapacity measures the capacity of a new edge. SEGRELAY_CAPACITY replaces the measurement.
+func measureColdCapacity(t *testing.T, path *network.Path, joinRate float64) (capacity int) {
 	if capacity, err := strconv.Atoi(os.Getenv("SEGRELAY_CAPACITY")); err == nil {
 		return capacity
 	}
 	t.Run("Capacity", func(t *testing.T) {
-		const spanSeconds, maxSeconds = 6, 180
-		m := startMatch(t, path, environmentOptions{configure: func(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }})
-		load := m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate})
-		byteCounts := make([]int64, spanSeconds)
-		for tick := time.Tick(time.Second); load.Progress().Stalls == 0; <-tick {
-			if byteCounts = append(byteCounts, load.Progress().Bytes); len(byteCounts) > maxSeconds {
-				t.Fatalf("expected a stall within %d s", maxSeconds)
-			}
-			spanBytes := byteCounts[len(byteCounts)-1] - byteCounts[len(byteCounts)-1-spanSeconds]
-			capacity = int(8 * float64(spanBytes) / spanSeconds / referenceBitsPerSecond)
-		}
-		t.Logf("result: capacity of %d viewers, first stall at %d", capacity, load.Progress().Playing)
+		capacity = startMatch(t, path, environmentOptions{configure: disableAdmission}).measureCapacity(joinRate)
 	})
 	return capacity
 }
@@ -147,9 +162,9 @@ func TestHouseholdOverload(t *testing.T) {
 	for index, bottleneck := range listBottlenecks() {
 		t.Run(bottleneck.name, func(t *testing.T) {
 			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
-				capacity := measureCapacity(t, path, bottleneck.rampRate)
+				capacity := measureColdCapacity(t, path, bottleneck.rampRate)
 				for _, c := range listOverloadCases(1 + uint64(index)*combinationCount) {
-					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity, bottleneck.joinRate) })
+					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity, bottleneck) })
 				}
 			})
 		})

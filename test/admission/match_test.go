@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
@@ -91,6 +92,13 @@ func (m *match) addViewersElsewhere(viewerCount int) (displace func()) {
 	m.t.Cleanup(server.Close)
 	m.waitUntilPlaying(m.addViewers(viewer.Options{URLs: []string{server.URL + "/live/" + streamName + "/master.m3u8"}, Viewers: viewerCount}), viewerCount)
 	return func() { isDisplaced.Store(true) }
+}
+
+func (m *match) reloadConfig(edit func(*config.Cluster)) {
+	testutil.Must(m.t, m.EditConfig(edit))
+	for _, node := range m.ListNodes() {
+		testutil.Must(m.t, node.Reload())
+	}
 }
 
 func (m *match) pauseEdge(duration time.Duration) {

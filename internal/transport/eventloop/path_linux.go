@@ -19,6 +19,9 @@ import (
 // Readers of Stats on the node's ticks then see the same number of samples in each interval.
 const sampleLead = 10 * time.Millisecond
 
+// congestionStateCWR is Linux's TCP_CA_CWR.
+const congestionStateCWR = 2
+
 // pathState follows the bytes of a connection from the socket to their acknowledgement.
 type pathState struct {
 	transport.Path
@@ -130,6 +133,11 @@ func (c *connection) samplePath() {
 		UnacknowledgedBytes: int(path.writtenBytes - acknowledgedBytes), UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
 		QueueingDelay: path.RoundTripTime - path.MinRoundTripTime, HasInterfaceQueue: c.loop.engine.link.isLimited.Load(),
 	})
+	if info.Ca_state == congestionStateCWR && info.Unacked == 0 && info.Notsent_bytes > 0 {
+		// The interface's queue has refused a packet, and no acknowledgement will follow. TCP would wait for its
+		// retransmission timeout. Setting this option makes it try again now.
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	}
 	path.packetBytes, path.windowEndOffset = int(info.Snd_mss), acknowledgedBytes
 	if info.Notsent_bytes == 0 {
 		path.windowEndOffset += min(int64(info.Snd_cwnd)*int64(info.Snd_mss), int64(info.Snd_wnd))

@@ -19,7 +19,7 @@ const (
 	// A line is slow if a body takes longer than both slowTransferTime and 1/slowBufferDivisor of the
 	// viewer's buffer. Both are about a third of a segment's duration.
 	slowTransferTime  = time.Second / 3
-	slowBufferDivisor = 8
+	slowBufferDivisor = 4
 	// slowStartBytes is how much a connection delivers before TCP has found the rate of a fast line. A
 	// slow line needs half.
 	slowStartBytes = 1 << 20
@@ -98,6 +98,9 @@ func (s *Shaper) PlanWrite(now time.Time, bodyBytes int, bufferedTime time.Durat
 			rate = min(rate, s.line.chooseRate(bodyBytes, socket.HasInterfaceQueue))
 		} else if socket.QueueingDelay > burstDuration && !socket.HasInterfaceQueue {
 			rate = min(rate, lineRate*3/2) // The slow start is filling the line's buffer.
+		} else if socket.AcknowledgedBytes >= max(int64(bodyBytes), slowStartBytes/4) {
+			// The viewer plays with one segment of buffer, which an overflow and a retransmission timeout would use up.
+			rate = min(rate, max(lineRate*3/2, s.line.chooseRate(bodyBytes, socket.HasInterfaceQueue)))
 		}
 		burstBytes = s.computeBurstBytes(max(rate, s.line.getProvenRate(), assumedRate), burstDuration)
 	}
@@ -123,9 +126,10 @@ func computeSendTime(byteCount int, rate int64) time.Duration {
 
 // computeBurstBytes returns the whole packets that rate carries in duration.
 func (s *Shaper) computeBurstBytes(rate int64, duration time.Duration) int {
-	if s.socket.HasInterfaceQueue {
-		// TCP Small Queues allows a socket about two bursts in the interface's queue, so a shorter burst would limit the rate.
-		duration = max(duration, s.socket.QueueingDelay)
+	// TCP Small Queues allows a socket about two bursts in the interface's queue, so a shorter burst would limit
+	// the rate. Until such a queue is detected, it may halve the rate.
+	if duration = max(duration, s.socket.QueueingDelay/4); s.socket.HasInterfaceQueue {
+		duration = max(duration, s.socket.QueueingDelay*2/3)
 	}
 	byteCount := int(min(max(float64(rate)*duration.Seconds(), minBurstBytes), MaxBurstBytes))
 	return byteCount - byteCount%min(max(s.socket.PacketBytes, 1), byteCount)

@@ -28,7 +28,8 @@ func TestBurstsFollowTheLine(t *testing.T) {
 	blocked, starting, queued := describeLine(80), describeLine(8), describeLine(8)
 	blocked.UnsentBytes, starting.AcknowledgedBytes = MaxBurstBytes, 0
 	queued.QueueingDelay, queued.HasInterfaceQueue = 20*time.Millisecond, true
-	filling := starting
+	filling, playing := starting, describeLine(20)
+	playing.AcknowledgedBytes = 800e3
 	filling.QueueingDelay = 20 * time.Millisecond
 	for name, test := range map[string]struct {
 		socket          SocketState
@@ -41,14 +42,15 @@ func TestBurstsFollowTheLine(t *testing.T) {
 		"moderate, long segments":  {describeLine(20), 6 * time.Second, 20, true},
 		"slow line":                {describeLine(8), time.Second, 4, false},
 		"slow line, long segments": {describeLine(8), 6 * time.Second, 4, false},
-		"slow line, full link":     {queued, time.Second, 13, false},
+		"slow line, full link":     {queued, time.Second, 9, false},
 		"faster than the timer":    {describeLine(1000), time.Second, 45, false},
 		"full congestion window":   {blocked, time.Second, 45, false},
 		"initial window":           {SocketState{PacingRate: 400e3, PacketBytes: packetBytes}, time.Second, 10, true},
 		"slow start":               {starting, time.Second, 24, true},
+		"second segment":           {playing, time.Second, 31, true},
 		"slow start with a queue":  {filling, time.Second, 12, true},
 	} {
-		actual := newShaper(test.socket).PlanWrite(start, int(750e3*test.segmentDuration.Seconds()), 2*test.segmentDuration, false)
+		actual := newShaper(test.socket).PlanWrite(start, int(750e3*test.segmentDuration.Seconds()), test.segmentDuration, false)
 		if actual.BurstBytes != packetBytes*test.packetCount || actual.NextAt.IsZero() == test.isPacedByLoop {
 			t.Errorf("%s: expected %d packets and pacing by the loop %t, got %+v", name, test.packetCount, test.isPacedByLoop, actual)
 		}

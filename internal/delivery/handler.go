@@ -154,6 +154,11 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 	if delayed, isDelayed := request.State.(*transport.Response); isDelayed {
 		return respond(delayed)
 	}
+	if pending, isPending := request.State.(*pendingHold); isPending {
+		if result, isDecided := pending.resumeRequest(request, now); isDecided {
+			return result
+		}
+	}
 	switch request.Method {
 	case http.MethodGet, http.MethodHead:
 	case http.MethodOptions:
@@ -176,6 +181,8 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 		}
 	} else if rest, isCDN := strings.CutPrefix(request.Path, cdnDirectory); isCDN {
 		return h.serveCDN(request, rest, now)
+	} else if rest, isCall := strings.CutPrefix(request.Path, edgeCallDirectory); isCall {
+		return h.serveEdgeCall(request, rest, now)
 	} else if isHealthPath(request.Path) {
 		return h.serveHealth(request.Path == "/healthz", now)
 	}

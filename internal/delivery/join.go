@@ -43,7 +43,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		return result
 	}
 	stream := offer.stream
-	if h.refreshLoad(now); h.router.IsRestoringReserve() {
+	if h.refreshLoad(now); h.router.IsRoomTaken(routing.JoinSlot, readVia(request)) {
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
 	var token string
@@ -71,6 +71,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	if verdict != admission.Admit {
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
+	h.router.ReleaseHold(readVia(request))
 	h.metrics.joins.Inc()
 	h.startRecord(request, stream.Name, token, true, now)
 

@@ -179,8 +179,8 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 type admittedReload struct{}
 
 func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
-	if redirect := h.redirectSession(request, t, now); redirect != nil {
-		return respond(redirect)
+	if result, isMoved := h.redirectSession(request, t, now); isMoved {
+		return result
 	}
 	reload, result := h.findReload(request, t, now)
 	if reload.prepared == nil {

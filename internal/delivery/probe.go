@@ -83,17 +83,22 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 }
 
 func (p *prober) checkEdge(baseURL string) bool {
-	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, baseURL+"/livez", nil)
+	status, err := p.fetchStatus(baseURL + "/livez")
+	// An edge that presents a certificate is running, even if only its viewers trust the issuer.
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || status == http.StatusOK
+}
+
+func (p *prober) fetchStatus(url string) (int, error) {
+	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false
+		return 0, err
 	}
 	response, err := p.client.Do(request)
 	if err != nil {
-		// An edge that presents a certificate is running, even if only its viewers trust the issuer.
-		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		return isUntrusted
+		return 0, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
-	return response.StatusCode == http.StatusOK
+	return response.StatusCode, nil
 }

@@ -106,13 +106,13 @@ func (h *Handler) routeJoin(request *transport.Request, stream string, via routi
 	if !h.hasOverflow() && !h.isDraining.Load() {
 		route.Hop.Via = nil
 	}
-	return respond(newJoinRedirect(request, stream, route.Hop))
+	return h.confirmRedirect(request, newJoinRedirect(request, stream, route.Hop), *route.Hop, routing.JoinSlot, now)
 }
 
 // redirectDeferredJoin returns a redirect for a routed join that waits at an edge that is probably full, or nil.
 func (h *Handler) redirectDeferredJoin(request *transport.Request, stream string, now time.Time) *transport.Response {
 	if via := readVia(request); via != nil && h.hasOverflow() && h.refreshLoad(now).JoinRoom <= 1 {
-		if route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt)); route.Hop != nil {
+		if route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt)); route.Hop != nil && !route.Hop.Via.IsFinal() {
 			return newJoinRedirect(request, stream, route.Hop)
 		}
 	}

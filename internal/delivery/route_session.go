@@ -22,7 +22,7 @@ func describeSession(request *transport.Request, t *target) routing.Session {
 	return routing.Session{Key: computeSessionKey(t.token), Primary: claims.home, Backup: claims.backup, HomeZone: claims.zone, Via: readVia(request)}
 }
 
-func (h *Handler) describeReload(request *transport.Request, t *target) routing.Reload {
+func (h *Handler) describeReload(t *target) routing.Reload {
 	reload := routing.Reload{PlaylistHash: xxhash.Sum64String(t.rendition), SegmentDuration: time.Second}
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
 		if window := rendition.Window(); window != nil {
@@ -32,33 +32,46 @@ func (h *Handler) describeReload(request *transport.Request, t *target) routing.
 	return reload
 }
 
-// redirectSession returns a redirect to the same media playlist on another edge, or nil if the viewer
+// redirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
-func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) *transport.Response {
+func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
-	mustMove := h.isDraining.Load() || t.session.ShouldMove(now)
+	mustMove := h.isDraining.Load() || t.session.ShouldMove(now) || h.isRoomHeldForOthers(request, t, now)
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != routing.ComputeZoneID(settings.Self.Zone) || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0
 	mayMove := request.WaitCount == 0 && (mayReturn || h.router.HasPlacement(computeSessionKey(t.token)))
 	if !settings.HasBackupVariants || !mustMove && !mayMove {
-		return nil
+		return transport.Result{}, false
 	}
-	session, reload := describeSession(request, t), h.describeReload(request, t)
+	session, reload := describeSession(request, t), h.describeReload(t)
 	hop, exists := h.router.FindForward(session, reload, now)
+	isRemembered := exists
 	if !exists && mustMove {
 		hop, exists = h.router.Forward(session, t.session.IsActive(), now)
 	} else if !exists && mayReturn {
 		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.getResult(edge.URL).isUp }, now)
 	}
 	if !exists {
-		return nil
+		return transport.Result{}, false
 	}
 	redirect := h.moveSession(request, t, hop, now)
 	if h.isDraining.Load() {
-		return h.adaptDrainRedirect(request, redirect, claims.backup != 0, reload.SegmentDuration, now)
+		redirect = h.adaptDrainRedirect(request, redirect, claims.backup != 0, reload.SegmentDuration, now)
 	}
-	return redirect
+	if isRemembered {
+		return respond(redirect), true
+	}
+	return h.confirmRedirect(request, redirect, hop, routing.SessionSlot, now), true
+}
+
+func (h *Handler) isRoomHeldForOthers(request *transport.Request, t *target, now time.Time) bool {
+	if !h.router.HasHolds() || t.session.IsActive() {
+		return false
+	}
+	h.refreshLoad(now)
+	defer h.router.ReleaseHold(readVia(request))
+	return h.router.IsRoomTaken(routing.SessionSlot, readVia(request))
 }
 
 // forwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.
@@ -69,7 +82,7 @@ func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now tim
 			return transport.Result{Deadline: deadline}
 		}
 		if hop, exists := h.router.Forward(session, false, now); exists {
-			return respond(h.moveSession(request, t, hop, now))
+			return h.confirmRedirect(request, h.moveSession(request, t, hop, now), hop, routing.SessionSlot, now)
 		}
 	}
 	return h.overflowSession(request, t, now)

@@ -49,11 +49,12 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	h.router.RecordSteering(computeSessionKey(token), now)
 	changed := h.prober.changed.Changed()
 	isHealthy := h.findUnhealthyReason() == 0
-	prefersSelf := isHealthy && (playsFromHere || h.isEdgeDown(otherID))
+	servingID := h.router.FindServingEdge(computeSessionKey(token), otherID, now)
+	prefersSelf := isHealthy && (playsFromHere || h.isEdgeDown(otherID) || h.isEdgeDown(servingID))
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
 	other, load, exists := h.router.Find(otherID)
 	holdTime := steeringHoldTime
-	if !load.IsHealthy {
+	if _, servingLoad, _ := h.router.Find(servingID); !load.IsHealthy || !servingLoad.IsHealthy {
 		holdTime = extendedHoldTime
 	}
 	if deadline := request.ReceivedAt.Add(holdTime); isHealthy && !prefersSelf && now.Before(deadline) {
@@ -77,7 +78,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	nextServer := h.settings.Load().Self
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
-		if load.IsHealthy || exists && isHome {
+		if load.IsHealthy || exists && isHome && !h.isEdgeDown(otherID) {
 			nextServer = other
 		} else {
 			manifest.TTL = singleEdgeTTL

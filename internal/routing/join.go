@@ -9,8 +9,8 @@ import (
 // comparing all of them sends every router's joins to the same edge.
 const joinSampleCount = 3
 
-// maxJoinWait is how long a join waits for the last room of a zone before it takes any zone.
-const maxJoinWait = 3 * time.Second
+// A join that has waited for finalJoinWait makes its final redirect next. After maxJoinWait it is refused.
+const finalJoinWait, maxJoinWait = 1500 * time.Millisecond, 3 * time.Second
 
 // hasJoinRoom reports whether zone may take a new viewer: its own reserve is intact, and no viewer
 // who was displaced to another zone needs the room. The caller holds r.mu.
@@ -47,32 +47,29 @@ type JoinRoute struct {
 func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duration) JoinRoute {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(via) >= maxHopCount || r.joinRoom <= 0 {
+	if via.IsFinal() || r.joinRoom <= 0 || waitTime >= maxJoinWait {
 		return JoinRoute{}
 	}
-	retry := JoinRoute{RetryDelay: ExchangeInterval + time.Duration(r.random.Int64N(int64(ExchangeInterval)))}
-	// Each full edge shows that the figures are out of date, so the remaining hops wait longer for newer ones.
-	if waitTime < time.Duration(len(via)-1)*reportDelay/2 {
+	retry := JoinRoute{RetryDelay: min(ExchangeInterval+time.Duration(r.random.Int64N(int64(ExchangeInterval))), finalJoinWait-waitTime)}
+	for waitTime >= finalJoinWait && len(via) < maxHopCount-1 {
+		via = append(slices.Clip(via), r.self.id)
+	}
+	isFinal := len(via) == maxHopCount-1
+	// A second full edge shows that the figures are out of date.
+	if !isFinal && waitTime < time.Duration(len(via)-1)*reportDelay/2 {
 		return retry
 	}
 	r.joins.present++
-	rankZone := func(zone *zoneState) int { return measureProximity(viewerZone, zone.name) }
-	if len(via) == maxHopCount-1 || waitTime >= maxJoinWait {
-		rankZone = func(*zoneState) int { return 0 } // The last attempt goes where the room is most certain.
-	}
-	for _, zones := range r.groupZones(rankZone) {
+	for _, zones := range r.groupZones(func(zone *zoneState) int { return measureProximity(viewerZone, zone.name) }) {
 		candidates := listEdges(slices.DeleteFunc(zones, func(zone *zoneState) bool { return !r.hasJoinRoom(zone) }), func(edge *edgeState) bool {
-			hasRefused := len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
+			hasRefused := !isFinal && len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
 			return edge.load.JoinRoom > 0 && !hasRefused
 		})
 		if len(candidates) == 0 {
 			continue
 		}
 		target := r.chooseByJoinRoom(candidates)
-		switch isOversubscribed := r.isOversubscribed(target.zone); {
-		case isOversubscribed && waitTime >= maxJoinWait:
-			return JoinRoute{}
-		case isOversubscribed, target.estimateJoinRoom() <= 0 && waitTime < reportDelay:
+		if isOversubscribed := r.isOversubscribed(target.zone); !isFinal && (isOversubscribed || target.estimateJoinRoom() <= 0 && waitTime < reportDelay) {
 			return retry
 		}
 		target.countSentViewer()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,9 @@ type edgeState struct {
 	load       Load
 	isReported bool
 	healthyAt  time.Time
+	// refusedKind is the last slot that the edge has refused to hold, at refusedAt.
+	refusedKind SlotKind
+	refusedAt   time.Time
 	// expectedJoinRoom holds two overlapping estimates: an earlier JoinRoom, less the viewers sent to the edge since.
 	expectedJoinRoom [2]estimate
 	// nextTargetIndex rotates the forwarded sessions whose multivariant playlist lists this edge over the other edges.
@@ -86,6 +90,7 @@ func (c recentCount) getRate() int { return max(c.previous, c.present) }
 type Router struct {
 	// placements maps a Session.Key to its *placement. Writers hold mu.
 	placements sync.Map
+	hasHolds   atomic.Bool
 
 	mu                 sync.Mutex
 	random             *rand.Rand
@@ -98,6 +103,7 @@ type Router struct {
 	backups            []*edgeState
 	backupIndex        int
 	placementCount     int
+	holds              []hold // the oldest first
 	// departures counts the sessions that left this edge, and joins the calls of ChooseForJoin.
 	departures, joins recentCount
 	// returnBudgets holds the number of sessions that may still return to each zone in the present reportDelay.
@@ -158,6 +164,7 @@ func (r *Router) SetOwnLoad(load Load) Load {
 		// An unlimited room would draw every join of the zone, and cancel any deficit of its reserve.
 		load.JoinRoom = min(load.JoinRoom, max(r.meanJoinLimit, minAssumedJoinRoom))
 	}
+	load = load.subtractSlots(len(r.holds))
 	load.JoinRoom -= r.departures.previous + r.departures.present
 	load.JoinRate = r.joins.getRate()
 	r.setLoad(r.self, load)
@@ -179,7 +186,7 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 				edge.healthyAt = now
 			}
 			if now.Sub(edge.healthyAt) < failoverTime {
-				r.setLoad(edge, entry.load)
+				r.setLoad(edge, edge.applyRefusal(entry.load, now))
 			} else {
 				r.setLoad(edge, Load{})
 			}
@@ -193,6 +200,7 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	} else if !r.self.load.IsHealthy {
 		r.loadingUntil = now.Add(loadingTimeout)
 	}
+	r.expireHolds(now)
 	if hasChangedHealth {
 		r.selectBackups()
 	}

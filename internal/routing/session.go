@@ -27,7 +27,10 @@ type Session struct {
 // Most players request the original URL again after a redirect, and must reach the same edge each time.
 type placement struct {
 	// target is zero while the session plays here.
-	target      EdgeID
+	target, alternate EdgeID
+	// lostTarget is the Target of a LostForward that arrived at lostAt.
+	lostTarget  EdgeID
+	lostAt      time.Time
 	requestedAt time.Time
 	homeward    returnState
 }
@@ -68,7 +71,7 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	defer r.mu.Unlock()
 	placed := r.touchPlacement(session.Key, now)
 	target := r.byID[placed.target]
-	if target == nil || !target.load.IsHealthy || slices.Contains(session.Via, target.id) || len(session.Via) >= maxHopCount ||
+	if target == nil || !target.load.IsHealthy || slices.Contains(session.Via, target.id) || session.Via.IsFinal() ||
 		placed.homeward.detectEnd(reload, now) {
 		placed.target, placed.homeward.redirectedAt = 0, time.Time{}
 		return Hop{}, false
@@ -77,12 +80,12 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 }
 
 // ComputeForwardDelay returns how long an edge without room holds a session that came through via before it
-// calls Forward. The last hops wait for newer figures.
+// calls Forward. A third full edge shows that the figures are out of date.
 func ComputeForwardDelay(via Via) time.Duration {
-	if len(via) >= maxHopCount {
+	if len(via) != maxHopCount-2 {
 		return 0
 	}
-	return time.Duration(max(len(via)-1, 0)) * ExchangeInterval * 3 / 2
+	return ExchangeInterval * 3 / 2
 }
 
 // Forward chooses another edge for a session that this one cannot serve, and remembers it for FindForward.
@@ -97,7 +100,7 @@ func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, b
 			target = r.chooseTarget(session, nil, isPlaying)
 		}
 	}
-	if target == nil || len(session.Via) >= maxHopCount {
+	if target == nil || session.Via.IsFinal() {
 		return Hop{}, false
 	}
 	return r.recordForward(session, target, isPlaying, now), true
@@ -105,12 +108,15 @@ func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, b
 
 // recordForward counts session on target. The caller holds r.mu.
 func (r *Router) recordForward(session Session, target *edgeState, isPlaying bool, now time.Time) Hop {
-	r.touchPlacement(session.Key, now).target = target.id
+	placed := r.touchPlacement(session.Key, now)
+	placed.target, placed.alternate = target.id, r.findAlternate(session).id
 	target.countSentViewer()
 	if isPlaying {
 		r.departures.present++
 	}
-	return r.buildHop(target, session.Via)
+	hop := r.buildHop(target, session.Via)
+	hop.placement = placed
+	return hop
 }
 
 // truncateVia returns the Via of a new move of a session that came here through via. It keeps only the entry.

@@ -36,11 +36,12 @@ type simulatedNode struct {
 
 // simulation is a tree on virtual time, in which each node watches its parent and its first fallback.
 type simulation struct {
-	now          time.Time
-	events       map[time.Time][]func()
-	nodes, edges []*simulatedNode
-	byName       map[string]*simulatedNode
-	zoneEdges    map[string][]*simulatedNode
+	now              time.Time
+	events           map[time.Time][]func()
+	nodes, edges     []*simulatedNode
+	byName           map[string]*simulatedNode
+	zoneEdges        map[string][]*simulatedNode
+	holdRequestCount int
 }
 
 func formatZone(index int) string { return fmt.Sprintf("continent-%d/city-%d", index%3, index) }
@@ -74,7 +75,7 @@ func newSimulation(sizes config.TierSizes) *simulation {
 }
 
 func (s *simulation) schedule(delay time.Duration, event func()) {
-	dueAt := s.now.Add(delay.Truncate(simulationStep))
+	dueAt := s.now.Add(max(delay.Truncate(simulationStep), simulationStep))
 	s.events[dueAt] = append(s.events[dueAt], event)
 }
 
@@ -137,13 +138,33 @@ func (s *simulation) sendMessage(receivers []*simulatedNode, message []byte, mer
 	})
 }
 
+// followHop calls arrive when a viewer that node redirects reaches the target of hop, or retry if that refuses to hold a slot.
+func (s *simulation) followHop(node *simulatedNode, hop Hop, kind SlotKind, arrive func(target *simulatedNode), retry func()) {
+	target := s.byName[hop.Edge.Name]
+	if !hop.Via.IsFinal() {
+		s.schedule(viewerRoundTrip, func() { arrive(target) })
+		return
+	}
+	s.schedule(linkDelay, func() {
+		target.joinRequestCount++
+		s.holdRequestCount++
+		if target.refreshLoad(); target.isDown || target.router.HoldSlot(kind, uint64(s.holdRequestCount), s.now) {
+			s.schedule(linkDelay+viewerRoundTrip, func() { arrive(target) })
+			return
+		}
+		s.schedule(linkDelay, func() {
+			node.router.RecordRefusedHold(hop, kind, s.now)
+			retry()
+		})
+	})
+}
+
 // joinSurge offers joins to a simulation and classifies their outcomes by the true state at that moment.
 type joinSurge struct {
 	*simulation
 	zoneViewerCounts                          map[string]int
 	offeredCount, admittedCount, refusedCount int
 	refusedWithRoomCount, leftWithRoomCount   int
-	maxRoomLeft                               int
 	totalWaitTime                             time.Duration
 	redirectCounts                            [maxHopCount + 1]int
 	maxJoinRequestCount, maxEdgeReceivedBytes int
@@ -152,7 +173,8 @@ type joinSurge struct {
 func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTime time.Duration) {
 	node.refreshLoad()
 	if route := node.router.ChooseForJoin(zone, via, waitTime); route.Hop != nil {
-		s.schedule(viewerRoundTrip, func() { s.requestJoin(s.byName[route.Hop.Edge.Name], zone, route.Hop.Via) })
+		s.followHop(node, *route.Hop, JoinSlot, func(target *simulatedNode) { s.requestJoin(target, zone, route.Hop.Via) },
+			func() { s.routeJoin(node, zone, via, waitTime+2*linkDelay) })
 	} else if route.RetryDelay > 0 {
 		s.totalWaitTime += route.RetryDelay
 		s.schedule(route.RetryDelay, func() { s.routeJoin(node, zone, via, waitTime+route.RetryDelay) })
@@ -164,27 +186,28 @@ func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTim
 
 func (s *joinSurge) requestJoin(node *simulatedNode, zone string, via Via) {
 	node.joinRequestCount++
-	if node.refreshLoad().JoinRoom <= 0 || node.router.IsRestoringReserve() {
+	if node.refreshLoad(); node.viewerCount >= simulatedJoinLimit || node.router.IsRoomTaken(JoinSlot, via) {
 		s.routeJoin(node, zone, via, 0)
 		return
 	}
 	if node.Zone != zone && s.zoneViewerCounts[zone] < len(s.zoneEdges[zone])*simulatedJoinLimit {
 		s.leftWithRoomCount++
-		s.maxRoomLeft = max(s.maxRoomLeft, len(s.zoneEdges[zone])*simulatedJoinLimit-s.zoneViewerCounts[zone])
 	}
 	node.viewerCount++
+	node.router.ReleaseHold(via)
 	s.zoneViewerCounts[node.Zone]++
 	s.admittedCount++
 	s.redirectCounts[len(via)]++
 }
 
-// runJoinSurge offers 20,000 joins a second per 900 edges, 70% of them for one zone, until 5% more than the
-// network holds have arrived. Each asks a random edge among the first entryCount.
-func runJoinSurge(network *simulation, entryCount int) *joinSurge {
+// runJoinSurge offers 20,000 joins a second per 900 edges, 70% of them for one zone, until offeredPercent
+// of what the network holds have arrived. Each asks a random edge among the first entryCount.
+func runJoinSurge(network *simulation, entryCount, offeredPercent int) *joinSurge {
 	s, random := &joinSurge{simulation: network, zoneViewerCounts: map[string]int{}}, rand.New(rand.NewPCG(1, 2))
 	joinsPerStep := 20_000 * len(s.edges) / 900 / int(time.Second/simulationStep)
-	s.run(time.Duration(len(s.edges)*simulatedJoinLimit*21/20/joinsPerStep)*simulationStep, func() {
-		for range joinsPerStep {
+	totalCount := len(s.edges) * simulatedJoinLimit * offeredPercent / 100
+	s.run(time.Duration(totalCount/joinsPerStep)*simulationStep+10*time.Second, func() {
+		for range min(joinsPerStep, totalCount-s.offeredCount) {
 			zoneIndex := 0
 			if random.Float64() > 0.7 {
 				zoneIndex = 1 + random.IntN(simulatedZoneCount-1)
@@ -196,7 +219,6 @@ func runJoinSurge(network *simulation, entryCount int) *joinSurge {
 			s.recordPeaks()
 		}
 	})
-	s.run(10*time.Second, func() {})
 	return s
 }
 
@@ -213,7 +235,9 @@ func selectSimulationSizes() config.TierSizes {
 
 func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 	sizes := selectSimulationSizes()
-	for name, entryCount := range map[string]int{"EveryEdgeIsAsked": sizes.Edges, "FourEdgesAreAsked": 4} {
+	for name, surge := range map[string]struct{ entryCount, offeredPercent int }{
+		"EveryEdgeIsAsked": {sizes.Edges, 105}, "FourEdgesAreAsked": {4, 105}, "ExactFit": {sizes.Edges, 100}, "ExactFitThroughFourEdges": {4, 100},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			idle := &joinSurge{simulation: newSimulation(sizes)}
@@ -222,13 +246,12 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 			idle.run(time.Second, func() {})
 			idle.recordPeaks()
 
-			s := runJoinSurge(idle.simulation, entryCount)
+			s := runJoinSurge(idle.simulation, surge.entryCount, surge.offeredPercent)
 			t.Logf("result: %d admitted, by redirects %v, mean wait %v; %d refused; at most %d joins and %d bytes a second at an edge",
 				s.admittedCount, s.redirectCounts[1:], s.totalWaitTime/time.Duration(s.admittedCount+s.refusedCount), s.refusedCount, s.maxJoinRequestCount, s.maxEdgeReceivedBytes)
-			t.Logf("result: %d joins left a zone that had room, for at most %d viewers", s.leftWithRoomCount, s.maxRoomLeft)
-			// At this rate a thousandth of a zone fills in 10 ms, far less than the time in which a report reaches a router.
-			if s.refusedWithRoomCount != 0 || s.maxRoomLeft > s.admittedCount/simulatedZoneCount/1000 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
-				t.Errorf("expected joins to leave only zones that are 99.9%% full, and no refusal while there is room, got %d", s.refusedWithRoomCount)
+			t.Logf("result: %d requests to hold a slot", s.holdRequestCount)
+			if s.refusedWithRoomCount != 0 || s.leftWithRoomCount != 0 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
+				t.Errorf("expected a full network; %d joins were refused and %d left their zone while there was room", s.refusedWithRoomCount, s.leftWithRoomCount)
 			}
 			const maxBytes = 2 * int(time.Second/ExchangeInterval) * maxDigestRecords * recordSize
 			if s.maxJoinRequestCount > 1000 || s.maxEdgeReceivedBytes > maxBytes || idle.maxEdgeReceivedBytes > maxBytes/10 {

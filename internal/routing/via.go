@@ -9,8 +9,7 @@ import (
 // maxHopCount bounds the redirects of one request. Some HTTP clients follow only five.
 const maxHopCount = 4
 
-// Via lists the edges that have redirected a request, in order. It travels in the URL. No edge is chosen
-// again after it had no room, so redirects cannot loop.
+// Via lists the edges that have redirected a request, in order. It travels in the URL. Its bounded length ends any loop.
 type Via []EdgeID
 
 // ParseVia is the inverse of Via.String. It returns nil for any other text.
@@ -28,6 +27,9 @@ func ParseVia(text string) (via Via) {
 	return via
 }
 
+// IsFinal reports whether a request that came through v may not be redirected again.
+func (v Via) IsFinal() bool { return len(v) >= maxHopCount }
+
 // String returns eight hexadecimal digits per edge.
 func (v Via) String() string {
 	var encoded []byte
@@ -37,8 +39,10 @@ func (v Via) String() string {
 	return hex.EncodeToString(encoded)
 }
 
-// Hop is a redirect to Edge, whose URL must carry Via.
+// Hop is a redirect to Edge, whose URL must carry Via. If Via is final, the caller first asks Edge to hold a slot.
 type Hop struct {
 	Edge Edge
 	Via  Via
+	// placement remembers the hop, if it is a new one of a session.
+	placement *placement
 }

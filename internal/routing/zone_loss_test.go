@@ -17,15 +17,18 @@ type zoneLoss struct {
 func (s *zoneLoss) requestPlaylist(node *simulatedNode, session Session, waitTime time.Duration, startedAt time.Time) {
 	if node.isDown {
 		s.refusedCount++
-	} else if node.refreshLoad().SessionRoom > 0 {
+	} else if node.refreshLoad().SessionRoom+len(node.router.holds) > 0 && !node.router.IsRoomTaken(SessionSlot, session.Via) {
 		node.viewerCount++
+		node.router.ReleaseHold(session.Via)
 		s.redirectCounts[len(session.Via)]++
 		s.maxMoveTime = max(s.maxMoveTime, s.now.Sub(startedAt))
 	} else if delay := ComputeForwardDelay(session.Via); waitTime < delay {
 		s.schedule(delay, func() { s.requestPlaylist(node, session, delay, startedAt) })
 	} else if hop, exists := node.router.Forward(session, false, s.now); exists {
-		session.Via = hop.Via
-		s.schedule(viewerRoundTrip, func() { s.requestPlaylist(s.byName[hop.Edge.Name], session, 0, startedAt) })
+		moved := session
+		moved.Via = hop.Via
+		s.followHop(node, hop, SessionSlot, func(target *simulatedNode) { s.requestPlaylist(target, moved, 0, startedAt) },
+			func() { s.requestPlaylist(node, session, waitTime, startedAt) })
 	} else {
 		s.refusedCount++
 	}
@@ -58,12 +61,8 @@ func TestSimulatedZoneLossFitsInTheReserve(t *testing.T) {
 			}
 			s.run(3*time.Second, func() {})
 			t.Logf("result: %d sessions, by redirects %v; %d refused; the slowest move took %v", key, s.redirectCounts, s.refusedCount, s.maxMoveTime)
-			maxRefusedCount := 0
-			if !spreadsBackups {
-				maxRefusedCount = int(key / 5000) // On their last hop, sessions collide on edges that have room for one.
-			}
-			if s.refusedCount > maxRefusedCount || s.maxMoveTime > 1500*time.Millisecond {
-				t.Errorf("expected all but %d sessions to move within 1.5 s", maxRefusedCount)
+			if s.refusedCount > 0 || s.maxMoveTime > 1500*time.Millisecond {
+				t.Error("expected every session to move within 1.5 s")
 			}
 		})
 	}

@@ -28,6 +28,7 @@ func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
 	}{
 		{zoneSize * 3 / 2, map[string]int{"eu/paris": zoneSize, "eu/rome": zoneSize / 2}},
 		{zoneSize * 5 / 4, map[string]int{"eu/paris": zoneSize, "eu/rome": zoneSize, "us/east": zoneSize * 3 / 4}},
+		{zoneSize / 4, map[string]int{"eu/paris": zoneSize, "eu/rome": zoneSize, "us/east": zoneSize}},
 	} {
 		viewers = append(viewers, loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: surge.viewerCount}))
 		actualCounts := map[string]int{}
@@ -38,8 +39,6 @@ func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
 			t.Errorf("expected the viewers in %v, got %v", surge.expectedCounts, actualCounts)
 		}
 	}
-	// Joins for the last slots of the whole network can collide on every redirect, so these may need a retry.
-	loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: entryURLs, Viewers: zoneSize / 4, IgnoreRetryAfter: true})
 	time.Sleep(2 * time.Second)
 	if response, _ := fetchURL(t, entryURLs[0], ""); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
 		t.Errorf("expected 503 with Retry-After from the full network, got %s", response.Status)

@@ -1,0 +1,100 @@
+package delivery
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// An edge calls another at /edge/TOKEN/CALL on its public URL. TOKEN is a session token that was signed for the
+// call instead of a stream, so a request reveals no secret and permits nothing else.
+const (
+	edgeCallDirectory = "/edge/"
+	// holdCallPrefix precedes a routing.SlotKind.
+	holdCallPrefix = "hold/"
+	// forwardCallFormat has a session's key and the ID of the edge that it was forwarded to.
+	forwardCallFormat = "forward/%x/%x"
+)
+
+// callEdge returns the status of edge's response to call, or 0 without a response.
+func (h *Handler) callEdge(edge routing.Edge, call string, now time.Time) int {
+	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
+	status, _ := h.prober.fetchStatus(edge.URL + edgeCallDirectory + token + "/" + call)
+	return status
+}
+
+// serveEdgeCall answers callEdge. path follows edgeCallDirectory.
+func (h *Handler) serveEdgeCall(request *transport.Request, path string, now time.Time) transport.Result {
+	token, call, _ := strings.Cut(path, "/")
+	if _, isValid := h.verifyToken(token, edgeCallDirectory+call, now); !isValid {
+		return h.refuse(request, reasonNotFound, now)
+	}
+	var forward routing.LostForward
+	if kind, isHold := strings.CutPrefix(call, holdCallPrefix); isHold {
+		if h.refreshLoad(now); !h.router.HoldSlot(routing.SlotKind(kind), computeSessionKey(token), now) {
+			return respond(h.responses.errors[reasonFull].choose())
+		}
+	} else if _, err := fmt.Sscanf(call, forwardCallFormat, &forward.Key, &forward.Target); err == nil {
+		h.router.RecordLostForward(forward, now)
+		h.prober.changed.Notify()
+	}
+	return respond(h.responses.healthy)
+}
+
+// pendingHold is the Request.State of a request whose final redirect waits for its target to hold a slot.
+type pendingHold struct {
+	previousState any
+	// redirect is nil if the target has no slot. It is valid once done is closed.
+	redirect *transport.Response
+	done     chan struct{}
+}
+
+// confirmRedirect responds with redirect, which leads to hop. If that is a final hop whose target has no slot of
+// kind, it handles the request again instead. A target that does not answer may still be reachable for the viewer.
+func (h *Handler) confirmRedirect(request *transport.Request, redirect *transport.Response, hop routing.Hop, kind routing.SlotKind, now time.Time) transport.Result {
+	if !hop.Via.IsFinal() {
+		return respond(redirect)
+	}
+	pending := &pendingHold{previousState: request.State, redirect: redirect, done: make(chan struct{})}
+	request.State = pending
+	go func() {
+		defer close(pending.done)
+		if h.callEdge(hop.Edge, holdCallPrefix+string(kind), now) == http.StatusServiceUnavailable {
+			h.router.RecordRefusedHold(hop, kind, now)
+			pending.redirect = nil
+		}
+	}()
+	return pending.waitForAnswer(now)
+}
+
+func (p *pendingHold) waitForAnswer(now time.Time) transport.Result {
+	return transport.Result{Wait: p.done, Deadline: now.Add(probeTimeout)}
+}
+
+// resumeRequest returns the result of request, or false if the handler must choose again.
+func (p *pendingHold) resumeRequest(request *transport.Request, now time.Time) (transport.Result, bool) {
+	select {
+	case <-p.done:
+		request.State = p.previousState
+		return respond(p.redirect), p.redirect != nil
+	default:
+		return p.waitForAnswer(now), true
+	}
+}
+
+// reportLostForwards tells the edge that steers each forwarded session that the session's target has failed.
+func (h *Handler) reportLostForwards(now time.Time) {
+	for alternate, forwards := range h.router.TakeLostForwards() {
+		go func() {
+			for _, forward := range forwards {
+				if h.callEdge(alternate, fmt.Sprintf(forwardCallFormat, forward.Key, forward.Target), now) == 0 {
+					return
+				}
+			}
+		}()
+	}
+}

@@ -52,24 +52,19 @@ func (s householdScenario) run(t *testing.T, check func(viewers []viewer, startT
 			lineIndex = findMedianLine(path.Lines, lineIndex+1)
 			testutil.Must(t, path.SetDefaultLine(lineIndex))
 			viewers = append(viewers, startClockViewers(t, joinURL, kind)...)
-			waitForHeight(t, viewers[len(viewers)-1], 1)
+			waitForFrame(t, viewers[len(viewers)-1], func(height int) bool { return height > 0 })
 		}
 		time.Sleep(warmUpDuration)
 		for _, observed := range viewers {
-			waitForHeight(t, observed, ladder[0].height)
+			waitForFrame(t, observed, func(height int) bool { return height == ladder[0].height })
 		}
 
-		playRendition := func(rendition cameraRendition, duration time.Duration) {
-			markEvent(viewers, fmt.Sprintf("select %dp", rendition.height))
-			for _, observed := range viewers {
-				browsertest.Evaluate[chromedp.Void](t, observed.tab, fmt.Sprintf("selectHeight(%d)", rendition.height))
-			}
-			time.Sleep(duration + rand.N(time.Second))
-		}
 		startTime, cycleCount := time.Now(), 0
 		for ; time.Since(startTime) < s.duration; cycleCount++ {
-			playRendition(ladder[1+cycleCount%3], s.lowerDuration)
-			playRendition(ladder[0], s.highestDuration)
+			selectRendition(t, viewers, ladder[1+cycleCount%3])
+			time.Sleep(s.lowerDuration + rand.N(time.Second))
+			selectRendition(t, viewers, ladder[0])
+			time.Sleep(s.highestDuration + rand.N(time.Second))
 		}
 		check(viewers, startTime)
 		for _, observed := range viewers {
@@ -94,12 +89,21 @@ func findMedianLine(lines emulator.Profile, firstIndex int) int {
 	}
 }
 
-// waitForHeight returns once observed displays a frame of at least minHeight.
-func waitForHeight(t *testing.T, observed viewer, minHeight int) {
+// selectRendition makes each viewer switch to rendition after its next part, and returns the time.
+func selectRendition(t *testing.T, viewers []viewer, rendition cameraRendition) time.Time {
+	selectTime := markEvent(viewers, fmt.Sprintf("select %dp", rendition.height))
+	for _, observed := range viewers {
+		browsertest.Evaluate[chromedp.Void](t, observed.tab, fmt.Sprintf("selectHeight(%d)", rendition.height))
+	}
+	return selectTime
+}
+
+// waitForFrame returns once the height of the frame that observed displays, or 0 before the first, satisfies isExpected.
+func waitForFrame(t *testing.T, observed viewer, isExpected func(height int) bool) {
 	t.Helper()
 	testutil.WaitUntil(t, adaptationTimeout, func() error {
-		if height := browsertest.Evaluate[int](t, observed.tab, "displayedFrames.at(-1)?.height ?? 0"); height < minHeight {
-			return fmt.Errorf("%s: expected a height of %d, got %d", observed.player.name, minHeight, height)
+		if height := browsertest.Evaluate[int](t, observed.tab, "displayedFrames.at(-1)?.height ?? 0"); !isExpected(height) {
+			return fmt.Errorf("%s: unexpected frame height %d", observed.player.name, height)
 		}
 		return nil
 	})

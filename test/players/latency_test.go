@@ -1,14 +1,11 @@
 package players
 
 import (
-	"math/rand/v2"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
@@ -80,73 +77,6 @@ func TestLatencyByPartDuration(t *testing.T) {
 			requireLatency(t, viewers[3:], startTime, 3*partDuration+400*time.Millisecond)
 		})
 	}
-}
-
-func TestLatencyRecoversFromFaults(t *testing.T) {
-	testutil.RequireLongMode(t)
-	catchUpShaka := player{name: "Shaka documented", library: shakaLibrary, catchesUp: true, script: readSnippet(t, "Shaka Player") + readSnippet(t, "Shaka Player with parts")}
-	for _, fault := range []string{"parents crash", "parents hang", "edge crashes", "edge hangs", "encoder crashes", "publisher crashes"} {
-		t.Run(fault, func(t *testing.T) {
-			cluster := startLowLatencyCluster(t, twoPerTier, 0)
-			publisher, rtmpURL := startRTMPPublisher(t, cluster)
-			stopCamera := startCamera(t, smallLadder, rtmpURL)
-			viewers := startClockViewers(t, waitUntilListed(t, cluster), append(slices.Clone(lowLatencyPlayers), catchUpShaka)...)
-			_, standbyURL := startRTMPPublisher(t, cluster)
-			startCamera(t, smallLadder, standbyURL)
-			time.Sleep(warmUpDuration + rand.N(time.Second))
-			var baselines []time.Duration
-			for _, observed := range viewers {
-				baselines = append(baselines, measureScreen(t, observed, time.Now().Add(-2*time.Second)).medianLatency)
-			}
-
-			edge := cluster.GetNode("edge-1")
-			ancestors := listAncestors(t, cluster, edge)
-			faultTime := markEvent(viewers, fault)
-			switch fault {
-			case "parents crash":
-				for _, node := range ancestors {
-					node.Kill()
-				}
-			case "parents hang":
-				for _, node := range ancestors {
-					testutil.Must(t, node.Pause())
-				}
-			case "edge crashes":
-				edge.Kill()
-			case "edge hangs":
-				testutil.Must(t, edge.Pause())
-			case "encoder crashes":
-				stopCamera(syscall.SIGKILL)
-			case "publisher crashes":
-				publisher.Kill()
-			}
-			time.Sleep(time.Until(faultTime.Add(recoveryTimeout + time.Second)))
-
-			for index, observed := range viewers {
-				name, whole := observed.player.name, measureScreen(t, observed, faultTime)
-				final := measureScreen(t, observed, faultTime.Add(recoveryTimeout-time.Second))
-				t.Logf("result: %-18s %.2f s before, %.2f s after, %d freezes, longest gap %.2f s",
-					name, baselines[index].Seconds(), final.medianLatency.Seconds(), whole.freezeCount, whole.longestGap.Seconds())
-				if fault == "parents crash" && whole.freezeCount > 0 && name != untunedHLSJS.name {
-					t.Errorf("%s: expected no freeze", name)
-				}
-				if observed.player.catchesUp && (final.medianLatency > min(baselines[index], time.Second)+latencyTolerance || final.freezeCount > 0) {
-					t.Errorf("%s: expected the earlier latency within %v", name, recoveryTimeout)
-				}
-			}
-		})
-	}
-}
-
-// listAncestors returns the present parent of node, that node's parent, and so on.
-func listAncestors(t *testing.T, cluster *localcluster.Cluster, node *localcluster.Node) (ancestors []*localcluster.Node) {
-	for node.Tier != config.TierOrigin {
-		parent, err := node.ReadParent(t.Context())
-		testutil.Must(t, err)
-		node = cluster.GetNode(parent)
-		ancestors = append(ancestors, node)
-	}
-	return ancestors
 }
 
 func TestWatchPagePlaysPartsAndKeepsItsEdgeWhenTheyPause(t *testing.T) {

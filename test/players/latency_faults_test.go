@@ -1,0 +1,122 @@
+package players
+
+import (
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+func TestLatencyRecoversFromFaults(t *testing.T) {
+	testutil.RequireLongMode(t)
+	for _, fault := range []string{"parents crash", "parents hang", "edge crashes", "edge hangs", "encoder crashes", "publisher crashes", "encoder restarts"} {
+		t.Run(fault+" with one rendition", func(t *testing.T) { checkLatencyRecovery(t, fault, smallLadder) })
+		t.Run(fault+" with a ladder", func(t *testing.T) { checkLatencyRecovery(t, fault, []cameraRendition{{180, 1000, 0}, {72, 200, 0}}) })
+	}
+}
+
+func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) {
+	catchUpShaka := player{
+		name: "Shaka documented", library: shakaLibrary, catchesUp: true,
+		script: shakaControl + readSnippet(t, "Shaka Player") + readSnippet(t, "Shaka Player with parts"),
+	}
+	testCluster := startLowLatencyCluster(t, twoPerTier, 0)
+	publisher, rtmpURL := startRTMPPublisher(t, testCluster)
+	stopCamera := startCamera(t, ladder, rtmpURL)
+	viewers := startClockViewers(t, waitUntilListed(t, testCluster), append(slices.Clone(lowLatencyPlayers), catchUpShaka)...)
+	if fault != "encoder restarts" {
+		_, standbyURL := startRTMPPublisher(t, testCluster)
+		startCamera(t, ladder, standbyURL)
+	}
+	time.Sleep(warmUpDuration + rand.N(time.Second))
+	var baselines []time.Duration
+	for _, observed := range viewers {
+		baselines = append(baselines, measureScreen(t, observed, time.Now().Add(-2*time.Second)).medianLatency)
+	}
+
+	edge := testCluster.GetNode("edge-1")
+	ancestors := listAncestors(t, testCluster, edge)
+	faultTime := markEvent(viewers, fault)
+	switch fault {
+	case "parents crash":
+		for _, node := range ancestors {
+			node.Kill()
+		}
+	case "parents hang":
+		for _, node := range ancestors {
+			testutil.Must(t, node.Pause())
+		}
+	case "edge crashes":
+		edge.Kill()
+	case "edge hangs":
+		testutil.Must(t, edge.Pause())
+	case "encoder crashes":
+		stopCamera(syscall.SIGKILL)
+	case "publisher crashes":
+		publisher.Kill()
+	case "encoder restarts":
+		stopCamera(syscall.SIGKILL)
+		time.Sleep(6 * time.Second) // longer than a browser's window
+		startCamera(t, ladder, rtmpURL)
+	}
+	recoveryTime := time.Now().Add(recoveryTimeout)
+	time.Sleep(time.Until(recoveryTime.Add(time.Second)))
+
+	for index, observed := range viewers {
+		name, whole := observed.player.name, measureScreen(t, observed, faultTime)
+		final := measureScreen(t, observed, recoveryTime.Add(-time.Second))
+		t.Logf("result: %-18s %.2f s before, %.2f s after, %d freezes, longest gap %.2f s",
+			name, baselines[index].Seconds(), final.medianLatency.Seconds(), whole.freezeCount, whole.longestGap.Seconds())
+		if fault == "parents crash" && whole.freezeCount > 0 && name != untunedHLSJS.name {
+			t.Errorf("%s: expected no freeze", name)
+		}
+		if maxLatency := computeRecoveredLatency(observed.player, baselines[index], len(ladder)); final.medianLatency > maxLatency || final.freezeCount > 0 && name != untunedHLSJS.name {
+			t.Errorf("%s: expected at most %v and no further freeze after %v", name, maxLatency, recoveryTimeout)
+		}
+	}
+	if len(ladder) == 1 {
+		return
+	}
+	// By now a discontinuity has left the window, so a player must align another rendition without it.
+	for _, rendition := range slices.Backward(ladder) {
+		switchTime := selectRendition(t, viewers, rendition)
+		for _, observed := range viewers {
+			waitForFrame(t, observed, func(height int) bool { return height == rendition.height })
+			if actual := measureScreen(t, observed, switchTime); actual.longestGap > time.Second {
+				t.Errorf("%s: expected a later switch to complete by the next keyframe, got %v", observed.player.name, actual)
+			}
+		}
+	}
+}
+
+// computeRecoveredLatency returns the greatest latency that kind may keep after a freeze. See journal/latency-recovery.md.
+func computeRecoveredLatency(kind player, baseline time.Duration, renditionCount int) time.Duration {
+	target := time.Second
+	if renditionCount > 1 {
+		target = 1500 * time.Millisecond
+	}
+	earlier := min(baseline, target) + latencyTolerance
+	switch {
+	case kind.catchesUp:
+		return earlier
+	case kind.name == tunedHLSJS.name:
+		return max(earlier, time.Second+2*latencyTolerance) // It accelerates only while more than 1 s is buffered.
+	}
+	return 5 * time.Second // It seeks only when its position has left the window.
+}
+
+// listAncestors returns the present parent of node, that node's parent, and so on.
+func listAncestors(t *testing.T, cluster *localcluster.Cluster, node *localcluster.Node) (ancestors []*localcluster.Node) {
+	for node.Tier != config.TierOrigin {
+		parent, err := node.ReadParent(t.Context())
+		testutil.Must(t, err)
+		node = cluster.GetNode(parent)
+		ancestors = append(ancestors, node)
+	}
+	return ancestors
+}

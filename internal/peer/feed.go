@@ -38,7 +38,8 @@ func (f *feed) encodeChanges(sent *feed) []byte {
 		message.Announcement, message.Topics = nil, f.topics.diff(sent.topics)
 		update, previous := f.announcement, sent.announcement
 		update.Streams = update.Streams.diff(previous.Streams)
-		if len(update.Streams) > 0 || update.Ready != previous.Ready || update.Draining != previous.Draining ||
+		message.Advances = update.Streams.extractAdvances(previous.Streams)
+		if len(update.Streams)+len(message.Advances) > 0 || update.Ready != previous.Ready || update.Draining != previous.Draining ||
 			update.SchedulingDelay != previous.SchedulingDelay || update.ProgressBytes != previous.ProgressBytes {
 			message.Update = &update
 		}

@@ -54,6 +54,7 @@ func (s *LinkState) apply(message watchMessage) {
 	}
 	if update := message.Update; update != nil {
 		update.Streams = s.Announcement.Streams.apply(update.Streams)
+		update.Streams.applyAdvances(message.Advances)
 		s.Announcement = *update
 	}
 }
@@ -119,12 +120,13 @@ func (l *Link) watch(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reports, reportWriter := io.Pipe()
+	reports, pipeWriter := io.Pipe()
+	writer := &reportWriter{destination: pipeWriter}
 	context.AfterFunc(ctx, func() {
 		reports.Close()
 		conn.Close()
 	})
-	go l.writeReports(ctx, reportWriter)
+	go l.writeReports(ctx, writer)
 
 	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch", reports)
 	if err != nil {
@@ -133,6 +135,7 @@ func (l *Link) watch(ctx context.Context) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("open watch: %w", NewStatusError(response))
 	}
+	writer.mayCompress.Store(response.Header.Get("Accept-Encoding") == reportEncoding)
 	state := LinkState{Conn: conn}
 	err = readLines(response.Body, func(message watchMessage) {
 		// Topics come first, so that a node knows the revocations before it serves.

@@ -59,7 +59,9 @@ type watchMessage struct {
 	Announcement *Announcement `json:"announcement,omitempty"`
 	// Update replaces the announcement, except that its Streams are the result of Catalog.diff.
 	Update *Announcement `json:"update,omitempty"`
-	Topics Topics        `json:"topics,omitempty"`
+	// Advances apply after Update.
+	Advances advances `json:"advances,omitempty"`
+	Topics   Topics   `json:"topics,omitempty"`
 }
 
 // InventoryEntry describes one held record.

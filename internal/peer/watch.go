@@ -103,10 +103,11 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	go func() {
 		defer cancel()
-		_ = readLines(&countingReader{r.Body, s.controlBytes}, func(report Report) { s.recordReport(self, report) })
+		_ = readReports(&countingReader{r.Body, s.controlBytes}, func(report Report) { s.recordReport(self, report) })
 	}()
 
 	w.Header().Set("Content-Type", "application/jsonl")
+	w.Header().Set("Accept-Encoding", reportEncoding)
 	controller := http.NewResponseController(w)
 	var sent *feed
 	for {

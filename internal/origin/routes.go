@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -39,10 +40,11 @@ const (
 func (o *Origin) mountRoutes() {
 	publishers, origins := []credentials.Role{credentials.RolePublisher}, []credentials.Role{credentials.RoleOrigin}
 	server := o.options.Server
-	server.Handle("PUT "+protocol.UploadPath, publishers, o.requireRecovery(o.serveUpload))
-	server.Handle("PUT "+protocol.PartsPath, publishers, o.requireRecovery(o.servePartUpload))
+	server.Handle("PUT "+protocol.UploadPath, publishers, o.requireRecovery(server.AnnounceUploads(o.serveUpload)))
+	server.Handle("PUT "+protocol.PartsPath, publishers, o.requireRecovery(server.AnnounceUploads(o.servePartUpload)))
 	server.Handle("POST "+protocol.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
 	server.Handle("GET "+protocol.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
+	server.Handle("PUT "+protocol.ProbePath, publishers, serveProbe)
 	server.Handle("POST "+protocol.ReportPath, publishers, o.serveReport)
 	server.Handle("GET "+peerInventoriesPath, origins, o.serveInventories)
 	server.Handle("POST "+peerConsentPath+"{stream}", origins, o.serveConsent)
@@ -214,6 +216,13 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request) {
 	o.options.Server.SendSegment(w, held)
 }
 
+func serveProbe(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
+	if _, err := io.Copy(io.Discard, r.Body); err == nil {
+		writeJSON(w, struct{}{})
+	}
+}
+
 func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	var report protocol.Report
 	if !readJSON(w, r, &report) {
@@ -222,7 +231,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
 	o.publishers.addReport(report, time.Now())
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations()}
-	o.replica.ObservePublisher(report.Publisher, report.Encoders, time.Now())
+	o.replica.ObservePublisher(report.Publisher, report.Encoders, report.StreamsLackingParts, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)
 }

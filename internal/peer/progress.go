@@ -2,6 +2,7 @@ package peer
 
 import (
 	"io"
+	"net/http"
 	"time"
 )
 
@@ -11,7 +12,14 @@ func (s *Server) AnnounceProgress(byteCount int64) {
 	s.Refresh()
 }
 
-// uploadReader announces the progress of a slow upload, so that an origin's children wait for it.
+// AnnounceUploads wraps handler so that the progress of a slow request body is announced, and an origin's children wait for it.
+func (s *Server) AnnounceUploads(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		r.Body = &uploadReader{ReadCloser: r.Body, server: s, announcedAt: time.Now()}
+		handler(w, r)
+	}
+}
+
 type uploadReader struct {
 	io.ReadCloser
 	server       *Server

@@ -119,9 +119,6 @@ func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.H
 			http.Error(w, fmt.Sprintf("%s requires a certificate with one of the roles %v", pattern, roles), http.StatusForbidden)
 			return
 		}
-		if identity.Role == credentials.RolePublisher {
-			r.Body = &uploadReader{ReadCloser: r.Body, server: s, announcedAt: time.Now()}
-		}
 		handler(w, r)
 	})
 }

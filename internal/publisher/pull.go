@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/hlspull"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -46,8 +48,31 @@ func (p *Publisher) pullStream(name string, options hlspull.Options) {
 		return
 	}
 	defer input.Close()
-	options.IsResumed = len(p.replicator.Status()[name].Renditions) > 0
+	options.PublishedMSNs = p.findPublishedMSNs(input.stream)
 	hlspull.Run(p.connections, options, pullOutput{input})
+}
+
+// findPublishedMSNs returns hlspull.Options.PublishedMSNs from the heads of a grant, which may be newer than the spool.
+// It returns nil for a new stream and on the standby.
+func (p *Publisher) findPublishedMSNs(owner *stream) map[string]uint64 {
+	if len(p.replicator.Status()[owner.name].Renditions) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(p.connections, replication.ClaimTimeout)
+	defer cancel()
+	grant, isGranted := p.replicator.Claim(owner.name)
+	for ; !isGranted && ctx.Err() == nil; grant, isGranted = p.replicator.Claim(owner.name) {
+		time.Sleep(tickInterval)
+	}
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	msns := map[string]uint64{}
+	for path, name := range owner.uploads.TakeSnapshot().Names {
+		if head := grant.Heads[name]; head.Source != (segment.Source{}) && head.GetMediaEpoch().GetPublisherID() == grant.Epoch.GetPublisherID() {
+			msns[path] = head.Source.Number
+		}
+	}
+	return msns
 }
 
 // pullOutput implements hlspull.Output.

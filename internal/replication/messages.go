@@ -141,8 +141,6 @@ type ClaimResponse struct {
 	SilentAfter time.Duration `json:"silent_after,omitempty"`
 	// IsExpired is true in a refusal for which only the peer's consent was missing.
 	IsExpired bool `json:"expired,omitempty"`
-	// IsWriterBehind is true if the present writer does not keep up.
-	IsWriterBehind bool `json:"writer_behind,omitempty"`
 	// WriterEncoder is the condition that the present writer last reported of its encoder.
 	WriterEncoder lease.Condition `json:"writer_encoder,omitzero"`
 	// LateEpoch is the previous epoch, if its writer was behind but still delivering when it was replaced.

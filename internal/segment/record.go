@@ -69,6 +69,11 @@ type Record struct {
 	// PartEpoch is the parts' epoch if their writer left the segment open and the writer of Epoch closed it.
 	PartEpoch Epoch `json:"part_epoch,omitzero"`
 
+	// Source is set if the encoder numbered the segment. A gap or an end repeats that of its predecessor.
+	Source Source `json:"source,omitzero"`
+	// PreviousEpoch is that of the preceding record, if this one continues its media in a later epoch without a discontinuity.
+	PreviousEpoch Epoch `json:"previous_epoch,omitzero"`
+
 	// DiscontinuitySequence is this segment's absolute discontinuity sequence number.
 	DiscontinuitySequence uint64 `json:"discontinuity_sequence"`
 	// Discontinuity is true on the first record with this DiscontinuitySequence, unless it is the stream's first.
@@ -148,7 +153,7 @@ func (r *Record) Continues(previous *Record) bool {
 	case r.MSN != previous.MSN+1, epochOrder < 0, r.DiscontinuitySequence < previous.DiscontinuitySequence:
 		return false
 	case (r.GetMediaEpoch() != previous.Epoch || previous.PartEpoch != Epoch{}) && r.Kind == KindMedia && previous.Kind == KindMedia:
-		return r.DiscontinuitySequence > previous.DiscontinuitySequence
+		return r.DiscontinuitySequence > previous.DiscontinuitySequence || r.PreviousEpoch == previous.Epoch && r.PreviousEpoch != Epoch{}
 	}
 	return true
 }

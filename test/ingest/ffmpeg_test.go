@@ -176,22 +176,36 @@ func TestSegmentDurations(t *testing.T) {
 
 func TestPublisherRestartsUnderARunningFFmpeg(t *testing.T) {
 	f := startFixture(t, nil)
-	startFFmpeg(t, liveInput+"-map 0:v -map 0:v -s:v:1 80x48"+pushOutput+"-hls_time 1 -hls_segment_type fmp4 -master_pl_name master.m3u8",
-		"-var_stream_map", "v:0 v:1", f.ingestURL+"/out_%v.m3u8")
+	// The test supplies the frames, so that the kill cannot separate the uploads of one segment, which would be a second loss.
+	const frameSize = 160 * 96
+	inputPath := filepath.Join(t.TempDir(), "frames")
+	testutil.Must(t, syscall.Mkfifo(inputPath, 0o600))
+	startFFmpeg(t, "-probesize 32 -f rawvideo -pix_fmt gray -s 160x96 -r 10 -i "+inputPath+" -map 0:v -map 0:v -s:v:1 80x48"+pushOutput+
+		"-hls_time 1 -hls_segment_type fmp4 -master_pl_name master.m3u8", "-var_stream_map", "v:0 v:1", f.ingestURL+"/out_%v.m3u8")
+	input, err := os.OpenFile(inputPath, os.O_WRONLY, 0)
+	testutil.Must(t, err)
+	defer input.Close()
+	writeFrames := func(frameCount int) {
+		for range frameCount {
+			time.Sleep(100 * time.Millisecond)
+			_, err := input.Write(make([]byte, frameSize))
+			testutil.Must(t, err)
+		}
+	}
+	writeFrames(35)
 	watcher := startViewer(t, f.joinURL, 2)
-	watcher.waitForSegments(0, 2)
+	watcher.waitForSegments(0, 3)
 	f.publisher.Kill()
-	time.Sleep(1500 * time.Millisecond) // At least one segment is lost.
+	writeFrames(10) // The upload of the fourth segment fails.
 	cluster.Restart(t, f.publisher.Process)
+	writeFrames(50)
 	histories := watcher.waitUntil("4 segments after the last discontinuity", func(watched history) bool {
 		parts := watched.split()
 		return len(parts) > 1 && len(parts[len(parts)-1]) >= 4
 	})
 
-	// The segment whose upload failed first lies between two discontinuities, unless the kill interrupted that upload.
-	parts := histories["out_1"].split()[1:]
-	testutil.Must(t, checkDiscontinuities(histories, min(len(parts), 2)))
-	for _, part := range parts {
+	testutil.Must(t, checkDiscontinuities(histories, 1))
+	for _, part := range histories["out_1"].split() {
 		expectFrames(t, part, "80x48")
 	}
 	if multivariant := startViewer(t, f.joinURL, 2).multivariant; !strings.Contains(multivariant, "RESOLUTION=80x48") {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
@@ -49,7 +50,7 @@ func TestPullFollowsRestartsOfTheOriginAndThePublisher(t *testing.T) {
 	}))
 	defer origin.Close()
 	start := func(high, low string) *ffmpeg {
-		return startFFmpeg(t, liveInput+"-map 0:v -map 0:v -map 0:a -s:v:0 "+high+" -s:v:1 "+low+liveOptions+"-b:v 100k -f hls -hls_time 1 -hls_segment_type fmp4 -master_pl_name master.m3u8",
+		return startFFmpeg(t, liveInput+"-map 0:v -map 0:v -map 0:a -s:v:0 "+high+" -s:v:1 "+low+liveOptions+"-b:v 100k -f hls -hls_time 1 -hls_list_size 30 -hls_segment_type fmp4 -master_pl_name master.m3u8",
 			"-var_stream_map", "v:0,agroup:a,name:high v:1,agroup:a,name:low a:0,agroup:a,name:audio", directory+"/%v/index.m3u8")
 	}
 	f.startPull(origin.URL + "/master.m3u8?signature=secret,1")
@@ -60,16 +61,30 @@ func TestPullFollowsRestartsOfTheOriginAndThePublisher(t *testing.T) {
 	encoder.stop(syscall.SIGTERM)
 	start("128x72", "64x36")
 	watcher.waitForSegments(1, 3)
+	f.publisher.Kill()
+	time.Sleep(2 * time.Second)
 	cluster.Restart(t, f.publisher.Process)
-	histories := watcher.waitForSegments(2, 2)
+	histories := watcher.waitForSegments(2, 3)
 
 	expectNoGapOrRepetition(t, histories)
 	testutil.Must(t, checkDiscontinuities(map[string]history{"high": histories["high"], "low": histories["low"]}, 2))
 	for index, dimensions := range []string{"160x96", "128x72", "128x72"} {
 		expectFrames(t, histories["high"].split()[index], dimensions)
 	}
+	findNumber := func(pulled received) (number int) {
+		for ; ; number++ {
+			body, err := os.ReadFile(fmt.Sprintf("%s/high/index%d.m4s", directory, number))
+			if testutil.Must(t, err); bytes.Equal(body, pulled.body) {
+				return number
+			}
+		}
+	}
+	parts := histories["high"].split()
+	if last, first := findNumber(parts[1][len(parts[1])-1]), findNumber(parts[2][0]); first != last+1 {
+		t.Errorf("the restarted publisher continues segment %d of the origin with %d", last, first)
+	}
 	for _, problem := range readStatus(t, f.publisher).Problems {
-		if !strings.Contains(problem.Message, "status 503") || strings.Contains(problem.Message, "secret") {
+		if !strings.Contains(problem.Message, "status 503") && !strings.Contains(problem.Message, "the publisher crashed") || strings.Contains(problem.Message, "secret") {
 			t.Errorf("unexpected problem: %s", problem.Message)
 		}
 	}

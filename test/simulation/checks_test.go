@@ -287,7 +287,7 @@ func (c *cluster) checkWindow(owner *host, store *cache.Store, window *cache.Win
 		if key := (recordKey{listed.Rendition, listed.MSN}); c.shields[owner] != nil || c.comparesOrigins {
 			if other := c.listed[key]; other != nil && other != listed {
 				c.hasFork = true
-				if c.isEnabled[invariantNoFork] && !(c.mayLoseOpenParts() && c.isClosedByNode(listed, other)) {
+				if c.isEnabled[invariantNoFork] {
 					c.reportViolation(invariantNoFork, "%s lists %s, and another shield listed %s", owner.name, describeSegment(listed), describeSegment(other))
 				}
 			}

@@ -103,3 +103,30 @@ func (p *publisherProcess) applyPlantedFault(claim *replication.Claim) {
 		claim.Deficit = lease.Deficit{}
 	}
 }
+
+func (p *publisherProcess) sendProbes() {
+	for _, probe := range p.writer.StartProbes(p.now()) {
+		origin, transferDuration := p.cluster.hosts[probe.Origin], time.Duration(0)
+		for _, probed := range probe.Segments {
+			transferDuration = max(transferDuration, p.getLink(p.host, origin).uploadDurations[probed.Rendition])
+		}
+		sendRequest(p.process, origin, probe.Timeout, func(reply func(*struct{})) {
+			origin.process.runAfter(transferDuration, func() { reply(&struct{}{}) })
+		}, func(response *struct{}) {
+			if planted := p.cluster.plantedFault; response != nil && planted != plantProbesIgnored || planted == plantProbesNeverFail {
+				p.writer.ConfirmLink()
+			}
+		})
+	}
+}
+
+func selectConsecutiveSlowLinks(uint64) scenario {
+	return scenario{name: "the writer's link recovers, and its successor's becomes slow", schedule: func(c *cluster) {
+		const firstDuration = 8 * time.Second
+		first, start := c.findWriter().host, faultsStart+firstDuration+c.drawDuration(0, 8*time.Second)
+		c.isEnabled[invariantNoFork] = true
+		c.requireFreshness(maxTakeoverAge)
+		c.scheduleSlowUploads(faultsStart, firstDuration, 2*time.Second, first, c.originHosts)
+		c.scheduleSlowUploads(start, faultsEnd-start, 1100*time.Millisecond, c.findOtherPublisher(first), c.originHosts)
+	}}
+}

@@ -25,6 +25,7 @@ const (
 	plantPartsNotFenced      plantedFault = "an origin accepts parts of any epoch"
 	plantPartsNotRecovered   plantedFault = "an origin grants without the parts of its neighbors"
 	plantOpenSegmentsIgnored plantedFault = "a new writer reuses the MSN of the open segment"
+	plantLackingPartsIgnored plantedFault = "an origin grants alone while the writer has the only copy of listed parts"
 	plantPartsWithdrawn      plantedFault = "a shield drops the parts that the new writer lacks"
 	plantPartNameByPosition  plantedFault = "a part's name omits its writer"
 )
@@ -42,6 +43,7 @@ func TestPlantedPartFaultsAreDetected(t *testing.T) {
 		plantPartsNotFenced:      invariantFence,
 		plantPartsNotRecovered:   invariantNoFork,
 		plantOpenSegmentsIgnored: invariantNoFork,
+		plantLackingPartsIgnored: invariantNoFork,
 		plantPartsWithdrawn:      invariantPartsStay,
 		plantPartNameByPosition:  invariantPartName,
 	})
@@ -64,15 +66,6 @@ func scheduleLossOfNewestParts(c *cluster) {
 	c.scheduleFault(start-c.drawDuration(0, 700*time.Millisecond), 10*time.Second, c.newLinkFault(linkCut, []*host{writer}, []*host{survivor}), survivor)
 	c.scheduleFault(start, c.drawDuration(4*time.Second, 10*time.Second), c.newPowerCut(writer))
 	c.scheduleFault(start, c.drawDuration(4*time.Second, 10*time.Second), c.newPowerCut(failed), failed)
-}
-
-// mayLoseOpenParts is true in the scenario in which one origin has failed and the other reaches no shield. A takeover
-// there waits for the writer's segments, but not for its parts.
-func (c *cluster) mayLoseOpenParts() bool { return c.hasParts && c.comparesOrigins }
-
-// isClosedByNode reports whether any of listed was assembled by a node that had listed its parts, and by no writer.
-func (c *cluster) isClosedByNode(listed ...*segment.Segment) bool {
-	return slices.ContainsFunc(listed, func(candidate *segment.Segment) bool { return c.sealedAt[candidate] == 0 })
 }
 
 // partChecks holds the history against which the invariants on parts are checked.

@@ -102,6 +102,7 @@ func (p *publisherProcess) dispatch() {
 		})
 	}
 	p.sendParts()
+	p.sendProbes()
 	for _, origin := range p.cluster.originHosts {
 		if claim, isDue := p.writer.StartClaim(origin.name, p.now()); isDue {
 			p.applyPlantedFault(&claim)
@@ -234,6 +235,10 @@ func (p *publisherProcess) sendReport(origin *host, publisher string) {
 		if condition, isSupplying := p.writer.GetEncoderCondition(p.now()); isSupplying {
 			encoders[streamName] = condition
 		}
-		serving.runAfter(path.delay+path.extraDelay, func() { serving.replica.ObservePublisher(publisher, encoders, serving.now()) })
+		var lackingStreams []string
+		if p.writer.LacksParts(origin.name) && p.cluster.plantedFault != plantLackingPartsIgnored {
+			lackingStreams = []string{streamName}
+		}
+		serving.runAfter(path.delay+path.extraDelay, func() { serving.replica.ObservePublisher(publisher, encoders, lackingStreams, serving.now()) })
 	}
 }

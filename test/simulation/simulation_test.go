@@ -49,6 +49,8 @@ const (
 	plantOwnDeficitIgnored   plantedFault = "a standby that is late itself replaces a late writer"
 	plantConsentAlwaysNeeded plantedFault = "an origin never replaces a late writer without its peer"
 	plantReportsIgnored      plantedFault = "an origin takes its own slow link for the writer's silence"
+	plantProbesIgnored       plantedFault = "a replaced writer does not notice that its link has recovered"
+	plantProbesNeverFail     plantedFault = "a replaced writer takes its slow link for recovered"
 	plantCommonMinimum       plantedFault = "a new writer continues every rendition above the highest MSN of any"
 )
 
@@ -76,6 +78,8 @@ func TestConsecutiveWriterFaultSchedules(t *testing.T) {
 		return scenario{name: "the writer recovers, and its successor loses a rendition", schedule: scheduleConsecutiveWriterFaults}
 	}, 150)
 }
+
+func TestConsecutiveSlowLinkSchedules(t *testing.T) { runSchedules(t, selectConsecutiveSlowLinks, 150) }
 
 func TestDriftingRenditionSchedules(t *testing.T) { runSchedules(t, selectDrifting, 300) }
 
@@ -133,7 +137,9 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantFalseLateness:     invariantNoTakeover,
 		plantLateClaimForced:   invariantNoFork,
 		plantOwnDeficitIgnored: invariantNoFlapping,
+		plantProbesNeverFail:   invariantNoFlapping,
 	})
+	requireDetection(t, selectConsecutiveSlowLinks, map[plantedFault]invariant{plantProbesIgnored: invariantFreshness})
 	requireDetection(t, selectEncoderScenario, map[plantedFault]invariant{
 		plantSilenceOnly:         invariantTakeover,
 		plantOwnDeficitIgnored:   invariantNoFlapping,

@@ -12,6 +12,8 @@ import (
 const (
 	// initialSegmentCount is the number of listed segments with which a new stream starts, as a player would.
 	initialSegmentCount = 3
+	// maxResumedCount bounds the segments with which a resumed stream starts. It is the default length of a playlist.
+	maxResumedCount = 30
 	// maxStaleCount is how many segments a cached playlist may lack. One that goes back further is from a restart.
 	maxStaleCount = 2
 	// maxIdentityCount is the number of newest segments that a cursor remembers.
@@ -45,6 +47,8 @@ func (i identity) conflictsWith(other identity) bool {
 
 // cursor is the position up to which one media playlist has been relayed. It does no I/O.
 type cursor struct {
+	// isResumed is true until the first playlist if an earlier process published nextMSN. That segment is fetched again,
+	// and the sequencer drops it unless its bytes show that the origin has restarted.
 	isResumed bool
 	// nextMSN is the first segment that is not complete, and partCount the number of its parts that are.
 	nextMSN   uint64
@@ -63,10 +67,8 @@ func (c *cursor) applyPlaylist(media *playlist.Media) progress {
 	switch {
 	case result == progressIsStale:
 		return result
-	case c.identities == nil && c.isResumed:
-		if *c = (cursor{nextMSN: endMSN, identities: map[uint64]identity{}}); media.Open != nil {
-			c.nextMSN++
-		}
+	case c.isResumed && result == progressContinues:
+		*c = cursor{nextMSN: max(c.nextMSN, endMSN-min(endMSN, maxResumedCount)), restartCount: 1, identities: map[uint64]identity{}}
 	case c.identities == nil, result == progressRestarts:
 		*c = cursor{nextMSN: endMSN - min(endMSN, initialSegmentCount), restartCount: c.restartCount + 1, identities: map[uint64]identity{}}
 	}
@@ -91,7 +93,7 @@ func (c *cursor) classifyPlaylist(media *playlist.Media, endMSN uint64) progress
 	switch {
 	case endMSN+maxStaleCount < c.nextMSN:
 		return progressRestarts
-	case regresses, c.hasEnded && !media.EndList && endMSN == c.nextMSN:
+	case regresses, c.isResumed && endMSN <= c.nextMSN, c.hasEnded && !media.EndList && endMSN == c.nextMSN:
 		return progressIsStale
 	}
 	return progressContinues

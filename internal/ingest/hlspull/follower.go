@@ -97,9 +97,11 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 	if err != nil || len(media.Entries) == 0 {
 		return err
 	}
-	expectedMSN := f.cursor.nextMSN
+	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
 	if result := f.cursor.applyPlaylist(media); result == progressIsStale {
 		return nil
+	} else if isResumed && f.cursor.nextMSN > expectedMSN+1 {
+		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: they expired while the publisher was down", expectedMSN+1, f.cursor.nextMSN-1, f.path))
 	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
 		// A restarted encoder writes new files under the old names.
 		f.resources, f.hint = nil, nil

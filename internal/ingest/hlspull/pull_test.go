@@ -148,13 +148,6 @@ backup/720p/index.m3u8`,
 }
 
 func TestCursorSeparatesStalePlaylistsFromRestarts(t *testing.T) {
-	buildPlaylist := func(name string, firstMSN, endMSN uint64) *playlist.Media {
-		media := &playlist.Media{}
-		for msn := firstMSN; msn < endMSN; msn++ {
-			media.Entries = append(media.Entries, playlist.Entry{MSN: msn, URI: fmt.Sprintf(name, msn)})
-		}
-		return media
-	}
 	for name, test := range map[string]struct {
 		media       *playlist.Media
 		expected    progress
@@ -194,4 +187,31 @@ func FuzzMirror(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestResumedCursorContinuesAtThePublishedSegment(t *testing.T) {
+	const publishedMSN = 100
+	for name, test := range map[string]struct {
+		firstMSN, endMSN, expectedMSN uint64
+		expected                      progress
+	}{
+		"short outage": {95, 110, publishedMSN, progressContinues},
+		"expired":      {105, 110, 105, progressContinues},
+		"long outage":  {0, 200, 200 - maxResumedCount, progressContinues},
+		"stale":        {95, 99, publishedMSN, progressIsStale},
+		"restart":      {0, 9, 9 - initialSegmentCount, progressRestarts},
+	} {
+		position := cursor{isResumed: true, nextMSN: publishedMSN}
+		if actual := position.applyPlaylist(buildPlaylist("%d.ts", test.firstMSN, test.endMSN)); actual != test.expected || position.nextMSN != test.expectedMSN {
+			t.Errorf("%s: expected progress %d at MSN %d, got %d at %d", name, test.expected, test.expectedMSN, actual, position.nextMSN)
+		}
+	}
+}
+
+func buildPlaylist(name string, firstMSN, endMSN uint64) *playlist.Media {
+	media := &playlist.Media{}
+	for msn := firstMSN; msn < endMSN; msn++ {
+		media.Entries = append(media.Entries, playlist.Entry{MSN: msn, URI: fmt.Sprintf(name, msn)})
+	}
+	return media
 }

@@ -39,8 +39,8 @@ type Options struct {
 	Source *url.URL
 	// AllowedHosts pass ValidateHost. URIs and redirects may lead only to them and to the host of Source.
 	AllowedHosts []string
-	// IsResumed skips what the origin lists at first, because an earlier process may have published it.
-	IsResumed bool
+	// PublishedMSNs holds the origin's MSN of the last segment that an earlier process published, by local playlist path.
+	PublishedMSNs map[string]uint64
 }
 
 // ParseSource parses the URL of a multivariant or media playlist. Its error omits text, which may hold credentials.
@@ -143,10 +143,14 @@ func (p *puller) joinSource(ctx context.Context) error {
 			continue
 		}
 		followerContext, stop := context.WithCancel(ctx)
-		started := &follower{puller: p, path: localPath, stop: stop, cursor: cursor{isResumed: p.options.IsResumed}}
+		started := &follower{puller: p, path: localPath, stop: stop}
+		if msn, isResumed := p.options.PublishedMSNs[localPath]; isResumed {
+			started.cursor = cursor{isResumed: true, nextMSN: msn}
+		}
 		started.newestURL.Store(target)
 		p.followers[localPath] = started
 		p.workers.Go(func() { started.run(followerContext) })
 	}
+	p.options.PublishedMSNs = nil
 	return nil
 }

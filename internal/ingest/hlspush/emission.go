@@ -75,7 +75,9 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	}
 	a.skipEntries(owner, current, next.number)
 	media := a.buildMedia(owner, current, next, start)
-	media.MayRepeatHead = next.lacksFirstPartFile && current.anchor == nil && current.restart == nil
+	if !media.IsAbsent {
+		media.SourceNumber, media.IsFromPreviousEncoder = new(next.number), a.isPreviousEncoder(owner, current)
+	}
 	if !media.IsAbsent && len(current.appended.bodies) == 0 {
 		media.DateRanges = current.takeDateRanges(next)
 	}

@@ -49,7 +49,11 @@ func newFixture(t failer) *fixture {
 func (f *fixture) grantEpoch(publisherID string) {
 	publisher := segment.FormatPublisher(publisherID, fmt.Sprint(f.grant.Epoch.Counter))
 	f.grant = sequencer.Grant{MinimumMSNs: map[string]uint64{}, Epoch: segment.Epoch{Counter: f.grant.Epoch.Counter + 1, Publisher: publisher}, Heads: map[string]segment.Record{}, MinimumMSN: firstMSN}
+	f.grant.SpooledSources = map[string][]segment.Source{}
 	for name, segments := range f.published {
+		for _, spooled := range segments {
+			f.grant.SpooledSources[name] = append(f.grant.SpooledSources[name], spooled.Source)
+		}
 		head := segments[len(segments)-1].Record
 		f.grant.Heads[name], f.grant.MinimumMSNs[name] = head, head.MSN+1
 		f.grant.Epoch.Counter = max(f.grant.Epoch.Counter, head.Epoch.Counter+1)
@@ -68,6 +72,9 @@ func (f *fixture) startEmptyPublisher() {
 func (f *fixture) restartPublisher() { f.restoreSnapshot(f.adapter.TakeSnapshot()) }
 
 func (f *fixture) restoreSnapshot(snapshot Snapshot) {
+	for name := range f.openSegments {
+		f.publishParts(&sequencer.Draft{Record: segment.Record{Rendition: name, Epoch: f.grant.Epoch}})
+	}
 	f.timeline = sequencer.New("final", f.timeline.TakeSnapshot(), f.now)
 	restored, err := Restore("final", f.timeline, snapshot, f.now, f.now)
 	if err != nil {

@@ -54,8 +54,6 @@ type entry struct {
 	resources    entryResources
 	// partBodies make up body. It is nil if body is the upload of the whole segment.
 	partBodies [][]byte
-	// lacksFirstPartFile is true if the entry has parts, and pairing found no separate file of the first.
-	lacksFirstPartFile bool
 }
 
 // entryResources holds the files of an entry as they were when it was paired.

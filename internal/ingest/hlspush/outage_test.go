@@ -53,7 +53,7 @@ func TestOutageSegmentKeepsItsIntactMedia(t *testing.T) {
 		interrupted                  []string
 		expectedVideo, expectedAudio string
 	}{
-		{[]string{"a", "audio"}, "a0 a1 | intact | a3 a4", "audio0 audio1 | intact | audio3 audio4"},
+		{[]string{"a", "audio"}, "a0 a1 intact | a3 a4", "audio0 audio1 intact | audio3 audio4"},
 		{[]string{"audio"}, "a0 a1 | a2 a3 a4 a5", "audio0 audio1 | intact audio3 audio4"},
 		{[]string{"a"}, "a0 a1 | intact gap a3 a4", "audio0 audio1 | audio2 audio3 audio4 audio5"},
 	} {

@@ -68,7 +68,6 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 		body.needsNoReport = body.needsNoReport || pending.isReported
 		return
 	}
-	pending.lacksFirstPartFile = len(pending.parts) > 0 && (pending.parts[0].length > 0 || a.files.findPart(pending.parts[0], now) == nil)
 	if pending.partBodies == nil {
 		pending.partBodies = a.splitSegment(current, pending, body.data, now)
 	}

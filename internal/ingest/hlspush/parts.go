@@ -91,6 +91,7 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 			a.output.Describe(a.getMultivariant(now))
 			media = a.buildMedia(owner, current, pending, a.locateEntry(owner, current, pending))
 			media.IsAbsent, media.Extension, media.DateRanges = false, getExtension(body.path), current.takeDateRanges(pending)
+			media.SourceNumber = new(pending.number)
 		}
 		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.startedAt, true
 		if pending.parts[index].length == 0 {
@@ -118,7 +119,7 @@ func (a *Adapter) appendPart(current *history, media sequencer.Media, part liste
 func (a *Adapter) appendSegment(current *history, listed *entry, media sequencer.Media, now time.Time) (err error) {
 	open := current.appended
 	defer func() { current.appended = openSegment{} }()
-	if !media.IsAbsent && !media.MayRepeatHead && len(listed.partBodies) > len(open.bodies) {
+	if !media.IsAbsent && len(listed.partBodies) > len(open.bodies) {
 		for index := len(open.bodies); index < len(listed.partBodies); index++ {
 			media.HasMoreParts = index+1 < len(listed.partBodies)
 			err = errors.Join(err, a.appendPart(current, media, listed.parts[index], listed.partBodies[index], now))

@@ -214,9 +214,6 @@ func TestRestartedPublisherRepeatsNoPart(t *testing.T) {
 	for _, resumePosition := range []int{14, 18} {
 		e := &partEncoder{fixture: newFixture(t), label: "x"}
 		e.pushParts(0, 14)
-		open := e.openSegments["a"]
-		closed, _ := open.Assemble(open[0].Epoch)
-		e.published["a"], e.openSegments["a"] = append(e.published["a"], closed), nil
 		e.advance(time.Duration(resumePosition-14) * partDuration)
 		e.restartPublisher()
 		e.pushParts(resumePosition, 24)

@@ -132,6 +132,11 @@ func (a *Adapter) verifyRestoredFiles(owner *source, sample *entry, body *file) 
 	a.discardOutdatedFiles(owner)
 }
 
+// isPreviousEncoder reports whether the encoder process of current, a history of owner, ran when the restored snapshot was taken.
+func (a *Adapter) isPreviousEncoder(owner *source, current *history) bool {
+	return a.isRestored && current.restart == nil && owner.hasMissedStart && owner.encoderStartedAt.Before(a.restored.ObservedAt)
+}
+
 // discardOutdatedFiles removes the restored files that are older than the encoder process of owner. Keys stay
 // if the publisher saw that process start, because another program may have pushed them, once.
 func (a *Adapter) discardOutdatedFiles(owner *source) {

@@ -85,7 +85,7 @@ func (s *Sequencer) sealEndIfDue(now time.Time) {
 		if head := current.head; current.isOpen() {
 			s.appendDraft(current, segment.Record{
 				Kind: segment.KindEnd, MSN: head.MSN + 1, IngestedAt: now, ProgramDateTime: getEndDate(head),
-				TargetDuration: head.TargetDuration, Multivariant: head.Multivariant,
+				TargetDuration: head.TargetDuration, Multivariant: head.Multivariant, Source: head.Source,
 			}, &Media{})
 		}
 		current.queue, current.durations = nil, nil

@@ -58,8 +58,10 @@ type Media struct {
 	IsIndependent bool
 	// IsAbsent declares that the media of this interval will never be appended. The adapter reports why.
 	IsAbsent bool
-	// MayRepeatHead marks a whole segment whose first parts an earlier process of the publisher may have received.
-	MayRepeatHead bool
+	// SourceNumber is the number of the segment in the encoder's playlist. It is nil without one, and for absent media.
+	SourceNumber *uint64
+	// IsFromPreviousEncoder is true if the encoder process is known to have supplied the previous process of the publisher.
+	IsFromPreviousEncoder bool
 	// Outage may be set in the first media of a resumed run.
 	Outage Outage
 	// Discontinuity is the encoder's own EXT-X-DISCONTINUITY.

@@ -39,3 +39,24 @@ func (t *track) splitFirstMedia(isCommonOutage bool) {
 	first.Outage = Outage{}
 	t.queue = slices.Insert(t.queue, 1, &queuedMedia{Media: absent, appendedAt: first.appendedAt, isCommonOutage: isCommonOutage})
 }
+
+// sealInterruptedSegments seals the intact start of the first queued media of every audio and video track in its
+// inherited period, if each has an outage and directly follows its head. It reports whether it did. first is the earliest.
+func (s *Sequencer) sealInterruptedSegments(first *Media, now time.Time) bool {
+	names := s.ListAudioVideoRenditions()
+	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool {
+		owner := s.tracks[name]
+		return len(owner.queue) == 0 || owner.queue[0].Outage.Duration == 0 || !s.followsHead(owner, &owner.queue[0].Media)
+	}) {
+		return false
+	}
+	s.chooseDateOrigin(first)
+	for _, name := range names {
+		owner := s.tracks[name]
+		intact := owner.dequeue()
+		intact.Duration -= intact.Outage.Duration
+		owner.inheritPeriod(intact.Run)
+		s.sealMedia(owner, intact, owner.period, now)
+	}
+	return true
+}

@@ -103,17 +103,6 @@ func (s *Sequencer) replaceWithGap(owner *track, media *Media) {
 	media.IsAbsent, media.HasMoreParts, media.Body = true, false, nil
 }
 
-// repeatsHead reports whether the head of owner, from an earlier process of this publisher, holds the first parts of
-// media. A live encoder then began both at the same time, and begins the next segment a whole duration later.
-func (s *Sequencer) repeatsHead(owner *track, media *Media) bool {
-	head := owner.head
-	if !media.MayRepeatHead || !media.Run.isResumed || owner.period != nil || head == nil || len(head.Parts) == 0 ||
-		head.GetMediaEpoch().GetPublisherID() != s.grant.Epoch.GetPublisherID() {
-		return false
-	}
-	return (media.IngestedAt.Sub(head.IngestedAt) - (media.Duration - head.Duration)).Abs() < media.Duration/2
-}
-
 // getPartTarget returns the segment.Record.PartTarget of m, which a longer part raises.
 func (m *Media) getPartTarget() time.Duration {
 	if !m.isPart() {

@@ -10,6 +10,7 @@ const maxPeriodTimeout = 3 * time.Second
 
 // period is an interval of one run's media time that starts with a discontinuity in every track.
 type period struct {
+	// index counts the periods of the epoch from 1. It is 0 in an inherited period.
 	index int
 	run   *Run
 	// end is the furthest that an audio or video track has been sealed.
@@ -47,6 +48,9 @@ func (s *Sequencer) getNewestPeriod() *period {
 // findPeriod returns the period that holds most of media, or nil if its run has none. owner never returns to an
 // earlier period, and does not leave one within a segment.
 func (s *Sequencer) findPeriod(owner *track, media *Media) (found *period) {
+	if owner.period.isInherited() && s.precedesFirstPeriod(owner, media) {
+		return owner.period
+	}
 	for _, candidate := range s.periods {
 		hasStarted := media.Part == 0 && candidate.start <= media.getMidpoint()
 		if candidate.run == media.Run && (found == nil || candidate == owner.period || hasStarted) {
@@ -81,7 +85,7 @@ func (s *Sequencer) startPeriodIfDue(now time.Time) bool {
 	if absent := owner.queue[0]; absent.IsAbsent && (!owner.mediaType.isAudioOrVideo() || slices.ContainsFunc(awaited, owner.isSiblingOf)) {
 		// Subtitles do not interrupt the picture, and a late sibling may still need the absent media's MSN.
 		absent.isGap = true
-	} else {
+	} else if !s.sealInterruptedSegments(&first.Media, now) {
 		s.startPeriod(&first.Media)
 	}
 	return true

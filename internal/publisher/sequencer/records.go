@@ -32,6 +32,12 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 		if owner.isOpen() && owner.head.Init != nil && media.Init == nil {
 			s.ReportProblem("%s has no EXT-X-MAP but earlier ones do, which HLS cannot express; players fail until those leave the window", media.Label)
 		}
+		if media.SourceNumber != nil {
+			record.Source = segment.NewSource(*media.SourceNumber, media.Body)
+		}
+		if target.isInherited() && owner.head.Epoch != s.grant.Epoch {
+			record.PreviousEpoch = owner.head.Epoch
+		}
 		owner.filledCount = 0
 	}
 	record.MSN, record.Duration, record.DiscontinuitySequence = owner.next.MSN, media.Duration, sequence

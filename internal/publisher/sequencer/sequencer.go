@@ -162,6 +162,10 @@ func (s *Sequencer) reportLoss(lost *Media, reason string) {
 // sealNextMedia seals or rejects the earliest media that needs no decision about other tracks, and reports whether there was any.
 func (s *Sequencer) sealNextMedia(now time.Time) bool {
 	for _, current := range s.listQueuedTracks() {
+		if s.dropRepetition(current) {
+			return true
+		}
+		s.resumeLateTrack(current)
 		next := &current.queue[0].Media
 		target := s.findPeriod(current, next)
 		if reason := s.findRejectionReason(current, next, target); reason != "" {
@@ -187,8 +191,6 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
 		return reasonMissingPart
-	case s.repeatsHead(owner, media):
-		return fmt.Sprintf("the publisher restarted after %d of its parts, and resumes at the next segment", len(owner.head.Parts))
 	case media.Part == 0 && media.Run.takeoverTime != nil && media.getMidpoint() < *media.Run.takeoverTime:
 		return "it precedes the takeover by this publisher"
 	case target == nil && newest != nil && media.Run.index < newest.run.index,

@@ -155,7 +155,7 @@ func (s *Sequencer) sealPadding(owner *track, history []sealedSegment, now time.
 // newGapRecord returns a gap that continues head. It repeats the resources, so that it adds no EXT-X-MAP or EXT-X-KEY.
 func newGapRecord(head *segment.Record, now time.Time) segment.Record {
 	return segment.Record{
-		Kind: segment.KindGap, MSN: head.MSN + 1, Duration: head.Duration, IngestedAt: now,
+		Kind: segment.KindGap, MSN: head.MSN + 1, Duration: head.Duration, IngestedAt: now, Source: head.Source,
 		ProgramDateTime: getEndDate(head), DiscontinuitySequence: head.DiscontinuitySequence, HoldBack: head.HoldBack,
 		Extension: head.Extension, Init: head.Init, InitKeys: head.InitKeys, Keys: head.Keys, PlaylistTags: head.PlaylistTags,
 	}

@@ -102,6 +102,8 @@ type trackOutput struct {
 	period  *period
 	end     time.Duration
 	history []sealedSegment
+	// repeatingRun has supplied a segment that an earlier epoch published, or is nil.
+	repeatingRun *Run
 	// siblings dates from the start of the newest period, when the heads could be compared.
 	siblings []*track
 	// behindSince is when the other tracks were first a segment ahead since this one last supplied media, or zero.

@@ -36,6 +36,10 @@ func (c *Client) dispatch(s *stream) {
 		origin := c.findOrigin(upload.Origin)
 		c.group.Go(func() { c.sendPartUpload(s, origin, upload) })
 	}
+	for _, probe := range s.writer.StartProbes(now) {
+		origin := c.findOrigin(probe.Origin)
+		c.group.Go(func() { c.sendProbe(s, origin, probe) })
+	}
 	for _, origin := range c.origins {
 		if claim, isDue := s.writer.StartClaim(origin.Name, now); isDue {
 			c.group.Go(func() { c.sendClaim(s, origin, claim) })
@@ -123,6 +127,18 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 	c.applyResult(s, origin, func() { s.writer.FinishUpload(upload, response, time.Now()) })
 }
 
+func (c *Client) sendProbe(s *stream, origin *originLink, probe writer.Probe) {
+	ctx, cancel := context.WithTimeout(origin.ctx, probe.Timeout)
+	defer cancel()
+	var frames net.Buffers
+	for _, probed := range probe.Segments {
+		frames = append(frames, probed.Frame())
+	}
+	if origin.Call(ctx, http.MethodPut, protocol.ProbePath, &frames, &struct{}{}) == nil {
+		c.applyResult(s, origin, s.writer.ConfirmLink)
+	}
+}
+
 // watchInventory keeps a writer informed of what one origin holds, until either is removed.
 func (c *Client) watchInventory(s *stream, origin *originLink) {
 	var update protocol.InventoryUpdate
@@ -147,7 +163,7 @@ func (c *Client) sendReports(origin *originLink) {
 	for origin.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(origin.ctx, reportTimeout)
 		var response protocol.ReportResponse
-		err := origin.reportConnection.PostJSON(ctx, protocol.ReportPath, c.buildReport(), &response)
+		err := origin.reportConnection.PostJSON(ctx, protocol.ReportPath, c.buildReport(origin), &response)
 		cancel()
 		if origin.ctx.Err() != nil {
 			return
@@ -170,7 +186,7 @@ func (c *Client) sendReports(origin *originLink) {
 	}
 }
 
-func (c *Client) buildReport() (report protocol.Report) {
+func (c *Client) buildReport(origin *originLink) (report protocol.Report) {
 	if c.options.BuildReport != nil {
 		report = c.options.BuildReport()
 	}
@@ -181,6 +197,9 @@ func (c *Client) buildReport() (report protocol.Report) {
 	for name, s := range c.streams {
 		if condition, isSupplying := s.writer.GetEncoderCondition(time.Now()); isSupplying {
 			report.Encoders[name] = condition
+		}
+		if origin.ctx.Err() == nil && s.writer.LacksParts(origin.Name) {
+			report.StreamsLackingParts = append(report.StreamsLackingParts, name)
 		}
 	}
 	return report

@@ -33,6 +33,8 @@ const (
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	// With "incremental", the answer omits the entries that the version "after" had too.
 	InventoriesPath = "/v1/publish/inventories"
+	// ProbePath takes any body by PUT, discards it, and returns an empty object.
+	ProbePath = "/v1/publish/probes"
 	// ReportPath takes a Report by POST and returns a ReportResponse.
 	ReportPath = "/v1/publish/reports"
 )
@@ -82,6 +84,8 @@ type Report struct {
 	Host string `json:"host,omitempty"`
 	// Encoders holds the condition of each stream's encoder while it supplies segments.
 	Encoders map[string]lease.Condition `json:"encoders,omitempty"`
+	// StreamsLackingParts names the streams of which another origin may have listed parts that the receiver lacks.
+	StreamsLackingParts []string `json:"streams_lacking_parts,omitempty"`
 }
 
 // Connection reaches one node's peer server. It dials on first use and again after a failure.

@@ -53,7 +53,7 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 	}
 	response := replication.ClaimResponse{
 		Inventory: replication.Inventory{Progress: stream.progress},
-		LateEpoch: stream.lateEpoch, IsWriterBehind: stream.lease.GetCondition(now).IsBehind(), WriterEncoder: stream.writerEncoder,
+		LateEpoch: stream.lateEpoch, WriterEncoder: stream.writerEncoder,
 	}
 	present, remaining := stream.progress.Epoch, stream.lease.GetRemaining(claim.Deficit, now)
 	switch {
@@ -120,7 +120,7 @@ func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Ti
 	// The slow link may be this origin's own. The writer then has the only reachable copies of what the peer listed.
 	timeout := s.lease.GetSilenceTimeout()
 	isDelivering := !s.lease.IsSilent(now) || now.Sub(s.uploadedAt) < timeout
-	hasOnlyCopy := now.Sub(s.reportedAt) < timeout && (s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
+	hasOnlyCopy := now.Sub(s.reportedAt) < timeout && (s.lacksParts || s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
 	if s.unconsentedAt.IsZero() {
 		s.unconsentedAt = now
 	}

@@ -51,7 +51,7 @@ func TestRunningWriterDelaysATakeoverOnlyIfThePeerListedMore(t *testing.T) {
 		var actual time.Duration
 		for ; actual < idleTimeout && r.ConcludeClaim("final", claim, nil, r.now).Refusal != ""; actual += time.Second {
 			r.advanceTime(time.Second)
-			r.ObservePublisher(epochA.Publisher, nil, r.now)
+			r.ObservePublisher(epochA.Publisher, nil, nil, r.now)
 		}
 		if actual != expected {
 			t.Errorf("the peer listed MSN %d: adopted after %v, expected %v", peerMSN, actual, expected)

@@ -24,7 +24,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 
 // transferLease starts the lease of the epoch that has replaced previous.
 func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
-	s.lateEpoch, s.isSoleOrigin, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, time.Time{}, lease.Condition{}
+	s.lateEpoch, s.isSoleOrigin, s.lacksParts, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, false, time.Time{}, lease.Condition{}
 	if !s.lease.IsSilent(now) && s.lease.GetCondition(now).IsBehind() {
 		s.lateEpoch = previous
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
@@ -69,6 +70,8 @@ type replicaStream struct {
 	uploadedAt, reportedAt time.Time
 	// writerEncoder is the replication.ClaimResponse.WriterEncoder.
 	writerEncoder lease.Condition
+	// lacksParts is true if the writer last reported that it has sent the peer parts that this origin lacks.
+	lacksParts bool
 	// unconsentedAt is when an expired lease was first kept for lack of the peer's consent. It is zero otherwise.
 	unconsentedAt time.Time
 	// isSoleOrigin is the replication.UploadHeader.IsSoleOrigin of the present writer's latest upload.
@@ -159,12 +162,12 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 }
 
 // ObservePublisher records that the process named publisher, as in segment.Epoch, runs and reaches this origin.
-// encoders holds the condition of its encoders by stream.
-func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.Condition, now time.Time) {
+// encoders holds the condition of its encoders by stream. lackingStreams is protocol.Report.StreamsLackingParts.
+func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.Condition, lackingStreams []string, now time.Time) {
 	r.detectIsolation(now)
 	for name, stream := range r.streams {
 		if stream.progress.Epoch.Publisher == publisher {
-			stream.reportedAt, stream.writerEncoder = now, encoders[name]
+			stream.reportedAt, stream.writerEncoder, stream.lacksParts = now, encoders[name], slices.Contains(lackingStreams, name)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 		return
 	}
 	w.mergeProgress(response.Inventory.Progress)
-	w.updateLinkBackoff(response, now)
+	w.detectSlowLink(response, now)
 	origin.refusedUntil, origin.writerEncoder = now.Add(max(response.RetryAfter, response.SilentAfter)), response.WriterEncoder
 	switch {
 	case response.Refusal != "":

@@ -77,7 +77,7 @@ func (w *Writer) hasNewerRecord(inventory replication.Inventory) bool {
 
 func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	response := granted.latest
-	w.heads = granted.heads
+	w.heads, w.spooledSources = granted.heads, map[string][]segment.Source{}
 	// An epoch above the spool's continued from the origins' heads in every rendition, even if it delivered only some.
 	hasSuccessor, spoolEpoch := false, w.getSpoolEpoch()
 	for _, head := range w.heads {
@@ -95,6 +95,9 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 		}
 		if rendition.publishedMSN != nil && *rendition.publishedMSN > newest.MSN {
 			rendition.publishedMSN, rendition.savedMSN = nil, nil // They covered superseded records.
+		}
+		for spooled := range rendition.segments.IterateCurrent() {
+			w.spooledSources[name] = append(w.spooledSources[name], spooled.Source)
 		}
 		rendition.nextLossMSN = 0
 		w.progress.ObservePosition(newest.Epoch, *replication.DescribeSegment(newest).GetPosition(name))

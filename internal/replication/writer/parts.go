@@ -17,6 +17,8 @@ type partQueue struct {
 	heldPartName string
 	// skippedPartName names the first part of a segment whose remaining parts travel with the segment, after a failure.
 	skippedPartName string
+	// sentPart is the last part whose upload has begun, or nil.
+	sentPart *segment.Part
 }
 
 // PartUpload is one request with consecutive parts. The owner performs it and calls FinishPartUpload.
@@ -100,7 +102,7 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 				continue
 			}
 			if unsent := open.ListPartsAfter(queue.heldPartName); len(unsent) > 0 {
-				queue.isUploading = true
+				queue.isUploading, queue.sentPart = true, unsent[len(unsent)-1]
 				uploads = append(uploads, PartUpload{origin.name, unsent})
 			}
 		}
@@ -121,4 +123,21 @@ func (w *Writer) FinishPartUpload(upload PartUpload, response *replication.Uploa
 	} else {
 		queue.skippedPartName = last.FormatPartName(0)
 	}
+}
+
+// LacksParts reports whether another origin may have listed parts that the named one has not confirmed.
+func (w *Writer) LacksParts(originName string) bool {
+	target := w.getOrigin(originName)
+	for _, other := range w.origins {
+		for name, queue := range other.queues {
+			sent, own := queue.sentPart, target.queues[name]
+			if other == target || sent == nil || own == nil || sent.Epoch != w.epoch || sent.MSN <= max(own.storedMSN, getNewestMSN(target.inventory.Renditions[name])) {
+				continue
+			}
+			if msn, index, _ := segment.ParsePartName(own.heldPartName); msn < sent.MSN || msn == sent.MSN && index < sent.Index {
+				return true
+			}
+		}
+	}
+	return false
 }

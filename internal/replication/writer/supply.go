@@ -5,20 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/lease"
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
-const (
-	// A standby cannot measure its link. One that was replaced as late although its encoder kept up
-	// therefore counts as behind until its successor has kept up for minLinkBackoff, or for maxLinkBackoff.
-	// If both are late, the origins' links are the cause.
-	minLinkBackoff = 10 * time.Second
-	maxLinkBackoff = time.Minute
-	// minNominalSecond is 1 s less one audio frame: the shortest segment of a stream that has one per second.
-	minNominalSecond = 970 * time.Millisecond
-)
+// minNominalSecond is 1 s less one audio frame: the shortest segment of a stream that has one per second.
+const minNominalSecond = 970 * time.Millisecond
 
 // supply is what a Writer knows about its own ability to deliver the stream.
 type supply struct {
@@ -26,9 +17,6 @@ type supply struct {
 	supplyCount uint64
 	// longestDurations holds the longest supplied segment of each audio and video rendition.
 	longestDurations map[string]time.Duration
-	// lateEpoch is the last epoch in which this writer was replaced as late.
-	lateEpoch                  segment.Epoch
-	backoffUntil, backoffLimit time.Time
 }
 
 // ObserveSupply records a complete segment from the encoder. required names its audio and video renditions.
@@ -69,22 +57,10 @@ func (w *Writer) getClockMSN(now time.Time) uint64 {
 func (w *Writer) getDeficit(writerEncoder lease.Condition, now time.Time) lease.Deficit {
 	deficit := w.encoder.GetDeficit(now)
 	switch {
-	case !writerEncoder.IsBehind() && now.Before(w.backoffUntil) && now.Before(w.backoffLimit):
+	case !writerEncoder.IsBehind() && now.Before(w.slowLinkUntil):
 		deficit.IsBehind = true
 	case len(writerEncoder.Stopped) > 0 && w.encoder.IsSteady(now):
 		deficit.IsBehind = false
 	}
 	return deficit
-}
-
-func (w *Writer) updateLinkBackoff(response *replication.ClaimResponse, now time.Time) {
-	if w.isGranted && response.LateEpoch == w.epoch && w.lateEpoch != w.epoch {
-		// The cause is decided once. An encoder that recovers later was still the cause.
-		if w.lateEpoch = w.epoch; !w.encoder.GetDeficit(now).IsBehind {
-			w.backoffUntil, w.backoffLimit = now.Add(minLinkBackoff), now.Add(maxLinkBackoff)
-		}
-	}
-	if response.IsWriterBehind && now.Before(w.backoffUntil) {
-		w.backoffUntil = now.Add(minLinkBackoff)
-	}
 }

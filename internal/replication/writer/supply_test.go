@@ -9,8 +9,8 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-func TestReplacedWriterBacksOffWhileItsSuccessorIsLate(t *testing.T) {
-	for onTimeDuration, expected := range map[time.Duration]time.Duration{9 * time.Second: time.Minute, 10 * time.Second: 10 * time.Second} {
+func TestReplacedWriterCountsAsBehindUntilAProbeSucceeds(t *testing.T) {
+	for slowDuration, expected := range map[time.Duration]time.Duration{time.Hour: time.Minute, 3 * time.Second: 4 * time.Second} {
 		writer, grant := newGrantedWriter(replication.ClaimResponse{}, replicationtest.MemoryDisk{})
 		refusal := replication.ClaimResponse{Refusal: "the lease has not expired", LateEpoch: grant.Epoch}
 		refusal.Inventory.AdoptEpoch(segment.Epoch{Counter: grant.Epoch.Counter + 1, Publisher: "b.1"})
@@ -26,11 +26,12 @@ func TestReplacedWriterBacksOffWhileItsSuccessorIsLate(t *testing.T) {
 			if actual > 0 && !claim.Deficit.IsBehind {
 				break
 			}
-			refusal.IsWriterBehind = actual >= onTimeDuration
-			writer.FinishClaim("origin-1", claim, &refusal, now)
+			if writer.FinishClaim("origin-1", claim, &refusal, now); actual >= slowDuration {
+				writer.ConfirmLink()
+			}
 		}
 		if actual != expected {
-			t.Errorf("successor on time for %v: the writer counts as behind for %v, expected %v", onTimeDuration, actual, expected)
+			t.Errorf("link slow for %v: the writer counts as behind for %v, expected %v", slowDuration, actual, expected)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (w *Writer) isSoleOrigin(target *originView) bool {
 			}
 		}
 	}
-	return true
+	return !w.LacksParts(target.name)
 }
 
 func getNewestMSN(inventory replication.RenditionInventory) uint64 {

@@ -32,6 +32,8 @@ type Grant struct {
 	Epoch segment.Epoch
 	// Heads holds the newest record of each rendition, from the origins or the spool.
 	Heads map[string]segment.Record
+	// SpooledSources holds, oldest first, the sources of each rendition's spooled segments at the time of the grant.
+	SpooledSources map[string][]segment.Source
 	// MinimumMSNs and MinimumDiscontinuitySequence are the lowest values that a rendition's next media record may
 	// have. They lie above every record of an earlier epoch that any node is known to hold. They rise
 	// within one epoch when a split network heals. The map is never modified.
@@ -79,6 +81,8 @@ type Writer struct {
 	epoch     segment.Epoch
 	isGranted bool
 	heads     map[string]segment.Record
+	// spooledSources is Grant.SpooledSources.
+	spooledSources map[string][]segment.Source
 	// sealed covers the heads at the time of the grant and everything appended since.
 	sealed   replication.Position
 	minimums replication.Position
@@ -91,6 +95,7 @@ type Writer struct {
 	standbyReason string
 	pending       pendingGrant
 	supply
+	linkState
 }
 
 // originView is what a Writer knows about one origin.
@@ -104,6 +109,8 @@ type originView struct {
 	// refusedUntil is when the origin's latest refusal stops showing that the present writer is active.
 	refusedUntil time.Time
 	queues       map[string]*uploadQueue
+	// probeAt is the earliest time of the next Probe.
+	probeAt time.Time
 	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.
 	isExpired bool
 	// writerEncoder is the replication.ClaimResponse.WriterEncoder of the latest answer.
@@ -154,6 +161,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 	return Grant{
 		Epoch:                        w.epoch,
 		Heads:                        maps.Clone(w.heads),
+		SpooledSources:               w.spooledSources,
 		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,

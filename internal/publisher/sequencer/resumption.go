@@ -1,0 +1,97 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// An encoder that outlives the publisher overlaps the records of the previous process. Their segment.Source locates
+// the first media of the resumed run:
+//
+//   - Media up to a published segment is a repetition, and is dropped.
+//   - Media that follows the head and precedes the interruption of the picture needs no discontinuity before it.
+//     It belongs to the inherited period.
+//   - The first period of the epoch starts with the remaining media.
+
+// dropRepetition removes the first queued media of owner if an earlier epoch has published its segment, and reports
+// whether it did. The rest of a segment that was closed early is lost, because it does not start with a keyframe.
+func (s *Sequencer) dropRepetition(owner *track) bool {
+	next := &owner.queue[0].Media
+	if owner.period != nil || owner.head == nil || next.SourceNumber == nil || !next.Run.isResumed {
+		return false
+	}
+	if owner.repeatingRun != next.Run && s.hasPublishedSegment(owner, next.Run) {
+		owner.repeatingRun = next.Run
+	}
+	head := owner.head
+	if owner.repeatingRun != next.Run || *next.SourceNumber > head.Source.Number {
+		return false
+	}
+	exceedsHead := next.Part >= len(head.Parts) || !next.isPart() && next.Duration > head.Duration+maxRoundingError
+	if *next.SourceNumber == head.Source.Number && len(head.Parts) > 0 && exceedsHead {
+		s.reportLoss(next, fmt.Sprintf("the publisher restarted after %d of its parts, and resumes at the next segment", len(head.Parts)))
+	}
+	owner.dequeue()
+	return true
+}
+
+// hasPublishedSegment reports whether owner has queued a segment of run that an earlier epoch has published.
+func (s *Sequencer) hasPublishedSegment(owner *track, run *Run) bool {
+	var prefix []byte
+	for _, queued := range owner.queue {
+		if queued.Run != run || queued.SourceNumber == nil {
+			continue
+		}
+		if queued.Part == 0 {
+			prefix = slices.Clip(queued.Body)
+		} else {
+			prefix = append(prefix, queued.Body...)
+		}
+		isMatch := func(source segment.Source) bool { return source.Matches(*queued.SourceNumber, prefix) }
+		// A deterministic encoder repeats the spool's bytes after its own restart too, and is then no repetition.
+		if isMatch(owner.head.Source) || s.isOwnRecord(owner.head) && queued.IsFromPreviousEncoder && slices.ContainsFunc(s.grant.SpooledSources[owner.name], isMatch) {
+			return true
+		}
+	}
+	return false
+}
+
+// followsHead reports whether one encoder process produced media directly after the head of owner, which an earlier
+// process of this publisher sealed. It is false with parts, because a node may have closed its own copy of such a head.
+func (s *Sequencer) followsHead(owner *track, media *Media) bool {
+	head := owner.head
+	if owner.period != nil || head == nil || head.Kind != segment.KindMedia || len(head.Parts) > 0 || !s.isOwnRecord(head) {
+		return false
+	}
+	isNext := head.Source != segment.Source{} && media.SourceNumber != nil && *media.SourceNumber == head.Source.Number+1
+	return isNext && media.IsFromPreviousEncoder && !media.isPart() && !media.Discontinuity && s.getLowestMSN(owner) == head.MSN+1
+}
+
+// isOwnRecord reports whether any process of this publisher supplied the media of record.
+func (s *Sequencer) isOwnRecord(record *segment.Record) bool {
+	return record.GetMediaEpoch().GetPublisherID() == s.grant.Epoch.GetPublisherID()
+}
+
+// inheritPeriod lets owner continue the period of its head with media of run. The caller then seals media in it.
+func (t *track) inheritPeriod(run *Run) {
+	t.period = &period{run: run, discontinuities: []discontinuity{{sequence: t.head.DiscontinuitySequence}}}
+}
+
+func (p *period) isInherited() bool { return p != nil && p.index == 0 }
+
+// resumeLateTrack lets a track that arrives in batches, such as subtitles, inherit its period if its first queued media
+// precedes the first period of the epoch.
+func (s *Sequencer) resumeLateTrack(owner *track) {
+	next := &owner.queue[0].Media
+	if s.followsHead(owner, next) && s.precedesFirstPeriod(owner, next) && s.periods[0].discontinuities[0].sequence == owner.head.DiscontinuitySequence+1 {
+		owner.inheritPeriod(next.Run)
+	}
+}
+
+// precedesFirstPeriod reports whether owner has neither audio nor video, and most of media precedes the first period of the epoch.
+func (s *Sequencer) precedesFirstPeriod(owner *track, media *Media) bool {
+	return !owner.mediaType.isAudioOrVideo() && len(s.periods) > 0 && s.periods[0].index == 1 &&
+		s.periods[0].run == media.Run && media.Run.takeoverTime == nil && media.getMidpoint() < s.periods[0].start
+}

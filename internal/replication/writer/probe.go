@@ -1,0 +1,66 @@
+package writer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// A writer that was replaced as late although its encoder kept up has a slow link. It counts as behind, so that two slow
+// publishers do not alternate, until a probe shows that the link carries the stream again. See journal/lease.md.
+const (
+	// probeIntervalTimeouts leaves most of a shared link to the present writer.
+	probeIntervalTimeouts = 3
+	// maxProbingDuration ends the probes on a link that stays slow.
+	maxProbingDuration = time.Minute
+)
+
+type linkState struct {
+	// lateEpoch is the last epoch in which this writer was replaced as late.
+	lateEpoch     segment.Epoch
+	slowLinkUntil time.Time
+}
+
+// Probe is one request whose body an origin discards. The owner performs it, and calls ConfirmLink if it succeeds within Timeout.
+type Probe struct {
+	Origin string
+	// Segments holds one of median size for each rendition.
+	Segments []*segment.Segment
+	Timeout  time.Duration
+}
+
+// detectSlowLink decides the cause of a replacement once. An encoder that recovers later was still the cause.
+func (w *Writer) detectSlowLink(response *replication.ClaimResponse, now time.Time) {
+	if w.isGranted && response.LateEpoch == w.epoch && w.lateEpoch != w.epoch {
+		if w.lateEpoch = w.epoch; !w.encoder.GetDeficit(now).IsBehind {
+			w.slowLinkUntil = now.Add(maxProbingDuration)
+		}
+	}
+}
+
+// StartProbes returns the probes to start now.
+func (w *Writer) StartProbes(now time.Time) (probes []Probe) {
+	for _, origin := range w.origins {
+		if w.IsActive() || !now.Before(w.slowLinkUntil) || !origin.isReachable || now.Before(origin.probeAt) {
+			continue
+		}
+		probe := Probe{Origin: origin.name}
+		for name, rendition := range replication.IterateSorted(w.renditions) {
+			if _, isAudioOrVideo := w.longestDurations[name]; isAudioOrVideo {
+				bySize := slices.SortedStableFunc(slices.Values(rendition.segments), func(a, b *segment.Segment) int { return cmp.Compare(a.FrameSize(), b.FrameSize()) })
+				median := bySize[len(bySize)/2]
+				probe.Segments, probe.Timeout = append(probe.Segments, median), max(probe.Timeout, median.Duration)
+			}
+		}
+		if probe.Timeout > 0 {
+			probes, origin.probeAt = append(probes, probe), now.Add(probeIntervalTimeouts*probe.Timeout)
+		}
+	}
+	return probes
+}
+
+// ConfirmLink records that a Probe succeeded.
+func (w *Writer) ConfirmLink() { w.slowLinkUntil = time.Time{} }

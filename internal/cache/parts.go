@@ -71,6 +71,7 @@ func (s *Store) InsertPart(part *segment.Part) bool {
 	next.updatePartWindow()
 	rendition.snapshot.Store(&next)
 	rendition.partsChanged.Notify()
+	s.advanced.Notify()
 	rendition.byteCount += int64(len(part.Body))
 	s.byteCount.Add(int64(len(part.Body)))
 	s.enforceByteLimit()

@@ -9,7 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/peer"
 )
 
-// progress tracks the next record of one followed rendition. The record is due once a watched node has heard of it.
+// progress tracks the next record or part of one followed rendition. It is due once a watched node has heard of it.
 type progress struct {
 	head   Head
 	stream *stream
@@ -33,6 +33,21 @@ type progress struct {
 	// A deficit is the time for which the record has been due, less the allowed transfer time of the bytes that arrived meanwhile.
 	// repairDeficit counts while source is itself waiting for the record, and deficit otherwise.
 	deficit, repairDeficit time.Duration
+	transfer               transfer
+}
+
+// transfer measures the mean speed of the link on which a due record is travelling, from its first bytes.
+type transfer struct {
+	isRunning bool
+	// isLocal is true for the link from the source, and false for one above it.
+	isLocal bool
+	// allowedDuration is the allowed transfer time of the bytes that arrived in duration.
+	duration, allowedDuration time.Duration
+}
+
+// isSlow reports whether the link is slower than requiredSpeed. The progress of a link above is one interval old.
+func (t transfer) isSlow() bool {
+	return t.isLocal && t.allowedDuration < t.duration || t.allowedDuration+peer.ProgressInterval < t.duration
 }
 
 // stage is how far a record has come at a watched node.
@@ -52,15 +67,24 @@ func (p *parent) getRange(key Key, head Head) (peer.Range, bool) {
 }
 
 func (p *parent) getStage(key Key, head Head) stage {
+	next := newPosition(head.NextMSN, head.PartCount)
 	switch announced, ok := p.getRange(key, head); {
-	case ok && announced.Last >= head.NextMSN, head.IsReceiving && head.Source == p.name:
+	case ok && getHeldEnd(announced) > next, head.IsReceiving && head.Source == p.name:
 		return stageHeld
 	case !ok:
 		return stageLoading
-	case announced.Newest >= head.NextMSN:
+	case getKnownEnd(announced) > next:
 		return stageKnown
 	}
 	return stageUnknown
+}
+
+func getHeldEnd(announced peer.Range) position {
+	return newPosition(announced.Last+1, announced.PartCount)
+}
+
+func getKnownEnd(announced peer.Range) position {
+	return newPosition(announced.Newest+1, announced.NewestPartCount)
 }
 
 // measureProgress compares the node's heads with the announcements. It sets isAhead and isBetter of the watched nodes,
@@ -84,7 +108,7 @@ func (p *Policy) measureProgress(heads map[Key]Head, step time.Duration, decisio
 		p.updateDeficit(key, state, step, computeTransferTime(byteCount, byteRate))
 		p.checkDeadline(key, state, decision)
 		if state.dueAge >= peer.ProgressInterval {
-			isKeepingUp = isKeepingUp || max(state.deficit, state.repairDeficit) < p.computeDeadline(state.source, state.recordDuration, 1)/2
+			isKeepingUp = isKeepingUp || max(state.deficit, state.repairDeficit) < p.computeDeadline(state, 1)/2
 			isArriving := state.head.IsReceiving || state.source.getStage(key, state.head) == stageHeld && state.deficit < minDeadline
 			decision.IsBacklogged = decision.IsBacklogged || isArriving
 		}
@@ -135,31 +159,34 @@ func (p *Policy) trackRenditions(heads map[Key]Head) {
 }
 
 func (p *Policy) trackRendition(key Key, head Head, state *progress) {
-	var knownEnd, heldEnd uint64
+	var knownEnd, heldEnd position
+	next := newPosition(head.NextMSN, head.PartCount)
+	state.announcedEnd = 0
 	source := p.current
 	for _, watched := range slices.Backward(p.watched) {
 		if announced, ok := watched.getRange(key, head); ok {
-			knownEnd, heldEnd = max(knownEnd, announced.Newest+1), max(heldEnd, announced.Last+1)
+			knownEnd, heldEnd = max(knownEnd, getKnownEnd(announced)), max(heldEnd, getHeldEnd(announced))
+			state.announcedEnd = max(state.announcedEnd, announced.Last+1)
 			state.byteRate, state.recordDuration = announced.ByteRate, cmp.Or(announced.RecordDuration, head.TargetDuration)
 		}
 		if watched.name == head.Source {
 			source, watched.isSource = watched, true
 		}
 	}
-	if state.announcedEnd = heldEnd; heldEnd > state.highestEnd {
-		state.highestEnd, state.highestEndAt = heldEnd, p.clock
+	if state.announcedEnd > state.highestEnd {
+		state.highestEnd, state.highestEndAt = state.announcedEnd, p.clock
 	}
 	if head.IsReceiving {
 		// On a slow link, the announcement of a record is queued behind its bytes.
-		knownEnd, heldEnd = max(knownEnd, head.NextMSN+1), max(heldEnd, head.NextMSN+1)
+		knownEnd, heldEnd = max(knownEnd, next+1), max(heldEnd, next+1)
 	}
-	state.dueAge, state.heldAge = state.known.update(head.NextMSN, knownEnd, p.clock), state.held.update(head.NextMSN, heldEnd, p.clock)
-	if head.NextMSN != state.head.NextMSN {
+	state.dueAge, state.heldAge = state.known.update(next, knownEnd, p.clock), state.held.update(next, heldEnd, p.clock)
+	if next != newPosition(state.head.NextMSN, state.head.PartCount) {
 		p.deliveredDueAt = max(p.deliveredDueAt, state.dueAt)
 		state.advancedAt, state.requestedAt = p.clock, p.clock
 	}
 	if source != state.source || state.dueAge < 0 {
-		state.requestedAt, state.deficit, state.repairDeficit = p.clock, 0, 0
+		state.requestedAt, state.deficit, state.repairDeficit, state.transfer = p.clock, 0, 0, transfer{}
 	}
 	state.head, state.source, state.dueAt = head, source, p.clock-max(state.dueAge, 0)
 }
@@ -167,6 +194,7 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 // updateDeficit adds step to a deficit of a due record, and subtracts the progress. receivedTime is the allowed transfer time of
 // all bytes that the node has received in step.
 func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time.Duration) {
+	elapsed := step
 	// Bytes of other records count, because the node asked for them and the record may be queued behind them. It is not
 	// queued if one that became due much later has arrived.
 	if state.head.IsReceiving || p.deliveredDueAt <= max(state.dueAt, state.requestedAt)+minDeadline {
@@ -175,6 +203,12 @@ func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time
 	reached := state.source.getStage(key, state.head)
 	if reached != stageHeld {
 		step -= computeTransferTime(state.source.newProgressBytes, state.stream.lag.byteRate)
+	}
+	if isLocal := reached == stageHeld; state.transfer.isRunning && state.transfer.isLocal == isLocal {
+		state.transfer.duration += elapsed
+		state.transfer.allowedDuration += elapsed - step
+	} else {
+		state.transfer = transfer{isRunning: isLocal || state.source.newProgressBytes > 0, isLocal: isLocal}
 	}
 	if reached == stageLoading || reached == stageKnown {
 		state.repairDeficit += step
@@ -187,14 +221,19 @@ func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time
 
 // checkDeadline marks the nodes that would do better than the source of an overdue record.
 func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
-	deadline := p.computeDeadline(state.source, state.recordDuration, state.stream.backoff)
+	deadline := p.computeDeadline(state, state.stream.backoff)
 	remaining, betterStage := deadline-state.deficit, stageKnown
 	reached := state.source.getStage(key, state.head)
 	if reached == stageLoading || reached == stageKnown {
-		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, deadline-state.heldAge), stageHeld
+		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, p.extendForSwitch(deadline)-state.heldAge), stageHeld
 	}
 	if behind := min(state.heldAge, p.clock-state.requestedAt); reached != stageHeld {
 		remaining = min(remaining, p.computeMaxLag(deadline, state.recordDuration)-behind)
+	}
+	// On a link that is only a little too slow, the deficit takes longer than the record to reach the deadline. The cause
+	// may be the node's own link, so this rule is disabled while a node that it has left has a penalty.
+	if state.transfer.isSlow() && !slices.ContainsFunc(p.watched, func(left *parent) bool { return left.isPenalized(p.clock) }) {
+		remaining = min(remaining, max(p.computeSpeedWindow(state, deadline)-state.transfer.duration, p.extendForSwitch(deadline)-state.heldAge))
 	}
 	decision.NextUpdate = min(decision.NextUpdate, UpdateInterval)
 	if remaining > 0 {

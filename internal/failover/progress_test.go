@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
 )
 
 const testByteRate = 1_000_000
@@ -41,17 +43,17 @@ func (h *harness) playStream(recordDuration time.Duration, getSpeed func(parent 
 	}
 }
 
-func TestOnlyAParentSlowerThanTheStreamFails(t *testing.T) {
+func TestOnlyAParentBelowTheRequiredSpeedFails(t *testing.T) {
 	for _, recordDuration := range []time.Duration{500 * time.Millisecond, time.Second, 6 * time.Second, 10 * time.Second} {
-		for _, speed := range []float64{0.01, 0.5, 0.9, 1.2, 2, 100} {
+		for _, speed := range []float64{0.01, 0.5, 0.9, 1.2, 1.6, 2, 100} {
 			t.Run(fmt.Sprint(recordDuration, "/", speed), func(t *testing.T) {
 				h := startHarness(t)
 				h.playStream(recordDuration, func(parent string) float64 { return map[string]float64{"a": speed, "b": 100}[parent] })
-				if speed > 1 {
+				if speed > requiredSpeed {
 					h.run(time.Minute)
 					h.expectSwitches()
 				} else {
-					h.run(time.Duration(float64(max(minDeadline, recordDuration/4)+4*UpdateInterval)/(1-speed/requiredSpeed)) + UpdateInterval)
+					h.run(h.policy.extendForSwitch(max(minDeadline, recordDuration/4)) + UpdateInterval)
 					h.expectSwitches(Switch{"a", "b", ReasonLag})
 				}
 				h.expectIsolation(false, nil)
@@ -79,7 +81,7 @@ func TestWaitingParentIsLeftOnlyForANodeThatHoldsTheRecord(t *testing.T) {
 	h.parents["a"].newest, h.parents["b"].newest = 11, 11
 	h.run(2 * time.Second)
 	h.parents["b"].last = 11
-	h.expectSwitchAfter(minDeadline, Switch{"a", "b", ReasonLag})
+	h.expectSwitchAfter(350*time.Millisecond, Switch{"a", "b", ReasonLag})
 }
 
 func TestParentThatWasJustRepairedGetsTimeToDeliver(t *testing.T) {
@@ -170,4 +172,29 @@ func TestOverdueFetchAtAFormerParentIsAbandonedWithoutAFailover(t *testing.T) {
 		t.Fatal("the fetch was not abandoned")
 	}
 	h.expectSwitches()
+}
+
+func TestNodeWithASlowLinkRarelyChangesItsParent(t *testing.T) {
+	h := startHarness(t)
+	h.playStream(time.Second, func(string) float64 { return 1.3 })
+	if h.run(5 * time.Minute); len(h.switches) > 10 {
+		t.Errorf("expected at most 5 failovers and their failbacks, got %v", h.switches)
+	}
+	h.expectIsolation(false, nil)
+}
+
+func TestPartHasItsOwnDeadline(t *testing.T) {
+	h := startHarness(t)
+	partCounts, receivedCount := map[string]int{"a": 2, "b": 2}, 2
+	h.editInput = func(input Input) {
+		for name, observation := range input.Watches {
+			observation.Announcement.Streams["s"]["r"] = peer.Range{
+				Last: 10, Newest: 10, PartCount: partCounts[name], NewestPartCount: partCounts[name], RecordDuration: 6 * time.Second,
+			}
+		}
+		input.Heads[testKey] = Head{NextMSN: 11, PartCount: receivedCount, TargetDuration: 6 * time.Second, PartTarget: 200 * time.Millisecond}
+	}
+	h.run(time.Second)
+	partCounts["b"]++
+	h.expectSwitchAfter(minDeadline, Switch{"a", "b", ReasonLag})
 }

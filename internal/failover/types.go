@@ -2,7 +2,7 @@
 // clock: the caller passes its observations and the time to Update after every event, and at the latest
 // after Decision.NextUpdate.
 //
-// A parent has failed when it stops making progress on a record that is due, and another would do better.
+// A parent has failed when it stops making progress on a record or part that is due, and another would do better.
 // progress.go measures that, deadline.go says how much is tolerated, and policy.go chooses the parent.
 package failover
 
@@ -67,10 +67,13 @@ type Key struct{ Stream, Rendition string }
 // Head is the node's own position in a rendition.
 type Head struct {
 	// NextMSN is the first MSN above the head that the node lacks. It is 0 if the node holds nothing.
-	NextMSN        uint64
-	Epoch          segment.Epoch
-	TargetDuration time.Duration
-	Ended          bool
+	NextMSN uint64
+	// PartCount is the number of parts of NextMSN that have arrived.
+	PartCount int
+	Epoch     segment.Epoch
+	// PartTarget is zero without parts.
+	TargetDuration, PartTarget time.Duration
+	Ended                      bool
 	// IsLoading is true until the node lists the rendition and has backfilled its window.
 	IsLoading bool
 	// Source is the node at which the fetch of the next record is running, or empty.

@@ -19,6 +19,9 @@ type Range struct {
 	Last uint64 `json:"last"`
 	// Newest is the highest MSN that the node holds or has heard of from above.
 	Newest uint64 `json:"newest"`
+	// PartCount is the number of held parts after Last, and NewestPartCount that of the known parts after Newest.
+	PartCount       int `json:"part_count,omitempty"`
+	NewestPartCount int `json:"newest_part_count,omitempty"`
 	// ExpiryFloor is the MSN below which playlist entries have expired in an outage, or 0.
 	ExpiryFloor uint64 `json:"expiry_floor,omitempty"`
 	// Epoch is the head's epoch.
@@ -26,6 +29,13 @@ type Range struct {
 	// ByteRate, in frame bytes per second of media, and RecordDuration are means over the newest records.
 	ByteRate       int64         `json:"byte_rate,omitempty"`
 	RecordDuration time.Duration `json:"record_duration,omitempty"`
+}
+
+// MergeNews raises r.Newest and r.NewestPartCount to those of other.
+func (r *Range) MergeNews(other Range) {
+	if other.Newest > r.Newest || other.Newest == r.Newest && other.NewestPartCount > r.NewestPartCount {
+		r.Newest, r.NewestPartCount = other.Newest, other.NewestPartCount
+	}
 }
 
 // Catalog maps each existing stream to the ranges of its renditions. A stream that the node does not
@@ -47,6 +57,9 @@ func BuildCatalog(store *cache.Store) Catalog {
 func describeRendition(rendition *cache.Rendition) Range {
 	first, head := rendition.Range()
 	described := Range{First: first, Last: head.MSN, Newest: head.MSN, ExpiryFloor: rendition.ExpiryFloor(), Epoch: head.Epoch}
+	if open := rendition.OpenSegment(); len(open) > 0 && open[0].MSN == head.MSN+1 {
+		described.PartCount, described.NewestPartCount = len(open), len(open)
+	}
 	entries := rendition.Entries()
 	entries = entries[max(len(entries)-meanRecordCount, 0):]
 	var byteCount int64

@@ -141,6 +141,8 @@ type ClaimResponse struct {
 	SilentAfter time.Duration `json:"silent_after,omitempty"`
 	// IsExpired is true in a refusal for which only the peer's consent was missing.
 	IsExpired bool `json:"expired,omitempty"`
+	// IsWriterBehind is true if the present writer does not keep up.
+	IsWriterBehind bool `json:"writer_behind,omitempty"`
 	// WriterEncoder is the condition that the present writer last reported of its encoder.
 	WriterEncoder lease.Condition `json:"writer_encoder,omitzero"`
 	// LateEpoch is the previous epoch, if its writer was behind but still delivering when it was replaced.
@@ -159,7 +161,7 @@ type ClaimResponse struct {
 type UploadHeader struct {
 	// Epoch is the request's epoch, which may be higher than the segment's.
 	Epoch segment.Epoch
-	// IsSoleOrigin is true if the writer reaches no other origin, and has sent to none a record that this one lacks.
+	// IsSoleOrigin is true if no other origin answers the writer, which has sent to none a record that this one lacks.
 	// This origin can then replace the writer without its peer, and supersedes nothing.
 	IsSoleOrigin bool
 }

@@ -54,6 +54,7 @@ type fetch struct {
 	isReceiving atomic.Bool // a body is arriving
 	storedCount atomic.Uint64
 	storedBytes atomic.Int64
+	lastPart    atomic.Pointer[segment.Part]
 	activeAt    atomic.Int64 // the time from startedAt until bytes last arrived
 }
 
@@ -173,6 +174,7 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 		receiver.HeldParts = held.OpenSegment()
 		receiver.OnPart = func(part *segment.Part) error {
 			u.options.Store.InsertPart(part) // A part that cannot be listed still saves its bytes in the segment's transfer.
+			running.lastPart.Store(part)
 			return nil
 		}
 	}

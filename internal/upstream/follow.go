@@ -73,14 +73,17 @@ func (r *rendition) getHead() failover.Head {
 	if r.held == nil {
 		return failover.Head{}
 	}
-	head := r.held.Head()
+	open, head := r.held.OpenSegment(), r.held.Head()
 	next := head.MSN + 1
 	for r.held.Get(next) != nil {
 		next++
 	}
+	if len(open) > 0 && open[0].MSN != next {
+		open = nil
+	}
 	return failover.Head{
-		NextMSN: next, Epoch: head.Epoch, Ended: head.Kind == segment.KindEnd,
-		TargetDuration: time.Duration(head.TargetDuration) * time.Second,
+		NextMSN: next, PartCount: len(open), Epoch: head.Epoch, Ended: head.Kind == segment.KindEnd,
+		TargetDuration: time.Duration(head.TargetDuration) * time.Second, PartTarget: head.PartTarget,
 	}
 }
 
@@ -194,6 +197,9 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 		head.IsLoading = followed.isLoading()
 		if running := u.findFetch(fetchKey{followed.key, head.NextMSN}); running != nil {
 			head.Source, head.IsReceiving = running.parent, running.MSN+running.storedCount.Load() == head.NextMSN && running.isReceiving.Load()
+			if last := running.lastPart.Load(); last != nil && last.MSN == head.NextMSN {
+				head.PartCount = max(head.PartCount, last.Index+1) // After a fork, the store refuses the parts that arrive.
+			}
 		} else if running := u.findStartFetch(followed.key); running != nil {
 			head.Source, head.IsReceiving = running.parent, running.MSN >= head.NextMSN && running.isReceiving.Load()
 		}
@@ -224,7 +230,8 @@ func (u *Upstream) updateOffer(followed *rendition) {
 	offer := ranges[0]
 	for _, announced := range ranges[1:] {
 		if announced.Newest+1 >= offer.First {
-			offer.First, offer.Last, offer.Newest = announced.First, max(offer.Last, announced.Last), max(offer.Newest, announced.Newest)
+			offer.First, offer.Last = announced.First, max(offer.Last, announced.Last)
+			offer.MergeNews(announced)
 			offer.ExpiryFloor = max(offer.ExpiryFloor, announced.ExpiryFloor)
 		}
 	}

@@ -112,7 +112,7 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 		held, isHeld := catalog[key.Stream][key.Rendition]
 		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
 			held.First = min(held.First, u.getFirstFetchable(rendition, offer))
-			held.Newest = max(held.Newest, offer.Newest)
+			held.MergeNews(offer)
 			catalog[key.Stream][key.Rendition] = held
 		}
 	}

@@ -212,3 +212,12 @@ func scheduleSlowAndFailedOrigin(c *cluster) {
 	delay := c.drawDuration(2*time.Second, 4*time.Second)
 	c.scheduleFault(faultsStart+delay, duration-delay, drawElement(c, []fault{c.newPause(failed), c.newPowerCut(failed)}), failed)
 }
+
+func selectHangDuringTakeover(uint64) scenario {
+	return scenario{name: "a rendition stops, and an origin hangs before the lease expires", schedule: func(c *cluster) {
+		origin, start := drawElement(c, c.originHosts), c.drawDuration(8*time.Second, 9*time.Second)
+		c.scheduleFault(start, faultsEnd-start, c.newEncoderDefect(c.findWriter().host, encoderDefect{stoppedNames: []string{"high"}}))
+		c.scheduleFault(start+c.drawDuration(0, 1500*time.Millisecond), 8*time.Second, c.newPause(origin), origin)
+		c.requireTakeover(start, start+4500*time.Millisecond)
+	}}
+}

@@ -113,9 +113,8 @@ func (p *publisherProcess) sendProbes() {
 		sendRequest(p.process, origin, probe.Timeout, func(reply func(*struct{})) {
 			origin.process.runAfter(transferDuration, func() { reply(&struct{}{}) })
 		}, func(response *struct{}) {
-			if planted := p.cluster.plantedFault; response != nil && planted != plantProbesIgnored || planted == plantProbesNeverFail {
-				p.writer.ConfirmLink()
-			}
+			planted := p.cluster.plantedFault
+			p.writer.FinishProbe(probe, response != nil && planted != plantProbesIgnored || planted == plantProbesNeverFail, p.now())
 		})
 	}
 }

@@ -215,3 +215,17 @@ func (s *shieldProcess) forgetOpenSegments(fetched *segment.Segment) {
 		s.store.Insert(entry.Segment)
 	}
 }
+
+// countReceivedParts returns the failover.Head.PartCount of held, which lacks nextMSN.
+func (s *shieldProcess) countReceivedParts(held *cache.Rendition, nextMSN uint64) (partCount int) {
+	if s.cluster.plantedFault == plantNoPartDeadline {
+		return segment.MaxPartCount
+	}
+	if open := held.OpenSegment(); len(open) > 0 && open[0].MSN == nextMSN {
+		partCount = len(open)
+	}
+	if running := s.fetches[held.Name]; running != nil && running.msn == nextMSN {
+		partCount = max(partCount, running.partCount)
+	}
+	return partCount
+}

@@ -26,6 +26,7 @@ const (
 	plantPartsNotRecovered   plantedFault = "an origin grants without the parts of its neighbors"
 	plantOpenSegmentsIgnored plantedFault = "a new writer reuses the MSN of the open segment"
 	plantLackingPartsIgnored plantedFault = "an origin grants alone while the writer has the only copy of listed parts"
+	plantNoPartDeadline      plantedFault = "only whole segments have a failover deadline"
 	plantPartsWithdrawn      plantedFault = "a shield drops the parts that the new writer lacks"
 	plantPartNameByPosition  plantedFault = "a part's name omits its writer"
 )
@@ -36,14 +37,34 @@ func TestPartSchedules(t *testing.T) {
 	}
 }
 
+func TestHungParentOfPartsSchedules(t *testing.T) { runSchedules(t, selectHungParent, 50) }
+
+// selectHungParent pauses an origin. Its shields may then wait for one part and its jitter, the deadline, and two announcements.
+func selectHungParent(uint64) scenario {
+	return scenario{name: "an origin hangs within a segment", hasParts: true, schedule: func(c *cluster) {
+		origin, start := drawElement(c, c.originHosts), c.drawDuration(8*time.Second, 9*time.Second)
+		c.scheduleFault(start, 3*time.Second, c.newPause(origin), origin)
+		for delay := time.Duration(0); delay < 2*time.Second; delay += 10 * time.Millisecond {
+			c.schedule(start+delay-c.elapsed, c.checkPartFreshness)
+		}
+	}}
+}
+
+func TestOnlyCopyOfPartsSchedules(t *testing.T) { runSchedules(t, selectOnlyCopyOfParts, 100) }
+
+func selectOnlyCopyOfParts(uint64) scenario {
+	return scenario{name: "one origin is slow, and then the other fails", hasParts: true, schedule: scheduleSlowAndFailedOrigin}
+}
+
 func TestPlantedPartFaultsAreDetected(t *testing.T) {
+	requireDetection(t, selectHungParent, map[plantedFault]invariant{plantNoPartDeadline: invariantFreshness})
+	requireDetection(t, selectOnlyCopyOfParts, map[plantedFault]invariant{plantLackingPartsIgnored: invariantNoFork})
 	requireDetection(t, selectWithParts, map[plantedFault]invariant{
 		plantPartsNotSent:        invariantPartsFlow,
 		plantPartsSentTwice:      invariantSingleTransfer,
 		plantPartsNotFenced:      invariantFence,
 		plantPartsNotRecovered:   invariantNoFork,
 		plantOpenSegmentsIgnored: invariantNoFork,
-		plantLackingPartsIgnored: invariantNoFork,
 		plantPartsWithdrawn:      invariantPartsStay,
 		plantPartNameByPosition:  invariantPartName,
 	})
@@ -120,6 +141,15 @@ func (c *cluster) checkPartsFlow() {
 	for _, node := range slices.Concat(c.originHosts, c.shieldHosts) {
 		if age := c.elapsed - c.partListedAt[node]; age > time.Second {
 			c.reportViolation(invariantPartsFlow, "%s has listed no part of an open segment for %v", node.name, age)
+		}
+	}
+}
+
+func (c *cluster) checkPartFreshness() {
+	for _, shield := range c.shieldHosts {
+		head := c.shields[shield].store.Rendition(streamName, c.audioVideoNames[0]).Head()
+		if age := c.elapsed - max(c.partListedAt[shield], c.sealedAt[head]); age > time.Second {
+			c.reportViolation(invariantFreshness, "%s has listed no new part for %v", shield.name, age)
 		}
 	}
 }

@@ -218,6 +218,9 @@ func (p *publisherProcess) watchInventory(origin *host, previous protocol.Invent
 			p.runAfter(replication.RetryDelay, func() { p.watchInventory(origin, protocol.InventoryUpdate{}) })
 			return
 		}
+		if p.cluster.plantedFault != plantNoAnswerTimeout {
+			p.writer.ObserveAnswer(origin.name, p.now())
+		}
 		if inventory, hasChanged := update.Streams[streamName]; hasChanged {
 			p.writer.ObserveInventory(origin.name, update.Incarnation, inventory)
 			p.cluster.checkSavedStatus(p)

@@ -31,8 +31,9 @@ type shieldProcess struct {
 }
 
 type shieldFetch struct {
-	parent string
-	msn    uint64
+	parent    string
+	msn       uint64
+	partCount int
 }
 
 func (c *cluster) startShield(self *host) {
@@ -85,6 +86,7 @@ func (s *shieldProcess) update() {
 			for held.Get(position.NextMSN) != nil {
 				position.NextMSN++
 			}
+			position.PartCount = s.countReceivedParts(held, position.NextMSN)
 		}
 		input.Heads[failover.Key{Stream: streamName, Rendition: name}] = position
 	}
@@ -109,7 +111,7 @@ func (s *shieldProcess) planFetch(renditionName string, position failover.Head) 
 	if !isOffered || offered.Epoch.Compare(position.Epoch) < 0 || !slices.Contains(s.decision.Healthy, s.decision.Parent) {
 		return
 	}
-	fetch, isSkip := &shieldFetch{s.decision.Parent, position.NextMSN}, position.NextMSN < offered.First
+	fetch, isSkip := &shieldFetch{parent: s.decision.Parent, msn: position.NextMSN}, position.NextMSN < offered.First
 	if isSkip {
 		fetch.msn = offered.Last
 		if s.cluster.plantedFault == plantCacheReset {
@@ -134,6 +136,7 @@ func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, 
 		}
 		if response = cmp.Or(response, &fetchResponse{}); len(response.parts) > 0 {
 			insertParts(s.store, response.parts)
+			fetch.partCount = response.parts[0].Index + len(response.parts)
 			s.playlists.check(s.cluster, s.host, s.store)
 			s.continueFetch(renditionName, fetch, isSkip, minEpoch, slices.Concat(heldParts[:response.parts[0].Index], response.parts))
 			return

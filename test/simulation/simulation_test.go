@@ -51,6 +51,7 @@ const (
 	plantReportsIgnored      plantedFault = "an origin takes its own slow link for the writer's silence"
 	plantProbesIgnored       plantedFault = "a replaced writer does not notice that its link has recovered"
 	plantProbesNeverFail     plantedFault = "a replaced writer takes its slow link for recovered"
+	plantNoAnswerTimeout     plantedFault = "a writer counts a hung origin until its request times out"
 	plantCommonMinimum       plantedFault = "a new writer continues every rendition above the highest MSN of any"
 )
 
@@ -80,6 +81,8 @@ func TestConsecutiveWriterFaultSchedules(t *testing.T) {
 }
 
 func TestConsecutiveSlowLinkSchedules(t *testing.T) { runSchedules(t, selectConsecutiveSlowLinks, 150) }
+
+func TestHangDuringTakeoverSchedules(t *testing.T) { runSchedules(t, selectHangDuringTakeover, 100) }
 
 func TestDriftingRenditionSchedules(t *testing.T) { runSchedules(t, selectDrifting, 300) }
 
@@ -146,6 +149,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantConsentAlwaysNeeded: invariantTakeover,
 		plantReportsIgnored:      invariantNoFork,
 	})
+	requireDetection(t, selectHangDuringTakeover, map[plantedFault]invariant{plantNoAnswerTimeout: invariantTakeover})
 	requireDetection(t, selectDrifting, map[plantedFault]invariant{plantCommonMinimum: invariantNoFork})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{
 		plantNoFsync:          invariantSavedIsTrue,

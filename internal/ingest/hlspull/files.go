@@ -32,21 +32,29 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 	for index := range start {
 		entries[index].Parts = nil
 	}
-	for ctx.Err() == nil {
+	for ; ctx.Err() == nil; start += maxFetchCount {
 		end := min(start+maxFetchCount, len(entries))
-		f.relayBatch(ctx, source, entries[start:end])
+		if f.relayBatch(ctx, source, entries[start:end]); end < min(len(entries), f.listedCount, maxResumedCount) {
+			continue // hlspush would take a shorter playlist without a known entry for a restart.
+		}
+		f.listedCount = end
 		if err := f.puller.output.Upload(f.path, source.formatPlaylist(entries[:end])); err != nil || end == len(entries) {
 			return err
 		}
-		start = end
 	}
 	return ctx.Err()
+}
+
+// retryFailedFiles makes one more attempt for each of f.failedFiles.
+func (f *follower) retryFailedFiles(ctx context.Context) {
+	f.failedFiles = slices.DeleteFunc(f.failedFiles, func(failed file) bool { return f.relayFile(ctx, failed, 0) })
 }
 
 // relayBatch uploads the files of batch, which starts at the cursor, and removes the parts that it did not upload.
 // A file that cannot be fetched stays listed, and so becomes a gap or a discontinuity.
 func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playlist.Entry) {
 	var fetches sync.WaitGroup
+	hasFailed := make([]bool, len(batch))
 	for index := range batch {
 		entry, relayedCount := &batch[index], 0
 		if index == 0 {
@@ -59,12 +67,19 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 		fetches.Go(func() {
 			if !f.relayParts(ctx, source, entry, relayedCount) && entry.URI != "" {
 				entry.Parts = nil
-				f.relayFile(ctx, source.getSegmentFile(*entry), f.getTimeout())
+				hasFailed[index] = !f.relayFile(ctx, source.getSegmentFile(*entry), retryInterval)
 			}
 		})
 	}
 	if fetches.Wait(); len(batch) == 0 {
 		return
+	}
+	for index, entry := range batch {
+		if hasFailed[index] {
+			f.failedFiles = append(f.failedFiles[max(0, len(f.failedFiles)+1-maxFetchCount):], source.getSegmentFile(entry))
+		} else if entry.URI != "" {
+			f.failedFiles = nil
+		}
 	}
 	if last := batch[len(batch)-1]; last.URI != "" {
 		f.cursor.nextMSN, f.cursor.partCount = last.MSN+1, 0

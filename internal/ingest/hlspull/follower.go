@@ -41,6 +41,10 @@ type follower struct {
 	// resources holds the local URIs of the uploaded keys and initialization sections that the last segment uses.
 	resources map[string]bool
 	hint      *prefetch
+	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
+	failedFiles []file
+	// listedCount is the number of entries in the last local playlist.
+	listedCount int
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -49,7 +53,7 @@ func (f *follower) run(ctx context.Context) {
 		previous := f.cursor
 		err := f.reloadPlaylist(ctx, *target, canBlock)
 		f.puller.reportError(ctx, err)
-		canBlock = err == nil && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
+		canBlock = err == nil && len(f.failedFiles) == 0 && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
 		switch hasAdvanced := f.cursor.nextMSN != previous.nextMSN || f.cursor.partCount != previous.partCount; {
 		case err != nil:
 			target = f.renewURL(ctx, retryInterval)
@@ -82,8 +86,12 @@ func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock 
 		target.RawQuery = strings.TrimPrefix(target.RawQuery+directives, "&")
 	}
 	fetched, err := f.puller.client.fetch(ctx, location{url: target.String()}, f.getTimeout(), hlspush.MaxPlaylistSize)
-	if err != nil || len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
+	if err != nil {
 		return err
+	}
+	if len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
+		f.retryFailedFiles(ctx)
+		return nil
 	}
 	if err := f.relayPlaylist(ctx, fetched); err != nil {
 		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
@@ -104,10 +112,11 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: they expired while the publisher was down", expectedMSN+1, f.cursor.nextMSN-1, f.path))
 	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
 		// A restarted encoder writes new files under the old names.
-		f.resources, f.hint = nil, nil
+		f.resources, f.hint, f.failedFiles = nil, nil, nil
 		wakeup.Send(f.puller.needsJoin)
 	}
 	f.media = *media
+	f.retryFailedFiles(ctx)
 	translated, err := newMirror(media, fetched.url, fmt.Sprintf("%s-%d/", path.Base(f.path), f.cursor.restartCount))
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ type file struct {
 type mirror struct {
 	media *playlist.Media
 	base  *url.URL
-	// prefix starts every local URI.
+	// prefix is in every local URI.
 	prefix string
 	// segmentRanges holds the EXT-X-BYTERANGE of each entry, in the fields of a part.
 	segmentRanges []playlist.Part
@@ -62,7 +62,11 @@ func (m *mirror) buildFile(name string, source playlist.Part) file {
 }
 
 func (m *mirror) getSegmentFile(entry playlist.Entry) file {
-	return m.buildFile(fmt.Sprint(entry.MSN), m.segmentRanges[entry.MSN-m.media.Entries[0].MSN])
+	built := m.buildFile(fmt.Sprint(entry.MSN), m.segmentRanges[entry.MSN-m.media.Entries[0].MSN])
+	if name := strings.Trim(unsafePathPattern.ReplaceAllString(getIdentity(entry).fileName, "_"), "./"); name != "" {
+		built.localURI = fmt.Sprintf("%.100s/%s", name, built.localURI) // Reports then name the origin's file.
+	}
+	return built
 }
 
 func (m *mirror) getPartFile(entry playlist.Entry, index int) file {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -144,7 +145,7 @@ backup/720p/index.m3u8`,
 		"/a/720p/large.ts":   strings.Repeat("x", 101), "/k": "key bytes", "/1.ts": "segment",
 	}, func(*http.Request) {})
 	startPull(t, "http://"+host+"/master.m3u8").waitForLog("multivariant.m3u8=#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n720p/index.m3u8\n\n",
-		"=key bytes", "above the limit of 100 bytes", "720p/index.m3u8-1/1.ts=segment", "#EXT-X-CUE-OUT:30\n#EXTINF:1.000000,a%s\nindex.m3u8-1/1.ts\n#EXT-X-ENDLIST")
+		"=key bytes", "above the limit of 100 bytes", "720p/1.ts/index.m3u8-1/1.ts=segment", "#EXT-X-CUE-OUT:30\n#EXTINF:1.000000,a%s\n1.ts/index.m3u8-1/1.ts\n#EXT-X-ENDLIST")
 }
 
 func TestCursorSeparatesStalePlaylistsFromRestarts(t *testing.T) {
@@ -182,7 +183,7 @@ func FuzzMirror(f *testing.F) {
 		local, err := playlist.ParseMedia(translated.formatPlaylist(media.Entries))
 		testutil.Must(t, err)
 		for index, expected := range media.Entries {
-			if actual := local.Entries[index]; actual.MSN != expected.MSN || actual.Duration != expected.Duration || !strings.HasPrefix(actual.URI, "local/") {
+			if actual := local.Entries[index]; actual.MSN != expected.MSN || actual.Duration != expected.Duration || !strings.Contains(actual.URI, "local/") || !filepath.IsLocal(actual.URI) {
 				t.Fatalf("expected a local copy of %+v, got %+v", expected, actual)
 			}
 		}
@@ -214,4 +215,17 @@ func buildPlaylist(name string, firstMSN, endMSN uint64) *playlist.Media {
 		media.Entries = append(media.Entries, playlist.Entry{MSN: msn, URI: fmt.Sprintf(name, msn)})
 	}
 	return media
+}
+
+func TestMissingSegmentIsListedAndRetried(t *testing.T) {
+	var isPresent atomic.Bool
+	host := startOrigin(t, map[string]string{"/a.m3u8": mediaHeader + "#EXTINF:1,\nlate.ts\n", "/late.ts": "segment"}, func(request *http.Request) {
+		if request.URL.Path == "/late.ts" && !isPresent.Load() {
+			request.URL.Path = "/absent"
+		}
+	})
+	output := startPull(t, "http://"+host+"/a.m3u8")
+	output.waitForLog("status 404", "a.m3u8=")
+	isPresent.Store(true)
+	output.waitForLog("late.ts/a.m3u8-1/0.ts=segment")
 }

@@ -47,7 +47,7 @@ func (a *Adapter) repairOutageSegment(owner *source, current *history, next *ent
 	if !isKnown {
 		intact, isKnown = findIntactPackets(next.body, usualDuration)
 	}
-	if !isKnown && playlist.RoundToSeconds(next.duration) > 1 && slices.Max(durations) <= next.duration*11/20 {
+	if !isKnown && playlist.RoundToSeconds(next.duration) > 1 && max(slices.Max(durations), a.restored.LongestDurations[owner.path]) <= next.duration*11/20 {
 		a.output.ReportProblem("segment %s was not published: it spans the publisher's outage and lasts %s, at least twice the usual duration; "+
 			"ffmpeg omits keyframes from such a segment", next.getPath(), next.duration)
 		return false

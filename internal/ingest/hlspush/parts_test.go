@@ -280,3 +280,22 @@ func TestPartsAfterALostOneKeepTheirBoundaries(t *testing.T) {
 	}
 	e.expectEveryUploadUsed()
 }
+
+func TestGapForAShortenedSegmentKeepsTheVariantsAligned(t *testing.T) {
+	f, lostPaths := newFixture(t), []string{"a_p24.m4s", "a_p28.m4s", "a_p32.m4s", "b_p29.m4s", "b_p36.m4s"}
+	renditions := []string{"a", "b", "audio"}
+	f.put("master.m3u8", f.startEncoder("", 0, renditions...).formatMultivariant())
+	for position := range 15 * partsPerSegment {
+		f.advance(partDuration)
+		for _, rendition := range renditions {
+			for _, upload := range generatePartUploads(rendition, position, true) {
+				if !slices.Contains(lostPaths, upload.path) {
+					f.put(upload.path, upload.content)
+				}
+			}
+		}
+	}
+	if len(f.published["a"]) != len(f.published["b"]) {
+		t.Fatalf("the variants end at different MSNs:\n%s\n%s", f.describe("a"), f.describe("b"))
+	}
+}

@@ -19,6 +19,8 @@ type Snapshot struct {
 	ObservedAt time.Time `json:"observed_at,omitzero"`
 	// ListedCounts maps media playlist paths to the length of their newest listing.
 	ListedCounts map[string]int `json:"listed_counts,omitempty"`
+	// LongestDurations maps media playlist paths to the longest recent segment that spans no outage.
+	LongestDurations map[string]time.Duration `json:"longest_durations,omitempty"`
 	// Anchors maps media playlist paths to the media time of their newest segment, in one run.
 	Anchors map[string]Anchor `json:"anchors,omitempty"`
 	// IsBurst is true if media arrived much faster than real time, so that its time of arrival tells little.
@@ -36,7 +38,7 @@ func (a *Adapter) GetRevision() uint64 { return a.files.revision }
 func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
 		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst,
-		ListedCounts: map[string]int{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
+		ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
 	}
 	for path := range a.names {
 		snapshot.ListedCounts[path] = a.restored.ListedCounts[path]
@@ -44,6 +46,11 @@ func (a *Adapter) TakeSnapshot() Snapshot {
 	for path, owner := range a.sources {
 		if current := owner.getHistory(); current != nil {
 			snapshot.ListedCounts[path] = current.listedCount
+			for _, listed := range current.entries {
+				if listed.listedOrder != current.firstOrder {
+					snapshot.LongestDurations[path] = max(snapshot.LongestDurations[path], listed.duration)
+				}
+			}
 		}
 	}
 	for _, owner := range a.listAnchoredSources(a.newestRun) {

@@ -26,14 +26,15 @@ func marshalInit(tracks []fragmentTrack) (*segment.Resource, error) {
 }
 
 // marshalFragment returns the moof and mdat boxes of the part that starts at the media time start.
-func marshalFragment(sequenceNumber uint32, start time.Duration, tracks []fragmentTrack) ([]byte, error) {
+// timestampOrigin is the timestamp of media time 0.
+func marshalFragment(sequenceNumber uint32, start, timestampOrigin time.Duration, tracks []fragmentTrack) ([]byte, error) {
 	fragment := fmp4.Part{SequenceNumber: sequenceNumber}
 	for trackIndex, current := range tracks {
 		if len(current.samples) == 0 {
 			continue
 		}
 		timescale := current.format.timescale
-		output := &fmp4.PartTrack{ID: trackIndex + 1, BaseTime: uint64(convertToTicks(current.samples[0].dts, timescale))}
+		output := &fmp4.PartTrack{ID: trackIndex + 1, BaseTime: uint64(convertToTicks(timestampOrigin+current.samples[0].dts, timescale))}
 		for index, next := range current.samples {
 			dts, end := convertToTicks(next.dts, timescale), next.getEnd()
 			if index+1 < len(current.samples) {
@@ -47,7 +48,7 @@ func marshalFragment(sequenceNumber uint32, start time.Duration, tracks []fragme
 		fragment.Tracks = append(fragment.Tracks, output)
 	}
 	if len(fragment.Tracks) == 0 { // The part lies within one long frame. Media Source Extensions require a traf box.
-		fragment.Tracks = []*fmp4.PartTrack{{ID: 1, BaseTime: uint64(convertToTicks(start, tracks[0].format.timescale))}}
+		fragment.Tracks = []*fmp4.PartTrack{{ID: 1, BaseTime: uint64(convertToTicks(timestampOrigin+start, tracks[0].format.timescale))}}
 	}
 	var buffer seekablebuffer.Buffer
 	err := fragment.Marshal(&buffer)

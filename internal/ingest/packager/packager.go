@@ -89,6 +89,8 @@ func (p *Packager) admitSource(candidate *Source, now time.Time) {
 	isProbing := func(other *Source) bool { return other.err == nil && !other.isActive() && other.measuredAt.IsZero() }
 	if reference := p.findRunningSource(now); reference != nil {
 		p.activateSources([]*Source{candidate}, reference, now)
+	} else if closed := candidate.closedSibling; closed != nil && now.Sub(closed.newestAt) < ladderTimeout {
+		p.activateSources([]*Source{candidate}, closed, now)
 	} else if !slices.ContainsFunc(p.sources, isProbing) || now.Sub(candidate.measuredAt) >= ladderTimeout {
 		p.startRun(now)
 	}
@@ -98,12 +100,13 @@ func (p *Packager) admitSource(candidate *Source, now time.Time) {
 func (p *Packager) startRun(now time.Time) {
 	var measured []*Source
 	for _, current := range p.sources {
+		current.closedSibling = nil
 		if current.deactivate(now); current.err == nil && !current.measuredAt.IsZero() {
 			measured = append(measured, current)
 		}
 	}
 	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.tracks[0], b.tracks[0]) })
-	p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration)
+	p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now)
 	p.activateSources(measured, nil, now)
 }
 
@@ -126,7 +129,7 @@ func (p *Packager) activateSources(sources []*Source, reference *Source, now tim
 		if current.renditions, current.err = p.run.addRenditions(current); current.err != nil {
 			continue
 		}
-		current.hasPublished, current.measuredAt, reference = true, time.Time{}, cmp.Or(reference, current)
+		current.hasPublished, current.measuredAt, current.closedSibling, reference = true, time.Time{}, nil, cmp.Or(reference, current)
 		for _, owner := range current.tracks {
 			for _, probed := range owner.probe {
 				samples = append(samples, probedSample{current, owner, probed})

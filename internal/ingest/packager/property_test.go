@@ -46,7 +46,13 @@ func TestEveryFrameIsPublishedOnceAlignedAndOnTime(t *testing.T) {
 		}
 		var expectedProblems []string
 		reference := recorder.Media["video"]
-		offset := reference[0].Start - e.firstDTS
+		firstSamples, err := readSamples(reference[:1], 1, 90000)
+		testutil.Must(t, err)
+		timestampOrigin := (firstSamples[0].dts - reference[0].Start).Round(time.Second)
+		if age := time.Unix(0, int64(timestampOrigin)).Sub(startTime); age < -time.Second || age > e.duration {
+			t.Fatalf("expected timestamps from the Unix time of the run's start, got an origin %s after it", age)
+		}
+		offset := timestampOrigin + reference[0].Start - e.firstDTS
 		expectTrack := func(rendition string, trackID int, codec packager.Codec, id int, timescale int64) {
 			expected := slices.DeleteFunc(slices.Clone(arrivals), func(sent arrival) bool { return sent.Codec != codec || sent.ID != id })
 			actual, err := readSamples(recorder.Media[rendition], trackID, timescale)

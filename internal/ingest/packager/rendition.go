@@ -216,7 +216,7 @@ func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (
 		}
 	}
 	r.fragmentCount++
-	if media.Body, err = marshalFragment(r.fragmentCount, next.start, tracks); err != nil {
+	if media.Body, err = marshalFragment(r.fragmentCount, next.start, r.run.timestampOrigin, tracks); err != nil {
 		return err
 	}
 	media.Init = r.init

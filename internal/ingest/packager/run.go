@@ -26,6 +26,9 @@ const (
 // run holds what the renditions of a stream share.
 type run struct {
 	output *sequencer.Run
+	// timestampOrigin is the Unix time of the run's start in whole seconds. Timestamps therefore keep rising across
+	// reconnections and takeovers, which players that ignore discontinuities need.
+	timestampOrigin time.Duration
 	// segmentDuration is that of the longest first segment.
 	segmentDuration, partTarget time.Duration
 	// boundaries holds the PTS at which the newest video segments start, in ascending order. It is never empty.
@@ -35,8 +38,8 @@ type run struct {
 }
 
 // newRun returns the run for sources, which are measured. The first has video if any has.
-func newRun(output *sequencer.Run, sources []*Source, partDuration time.Duration) *run {
-	created := &run{output: output, boundaries: []time.Duration{firstKeyframeTime}}
+func newRun(output *sequencer.Run, sources []*Source, partDuration time.Duration, now time.Time) *run {
+	created := &run{output: output, timestampOrigin: time.Duration(max(now.Unix(), 0)) * time.Second, boundaries: []time.Duration{firstKeyframeTime}}
 	hasVideo := sources[0].tracks[0].isVideo()
 	for _, source := range sources {
 		for _, current := range source.tracks {

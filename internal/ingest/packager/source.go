@@ -29,6 +29,8 @@ type Source struct {
 	// renditions is nil unless the source is active.
 	renditions   []*rendition
 	hasPublished bool
+	// closedSibling is a connection of the same ladder that closed while this one was probing, or nil. This one still joins its run.
+	closedSibling *Source
 	// offset converts the connection's timestamps to media time.
 	offset time.Duration
 	// newestDTS is the timestamp of the frame that arrived at newestAt.
@@ -213,6 +215,11 @@ func (s *Source) Close(hasEnded bool, now time.Time) error {
 	wasActive := s.isActive()
 	s.deactivate(now)
 	p.sources = slices.DeleteFunc(p.sources, func(other *Source) bool { return other == s })
+	for _, other := range p.sources {
+		if wasActive && !other.hasPublished && other.label != s.label && (other.newestDTS-s.newestDTS).Abs() <= maxArrivalSkew && len(other.tracks) > 0 {
+			other.closedSibling = s
+		}
+	}
 	if hasEnded && wasActive && !slices.ContainsFunc(p.sources, (*Source).isActive) {
 		p.output.SetEncoderEnded(true, now)
 	}

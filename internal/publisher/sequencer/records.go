@@ -85,7 +85,7 @@ func (t *track) extendTimeline(media *Media, target *period) {
 		return
 	}
 	t.history = appendBounded(t.history, sealedSegment{
-		msn: t.head.MSN, discontinuitySequence: sequence, period: target, startsPeriod: startsPeriod,
+		msn: t.head.MSN, discontinuitySequence: sequence, period: target, startsPeriod: startsPeriod, hasParts: media.isPart(),
 		start: media.Start, duration: media.Duration, programDateTime: t.head.ProgramDateTime,
 	}, historyLength)
 }

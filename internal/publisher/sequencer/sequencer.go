@@ -196,7 +196,7 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	case target == nil && newest != nil && media.Run.index < newest.run.index,
 		owner.period != nil && media.Run.index < owner.period.run.index:
 		return "it arrived after a later encoder run had been published"
-	case owner.isStopped() && media.Run == owner.period.run && media.getMidpoint() < owner.end:
+	case owner.isStopped() && media.Run == owner.period.run && !owner.precedes(sealedSegment{period: owner.period, start: media.Start, duration: media.Duration}):
 		return "it arrived after its time had been published as a gap"
 	case target != nil && owner.isSkippedBySiblings(media, target):
 		return "it arrived after the other variants had continued past its time with a discontinuity"

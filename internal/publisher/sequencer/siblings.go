@@ -133,7 +133,7 @@ func extrapolateMSN(history []sealedSegment, media *Media, target *period, media
 		return 0, false
 	}
 	earlierDuration := nearest.duration
-	if media.isPart() {
+	if media.isPart() || nearest.hasParts {
 		earlierDuration = medianDuration // Neither segment need be complete.
 	} else if media.Start < nearest.start {
 		earlierDuration = media.Duration

@@ -119,7 +119,7 @@ type trackOutput struct {
 type sealedSegment struct {
 	msn, discontinuitySequence uint64
 	period                     *period
-	startsPeriod               bool
+	startsPeriod, hasParts     bool
 	start, duration            time.Duration
 	programDateTime            time.Time
 }

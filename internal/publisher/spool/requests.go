@@ -134,9 +134,8 @@ func (c *Client) sendProbe(s *stream, origin *originLink, probe writer.Probe) {
 	for _, probed := range probe.Segments {
 		frames = append(frames, probed.Frame())
 	}
-	if origin.Call(ctx, http.MethodPut, protocol.ProbePath, &frames, &struct{}{}) == nil {
-		c.applyResult(s, origin, s.writer.ConfirmLink)
-	}
+	err := origin.Call(ctx, http.MethodPut, protocol.ProbePath, &frames, &struct{}{})
+	c.applyResult(s, origin, func() { s.writer.FinishProbe(probe, err == nil, time.Now()) })
 }
 
 // watchInventory keeps a writer informed of what one origin holds, until either is removed.
@@ -146,6 +145,9 @@ func (c *Client) watchInventory(s *stream, origin *originLink) {
 		var err error
 		update, err = origin.GetInventories(origin.ctx, protocol.InventoriesPath, s.name, update)
 		isAttached = c.applyResult(s, origin, func() {
+			if err == nil {
+				s.writer.ObserveAnswer(origin.Name, time.Now())
+			}
 			if inventory, hasChanged := update.Streams[s.name]; hasChanged || update.IsComplete {
 				s.writer.ObserveInventory(origin.Name, update.Incarnation, inventory)
 			} else if err != nil {

@@ -53,7 +53,7 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 	}
 	response := replication.ClaimResponse{
 		Inventory: replication.Inventory{Progress: stream.progress},
-		LateEpoch: stream.lateEpoch, WriterEncoder: stream.writerEncoder,
+		LateEpoch: stream.lateEpoch, IsWriterBehind: stream.lease.GetCondition(now).IsBehind(), WriterEncoder: stream.writerEncoder,
 	}
 	present, remaining := stream.progress.Epoch, stream.lease.GetRemaining(claim.Deficit, now)
 	switch {

@@ -98,7 +98,7 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 	for _, origin := range w.origins {
 		for name, open := range replication.IterateSorted(w.openSegments) {
 			queue := origin.queues[name]
-			if queue == nil || !origin.isReachable || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
+			if queue == nil || !origin.isReachable || origin.isOverdue || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
 				continue
 			}
 			if unsent := open.ListPartsAfter(queue.heldPartName); len(unsent) > 0 {

@@ -16,27 +16,33 @@ const (
 	probeIntervalTimeouts = 3
 	// maxProbingDuration ends the probes on a link that stays slow.
 	maxProbingDuration = time.Minute
+	// catchUpDuration lets the successor upload its backlog after a link that slowed both publishers has recovered.
+	catchUpDuration = 10 * time.Second
 )
 
 type linkState struct {
 	// lateEpoch is the last epoch in which this writer was replaced as late.
 	lateEpoch     segment.Epoch
 	slowLinkUntil time.Time
+	// isSuccessorBehind is from the latest refusal. isLinkShared is true if a probe that began in that state failed.
+	isSuccessorBehind, isLinkShared bool
 }
 
-// Probe is one request whose body an origin discards. The owner performs it, and calls ConfirmLink if it succeeds within Timeout.
+// Probe is one request whose body an origin discards. The owner performs it, aborts it after Timeout, and calls FinishProbe.
 type Probe struct {
 	Origin string
 	// Segments holds one of median size for each rendition.
 	Segments []*segment.Segment
 	Timeout  time.Duration
+
+	wasSuccessorBehind bool
 }
 
 // detectSlowLink decides the cause of a replacement once. An encoder that recovers later was still the cause.
 func (w *Writer) detectSlowLink(response *replication.ClaimResponse, now time.Time) {
-	if w.isGranted && response.LateEpoch == w.epoch && w.lateEpoch != w.epoch {
+	if w.isSuccessorBehind = response.IsWriterBehind; w.isGranted && response.LateEpoch == w.epoch && w.lateEpoch != w.epoch {
 		if w.lateEpoch = w.epoch; !w.encoder.GetDeficit(now).IsBehind {
-			w.slowLinkUntil = now.Add(maxProbingDuration)
+			w.slowLinkUntil, w.isLinkShared = now.Add(maxProbingDuration), false
 		}
 	}
 }
@@ -47,7 +53,7 @@ func (w *Writer) StartProbes(now time.Time) (probes []Probe) {
 		if w.IsActive() || !now.Before(w.slowLinkUntil) || !origin.isReachable || now.Before(origin.probeAt) {
 			continue
 		}
-		probe := Probe{Origin: origin.name}
+		probe := Probe{Origin: origin.name, wasSuccessorBehind: w.isSuccessorBehind}
 		for name, rendition := range replication.IterateSorted(w.renditions) {
 			if _, isAudioOrVideo := w.longestDurations[name]; isAudioOrVideo {
 				bySize := slices.SortedStableFunc(slices.Values(rendition.segments), func(a, b *segment.Segment) int { return cmp.Compare(a.FrameSize(), b.FrameSize()) })
@@ -62,5 +68,14 @@ func (w *Writer) StartProbes(now time.Time) (probes []Probe) {
 	return probes
 }
 
-// ConfirmLink records that a Probe succeeded.
-func (w *Writer) ConfirmLink() { w.slowLinkUntil = time.Time{} }
+// FinishProbe applies the result of probe.
+func (w *Writer) FinishProbe(probe Probe, hasSucceeded bool, now time.Time) {
+	switch {
+	case !hasSucceeded:
+		w.isLinkShared = w.isLinkShared || probe.wasSuccessorBehind
+	case w.isLinkShared:
+		w.slowLinkUntil = now.Add(min(w.slowLinkUntil.Sub(now), catchUpDuration))
+	default:
+		w.slowLinkUntil = now
+	}
+}

@@ -27,7 +27,7 @@ func TestReplacedWriterCountsAsBehindUntilAProbeSucceeds(t *testing.T) {
 				break
 			}
 			if writer.FinishClaim("origin-1", claim, &refusal, now); actual >= slowDuration {
-				writer.ConfirmLink()
+				writer.FinishProbe(Probe{}, true, now)
 			}
 		}
 		if actual != expected {

@@ -61,6 +61,15 @@ func (w *Writer) reportSupersededSpool(inventory replication.Inventory) {
 	}
 }
 
+// ObserveAnswer records that an origin has answered a request for inventories. An origin that is overdue meanwhile
+// gets only what another has stored, so that this one can replace the writer without its consent.
+func (w *Writer) ObserveAnswer(originName string, now time.Time) {
+	w.getOrigin(originName).answeredAt = now
+	for _, origin := range w.origins {
+		origin.isOverdue = now.Sub(origin.answeredAt) > answerTimeout
+	}
+}
+
 // MarkUnreachable suspends the uploads to an origin, and stops counting its copies, until its next inventory.
 func (w *Writer) MarkUnreachable(originName string) { w.getOrigin(originName).isReachable = false }
 
@@ -82,7 +91,7 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 				continue
 			}
 			next := origin.findNextUpload(name, rendition)
-			if queue.isEmpty = next == nil; !queue.isEmpty {
+			if queue.isEmpty = next == nil; !queue.isEmpty && (!origin.isOverdue || rendition.isPublished(next)) {
 				queue.isUploading = true
 				if next.MSN > queue.newestSent.MSN || next.Epoch.Compare(queue.newestSent.Epoch) > 0 {
 					queue.newestSent = replication.DescribeSegment(next)
@@ -101,7 +110,7 @@ func (w *Writer) isSoleOrigin(target *originView) bool {
 		if other == target {
 			continue
 		}
-		if other.isReachable {
+		if other.isReachable && !other.isOverdue {
 			return false
 		}
 		for name, queue := range other.queues {

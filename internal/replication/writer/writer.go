@@ -20,6 +20,8 @@ const (
 	maxClaimRetryDelay = 500 * time.Millisecond
 	// maxGrantDeferral bounds the wait for a grant that has the newest records. It covers one silence and one claim.
 	maxGrantDeferral = 3 * time.Second
+	// answerTimeout is twice the longest time for which an origin holds a request for inventories.
+	answerTimeout = time.Second
 	// contestMargin covers the difference between two origins' timers for the same silence.
 	contestMargin = 250 * time.Millisecond
 )
@@ -109,6 +111,9 @@ type originView struct {
 	// refusedUntil is when the origin's latest refusal stops showing that the present writer is active.
 	refusedUntil time.Time
 	queues       map[string]*uploadQueue
+	// answeredAt is the time of the last ObserveAnswer. isOverdue is true if only another origin has answered for answerTimeout.
+	answeredAt time.Time
+	isOverdue  bool
 	// probeAt is the earliest time of the next Probe.
 	probeAt time.Time
 	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.

@@ -171,3 +171,20 @@ func FuzzParameterSets(f *testing.F) {
 		}
 	})
 }
+
+func TestShortLadderStaysOneRunIfAConnectionClosesFirst(t *testing.T) {
+	const duration = 1080 * time.Millisecond
+	recorder := packagertest.NewRecorder()
+	low, high := recorder.AddSource("low", "low"), recorder.AddSource("high", "high")
+	highFrames := newEncoder(200*time.Millisecond, duration).generateFrames(high)
+	selectFrames := func(isLate bool) []arrival {
+		return slices.DeleteFunc(slices.Clone(highFrames), func(frame arrival) bool { return frame.at >= duration != isLate })
+	}
+	writeFrames(newEncoder(0, duration).generateFrames(low), selectFrames(false))
+	_ = low.Close(true, startTime.Add(duration))
+	writeFrames(selectFrames(true))
+	_ = high.Close(true, startTime.Add(2*duration))
+	if expectSegments(t, recorder.Media["high"], "0 1"); recorder.RunCount != 1 || recorder.Media["high"][0].Start != recorder.Media["low"][0].Start {
+		t.Errorf("expected one run with aligned renditions, got %d runs", recorder.RunCount)
+	}
+}

@@ -50,8 +50,9 @@ func asRefusal(err error) *refusal {
 const (
 	// maxProblemCount bounds the problems kept per reason, so that a flood of one kind hides no other.
 	maxProblemCount = 10
-	// maxLoggedPerSecond bounds the log lines per reason.
+	// maxLoggedPerSecond bounds the log lines per reason of a rejection. maxLossesPerSecond covers the parts of a whole backlog.
 	maxLoggedPerSecond = 20
+	maxLossesPerSecond = 1000
 	maxProblemPathSize = 200
 )
 
@@ -117,7 +118,7 @@ func (l *problemLog) add(problem Problem) bool {
 		history.loggedSince, history.loggedCount = problem.Time, 0
 	}
 	history.loggedCount++
-	return history.loggedCount <= maxLoggedPerSecond
+	return history.loggedCount <= maxLoggedPerSecond || reason(problem.Reason) == reasonUnusable && history.loggedCount <= maxLossesPerSecond
 }
 
 // recordReload keeps the first line of err, which is nil after a successful reload.

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -83,7 +82,7 @@ func listFrames(t *testing.T, file, selector string) (frames []decodedFrame) {
 			continue
 		}
 		if _, err = fmt.Sscanf(line, "0, %d, %d, %d, %d, %32s", &dts, &pts, &duration, &size, &checksum); err == nil {
-			frames = append(frames, decodedFrame{packager.ConvertToDuration(pts, timescale), checksum})
+			frames = append(frames, decodedFrame{time.Duration(float64(pts) / float64(timescale) * 1e9), checksum})
 		}
 	}
 	if err != nil {

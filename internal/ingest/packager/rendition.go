@@ -187,6 +187,9 @@ func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (
 		IsIndependent: len(next.samples) > 0 && next.samples[0].isKeyframe,
 		Label:         fmt.Sprintf("the part at %s", (next.start - firstKeyframeTime).Round(time.Millisecond)),
 	}
+	if len(next.samples) > 0 {
+		media.HeldDuration = now.Sub(next.samples[0].arrivedAt)
+	}
 	if media.Duration == 0 {
 		r.appendMedia(media, now)
 		return nil

@@ -71,6 +71,8 @@ type Media struct {
 	TargetDuration  time.Duration
 	// DateRanges holds the EXT-X-DATERANGE lines that the encoder announces at present. Each is published once.
 	DateRanges []string
+	// HeldDuration is how long before IngestedAt the adapter received the first sample.
+	HeldDuration time.Duration
 	// Label names the media in problems, such as "segment 720p/5.ts".
 	Label string
 	Body  []byte

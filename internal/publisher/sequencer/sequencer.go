@@ -95,7 +95,7 @@ func (s *Sequencer) Append(media Media, now time.Time) (err error) {
 	if media.IsAbsent && media.Part == 0 && media.HasMoreParts { // Without its first part, the whole segment is absent.
 		media.Duration, media.HasMoreParts = max(media.Duration, owner.getMedianDuration()), false
 	}
-	owner.enqueue(&queuedMedia{Media: media, appendedAt: now, needsReport: s.isWriter || media.IngestedAt.Before(s.demotedAt)})
+	owner.enqueue(&queuedMedia{Media: media, appendedAt: now, needsReport: s.isWriter || media.IngestedAt.Add(-media.HeldDuration).Before(s.demotedAt)})
 	if !media.IsAbsent {
 		owner.recordLateness(s.measureLateness(owner, &media))
 	}

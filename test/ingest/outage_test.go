@@ -23,23 +23,27 @@ func TestPublisherOutageLosesOnlyTheVideoWithoutAKeyframe(t *testing.T) {
 			time.Sleep(300 * time.Millisecond) // No upload is in flight between two cuts.
 			f.publisher.Kill()
 			time.Sleep(keyframeInterval + 500*time.Millisecond)
+			restartedAt := time.Now()
 			cluster.Restart(t, f.publisher.Process)
-			histories := watcher.waitForSegments(2, 1)
+			histories := watcher.waitForSegments(1, 2)
 
 			for name, watched := range histories {
-				if len(watched.split()) != 3 || slices.ContainsFunc(watched.segments, func(current received) bool { return current.Gap }) {
-					t.Fatalf("rendition %s: expected two discontinuities and no gap, got %s", name, watched)
+				if len(watched.split()) != 2 || slices.ContainsFunc(watched.segments, func(current received) bool { return current.Gap }) {
+					t.Fatalf("rendition %s: expected one discontinuity and no gap, got %s", name, watched)
 				}
-				before, recovered := watched.split()[0], watched.split()[1]
-				last := before[len(before)-1]
-				if lost := recovered[0].ProgramDateTime.Sub(last.ProgramDateTime) - last.Duration; lost.Abs() > tolerance {
+				before := watched.split()[0]
+				last, recovered := before[len(before)-2], before[len(before)-1]
+				if recovered.listedAt.Before(restartedAt) {
+					t.Errorf("rendition %s: the segment that spans the outage is missing", name)
+				}
+				if lost := recovered.ProgramDateTime.Sub(last.ProgramDateTime) - last.Duration; lost.Abs() > tolerance {
 					t.Errorf("rendition %s: %v are missing before the outage", name, lost)
 				}
 			}
 			video, audio := histories["video"].split(), histories["audio"].split()
-			expectFrames(t, slices.Concat(video[0], video[1]), "160x96")
-			expectFrames(t, video[2], "160x96")
-			if lead := video[2][0].ProgramDateTime.Sub(audio[2][0].ProgramDateTime); lead.Abs() > keyframeInterval+tolerance {
+			expectFrames(t, video[0], "160x96")
+			expectFrames(t, video[1], "160x96")
+			if lead := video[1][0].ProgramDateTime.Sub(audio[1][0].ProgramDateTime); lead.Abs() > keyframeInterval+tolerance {
 				t.Errorf("the audio resumes %v before the video, expected at most %v", lead, keyframeInterval)
 			}
 		})

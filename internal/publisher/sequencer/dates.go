@@ -46,13 +46,15 @@ func (r *Run) adoptEncoderDate(media *Media) {
 	}
 }
 
-// computeDate returns the program date-time of media. A date that the encoder did not supply never goes back.
-func (t *track) computeDate(media *Media) time.Time {
+// computeDate returns the program date-time of media in target. A date that the encoder did not supply never goes back.
+func (t *track) computeDate(media *Media, target *period) time.Time {
 	media.Run.adoptEncoderDate(media)
 	date := media.Run.dateOrigin.Add(media.Start)
 	switch {
 	case !media.ProgramDateTime.IsZero():
 		return media.ProgramDateTime
+	case target.isInherited():
+		return getEndDate(t.head) // The earlier process chose the origin of its dates.
 	case t.head != nil && !media.Run.hasEncoderDates:
 		return getLaterTime(date, t.head.ProgramDateTime.Add(time.Millisecond))
 	}

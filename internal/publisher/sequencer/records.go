@@ -41,7 +41,7 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 		owner.filledCount = 0
 	}
 	record.MSN, record.Duration, record.DiscontinuitySequence = owner.next.MSN, media.Duration, sequence
-	record.ProgramDateTime = owner.computeDate(media)
+	record.ProgramDateTime = owner.computeDate(media, target)
 	s.appendDraft(owner, record, media)
 	owner.extendTimeline(media, target)
 }

@@ -129,8 +129,10 @@ func TestUploadThatIsListedOnlyAfterTheDemotionIsReported(t *testing.T) {
 	uploadedAt, demotedAt := f.now, f.now.Add(100*time.Millisecond)
 	f.Suspend(demotedAt)
 	f.Append(Media{Run: f.run, Rendition: "a", Start: time.Second, Duration: time.Second, Label: "segment 1", IngestedAt: uploadedAt}, demotedAt)
+	f.Append(Media{Run: f.run, Rendition: "a", Start: 2 * time.Second, Duration: time.Second, Label: "held", IngestedAt: demotedAt, HeldDuration: time.Second}, demotedAt)
 	f.Tick(demotedAt.Add(5 * time.Second))
-	const expected = "[segment 1 of rendition a was not published: this publisher became the standby]"
+	const suffix = " of rendition a was not published: this publisher became the standby"
+	const expected = "[segment 1" + suffix + " held" + suffix + "]"
 	if actual := fmt.Sprint(f.TakeProblems()); actual != expected {
 		t.Fatalf("expected %s, got %s", expected, actual)
 	}

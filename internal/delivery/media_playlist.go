@@ -74,8 +74,8 @@ const (
 	// formUndated is for Chromium's player, which aligns reloads by date with a tolerance of 1 s, and so
 	// repeats a newest segment that is shorter than that.
 	formUndated
-	// formExactDurations is for GStreamer, which freezes after a segment that is far longer than its EXTINF.
-	formExactDurations
+	// formGStreamer is for a player that freezes after a segment far longer than its EXTINF, and ignores an MSN of 2^31 or more.
+	formGStreamer
 	formCount
 )
 
@@ -105,7 +105,8 @@ func (h *Handler) prepareForms(prepared *preparedWindow, window *cache.Window, p
 
 func (h *Handler) renderForm(window *cache.Window, parts playlist.PartOptions, form int) playlistForm {
 	body := playlist.RenderMedia(window.Segments, playlist.MediaOptions{
-		Parts: parts, Ended: window.Ended, Delta: form&formDelta != 0, OmitsDates: form&formUndated != 0, HasExactDurations: form&formExactDurations != 0,
+		Parts: parts, Ended: window.Ended, Delta: form&formDelta != 0, OmitsDates: form&formUndated != 0,
+		HasExactDurations: form&formGStreamer != 0, WrapsMSNs: form&formGStreamer != 0,
 	})
 	etag := fmt.Sprintf(`W/"%016x"`, xxhash.Sum64(body))
 	// The token in the path makes shared caching useless, and players that repeat a blocking URL would
@@ -257,7 +258,7 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	if isChromiumNative(request) {
 		index |= formUndated
 	} else if isGStreamer(request) {
-		index |= formExactDurations
+		index |= formGStreamer
 	}
 	return p.forms[index]().selectResponse(request)
 }

@@ -39,3 +39,13 @@ func TestLongSegmentKeepsTheTargetDuration(t *testing.T) {
 		t.Errorf("expected no date for Chromium's player, got\n%s", body)
 	}
 }
+
+func TestGStreamerGetsNumbersOf31Bits(t *testing.T) {
+	const msn = 1<<40 + 7
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8"
+	f.store.Insert(f.seal("low", msn, segment.KindMedia))
+	f.store.Rendition("final", "low").SkipTo(msn)
+	requireContains(t, f.get(path, 200), "#EXT-X-MEDIA-SEQUENCE:1099511627783\n", "CAN-BLOCK-RELOAD=YES")
+	requireContains(t, f.start(path, transport.Request{UserAgent: "GStreamer souphttpsrc"}).finish(200), "#EXT-X-MEDIA-SEQUENCE:7\n", "CONTROL:CAN-SKIP-UNTIL")
+}

@@ -3,6 +3,7 @@ package playlist
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,7 +36,9 @@ type MediaOptions struct {
 	OmitsDates bool
 	// HasExactDurations lets EXTINF exceed the target duration, contrary to section 4.4.3.1.
 	HasExactDurations bool
-	Parts             PartOptions
+	// WrapsMSNs reduces EXT-X-MEDIA-SEQUENCE modulo 2^31. A playlist whose numbers change by that offers no blocking reload.
+	WrapsMSNs bool
+	Parts     PartOptions
 }
 
 // GetTargetDuration returns the EXT-X-TARGETDURATION, in seconds, of a playlist that lists segments.
@@ -80,13 +83,17 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 
 	writer.Grow(256 + 128*(len(segments)-skippedCount))
 	fmt.Fprintf(&writer, "#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n", computeVersion(segments, targetDuration, skippedCount, options.Parts.Target > 0), targetDuration)
-	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=%d", skipBoundaryMultiple*targetDuration)
+	firstMSN, blockingAttribute := first.MSN, "CAN-BLOCK-RELOAD=YES,"
+	if options.WrapsMSNs && firstMSN > math.MaxInt32 {
+		firstMSN, blockingAttribute = firstMSN&math.MaxInt32, ""
+	}
+	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:%sCAN-SKIP-UNTIL=%d", blockingAttribute, skipBoundaryMultiple*targetDuration)
 	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(minHoldBackMultiple*targetDuration) {
 		writer.WriteString(",HOLD-BACK=" + strconv.FormatFloat(holdBack, 'f', -1, 64))
 	}
 	writer.writePartControl(segments)
 	writer.writeLines(segments[len(segments)-1].PlaylistTags...)
-	fmt.Fprintf(&writer, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.MSN, writer.discontinuitySequence)
+	fmt.Fprintf(&writer, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", firstMSN, writer.discontinuitySequence)
 	writer.writeLines(first.OpenDateRanges...)
 	if skippedCount > 0 {
 		writer.writeSkip(segments[:skippedCount])

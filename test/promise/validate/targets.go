@@ -22,18 +22,15 @@ func validateTargets(x *index, result *Result) {
 			continue
 		}
 		start := d.ingestedAt - history.SegmentDuration
-		// An encoder resumes at the next tick. Its first two segments then have no parts, and a cache may still hold a reload that timed out.
-		resumeDuration := history.TickDuration
-		if d.session.UsesParts || d.usesCDN() {
-			resumeDuration += 2 * history.SegmentDuration
-		}
+		// A run's first two segments have no parts, and a cache may still hold a reload that timed out.
+		isResuming := (d.session.UsesParts || d.usesCDN()) && x.hasIngestFault(d.stream, start-2*history.SegmentDuration, start)
 		rule, limit := "parent-fault-delay", parentFaultDelay
 		switch {
-		case !x.hasProcessFault(start, d.getEnd()):
+		case !isResuming && !x.hasProcessFault(start, d.getEnd()):
 			rule = "healthy-delay"
 		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return fault.Kind == history.FaultUnknown }):
 			rule, limit = "unknown-fault-delay", max(edgeHangDelay, takeoverDelay)
-		case x.hasIngestFault(d.session.Stream, start-resumeDuration, d.getEnd()):
+		case isResuming || x.hasIngestFault(d.session.Stream, start-time.Second, d.getEnd()):
 			rule, limit = "takeover-delay", takeoverDelay
 		case !x.hasFault(start, d.getEnd(), x.isEdgeFault) || !x.isDisplaced(d):
 		case x.hasFault(start, d.getEnd(), func(fault history.Fault) bool { return x.isEdgeFault(fault) && fault.Kind != history.FaultKill }):

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/report"
@@ -82,12 +80,11 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	niceness := map[viewerKind]int{kindSegments: r.plan.GeneratorNice}[generator.Kind]
 	command := buildCommand(ctx, slices.Concat(r.cluster.GetNode(generator.Edge).CommandPrefix, []string{
-		"nice", "-n", strconv.Itoa(niceness), executable, "generate", "--dir=" + r.flags.Dir, "--name=" + r.flags.Name,
+		executable, "generate", "--dir=" + r.flags.Dir, "--name=" + r.flags.Name,
 		fmt.Sprint("--start=", r.flags.Start), fmt.Sprint("--index=", index), fmt.Sprint("--clock-offset=", r.offset), "--output=" + reportPath,
 	})...)
-	command.Env = append(os.Environ(), "GOGC=300", fmt.Sprint("GOMAXPROCS=", cmp.Or(r.plan.GeneratorThreads, r.host.countCoresPerNode())))
+	command.Env = append(os.Environ(), "GOGC=300", fmt.Sprint("GOMAXPROCS=", r.host.countCoresPerNode()))
 	input, err := command.StdinPipe()
 	if err != nil {
 		return err

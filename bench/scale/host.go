@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,7 +20,6 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/provision"
-	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // These delays follow the end of the last phase. The encoder outlasts the
@@ -161,10 +159,10 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 	for _, node := range run.cluster.ListNodes() {
 		if slices.Contains(run.host.Nodes, node.Name) {
 			node.DataDirectory, node.LogPath = filepath.Join(directory, node.Name), filepath.Join(directory, node.Name+".log")
-			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", cmp.Or(map[bool]int{true: p.NodeThreads}[node.Tier == config.TierEdge], run.host.countCoresPerNode())), "SSL_CERT_FILE="+string(settings.Viewer.TLSCert))
-			if p.IsPinned && node.Tier == config.TierEdge {
-				cpus, _ := network.ListAllowedCPUs()
-				node.CommandPrefix = cpus[len(run.nodes)*len(cpus)/len(run.host.Nodes):][:run.host.countCoresPerNode()].BuildPrefix()
+			node.Environment = append(node.Environment, fmt.Sprint("GOMAXPROCS=", run.host.countCoresPerNode()), "SSL_CERT_FILE="+string(settings.Viewer.TLSCert))
+			if node.Tier == config.TierEdge {
+				// An edge and its generators then do not preempt each other at every wake-up (journal/scale.md).
+				node.CommandPrefix = []string{"chrt", "--batch", "0"}
 			}
 			monitored := newMonitoredNode(node, len(p.Phases))
 			run.nodes, run.result.Nodes = append(run.nodes, monitored), append(run.result.Nodes, monitored.result)

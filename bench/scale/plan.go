@@ -53,18 +53,16 @@ func listKinds() []viewerKind { return []viewerKind{kindSegments, kindParts} }
 // plan is everything that the hosts must agree on. Times are relative to the common start.
 type plan struct {
 	// Hosts[0] runs the active encoder and its publisher, and its clock is the reference. Hosts[1] runs the standby pair.
-	Hosts    []hostPlan `json:"hosts"`
-	BasePort int        `json:"base_port"`
-	Viewers  int        `json:"viewers"`
-	JoinRate float64    `json:"join_rate"`
+	Hosts      []hostPlan `json:"hosts"`
+	BasePort   int        `json:"base_port"`
+	Viewers    int        `json:"viewers"`
+	JoinRate   float64    `json:"join_rate"`
+	MaxViewers int        `json:"max_viewers"`
 	// ZoneShares holds the fraction of the viewers that asks for each zone.
-	ZoneShares                    []float64 `json:"zone_shares"`
-	BitrateScale                  float64   `json:"bitrate_scale"`
-	SizeVariation                 float64   `json:"size_variation"`
-	GeneratorNice                 int       `json:"generator_nice"`
-	IsPinned                      bool      `json:"pinned"`
-	NodeThreads, GeneratorThreads int
-	Phases                        []phase `json:"phases"`
+	ZoneShares    []float64 `json:"zone_shares"`
+	BitrateScale  float64   `json:"bitrate_scale"`
+	SizeVariation float64   `json:"size_variation"`
+	Phases        []phase   `json:"phases"`
 }
 
 type hostPlan struct {

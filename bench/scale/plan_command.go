@@ -35,16 +35,13 @@ type planCommand struct {
 	Edges     int `default:"900"`
 	Zones     int `default:"10"`
 
-	Viewers                       int     `default:"1200000"`
-	JoinRate                      float64 `default:"20000" help:"Joins per second over all edges."`
-	PopularShare                  float64 `default:"0.4" help:"Fraction of the viewers that asks for the first zone."`
-	PartShare                     float64 `default:"0.25" help:"Fraction of the viewers that asks for parts."`
-	MaxViewers                    int     `default:"1400" help:"Each edge's max_viewers."`
-	BitrateScale                  float64 `default:"1" help:"Factor for the reference bitrates."`
-	SizeVariation                 float64 `default:"0.1" help:"Vary part sizes by up to this fraction."`
-	GeneratorNice                 int     `default:"0" help:"Niceness of the viewers of whole segments."`
-	Pin                           bool
-	NodeThreads, GeneratorThreads int
+	Viewers       int     `default:"1200000"`
+	JoinRate      float64 `default:"20000" help:"Joins per second over all edges."`
+	PopularShare  float64 `default:"0.4" help:"Fraction of the viewers that asks for the first zone."`
+	PartShare     float64 `default:"0.25" help:"Fraction of the viewers that asks for parts."`
+	MaxViewers    int     `default:"1400" help:"Each edge's max_viewers."`
+	BitrateScale  float64 `default:"1" help:"Factor for the reference bitrates."`
+	SizeVariation float64 `default:"0.1" help:"Vary part sizes by up to this fraction."`
 
 	Startup       time.Duration `default:"20s" help:"Time in which the tiers and the encoders start, one after the other."`
 	Idle          time.Duration `default:"10s" help:"Length of the phase without viewers."`
@@ -73,9 +70,9 @@ func (c *planCommand) Run() error {
 		return fmt.Errorf("%s: %w", c.Hosts, err)
 	}
 	created := &plan{
-		Hosts: hosts, BasePort: c.BasePort, Viewers: c.Viewers, JoinRate: c.JoinRate, Phases: c.schedulePhases(),
+		Hosts: hosts, BasePort: c.BasePort, Viewers: c.Viewers, JoinRate: c.JoinRate, MaxViewers: c.MaxViewers, Phases: c.schedulePhases(),
 		ZoneShares:   append([]float64{c.PopularShare}, slices.Repeat([]float64{(1 - c.PopularShare) / float64(c.Zones-1)}, c.Zones-1)...),
-		BitrateScale: c.BitrateScale, SizeVariation: c.SizeVariation, GeneratorNice: c.GeneratorNice, IsPinned: c.Pin, NodeThreads: c.NodeThreads, GeneratorThreads: c.GeneratorThreads,
+		BitrateScale: c.BitrateScale, SizeVariation: c.SizeVariation,
 	}
 	placeViewers(created, cluster, c.PartShare)
 	if _, err := provision.Create(c.Dir, cluster); err != nil {

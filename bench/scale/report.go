@@ -86,7 +86,8 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintln(table, "A viewer who is sent to another edge is handed, with its buffer and clock, to that edge's load generator.")
 	fmt.Fprintf(table, "The delays include those handoffs: %v.\n", m.all.HandoffDelay)
 	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. Faults spare the load generators.\n", report.IncidentDuration)
-	fmt.Fprintln(table, "Each node's GOMAXPROCS is its machine's cores divided by the nodes on it, and at least 1.")
+	fmt.Fprintf(table, "The settings are the defaults, with prewarm, reserve: zone and max_viewers: %d.\n", m.plan.MaxViewers)
+	fmt.Fprintln(table, "Each node's GOMAXPROCS is its share of its machine's cores. Edges and load generators run under SCHED_BATCH.")
 	machineCounts := map[string]int{}
 	for _, host := range m.hosts {
 		machineCounts[host.Machine]++

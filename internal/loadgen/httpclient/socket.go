@@ -2,6 +2,7 @@ package httpclient
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -39,7 +40,8 @@ type socket struct {
 	stopWatching  func() bool
 	bitsPerSecond int
 	idleTimeout   time.Duration
-	deadline      time.Time
+	// deadline is that of the request, and timerDeadline the last argument of SetReadDeadline.
+	deadline, timerDeadline time.Time
 
 	buffer    *[readBufferSize]byte
 	unread    []byte
@@ -87,10 +89,7 @@ func (s *socket) peekAtLeast(minCount int) ([]byte, error) {
 		if s.deadline.Before(deadline) {
 			deadline = s.deadline
 		}
-		if err := s.SetReadDeadline(deadline); err != nil {
-			return nil, err
-		}
-		if err := s.raw.Read(s.readCallback); err != nil {
+		if err := s.readUntil(deadline); err != nil {
 			return nil, err
 		}
 		if s.readError != nil {
@@ -101,6 +100,23 @@ func (s *socket) peekAtLeast(minCount int) ([]byte, error) {
 		}
 	}
 	return s.unread, nil
+}
+
+// readUntil waits for one read. It leaves an earlier timer running, because moving one for every read costs more than its expiry.
+func (s *socket) readUntil(deadline time.Time) error {
+	for {
+		if s.timerDeadline.IsZero() || deadline.Before(s.timerDeadline) {
+			if err := s.SetReadDeadline(deadline); err != nil {
+				return err
+			}
+			s.timerDeadline = deadline
+		}
+		err := s.raw.Read(s.readCallback)
+		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || s.timerDeadline.Equal(deadline) {
+			return err
+		}
+		s.timerDeadline = time.Time{}
+	}
 }
 
 // readAvailable appends one read of descriptor to s.unread. It returns false, holding no

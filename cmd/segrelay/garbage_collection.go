@@ -6,7 +6,7 @@ import (
 	"runtime/metrics"
 )
 
-const minGCPercent, maxGCPercent = 10, 100
+const minGCPercent, maxGCPercent = 15, 100
 
 // adjustGCPercent sets GOGC now and after every collection. A node's heap is mostly segment bodies, which contain no
 // pointers and cost a collection nothing, so the heap may grow only by the part that is scanned.

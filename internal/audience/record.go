@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,7 @@ type Record struct {
 	address netip.Addr
 	// reportedStream is guarded by Tracker.mu.
 	reportedStream *streamCounter
+	isRemoved      atomic.Bool
 
 	mu                       sync.Mutex
 	startedAt, lastRequestAt time.Time
@@ -63,6 +65,9 @@ func (r *Record) ObserveRequest(now time.Time, roundTripTime time.Duration, cmcd
 		}
 	}
 }
+
+// IsRemoved reports whether the Tracker no longer holds r.
+func (r *Record) IsRemoved() bool { return r.isRemoved.Load() }
 
 // countStall merges the signs of one stall, which audio and video give separately. The caller holds r.mu.
 func (r *Record) countStall(now time.Time) {

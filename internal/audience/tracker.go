@@ -171,6 +171,7 @@ func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
 	counter.usedAt = now
 	isIdle := now.Sub(r.lastRequestAt) > max(idleSegmentCount*r.segmentDuration, minIdleTimeout)
 	if isIdle {
+		r.isRemoved.Store(true)
 		t.records.Delete(r.Token)
 	}
 	isAbsent := reason != "" || r.nextEdge != ""

@@ -19,7 +19,7 @@ const (
 	minListedTargetDurations = 3
 )
 
-// AdvanceExpiry expires the entries that are due at now. Call it at least eight times a second.
+// AdvanceExpiry expires the entries that are due at now. Call it at least eight times a second while anyone reads the playlists.
 func (s *Store) AdvanceExpiry(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

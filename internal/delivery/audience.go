@@ -18,9 +18,12 @@ func (h *Handler) startRecord(request *transport.Request, stream, token string, 
 	return h.options.Audience.Start(identity, arrival, now)
 }
 
-// recordRequest adds request to its session's record. It returns the reason to refuse the session, or 0.
-func (h *Handler) recordRequest(request *transport.Request, stream, token string, now time.Time) (*audience.Record, reason) {
-	record := h.options.Audience.Find(token)
+// recordRequest adds request to its session's record, which was record at its previous request.
+// It returns the reason to refuse the session, or 0.
+func (h *Handler) recordRequest(request *transport.Request, record *audience.Record, stream, token string, now time.Time) (*audience.Record, reason) {
+	if record == nil || record.IsRemoved() {
+		record = h.options.Audience.Find(token)
+	}
 	if record == nil {
 		record = h.startRecord(request, stream, token, false, now)
 	}

@@ -210,7 +210,7 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 		}
 		h.metrics.transfers.Inc()
 	}
-	record, cause := h.recordRequest(request, stream, token, now)
+	record, cause := h.recordRequest(request, session.Record.Load(), stream, token, now)
 	if cause != 0 {
 		return h.refuse(request, cause, now)
 	}
@@ -227,7 +227,7 @@ func (h *Handler) serveSession(request *transport.Request, stream, token, path s
 		h.steered.recordSegmentRequest(token, rendition)
 		result = h.serveSegment(request, &parsed, now)
 	}
-	result.HasSession = true
+	result.HasSession, result.SessionState = true, session
 	return result
 }
 

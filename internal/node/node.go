@@ -43,14 +43,16 @@ type Node struct {
 	cluster      atomic.Pointer[config.Cluster]
 	bundle       *credentials.Bundle
 
-	registry        *prometheus.Registry
-	counters        counters
-	store           *cache.Store
-	peers           *peer.Server
-	source          source
-	upstream        *upstream.Upstream // nil on an origin
-	origin          *originRole        // nil on the other tiers
-	viewer          *viewerRole
+	registry *prometheus.Registry
+	counters counters
+	store    *cache.Store
+	peers    *peer.Server
+	source   source
+	upstream *upstream.Upstream // nil on an origin
+	origin   *originRole        // nil on the other tiers
+	viewer   *viewerRole
+	// isIdleEdge is true for an edge without viewers' connections.
+	isIdleEdge      atomic.Bool
 	loads           *loadExchange
 	monitor         *monitor
 	audience        *audienceRole
@@ -213,6 +215,17 @@ func (n *Node) runUntilClose(work func(context.Context)) {
 // repeatUntilClose calls work in the background at each multiple of interval.
 func (n *Node) repeatUntilClose(interval time.Duration, work func(now time.Time)) {
 	n.runUntilClose(func(ctx context.Context) { tick.Repeat(ctx, interval, work) })
+}
+
+// repeatForViewers is repeatUntilClose with twice the interval on an idle edge, whose cost is mostly wake-ups.
+func (n *Node) repeatForViewers(interval time.Duration, work func(now time.Time)) {
+	getInterval := func() time.Duration {
+		if n.isIdleEdge.Load() {
+			return 2 * interval
+		}
+		return interval
+	}
+	n.runUntilClose(func(ctx context.Context) { tick.RepeatWithInterval(ctx, getInterval, work) })
 }
 
 // CheckFiles returns the error that Start would return for the cluster file, the bundle,

@@ -61,7 +61,10 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	n.onClose(v.server.Close)
 	n.registry.MustRegister(v.handler.ListCollectors()...)
 	n.registry.MustRegister(v.newTransportCollectors()...)
-	n.repeatUntilClose(admission.TickInterval, v.updateAdmission)
+	n.repeatForViewers(admission.TickInterval, func(now time.Time) {
+		v.updateAdmission(now)
+		n.isIdleEdge.Store(n.self.Tier == config.TierEdge && v.server.Stats().Connections == 0)
+	})
 	return v, nil
 }
 

@@ -60,7 +60,9 @@ func (s *Server) runFeed(ctx context.Context) {
 	defer heartbeat.Stop()
 	for {
 		dueAt, isHeartbeat := time.Now().Add(HeartbeatInterval), false
-		heartbeat.Reset(time.Until(dueAt))
+		if heartbeat.Stop(); advanced != nil { // Without a watcher, only Refresh ends the wait.
+			heartbeat.Reset(time.Until(dueAt))
+		}
 		select {
 		case <-ctx.Done():
 			return

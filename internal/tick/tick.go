@@ -18,11 +18,16 @@ func After(interval time.Duration) <-chan time.Time { return time.After(Until(in
 
 // Repeat calls work at each multiple of interval until ctx ends.
 func Repeat(ctx context.Context, interval time.Duration, work func(now time.Time)) {
+	RepeatWithInterval(ctx, func() time.Duration { return interval }, work)
+}
+
+// RepeatWithInterval is Repeat with an interval that getInterval returns before each wait.
+func RepeatWithInterval(ctx context.Context, getInterval func() time.Duration, work func(now time.Time)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-After(interval):
+		case <-After(getInterval()):
 			work(time.Now())
 		}
 	}

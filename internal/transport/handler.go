@@ -8,6 +8,8 @@ package transport
 import (
 	"net/netip"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
 )
 
 // Request is the part of an HTTP request that a Handler can see. Request bodies are discarded.
@@ -58,6 +60,8 @@ type Result struct {
 	Close bool
 	// HasSession marks the connection as that of an admitted viewer. It is then served first. See also Stats.SessionlessTime.
 	HasSession bool
+	// SessionState, if not nil, lists the memory that the connection's next requests will read. It must be comparable.
+	SessionState prefetch.Lister
 	// DueAt is when the viewer's buffer empties unless it has received Response. Responses with
 	// HasSession are sent in order of slack: DueAt, less the time that the connection's path needs. The
 	// zero value is due at once, which suits playlists and other small responses.

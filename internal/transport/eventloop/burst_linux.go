@@ -34,6 +34,9 @@ func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time
 	} else {
 		c.burstBytes = shaper.MaxBurstBytes
 	}
+	if c.sendsWithoutCopy(e) {
+		return len(e.UnsentBody), time.Time{}
+	}
 	return max(min(c.measureSendRoom(), maxWriteBytes), 8*shaper.FramingBytes) - shaper.FramingBytes, time.Time{}
 }
 
@@ -49,6 +52,10 @@ func (c *connection) waitForNextWrite(nextAt time.Time) error {
 	}
 	c.markBlocked()
 	return cmp.Or(c.loop.poller.Rearm(c.fd, c.id), errWouldBlock)
+}
+
+func (c *connection) sendsWithoutCopy(e *exchange.Exchange) bool {
+	return c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts()
 }
 
 func (c *connection) allowsLargestBursts() bool {

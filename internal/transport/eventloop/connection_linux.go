@@ -31,6 +31,9 @@ type connection struct {
 	// pacingTask is in the loop's paced queue between two bursts.
 	pacingTask   scheduler.Task
 	receiveState prefetch.List
+	// handlerState is the memory that session lists.
+	handlerState prefetch.List
+	session      prefetch.Lister
 
 	loop        *eventLoop
 	fd          int // -1 after close.
@@ -99,6 +102,9 @@ func (c *connection) prefetchState(isReceiving bool) {
 	c.sendState.LoadRegions()
 	if isReceiving {
 		c.receiveState.LoadRegions()
+	}
+	if isReceiving || c.isTurnRequested {
+		c.handlerState.LoadRegions()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
+	"github.com/segrelay/segrelay/internal/transport/prefetch"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
 
@@ -17,6 +18,9 @@ func (c *connection) Now() time.Time { return c.loop.now }
 
 // StartRequest implements exchange.Connection.
 func (c *connection) StartRequest(e *exchange.Exchange) {
+	if len(c.path.deliveries) > 0 {
+		c.samplePath() // The socket and the session are in the processor's cache now.
+	}
 	e.Connection = c
 	e.Request.PeerAddress, e.Request.RoundTripTime = c.peerAddress, c.path.MinRoundTripTime
 	e.Request.ReceivedAt = cmp.Or(c.inputArrivedAt, c.loop.now)
@@ -67,6 +71,10 @@ func (c *connection) callHandler(e *exchange.Exchange) (err error) {
 	result := loop.options.Handler.Handle(&e.Request, loop.now)
 	e.Request.WaitCount++
 	c.updateClass(&result)
+	if result.SessionState != nil && result.SessionState != c.session {
+		c.session, c.handlerState = result.SessionState, prefetch.List{}
+		c.session.ListState(&c.handlerState)
+	}
 	if result.Response == nil {
 		loop.waiters.Add(e, result.Wait, result.Deadline)
 	} else {

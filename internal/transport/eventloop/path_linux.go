@@ -101,7 +101,7 @@ func (l *eventLoop) samplePaths() {
 			return false
 		}
 		c := listed.connection
-		if c.fd >= 0 {
+		if c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes {
 			c.samplePath()
 		}
 		c.path.isListed = c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes

@@ -143,7 +143,7 @@ func (c *connection) sendResponses() error {
 		if !isPlanned && len(output.Wire)+len(e.UnsentBody) > limit {
 			isPlanned = true
 			limit, nextAt = c.planWrite(e)
-			if c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts() {
+			if c.sendsWithoutCopy(e) {
 				return c.sendPlainBody(e)
 			}
 		}

@@ -14,6 +14,9 @@ type List struct {
 	length     uint8
 }
 
+// Lister is implemented by values that can name their memory.
+type Lister interface{ ListState(state *List) }
+
 // AddRegion adds byteCount bytes at address to a list that has fewer than six regions.
 func (l *List) AddRegion(address unsafe.Pointer, byteCount uint16) {
 	l.addresses[l.length], l.byteCounts[l.length] = uintptr(address), byteCount
@@ -23,6 +26,11 @@ func (l *List) AddRegion(address unsafe.Pointer, byteCount uint16) {
 // AddValue adds the memory of *value to list.
 func AddValue[T any](list *List, value *T) {
 	list.AddRegion(unsafe.Pointer(value), uint16(unsafe.Sizeof(*value)))
+}
+
+// AddString adds the bytes of text.
+func (l *List) AddString(text string) {
+	l.AddRegion(unsafe.Pointer(unsafe.StringData(text)), uint16(len(text)))
 }
 
 // LoadRegions prefetches every region.

@@ -15,6 +15,27 @@ import (
 
 const cdnDirectory = "/cdn/"
 
+// A cache shares a response among all players, so the URL names the form that a player needs. The edge
+// adds formParameter when it redirects the player.
+const formParameter, chromiumFormName, gstreamerFormName = "player", "chromium", "gstreamer"
+
+var sharedForms = map[string]int{chromiumFormName: formUndated, gstreamerFormName: formGStreamer}
+
+// appendPlayerForm returns location with the name of the form that the player of request needs.
+func appendPlayerForm(location string, request *transport.Request) string {
+	separator := "?"
+	if strings.Contains(location, "?") {
+		separator = "&"
+	}
+	switch {
+	case isChromiumNative(request):
+		return location + separator + formParameter + "=" + chromiumFormName
+	case isGStreamer(request):
+		return location + separator + formParameter + "=" + gstreamerFormName
+	}
+	return location
+}
+
 // CDNSettings configure /cdn/ and the overflow to it. The zero value disables both.
 type CDNSettings struct {
 	// AcceptsToken reports whether a Bearer token is that of a downstream cache.
@@ -70,8 +91,12 @@ func (h *Handler) serveSharedMultivariant(request *transport.Request, streamName
 	if offer == nil {
 		return result
 	}
+	var pathway playlist.Pathway
+	if name, _ := findQueryValue(request.Query, formParameter); sharedForms[name] != 0 {
+		pathway.Query = "?" + formParameter + "=" + name
+	}
 	body := playlist.RenderMultivariant(offer.multivariant, playlist.MultivariantOptions{
-		Pathways: []playlist.Pathway{{}}, IsAvailable: offer.listsRendition, ListsParts: h.requestsParts(request, offer),
+		Pathways: []playlist.Pathway{pathway}, IsAvailable: offer.listsRendition, ListsParts: h.requestsParts(request, offer),
 	})
 	if body == nil {
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
@@ -95,9 +120,10 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	} else if reload.msn > 0 {
 		lifetime = 6 * prepared.targetDuration
 	}
-	formIndex := 0
+	name, _ := findQueryValue(request.Query, formParameter)
+	formIndex := sharedForms[name]
 	if reload.isDelta {
-		formIndex = formDelta
+		formIndex |= formDelta
 	}
 	return respond(newResponse(http.StatusOK, contentTypePlaylist, formatSharedLifetime(lifetime), prepared.forms[formIndex]().whole.Body()))
 }
@@ -124,7 +150,7 @@ func (h *Handler) overflowJoin(request *transport.Request, stream string, cause 
 		baseURL += "/jwt/" + url.PathEscape(token)
 	}
 	h.metrics.overflows.Inc()
-	return respond(newRedirect(baseURL + cdnDirectory + stream + "/" + multivariantName + formatLatencyQuery(request)))
+	return respond(newRedirect(appendPlayerForm(baseURL+cdnDirectory+stream+"/"+multivariantName+formatLatencyQuery(request), request)))
 }
 
 // overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or
@@ -135,5 +161,6 @@ func (h *Handler) overflowSession(request *transport.Request, t *target, now tim
 		return h.refuse(request, reasonReserveFull, now)
 	}
 	h.metrics.overflows.Inc()
-	return respond(newHopRedirect(request, settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, nil))
+	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil)
+	return respond(newRedirect(appendPlayerForm(location, request)))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -59,6 +60,23 @@ func TestViewersOverflowOnlyWhenNoEdgeHasRoom(t *testing.T) {
 	requireHeader(t, f.get("/join/final.m3u8?a=b", 302), "Location", "http://cdn.invalid"+cdnJoinPath)
 	f.get(newFixture(t).join("")+"low/index.m3u8", 200)
 	requireHeader(t, f.get(newFixture(t).join("")+"low/index.m3u8?_HLS_msn=109", 302), "Location", "http://cdn.invalid/cdn/final/low/index.m3u8?_HLS_msn=109")
+}
+
+func TestPlayerGetsTheSamePlaylistFormThroughTheCDN(t *testing.T) {
+	for name, player := range map[string]transport.Request{"chromium": {UserAgent: chromeUserAgent, Range: "bytes=0-"}, "gstreamer": {UserAgent: "GStreamer"}} {
+		f := newCDNFixture(t)
+		irregular := f.seal("low", 110, segment.KindMedia).Record
+		irregular.Duration, irregular.ProgramDateTime = 3*time.Second, f.now
+		sealed, _ := segment.Seal(irregular, []byte("body"))
+		f.store.Insert(sealed)
+		expected := f.start(f.join("")+"low/index.m3u8", player).finish(200).Body()
+		uri := "low/index.m3u8?player=" + name
+		requireContains(t, f.start(parseLocation(t, f.start("/join/final.m3u8", player).finish(302)).RequestURI(), cacheRequest).finish(200), "\n"+uri+"\n")
+		standard, actual := f.start("/cdn/final/low/index.m3u8", cacheRequest).finish(200).Body(), f.start("/cdn/final/"+uri, cacheRequest).finish(200).Body()
+		if !bytes.Equal(actual, expected) || bytes.Equal(actual, standard) {
+			t.Errorf("%s: expected the player's own form\n%s\ngot\n%s", name, expected, actual)
+		}
+	}
 }
 
 func TestJWTStreamNeedsAVerifyingCDN(t *testing.T) {

@@ -18,8 +18,12 @@ func readVia(request *transport.Request) routing.Via {
 	return routing.ParseVia(text)
 }
 
-// newHopRedirect returns a redirect to location with the request's query, in which via replaces any earlier one.
 func newHopRedirect(request *transport.Request, location string, via routing.Via) *transport.Response {
+	return newRedirect(appendQuery(location, request, via))
+}
+
+// appendQuery returns location with the query of request, in which via replaces any earlier one.
+func appendQuery(location string, request *transport.Request, via routing.Via) string {
 	var pairs []string
 	for pair := range strings.SplitSeq(request.Query, "&") {
 		if name, _, _ := strings.Cut(pair, "="); pair != "" && name != viaParameter {
@@ -32,7 +36,7 @@ func newHopRedirect(request *transport.Request, location string, via routing.Via
 	if len(pairs) > 0 {
 		location += "?" + strings.Join(pairs, "&")
 	}
-	return newRedirect(location)
+	return location
 }
 
 // findViewerZone returns the first of these that is related to a zone with edges: the query's zone, the zone

@@ -16,6 +16,8 @@ type Pathway struct {
 	ID string
 	// Prefix precedes "RENDITION/index.m3u8" in each URI.
 	Prefix string
+	// Query, with its question mark, follows it.
+	Query string
 }
 
 // MultivariantOptions select what RenderMultivariant lists.
@@ -77,7 +79,7 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 			}
 			item.Attributes = renameGroups(item, groups, groupSuffix)
 			if rendition := item.PlaylistURI(); rendition != "" {
-				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + playlistName)
+				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + playlistName + pathway.Query)
 			}
 			if options.SteeringURI != "" && item.Tag != TagMedia {
 				item.Attributes = item.Attributes.WithQuoted("PATHWAY-ID", pathway.ID)

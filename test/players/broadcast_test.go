@@ -17,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 const (
@@ -36,6 +37,8 @@ type broadcastOptions struct {
 	usesTLS        bool
 	// joinQuery, with its question mark, is appended to every join.
 	joinQuery string
+	// zoneLink, if not nil, leads to the nodes of one zone.
+	zoneLink *networktest.ZoneLink
 	// configure, if not nil, edits the cluster file.
 	configure func(*config.Cluster)
 	// startSource, if not nil, replaces the test encoder.
@@ -64,7 +67,7 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		options.sizes = config.TierSizes{Origins: 1, Edges: 2}
 	}
 	certificate := testutil.WriteCertificate(t)
-	testCluster := cluster.Start(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
+	testCluster := options.zoneLink.StartCluster(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
 		// The edges share their cores with the browsers and would measure that load as their own.
 		settings.Viewer.MeasureSaturation = false
 		scheme := "http://"

@@ -27,9 +27,15 @@ type edgeFault struct {
 	maxDelay time.Duration
 }
 
+// maxHangDelay is the target in the long mode. The default mode allows 1 s more for a busy machine.
+var maxHangDelay = testutil.SelectByMode(4*time.Second, 3*time.Second)
+
+// hangDetectionTime is the timeout of the watchdog and of HAProxy, for which a player without a buffer freezes.
+const hangDetectionTime = 2 * time.Second
+
 var (
 	killFault  = edgeFault{"kill", func(_ *testing.T, edge *localcluster.Node) { edge.Kill() }, 2 * time.Second}
-	pauseFault = edgeFault{"pause", func(t *testing.T, edge *localcluster.Node) { testutil.Must(t, edge.Pause()) }, 4 * time.Second}
+	pauseFault = edgeFault{"pause", func(t *testing.T, edge *localcluster.Node) { testutil.Must(t, edge.Pause()) }, maxHangDelay}
 	drainFault = edgeFault{"drain", func(t *testing.T, edge *localcluster.Node) { testutil.Must(t, edge.Terminate(t.Context())) }, 2 * time.Second}
 )
 
@@ -51,6 +57,14 @@ func injectFault(t *testing.T, fault edgeFault, edge *localcluster.Node, viewers
 // A player that starts three segments from the live edge has 2 s of slack.
 func computeMaxFreeze(maxDelay time.Duration) time.Duration {
 	return max(maxSteadyFreeze, maxDelay-2*time.Second)
+}
+
+// computeSingleHostFreeze returns the freeze that f may cause in a player that does not detect it by itself.
+func (f edgeFault) computeSingleHostFreeze() time.Duration {
+	if f.name == pauseFault.name {
+		return hangDetectionTime
+	}
+	return maxSteadyFreeze
 }
 
 func TestPlayersFailOverToBackupEdge(t *testing.T) {
@@ -197,7 +211,7 @@ func TestPlayersSurviveEdgeLossBehindHAProxy(t *testing.T) {
 				if observed.tab != nil {
 					requireDelivery(t, live, observed, faultTime, promisedDelay)
 				}
-				requirePlayback(t, observed, faultTime, computeMaxFreeze(fault.maxDelay))
+				requirePlayback(t, observed, faultTime, fault.computeSingleHostFreeze())
 			}
 		})
 	}

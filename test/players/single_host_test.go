@@ -86,11 +86,7 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 				testutil.RequireLongMode(t)
 			}
 			runInParallel(t)
-			players := []player{chromiumNative, gstreamer, exoPlayer}
-			if fault.name != pauseFault.name { // docs/players.md gives the defect.
-				players = append(players, ffmpeg, mpv)
-			}
-			players = addSharedHostName(t, players)
+			players := addSharedHostName(t, []player{chromiumNative, gstreamer, exoPlayer, ffmpeg, mpv})
 			live := startBroadcast(t, broadcastOptions{configure: configureSharedURL})
 			restartWithWatchdog(t, live.home)
 			viewers := startViewers(t, live.getJoinURL(), players...)
@@ -100,10 +96,20 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 			}
 			faultTime := injectFault(t, fault, live.home, viewers)
 			for _, observed := range viewers {
-				requirePlayback(t, observed, faultTime, computeMaxFreeze(fault.maxDelay))
+				requirePlayback(t, observed, faultTime, fault.computeSingleHostFreeze())
 			}
 		})
 	}
+}
+
+func TestWatchdogMovesDefaultShakaOffAHungEdge(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{})
+	restartWithWatchdog(t, live.home)
+	viewers := startViewers(t, live.getJoinURL(), defaultShaka)
+	waitUntilPlaying(t, viewers)
+	requireFailover(t, live, viewers, pauseFault, injectFault(t, pauseFault, live.home, viewers))
 }
 
 func TestPlayersOutlastDrainWithoutSharedHostName(t *testing.T) {

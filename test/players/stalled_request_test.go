@@ -59,7 +59,7 @@ func TestHLSJSLeavesEdgeThatHangsDuringSegment(t *testing.T) {
 			waitUntilPlaying(t, viewers)
 			faultTime := markEvent(viewers, "hang at the next segment")
 			armed.Store(live)
-			time.Sleep(2 * pauseFault.maxDelay)
+			time.Sleep(8 * time.Second)
 			requireDelivery(t, live, viewers[0], faultTime, pauseFault.maxDelay)
 			requirePlayback(t, viewers[0], faultTime, computeMaxFreeze(pauseFault.maxDelay))
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 // fault is a way in which a node fails, with the limits for its viewers.
@@ -28,6 +29,8 @@ var (
 	crash = fault{"Crash", func(process *localcluster.Process) error { process.Kill(); return nil }, 2 * time.Second, 0}
 	hang  = fault{"Hang", (*localcluster.Process).Pause, 3 * time.Second, time.Second}
 	drain = fault{"Drain", func(process *localcluster.Process) error { return process.Terminate(context.Background()) }, 2 * time.Second, 0}
+	// partition cuts networkOptions.zoneLink. The nodes behind it keep running.
+	partition = fault{"Partition", nil, hang.maxDelay, hang.maxStall}
 )
 
 // outage is the time from a fault until its nodes are ready again.
@@ -40,15 +43,24 @@ type outage struct {
 func (n *network) runOutage(injected fault, viewers audience, nodes ...*localcluster.Node) outage {
 	n.t.Helper()
 	startedAt := time.Now()
-	for _, node := range nodes {
-		testutil.Must(n.t, injected.inject(node.Process))
+	if injected.inject == nil {
+		n.options.zoneLink.SetCut(true)
+	} else {
+		for _, node := range nodes {
+			testutil.Must(n.t, injected.inject(node.Process))
+		}
 	}
 	viewers.waitForServers(n.t, func(session report.Session) bool {
 		return !slices.ContainsFunc(nodes, func(node *localcluster.Node) bool { return node.Listen == session.Server })
 	})
 	time.Sleep(2 * time.Second)
+	if injected.inject == nil {
+		n.options.zoneLink.SetCut(false)
+	}
 	for _, node := range nodes {
-		if node.GetState() == localcluster.StateStopped {
+		if injected.inject == nil {
+			testutil.Must(n.t, node.WaitUntilReady(n.t.Context()))
+		} else if node.GetState() == localcluster.StateStopped {
 			cluster.Restart(n.t, node.Process)
 		} else {
 			testutil.Must(n.t, errors.Join(node.Resume(), node.WaitUntilReady(n.t.Context())))
@@ -127,27 +139,36 @@ func TestViewersOfALostZoneContinueElsewhereAndReturn(t *testing.T) {
 	testutil.RunInParallel(t)
 	for _, injected := range []fault{crash, hang} {
 		t.Run(injected.name, func(t *testing.T) {
-			n := startNetwork(t, networkOptions{
-				zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: testutil.SelectByMode(2, 4), maxViewers: testutil.SelectByMode(20, 100),
-				hasHostNames: true, configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },
-			})
-			viewers := n.fillEdges()
-			n.startWaitingClients()
-			n.waitForZoneVerdict("yes")
-			var losses []outage
-			for range 2 { // The second loss meets sessions that have returned.
-				loss := n.runOutage(injected, viewers, n.listZoneNodes("eu/paris")...)
-				viewers.waitForServers(t, func(session report.Session) bool { return n.findZone(session.Server) == n.findZone(session.Edge) })
-				t.Logf("result: every viewer was back %v after its zone", time.Since(loss.End).Round(100*time.Millisecond))
-				losses = append(losses, loss)
-				time.Sleep(2 * time.Second)
-			}
-			checkOutages(t, viewers, losses...)
-			for _, session := range viewers.listSessions() {
-				if n.findZone(session.Edge) != "eu/paris" && len(session.Moves)+len(session.Stalls)+len(session.Failures) > 0 {
-					t.Fatalf("expected a viewer of another zone to notice nothing, got %+v", session)
-				}
-			}
+			checkZoneLoss(t, injected, nil)
 		})
+	}
+}
+
+func TestViewersOfAZoneThatIsCutOffContinueElsewhereAndReturn(t *testing.T) {
+	testutil.RequireLongMode(t)
+	networktest.RunWithZoneLink(t, "eu/paris", func(link *networktest.ZoneLink) { checkZoneLoss(t, partition, link) })
+}
+
+func checkZoneLoss(t *testing.T, injected fault, link *networktest.ZoneLink) {
+	n := startNetwork(t, networkOptions{
+		zones: []string{"eu/paris", "eu/rome", "us/east"}, edgesPerZone: testutil.SelectByMode(2, 4), maxViewers: testutil.SelectByMode(20, 100),
+		hasHostNames: true, zoneLink: link, configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },
+	})
+	viewers := n.fillEdges()
+	n.startWaitingClients()
+	n.waitForZoneVerdict("yes")
+	var losses []outage
+	for range 2 { // The second loss meets sessions that have returned.
+		loss := n.runOutage(injected, viewers, n.listZoneNodes("eu/paris")...)
+		viewers.waitForServers(t, func(session report.Session) bool { return n.findZone(session.Server) == n.findZone(session.Edge) })
+		t.Logf("result: every viewer was back %v after its zone", time.Since(loss.End).Round(100*time.Millisecond))
+		losses = append(losses, loss)
+		time.Sleep(2 * time.Second)
+	}
+	checkOutages(t, viewers, losses...)
+	for _, session := range viewers.listSessions() {
+		if n.findZone(session.Edge) != "eu/paris" && len(session.Moves)+len(session.Stalls)+len(session.Failures) > 0 {
+			t.Fatalf("expected a viewer of another zone to notice nothing, got %+v", session)
+		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
 const (
@@ -31,6 +32,7 @@ type networkOptions struct {
 	edgesPerZone, maxViewers int
 	// hasHostNames gives each edge an address of its own, which content steering requires.
 	hasHostNames bool
+	zoneLink     *networktest.ZoneLink
 	configure    func(*config.Cluster)
 }
 
@@ -46,7 +48,7 @@ type network struct {
 func startNetwork(t *testing.T, options networkOptions) *network {
 	t.Helper()
 	zoneCount := len(options.zones)
-	testCluster := cluster.Start(t, localcluster.Options{
+	testCluster := options.zoneLink.StartCluster(t, localcluster.Options{
 		Sizes: config.TierSizes{Origins: 1, Shields: 1, Regionals: zoneCount, Edges: zoneCount * options.edgesPerZone},
 		Configure: func(settings *config.Cluster) {
 			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}

@@ -50,8 +50,14 @@ func Create(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	cluster := Create(t, options)
-	testutil.Must(t, cluster.StartNodes(newStartContext(t)))
+	StartNodes(t, cluster)
 	return cluster
+}
+
+// StartNodes starts the nodes of a result of Create, and waits until they are ready.
+func StartNodes(t testing.TB, cluster *localcluster.Cluster) {
+	t.Helper()
+	testutil.Must(t, cluster.StartNodes(newStartContext(t)))
 }
 
 // StartPublisher adds a publisher to cluster and waits until it answers.

@@ -18,6 +18,8 @@ type acceptor struct {
 	distantAlgorithm string
 	// retryAt delays accepting after a failure, such as a lack of file descriptors.
 	retryAt time.Time
+	// highestFD is fd, or a duplicate of it that is above the descriptor of every connection.
+	highestFD int
 }
 
 const (
@@ -26,9 +28,30 @@ const (
 )
 
 func newAcceptor(loop *eventLoop, fd int) *acceptor {
-	a := &acceptor{fd: fd, loop: loop}
+	a := &acceptor{fd: fd, highestFD: fd, loop: loop}
 	a.task.Runner = scheduler.RunnerFunc(a.acceptConnections)
 	return a
+}
+
+// duplicateAbove keeps highestFD above connectionFD. Linux releases a killed process's sockets from the highest
+// descriptor down, so a player that reconnects at once is refused and tries its next address. If the listener
+// were still open, ffmpeg would spend its only retry on it.
+func (a *acceptor) duplicateAbove(connectionFD int) {
+	const step = 64
+	if connectionFD < a.highestFD {
+		return
+	}
+	// This fails only within step of the descriptor limit.
+	if fd, err := unix.FcntlInt(uintptr(a.fd), unix.F_DUPFD_CLOEXEC, connectionFD+step); err == nil {
+		a.closeDuplicate()
+		a.highestFD = fd
+	}
+}
+
+func (a *acceptor) closeDuplicate() {
+	if a.highestFD != a.fd {
+		unix.Close(a.highestFD)
+	}
 }
 
 // schedule queues a turn if connections can be accepted. It precedes the joins, because a viewer may be reconnecting.
@@ -53,6 +76,7 @@ func (a *acceptor) acceptConnections() {
 			if a.distantAlgorithm != "" {
 				selectForDistantPeer(int(fd), a.distantAlgorithm, nearbyRoundTripTime)
 			}
+			a.duplicateAbove(int(fd))
 			engine.assignConnection(int(fd))
 		case unix.EAGAIN:
 			a.isReadable = false

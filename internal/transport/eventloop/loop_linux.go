@@ -303,6 +303,7 @@ func (l *eventLoop) startDraining() {
 	if l.acceptor != nil {
 		l.poller.Remove(l.acceptor.fd)
 		unix.Close(l.acceptor.fd)
+		l.acceptor.closeDuplicate()
 		l.queue.Remove(&l.acceptor.task)
 		l.acceptor = nil
 	}

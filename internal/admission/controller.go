@@ -47,7 +47,7 @@ const (
 	Admit Verdict = iota
 	// Defer means that the answer may change at the next Tick. The caller then asks again.
 	Defer
-	// DeferLonger is Defer for a join that is unlikely to fit soon. The caller asks again after LongDeferral, because asking costs CPU.
+	// DeferLonger is Defer for a join that is unlikely to fit soon. Asking costs CPU, so the caller doubles the wait, by at least LongDeferral.
 	DeferLonger
 	// Repeat means that the join may still fit, but its request has waited MaxJoinDelay. The caller redirects it to itself.
 	Repeat
@@ -136,7 +136,8 @@ func (c *Controller) canStart(join Join) bool {
 	if isSurge && (join.WaitTime < MaxJoinDelay || computeWork(reserved) > surgeShare*c.cpu.getCapacity()) {
 		return false
 	}
-	if c.link.sharedDelay > 0 && !c.reservations.isSettled() {
+	isCatchingUp := c.IsConstrained() && c.tickedAt.Sub(c.resumedAt) < MaxJoinDelay
+	if isCatchingUp || c.link.sharedDelay > 0 && !c.reservations.isSettled() {
 		return false
 	}
 	return c.countMeasuredRoom(reserved.add(c.reservations.sumStartingDemand(), 1), join.Demand, 1) >= 1 &&

@@ -8,13 +8,13 @@ import (
 const (
 	// requestCostBytes is the number of bytes whose sending costs as much CPU as one request. Its error
 	// matters only until the mix of bytes and requests has been measured.
-	requestCostBytes = 32 << 10
+	requestCostBytes = 64 << 10
 	// The time constants of the cost's two moving averages are in busy time, so that idleness changes
 	// nothing. The higher cost counts: a CPU's speed varies, and waiting joins would fill each of its peaks.
 	shortAveragingTime, longAveragingTime = 2 * time.Second, 10 * time.Second
 	// Interrupts do interruptShare of the work for a distant peer's bytes, as it acknowledges them. The
 	// busy time includes only those that hit a busy worker, so only those count as work done.
-	interruptShare = 0.35
+	interruptShare = 0.2
 	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
 	minBusyTime = 250 * time.Millisecond
 )

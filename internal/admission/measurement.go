@@ -129,7 +129,7 @@ func (c *Controller) computeSendRate(audience Audience) float64 {
 	}
 	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
 	// measurement recover quickly from a link that delivered nothing.
-	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / watchingShare
+	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / plannedShare
 	if link.hasLongQueue() {
 		minRate /= 2
 	}

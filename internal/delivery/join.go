@@ -64,9 +64,15 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 			return respond(redirect)
 		}
 		if verdict == admission.DeferLonger {
-			return transport.Result{Deadline: now.Add(min(admission.LongDeferral, admission.MaxJoinDelay-now.Sub(request.ReceivedAt)))}
+			waitTime := now.Sub(request.ReceivedAt)
+			return transport.Result{Deadline: now.Add(min(max(admission.LongDeferral, waitTime), admission.MaxJoinDelay-waitTime))}
 		}
 		return transport.Result{Wait: h.ticked.Changed(), Deadline: request.ReceivedAt.Add(admission.MaxJoinDelay)}
+	}
+	if verdict == admission.Repeat {
+		if redirect := newRepeatRedirect(request); redirect != nil {
+			return respond(redirect)
+		}
 	}
 	if verdict != admission.Admit {
 		return h.forwardJoin(request, streamName, reasonFull, now)

@@ -196,8 +196,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), directives.msn, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
-		} else if verdict != admission.Admit && canFailOver(request) { // The other players end playback on any error.
+		} else if verdict == admission.RefuseSwitch && canFailOver(request) { // The other players end playback on any error.
 			return h.refuse(request, reasonSwitchHeld, now)
+		} else if verdict == admission.StepDown && canFailOver(request) {
+			return h.refuse(request, reasonStepDown, now)
 		}
 		request.State = admittedReload{}
 	}

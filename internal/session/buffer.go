@@ -2,6 +2,9 @@ package session
 
 import "time"
 
+// restartDelay spreads the restarts of stalled players over most of the 2 s after a pause, on a full node.
+const restartDelay = 850 * time.Millisecond
+
 // playbackBuffer models the buffer of a player that starts with its first segment and never pauses.
 type playbackBuffer struct {
 	// segmentCount counts the requested segments of variants. The newest has requestedMSN. It plays
@@ -17,9 +20,9 @@ func (b *playbackBuffer) recordPathTime(pathTime time.Duration) {
 	b.pathTime = max(pathTime, b.pathTime-b.pathTime/8)
 }
 
-// addSegment returns the time at which media is due. The previous segment arrived at receivedAt.
-// Audio, subtitles and repeated requests are due with the newest segment.
-func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, now time.Time) time.Time {
+// addSegment returns the time at which media is due. The previous segment arrived at receivedAt, and the node's
+// latest pause ended at resumedAt. Audio, subtitles and repeated requests are due with the newest segment.
+func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, resumedAt, now time.Time) time.Time {
 	if b.segmentCount == 0 {
 		b.playsAt = now
 	}
@@ -36,7 +39,12 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, n
 		return now.Add(media.Duration) // A player that has not started cannot stall.
 	}
 	if now.Sub(b.playsAt) > media.Duration/2 {
-		return now // The player has stalled already, so those that are about to stall come first.
+		// The player has stalled already. While it waits it uses no media, so after a pause of the node those that
+		// have resumed can build a buffer.
+		if restartAt := resumedAt.Add(restartDelay); b.playsAt.Before(restartAt) {
+			return restartAt
+		}
+		return now
 	}
 	// The margin of one segment covers the error of the model and packet loss, and lets a short buffer pass a whole burst.
 	return b.playsAt.Add(-media.Duration - min(b.pathTime, media.Duration))

@@ -137,7 +137,10 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.table.requestCount.Add(1)
 	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
-	dueAt := s.buffer.addSegment(media, isStarting, s.transfers.estimateReceipt(now), now)
+	dueAt := s.buffer.addSegment(media, isStarting, s.transfers.estimateReceipt(now), s.table.findResumeTime(now), now)
+	if byteCount <= initialWindowBytes && dueAt.After(now) {
+		dueAt = now // It delays the others less than one lost packet would delay it.
+	}
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
 	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
 		s.finishStartup()
@@ -170,7 +173,7 @@ func (s *Session) deactivate() {
 
 // applyTimeouts does not count a pause of the process as idle time.
 func (s *Session) applyTimeouts(now time.Time) {
-	idleTime := min(now.Sub(s.lastActiveAt), now.Sub(s.table.resumedAt))
+	idleTime := min(now.Sub(s.lastActiveAt), now.Sub(*s.table.resumedAt.Load()))
 	if !s.isActive {
 		s.isRemoved.Store(idleTime > inactiveRetention)
 		return

@@ -218,6 +218,24 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 	}
 }
 
+func TestStalledViewersRestartAtOneTimeAfterAPause(t *testing.T) {
+	d := newDriver(admission.Limits{})
+	sessions, next := []*Session{d.join(1e5), d.join(1e5)}, d.describeMedia(1e5)
+	for _, session := range sessions {
+		d.play(session, 1e5)
+	}
+	next.MSN++
+	d.now = d.now.Add(5 * time.Second)
+	expected := d.now.Add(restartDelay)
+	for index, session := range sessions {
+		if actual := d.fetchSegment(session, next, 1e5).DueAt; !actual.Equal(expected) {
+			t.Errorf("request %d s after the pause: expected it to be due at %v, got %v", index, expected, actual)
+		}
+		d.table.Tick(d.now, d.usage, func(time.Duration) {})
+		d.advance(time.Second)
+	}
+}
+
 func TestTokenRateIsCapped(t *testing.T) {
 	d := newDriver(admission.Limits{})
 	session := d.join(1e6)

@@ -16,9 +16,9 @@ type Table struct {
 	sessions   sessionIndex
 	// requestCount counts the sessions' requests.
 	requestCount atomic.Int64
-	// resumedAt is the end of the latest pause of the process. Only Tick uses the remaining fields.
-	resumedAt, tickedAt time.Time
-	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge.
+	// tickedAt is the time of the latest Tick, and resumedAt the end of the latest pause of the process before it. Both start as nil.
+	tickedAt, resumedAt atomic.Pointer[time.Time]
+	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge. Only Tick uses it.
 	interruptedUntil time.Time
 }
 
@@ -66,17 +66,28 @@ func (t *Table) Adopt(token, stream string, now time.Time) *Session {
 	return t.sessions.add(&Session{table: t, token: token, stream: stream, reservation: &admission.Reservation{}, lastActiveAt: now})
 }
 
+// findResumeTime returns the end of the latest pause of the process, also before Tick has noticed it, or zero.
+func (t *Table) findResumeTime(now time.Time) time.Time {
+	switch tickedAt := t.tickedAt.Load(); {
+	case tickedAt == nil:
+		return time.Time{}
+	case now.Sub(*tickedAt) >= admission.MinPauseDuration:
+		return now
+	}
+	return *t.resumedAt.Load()
+}
+
 // Tick ends idle sessions and passes the measurements to admission.Controller.Tick, whose result it
 // returns. It sets usage.RequestCount. It calls observeDelay about once per viewer and second, with the
 // time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
 func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
-	if !t.tickedAt.IsZero() && now.Sub(t.tickedAt) >= admission.MinPauseDuration {
-		if t.resumedAt = now; !t.controller.HasOtherEdges() {
-			t.interruptedUntil = now.Add(minIdleTimeout)
-		}
+	resumedAt := t.findResumeTime(now)
+	if resumedAt.Equal(now) && !t.controller.HasOtherEdges() {
+		t.interruptedUntil = now.Add(minIdleTimeout)
 	}
-	t.tickedAt = now
-	sample := audienceSample{now: now, resumedAt: t.resumedAt, handshakeDelay: usage.HandshakeDelay}
+	t.resumedAt.Store(&resumedAt)
+	t.tickedAt.Store(&now)
+	sample := audienceSample{now: now, resumedAt: resumedAt, handshakeDelay: usage.HandshakeDelay}
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()

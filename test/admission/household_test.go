@@ -182,6 +182,6 @@ type bottleneck struct {
 func listBottlenecks() []bottleneck {
 	return []bottleneck{
 		{"Link", network.EdgeOptions{CPUCount: 3, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
-		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35}, 12, 150},
+		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35, HasConstantSpeed: true}, 12, 150},
 	}
 }

@@ -25,6 +25,8 @@ type EdgeOptions struct {
 	// CPUShare and LinkBitsPerSecond are the initial values of SetCPUShare and SetLinkRate. Zero is unlimited.
 	CPUShare          float64
 	LinkBitsPerSecond float64
+	// HasConstantSpeed makes a CPUShare below 1 a fixed rate of work: the share follows changes of the CPUs' own speed.
+	HasConstantSpeed bool
 }
 
 // Edge is the machine of one edge: an address, a link and CPUs. It is safe for concurrent use.
@@ -34,13 +36,14 @@ type Edge struct {
 	// CPUs is empty unless the edge has CPUs of its own. Start its process under CPUs.BuildPrefix.
 	CPUs CPUSet
 
-	path   *Path
-	device string
+	path             *Path
+	device           string
+	hasConstantSpeed bool
 
 	mutex    sync.Mutex
 	throttle *subprocess
-	// withheldTime is the CPU time that earlier throttles took.
-	withheldTime time.Duration
+	// earlierCounters covers the earlier throttles.
+	earlierCounters throttleCounters
 }
 
 // configureMachine routes the edge's packets to its device with routing table tableID, and applies options.
@@ -57,6 +60,7 @@ func (e *Edge) configureMachine(tableID int, options EdgeOptions) error {
 	if err != nil {
 		return err
 	}
+	e.hasConstantSpeed = options.HasConstantSpeed
 	return errors.Join(e.SetLinkRate(options.LinkBitsPerSecond), e.SetCPUShare(cmp.Or(options.CPUShare, 1)))
 }
 
@@ -77,28 +81,30 @@ func (e *Edge) SetCPUShare(share float64) error {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	withheldTime, err := e.readWithheldTime()
+	counters, err := e.readThrottleCounters()
 	e.throttle.kill()
-	e.throttle, e.withheldTime = nil, withheldTime
+	e.throttle, e.earlierCounters = nil, counters
 	if err == nil && share < 1 {
-		e.throttle, err = startSubprocess(e.path.buildSubprocessPrefix(), task{CPUs: e.CPUs, CPUShare: share})
+		e.throttle, err = startSubprocess(e.path.buildSubprocessPrefix(), task{CPUs: e.CPUs, CPUShare: share, HasConstantSpeed: e.hasConstantSpeed, ReferenceTime: counters.ReferenceTime})
 	}
 	return err
 }
 
-// readWithheldTime returns the CPU time that all throttles have taken. The caller holds e.mutex.
-func (e *Edge) readWithheldTime() (withheldTime time.Duration, err error) {
-	if e.throttle != nil {
-		err = e.throttle.readCounters(&withheldTime)
+// readThrottleCounters returns the counters of all throttles so far. The caller holds e.mutex.
+func (e *Edge) readThrottleCounters() (counters throttleCounters, err error) {
+	if e.throttle == nil {
+		return e.earlierCounters, nil
 	}
-	return e.withheldTime + withheldTime, err
+	err = e.throttle.readCounters(&counters)
+	counters.WithheldTime += e.earlierCounters.WithheldTime
+	return counters, err
 }
 
 // ReadBusyTime returns the edge's cost: CPUs.ReadBusyTime, less the time that SetCPUShare withheld.
 func (e *Edge) ReadBusyTime() (time.Duration, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	withheldTime, throttleErr := e.readWithheldTime()
+	counters, throttleErr := e.readThrottleCounters()
 	busyTime, err := e.CPUs.ReadBusyTime()
-	return busyTime - withheldTime, errors.Join(throttleErr, err)
+	return busyTime - counters.WithheldTime, errors.Join(throttleErr, err)
 }

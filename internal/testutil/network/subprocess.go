@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
@@ -22,6 +23,14 @@ type task struct {
 	Lines    emulator.Profile
 	Devices  []string
 	CPUShare float64
+	// HasConstantSpeed is that of EdgeOptions, and ReferenceTime that of the previous throttle, or 0.
+	HasConstantSpeed bool
+	ReferenceTime    time.Duration
+}
+
+type throttleCounters struct {
+	// WithheldTime is the CPU time that the throttle has taken. ReferenceTime is that of a unit of work at the speed to which the share applies.
+	WithheldTime, ReferenceTime time.Duration
 }
 
 // subprocess is this executable, running a task. It answers each input line with its counters in JSON.

@@ -25,11 +25,11 @@ func runTask(description string) error {
 		return err
 	}
 	if len(assigned.Devices) == 0 {
-		started, err := startThrottle(assigned.CPUs, assigned.CPUShare)
+		started, err := startThrottle(assigned)
 		if err != nil {
 			return err
 		}
-		return serveCounters(started.readWithheldTime)
+		return serveCounters(started.readCounters)
 	}
 	started, err := emulator.Start(assigned.Lines, assigned.Devices)
 	if err != nil {

@@ -3,6 +3,7 @@ package network
 import (
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -13,21 +14,29 @@ import (
 // throttlePeriod is short against a round trip, so that a throttled CPU resembles a slower one.
 const throttlePeriod = 3 * time.Millisecond
 
-// throttle withholds CPU time from all other processes with one real-time thread per CPU.
-type throttle struct{ withheldTime atomic.Int64 }
+// slowdownExponent converts the slowdown of a speedMeter to that of an edge. See journal/overload-stalls.md.
+const slowdownExponent = 1.5
 
-// startThrottle leaves share of each of cpus to other processes, until this process exits.
-func startThrottle(cpus CPUSet, share float64) (*throttle, error) {
-	runtime.GOMAXPROCS(len(cpus) + 1)
+// throttle withholds CPU time from all other processes with one real-time thread per CPU.
+type throttle struct {
+	withheldTime atomic.Int64
+	// referenceTime is throttleCounters.ReferenceTime.
+	referenceTime atomic.Int64
+}
+
+// startThrottle leaves assigned.CPUShare of each of assigned.CPUs to other processes, until this process exits.
+func startThrottle(assigned task) (*throttle, error) {
+	runtime.GOMAXPROCS(len(assigned.CPUs) + 1)
 	t, started := &throttle{}, make(chan error)
-	for _, cpu := range cpus {
+	t.referenceTime.Store(int64(assigned.ReferenceTime))
+	for _, cpu := range assigned.CPUs {
 		go func() {
 			runtime.LockOSThread()
 			var mask unix.CPUSet
 			mask.Set(cpu)
 			started <- errors.Join(unix.SchedSetaffinity(0, &mask),
 				unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0))
-			t.occupyCPU(time.Duration((1 - share) * float64(throttlePeriod)))
+			t.occupyCPU(assigned.CPUShare, assigned.HasConstantSpeed)
 		}()
 		if err := <-started; err != nil {
 			return nil, fmt.Errorf("start a real-time thread on CPU %d: %w", cpu, err)
@@ -36,13 +45,20 @@ func startThrottle(cpus CPUSet, share float64) (*throttle, error) {
 	return t, nil
 }
 
-// occupyCPU spins for the first busyDuration of every throttlePeriod.
-func (t *throttle) occupyCPU(busyDuration time.Duration) {
+// occupyCPU spins for the first part of every throttlePeriod, and leaves share of it. With hasConstantSpeed
+// it leaves more while the CPU is slower than its reference, and less while it is faster.
+func (t *throttle) occupyCPU(share float64, hasConstantSpeed bool) {
+	meter := newSpeedMeter()
+	t.referenceTime.CompareAndSwap(0, int64(meter.unitTime))
 	for {
+		slowdown := 1.0
+		if hasConstantSpeed {
+			slowdown = math.Pow(meter.unitTime/float64(t.referenceTime.Load()), slowdownExponent)
+		}
 		start := time.Since(clockOrigin)
 		periodStart, now := start.Truncate(throttlePeriod), start
-		for now < periodStart+busyDuration {
-			now = time.Since(clockOrigin)
+		for end := periodStart + time.Duration(max(1-share*slowdown, 0.1)*float64(throttlePeriod)); now < end; now = time.Since(clockOrigin) {
+			meter.runUnit()
 		}
 		t.withheldTime.Add(int64(now - start))
 		pause := unix.NsecToTimespec(int64(max(0, periodStart+throttlePeriod-now)))
@@ -50,6 +66,6 @@ func (t *throttle) occupyCPU(busyDuration time.Duration) {
 	}
 }
 
-func (t *throttle) readWithheldTime() (time.Duration, error) {
-	return time.Duration(t.withheldTime.Load()), nil
+func (t *throttle) readCounters() (throttleCounters, error) {
+	return throttleCounters{time.Duration(t.withheldTime.Load()), time.Duration(t.referenceTime.Load())}, nil
 }

@@ -23,6 +23,11 @@ const (
 	maxFaultDuration    = 8 * time.Second
 )
 
+type cycle struct {
+	fault
+	startTime, endTime time.Time
+}
+
 func TestResourcesAndLatencyStayFlat(t *testing.T) {
 	testutil.RequireLongMode(t)
 	b := startBroadcast(t)
@@ -32,26 +37,27 @@ func TestResourcesAndLatencyStayFlat(t *testing.T) {
 	faults, random := b.listFaults(), rand.New(rand.NewPCG(*seed, 0))
 
 	recorded, startTime := history{}, time.Now()
-	var sampleTimes []time.Time
+	var cycles []cycle
 	for index := range int(*runDuration / cycleDuration) {
 		if index%len(faults) == 0 {
 			random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 		}
 		next := faults[index%len(faults)]
 		faultDuration := minFaultDuration + time.Duration(random.Int64N(int64(maxFaultDuration-minFaultDuration)))
+		injectionTime := time.Now()
 		next.inject()
 		time.Sleep(faultDuration)
 		next.repair()
 		b.superviseEncoders(startTime.Add(time.Duration(index+1) * cycleDuration))
 
-		sampleTimes = append(sampleTimes, time.Now())
+		cycles = append(cycles, cycle{next, injectionTime, time.Now()})
 		b.sampleProcesses(recorded)
 		t.Logf("%s: %s for %.1f s: %s; %s; %s; %s", time.Now().Format(time.TimeOnly), next.name, faultDuration.Seconds(),
 			segmentViewers, partViewers, players[0].recordSample(t, recorded), players[1].recordSample(t, recorded))
 	}
 
-	segmentViewers.stopAndCheck(t, recorded, sampleTimes)
-	partViewers.stopAndCheck(t, recorded, sampleTimes)
+	segmentViewers.stopAndCheck(t, recorded, cycles)
+	partViewers.stopAndCheck(t, recorded, cycles)
 	t.Log(recorded.formatTable())
 	if err := recorded.checkFlat(); err != nil {
 		t.Error(err)

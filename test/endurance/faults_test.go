@@ -13,7 +13,12 @@ import (
 type fault struct {
 	name           string
 	inject, repair func()
+	// isTransient is set if the process survives.
+	isTransient bool
 }
+
+// mayStallViewers reports whether f hangs an edge or cuts it off, which may stall that edge's viewers of whole segments.
+func (f fault) mayStallViewers() bool { return f.isTransient && strings.Contains(f.name, "edge") }
 
 // isRestartable selects one node of each tier. A restart would hide a leak, so the other processes run throughout.
 func isRestartable(node *localcluster.Node) bool { return strings.HasSuffix(node.Name, "-2") }
@@ -33,6 +38,7 @@ func (b *broadcast) listFaults() []fault {
 			"kill the encoder of " + source.publisher.Name,
 			func() { source.encoder.Stop(os.Kill) },
 			func() { source.ensureEncoder(b.t) },
+			false,
 		})
 	}
 	return faults
@@ -41,9 +47,9 @@ func (b *broadcast) listFaults() []fault {
 func (b *broadcast) listRestartFaults(node *localcluster.Node) []fault {
 	restart := func() { cluster.Restart(b.t, node.Process) }
 	return []fault{
-		{"kill " + node.Name, node.Kill, restart},
-		{"erase " + node.Name, func() { testutil.Must(b.t, node.EraseData()) }, restart},
-		{"drain " + node.Name, func() { testutil.Must(b.t, node.Terminate(b.t.Context())) }, restart},
+		{"kill " + node.Name, node.Kill, restart, false},
+		{"erase " + node.Name, func() { testutil.Must(b.t, node.EraseData()) }, restart, false},
+		{"drain " + node.Name, func() { testutil.Must(b.t, node.Terminate(b.t.Context())) }, restart, false},
 	}
 }
 
@@ -54,8 +60,8 @@ func (b *broadcast) listTransientFaults(name string, process *localcluster.Proce
 	}
 	restoreLinks := impairLinks(networktest.Condition{})
 	return []fault{
-		{"pause " + name, func() { testutil.Must(b.t, process.Pause()) }, func() { testutil.Must(b.t, process.Resume()) }},
-		{"partition " + name, impairLinks(networktest.Condition{IsBlocked: true}), restoreLinks},
-		{"throttle " + name, impairLinks(networktest.Condition{BytesPerSecond: 20_000}), restoreLinks},
+		{"pause " + name, func() { testutil.Must(b.t, process.Pause()) }, func() { testutil.Must(b.t, process.Resume()) }, true},
+		{"partition " + name, impairLinks(networktest.Condition{IsBlocked: true}), restoreLinks, true},
+		{"throttle " + name, impairLinks(networktest.Condition{BytesPerSecond: 20_000}), restoreLinks, true},
 	}
 }

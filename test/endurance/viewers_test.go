@@ -15,6 +15,9 @@ import (
 // viewerCount is the size of each viewerGroup.
 const viewerCount = 24
 
+// maxStallDuration is the target for the viewers of an edge that hangs or is cut off.
+const maxStallDuration = time.Second
+
 // viewerGroup is simulated viewers that join through every edge, switch renditions, leave and are replaced.
 type viewerGroup struct {
 	*viewer.Load
@@ -43,29 +46,43 @@ func (g viewerGroup) String() string {
 	return fmt.Sprintf("%s %d joins, %d stalls, %d violations", g.name, progress.Joins, progress.Stalls, progress.Violations)
 }
 
-// stopAndCheck checks the promises, and records the median delay before each of sampleTimes.
-func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, sampleTimes []time.Time) {
+// stopAndCheck checks the promises and the stalls, and records the median delay at the end of each of cycles.
+func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, cycles []cycle) {
 	result := g.Stop()
 	t.Logf("%s:\n%s", g.name, result)
-	for _, sampleTime := range sampleTimes {
-		measured := result.MergeSeconds(sampleTime.Add(-measurementDuration), sampleTime)
+	for _, current := range cycles {
+		description := fmt.Sprintf("%s: %s: %s", current.startTime.Format(time.TimeOnly), current.name, g.name)
+		// A takeover lasts longer than the hold-back of three parts. For those viewers, P5 bounds a stall.
+		if err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), current.fault); err != nil && !g.usesParts {
+			t.Errorf("%s: %v", description, err)
+		}
+		measured := result.MergeSeconds(current.endTime.Add(-measurementDuration), current.endTime)
 		delay := measured.Delay
 		if g.usesParts {
 			delay = measured.PartDelay
 		}
 		if delay.Count() == 0 {
-			t.Errorf("%s: expected deliveries before %s, got none", g.name, sampleTime.Format(time.TimeOnly))
+			t.Errorf("%s: expected deliveries after the recovery, got none", description)
 		}
 		recorded.addSample(g.name, deliveryDelay, delay.Quantile(0.5).Seconds())
 		recorded.addSample(g.name, stallCount, float64(measured.Stalls))
 	}
-	if g.usesParts {
-		// A takeover lasts longer than the hold-back of three parts, so these viewers stall. P5 bounds the stalls' duration.
-		findings := result.Violations[report.RefusesJoinsOnly]
-		findings.Count -= result.Stalls - result.FailoverStalls - result.EncoderStalls
-		result.Violations[report.RefusesJoinsOnly] = findings
-	}
+	// The load generator does not know the faults, and counts their stalls as overload. Its other findings remain.
+	findings := result.Violations[report.RefusesJoinsOnly]
+	findings.Count -= result.Stalls - result.FailoverStalls - result.EncoderStalls
+	result.Violations[report.RefusesJoinsOnly] = findings
 	if err := result.Err(); err != nil {
 		t.Errorf("%s: %v", g.name, err)
 	}
+}
+
+// checkStalls applies the targets for viewers of whole segments to the cycle of injected.
+func checkStalls(measured *report.Measurements, injected fault) error {
+	switch durations := measured.StallDuration; {
+	case durations.Count() > 0 && !injected.mayStallViewers():
+		return fmt.Errorf("expected no stall, got %v", durations)
+	case durations.Max() > maxStallDuration || measured.RepeatedStalls > 0:
+		return fmt.Errorf("expected one stall of at most %v per viewer, got %v and %d repeated stalls", maxStallDuration, durations, measured.RepeatedStalls)
+	}
+	return nil
 }

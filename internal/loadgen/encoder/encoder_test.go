@@ -19,7 +19,12 @@ func TestEncoderRestartReusesNamesWithOtherBytes(t *testing.T) {
 		if request.Header.Get("Authorization") != "Bearer secret" {
 			writer.WriteHeader(http.StatusUnauthorized)
 		} else if body, err := io.ReadAll(request.Body); err == nil {
-			files.Store(request.URL.Path, body)
+			name := request.URL.Path
+			// The handler of an aborted upload can run after that of the final playlist, so that gets its own name.
+			if strings.Contains(string(body), "#EXT-X-ENDLIST") {
+				name += ".ended"
+			}
+			files.Store(name, body)
 		}
 	}))
 	defer server.Close()
@@ -47,7 +52,7 @@ func TestEncoderRestartReusesNamesWithOtherBytes(t *testing.T) {
 		info, err := VerifySegment(readFile("segment0.ts"))
 		return err == nil && info.Instance != first.Instance && info.Number == 0
 	})
-	if encoder.End(); !strings.HasSuffix(string(readFile("index.m3u8")), "#EXT-X-ENDLIST\n") {
+	if encoder.End(); !strings.HasSuffix(string(readFile("index.m3u8.ended")), "#EXT-X-ENDLIST\n") {
 		t.Errorf("expected EXT-X-ENDLIST, got %q", readFile("index.m3u8"))
 	}
 }

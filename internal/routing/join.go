@@ -9,7 +9,7 @@ import (
 // comparing all of them sends every router's joins to the same edge.
 const joinSampleCount = 3
 
-// A join that has waited for finalJoinWait makes its final redirect next. After maxJoinWait it is refused.
+// A join that has waited for finalJoinWait looks for a held slot. After maxJoinWait, it takes an ordinary redirect if it has one left.
 const finalJoinWait, maxJoinWait = 1500 * time.Millisecond, 3 * time.Second
 
 // hasJoinRoom reports whether zone may take a new viewer: its own reserve is intact, and no viewer
@@ -19,11 +19,11 @@ func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 &&
 // loadingTimeout is how long an edge that has become healthy waits for the reports of edges that may not be running.
 const loadingTimeout = fullDigestCount * ExchangeInterval
 
-// IsLoadingReports reports whether this edge has just started and cannot tell yet whether its room is free for joins.
+// IsLoadingReports reports whether this edge has just become healthy and cannot tell yet whether its room is free for joins.
 func (r *Router) IsLoadingReports(now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return now.Before(r.loadingUntil)
+	return r.hasOldReports && now.Sub(r.unhealthyAt) < loadingTimeout
 }
 
 // IsRestoringReserve reports whether this edge must refuse joins although it has room, because other edges
@@ -47,11 +47,12 @@ type JoinRoute struct {
 func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duration) JoinRoute {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if via.IsFinal() || r.joinRoom <= 0 || waitTime >= maxJoinWait {
+	mayWait := waitTime < maxJoinWait
+	if via.IsFinal() || r.joinRoom <= 0 || !mayWait && len(via) == maxHopCount-1 {
 		return JoinRoute{}
 	}
 	retry := JoinRoute{RetryDelay: min(ExchangeInterval+time.Duration(r.random.Int64N(int64(ExchangeInterval))), finalJoinWait-waitTime)}
-	for waitTime >= finalJoinWait && len(via) < maxHopCount-1 {
+	for mayWait && waitTime >= finalJoinWait && len(via) < maxHopCount-1 {
 		via = append(slices.Clip(via), r.self.id)
 	}
 	isFinal := len(via) == maxHopCount-1
@@ -69,7 +70,7 @@ func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duratio
 			continue
 		}
 		target := r.chooseByJoinRoom(candidates)
-		if isOversubscribed := r.isOversubscribed(target.zone); !isFinal && (isOversubscribed || target.estimateJoinRoom() <= 0 && waitTime < reportDelay) {
+		if isOversubscribed := r.isOversubscribed(target.zone); mayWait && !isFinal && (isOversubscribed || target.estimateJoinRoom() <= 0 && waitTime < reportDelay) {
 			return retry
 		}
 		target.countSentViewer()

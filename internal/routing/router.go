@@ -26,9 +26,9 @@ type edgeState struct {
 	id   EdgeID
 	zone *zoneState
 	// load has no room unless the edge is healthy.
-	load       Load
-	isReported bool
-	healthyAt  time.Time
+	load                 Load
+	isReported           bool
+	healthyAt, updatedAt time.Time
 	// refusedKind is the last slot that the edge has refused to hold, at refusedAt.
 	refusedKind SlotKind
 	refusedAt   time.Time
@@ -109,8 +109,9 @@ type Router struct {
 	// returnBudgets holds the number of sessions that may still return to each zone in the present reportDelay.
 	returnBudgets   map[*zoneState]int
 	periodStartedAt time.Time
-	// loadingUntil is the end of the wait for the first reports of the other edges.
-	loadingUntil time.Time
+	// hasOldReports is true if an edge has not reported since unhealthyAt, when this one last started or was cut off.
+	hasOldReports bool
+	unhealthyAt   time.Time
 }
 
 // NewRouter returns a router whose random choices follow from seed. Call SetEdges before any other method.
@@ -182,7 +183,7 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 		if edge := r.byID[entry.id]; edge != nil && edge != r.self && entry.version > 0 {
 			hasChangedHealth = hasChangedHealth || !edge.isReported || edge.load.IsHealthy != entry.load.IsHealthy
 			hasLostEdge = hasLostEdge || edge.load.IsHealthy && !entry.load.IsHealthy
-			if entry.load.IsHealthy {
+			if edge.updatedAt = entry.updatedAt; entry.load.IsHealthy {
 				edge.healthyAt = now
 			}
 			if now.Sub(edge.healthyAt) < failoverTime {
@@ -195,11 +196,10 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	}
 	table.mu.Unlock()
 	r.meanJoinLimit = limitSum / max(limitCount, 1)
-	if !slices.ContainsFunc(r.edges, func(edge *edgeState) bool { return !edge.isReported }) {
-		r.loadingUntil = time.Time{}
-	} else if !r.self.load.IsHealthy {
-		r.loadingUntil = now.Add(loadingTimeout)
+	if !r.self.load.IsHealthy {
+		r.unhealthyAt = now
 	}
+	r.hasOldReports = slices.ContainsFunc(r.edges[1:], func(edge *edgeState) bool { return edge.updatedAt.Before(r.unhealthyAt) })
 	r.expireHolds(now)
 	if hasChangedHealth {
 		r.selectBackups()

@@ -96,6 +96,18 @@ func TestRestartedEdgeAssumesTheLimitOfTheOthers(t *testing.T) {
 	}
 }
 
+func TestEdgeThatWasCutOffWaitsForNewReports(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(0, 10), "a", "b")
+	n.advanceTime(time.Second)
+	n.setLoad(Load{}, "0")
+	if n.setLoad(newHealthyLoad(10, 20), "0"); !n.routers["0"].IsLoadingReports(n.now) {
+		t.Error("expected joins to wait, because the edge's viewers may be in the other zone")
+	}
+	if n.setLoad(newHealthyLoad(-10, 0), "1"); n.routers["0"].IsLoadingReports(n.now) {
+		t.Error("expected the new report to end the wait")
+	}
+}
+
 func TestBackupIsOutsideTheFailureDomain(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(5, 10), "eu/paris", "eu/paris", "eu/paris", "eu/rome", "us/east")
 	n.edges[1].Host = n.edges[0].Host

@@ -155,7 +155,8 @@ func checkZoneLoss(t *testing.T, injected fault, link *networktest.ZoneLink) {
 		hasHostNames: true, zoneLink: link, configure: func(settings *config.Cluster) { settings.Routing.Reserve = config.ReserveZone },
 	})
 	viewers := n.fillEdges()
-	n.startWaitingClients()
+	waiting := audience{n.startWaitingClients()}
+	defer func() { t.Logf("result: %d waiting clients were admitted", len(waiting.listSessions())) }()
 	n.waitForZoneVerdict("yes")
 	var losses []outage
 	for range 2 { // The second loss meets sessions that have returned.

@@ -52,7 +52,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [playlist-rendering](playlist-rendering.md) | Render from self-contained records | A cold node renders the same bytes |
 | [player-failover](player-failover.md) | Backup variants and content steering | Default hls.js and video.js leave a hung edge; Shaka Player needs settings |
 | [stalled-request](stalled-request.md) | One 410 ends a hung request; pathways are cloned | Default hls.js is 2.1 to 2.8 s late, and survives a second crash |
-| [single-host-players](single-host-players.md) | A shared host name and a watchdog | Players without failover survive a crash; ffmpeg still ends at a hang |
+| [single-host-players](single-host-players.md) | A shared host name and a watchdog | Players without failover survive a crash and a frozen process |
 | [exoplayer](exoplayer.md) | Test against a model of ExoPlayer's source | Six rules are checked; ExoPlayer itself was not run |
 | [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
 | [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |
@@ -70,8 +70,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
 | [routing-loads](routing-loads.md) | Versioned load records travel through the tree | Every edge knows of a silent zone after 1.0 s (simulated) |
-| [routing-joins](routing-joins.md) | Draw by room, and wait for a zone's last room | At most 971 joins a second at an edge instead of 12,171 (simulated) |
-| [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a second hang can need two timeouts |
+| [routing-joins](routing-joins.md) | Draw by room, and hold a slot before the last redirect | 1.17 million joins fill every slot, and none leaves a zone with room (simulated) |
+| [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout |
 | [cdn](cdn.md) | URLs without a session, with reserved bandwidth | 1,000 viewers through a cache, without a stall |
 | [audience](audience.md) | Rising counters; admit first and end the oldest session later | Under 0.5% of an edge's CPU time |
 

@@ -10,7 +10,7 @@ Every URL held a session token, so no cache could share it, and a full network c
 |---|---|---|
 | A blocking reload times out | The present playlist, cached for 1 s | 503, which caches do not share, so each waiting viewer would reach the edge |
 | Playlists in browsers | `s-maxage` with `max-age=0` | `max-age`, on which [players spin](player-failover.md) |
-| gzip and forms per player | None: one body per URL | `Vary`, which multiplies the copies |
+| gzip and forms per player | One body per URL, without gzip. The edge that redirects a player to the CDN has seen its headers, and names its form in the query | `Vary`, which multiplies the copies; no forms, as at first, which left the defects of Chromium's player and GStreamer |
 | Reservation | A multiple of each stream's rate | A fixed bandwidth, for which no default fits every ladder |
 | Viewers of a JWT stream | The JWT in the path, verified by the CDN | A query, which relative URIs lose; signed URLs, whose format differs for each vendor |
 

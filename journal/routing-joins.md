@@ -16,12 +16,12 @@ runs: every edge is asked, or only four. "Left" counts the joins that went to an
 | Also skip a zone with the probability that its demand exceeds its room | 35,407 and 107,901 | 1,699 and 1,886 |
 | Wait instead of skipping | 6,977 and 32,868 | 1,530 and 1,968 |
 | The same with [staggered reports](routing-loads.md) | 15 and 228 | 847 and 999 |
-| The same with short idle digests. **Chosen** | 42 and 491 | 789 and 971 |
+| The same with short idle digests. Chosen at first | 42 and 491 | 789 and 971 |
 | The last hop takes the nearest zone that is a third empty, not any zone | 0, but 799 refusals | 789 and 971 |
 
-The first two also never filled the network: 97 to 694 slots stayed empty while joins ran out of redirects. With the chosen policy,
-the joins that left did so when their zone had room for at most 65 of 117,000. The test therefore demands 99.9%, not 100%.
-It also counts room that other waiting joins will take as taken: the first version did not, and reported refusals that no policy could avoid.
+The first two also never filled the network: 97 to 694 slots stayed empty while joins ran out of redirects. With that policy,
+the joins that left did so when their zone had room for at most 65 of 117,000. The test
+counts room that other waiting joins will take as taken: the first version did not, and reported refusals that no policy could avoid.
 
 A router cannot see the total demand from its own 22 joins a second, so each edge reports its join rate too.
 
@@ -32,4 +32,22 @@ A router cannot see the total demand from its own 22 joins a second, so each edg
 - A full edge must tell a routed join from a direct one, which gets 503. Hence `segrelay-via`. Adding it everywhere broke the
   independent promise check, which expects 200 or 503 from a join URL (28 violations). A cluster with one zone and no CDN keeps that
   contract. The price is that a surge through several edges may be refused just before the last room is gone.
-- On 18 real edges, a surge that filled the network to its last slot had 3 of 1,800 joins refused once. The test now forbids refusals only up to 92% of the network.
+- On 18 real edges, a surge that filled the network to its last slot had 3 of 1,800 joins refused once.
+
+## Held slots
+
+For a while the tests tolerated those misses. The cause was the same in each: the last redirect was a guess like the others, and no guess from old figures can allocate the last slots.
+
+| Option | Verdict |
+|---|---|
+| Admit a join into the reserve on its last hop | Overruns `max_viewers`. |
+| Divide the free slots among the routers by a hash | With 900 routers and 3 slots, the routers that hold a join own none. |
+| One edge per zone allocates the last slots | A coordinator, and earlier hops still take its slots. |
+| The last edge joins on the viewer's behalf | The viewer would get its playlist from an edge that is not listed in it. |
+| The target holds a slot before the last redirect | **Chosen.** Only the target knows its room, and a refused hold costs no redirect. |
+
+The last hop therefore stays in the nearest zone, and waits for nothing. In the same simulation no join left a zone that had room, instead of 42 and 491. There were about
+30,000 calls for 1.23 million joins, and an edge got at most 990 requests a second, calls included.
+
+A new case offers exactly as many joins as there are slots. It had 3 and 6 refusals, of joins that had asked for a hold until their 3 s ended, while the reports
+still showed room on edges that had filled. Remembering a refusal for 1 s left 2 of the 6. Those joins still had redirects left, so a join now takes one when its time ends, and none is refused.

@@ -15,7 +15,7 @@ each reload reaches the same edge. The URL lists the edges that a request has pa
 | Two listed edges | A third in the same zone | A silent zone would cost two timeouts. |
 | A drain redirects to a third edge | To the backup, as before | A player that keeps the URL would have one edge twice. |
 | The zone that the player has just left comes last | First, as the nearest | A crash moves players within milliseconds, and is reported after 1 s. |
-| A return ends when the player repeats a request | Always redirect | A viewer with no path to its zone would be sent there for ever. |
+| A return ends when the player asks again | Always redirect | A viewer with no path to its zone would be sent there for ever. |
 | Steered players return by steering | By redirect | video.js keeps fetching segments from the old host. |
 
 ## A lost zone at full size
@@ -33,8 +33,40 @@ edges at 99% of their limit, and 115,830 sessions that arrive within 250 ms.
 
 In the first row, every session used its four redirects within the backup's zone, whose edges had all filled since their last report.
 
-## Not solved
+## Two timeouts after a return
 
-After a return by redirect, a player's other listed edge is in the zone that it plays from. If that zone hangs again, it needs two
-timeouts, which took 3.2 and 3.5 s in the promise check. Returning to the listed edge itself would extend that to the hang of one edge.
-More listed edges only move the problem to the last one, because players take them in a cycle.
+Six of twenty promise runs had a delay of 3.2 to 4.6 s when a zone hung. Two runs of four zone hangs each reproduced it three times, and never in the first
+hang. Each of the 50 late viewers that we traced had returned by redirect to a third edge of its zone. That edge timed out, and then its listed neighbour.
+Forwards had the same fault when the alternate's zone was the nearest, and a second move forgot which listed edge the player had selected.
+
+| Option | Verdict |
+|---|---|
+| More listed edges | Players take them in a cycle, so the last one has the same problem. |
+| Return by an error status, so that the player takes its other edge | Exact, but a healthy edge would refuse a watching viewer, and a player may still be penalizing the other edge. |
+| Return only by steering | Exact, but other players would occupy another zone's reserve for good. |
+| No return for browser scripts | Tried. The load generator has a browser's `User-Agent`, so none of its viewers without steering returned. |
+| One redirect, to the listed edge itself. A player that comes back stays | **Chosen.** |
+
+A player that keeps the target is then on a listed edge, and skips that host when it fails. The promise check's player already did, and the load generator now does.
+A player that forgets redirects is exposed for one reload. `failover_test.go` checks the invariant for random sequences of hangs and drains.
+The same four hangs then cost at most 1.74 s instead of 3.35 s. A forward still enters the alternate's zone if no other has room.
+
+## The last redirect
+
+Without backups in all zones, 7 of 115,830 sessions met a full edge on their last redirect. With [held slots](routing-joins.md#held-slots) none does, and the slowest move takes
+0.75 s instead of 1.32 s, because the last edge no longer waits for newer figures.
+
+## Steering a forwarded player
+
+The alternate serves the steering, and did not know that the other listed edge had forwarded the player. We rejected sending steering requests to the forwarding
+edge now and then, because that edge may hang meanwhile. Instead the forwarding edge calls the alternate when the target is reported down, which costs nothing until a failure.
+Default hls.js then left a hung third edge with a delay of 1.0 s, and default video.js with 2.0 s.
+
+That test showed that the documented Shaka snippet fetched segments from the full edge after a forward. Another showed that it never returned to its zone.
+It now follows both. Default Shaka was not tested after a forward.
+
+## A real partition
+
+SIGSTOP hid a fault. Behind a link that drops every packet, a zone keeps running, its sessions expire, and its last reports of the other zones
+show no deficit. After the link returned it admitted 117 waiting clients, and in another run 50 of its own 400 viewers could not return. An edge that was cut off now
+waits for new reports, as one that has started does, and admitted none.

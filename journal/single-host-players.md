@@ -25,6 +25,11 @@ ffmpeg repeats a failed playlist request once, at once. Its log shows the second
 we infer that the killed process's listener closed after its connections. mpv has the same code and won that race. A crash
 meets a request in progress only for the request's duration in each second, but a hang always does.
 
+The inference was right: Linux releases a killed process's sockets from the highest descriptor down. With 200 connections, a client that reconnected at once
+reached the dying listener in 35 of 40 trials, and in none if the listener had the highest descriptor. A fixed high number would enlarge the descriptor table to match,
+so the event loop keeps a duplicate just above its connections. ffmpeg then survived the hang with a pause of 1.9 s.
+The watchdog also moves default Shaka, with a delay of 4.3 s.
+
 ## Why a second URL
 
 Giving edges the same `url` already worked, but then `/join` cannot choose an edge and scripts lose steering between them.

@@ -23,8 +23,7 @@ const (
 // callEdge returns the status of edge's response to call, or 0 without a response.
 func (h *Handler) callEdge(edge routing.Edge, call string, now time.Time) int {
 	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
-	status, _ := h.prober.fetchStatus(edge.URL + edgeCallDirectory + token + "/" + call)
-	return status
+	return h.prober.fetchStatus(edge.URL + edgeCallDirectory + token + "/" + call)
 }
 
 // serveEdgeCall answers callEdge. path follows edgeCallDirectory.

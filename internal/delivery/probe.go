@@ -3,7 +3,6 @@ package delivery
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -39,7 +38,10 @@ type probe struct {
 
 // newProber returns a prober that stops when ctx ends.
 func newProber(ctx context.Context) *prober {
-	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}}
+	// Only the viewers need to trust an edge's issuer. A request holds no secret, and only the response's status is read.
+	unverified := &tls.Config{InsecureSkipVerify: true}
+	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, TLSClientConfig: unverified}}
+	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	context.AfterFunc(ctx, client.CloseIdleConnections)
 	return &prober{ctx: ctx, client: client, probes: map[string]*probe{}}
 }
@@ -60,7 +62,7 @@ func (p *prober) getResult(baseURL string) probe {
 
 func (p *prober) runProbe(baseURL string, state *probe) {
 	for {
-		isDown := !p.checkEdge(baseURL)
+		isDown := p.fetchStatus(baseURL+"/livez") != http.StatusOK
 		p.mu.Lock()
 		if isDown && !state.isDown {
 			p.changed.Notify()
@@ -82,23 +84,17 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 	}
 }
 
-func (p *prober) checkEdge(baseURL string) bool {
-	status, err := p.fetchStatus(baseURL + "/livez")
-	// An edge that presents a certificate is running, even if only its viewers trust the issuer.
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted || status == http.StatusOK
-}
-
-func (p *prober) fetchStatus(url string) (int, error) {
+// fetchStatus returns the status of the response to url, or 0 without one.
+func (p *prober) fetchStatus(url string) int {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0, err
+		return 0
 	}
 	response, err := p.client.Do(request)
 	if err != nil {
-		return 0, err
+		return 0
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
-	return response.StatusCode, nil
+	return response.StatusCode
 }

@@ -33,6 +33,8 @@ type pathState struct {
 	packetBytes int
 	// windowEndOffset is the value of writtenBytes up to which TCP can send without a further acknowledgement.
 	windowEndOffset int64
+	// needsProbe is set by a sample for which isLastPacketOverdue holds.
+	needsProbe bool
 	// isListed is set while the connection is in the loop's unacknowledged.
 	isListed bool
 }
@@ -102,7 +104,9 @@ func (l *eventLoop) samplePaths() {
 		}
 		c := listed.connection
 		if c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes {
-			c.samplePath()
+			if c.samplePath(); c.path.needsProbe {
+				c.requestTurn()
+			}
 		}
 		c.path.isListed = c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes
 		return !c.path.isListed
@@ -152,6 +156,13 @@ func (c *connection) samplePath() {
 		c.reportDelivery(path.deliveries[0], acknowledgedAt, true)
 		path.deliveries = slices.Delete(path.deliveries, 0, 1)
 	}
+	path.needsProbe = len(path.deliveries) > 0 && path.MinRoundTripTime >= nearbyRoundTripTime && isLastPacketOverdue(&info)
+}
+
+// isLastPacketOverdue reports whether a single packet is unacknowledged after 1.25 round trips. Linux takes that for a delayed
+// acknowledgement and waits 200 ms more. The acknowledgement of any further packet reveals a loss at once.
+func isLastPacketOverdue(info *unix.TCPInfo) bool {
+	return info.Unacked == 1 && info.Notsent_bytes == 0 && time.Duration(info.Last_data_sent)*time.Millisecond > time.Duration(info.Rtt)*time.Microsecond*5/4
 }
 
 // endDeliveries reports every remaining response before the socket closes.

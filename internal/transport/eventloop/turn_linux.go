@@ -86,6 +86,10 @@ func (c *connection) advance() error {
 			return err
 		}
 	}
+	if c.path.needsProbe {
+		c.path.needsProbe = false
+		c.protocol.SendProbe()
+	}
 	for round := 0; round == 0 || round < roundsPerTurn && c.canReceive(); round++ {
 		if err := c.receiveMessages(); err == io.EOF {
 			return c.startClosing()

@@ -22,6 +22,8 @@ type Protocol interface {
 	Send(e *Exchange, maxBodyBytes int)
 	// Abort ends e early. It returns false if only a reset of the connection can do that.
 	Abort(e *Exchange) bool
+	// SendProbe writes a few bytes that mean nothing to the client, if the protocol has any.
+	SendProbe()
 	// Drain ends the protocol after the exchanges in progress.
 	Drain()
 	// IsFinished reports whether the connection is to be closed after its output.

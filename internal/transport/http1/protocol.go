@@ -99,6 +99,9 @@ func encodeHeader(response *transport.Response) []byte {
 // Abort returns false, because HTTP/1.1 cannot end one exchange early.
 func (p *Protocol) Abort(*exchange.Exchange) bool { return false }
 
+// SendProbe does nothing, because nothing may follow a response.
+func (p *Protocol) SendProbe() {}
+
 // Drain makes the exchange in progress the last one.
 func (p *Protocol) Drain() { p.isDraining = true }
 

@@ -72,6 +72,9 @@ func (p *Protocol) Abort(e *exchange.Exchange) bool {
 	return true
 }
 
+// SendProbe sends PING.
+func (p *Protocol) SendProbe() { p.appendFrame(http2.FramePing, 0, 0, make([]byte, 8)) }
+
 // Drain sends GOAWAY.
 func (p *Protocol) Drain() { p.appendGoAway(http2.ErrCodeNo) }
 

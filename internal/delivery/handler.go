@@ -101,11 +101,10 @@ type Handler struct {
 
 	// errorLimiter bounds the rate of errors that are answered without delay, and floodLimiter with a short one.
 	errorLimiter, floodLimiter *rate.Limiter
-	// retryLimiter bounds the rate of refused joins that are invited to retry soon.
-	retryLimiter *rate.Limiter
-	isDraining   atomic.Bool
-	drain        drainState
-	steered      steeredSessions
+	retries                    retrySchedule
+	isDraining                 atomic.Bool
+	drain                      drainState
+	steered                    steeredSessions
 	// incompleteSince maps a *cache.Stream to the time at which a join first found a rendition missing.
 	incompleteSince sync.Map
 }
@@ -117,7 +116,6 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 		router:       routing.NewRouter(rand.Uint64()),
 		prober:       newProber(ctx),
 		responses:    newFixedResponses(),
-		retryLimiter: rate.NewLimiter(shortRetryRate, shortRetryBurst),
 		floodLimiter: rate.NewLimiter(floodErrorRate, floodErrorBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}

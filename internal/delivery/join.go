@@ -110,8 +110,12 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 
 func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {
 	h.metrics.refusedJoinCount.Add(1)
-	if h.controller.GetStatus().HasHandshakeQueue || !h.retryLimiter.AllowN(now, 1) {
-		cause = reasonCrowded
+	minSeconds := 0
+	if h.controller.GetStatus().HasHandshakeQueue {
+		minSeconds = minCrowdedSeconds
+	}
+	if seconds := h.retries.reserveRetry(now, h.controller.GetRetryRate(), minSeconds); seconds >= minCrowdedSeconds {
+		return h.refuseWith(request, reasonCrowded, h.responses.errors[reasonCrowded][seconds-minCrowdedSeconds], now)
 	}
 	return h.refuse(request, cause, now)
 }

@@ -98,7 +98,7 @@ func (s *Shaper) PlanWrite(now time.Time, bodyBytes int, bufferedTime time.Durat
 			rate = min(rate, s.line.chooseRate(bodyBytes, socket.HasInterfaceQueue))
 		} else if socket.QueueingDelay > burstDuration && !socket.HasInterfaceQueue {
 			rate = min(rate, lineRate*3/2) // The slow start is filling the line's buffer.
-		} else if socket.AcknowledgedBytes >= max(int64(bodyBytes), slowStartBytes/4) {
+		} else if socket.AcknowledgedBytes >= max(int64(bodyBytes), slowStartBytes/8) {
 			// The viewer plays with one segment of buffer, which an overflow and a retransmission timeout would use up.
 			rate = min(rate, max(lineRate*3/2, s.line.chooseRate(bodyBytes, socket.HasInterfaceQueue)))
 		}

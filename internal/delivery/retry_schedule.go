@@ -1,0 +1,29 @@
+package delivery
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// These bound the Retry-After of reasonCrowded.
+const minCrowdedSeconds, maxCrowdedSeconds = 10, 180
+
+// retrySchedule gives each refused join its own time to retry, so that the retries do not exceed the CPU that viewers leave.
+type retrySchedule struct {
+	mu sync.Mutex
+	// nextAt is the earliest time that no join has reserved.
+	nextAt time.Time
+}
+
+// reserveRetry returns the seconds from now to the next free time, at retriesPerSecond, but at least minSeconds.
+func (s *retrySchedule) reserveRetry(now time.Time, retriesPerSecond float64, minSeconds int) (seconds int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delay := max(s.nextAt.Sub(now), time.Duration(minSeconds)*time.Second)
+	if delay > maxCrowdedSeconds*time.Second {
+		return maxCrowdedSeconds - rand.IntN(maxCrowdedSeconds*2/3)
+	}
+	s.nextAt = now.Add(delay + time.Duration(float64(time.Second)/retriesPerSecond) + 1)
+	return int(delay / time.Second)
+}

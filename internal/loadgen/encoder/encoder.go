@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -53,6 +54,8 @@ type Options struct {
 	OnUpload func(info SegmentInfo, body []byte)
 	// Logger receives failed uploads. Nil discards them.
 	Logger *slog.Logger
+	// DialContext, if not nil, replaces TCP.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Stats counts uploaded files.
@@ -91,6 +94,7 @@ func Start(options Options) (*Encoder, error) {
 	options.Renditions = options.resolveRenditions()
 	transport := &http.Transport{
 		TLSClientConfig:     options.TLS,
+		DialContext:         options.DialContext,
 		MaxIdleConnsPerHost: len(options.Streams) * len(options.Renditions),
 	}
 	timeout := max(5*time.Second, 2*options.SegmentDuration)

@@ -35,6 +35,8 @@ type Options struct {
 	BitsPerSecond int
 	// SourceAddress, if not nil, is the local address of every connection.
 	SourceAddress net.Addr
+	// DialContext, if not nil, replaces TCP.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Headers, if not nil, is shared with other clients.
 	Headers *HeaderCache
 }

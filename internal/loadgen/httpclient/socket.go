@@ -36,7 +36,7 @@ type stream interface {
 // optional read rate limit.
 type socket struct {
 	net.Conn
-	raw           syscall.RawConn
+	raw           syscall.RawConn // nil unless Conn is a TCP socket
 	stopWatching  func() bool
 	bitsPerSecond int
 	idleTimeout   time.Duration
@@ -51,23 +51,26 @@ type socket struct {
 }
 
 func dialSocket(ctx context.Context, address string, timeout time.Duration, options Options) (*socket, error) {
-	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	dial := options.DialContext
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}).DialContext
+	}
+	connection, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	tcp := connection.(*net.TCPConn)
-	raw, err := tcp.SyscallConn()
-	if err == nil && options.BitsPerSecond > 0 {
-		err = tcp.SetReadBuffer(4 * limitedReadSize)
+	s := &socket{Conn: connection, bitsPerSecond: options.BitsPerSecond}
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		if s.raw, err = tcp.SyscallConn(); err == nil && options.BitsPerSecond > 0 {
+			err = tcp.SetReadBuffer(4 * limitedReadSize)
+		}
 	}
 	if err != nil {
-		tcp.Close()
+		connection.Close()
 		return nil, err
 	}
-	s := &socket{Conn: tcp, raw: raw, bitsPerSecond: options.BitsPerSecond}
 	s.readCallback = s.readAvailable
-	s.stopWatching = context.AfterFunc(ctx, func() { tcp.Close() })
+	s.stopWatching = context.AfterFunc(ctx, func() { connection.Close() })
 	return s, nil
 }
 
@@ -111,7 +114,7 @@ func (s *socket) readUntil(deadline time.Time) error {
 			}
 			s.timerDeadline = deadline
 		}
-		err := s.raw.Read(s.readCallback)
+		err := s.readOnce()
 		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || s.timerDeadline.Equal(deadline) {
 			return err
 		}
@@ -119,17 +122,33 @@ func (s *socket) readUntil(deadline time.Time) error {
 	}
 }
 
-// readAvailable appends one read of descriptor to s.unread. It returns false, holding no
-// empty buffer, if the goroutine must wait for the socket to become readable.
-func (s *socket) readAvailable(descriptor uintptr) bool {
+// readOnce waits for bytes and appends them to s.unread.
+func (s *socket) readOnce() error {
+	if s.raw != nil {
+		return s.raw.Read(s.readCallback)
+	}
+	byteCount, err := s.Conn.Read(s.prepareBuffer())
+	s.unread = s.buffer[:len(s.unread)+byteCount]
+	return err
+}
+
+// prepareBuffer moves s.unread to the start of s.buffer, and returns the space for the next read.
+func (s *socket) prepareBuffer() []byte {
 	if s.buffer == nil {
 		s.buffer = readBuffers.Get().(*[readBufferSize]byte)
 	}
 	s.unread = append(s.buffer[:0], s.unread...)
 	buffer := s.buffer[len(s.unread):]
 	if s.bitsPerSecond > 0 {
-		buffer = buffer[:limitedReadSize]
+		return buffer[:limitedReadSize]
 	}
+	return buffer
+}
+
+// readAvailable appends one read of descriptor to s.unread. It returns false, holding no
+// empty buffer, if the goroutine must wait for the socket to become readable.
+func (s *socket) readAvailable(descriptor uintptr) bool {
+	buffer := s.prepareBuffer()
 	byteCount, err := syscall.Read(int(descriptor), buffer)
 	for err == syscall.EINTR {
 		byteCount, err = syscall.Read(int(descriptor), buffer)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
@@ -15,23 +16,31 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/memorynetwork"
 )
 
 func TestUnequalRenditionsPlayUntilTheAudioIsLate(t *testing.T) {
+	synctest.Test(t, playUnequalRenditions)
+}
+
+func playUnequalRenditions(t *testing.T) {
+	t.Cleanup(func() { time.Sleep(time.Second) }) // Lets the connections' goroutines end.
+	var network memorynetwork.Network
 	origin := memoryorigin.New(time.Second)
 	durations := map[string]time.Duration{"low": 1000 * time.Millisecond, "high": 830 * time.Millisecond, "audio": 1300 * time.Millisecond}
 	origin.RenditionDurations = durations
 	var audioDelay atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := &httptest.Server{Listener: network.Listen(), Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/audio/") && strings.HasSuffix(request.URL.Path, ".ts") {
 			time.Sleep(time.Duration(audioDelay.Swap(0)))
 		}
 		origin.ServeHTTP(writer, request)
-	}))
+	})}}
+	server.Start()
 	t.Cleanup(server.Close)
 	var sizes sync.Map
 	options := encoder.Options{
-		URL: server.URL + "/ingest", Streams: []string{"final"}, InitialSegments: 10, BitrateFraction: 0.4,
+		URL: server.URL + "/ingest", Streams: []string{"final"}, InitialSegments: 10, BitrateFraction: 0.4, DialContext: network.DialContext,
 		OnUpload: func(info encoder.SegmentInfo, body []byte) { sizes.Store(fmt.Sprint(info.Rendition, len(body)), true) },
 	}
 	for index, name := range []string{"audio", "low", "high"} {
@@ -44,7 +53,10 @@ func TestUnequalRenditionsPlayUntilTheAudioIsLate(t *testing.T) {
 		}
 		return nil
 	})
-	load := StartPlaying(t, time.Minute, viewer.Options{URLs: []string{server.URL + "/live/final/master.m3u8"}, Viewers: 20, JoinRate: 20, SwitchInterval: 500 * time.Millisecond})
+	load := StartPlaying(t, time.Minute, viewer.Options{
+		URLs: []string{server.URL + "/live/final/master.m3u8"}, Viewers: 20, JoinRate: 20, SwitchInterval: 500 * time.Millisecond,
+		DialContext: network.DialContext,
+	})
 	waitForProgress := func(condition func(report.Progress) bool) (progress report.Progress) {
 		testutil.WaitUntil(t, time.Minute, func() error {
 			if progress = load.Progress(); !condition(progress) {

@@ -100,49 +100,55 @@ func TestPlantedFaultBreaksItsPromise(t *testing.T) {
 		}},
 	} {
 		t.Run(fault.name, func(t *testing.T) {
-			f := startFixture(t)
-			load := f.startLoad(f.startServer(fault.handler(f)), Options{MaxDelay: 2 * time.Second})
-			result := f.stopWhen(load, func(progress report.Progress) bool {
-				return strings.Contains(fmt.Sprint(progress.Messages), fault.message) && progress.Violations > 0
+			runInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t)
+				load := f.startLoad(f.startServer(fault.handler(f)), Options{MaxDelay: 2 * time.Second})
+				result := f.stopWhen(load, func(progress report.Progress) bool {
+					return strings.Contains(fmt.Sprint(progress.Messages), fault.message) && progress.Violations > 0
+				})
+				if err := result.Err(); err == nil || !strings.Contains(err.Error(), string(fault.promise)) || !strings.Contains(fmt.Sprint(result.Violations[fault.promise].Examples), fault.message) {
+					t.Errorf("expected an error that names %s, got %v", fault.promise, err)
+				}
 			})
-			if err := result.Err(); err == nil || !strings.Contains(err.Error(), string(fault.promise)) || !strings.Contains(fmt.Sprint(result.Violations[fault.promise].Examples), fault.message) {
-				t.Errorf("expected an error that names %s, got %v", fault.promise, err)
-			}
 		})
 	}
 }
 
 func TestSegmentThatNeverArrivesHasInfiniteDelay(t *testing.T) {
-	f := startFixture(t)
-	var failed atomic.Bool
-	server := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
-		if failed.Load() && isSegmentRequest(request) {
-			panic(http.ErrAbortHandler)
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		var failed atomic.Bool
+		server := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if failed.Load() && isSegmentRequest(request) {
+				panic(http.ErrAbortHandler)
+			}
+			f.origin.ServeHTTP(writer, request)
+		})
+		load := f.startLoad(server, Options{MaxDelay: time.Second})
+		waitUntil(t, "40 segments", func() bool { return load.Progress().Segments >= 40 })
+		failed.Store(true)
+		result := f.stopWhen(load, func(p report.Progress) bool { return p.Errors >= 20 })
+		if result.Delay.InfiniteCount() < 10 || result.Delay.Quantile(0.99) != report.Infinite || result.Violations[report.BoundedDelay].Count == 0 {
+			t.Errorf("expected an infinite delay for each viewer, got:\n%v", result)
 		}
-		f.origin.ServeHTTP(writer, request)
 	})
-	load := f.startLoad(server, Options{MaxDelay: time.Second})
-	waitUntil(t, "40 segments", func() bool { return load.Progress().Segments >= 40 })
-	failed.Store(true)
-	result := f.stopWhen(load, func(p report.Progress) bool { return p.Errors >= 20 })
-	if result.Delay.InfiniteCount() < 10 || result.Delay.Quantile(0.99) != report.Infinite || result.Violations[report.BoundedDelay].Count == 0 {
-		t.Errorf("expected an infinite delay for each viewer, got:\n%v", result)
-	}
 }
 
 func TestInterruptedResponseIsAnErrorAndNotWrongBytes(t *testing.T) {
-	f := startFixture(t)
-	var count atomic.Int64
-	server := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
-		if isSegmentRequest(request) && count.Add(1) == 1 {
-			body := f.fetchFromOrigin(request, request.URL.Path).Body.Bytes()
-			writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
-			writer.Write(body[:len(body)/2])
-			return
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		var count atomic.Int64
+		server := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if isSegmentRequest(request) && count.Add(1) == 1 {
+				body := f.fetchFromOrigin(request, request.URL.Path).Body.Bytes()
+				writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
+				writer.Write(body[:len(body)/2])
+				return
+			}
+			f.origin.ServeHTTP(writer, request)
+		})
+		if result := f.stopWhen(f.startLoad(server, Options{}), hasSegments(50)); result.Err() != nil || result.Errors != 1 {
+			t.Errorf("expected one error and no violation, got:\n%v", result)
 		}
-		f.origin.ServeHTTP(writer, request)
 	})
-	if result := f.stopWhen(f.startLoad(server, Options{}), hasSegments(50)); result.Err() != nil || result.Errors != 1 {
-		t.Errorf("expected one error and no violation, got:\n%v", result)
-	}
 }

@@ -9,35 +9,46 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/memoryorigin"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
+	"github.com/segrelay/segrelay/internal/testutil/memorynetwork"
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const (
 	testSegmentDuration = 500 * time.Millisecond
 	testJoinPath        = "/live/final/master.m3u8"
+	// shutdownDuration lets the connections' goroutines end. The virtual clock stops with the test.
+	shutdownDuration = 2 * time.Second
 )
 
 // fixture is an origin that a synthetic encoder feeds with the streams "final" and "other".
 type fixture struct {
 	t       *testing.T
+	network memorynetwork.Network
 	origin  *memoryorigin.Origin
 	encoder *encoder.Encoder
+}
+
+// runInVirtualTime runs test on the clock of package synctest, so that a busy machine causes no stall.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
 }
 
 func startFixture(t *testing.T) *fixture { return startFixtureWithParts(t, 0) }
 
 func startFixtureWithParts(t *testing.T, partDuration time.Duration) *fixture {
-	t.Parallel()
 	f := &fixture{t: t, origin: memoryorigin.New(testSegmentDuration)}
+	t.Cleanup(func() { time.Sleep(shutdownDuration) })
 	f.origin.PartsPerSegment = encoder.Options{SegmentDuration: testSegmentDuration, PartDuration: partDuration}.CountPartsPerSegment()
 	var err error
 	f.encoder, err = encoder.Start(encoder.Options{
-		URL: f.startServer(f.origin.ServeHTTP).URL + "/ingest", Streams: []string{"final", "other"},
+		URL: f.startServer(f.origin.ServeHTTP).URL + "/ingest", Streams: []string{"final", "other"}, DialContext: f.network.DialContext,
 		SegmentDuration: testSegmentDuration, PartDuration: partDuration, BitrateScale: 0.5, SizeVariation: 0.3, InitialSegments: 8,
 	})
 	if err != nil {
@@ -48,9 +59,16 @@ func startFixtureWithParts(t *testing.T, partDuration time.Duration) *fixture {
 	return f
 }
 
-func (f *fixture) startServer(handler http.HandlerFunc) *httptest.Server {
-	server := httptest.NewServer(handler)
+// newServer returns a server on f.network that is not started.
+func (f *fixture) newServer(handler http.HandlerFunc) *httptest.Server {
+	server := &httptest.Server{Listener: f.network.Listen(), Config: &http.Server{Handler: handler}}
 	f.t.Cleanup(server.Close)
+	return server
+}
+
+func (f *fixture) startServer(handler http.HandlerFunc) *httptest.Server {
+	server := f.newServer(handler)
+	server.Start()
 	return server
 }
 
@@ -87,6 +105,7 @@ func (f *fixture) startLoad(server *httptest.Server, options Options) *Load {
 		options.Viewers = 10
 	}
 	options.TLS, options.KeepSessions = &tls.Config{InsecureSkipVerify: true}, options.Handoff == nil
+	options.DialContext = f.network.DialContext
 	load, err := Start(options)
 	if err != nil {
 		f.t.Fatal(err)

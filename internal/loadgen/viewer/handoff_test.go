@@ -38,67 +38,69 @@ func TestHandoffKeepsTheBufferAcrossClocks(t *testing.T) {
 // The viewers ask the backup, are redirected to the primary, and return to the backup when the primary fails.
 func TestViewersContinueInTheLoadOfTheirServer(t *testing.T) {
 	const viewerCount = 4
-	f := startFixtureWithParts(t, testSegmentDuration/2)
-	var primaryURL atomic.Pointer[string]
-	var hasFailed atomic.Bool
-	backup := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == testJoinPath {
-			http.Redirect(writer, request, *primaryURL.Load()+request.RequestURI, http.StatusFound)
-			return
-		}
-		f.origin.ServeHTTP(writer, request)
-	})
-	listBackup := f.editBodies("master.m3u8", func(_ *http.Request, body []byte) []byte {
-		variants := body[bytes.Index(body, []byte("#EXT-X-STREAM-INF")):]
-		return append(body, regexp.MustCompile(`(?m)^[^#\n]`).ReplaceAll(variants, []byte(backup.URL+"/live/final/$0"))...)
-	})
-	primary := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
-		if hasFailed.Load() {
-			panic(http.ErrAbortHandler)
-		}
-		listBackup(writer, request)
-	})
-	primaryURL.Store(&primary.URL)
-
-	getHost := func(server *httptest.Server) string { return server.Listener.Addr().String() }
-	arrivals := map[string]chan []byte{getHost(primary): make(chan []byte, 100), getHost(backup): make(chan []byte, 100)}
-	startLoad := func(server *httptest.Server) (*Load, func()) {
-		forwarded, done := make(chan []byte), make(chan struct{})
-		go func() {
-			defer close(forwarded)
-			for {
-				select {
-				case state := <-arrivals[getHost(server)]:
-					forwarded <- state
-				case <-done:
-					return
-				case <-t.Context().Done():
-					return
-				}
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testSegmentDuration/2)
+		var primaryURL atomic.Pointer[string]
+		var hasFailed atomic.Bool
+		backup := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == testJoinPath {
+				http.Redirect(writer, request, *primaryURL.Load()+request.RequestURI, http.StatusFound)
+				return
 			}
-		}()
-		return f.startLoad(server, Options{Viewers: viewerCount, LowLatencyFraction: 0.5, SeparateDisplaced: true, Handoff: &Handoff{
-			IsLocal: func(host string) bool { return host == getHost(server) }, Arrivals: forwarded,
-			Send: func(host string, state []byte) {
-				if hasFailed.Load() {
-					time.Sleep(5 * testSegmentDuration) // Longer than any viewer's buffer.
+			f.origin.ServeHTTP(writer, request)
+		})
+		listBackup := f.editBodies("master.m3u8", func(_ *http.Request, body []byte) []byte {
+			variants := body[bytes.Index(body, []byte("#EXT-X-STREAM-INF")):]
+			return append(body, regexp.MustCompile(`(?m)^[^#\n]`).ReplaceAll(variants, []byte(backup.URL+"/live/final/$0"))...)
+		})
+		primary := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if hasFailed.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			listBackup(writer, request)
+		})
+		primaryURL.Store(&primary.URL)
+
+		getHost := func(server *httptest.Server) string { return server.Listener.Addr().String() }
+		arrivals := map[string]chan []byte{getHost(primary): make(chan []byte, 100), getHost(backup): make(chan []byte, 100)}
+		startLoad := func(server *httptest.Server) (*Load, func()) {
+			forwarded, done := make(chan []byte), make(chan struct{})
+			go func() {
+				defer close(forwarded)
+				for {
+					select {
+					case state := <-arrivals[getHost(server)]:
+						forwarded <- state
+					case <-done:
+						return
+					case <-t.Context().Done():
+						return
+					}
 				}
-				arrivals[host] <- state
-			},
-		}}), func() { close(done) }
-	}
-	atPrimary, closePrimary := startLoad(primary)
-	atBackup, closeBackup := startLoad(backup)
-	waitUntil(t, "all viewers to start", func() bool { return atPrimary.Progress().Joins+atBackup.Progress().Joins == 2*viewerCount })
-	hasFailed.Store(true)
-	waitUntil(t, "a stall that began in the other load", func() bool { return atBackup.displacedRecorder.GetProgress().Stalls > 0 })
-	closePrimary()
-	closeBackup()
-	first, second := atPrimary.Stop(), atBackup.Stop()
-	if first.HandoffDelay.Count() < viewerCount || second.Displaced.Edges[getHost(primary)].Bytes == 0 {
-		t.Errorf("expected %d joins to move, and displaced viewers under their failed edge:\n%v\n%v", viewerCount, first, second.Displaced)
-	}
-	if findings := second.Displaced.Violations; findings[report.RightBytes].Count+findings[report.IncreasingNumbers].Count > 0 {
-		t.Errorf("expected the viewers to continue at their positions:\n%v", second.Displaced)
-	}
+			}()
+			return f.startLoad(server, Options{Viewers: viewerCount, LowLatencyFraction: 0.5, SeparateDisplaced: true, Handoff: &Handoff{
+				IsLocal: func(host string) bool { return host == getHost(server) }, Arrivals: forwarded,
+				Send: func(host string, state []byte) {
+					if hasFailed.Load() {
+						time.Sleep(5 * testSegmentDuration) // Longer than any viewer's buffer.
+					}
+					arrivals[host] <- state
+				},
+			}}), func() { close(done) }
+		}
+		atPrimary, closePrimary := startLoad(primary)
+		atBackup, closeBackup := startLoad(backup)
+		waitUntil(t, "all viewers to start", func() bool { return atPrimary.Progress().Joins+atBackup.Progress().Joins == 2*viewerCount })
+		hasFailed.Store(true)
+		waitUntil(t, "a stall that began in the other load", func() bool { return atBackup.displacedRecorder.GetProgress().Stalls > 0 })
+		closePrimary()
+		closeBackup()
+		first, second := atPrimary.Stop(), atBackup.Stop()
+		if first.HandoffDelay.Count() < viewerCount || second.Displaced.Edges[getHost(primary)].Bytes == 0 {
+			t.Errorf("expected %d joins to move, and displaced viewers under their failed edge:\n%v\n%v", viewerCount, first, second.Displaced)
+		}
+		if findings := second.Displaced.Violations; findings[report.RightBytes].Count+findings[report.IncreasingNumbers].Count > 0 {
+			t.Errorf("expected the viewers to continue at their positions:\n%v", second.Displaced)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -75,6 +76,8 @@ type Options struct {
 	// address number N, modulo its size. FirstIndex is the number of the first viewer.
 	SourceAddresses netip.Prefix
 	FirstIndex      int
+	// DialContext, if not nil, replaces TCP.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// TLS configures https URLs. Nil uses the system's root certificates.
 	TLS *tls.Config
 	// HTTP2 requires HTTP/2, and therefore https URLs.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"path"
 	"strings"
 	"sync"
@@ -18,50 +17,55 @@ import (
 const testPartDuration = testSegmentDuration / 2
 
 func TestViewersOfPartsAndOfSegmentsAreReportedSeparately(t *testing.T) {
-	f := startFixtureWithParts(t, testPartDuration)
-	var partRequestCount atomic.Int64
-	load := f.startLoad(f.startServer(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.Contains(request.URL.Path, "/part") {
-			partRequestCount.Add(1)
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testPartDuration)
+		var partRequestCount atomic.Int64
+		load := f.startLoad(f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(request.URL.Path, "/part") {
+				partRequestCount.Add(1)
+			}
+			f.origin.ServeHTTP(writer, request)
+		}), Options{PollingFraction: 0.5, SwitchInterval: time.Second})
+		result := f.stopWhen(load, func(progress report.Progress) bool { return progress.Parts >= 80 && progress.Switches >= 5 })
+		if result.Err() != nil || result.Errors > 0 || result.PartJoins == 0 || result.PartJoins == result.Joins || result.Delay.Count() == 0 {
+			t.Fatalf("expected a clean run with both kinds of viewer, got:\n%v", result)
 		}
-		f.origin.ServeHTTP(writer, request)
-	}), Options{PollingFraction: 0.5, SwitchInterval: time.Second})
-	result := f.stopWhen(load, func(progress report.Progress) bool { return progress.Parts >= 80 && progress.Switches >= 5 })
-	if result.Err() != nil || result.Errors > 0 || result.PartJoins == 0 || result.PartJoins == result.Joins || result.Delay.Count() == 0 {
-		t.Fatalf("expected a clean run with both kinds of viewer, got:\n%v", result)
-	}
-	if expected := result.Parts - 3*result.PartJoins; result.PartDelay.Count() > expected || result.PartDelay.Count() < expected-result.PartJoins || partRequestCount.Load() > result.Parts+result.PartJoins {
-		t.Errorf("expected %d delays, less one pending part per viewer, and one request per part, got %d requests and:\n%v", expected, partRequestCount.Load(), result)
-	}
+		if expected := result.Parts - 3*result.PartJoins; result.PartDelay.Count() > expected || result.PartDelay.Count() < expected-result.PartJoins || partRequestCount.Load() > result.Parts+result.PartJoins {
+			t.Errorf("expected %d delays, less one pending part per viewer, and one request per part, got %d requests and:\n%v", expected, partRequestCount.Load(), result)
+		}
+	})
 }
 
 func TestReloadAccompaniesTheHintOverHTTP2(t *testing.T) {
-	f := startFixtureWithParts(t, testPartDuration)
-	var openCount, overlapCount, requestCount atomic.Int64
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		defer openCount.Add(-1)
-		if requestCount.Add(1); openCount.Add(1) > 1 {
-			overlapCount.Add(1)
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testPartDuration)
+		var openCount, overlapCount, requestCount atomic.Int64
+		server := f.newServer(func(writer http.ResponseWriter, request *http.Request) {
+			defer openCount.Add(-1)
+			if requestCount.Add(1); openCount.Add(1) > 1 {
+				overlapCount.Add(1)
+			}
+			f.origin.ServeHTTP(writer, request)
+		})
+		server.EnableHTTP2 = true
+		server.StartTLS()
+		result := f.stopWhen(f.startLoad(server, Options{Viewers: 1, HTTP2: true}), hasSegments(7))
+		if result.Err() != nil || result.Errors > 0 || overlapCount.Load() == 0 || requestCount.Load() > 2*result.Parts+2 {
+			t.Errorf("expected two concurrent requests per part, got %d with %d overlaps:\n%v", requestCount.Load(), overlapCount.Load(), result)
 		}
-		f.origin.ServeHTTP(writer, request)
-	}))
-	server.EnableHTTP2 = true
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	result := f.stopWhen(f.startLoad(server, Options{Viewers: 1, HTTP2: true}), hasSegments(7))
-	if result.Err() != nil || result.Errors > 0 || overlapCount.Load() == 0 || requestCount.Load() > 2*result.Parts+2 {
-		t.Errorf("expected two concurrent requests per part, got %d with %d overlaps:\n%v", requestCount.Load(), overlapCount.Load(), result)
-	}
+	})
 }
 
 func TestWithdrawnHintIsNoError(t *testing.T) {
-	f := startFixtureWithParts(t, testPartDuration)
-	load := f.startLoad(f.startServer(f.editBodies("index.m3u8", func(_ *http.Request, body []byte) []byte {
-		return bytes.Replace(body, []byte(`TYPE=PART,URI="`), []byte(`TYPE=PART,URI="withdrawn-`), 1)
-	})), Options{})
-	if result := f.stopWhen(load, hasSegments(50)); result.Err() != nil || result.Errors > 0 {
-		t.Fatalf("expected a clean run, got:\n%v", result)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testPartDuration)
+		load := f.startLoad(f.startServer(f.editBodies("index.m3u8", func(_ *http.Request, body []byte) []byte {
+			return bytes.Replace(body, []byte(`TYPE=PART,URI="`), []byte(`TYPE=PART,URI="withdrawn-`), 1)
+		})), Options{})
+		if result := f.stopWhen(load, hasSegments(50)); result.Err() != nil || result.Errors > 0 {
+			t.Fatalf("expected a clean run, got:\n%v", result)
+		}
+	})
 }
 
 func TestPlantedPartFaultsAreDetected(t *testing.T) {
@@ -81,21 +85,23 @@ func TestPlantedPartFaultsAreDetected(t *testing.T) {
 			})
 		}},
 		"pause longer than PART-HOLD-BACK": {report.RefusesJoinsOnly, func(f *fixture) http.HandlerFunc {
-			pause, startTime := sync.OnceFunc(func() { time.Sleep(4 * testPartDuration) }), time.Now()
+			getPauseEnd, startTime := sync.OnceValue(func() time.Time { return time.Now().Add(4 * testPartDuration) }), time.Now()
 			return f.editBodies(".ts", func(request *http.Request, body []byte) []byte {
 				if time.Since(startTime) > time.Second && strings.HasPrefix(path.Base(request.URL.Path), "part") {
-					pause()
+					time.Sleep(time.Until(getPauseEnd()))
 				}
 				return body
 			})
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixtureWithParts(t, testPartDuration)
-			result := f.stopWhen(f.startLoad(f.startServer(planted.newHandler(f)), Options{}), func(progress report.Progress) bool { return progress.Violations > 0 })
-			if result.Violations[planted.promise].Count == 0 {
-				t.Errorf("expected a violation of %s, got:\n%v", planted.promise, result)
-			}
+			runInVirtualTime(t, func(t *testing.T) {
+				f := startFixtureWithParts(t, testPartDuration)
+				result := f.stopWhen(f.startLoad(f.startServer(planted.newHandler(f)), Options{}), func(progress report.Progress) bool { return progress.Violations > 0 })
+				if result.Violations[planted.promise].Count == 0 {
+					t.Errorf("expected a violation of %s, got:\n%v", planted.promise, result)
+				}
+			})
 		})
 	}
 }

@@ -88,7 +88,8 @@ func (v *viewer) runSession() (isLastSession bool) {
 	defer abort()
 	v.ctx = ctx
 	clientOptions := httpclient.Options{
-		TLS: v.options.TLS, HTTP2: v.options.HTTP2, Gzip: !v.options.DisableGzip, Headers: &v.load.headers,
+		DialContext: v.options.DialContext,
+		TLS:         v.options.TLS, HTTP2: v.options.HTTP2, Gzip: !v.options.DisableGzip, Headers: &v.load.headers,
 		DisableKeepAlive: v.options.DisableKeepAlive, SourceAddress: v.options.getSourceAddress(v.profile.index),
 	}
 	if v.profile.slow {

@@ -111,7 +111,7 @@ func TestFFmpegPushesOverTLSWhileCredentialsRotate(t *testing.T) {
 		setTokens(settings, "old-secret", "new-secret")
 	})
 	watcher.waitForSegments(0, 4)
-	encoder.stop(syscall.SIGTERM)
+	encoder.Stop(syscall.SIGTERM)
 
 	startFFmpegWithEnvironment(t, environment, arguments, strings.Replace(ingestURL, "://", "://encoder:new-secret@", 1)+"/main.m3u8")
 	reloadUntil("old-secret", http.StatusForbidden, func(settings *config.Cluster) { setTokens(settings, "new-secret") })

@@ -3,7 +3,6 @@ package ingest
 import (
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -50,15 +49,15 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 	}
 	for _, node := range small.cluster.ListNodes(config.TierOrigin) {
 		testutil.WaitUntil(t, waitTimeout, func() error {
-			uris, err := fetchURIs(node.GetJoinURL(streamName))
+			uris, err := viewerClient.FetchURIs(node.GetJoinURL(streamName))
 			if err == nil {
-				uris, err = fetchURIs(uris[0])
+				uris, err = viewerClient.FetchURIs(uris[0])
 			}
 			if len(uris) != 30 {
 				return fmt.Errorf("%s: expected 30 listed segments, got %d: %v", node.Name, len(uris), err)
 			}
 			for index, uri := range uris {
-				if body, err := fetchBody(uri); !strings.HasPrefix(string(body), fmt.Sprint(40+index, "x")) {
+				if body, err := viewerClient.FetchBody(uri); !strings.HasPrefix(string(body), fmt.Sprint(40+index, "x")) {
 					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", uri, 40+index, body, err)
 				}
 			}
@@ -66,16 +65,4 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 		})
 		cluster.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual <= float64(8*config.MiB) })
 	}
-}
-
-// fetchURIs returns the absolute URIs of a playlist's entries.
-func fetchURIs(playlistURL string) (uris []string, err error) {
-	body, err := fetchBody(playlistURL)
-	base, _ := url.Parse(playlistURL)
-	for line := range strings.Lines(string(body)) {
-		if resolved, err := base.Parse(strings.TrimSpace(line)); err == nil && !strings.ContainsAny(line[:1], "#\n") {
-			uris = append(uris, resolved.String())
-		}
-	}
-	return uris, err
 }

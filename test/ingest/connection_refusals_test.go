@@ -22,8 +22,8 @@ import (
 // expectFailure waits until encoder exits with an error, and with expected in its output.
 func expectFailure(t *testing.T, encoder *ffmpeg, expected string) {
 	t.Helper()
-	timer := time.AfterFunc(waitTimeout, func() { _ = encoder.command.Process.Kill() })
-	if err := encoder.command.Wait(); !timer.Stop() || err == nil || !strings.Contains(encoder.output.String(), expected) {
+	timer := time.AfterFunc(waitTimeout, func() { _ = encoder.Process.Kill() })
+	if err := encoder.Wait(); !timer.Stop() || err == nil || !strings.Contains(encoder.output.String(), expected) {
 		t.Fatalf("expected a failure with %q, got %v: %s", expected, err, &encoder.output)
 	}
 }

@@ -158,7 +158,7 @@ func TestViewersGetEveryFrameOfAConnection(t *testing.T) {
 			}
 			f, urls := startListeningFixture(t, func(settings *config.Cluster) { settings.Ingest.EndGracePeriod = 100 * time.Millisecond })
 			clip := filepath.Join(t.TempDir(), "clip.mp4")
-			testutil.Must(t, startFFmpeg(t, clipInput+test.encoding, clip).command.Wait())
+			testutil.Must(t, startFFmpeg(t, clipInput+test.encoding, clip).Wait())
 			program, arguments := findFFmpeg(t), "-nostdin -loglevel error -readrate 2 -i {clip} -map 0 -c copy "+test.output
 			if strings.HasPrefix(name, "GStreamer") {
 				program, arguments = testutil.RequireProgram(t, "gst-launch-1.0"), test.output
@@ -213,7 +213,7 @@ func countReportedAudioFrames(t *testing.T, f *fixture) map[string]int {
 // expectAttributes compares the variant at index with its segments.
 func expectAttributes(t *testing.T, joinURL string, index int, rendition string, segments []received, isH265 bool) {
 	t.Helper()
-	text, err := fetchBody(joinURL)
+	text, err := viewerClient.FetchBody(joinURL)
 	testutil.Must(t, err)
 	multivariant, err := playlist.ParseMultivariant(text)
 	testutil.Must(t, err)
@@ -251,7 +251,7 @@ func TestEncoderReturnsOnAnotherProtocolWithAnotherResolution(t *testing.T) {
 		histories := watcher.waitForSegments(index, 2)
 		testutil.Must(t, checkDiscontinuities(histories, index))
 		expectFrames(t, histories["video"].split()[index], step.dimensions)
-		encoder.stop(step.signal)
+		encoder.Stop(step.signal)
 	}
 }
 
@@ -262,7 +262,7 @@ func TestOneConnectionOfALadderReconnects(t *testing.T) {
 	low := startRendition("low")
 	watcher := startViewer(t, f.joinURL, 2)
 	watcher.waitForSegments(0, 3)
-	low.stop(syscall.SIGKILL)
+	low.Stop(syscall.SIGKILL)
 	countSegments := func(rendition string) int { return len(watcher.waitForSegments(0, 1)[rendition].segments) }
 	stoppedCount := countSegments("high")
 	watcher.waitUntil("3 more segments", func(watched history) bool {
@@ -292,7 +292,7 @@ func TestStandbyConnectionTakesOver(t *testing.T) {
 	_, standbyURLs := f.startListeningPublisher()
 	startFFmpeg(t, liveInput+"-s 128x72"+liveOptions+"-f mpegts "+standbyURLs.srt)
 	watcher.waitForSegments(0, 4)
-	active.stop(syscall.SIGKILL)
+	active.Stop(syscall.SIGKILL)
 	histories := watcher.waitForSegments(1, 2)
 	testutil.Must(t, checkDiscontinuities(histories, 1))
 	expectFrames(t, histories["video"].split()[0], "160x96")

@@ -47,7 +47,7 @@ func TestSeparateAudioAndNewInitializationSectionAcrossARestart(t *testing.T) {
 	encoder := start("160x96")
 	watcher := startViewer(t, f.joinURL, 3)
 	watcher.waitForSegments(0, 3)
-	encoder.stop(syscall.SIGTERM)
+	encoder.Stop(syscall.SIGTERM)
 	start("128x72")
 	histories := watcher.waitForSegments(1, 4)
 
@@ -75,7 +75,7 @@ func TestEmbeddedAudioAndSubtitlesAcrossAKill(t *testing.T) {
 	encoder := start("before")
 	watcher := startViewer(t, f.joinURL, 2)
 	watcher.waitForSegments(0, 3)
-	encoder.stop(syscall.SIGKILL)
+	encoder.Stop(syscall.SIGKILL)
 	start("after")
 	histories := watcher.waitForSegments(1, 4)
 
@@ -136,7 +136,7 @@ func TestKeyRotationAcrossARestart(t *testing.T) {
 	watcher.waitUntil("the second key", func(watched history) bool {
 		return string(watched.segments[len(watched.segments)-1].key) == "second key......"
 	})
-	encoder.stop(syscall.SIGTERM)
+	encoder.Stop(syscall.SIGTERM)
 	rotateKey("1.key", "third key.......")
 	start()
 	parts := watcher.waitForSegments(1, 3)["main"].split()

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -16,6 +15,7 @@ import (
 	"github.com/segrelay/segrelay/internal/publisher"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 const streamName = "final"
@@ -51,11 +51,8 @@ func startFixture(t *testing.T, configure func(*config.Cluster)) *fixture {
 // put uploads one file and returns the status code.
 func (f *fixture) put(path, content string) int {
 	f.t.Helper()
-	request, err := http.NewRequest(http.MethodPut, f.ingestURL+"/"+path, strings.NewReader(content))
+	response, err := hlsclient.Client{}.SendRequest(http.MethodPut, f.ingestURL+"/"+path, []byte(content))
 	testutil.Must(f.t, err)
-	response, err := http.DefaultClient.Do(request)
-	testutil.Must(f.t, err)
-	response.Body.Close()
 	return response.StatusCode
 }
 
@@ -80,8 +77,8 @@ func findFFmpeg(t *testing.T) string {
 
 // ffmpeg is a running encoder.
 type ffmpeg struct {
-	command *exec.Cmd
-	output  bytes.Buffer
+	*localcluster.Child
+	output bytes.Buffer
 }
 
 // Arguments for a small live picture with sound, and for HLS push with a keyframe every 0.5 s.
@@ -96,22 +93,16 @@ func startFFmpeg(t *testing.T, arguments string, extraArguments ...string) *ffmp
 }
 
 func startFFmpegWithEnvironment(t *testing.T, environment []string, arguments string, extraArguments ...string) *ffmpeg {
-	started := &ffmpeg{command: exec.Command(findFFmpeg(t), append(strings.Fields("-nostdin -loglevel warning "+arguments), extraArguments...)...)}
-	started.command.Env = append(os.Environ(), environment...)
-	started.command.Stderr, started.command.SysProcAttr = &started.output, localcluster.NewChildAttributes()
-	testutil.Must(t, started.command.Start())
+	started := &ffmpeg{}
+	command := exec.Command(findFFmpeg(t), append(strings.Fields("-nostdin -loglevel warning "+arguments), extraArguments...)...)
+	command.Env, command.Stderr = append(os.Environ(), environment...), &started.output
+	started.Child = cluster.StartCommand(t, command)
 	t.Cleanup(func() {
-		if started.stop(syscall.SIGKILL); t.Failed() {
-			t.Logf("ffmpeg ended with %s after this output:\n%s", started.command.ProcessState, &started.output)
+		if started.Stop(os.Kill); t.Failed() {
+			t.Logf("ffmpeg ended with %v after this output:\n%s", started.Wait(), &started.output)
 		}
 	})
 	return started
-}
-
-// stop sends signal and waits for the exit. Both fail harmlessly if ffmpeg has already exited.
-func (f *ffmpeg) stop(signal syscall.Signal) {
-	_ = f.command.Process.Signal(signal)
-	_ = f.command.Wait()
 }
 
 // decodeSegments decodes segments as one file, fails the test on any error, and returns ffmpeg's frame list.

@@ -66,7 +66,7 @@ func TestAnnouncementsThumbnailsAndEmptySubtitlesReachTheViewer(t *testing.T) {
 	histories := startViewer(t, f.cluster.GetNode("origin-1").GetJoinURL(streamName), len(bodies)).waitForSegments(0, segmentCount)
 	expectNoGap(t, histories)
 	for name, watched := range histories {
-		text, err := fetchBody(watched.url.String())
+		text, err := viewerClient.FetchBody(watched.url.String())
 		if err != nil || bytes.Count(text, []byte(dateRange)) != 1 || !bytes.Contains(text, []byte(",HOLD-BACK=6")) || string(watched.segments[0].body) != bodies[name] {
 			t.Errorf("rendition %s: expected its body, HOLD-BACK and one date range, got %q and (error: %v)\n%s", name, watched.segments[0].body, err, text)
 		}

@@ -11,19 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // startProcess starts command, logs its errors and kills it at the end of the test.
 func startProcess(t *testing.T, command *exec.Cmd) {
-	command.Stderr, command.SysProcAttr = t.Output(), localcluster.NewChildAttributes()
-	testutil.Must(t, command.Start())
-	t.Cleanup(func() {
-		_ = command.Process.Kill() // Both fail harmlessly after an earlier exit.
-		_ = command.Wait()
-	})
+	command.Stderr = t.Output()
+	cluster.StartCommand(t, command)
 }
 
 // Shaka Packager exits or hangs when a connection is refused. The test holds the listener, as systemd does for a socket unit.

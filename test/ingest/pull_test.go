@@ -58,7 +58,7 @@ func TestPullFollowsRestartsOfTheOriginAndThePublisher(t *testing.T) {
 	encoder := start("160x96", "80x48")
 	watcher := startViewer(t, f.joinURL, 3)
 	watcher.waitForSegments(0, 4)
-	encoder.stop(syscall.SIGTERM)
+	encoder.Stop(syscall.SIGTERM)
 	start("128x72", "64x36")
 	watcher.waitForSegments(1, 3)
 	f.publisher.Kill()
@@ -128,7 +128,7 @@ func TestPullFetchesEachPartOnce(t *testing.T) {
 		copied := histories[name+"-parts"]
 		expectFrames(t, copied.segments, map[string]string{"video": "160x96", "video-2": "80x48"}[name])
 		pulled := copied.segments[5]
-		text, err := fetchBody(copied.url.ResolveReference(&url.URL{Path: "parts.m3u8"}).String())
+		text, err := viewerClient.FetchBody(copied.url.ResolveReference(&url.URL{Path: "parts.m3u8"}).String())
 		testutil.Must(t, err)
 		index := slices.IndexFunc(source.segments, func(original received) bool { return bytes.Equal(original.body, pulled.body) })
 		if index < 0 || bytes.Count(text, []byte("#EXT-X-PART:DURATION=0.2,")) < 10 {

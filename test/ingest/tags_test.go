@@ -140,7 +140,7 @@ func TestTagsSurviveTheSlidingWindowAndARestart(t *testing.T) {
 // checkDelta verifies that a delta update gives each of its segments the right keys and initialization section.
 func checkDelta(t *testing.T, watched history, packagers []packager) {
 	t.Helper()
-	text, err := fetchBody(watched.url.String() + "?_HLS_skip=YES")
+	text, err := viewerClient.FetchBody(watched.url.String() + "?_HLS_skip=YES")
 	testutil.Must(t, err)
 	delta, err := playlist.ParseMedia(text)
 	testutil.Must(t, err)

@@ -3,8 +3,6 @@ package ingest
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"path"
 	"reflect"
@@ -16,9 +14,12 @@ import (
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 )
 
 const waitTimeout = 40 * time.Second
+
+var viewerClient = hlsclient.Client{Timeout: 10 * time.Second}
 
 // received is a listed segment with the files that it refers to.
 type received struct {
@@ -44,19 +45,6 @@ type viewer struct {
 	mu        sync.Mutex
 	histories map[string]*history // by rendition name
 	err       error
-}
-
-func fetchBody(target string) ([]byte, error) {
-	response, err := (&http.Client{Timeout: 10 * time.Second}).Get(target)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("GET %s: %s: %s", target, response.Status, body)
-	}
-	return body, err
 }
 
 // startViewer joins at joinURL as soon as it lists renditionCount renditions.
@@ -94,7 +82,7 @@ func startViewer(t *testing.T, joinURL string, renditionCount int) *viewer {
 }
 
 func (v *viewer) join(joinURL string, renditionCount int) error {
-	text, err := fetchBody(joinURL)
+	text, err := viewerClient.FetchBody(joinURL)
 	if err != nil {
 		return err
 	}
@@ -117,7 +105,7 @@ func (v *viewer) join(joinURL string, renditionCount int) error {
 
 // poll loads one playlist. Only the poller of watched modifies it.
 func (v *viewer) poll(watched *history) error {
-	text, err := fetchBody(watched.url.String())
+	text, err := viewerClient.FetchBody(watched.url.String())
 	if err != nil {
 		return err
 	}
@@ -155,7 +143,7 @@ func (r *received) fetchFiles(base *url.URL) (err error) {
 	}
 	for destination, uri := range uris {
 		if uri != "" && !r.Gap && err == nil {
-			*destination, err = fetchBody(base.ResolveReference(&url.URL{Path: uri}).String())
+			*destination, err = viewerClient.FetchBody(base.ResolveReference(&url.URL{Path: uri}).String())
 		}
 	}
 	return err

@@ -89,15 +89,15 @@ func (i *Inventory) HasEntries() bool {
 // Expand replaces each Unchanged range of i with those entries of previous.
 func (i *Inventory) Expand(previous Inventory) error {
 	for name, rendition := range i.Renditions {
-		unchanged, known := rendition.Unchanged, previous.Renditions[name].Entries
+		unchanged, knownEntries := rendition.Unchanged, previous.Renditions[name].Entries
 		if unchanged.Count <= 0 {
 			continue
 		}
-		start := slices.IndexFunc(known, func(entry Entry) bool { return entry.MSN == unchanged.FirstMSN })
-		if start < 0 || unchanged.Count > len(known)-start || known[start+unchanged.Count-1].MSN != unchanged.LastMSN {
+		start := slices.IndexFunc(knownEntries, func(entry Entry) bool { return entry.MSN == unchanged.FirstMSN })
+		if start < 0 || unchanged.Count > len(knownEntries)-start || knownEntries[start+unchanged.Count-1].MSN != unchanged.LastMSN {
 			return fmt.Errorf("expand inventory of rendition %s: the previous one lacks the range %+v", name, unchanged)
 		}
-		i.Renditions[name] = RenditionInventory{Floor: rendition.Floor, Entries: slices.Concat(known[start:start+unchanged.Count], rendition.Entries)}
+		i.Renditions[name] = RenditionInventory{Floor: rendition.Floor, Entries: slices.Concat(knownEntries[start:start+unchanged.Count], rendition.Entries)}
 	}
 	return nil
 }
@@ -206,7 +206,7 @@ func (e Entry) Supersedes(other Entry) bool {
 	return e.MSN <= other.MSN && e.Epoch.Compare(other.Epoch) > 0
 }
 
-// DescribeSegment returns the entry of held, without its durability.
-func DescribeSegment(held *segment.Segment) Entry {
-	return Entry{MSN: held.MSN, Epoch: held.Epoch, DiscontinuitySequence: held.DiscontinuitySequence, FileName: held.FileName()}
+// DescribeSegment returns the entry of record, without its durability.
+func DescribeSegment(record *segment.Segment) Entry {
+	return Entry{MSN: record.MSN, Epoch: record.Epoch, DiscontinuitySequence: record.DiscontinuitySequence, FileName: record.FileName()}
 }

@@ -77,7 +77,7 @@ func (r *rendition) estimateRecordBytes() int64 {
 	if announced := int64(float64(r.offer.ByteRate) * r.offer.RecordDuration.Seconds()); announced > 0 {
 		return announced
 	}
-	return r.held.Head().FrameSize()
+	return r.cachedRendition.Head().FrameSize()
 }
 
 func (u *Upstream) getBackfillInterval() time.Duration {
@@ -98,7 +98,7 @@ func (u *Upstream) planBackfill(ctx context.Context, now time.Time) {
 	for _, followedStream := range u.loading {
 		for key := range followedStream.requested {
 			followed := followedStream.renditions[key.Rendition]
-			if followed != nil && followed.held != nil && !u.startBackfill(ctx, followed, []uint64{key.msn}, &budget, now) {
+			if followed != nil && followed.cachedRendition != nil && !u.startBackfill(ctx, followed, []uint64{key.msn}, &budget, now) {
 				return
 			}
 		}

@@ -139,12 +139,12 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, max
 
 // isMissing reports whether msn is neither held nor being fetched.
 func (u *Upstream) isMissing(followed *rendition, msn uint64) bool {
-	return u.findFetch(fetchKey{followed.key, msn}) == nil && (followed.held == nil || followed.held.Get(msn) == nil)
+	return u.findFetch(fetchKey{followed.key, msn}) == nil && (followed.cachedRendition == nil || followed.cachedRendition.Get(msn) == nil)
 }
 
 func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 	var arrival *peer.Arrival
-	held := running.rendition.held
+	cachedRendition := running.rendition.cachedRendition
 	if u.settings.CutThrough && running.purpose == purposeLive {
 		arrival = u.options.Arrivals.Open(running.Stream, running.Rendition)
 	}
@@ -156,7 +156,7 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 		},
 		OnProgress: func(prefix []byte) {
 			running.activeAt.Store(int64(time.Since(running.startedAt)))
-			if msn := running.MSN + running.storedCount.Load(); arrival != nil && msn == held.Head().MSN+1 {
+			if msn := running.MSN + running.storedCount.Load(); arrival != nil && msn == cachedRendition.Head().MSN+1 {
 				arrival.Publish(msn, prefix)
 			}
 		},
@@ -171,7 +171,7 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 		},
 	}
 	if running.purpose == purposeLive {
-		receiver.HeldParts = held.OpenSegment()
+		receiver.HeldParts = cachedRendition.OpenSegment()
 		receiver.OnPart = func(part *segment.Part) error {
 			u.options.Store.InsertPart(part) // A part that cannot be listed still saves its bytes in the segment's transfer.
 			running.lastPart.Store(part)
@@ -184,17 +184,17 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 // insert stores a fetched segment at once, without waiting for a pass.
 func (u *Upstream) insert(fetched *segment.Segment, purpose purpose) error {
 	store := u.options.Store
-	held := store.Rendition(fetched.Stream, fetched.Rendition)
-	if held == nil && purpose != purposeStart {
+	cachedRendition := store.Rendition(fetched.Stream, fetched.Rendition)
+	if cachedRendition == nil && purpose != purposeStart {
 		return nil // The node no longer follows the rendition.
 	}
-	if held != nil {
-		if epoch := held.GetNewestEpoch(); fetched.MSN > held.Head().MSN && fetched.Epoch.Compare(epoch) < 0 {
+	if cachedRendition != nil {
+		if epoch := cachedRendition.GetNewestEpoch(); fetched.MSN > cachedRendition.Head().MSN && fetched.Epoch.Compare(epoch) < 0 {
 			return fmt.Errorf("%w: %s, head has %s", errSuperseded, fetched.Epoch, epoch)
 		}
 	}
 	store.Insert(fetched)
-	if held != nil && purpose == purposeStart && held.SkipTo(fetched.MSN) {
+	if cachedRendition != nil && purpose == purposeStart && cachedRendition.SkipTo(fetched.MSN) {
 		u.options.Logger.Warn("skipped unavailable or outdated segments", "stream", fetched.Stream, "rendition", fetched.Rendition, "to_msn", fetched.MSN)
 	}
 	if purpose == purposeLive && !fetched.IngestedAt.IsZero() {

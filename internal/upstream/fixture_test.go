@@ -38,8 +38,8 @@ func (o *fakeOrigin) State() cache.State         { return cache.StateServing }
 func (o *fakeOrigin) BuildCatalog() peer.Catalog { return peer.BuildCatalog(o.store) }
 
 func (o *fakeOrigin) Fetch(stream, rendition string, msn uint64) bool {
-	held := o.store.Rendition(stream, rendition)
-	return held != nil && msn > held.Head().MSN
+	cachedRendition := o.store.Rendition(stream, rendition)
+	return cachedRendition != nil && msn > cachedRendition.Head().MSN
 }
 
 // insertRecords stores the MSNs first to last, and moves the head over a hole before them.
@@ -131,8 +131,8 @@ func (f *fixture) followUntilListed(last uint64) (window *cache.Window) {
 	f.Helper()
 	f.runUntil(func() error {
 		f.upstream.Follow(streamName)
-		if held := f.store.Rendition(streamName, renditionName); held != nil {
-			window = held.Window()
+		if cachedRendition := f.store.Rendition(streamName, renditionName); cachedRendition != nil {
+			window = cachedRendition.Window()
 		}
 		if window == nil {
 			return errors.New("nothing is listed")

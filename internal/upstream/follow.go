@@ -37,30 +37,30 @@ type stream struct {
 type rendition struct {
 	key         failover.Key
 	announcedAt time.Time
-	// held is nil until the head has reached startMSN, at heldAt.
-	held     *cache.Rendition
-	heldAt   time.Time
-	startMSN *uint64  // the parent's head when the node asked for its first segment
-	missing  []uint64 // the MSNs of a full window that are offered and not held, ascending
+	// cachedRendition is nil until the head has reached startMSN, at heldAt.
+	cachedRendition *cache.Rendition
+	heldAt          time.Time
+	startMSN        *uint64  // the parent's head when the node asked for its first segment
+	missing         []uint64 // the MSNs of a full window that are offered and not held, ascending
 	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
 	offer     peer.Range
 	isOffered bool
 	isCorrupt bool // a wrong segment has arrived since the last right one
 }
 
-// findHeld sets r.held once store has the live edge. Until then it may have segments from an earlier audience.
-func (r *rendition) findHeld(store *cache.Store, now time.Time) {
-	if r.held != nil || r.startMSN == nil {
+// findCachedRendition sets r.cachedRendition once store has the live edge. Until then it may have segments from an earlier audience.
+func (r *rendition) findCachedRendition(store *cache.Store, now time.Time) {
+	if r.cachedRendition != nil || r.startMSN == nil {
 		return
 	}
 	if stored := store.Rendition(r.key.Stream, r.key.Rendition); stored != nil && stored.Head().MSN >= *r.startMSN {
-		r.held, r.heldAt = stored, now
+		r.cachedRendition, r.heldAt = stored, now
 	}
 }
 
 func (s *stream) isListed() bool {
 	for _, followed := range s.renditions {
-		if followed.held == nil || followed.held.Window() == nil {
+		if followed.cachedRendition == nil || followed.cachedRendition.Window() == nil {
 			return false
 		}
 	}
@@ -70,12 +70,12 @@ func (s *stream) isListed() bool {
 // getHead returns the rendition's position. Records above the head count as received, because after a
 // fork the head waits for a later record.
 func (r *rendition) getHead() failover.Head {
-	if r.held == nil {
+	if r.cachedRendition == nil {
 		return failover.Head{}
 	}
-	open, head := r.held.OpenSegment(), r.held.Head()
+	open, head := r.cachedRendition.OpenSegment(), r.cachedRendition.Head()
 	next := head.MSN + 1
-	for r.held.Get(next) != nil {
+	for r.cachedRendition.Get(next) != nil {
 		next++
 	}
 	if len(open) > 0 && open[0].MSN != next {
@@ -104,37 +104,37 @@ func (u *Upstream) updateStreams(now time.Time) {
 			u.mergeCatalog(open.state.Announcement.Streams, now)
 		}
 	}
-	for name, known := range u.streams {
+	for name, followedStream := range u.streams {
 		// While demand is fresh its flag stays set, so requests only read it.
-		if now.Sub(known.demandedAt) > time.Second && known.demand.isSet.Swap(false) {
-			known.demandedAt = now
+		if now.Sub(followedStream.demandedAt) > time.Second && followedStream.demand.isSet.Swap(false) {
+			followedStream.demandedAt = now
 		}
-		known.isFollowed = now.Sub(known.demandedAt) < demandTimeout || slices.Contains(u.settings.Prewarm, name)
+		followedStream.isFollowed = now.Sub(followedStream.demandedAt) < demandTimeout || slices.Contains(u.settings.Prewarm, name)
 		if !isAnyParentReady {
-			known.announcedAt = now
+			followedStream.announcedAt = now
 		}
-		for renditionName, followed := range known.renditions {
+		for renditionName, followed := range followedStream.renditions {
 			if !isAnyParentReady {
 				followed.announcedAt = now
 			}
 			switch {
 			case now.Sub(followed.announcedAt) > withdrawalTimeout:
-				u.stopFollowing(known, followed, now)
+				u.stopFollowing(followedStream, followed, now)
 				u.options.Store.RemoveRendition(name, renditionName)
-			case !known.isFollowed:
-				u.stopFollowing(known, followed, now)
+			case !followedStream.isFollowed:
+				u.stopFollowing(followedStream, followed, now)
 			default:
-				followed.findHeld(u.options.Store, now)
+				followed.findCachedRendition(u.options.Store, now)
 			}
 		}
-		if stored := u.options.Store.Stream(name); stored != nil && now.After(known.keptUntil) {
+		if stored := u.options.Store.Stream(name); stored != nil && now.After(followedStream.keptUntil) {
 			for renditionName := range stored.Renditions {
-				if known.renditions[renditionName] == nil {
+				if followedStream.renditions[renditionName] == nil {
 					u.options.Store.RemoveRendition(name, renditionName)
 				}
 			}
 		}
-		if len(known.renditions) == 0 && now.Sub(known.announcedAt) > demandTimeout {
+		if len(followedStream.renditions) == 0 && now.Sub(followedStream.announcedAt) > demandTimeout {
 			delete(u.streams, name)
 			u.options.Store.RemoveStream(name)
 		}
@@ -145,43 +145,43 @@ func (u *Upstream) updateStreams(now time.Time) {
 }
 
 // stopFollowing keeps the rendition's segments unlisted for as long as a new viewer could need them.
-func (u *Upstream) stopFollowing(known *stream, followed *rendition, now time.Time) {
+func (u *Upstream) stopFollowing(followedStream *stream, followed *rendition, now time.Time) {
 	u.options.Arrivals.Remove(followed.key.Stream, followed.key.Rendition)
-	delete(known.renditions, followed.key.Rendition)
-	if followed.held == nil {
+	delete(followedStream.renditions, followed.key.Rendition)
+	if followed.cachedRendition == nil {
 		return
 	}
-	followed.held.StopListing()
+	followed.cachedRendition.StopListing()
 	u.kept[followed.key] = struct{}{}
 	retention := time.Duration(u.options.Store.Limits().RetainedSegments) * followed.getHead().TargetDuration
-	known.keptUntil = now.Add(max(retention, known.keptUntil.Sub(now)))
+	followedStream.keptUntil = now.Add(max(retention, followedStream.keptUntil.Sub(now)))
 }
 
 func (u *Upstream) mergeCatalog(catalog peer.Catalog, now time.Time) {
 	for name, ranges := range catalog {
-		known := u.streams[name]
-		if known == nil {
-			known = &stream{demand: &demand{}, renditions: map[string]*rendition{}, requested: map[fetchKey]struct{}{}}
-			u.streams[name] = known
+		followedStream := u.streams[name]
+		if followedStream == nil {
+			followedStream = &stream{demand: &demand{}, renditions: map[string]*rendition{}, requested: map[fetchKey]struct{}{}}
+			u.streams[name] = followedStream
 			u.schedulePass()
 		}
-		known.announcedAt = now
-		if !known.isFollowed && !known.demand.isSet.Load() {
+		followedStream.announcedAt = now
+		if !followedStream.isFollowed && !followedStream.demand.isSet.Load() {
 			continue
 		}
 		for renditionName := range ranges {
-			if known.renditions[renditionName] == nil {
-				known.renditions[renditionName] = &rendition{key: failover.Key{Stream: name, Rendition: renditionName}}
+			if followedStream.renditions[renditionName] == nil {
+				followedStream.renditions[renditionName] = &rendition{key: failover.Key{Stream: name, Rendition: renditionName}}
 			}
-			known.renditions[renditionName].announcedAt = now
+			followedStream.renditions[renditionName].announcedAt = now
 		}
 	}
 }
 
 func (u *Upstream) iterateRenditions() iter.Seq[*rendition] {
 	return func(yield func(*rendition) bool) {
-		for _, known := range u.streams {
-			for _, followed := range known.renditions {
+		for _, followedStream := range u.streams {
+			for _, followed := range followedStream.renditions {
 				if !yield(followed) {
 					return
 				}
@@ -211,7 +211,7 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 // getRange returns what the named watch announces for followed, unless a higher epoch has superseded it here.
 func (u *Upstream) getRange(name string, followed *rendition) (peer.Range, bool) {
 	announced, ok := u.links[name].state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
-	return announced, ok && (followed.held == nil || announced.Epoch.Compare(followed.held.Head().Epoch) >= 0)
+	return announced, ok && (followed.cachedRendition == nil || announced.Epoch.Compare(followed.cachedRendition.Head().Epoch) >= 0)
 }
 
 // updateOffer sets followed.offer from the healthy watches. It leaves out a range that a hole separates

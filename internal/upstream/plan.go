@@ -31,26 +31,32 @@ func (u *Upstream) planFetches(ctx context.Context, now time.Time) {
 // planStream starts one stream's fetches at the live edge, lists what is loaded, and queues the rest for planBackfill.
 func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now time.Time) {
 	for _, followed := range followedStream.renditions {
-		followed.findHeld(u.options.Store, now)
+		followed.findCachedRendition(u.options.Store, now)
 		u.updateOffer(followed)
 		u.planLiveEdge(ctx, followed, now)
-		if followed.held == nil {
+		if followed.cachedRendition == nil {
 			continue
 		}
 		delete(u.kept, followed.key)
-		followed.held.AdoptExpiryFloor(followed.offer.ExpiryFloor)
+		followed.cachedRendition.AdoptExpiryFloor(followed.offer.ExpiryFloor)
 		followed.missing = u.findMissing(followed)
 		age := now.Sub(followed.heldAt)
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
 		if followed.isOffered && isBackfilled && (followed.isCaughtUp() || age >= liveEdgeTimeout) {
-			followed.held.StartListing()
+			followed.cachedRendition.StartListing()
 		}
 	}
 	// A request stays until its segment is held, denied or out of range, so one retry serves all its waiters.
 	maps.DeleteFunc(followedStream.requested, func(key fetchKey, _ struct{}) bool {
 		followed := followedStream.renditions[key.Rendition]
-		return followed == nil || followed.held != nil &&
-			(followed.held.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(followed.held, followed.offer))
+		if followed == nil {
+			return true
+		}
+		cached := followed.cachedRendition
+		if cached == nil {
+			return false
+		}
+		return cached.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(cached, followed.offer)
 	})
 	if !followedStream.isLoading && !followedStream.isLoaded() {
 		followedStream.isLoading, u.loading = true, append(u.loading, followedStream)
@@ -68,12 +74,12 @@ func (s *stream) isLoaded() bool {
 }
 
 func (r *rendition) isLoading() bool {
-	return len(r.missing) > 0 || r.isOffered && (r.held == nil || r.held.Window() == nil)
+	return len(r.missing) > 0 || r.isOffered && (r.cachedRendition == nil || r.cachedRendition.Window() == nil)
 }
 
 // getFirstRequired returns the lowest MSN without which the rendition is not listed.
 func (r *rendition) getFirstRequired() uint64 {
-	return subtractSaturating(r.held.Head().MSN, liveEdgeSegments)
+	return subtractSaturating(r.cachedRendition.Head().MSN, liveEdgeSegments)
 }
 
 // planLiveEdge keeps a blocking fetch open for the records after the head. A rendition that is cold, or
@@ -84,18 +90,18 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 	}
 	atParent, isAtParent := u.getRange(u.decision.Parent, followed)
 	isStarting := u.findStartFetch(followed.key) != nil
-	if followed.held == nil && isAtParent && !isStarting {
+	if followed.cachedRendition == nil && isAtParent && !isStarting {
 		u.planStart(ctx, followed, atParent.Last, now)
 	}
 	next, listedCount := followed.getHead().NextMSN, uint64(u.options.Store.Limits().ListedSegments)
 	switch {
-	case followed.held == nil:
+	case followed.cachedRendition == nil:
 	case isAtParent && (atParent.Last >= next+listedCount || next < followed.offer.First):
 		if !isStarting {
 			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
-			if followed.held.Get(target) == nil {
+			if followed.cachedRendition.Get(target) == nil {
 				u.startFetch(ctx, followed, target, 1, purposeStart, now)
-			} else if !followed.held.SkipTo(target) {
+			} else if !followed.cachedRendition.SkipTo(target) {
 				u.startFetch(ctx, followed, atParent.Last, 1, purposeStart, now)
 			}
 		}
@@ -112,20 +118,20 @@ func (u *Upstream) planStart(ctx context.Context, followed *rendition, msn uint6
 		store.RemoveRendition(key.Stream, key.Rendition) // The kept segments are from the other side of a fork.
 	}
 	followed.startMSN = &msn
-	if followed.findHeld(store, now); followed.held == nil {
+	if followed.findCachedRendition(store, now); followed.cachedRendition == nil {
 		u.startFetch(ctx, followed, msn, 1, purposeStart, now)
 	}
 }
 
 // findMissing returns the value of followed.missing.
 func (u *Upstream) findMissing(followed *rendition) (missing []uint64) {
-	runStart, head := followed.held.Range()
+	runStart, head := followed.cachedRendition.Range()
 	listed := uint64(u.options.Store.Limits().ListedSegments)
 	if !followed.isOffered {
 		return nil
 	}
-	for msn := max(u.getFirstFetchable(followed.held, followed.offer), subtractSaturating(head.MSN+1, listed)); msn < runStart; msn++ {
-		if followed.held.Get(msn) == nil && !u.failures[fetchKey{followed.key, msn}].isAbsent {
+	for msn := max(u.getFirstFetchable(followed.cachedRendition, followed.offer), subtractSaturating(head.MSN+1, listed)); msn < runStart; msn++ {
+		if followed.cachedRendition.Get(msn) == nil && !u.failures[fetchKey{followed.key, msn}].isAbsent {
 			missing = append(missing, msn)
 		}
 	}

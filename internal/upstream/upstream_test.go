@@ -82,18 +82,18 @@ func TestStreamThatIsFollowedAgainReusesItsSegments(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 20)
 	f.followUntilListed(20)
-	held := f.store.Rendition(streamName, renditionName)
+	cachedRendition := f.store.Rendition(streamName, renditionName)
 	f.runUntil(func() error {
 		f.clockOffset += demandTimeout / 4
-		return compareValues("window without demand", held.Window(), nil)
+		return compareValues("window without demand", cachedRendition.Window(), nil)
 	})
 	testutil.Must(t, compareValues("announced rendition count", len(f.upstream.BuildCatalog()[streamName]), 0))
 	f.insertMedia(21, 40)
 	testutil.Must(t, errors.Join(
 		compareValues("listed segments include the live edge", len(f.followUntilListed(40).Segments) > liveEdgeSegments, true),
-		compareValues("rendition", f.store.Rendition(streamName, renditionName), held)))
+		compareValues("rendition", f.store.Rendition(streamName, renditionName), cachedRendition)))
 	f.runUntil(func() error {
-		return errors.Join(compareValues("held segment count", len(held.Entries()), 40), compareValues("fetch count", f.fetches.count.Load(), 40))
+		return errors.Join(compareValues("held segment count", len(cachedRendition.Entries()), 40), compareValues("fetch count", f.fetches.count.Load(), 40))
 	})
 }
 

@@ -109,11 +109,11 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 		delete(catalog[key.Stream], key.Rendition)
 	}
 	for key, offer := range current.offers {
-		held, isHeld := catalog[key.Stream][key.Rendition]
+		announced, isHeld := catalog[key.Stream][key.Rendition]
 		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
-			held.First = min(held.First, u.getFirstFetchable(rendition, offer))
-			held.MergeNews(offer)
-			catalog[key.Stream][key.Rendition] = held
+			announced.First = min(announced.First, u.getFirstFetchable(rendition, offer))
+			announced.MergeNews(offer)
+			catalog[key.Stream][key.Rendition] = announced
 		}
 	}
 	return catalog
@@ -142,12 +142,12 @@ func (u *Upstream) publishView(now time.Time) {
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 		kept: maps.Clone(u.kept),
 	}
-	for name, known := range u.streams {
-		next.demands[name] = known.demand
-		if known.isFollowed {
+	for name, followedStream := range u.streams {
+		next.demands[name] = followedStream.demand
+		if followedStream.isFollowed {
 			next.followed = append(next.followed, name)
 		}
-		if slices.Contains(u.settings.Prewarm, name) && !known.isListed() {
+		if slices.Contains(u.settings.Prewarm, name) && !followedStream.isListed() {
 			next.isWarm = false
 		}
 	}

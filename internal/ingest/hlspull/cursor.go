@@ -85,7 +85,7 @@ func (c *cursor) applyPlaylist(media *playlist.Media) progress {
 
 func (c *cursor) classifyPlaylist(media *playlist.Media, endMSN uint64) progress {
 	for _, entry := range media.Entries {
-		if known, isKnown := c.identities[entry.MSN]; isKnown && !entry.Gap && known.conflictsWith(getIdentity(entry)) {
+		if knownIdentity, isKnown := c.identities[entry.MSN]; isKnown && !entry.Gap && knownIdentity.conflictsWith(getIdentity(entry)) {
 			return progressRestarts
 		}
 	}

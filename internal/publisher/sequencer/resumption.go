@@ -92,6 +92,10 @@ func (s *Sequencer) resumeLateTrack(owner *track) {
 
 // precedesFirstPeriod reports whether owner has neither audio nor video, and most of media precedes the first period of the epoch.
 func (s *Sequencer) precedesFirstPeriod(owner *track, media *Media) bool {
-	return !owner.mediaType.isAudioOrVideo() && len(s.periods) > 0 && s.periods[0].index == 1 &&
-		s.periods[0].run == media.Run && media.Run.takeoverTime == nil && media.getMidpoint() < s.periods[0].start
+	if owner.mediaType.isAudioOrVideo() || len(s.periods) == 0 {
+		return false
+	}
+	first := s.periods[0]
+	runStartedEpoch := first.index == 1 && first.run == media.Run && media.Run.takeoverTime == nil
+	return runStartedEpoch && media.getMidpoint() < first.start
 }

@@ -58,8 +58,8 @@ type InventoryUpdate struct {
 	IsComplete bool                             `json:"complete,omitempty"`
 	Streams    map[string]replication.Inventory `json:"streams,omitempty"`
 
-	// known holds the latest inventory of every stream in this sequence of updates.
-	known map[string]replication.Inventory
+	// knownInventories holds the latest inventory of every stream in this sequence of updates.
+	knownInventories map[string]replication.Inventory
 }
 
 // ReportResponse answers a Report.
@@ -165,15 +165,15 @@ func (c *Connection) GetInventories(ctx context.Context, path, stream string, pr
 	if err := c.Call(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &update); err != nil {
 		return InventoryUpdate{}, err
 	}
-	if update.known = previous.known; update.IsComplete || update.known == nil {
-		update.known = map[string]replication.Inventory{}
+	if update.knownInventories = previous.knownInventories; update.IsComplete || update.knownInventories == nil {
+		update.knownInventories = map[string]replication.Inventory{}
 	}
 	for name, inventory := range update.Streams {
-		if err := inventory.Expand(update.known[name]); err != nil {
+		if err := inventory.Expand(update.knownInventories[name]); err != nil {
 			return InventoryUpdate{}, err
 		}
-		if update.known[name] = inventory; !inventory.HasEntries() {
-			delete(update.known, name)
+		if update.knownInventories[name] = inventory; !inventory.HasEntries() {
+			delete(update.knownInventories, name)
 		}
 	}
 	return update, nil

@@ -130,12 +130,12 @@ func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Ti
 	return ""
 }
 
-// lacksRecordOf reports whether the present writer's position in known is above a rendition's newest record.
-func (s *replicaStream) lacksRecordOf(known replication.Progress) bool {
-	if known.Current == nil || known.Epoch != s.progress.Epoch {
+// lacksRecordOf reports whether the present writer's position in knownProgress is above a rendition's newest record.
+func (s *replicaStream) lacksRecordOf(knownProgress replication.Progress) bool {
+	if knownProgress.Current == nil || knownProgress.Epoch != s.progress.Epoch {
 		return false
 	}
-	for name, msn := range known.Current.MSNs {
+	for name, msn := range knownProgress.Current.MSNs {
 		if rendition := s.renditions[name]; rendition != nil && len(rendition.segments) > 0 && rendition.segments.GetNewest().MSN < msn {
 			return true
 		}

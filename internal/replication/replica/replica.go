@@ -175,9 +175,9 @@ func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.C
 // FindSegment returns the held segment with the given public file name, superseded or not, or nil.
 func (r *Replica) FindSegment(streamName, renditionName, fileName string) *segment.Segment {
 	if rendition := r.getRendition(streamName, renditionName); rendition != nil {
-		for _, held := range rendition.segments {
-			if held.FileName() == fileName {
-				return held
+		for _, record := range rendition.segments {
+			if record.FileName() == fileName {
+				return record
 			}
 		}
 	}
@@ -199,8 +199,8 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 		return replication.OutcomeUnavailable
 	}
 	delete(r.repairs, repairKey{added.Stream, added.Rendition, added.FileName()})
-	if held := rendition.segments.Find(replication.DescribeSegment(added)); held != nil {
-		if held.Digest != added.Digest {
+	if record := rendition.segments.Find(replication.DescribeSegment(added)); record != nil {
+		if record.Digest != added.Digest {
 			return replication.OutcomeConflict
 		}
 		return replication.OutcomeStored

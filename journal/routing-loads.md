@@ -44,3 +44,25 @@ The old directory had 249 lines. The package that replaces it has 1269.
 
 video.js leaves a crashed edge only when steering tells it to, and steering waited for the 1 s of silence. One run took 2.11 s against the
 limit of 2 s. A parent now declares its child down when that child's watch closes. An edge that only changed its parent is healthy again with its next reports.
+
+## Watch traffic
+
+After routing, a watch carried two to three times the bytes of fcbe817. We expected the loads to be most of it. A dump of the lines showed that a parent sent each edge the
+whole stream's catalog entry, about 600 bytes, more than once a second, and that summaries and loads repeat almost every byte of the previous report.
+
+| Option | Verdict |
+|---|---|
+| A short record for an unchanged load | Helps only the loads, and a lost message would leave a wrong load under a new version. |
+| gzip in both directions | A parent would need a compressor for each watcher, and could no longer encode an update once. |
+| gzip upwards, where a node has two watches; differences of the catalog's numbers downwards | **Chosen.** |
+
+2 + 3 + 6 + 90 nodes, which have the reference tree's fan-out at the regionals; four renditions, two viewers per edge, three alternating runs of 15 s on shared cores.
+`segrelay_peer_watch_bytes_total` in kB/s per node:
+
+| | Origin | Shield | Regional |
+|---|---|---|---|
+| fcbe817 | 38.8, 38.0, 37.8 | 16.6, 15.8, 14.8 | 55.5, 49.3, 46.1 |
+| Before | 105.7, 101.0, 102.4 | 45.9, 44.1, 44.0 | 108.4, 92.7, 86.7 |
+| After | 14.5, 14.2, 14.0 | 8.6, 8.1, 8.2 | 39.2, 34.2, 36.5 |
+
+The two changes were not measured separately. They cost 1 to 3 MB per node below the origins, and no CPU time that these runs could resolve. While loads change, digests are still full.

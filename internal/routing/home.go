@@ -9,6 +9,8 @@ const (
 	// returnReserveShare of the home zone's reserve is open to sessions that occupy the reserve here. Otherwise
 	// the last of them would compete with joins for the last room.
 	returnReserveShare = 0.1
+	// maxReturnedPlaylistCount bounds the memory of one return.
+	maxReturnedPlaylistCount = 32
 )
 
 // Reload describes a media playlist request.
@@ -24,9 +26,8 @@ type returnState struct {
 	isDisabled bool
 	// playingSince is the start of the present series of reloads, which ends at lastReloadAt.
 	playingSince, lastReloadAt time.Time
-	// redirectedAt is the time of the return's first redirect, which was for playlistHash. It is zero without a return.
-	redirectedAt time.Time
-	playlistHash uint64
+	// redirectedAt holds the time of the redirect of each Reload.PlaylistHash. It is nil without a return.
+	redirectedAt map[uint64]time.Time
 	// attemptCount is the number of returns so far.
 	attemptCount int
 }
@@ -39,11 +40,13 @@ func (r Reload) isContinuous(previous, now time.Time) bool {
 // detectEnd reports whether reload ends a return, because the player asks for a playlist that it was redirected
 // from. If it does so at once, it cannot reach the target, or it would need both edges for every reload.
 func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
-	if s.redirectedAt.IsZero() || reload.PlaylistHash != s.playlistHash {
+	if s.redirectedAt == nil {
 		return false
 	}
-	s.isDisabled = s.isDisabled || reload.isContinuous(s.redirectedAt, now)
-	return true
+	previous, isRepeated := s.redirectedAt[reload.PlaylistHash]
+	s.redirectedAt[reload.PlaylistHash] = now
+	s.isDisabled = s.isDisabled || isRepeated && reload.isContinuous(previous, now)
+	return isRepeated || len(s.redirectedAt) > maxReturnedPlaylistCount
 }
 
 // ReturnHome chooses a better edge for a session that plays here, and remembers it for FindForward: one in its
@@ -64,7 +67,7 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 		return Hop{}, false
 	}
 	r.returnBudgets[target.zone]--
-	*state = returnState{redirectedAt: now, playlistHash: reload.PlaylistHash, attemptCount: state.attemptCount + 1}
+	*state = returnState{redirectedAt: map[uint64]time.Time{reload.PlaylistHash: now}, attemptCount: state.attemptCount + 1}
 	session.Via = r.truncateVia(session.Via)
 	return r.recordForward(session, target, true, now), true
 }

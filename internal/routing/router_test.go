@@ -187,7 +187,7 @@ func TestSessionReturnsWhenItsZoneHasRoomAndStaysIfItComesBack(t *testing.T) {
 	requireEdge(t, n.reloadAway(session, video, true), "0")
 	requireEdge(t, n.reloadAway(session, audio, true), "0")
 	for index := range uint64(1000) {
-		requireEdge(t, n.reloadAway(session, video+index%2, true), "")
+		requireEdge(t, n.reloadAway(session, audio-index%2, true), "")
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	target := r.byID[placed.target]
 	if target == nil || !target.load.IsHealthy || slices.Contains(session.Via, target.id) || session.Via.IsFinal() ||
 		placed.homeward.detectEnd(reload, now) {
-		placed.target, placed.homeward.redirectedAt = 0, time.Time{}
+		placed.target, placed.homeward.redirectedAt = 0, nil
 		return Hop{}, false
 	}
 	return r.buildHop(target, session.Via), true

@@ -15,8 +15,9 @@ const (
 	TickInterval = 125 * time.Millisecond
 	// MaxHeadroom is the headroom of a node that knows of no limit.
 	MaxHeadroom = 100_000
-	// MaxJoinDelay is the longest time for which one request of a join is deferred. It is below the players' timeouts.
-	MaxJoinDelay = 4 * time.Second
+	// MaxJoinDelay is the longest time for which one request of a join is deferred. Players time out after 5 s or more,
+	// and the answer may wait for a burst.
+	MaxJoinDelay = 3 * time.Second
 	// LongDeferral belongs to the verdict DeferLonger.
 	LongDeferral = 4 * TickInterval
 
@@ -24,6 +25,8 @@ const (
 	minFullTime = 2 * time.Second
 	// recoveryTime after an overload is left to the viewers who stepped down.
 	recoveryTime = 15 * time.Second
+	// catchUpTime after a pause is left to the viewers who refill their buffers.
+	catchUpTime = 4 * time.Second
 	// meanJoinShare of the highest rendition is what a join is expected to keep.
 	meanJoinShare = 0.5
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
@@ -31,12 +34,6 @@ const (
 	// A smaller audience of nearby peers than minConclusiveCount looks the same on a full link and on a
 	// machine that is busy with something else. That is no reason to refuse anything that a viewer is playing.
 	minConclusiveCount = 100
-	// Sessions are served before TLS handshakes, so admitting too early leaves the other clients without
-	// an answer. While handshakes wait longer than maxHandshakeDelay, joins therefore wait too, and then
-	// fill only surgeShare of the capacity. A queue that lasts maxSurgeTime is a flood, and is ignored.
-	maxHandshakeDelay = 500 * time.Millisecond
-	surgeShare        = 0.25
-	maxSurgeTime      = 20 * time.Second
 )
 
 // Verdict is the answer to a request for capacity.
@@ -70,14 +67,14 @@ type Controller struct {
 	link         linkEstimator
 	slowStart    slowStart
 	overload     overloadDetector
+	surge        surgeMeter
 	// joinDemand is that of the latest join. fullTime is how long it has not fitted in the measured capacity.
-	joinDemand         Demand
-	fullTime           time.Duration
-	handshakeQueueTime time.Duration
+	joinDemand Demand
+	fullTime   time.Duration
 	// deferredDemand is that of the joins that were deferred since the latest Tick.
 	deferredDemand Demand
 	// The remaining fields are from the latest Tick.
-	isAudienceDistant                 bool
+	isAudienceDistant, wasSettled     bool
 	usage                             Usage
 	tickedAt, resumedAt, overloadedAt time.Time
 }
@@ -118,7 +115,7 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 		return Repeat
 	case isUndecided || max(join.WaitTime, c.fullTime) < minFullTime:
 		c.deferredDemand = c.deferredDemand.add(join.Demand, 1)
-		if c.handshakeQueueTime >= minFullTime || !fits {
+		if c.surge.surgeTime >= minFullTime || !fits {
 			return DeferLonger
 		}
 		return Defer
@@ -132,11 +129,10 @@ func (c *Controller) canStart(join Join) bool {
 		return true
 	}
 	reserved := c.reservations.sumDemand()
-	isSurge := c.handshakeQueueTime > 0 && c.handshakeQueueTime < maxSurgeTime
-	if isSurge && (join.WaitTime < MaxJoinDelay || computeWork(reserved) > surgeShare*c.cpu.getCapacity()) {
+	if computeWork(reserved)/c.cpu.getCapacity() > c.surge.getSessionShare(join.WaitTime) {
 		return false
 	}
-	isCatchingUp := c.IsConstrained() && c.tickedAt.Sub(c.resumedAt) < MaxJoinDelay
+	isCatchingUp := c.IsConstrained() && c.tickedAt.Sub(c.resumedAt) < catchUpTime
 	if isCatchingUp || c.link.sharedDelay > 0 && !c.reservations.isSettled() {
 		return false
 	}

@@ -27,8 +27,8 @@ func computeWork(demand Demand) float64 {
 // cpuEstimator measures the work that the transport does for sessions in a second of busy time.
 type cpuEstimator struct {
 	short, long workAverage
-	// boundTickCount counts the latest ticks in which sessions have used all of the CPU.
-	boundTickCount int
+	// boundTickCount counts the latest ticks in which sessions have used all of the CPU. recentTickCount counts down from the last of them.
+	boundTickCount, recentTickCount int
 }
 
 type workAverage struct {
@@ -44,8 +44,10 @@ func (a *workAverage) addWork(work float64, busyTime, averagingTime time.Duratio
 // tick that includes a pause, and prefers those with few handshakes, whose interrupts and garbage the
 // sessions would be charged for.
 func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time.Duration) {
-	if e.boundTickCount++; !increase.isCPUBound(elapsed) {
-		e.boundTickCount = 0
+	if increase.isCPUBound(elapsed) {
+		e.boundTickCount, e.recentTickCount = e.boundTickCount+1, evidenceTickCount
+	} else {
+		e.boundTickCount, e.recentTickCount = 0, e.recentTickCount-1
 	}
 	if increase.BusyTime >= MinPauseDuration || e.isMeasured() && increase.SessionlessTime > increase.BusyTime/2 {
 		return
@@ -60,13 +62,15 @@ func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time
 	e.long.addWork(work, busyTime, longAveragingTime)
 }
 
-// reduceWeight keeps the estimate, but lets the next audience's measurements replace it quickly.
+// reduceWeight keeps the estimate, but lets the next measurements replace it quickly.
 func (e *cpuEstimator) reduceWeight() {
 	if e.isMeasured() {
 		e.short = workAverage{e.getCapacity() * minBusyTime.Seconds(), minBusyTime.Seconds()}
 		e.long = e.short
 	}
 }
+
+func (e *cpuEstimator) wasBoundRecently() bool { return e.recentTickCount > 0 }
 
 func (e *cpuEstimator) isMeasured() bool { return e.long.busySeconds >= minBusyTime.Seconds() }
 

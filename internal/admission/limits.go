@@ -3,11 +3,9 @@ package admission
 import "math"
 
 const (
-	// Joins may fill joinShare of the measured capacity, and switches switchShare. With the failover reserve that is at
-	// most plannedShare, to which an overloaded node also sheds. The rest lets viewers catch up after an interruption.
-	joinShare, switchShare, plannedShare = 0.83, 0.84, 0.9
-	// Viewers from other edges may fill watchingShare, so that the noise of the measurement does not take their reserve.
-	watchingShare = 0.93
+	// Joins may fill joinShare of the measured capacity, switches switchShare, and viewers from other edges watchingShare, to
+	// which an overloaded node also sheds. The rest absorbs errors of measurement, and lets viewers catch up after an interruption.
+	joinShare, switchShare, watchingShare = 0.83, 0.84, 0.9
 
 	// minReserveRatio is the least reserve above a configured limit. It holds sessions that return after a pause.
 	minReserveRatio = 0.25
@@ -33,7 +31,7 @@ type priority struct {
 }
 
 func (l *Limits) getJoinPriority() priority {
-	return priority{1, min(joinShare, plannedShare/(1+l.ReserveRatio))}
+	return priority{1, min(joinShare, watchingShare/(1+l.ReserveRatio))}
 }
 
 // getWatchingPriority doubles a small configured reserve, because some of a failed edge's backups may be down.

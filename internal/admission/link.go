@@ -22,6 +22,7 @@ const (
 	// rampTickCount ticks. The rate of a saturated, busy link is averaged over about busyTickCount ticks.
 	busyDownloadShare            = 0.3
 	rampTickCount, busyTickCount = 2, 10
+	smoothingTickCount           = 24
 	// A shared queue is saturation if it lasts more than rampTickCount ticks, or forms repeatedQueueCount times.
 	repeatedQueueCount = 3
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.
@@ -37,6 +38,8 @@ type linkEstimator struct {
 	// provenRate is a lower bound of the capacity, in bytes a second. It is the capacity while saturationTime is positive.
 	provenRate     float64
 	saturationTime time.Duration
+	// smoothedRate is provenRate without the noise of a busy link, whose peaks waiting joins would fill.
+	smoothedRate float64
 	// usualShare is the lowest recent Audience.TransferShare, if hasUsualShare.
 	usualShare    float64
 	hasUsualShare bool
@@ -77,6 +80,9 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, burstShare, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, burstShare, now))
 	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
+		e.smoothedRate += (e.provenRate - e.smoothedRate) / smoothingTickCount
+	} else {
+		e.smoothedRate = e.provenRate
 	}
 }
 
@@ -92,18 +98,19 @@ func (e *linkEstimator) addBusyRate(rate float64) {
 	}
 }
 
-// updateSaturation decides whether provenRate is the capacity.
-func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience) {
+// updateSaturation decides whether provenRate is the capacity. With wasCPUBound, the CPU explains slow transfers, and only a queue counts.
+func (e *linkEstimator) updateSaturation(reservedRate float64, audience Audience, wasCPUBound bool) {
 	threshold := max(saturatedTransferShare, e.usualShare+saturatedTransferShare/2)
 	if e.hasUsualShare && !audience.isDistant() && reservedRate*audience.FetchedShare > provenShare*e.provenRate {
 		threshold = min(threshold, 2*e.usualShare+transferShareNoise)
 	}
+	isSlow, isFast := audience.TransferShare >= threshold && !wasCPUBound, audience.TransferShare < threshold-transferShareNoise
 	hasQueued := e.queuedStreak > rampTickCount || e.sharedDelay > 0 && e.queueCount >= repeatedQueueCount
 	switch isSignificant := audience.FastCount >= minViewerCount; {
 	// A link that has proven far more than is reserved does not explain slow transfers.
-	case isSignificant && (audience.TransferShare >= threshold || hasQueued) && reservedRate >= saturatedTransferShare*e.provenRate:
+	case isSignificant && (isSlow || hasQueued) && reservedRate >= saturatedTransferShare*e.provenRate:
 		e.saturationTime = min(e.saturationTime+saturationWeight*TickInterval, maxSaturationTime)
-	case audience.IsPlaying && !e.hasQueuedRecently() && audience.TransferShare < threshold-transferShareNoise:
+	case audience.IsPlaying && !e.hasQueuedRecently() && (isFast || wasCPUBound):
 		if e.saturationTime = max(e.saturationTime-TickInterval, 0); e.saturationTime == 0 {
 			e.busyWeight = 0
 		}
@@ -127,7 +134,8 @@ func (e *linkEstimator) resetPeaks(rate float64) {
 // resetCapacity replaces all earlier evidence: the link is saturated at rate.
 func (e *linkEstimator) resetCapacity(rate float64) {
 	e.resetPeaks(rate)
-	e.provenRate, e.busyRate, e.saturationTime = rate, rate, max(e.saturationTime, saturationWeight*TickInterval)
+	e.provenRate, e.smoothedRate, e.busyRate = rate, rate, rate
+	e.saturationTime = max(e.saturationTime, saturationWeight*TickInterval)
 }
 
 // getPacedCapacity returns the base of the send rate. Bursts that are too short for a busy rate prove
@@ -149,5 +157,5 @@ func (e *linkEstimator) getCapacity() float64 {
 	if !e.isSaturated() {
 		return math.Inf(1)
 	}
-	return e.provenRate
+	return e.smoothedRate
 }

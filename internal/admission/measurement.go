@@ -90,9 +90,11 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if c.link.hasQueuedRecently() {
 		audience.NearbyShare = 0 // TCP sees the bottleneck, so no proxy hides it.
 	}
-	if c.reservations.Len() == 0 {
+	isSettled := c.reservations.isSettled()
+	if c.reservations.Len() == 0 || isSettled && !c.wasSettled { // A connection's first bytes cost twice the CPU.
 		c.cpu.reduceWeight()
 	}
+	c.wasSettled = isSettled
 	// The first ticks after a pause include what peers acknowledged during it.
 	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
 		c.isAudienceDistant = audience.isDistant()
@@ -102,12 +104,10 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	c.shedLostCapacity(audience, now)
 
 	reserved := c.reservations.sumDemand()
-	c.link.updateSaturation(reserved.ByteRate, audience)
+	c.link.updateSaturation(reserved.ByteRate, audience, c.cpu.wasBoundRecently() && c.isAudienceDistant)
 	c.slowStart.updateLimit(&c.reservations, &c.link, audience)
-	if c.handshakeQueueTime += TickInterval; usage.HandshakeDelay <= maxHandshakeDelay {
-		c.handshakeQueueTime = 0
-	}
-	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= meanJoinShare || !c.reservations.isSettled() {
+	c.surge.addSample(increase.SessionlessTime, usage.HandshakeDelay, now.Sub(previousTick))
+	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= meanJoinShare || !isSettled {
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
@@ -129,7 +129,7 @@ func (c *Controller) computeSendRate(audience Audience) float64 {
 	}
 	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
 	// measurement recover quickly from a link that delivered nothing.
-	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / plannedShare
+	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / watchingShare
 	if link.hasLongQueue() {
 		minRate /= 2
 	}

@@ -104,11 +104,11 @@ func (l *reservationList) removeReservation(reservation *Reservation) {
 	}
 }
 
-// shedNewest reduces the newest reservations to their MinDemand, until all fit in plannedShare of capacity.
+// shedNewest reduces the newest reservations to their MinDemand, until all fit in watchingShare of capacity.
 // With canMove, it expects those sessions to leave.
 func (l *reservationList) shedNewest(capacity float64, canMove bool, now time.Time) {
 	var leavingRate float64
-	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > plannedShare*capacity; element = element.Prev() {
+	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > watchingShare*capacity; element = element.Prev() {
 		reservation := element.Value.(*Reservation)
 		if !reservation.IsShed() {
 			reservation.shedAt.Store(&now)

@@ -52,6 +52,8 @@ type sendRateController struct {
 	// standingTickCount counts the latest ticks with a long queue. recentRate is a short average of the delivered rate.
 	standingTickCount int
 	recentRate        float64
+	// latestRates holds the delivered rates of the latest ticks. The highest is not from a pause between two bursts.
+	latestRates [standingTickLimit - 1]float64
 	// queueCount counts the times that a queue has formed since the send rate was last unlimited.
 	// hasHadLongQueue is true if one of them was long.
 	queueCount      int
@@ -89,7 +91,7 @@ func (s *sendRateController) hasLongQueue() bool { return s.sharedDelay >= 2*min
 // computeSendRate returns bytes a second, or 0 for no limit.
 func (s *sendRateController) computeSendRate(capacity float64) float64 {
 	if s.standingTickCount >= standingTickLimit {
-		capacity = min(capacity, s.recentRate)
+		capacity = min(capacity, slices.Max(s.latestRates[:]))
 	}
 	return s.gain * capacity
 }
@@ -101,6 +103,8 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		*s = sendRateController{delays: s.delays[:0], usualDelay: s.usualDelay, recentRate: rate}
 		return
 	}
+	copy(s.latestRates[1:], s.latestRates[:])
+	s.latestRates[0] = rate
 	s.recentRate += (rate - s.recentRate) * 2 / standingTickLimit
 	if newCount := len(s.delays) - s.oldDelayCount; newCount > 0 && len(s.delays) >= minDelayCount {
 		s.delays = slices.Delete(s.delays, 0, len(s.delays)-max(newCount, minDelayCount))

@@ -37,7 +37,7 @@ func (c *Controller) GetStatus() Status {
 		JoinRoom:            roundRoom(c.countRoom(meanDemand, priority)),
 		SessionRoom:         max(roundRoom(c.countRoom(meanDemand, c.limits.getWatchingPriority())), 0),
 		IsFull:              c.countConfiguredRoom(c.joinDemand, priority) < 1 || c.fullTime >= minFullTime || c.isRecovering(),
-		HasHandshakeQueue:   c.handshakeQueueTime > 0,
+		HasHandshakeQueue:   c.surge.queueTime > 0,
 		Utilization:         c.computeUtilization(reserved),
 		DemandBitsPerSecond: int64(math.Round(8 * reserved.ByteRate)),
 	}

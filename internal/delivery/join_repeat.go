@@ -10,7 +10,7 @@ const (
 	// repeatParameter occurs in the query of a join once for each of its earlier requests to this edge.
 	repeatParameter = "segrelay-repeat"
 	// maxRepeatCount keeps a join within the 20 s that hls.js allows for a playlist, redirects included.
-	maxRepeatCount = 2
+	maxRepeatCount = 3
 )
 
 // newRepeatRedirect returns a redirect of a join to itself, which restarts the client's timeout, or nil after maxRepeatCount of them.

@@ -7,7 +7,7 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-func TestUndecidedJoinIsRedirectedToItselfTwice(t *testing.T) {
+func TestUndecidedJoinIsRedirectedToItself(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(settings *Settings) { settings.Limits = admission.Limits{IsMeasured: true} })
 	for range 10 {

@@ -3,7 +3,7 @@ package session
 import "time"
 
 // restartDelay spreads the restarts of stalled players over most of the 2 s after a pause, on a full node.
-const restartDelay = 850 * time.Millisecond
+const restartDelay = 700 * time.Millisecond
 
 // playbackBuffer models the buffer of a player that starts with its first segment and never pauses.
 type playbackBuffer struct {

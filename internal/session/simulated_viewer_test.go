@@ -100,7 +100,7 @@ func (v *simulatedViewer) requestJoin() {
 	}
 	join := Join{Stream: "final", Highest: describeVariant(v.ladder, len(v.ladder)-1, e.newestMSN), ReceivedAt: v.sentAt, RoundTripTime: v.getVisibleRoundTrip()}
 	verdict := e.table.Join(join, e.now, func() string { return v.token })
-	if verdict == admission.Repeat && v.repeatCount == 2 {
+	if verdict == admission.Repeat && v.repeatCount == 3 {
 		verdict = admission.RefuseFull
 	}
 	switch verdict {

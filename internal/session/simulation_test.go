@@ -116,6 +116,9 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 			}
 			e.runFor(max(e.encoderResumesAt.Sub(e.now), e.edgeResumesAt.Sub(e.now), 0) + 15*time.Second)
 			requirePromise(t, e, minUsedShare)
+			e.bitrateFraction = 1
+			e.runFor(15 * time.Second)
+			requirePromise(t, e, 0.8)
 		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 const throttlePeriod = 3 * time.Millisecond
 
 // slowdownExponent converts the slowdown of a speedMeter to that of an edge. See journal/overload-stalls.md.
-const slowdownExponent = 1.5
+const slowdownExponent = 1.3
 
 // throttle withholds CPU time from all other processes with one real-time thread per CPU.
 type throttle struct {

@@ -88,10 +88,13 @@ func validateMediaTimes(x *index, result *Result, a, b *publication) {
 }
 
 // trailsRestart reports whether the publisher restarted after the upload of b and before
-// that of a, which has the earlier media time. Publishing a then needs a discontinuity.
+// that of a, which has the earlier media time, and may have missed media of its rendition. Publishing a then needs a discontinuity.
 func (x *index) trailsRestart(a, b *publication) bool {
 	return b.upload.Start < a.upload.Start && x.hasFault(b.upload.Start, a.upload.End, func(fault history.Fault) bool {
-		return fault.IsRestart() && fault.Target == a.upload.Publisher
+		mayBeMissed := func(other history.Upload) bool {
+			return other.Track == a.upload.Track && isSameRun(&other, a.upload) && other.Index < a.upload.Index && fault.Overlaps(other.Start, other.End+spoolTimeout)
+		}
+		return fault.IsRestart() && fault.Target == a.upload.Publisher && slices.ContainsFunc(x.Uploads, mayBeMissed)
 	})
 }
 

@@ -36,6 +36,8 @@ type PackagedFile struct {
 	Content
 	// Tracks holds the samples by track ID. It is empty for an initialization section and a malformed file.
 	Tracks map[int][]Sample `json:",omitempty"`
+	// IsEmpty is true for well-formed fragments without a sample.
+	IsEmpty bool `json:",omitempty"`
 	// Timescales, by track ID, and PictureParameters, the H.264 PPS, describe an initialization section.
 	Timescales        map[int]uint32 `json:",omitempty"`
 	PictureParameters Content

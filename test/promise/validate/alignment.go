@@ -1,7 +1,6 @@
 package validate
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ func sharesNumbers(a, b history.Track) bool {
 func validateAlignment(x *index, result *Result, track history.Track) {
 	for _, found := range x.listPublications(track) {
 		expected := (found.upload.MediaTime.End - found.upload.MediaTime.Start).Seconds()
-		result.require("true-duration", math.Abs(found.entry.Duration-expected) < 0.001, found.listing.End,
+		result.require("true-duration", x.hasDuration(found.upload, found.entry.Duration), found.listing.End,
 			"%s MSN %d has EXTINF %v, expected %v", track, found.entry.MSN, found.entry.Duration, expected)
 	}
 	for _, other := range x.listTracks() {

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -12,7 +13,7 @@ const minimumWriterSilence = 2*history.SegmentDuration - 500*time.Millisecond
 
 // mayFork reports whether docs/storage.md allows conflict, a playlist request, to
 // list a second URI under the MSN of found. The MSN must not have been saved, and
-// when it was first listed the network was split, an origin and a publisher
+// when it or its first part was first listed the network was split, an origin and a publisher
 // failed together, or both origins failed and the writer fell silent.
 func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 	if x.findSavedMSN(conflict.Track, conflict.Start) >= int64(found.entry.MSN) {
@@ -22,7 +23,8 @@ func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 		return fault.Target != "" && fault.Kind != history.FaultEncoder && x.isIngestFault(fault, conflict.Stream)
 	}
 	at := found.listing.End
-	return x.hasSplit(at, at) || x.hasFaultDuringOriginFault(at, isPublisherFault) ||
+	partListedAt := cmp.Or(x.partListedAt[numberKey{conflict.Track, found.entry.MSN}], at)
+	return x.hasSplit(at, at) || x.hasFaultDuringOriginFault(at, isPublisherFault) || x.hasFaultDuringOriginFault(partListedAt, isPublisherFault) ||
 		x.hasFaultDuringOriginFault(at, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
 }
 

@@ -25,7 +25,7 @@ type packagedFrames struct{ video, audio []packagedFrame }
 // indexPackagedFiles gives each file that consists only of one run's frames an upload,
 // so that the rules for pushed files apply to it. The rule uploaded-bytes reports any other file.
 func (x *index) indexPackagedFiles() {
-	x.framesByUpload = map[*history.Upload]*packagedFrames{}
+	x.framesByUpload, x.isEmpty = map[*history.Upload]*packagedFrames{}, map[history.Content]bool{}
 	framesByDigest, timescales := map[uint64]*history.Frame{}, map[int]uint32{}
 	for i, frame := range x.Frames {
 		framesByDigest[frame.Digest] = &x.Frames[i]
@@ -37,6 +37,7 @@ func (x *index) indexPackagedFiles() {
 		}
 	}
 	for _, file := range x.PackagedFiles {
+		x.isEmpty[file.Content] = file.IsEmpty
 		if frames := resolveFrames(file, framesByDigest, timescales); frames != nil {
 			upload := frames.buildUpload(file.Content)
 			x.uploadsByContent[file.Content], x.partsByContent[file.Content], x.framesByUpload[upload] = upload, upload, frames
@@ -83,6 +84,18 @@ func (f *packagedFrames) buildUpload(content history.Content) *history.Upload {
 		Captured:  history.Interval{Start: first.Captured.Start, End: last.Captured.End},
 		MediaTime: history.Interval{Start: first.GetTimestamp(), End: first.GetTimestamp() + last.played.End - first.played.Start},
 	}
+}
+
+// hasDuration reports whether seconds is the duration of upload. A last picture that is frozen
+// because its successors are missing may outlast its file.
+func (x *index) hasDuration(upload *history.Upload, seconds float64) bool {
+	excess := (upload.MediaTime.End - upload.MediaTime.Start).Seconds() - seconds
+	var frozenDuration time.Duration
+	if frames := x.framesByUpload[upload]; frames != nil && len(frames.video) > 0 {
+		last := frames.video[len(frames.video)-1].played
+		frozenDuration = max(0, last.End-last.Start-history.TickDuration/history.FramesPerSegment)
+	}
+	return -0.001 < excess && excess < frozenDuration.Seconds()+0.001
 }
 
 // markReceivedFrames sets isReceived for each keyframe interval that an encoder sent and whose pictures all reached a client.

@@ -23,6 +23,10 @@ type index struct {
 	listedParts      map[fileKey]*listedPart
 	// framesByUpload holds the frames of each file that a publisher cut.
 	framesByUpload map[*history.Upload]*packagedFrames
+	// isEmpty holds the files without a sample, with which a publisher continues a frozen picture.
+	isEmpty map[history.Content]bool
+	// partListedAt holds when the first part of each MSN was first listed.
+	partListedAt map[numberKey]time.Duration
 	// isReceived holds the segments that any client received.
 	isReceived map[*history.Upload]bool
 	// streamsByPublisher holds the streams that each publisher's encoders sent.
@@ -35,6 +39,12 @@ type index struct {
 	published map[history.Track]map[uint64]*publication
 	// deliveries holds, for each viewer session, the delay of each round of uploads.
 	deliveries []delivery
+}
+
+// numberKey identifies one MSN of one track.
+type numberKey struct {
+	history.Track
+	msn uint64
 }
 
 // publication is what the cluster published under one MSN.
@@ -55,7 +65,7 @@ func buildIndex(h *history.History) *index {
 	x := &index{
 		History: h, nodes: map[string]history.Node{}, uploadsByContent: map[history.Content]*history.Upload{},
 		exchangesByClient: map[string][]*history.Exchange{}, published: map[history.Track]map[uint64]*publication{},
-		streamsByPublisher: map[string]map[string]bool{}, isReceived: map[*history.Upload]bool{},
+		streamsByPublisher: map[string]map[string]bool{}, isReceived: map[*history.Upload]bool{}, partListedAt: map[numberKey]time.Duration{},
 	}
 	for _, node := range h.Nodes {
 		x.nodes[node.Name] = node
@@ -96,6 +106,10 @@ func buildIndex(h *history.History) *index {
 func (x *index) addListing(exchange *history.Exchange, media *hls.Media) {
 	if x.published[exchange.Track] == nil {
 		x.published[exchange.Track] = map[uint64]*publication{}
+	}
+	for _, part := range media.Parts {
+		key := numberKey{exchange.Track, part.MSN}
+		x.partListedAt[key] = cmp.Or(x.partListedAt[key], exchange.End)
 	}
 	for _, entry := range media.Entries {
 		switch found := x.published[exchange.Track][entry.MSN]; {

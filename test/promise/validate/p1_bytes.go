@@ -16,7 +16,8 @@ func validateBytes(x *index, result *Result) {
 		if exchange.Resource.IsPart() {
 			upload = x.partsByContent[exchange.Content]
 		}
-		result.require("uploaded-bytes", upload != nil && upload.Track == exchange.Track && upload.Initialization == isInitialization,
+		isFrozen := x.isEmpty[exchange.Content] && x.hasIngestFault(exchange.Stream, exchange.Start-retainedLength*history.SegmentDuration, exchange.End)
+		result.require("uploaded-bytes", isFrozen || upload != nil && upload.Track == exchange.Track && upload.Initialization == isInitialization,
 			exchange.End, "%v: the %d bytes are %v", exchange, exchange.Size, uploadName{upload})
 		result.require("framed", !exchange.CloseDelimited, exchange.End, "%v: only the end of the connection delimits the body", exchange)
 

@@ -1,7 +1,6 @@
 package validate
 
 import (
-	"math"
 	"net/http"
 	"slices"
 
@@ -65,7 +64,7 @@ func validateParts(x *index, result *Result) {
 		if part.upload != nil {
 			expected := (part.upload.MediaTime.End - part.upload.MediaTime.Start).Seconds()
 			hasIndex := part.upload.PartCount == part.Index+1 || x.framesByUpload[part.upload] != nil // frame-order checks the latter.
-			result.require("true-part", hasIndex && math.Abs(part.Duration-expected) < 0.001, part.listing.End,
+			result.require("true-part", hasIndex && x.hasDuration(part.upload, part.Duration), part.listing.End,
 				"%s lists %+v, which is part %d of %v and lasts %v s", part.listing.Node, part.Part, part.upload.PartCount-1, uploadName{part.upload}, expected)
 		}
 		validatePartIsKept(x, result, key.Track, part)

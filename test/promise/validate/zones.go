@@ -93,7 +93,14 @@ func validateZones(x *index, result *Result) {
 		}
 		var checkedAt time.Duration
 		lastAtHome := session.Start
+		var redirect *history.Exchange
 		for _, exchange := range x.exchangesByClient[session.Client] {
+			if redirect != nil && exchange.Node == redirect.Node && exchange.Start < redirect.End+recoveryAllowance {
+				break // A session whose return failed stays where it is.
+			}
+			if x.nodes[exchange.RedirectNode].Zone == session.Zone && exchange.Resource == history.ResourcePlaylist {
+				redirect = exchange
+			}
 			if x.nodes[exchange.Node].Zone == session.Zone {
 				lastAtHome = max(lastAtHome, exchange.End)
 			}

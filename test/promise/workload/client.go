@@ -252,10 +252,11 @@ func namesRendition(playlistURL *url.URL, r rendition) bool {
 	return slices.Contains(strings.Split(strings.TrimSuffix(playlistURL.Path, ".m3u8"), "/"), r.name)
 }
 
-// loadPlaylist requests playlistURL with the delivery directives in query.
+// loadPlaylist requests playlistURL with the delivery directives in query in place of its own.
 func (c *client) loadPlaylist(ctx context.Context, playlistURL *url.URL, track history.Track, query string) response {
 	target := *playlistURL
-	target.RawQuery = query
+	parameters := slices.DeleteFunc(strings.Split(target.RawQuery, "&"), func(parameter string) bool { return strings.HasPrefix(parameter, "_HLS_") })
+	target.RawQuery = strings.Trim(strings.Join(append(parameters, query), "&"), "&")
 	return c.get(ctx, &target, history.Exchange{Resource: history.ResourcePlaylist, Track: track})
 }
 

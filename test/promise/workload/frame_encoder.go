@@ -33,7 +33,9 @@ type frameOutput struct {
 	rendition         rendition
 	pictureParameters []byte
 	queue             chan frame
-	hasFailed         atomic.Bool
+	// needsKeyframe is true after lost pictures, which the publisher cannot tell from a lower frame rate.
+	needsKeyframe bool
+	hasFailed     atomic.Bool
 }
 
 // sendFrames replaces sendFiles for RTMP, SRT and streamed fMP4. Each variant has a connection with video and audio.
@@ -119,7 +121,12 @@ func (e *encoder) queueFrames(outputs []*frameOutput, now time.Duration, state E
 		}
 		slices.SortStableFunc(frames, func(a, b frame) int { return cmp.Compare(a.SentAt, b.SentAt) })
 		for _, frame := range frames {
-			if frame.SentAt <= end && (state != EncoderWithoutVariants || index == 0) {
+			isLost := state == EncoderWithoutVariants && index > 0
+			if !frame.IsAudio {
+				isLost = isLost || output.needsKeyframe && frame.Number%history.FramesPerSegment != 0
+				output.needsKeyframe = isLost
+			}
+			if frame.SentAt <= end && !isLost {
 				output.queue <- frame
 			}
 		}

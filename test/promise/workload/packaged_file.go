@@ -56,6 +56,7 @@ func decodeSamples(file *history.PackagedFile, body []byte) {
 			}
 		}
 	}
+	file.IsEmpty = len(fragments) > 0 && len(file.Tracks) == 0
 }
 
 // computeFrameDigest returns history.Frame.Digest for a sample's payload. It ignores the NAL units

@@ -7,7 +7,7 @@ import (
 	"github.com/segrelay/segrelay/test/promise/history"
 )
 
-// maximumRedirectCount is the documented limit on the redirects of one join.
+// maximumRedirectCount is the documented limit on the redirects of one join to edges.
 const maximumRedirectCount = 4
 
 // validateRouting checks what a client that knows only backup variants and absolute
@@ -23,8 +23,9 @@ func validateRouting(x *index, result *Result) {
 			continue
 		}
 		if exchange.Status/100 == 3 {
-			isOtherServer := exchange.RedirectNode == history.CDNNode || x.nodes[exchange.RedirectNode].Tier == history.TierEdge && exchange.RedirectNode != exchange.Node
-			isValid := exchange.Resource == history.ResourceRedirect || isOtherServer && exchange.URI == "" && exchange.RedirectCount < maximumRedirectCount
+			isOtherEdge := x.nodes[exchange.RedirectNode].Tier == history.TierEdge && exchange.RedirectNode != exchange.Node
+			hasValidTarget := exchange.RedirectNode == history.CDNNode || isOtherEdge && exchange.RedirectCount < maximumRedirectCount
+			isValid := exchange.Resource == history.ResourceRedirect || hasValidTarget && exchange.URI == ""
 			result.require("redirect-form", exchange.Status == http.StatusFound && isValid, exchange.End,
 				"%v: redirected to node %q after %d redirects", exchange, exchange.RedirectNode, exchange.RedirectCount)
 		}

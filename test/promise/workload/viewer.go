@@ -181,7 +181,11 @@ func (v *viewer) joinAnyEdge(ctx context.Context) (variants, string) {
 		listed, result := v.join(ctx, target, v.stream, request)
 		for count := 1; count <= redirectLimit && result.findRedirectURL(target) != nil; count++ {
 			target = result.findRedirectURL(target)
-			listed, result = v.join(ctx, target, v.stream, history.Exchange{Resource: history.ResourceJoin, RedirectCount: count})
+			request = history.Exchange{Resource: history.ResourceJoin, RedirectCount: result.RedirectCount + 1}
+			if result.IsRepeated {
+				request.RedirectCount, request.RepeatCount = result.RedirectCount, result.RepeatCount+1
+			}
+			listed, result = v.join(ctx, target, v.stream, request)
 		}
 		if listed != nil {
 			return listed, result.Node

@@ -40,7 +40,7 @@ type slowStart struct {
 	// The proven rate last grew by significantGrowth, to grownRate, stagnantTickCount ticks ago.
 	grownRate         float64
 	stagnantTickCount int
-	// hiddenQueueTickCount counts down from the latest sign of a queue behind a proxy.
+	// hiddenQueueTickCount counts down from the signs of a queue behind a proxy. They add up while the proven rate stagnates.
 	hiddenQueueTickCount int
 }
 
@@ -64,7 +64,7 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	// Behind a proxy, slower transfers are the only sign of a queue.
 	if s.hiddenQueueTickCount--; !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise &&
 		audience.TransferRate < slowedRateShare*link.bestTransferRate {
-		s.hiddenQueueTickCount = evidenceTickCount
+		s.hiddenQueueTickCount = max(s.hiddenQueueTickCount+saturationWeight, evidenceTickCount)
 	}
 	mayHideQueue := s.hiddenQueueTickCount > 0
 	if s.hasDeferredJoin && isSteady && !mayHideQueue && audience.TransferShare < maxProbeTransferShare {
@@ -74,6 +74,7 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 
 	if s.stagnantTickCount++; link.provenRate >= significantGrowth*s.grownRate || link.isSaturated() {
 		s.grownRate, s.stagnantTickCount = link.provenRate, 0
+		s.hiddenQueueTickCount = min(s.hiddenQueueTickCount, evidenceTickCount)
 	}
 
 	// A still picture cannot prove its declared rate, least of all over slow lines.

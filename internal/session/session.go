@@ -37,8 +37,10 @@ type Session struct {
 	// hasMoved means that Release ended it, and hasExpired that its idle timeout did.
 	isActive, hasMoved, hasExpired bool
 	isWaitingForEncoder            bool
-	startedAt, lastActiveAt        time.Time
-	startMSN                       uint64
+	// isArriving lasts from the activation of a session that was admitted earlier until its first segment of a variant.
+	isArriving              bool
+	startedAt, lastActiveAt time.Time
+	startMSN                uint64
 	renditionState
 	buffer    playbackBuffer
 	transfers transferTimer
@@ -77,6 +79,9 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 	if !s.isActive && s.hasExpired && s.table.controller.GetStatus().SessionRoom > 0 {
 		s.lastActiveAt = now
 		return admission.Admit // A paused player keeps reloading. It is a viewer again with its next segment.
+	}
+	if s.isActive && s.isArriving && media.IsVariant && media.Demand.ByteRate > s.claim.Demand.ByteRate && media.Rendition != s.reserved.Rendition {
+		s.deactivate() // This is no switch: the viewer's audio, or another variant's playlist, arrived first.
 	}
 	if !s.isActive && !s.resume(media, now) {
 		return admission.RefuseFull
@@ -131,6 +136,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
+	s.isArriving = s.isArriving && !media.IsVariant
 	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt, now)
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}
@@ -162,7 +168,7 @@ func (s *Session) resume(media *Media, now time.Time) bool {
 // activate records that the controller has reserved claim for media.
 func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
-	s.startMSN = media.MSN
+	s.startMSN, s.isArriving = media.MSN, claim.Phase == admission.PhasePlaying
 	s.renditionState = renditionState{claim: claim, reserved: media, highestRate: media.Demand.ByteRate}
 }
 

@@ -182,6 +182,19 @@ func TestOnlySwitchesUpAreHeldBack(t *testing.T) {
 	}
 }
 
+func TestArrivingViewerIsNeverTakenForASwitch(t *testing.T) {
+	d := newDriver(admission.Limits{MaxBitsPerSecond: 8e6})
+	audio := d.describeMedia(1e4)
+	audio.IsVariant = false
+	for _, expected := range []admission.Verdict{admission.Admit, admission.RefuseFull} {
+		session := d.adopt()
+		session.RequestPlaylist(audio, 0, d.now)
+		if actual := d.play(session, 1e6); actual != expected {
+			t.Errorf("expected verdict %d for the video after the audio, got %d", expected, actual)
+		}
+	}
+}
+
 func TestOnlyALowerVariantReplacesTheReservation(t *testing.T) {
 	for isVariant, expectedDemand := range map[bool]int64{false: 8 * 75e4, true: 8 * 2e4} {
 		d := newDriver(admission.Limits{})

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	maxRedirectCount = 5
+	// maxRedirectCount is that of ffmpeg, the lowest among the players.
+	maxRedirectCount = 8
 	// probeInterval is the number of segments between two probes of the window.
 	probeInterval = 10
 )

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -40,15 +39,7 @@ func (c *mergeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	var results []*hostResult
-	err = filepath.WalkDir(c.Results, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, resultSuffix) {
-			return err
-		}
-		result, err := readResult(path)
-		results = append(results, result)
-		return err
-	})
+	results, err := readResults(c.Results)
 	if err != nil {
 		return err
 	}
@@ -94,9 +85,6 @@ func hideHosts(p *plan, text string) string {
 }
 
 func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
-	if len(results) == 0 {
-		return nil, errors.New("no file ends with " + resultSuffix)
-	}
 	run := &mergedRun{plan: p, start: time.Unix(results[0].Start, 0), hosts: results, all: report.New(), reports: newViewerReports(), faults: make([]faultRecord, len(p.Phases))}
 	seen := map[string]bool{}
 	for _, result := range results {

@@ -75,7 +75,7 @@ type hostPlan struct {
 
 // countCoresPerNode returns the GOMAXPROCS of the host's nodes. Threads beyond a
 // node's share of the cores would only look for work.
-func (h hostPlan) countCoresPerNode() int { return max(1, h.Cores/max(1, len(h.Nodes))) }
+func (h hostPlan) countCoresPerNode() int { return (h.Cores + len(h.Nodes) - 1) / len(h.Nodes) }
 
 // generatorID names the one process that plays the viewers of Kind at the edge whose URL has the authority Address.
 type generatorID struct {

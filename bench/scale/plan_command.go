@@ -39,7 +39,8 @@ type planCommand struct {
 	JoinRate      float64 `default:"20000" help:"Joins per second over all edges."`
 	PopularShare  float64 `default:"0.4" help:"Fraction of the viewers that asks for the first zone."`
 	PartShare     float64 `default:"0.25" help:"Fraction of the viewers that asks for parts."`
-	MaxViewers    int     `default:"1400" help:"Each edge's max_viewers."`
+	MaxViewers    int     `default:"1400" help:"Mean of the edges' max_viewers. Each host's share follows its capacity."`
+	Calibration   string  `placeholder:"DIRECTORY" help:"Results of an earlier run on these hosts, which give their capacities. By default, their cores do."`
 	BitrateScale  float64 `default:"1" help:"Factor for the reference bitrates."`
 	SizeVariation float64 `default:"0.1" help:"Vary part sizes by up to this fraction."`
 
@@ -64,7 +65,7 @@ func (c *planCommand) Run() error {
 	}
 	cluster := config.NewDefaultCluster()
 	cluster.Streams, cluster.Routing.Reserve = []config.Stream{{Name: streamName, Prewarm: true}}, config.ReserveZone
-	cluster.Viewer.MaxViewers, cluster.Viewer.TLSCert, cluster.Viewer.TLSKey = c.MaxViewers, certificateFileName, keyFileName
+	cluster.Viewer.TLSCert, cluster.Viewer.TLSKey = certificateFileName, keyFileName
 	cluster.Nodes = config.NewLocalNodes(config.TierSizes{Origins: c.Origins, Shields: c.Shields, Regionals: c.Regionals, Edges: c.Edges}, c.BasePort+firstNodePort)
 	if err := placeNodes(cluster, hosts, c.Zones); err != nil {
 		return fmt.Errorf("%s: %w", c.Hosts, err)
@@ -75,6 +76,15 @@ func (c *planCommand) Run() error {
 		BitrateScale: c.BitrateScale, SizeVariation: c.SizeVariation,
 	}
 	placeViewers(created, cluster, c.PartShare)
+	var calibration []*hostResult
+	if c.Calibration != "" {
+		if calibration, err = readResults(c.Calibration); err != nil {
+			return err
+		}
+	}
+	if err := assignJoinLimits(cluster, created, calibration); err != nil {
+		return fmt.Errorf("%s: %w", c.Calibration, err)
+	}
 	if _, err := provision.Create(c.Dir, cluster); err != nil {
 		return err
 	}

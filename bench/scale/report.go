@@ -86,7 +86,7 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintln(table, "A viewer who is sent to another edge is handed, with its buffer and clock, to that edge's load generator.")
 	fmt.Fprintf(table, "The delays include those handoffs: %v.\n", m.all.HandoffDelay)
 	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. Faults spare the load generators.\n", report.IncidentDuration)
-	fmt.Fprintf(table, "The settings are the defaults, with prewarm, reserve: zone and max_viewers: %d.\n", m.plan.MaxViewers)
+	fmt.Fprintf(table, "The settings are the defaults, with prewarm, reserve: zone and max_viewers by each machine's capacity, %d on average.\n", m.plan.MaxViewers)
 	fmt.Fprintln(table, "Each node's GOMAXPROCS is its share of its machine's cores. Edges and load generators run under SCHED_BATCH.")
 	machineCounts := map[string]int{}
 	for _, host := range m.hosts {
@@ -125,8 +125,8 @@ func (m *mergedRun) describeVictims(phaseIndex int) string {
 }
 
 func (m *mergedRun) writePhases(table io.Writer) {
-	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%; first is an edge's first listing or part; an encoder outage exempts stalls) ==\n"+
-		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tfirst p99\tstalls\texempt\trefusals\tfailovers\thandoffs")
+	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%; an encoder outage exempts stalls) ==\n"+
+		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tstalls\texempt\trefusals\tfailovers\thandoffs")
 	for index, current := range m.plan.Phases {
 		for _, group := range listAudiences() {
 			s := m.measurePhase(group, index)
@@ -134,8 +134,7 @@ func (m *mergedRun) writePhases(table io.Writer) {
 				continue
 			}
 			fmt.Fprintf(table, "%s\t%s\t%.1f", current.Name, group, float64(s.Bytes)*8/1e9/(current.End-current.Start).Seconds())
-			s.ListingDelay.Merge(s.FirstPartDelay)
-			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max(), s.ListingDelay.Quantile(0.99)} {
+			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max()} {
 				fmt.Fprintf(table, "\t%s", report.FormatDelay(delay))
 			}
 			fmt.Fprintf(table, "\t%s\t%d\t%d\t%d\t%d\n", formatStalls(s.StallDuration), s.EncoderStalls, s.Refusals, s.Failovers, s.HandoffDelay.Count())
@@ -152,14 +151,18 @@ func (m *mergedRun) sumPhase(tier config.Tier, phaseIndex int) counters {
 	return sum
 }
 
-// measureHeldDelay bounds the time from upload until the nodes of tier held a
-// segment. It omits the nodes that fail in the phase, which catch up afterwards.
-func (m *mergedRun) measureHeldDelay(tier config.Tier, phaseIndex int) (delay report.Histogram) {
+// measureHeldDelay bounds the time from upload until the nodes of tier held a segment
+// or part. It omits the nodes that fail in the phase, which catch up afterwards.
+func (m *mergedRun) measureHeldDelay(tier config.Tier, kind viewerKind, phaseIndex int) (delay report.Histogram) {
+	buildHistogram := ingestdelay.BuildHistogram
+	if kind == kindParts {
+		buildHistogram = ingestdelay.BuildPartHistogram
+	}
 	victims := m.faults[phaseIndex].Victims
 	for _, host := range m.hosts {
 		for _, node := range host.Nodes {
 			if node.Tier == tier && !slices.Contains(victims, node.Name) {
-				delay.Merge(ingestdelay.BuildHistogram(node.Phases[phaseIndex].Counters, host.Clock[0].Offset))
+				delay.Merge(buildHistogram(node.Phases[phaseIndex].Counters, host.Clock[0].Offset))
 			}
 		}
 	}
@@ -168,7 +171,7 @@ func (m *mergedRun) measureHeldDelay(tier config.Tier, phaseIndex int) (delay re
 
 func (m *mergedRun) writeTiers(table io.Writer) {
 	fmt.Fprintln(table, "\n== Nodes (CPU in cores per node; peak is the busiest second of any node; held is upload to node, without the failed nodes) ==\n"+
-		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\twatch B/s per node\theld p50\theld p99\tfailovers\tretries")
+		"phase\ttier\tCPU mean\tCPU peak\tmost MB\tmost Mbps to children\twatch B/s per node\theld p50\tp99\tpart held p50\tp99\tfailovers\tretries")
 	for index, current := range m.plan.Phases {
 		seconds := (current.End - current.Start).Seconds()
 		for _, tier := range config.ListTiers() {
@@ -183,11 +186,12 @@ func (m *mergedRun) writeTiers(table io.Writer) {
 				cores.merge(node.Phases[index].Cores)
 				memory, sentBytes = max(memory, node.Phases[index].MemoryMB), max(sentBytes, node.Phases[index].Counters[sentBytesMetric])
 			}
-			held := "-\t-"
-			if delay := m.measureHeldDelay(tier, index); delay.Count() > 0 {
-				held = "≤ " + report.FormatDelay(delay.Quantile(0.5)) + "\t≤ " + report.FormatDelay(delay.Quantile(0.99))
+			var held string
+			for _, kind := range listKinds() {
+				delay := m.measureHeldDelay(tier, kind, index)
+				held += "\t≤ " + report.FormatDelay(delay.Quantile(0.5)) + "\t≤ " + report.FormatDelay(delay.Quantile(0.99))
 			}
-			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f\t%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
+			fmt.Fprintf(table, "%s\t%s\t%.4f\t%.2f\t%d\t%.1f\t%.0f%s\t%.0f\t%.0f\n", current.Name, tier, cores.computeMean(), cores.Peak, memory,
 				sentBytes*8/1e6/seconds, sum[watchBytesMetric]/seconds/float64(len(nodes)), held, sum[failoversMetric], sum[retriesMetric])
 		}
 	}

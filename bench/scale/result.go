@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/segrelay/segrelay/internal/config"
 )
@@ -112,6 +115,22 @@ func writeCompressed(path string, content []byte) error {
 	writer := gzip.NewWriter(&compressed)
 	_, err := writer.Write(content)
 	return errors.Join(err, writer.Close(), os.WriteFile(path, compressed.Bytes(), 0o644))
+}
+
+// readResults returns the one or more results in directory and its subdirectories.
+func readResults(directory string) (results []*hostResult, err error) {
+	err = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, resultSuffix) {
+			return err
+		}
+		result, err := readResult(path)
+		results = append(results, result)
+		return err
+	})
+	if err == nil && results == nil {
+		err = fmt.Errorf("%s: expected a file that ends with %s", directory, resultSuffix)
+	}
+	return results, err
 }
 
 func readResult(path string) (*hostResult, error) {

@@ -56,6 +56,23 @@ func TestFullPlanPlacesEveryNodeAndViewer(t *testing.T) {
 	}
 }
 
+func TestJoinLimitsFollowTheMeasuredCapacity(t *testing.T) {
+	hosts := []hostPlan{{Name: "fast", Cores: 8, Nodes: []string{"a", "b"}}, {Name: "slow", Cores: 8, Nodes: []string{"c"}}}
+	cluster := &config.Cluster{Nodes: []config.Node{{Name: "a", Tier: config.TierEdge}, {Name: "b", Tier: config.TierEdge}, {Name: "c", Tier: config.TierEdge}}}
+	var results []*hostResult
+	for name, busy := range map[string]float32{"fast": 0.25, "slow": 0.75} {
+		results = append(results, &hostResult{Host: name, Phases: []hostUsage{{Busy: gauge{Sum: busy}, LoopbackMbps: gauge{Sum: 1000}}}})
+	}
+	if err := assignJoinLimits(cluster, &plan{Hosts: hosts, MaxViewers: 400, Phases: []phase{{Name: phasePeak}}}, results); err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range []int{450, 450, 300} {
+		if actual := *cluster.Nodes[index].MaxViewers; actual != expected {
+			t.Errorf("edge %s: expected max_viewers %d, got %d", cluster.Nodes[index].Name, expected, actual)
+		}
+	}
+}
+
 func TestInvalidHostListNamesTheLine(t *testing.T) {
 	for _, line := range []string{"a 1", "b", "b many", "b 0", "b 1 cache"} {
 		if _, err := createPlan(t, "a 1\n"+line); err == nil || !strings.Contains(err.Error(), "hosts:2:") {
@@ -97,7 +114,6 @@ func buildCleanResult(p *plan) *hostResult {
 		for _, current := range p.Phases {
 			second := &report.Measurements{}
 			second.Delay.Record(90*time.Millisecond, 10)
-			second.FirstPartDelay.Record(90*time.Millisecond, 10)
 			played.Seconds[int64(current.Start.Seconds())] = second
 		}
 	}
@@ -108,7 +124,7 @@ func buildCleanResult(p *plan) *hostResult {
 	result.Reports[kindParts].Displaced.Errors = 3
 	result.Reports[kindParts].Displaced.Edges["edge-1"] = &report.Measurements{Counters: report.Counters{Errors: 3}}
 	edge := &nodeResult{Tier: config.TierEdge, Phases: make([]nodeUsage, len(p.Phases)), Totals: counters{fetchesMetric: 100, storedMetric: 100, sentMetric: 100}}
-	edge.Phases[p.findPhase(phasePeak)].Counters = counters{"le:0.1": 100, "le:0.3": 100, "le:+Inf": 100}
+	edge.Phases[p.findPhase(phasePeak)].Counters = counters{"le:0.1": 100, "le:0.3": 100, "le:+Inf": 100, "part le:0.09": 100, "part le:+Inf": 100}
 	result.Nodes = []*nodeResult{edge}
 	return result
 }
@@ -146,7 +162,7 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		{"no node failover", func() { getPeak().Counters[failoversMetric]++ }},
 		{"before the faults: no stall", func() { getSecond(parts, phaseJoin).StallDuration.Record(1, 1) }},
 		{"peak, segments: upload to edge", func() { getPeak().Counters["le:0.1"] = 98 }},
-		{"peak, parts: upload to", func() { getSecond(parts, phasePeak).FirstPartDelay.Record(110*time.Millisecond, 1) }},
+		{"peak, parts: upload to", func() { getPeak().Counters["part le:0.09"] = 98 }},
 		{"peak, segments: delivery", func() { getSecond(segments, phasePeak).Delay.Record(510*time.Millisecond, 1) }},
 		{"peak, parts: delivery", func() { getSecond(parts, phasePeak).PartDelay.Record(260*time.Millisecond, 1) }},
 		{"peak: every edge's memory", func() { getPeak().MemoryMB = 201 }},

@@ -100,9 +100,9 @@ func (m *mergedRun) checkPeak() []checkedTarget {
 	return []checkedTarget{
 		checkNone("node failover before the faults", int64(failoverCount)),
 		checkNoStall("before the faults: ", m.all.MergeSeconds(m.start, m.start.Add(m.plan.Phases[peakIndex].End)).StallDuration),
-		checkDelay("peak, segments: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, peakIndex), 0.99, maxSegmentEdgeTime),
+		checkDelay("peak, segments: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, kindSegments, peakIndex), 0.99, maxSegmentEdgeTime),
 		checkDelay("peak, segments: delivery p99", segments.Delay, 0.99, maxSegmentDelay),
-		checkDelay("peak, parts: upload to an edge's first viewer p99", parts.FirstPartDelay, 0.99, maxPartEdgeTime),
+		checkDelay("peak, parts: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, kindParts, peakIndex), 0.99, maxPartEdgeTime),
 		checkDelay("peak, parts: delivery p99", parts.Delay, 0.99, maxPartDelay),
 		{fmt.Sprintf("peak: every edge's memory at most %d MB", maxEdgeMemoryMB), fmt.Sprint(memoryMB, " MB"), memoryMB <= maxEdgeMemoryMB},
 	}

@@ -175,6 +175,7 @@ func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
 		receiver.OnPart = func(part *segment.Part) error {
 			u.options.Store.InsertPart(part) // A part that cannot be listed still saves its bytes in the segment's transfer.
 			running.lastPart.Store(part)
+			u.metrics.partDelay.Observe(time.Since(part.IngestedAt).Seconds())
 			return nil
 		}
 	}

@@ -8,10 +8,10 @@ import (
 )
 
 type metrics struct {
-	switches    *prometheus.CounterVec
-	retries     *prometheus.CounterVec
-	failovers   prometheus.Counter
-	ingestDelay prometheus.Histogram
+	switches               *prometheus.CounterVec
+	retries                *prometheus.CounterVec
+	failovers              prometheus.Counter
+	ingestDelay, partDelay prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, failovers prometheus.Counter) *metrics {
@@ -25,6 +25,11 @@ func newMetrics(registerer prometheus.Registerer, failovers prometheus.Counter) 
 			Name: "segrelay_upstream_retries_total", Help: "Upstream requests that failed and are repeated, by the parent's failure.",
 		}, []string{"reason"}),
 		ingestDelay: RegisterIngestDelay(registerer),
+		partDelay: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "segrelay_part_ingest_delay_seconds",
+			Help:    "Time from the start of the encoder's upload until this node held the part. Includes the offset between the two clocks.",
+			Buckets: []float64{.01, .02, .03, .04, .05, .06, .07, .08, .09, .1, .125, .15, .2, .3, .5, 1},
+		}),
 	}
 }
 

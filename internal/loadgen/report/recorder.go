@@ -89,10 +89,6 @@ func (r *Recorder) AddListingDelay(edge string, uploadStart, listingTime time.Ti
 	r.addSample(edge, uploadStart, listingTime.Sub(uploadStart), func(m *Measurements) *Histogram { return &m.ListingDelay })
 }
 
-func (r *Recorder) AddFirstPartDelay(edge string, uploadStart time.Time, delay time.Duration) {
-	r.addSample(edge, uploadStart, delay, func(m *Measurements) *Histogram { return &m.FirstPartDelay })
-}
-
 func (r *Recorder) AddStall(edge string, duration time.Duration) {
 	r.addSample(edge, time.Now(), duration, func(m *Measurements) *Histogram { return &m.StallDuration })
 }

@@ -108,8 +108,6 @@ type Measurements struct {
 	// first playlist that lists it, with one sample per server and segment. For
 	// a server that lists only what it holds, it bounds the upload-to-edge delay.
 	ListingDelay Histogram `json:"listing_delay,omitzero"`
-	// FirstPartDelay is PartDelay for each server's first delivery of a part. It bounds the upload-to-edge delay.
-	FirstPartDelay Histogram `json:"first_part_delay,omitzero"`
 	// StallDuration has one sample per stall, without the time that an encoder outage exempts, and none for EncoderStalls.
 	StallDuration Histogram `json:"stall_duration,omitzero"`
 	// HandoffDelay is the time that a viewer took to move between two load generators. The other delays include it.
@@ -122,7 +120,6 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.Delay.Merge(other.Delay)
 	m.PartDelay.Merge(other.PartDelay)
 	m.ListingDelay.Merge(other.ListingDelay)
-	m.FirstPartDelay.Merge(other.FirstPartDelay)
 	m.StallDuration.Merge(other.StallDuration)
 	m.HandoffDelay.Merge(other.HandoffDelay)
 }

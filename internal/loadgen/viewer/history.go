@@ -180,9 +180,6 @@ func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegmen
 	if sample.Blocking && verified.synthetic && !sample.UsesParts && msn >= v.video.firstNewMSN {
 		v.recorder.AddListingDelay(v.edge, sample.UploadStart, v.video.loadTime)
 	}
-	if listed.isPart && verified.synthetic && v.video.rendition.observePart(v.video.finalURL.server.Host, sample.UploadStart) {
-		v.recorder.AddFirstPartDelay(v.edge, sample.UploadStart, sample.Delay)
-	}
 	if limit := v.getMaxDelay(); sample.Delay > limit {
 		h.addViolation(report.BoundedDelay, "MSN %d arrived after %s, limit %v", msn, report.FormatDelay(sample.Delay), limit)
 	}

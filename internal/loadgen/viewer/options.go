@@ -35,6 +35,8 @@ type Options struct {
 	// LowLatencyFraction, unless zero, of the viewers join with latency=low, and the others with latency=normal.
 	// Viewers play the parts that they are offered, except the polling and slow ones.
 	LowLatencyFraction float64
+	// ObeyPartHoldBack starts the viewers of parts at PART-HOLD-BACK, also where that exceeds three parts.
+	ObeyPartHoldBack bool
 	// PollingFraction of the viewers poll even if the server can block.
 	PollingFraction float64
 	// SlowFraction of the viewers read at SlowBitsPerSecond (default 500,000).

@@ -71,9 +71,13 @@ func (t *track) isLive(msn int64, listed *entry) bool {
 }
 
 // positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too few parts are listed.
-// It holds back at most three part targets, as the segrelay player does, because it switches only between segments.
-func (t *track) positionAtPartHoldBack() {
-	media, remaining := t.playlist, min(t.playlist.partHoldBack, 3*t.playlist.partTarget)-time.Millisecond // Listed durations are rounded.
+// By default it holds back at most three part targets, as the segrelay player does, because it switches only between segments.
+func (t *track) positionAtPartHoldBack(options *Options) {
+	holdBack := t.playlist.partHoldBack
+	if !options.ObeyPartHoldBack {
+		holdBack = min(holdBack, holdBackCount*t.playlist.partTarget)
+	}
+	media, remaining := t.playlist, holdBack-time.Millisecond // Listed durations are rounded.
 	for msn := media.getEndMSN(); msn >= media.getFirstMSN(); msn-- {
 		for index, part := range slices.Backward(media.listParts(msn)) {
 			if remaining -= part.duration; remaining <= 0 {

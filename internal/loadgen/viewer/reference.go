@@ -38,8 +38,6 @@ type renditionState struct {
 	endMSN   int64
 	// serverEndMSNs holds the MSN after the newest that each server has listed.
 	serverEndMSNs map[string]int64
-	// serverPartUploads holds the upload start of the newest part that each server has delivered.
-	serverPartUploads map[string]time.Time
 	// synthetic is set by the first synthetic segment. Any other body is then wrong.
 	synthetic bool
 }
@@ -77,7 +75,6 @@ func newRenditionState(name, stream string, bandwidth int) *renditionState {
 	return &renditionState{
 		name: name, stream: stream, bandwidth: bandwidth,
 		references: map[referenceKey]*reference{}, listedAt: map[int64]time.Time{}, serverEndMSNs: map[string]int64{},
-		serverPartUploads: map[string]time.Time{},
 	}
 }
 
@@ -108,17 +105,6 @@ func (r *renditionState) observePlaylist(host string, media *playlist, now time.
 		}
 	}
 	return firstNewMSN
-}
-
-// observePart reports whether this is the first delivery by host of the part that was uploaded at uploadStart.
-func (r *renditionState) observePart(host string, uploadStart time.Time) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	isFirst := uploadStart.After(r.serverPartUploads[host])
-	if isFirst {
-		r.serverPartUploads[host] = uploadStart
-	}
-	return isFirst
 }
 
 // getListingTime returns the time at which msn was first seen listed, or zero.

@@ -133,7 +133,7 @@ func (v *viewer) updatePosition(t *track) {
 		t.positioned, t.nextMSN, t.needsAlignment = true, startMSN, !v.video.mediaTime.IsZero()
 		t.mediaTime = v.video.mediaTime.Add(t.bufferedDuration - v.video.bufferedDuration)
 	case t.usesParts && !media.ended:
-		t.positionAtPartHoldBack()
+		t.positionAtPartHoldBack(v.options)
 	case len(media.entries) >= holdBackCount || media.ended:
 		t.positioned, t.nextMSN, t.liveMSN = true, startMSN, media.getEndMSN()
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
+	"github.com/segrelay/segrelay/internal/transport"
 )
 
 type protocol string
@@ -223,10 +224,10 @@ func sampleInterval(ctx context.Context, start time.Time, t trial, edgeCores net
 	}
 	sleepUntil(ctx, start)
 	before, earlierCounters := readTimes(), readCounters()
-	// socketSampleInterval does not divide a second, so the samples cover every phase of the bursts.
-	const socketSampleInterval, memorySampleInterval = 230 * time.Millisecond, 30 * time.Second
+	// Each sample follows one of the edge's own. The interval does not divide a second, so they cover every phase of the bursts.
+	const socketSampleInterval, memorySampleInterval = 3 * transport.PathSampleInterval, 30 * time.Second
 	for elapsed := socketSampleInterval; elapsed < t.duration-socketSampleInterval; elapsed += socketSampleInterval {
-		if err := sleepUntil(ctx, start.Add(elapsed)); err != nil {
+		if err := sleepUntil(ctx, start.Add(elapsed-5*time.Millisecond)); err != nil {
 			return cpuTimes{}, err
 		}
 		if t.samplesSockets {

@@ -105,19 +105,19 @@ func TestMigrationKeepsAffinity(t *testing.T) {
 	}
 }
 
-func TestHeldJoinsResumeInTheirOrderAndBeforeNewerJoins(t *testing.T) {
+func TestOldestHeldJoinResumesFirst(t *testing.T) {
 	loop := &eventLoop{now: time.Unix(1e9, 0), options: &transport.Options{}}
-	for id := range int32(5) {
-		c := newConnection(loop, -1, id)
-		if isHeld := id >= 2; isHeld {
-			c.StartRequest(new(exchange.Exchange))
-		}
-		c.requestTurn()
-		loop.now = loop.now.Add(time.Millisecond)
+	var connections []*connection
+	for id := range int32(3) {
+		connections, loop.now = append(connections, newConnection(loop, -1, id)), loop.now.Add(time.Millisecond)
+		connections[id].StartRequest(new(exchange.Exchange))
 	}
-	for _, expected := range []int32{0, 2, 3, 4, 1} {
-		if actual := loop.queue.Pop().Runner.(*connection).id; actual != expected {
-			t.Fatalf("expected connection %d next, got %d", expected, actual)
+	for _, id := range []int{1, 2, 0} {
+		connections[id].requestTurn()
+	}
+	for _, expected := range connections {
+		if actual := loop.queue.Pop().Runner.(*connection); actual != expected {
+			t.Fatalf("expected connection %d next, got %d", expected.id, actual.id)
 		}
 	}
 }

@@ -32,12 +32,12 @@ func (c *connection) schedule() {
 		return
 	}
 	if c.isTurnRequested || c.isWritable && (len(c.pendingOutput) > 0 || c.canReceive()) {
-		startBy := c.loop.now
+		priority := scheduler.Priority{Class: c.class, StartBy: c.loop.now}
 		if !c.class.HasSession() && len(c.exchanges) > 0 && c.exchanges[0].NeedsHandler() {
-			// A held join does not wait for the whole class twice. Held joins get equal times, which keeps their order.
-			startBy = startBy.Add(-c.loop.queue.MeasureDelay(c.class, startBy))
+			priority = scheduler.PrioritizeHeld(c.exchanges[0].Request.ReceivedAt)
 		}
-		c.loop.queue.Push(&c.task, scheduler.Priority{Class: c.class, StartBy: startBy.Add(c.meter.GetPenalty(c.loop.now))})
+		priority.StartBy = priority.StartBy.Add(c.meter.GetPenalty(c.loop.now))
+		c.loop.queue.Push(&c.task, priority)
 	}
 	if c.isWritable && c.protocol != nil && !c.pacingTask.IsQueued() {
 		if e := c.protocol.FindSendable(); e != nil {

@@ -12,6 +12,8 @@ const (
 	deliveryHorizon = time.Second
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
 	initialWindowBytes = 14600
+	// urgentHoldTime is the age from which a request must be answered before its client times out.
+	urgentHoldTime = 3900 * time.Millisecond
 	// reconnectionRoundTripCount is what a new connection needs for its handshake and the slow start of a segment.
 	reconnectionRoundTripCount = 8
 )
@@ -56,6 +58,11 @@ func (q *Queue) PrioritizeHandshake(class Class, now time.Time, roundTripTime, m
 		return q.PrioritizeFirst(ClassHandshake, now)
 	}
 	return Priority{ClassHandshake, now}
+}
+
+// PrioritizeHeld returns the priority of a request without a session that has waited since receivedAt. The oldest is first.
+func PrioritizeHeld(receivedAt time.Time) Priority {
+	return Priority{ClassHeld, receivedAt.Add(urgentHoldTime)}
 }
 
 // PrioritizeFirst returns a priority that precedes now and every queued task of class.

@@ -21,6 +21,9 @@ const (
 	// ClassCatchingUp is a response to a playing session that is behind the live edge, and has buffer to spare. It shares
 	// the time with joins until its StartBy, and then has the weight of ClassPlaying.
 	ClassCatchingUp
+	// ClassHeld is a request without a session that the handler has made wait. It has the weight of ClassPlaying from
+	// its StartBy. That work is bounded, because each such request was first read in one of the next classes.
+	ClassHeld
 	// ClassJoining is a connection without a session, apart from the next two classes.
 	ClassJoining
 	// ClassHandshake is the key exchange of a TLS handshake.
@@ -36,7 +39,7 @@ func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 // classWeights divides the time among the classes that have work. Connections without a session get under
 // 4% while a playing viewer waits. They need more than nothing, because a health check or a viewer from
 // another edge is indistinguishable from a join until its request is read.
-var classWeights = [classCount]time.Duration{ClassPlaying: 128, ClassStarting: 8, ClassCatchingUp: 1, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
+var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
 
 // maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
 const maxCharge = 2 * time.Millisecond
@@ -137,7 +140,7 @@ func (q *Queue) Pop() *Task {
 // Charge records that a task with priority ran for elapsed from startedAt.
 func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Duration) {
 	class, weight := priority.Class, classWeights[priority.Class]
-	if class == ClassCatchingUp && !startedAt.Before(priority.StartBy) {
+	if (class == ClassCatchingUp || class == ClassHeld) && !startedAt.Before(priority.StartBy) {
 		weight = classWeights[ClassPlaying]
 	}
 	q.virtualTimes[class] += min(elapsed, maxCharge) / weight

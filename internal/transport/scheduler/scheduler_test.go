@@ -53,7 +53,7 @@ func TestEachClassRunsInOrderOfItsMostUrgentPriorities(t *testing.T) {
 
 // measureShares keeps each of classes busy for a second with tasks that are due at start, and returns the share of the time that it got.
 func measureShares(queue *Queue, now time.Time, classes ...Class) (shares [classCount]float64) {
-	turnTimes := [classCount]time.Duration{100e3, 100e3, 100e3, 10e3, 400e3, 10e3}
+	turnTimes := [classCount]time.Duration{100e3, 100e3, 100e3, 10e3, 10e3, 400e3, 10e3}
 	var tasks [classCount]Task
 	for elapsed := time.Duration(0); elapsed < time.Second; {
 		for _, class := range classes {
@@ -74,7 +74,7 @@ func TestFloodsGetLittleTimeWhileViewersWaitAndAllOfTheRest(t *testing.T) {
 	var queue Queue
 	measureShares(&queue, start, ClassPlaying)                         // The other classes must save no credit meanwhile.
 	queue.Charge(Priority{ClassPlaying, start}, start, 10*time.Second) // Nor during a pause of the process.
-	if shares := measureShares(&queue, start, ClassPlaying, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.96 || shares[ClassHandshake] < 0.01 {
+	if shares := measureShares(&queue, start.Add(-1), ClassPlaying, ClassHeld, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.96 || shares[ClassHandshake] < 0.01 {
 		t.Errorf("expected 96%% for playing viewers and 1%% for handshakes, got %v", shares)
 	}
 	if shares := measureShares(&queue, start, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.66 || shares[ClassRefused] < 0.33 {
@@ -92,6 +92,12 @@ func TestCatchUpYieldsToJoinsOnlyWhileItHasSpareTime(t *testing.T) {
 		if actual := PrioritizeCatchUp(start, start.Add(bufferedTime), 750e3, transport.Path{}); actual != expected {
 			t.Errorf("with %v buffered: expected %v, got %v", bufferedTime, expected, actual)
 		}
+	}
+}
+
+func TestHeldRequestNearItsTimeoutDoesNotWaitForIdleTime(t *testing.T) {
+	if shares := measureShares(new(Queue), start, ClassPlaying, ClassHeld); shares[ClassHeld] < 0.49 || shares[ClassPlaying] < 0.49 {
+		t.Errorf("expected equal shares, got %v", shares)
 	}
 }
 

@@ -51,3 +51,14 @@ The last hop therefore stays in the nearest zone, and waits for nothing. In the 
 
 A new case offers exactly as many joins as there are slots. It had 3 and 6 refusals, of joins that had asked for a hold until their 3 s ended, while the reports
 still showed room on edges that had filled. Remembering a refusal for 1 s left 2 of the 6. Those joins still had redirects left, so a join now takes one when its time ends, and none is refused.
+
+### Edges that cannot use their room
+
+On 974 real nodes, seven edges without CPU time kept reporting room. A call that timed out counted as a hold, and every join that had waited 1.5 s skipped the
+test for oversubscription. One edge with a limit of 126 got 3,763 joins, and 6,210 were refused beside free zones. The simulation now has such edges. With 60 edges,
+one got 1,230 requests a second.
+
+| Option | Result |
+|---|---|
+| Holds only for a fourth redirect | 673 a second. But where 900 edges fill at once, 118 and 270 refusals: the reported demand was 15,000 a second when 300 joins were left. |
+| A timeout marks the edge full for 5 s. A router calls an edge at most once a second for waiting joins, and has a budget of failed calls | **Chosen.** 673 a second, and no refusal. |

@@ -57,3 +57,8 @@ A proxy answered every media playlist but the lowest with one status for 12 s. F
 
 404 would hide a broken listing among the refusals. No status is safe for the last three players, so an edge serves them
 the playlist even without a reservation.
+
+## Back on the home pathway
+
+One run of repeated drains ended default hls.js. It was back on `home`, from which steering offered no clone, and ignored the move to `backup`, presumably
+because that was still penalized. A move now always offers a clone, numbered by the session's age.

@@ -20,7 +20,7 @@ const (
 	forwardCallFormat = "forward/%x/%x"
 )
 
-// callEdge returns the status of edge's response to call, or 0 without a response.
+// callEdge returns the result of prober.fetchStatus for call at edge.
 func (h *Handler) callEdge(edge routing.Edge, call string, now time.Time) int {
 	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
 	return h.prober.fetchStatus(edge.URL + edgeCallDirectory + token + "/" + call)
@@ -44,6 +44,9 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	return respond(h.responses.healthy)
 }
 
+// holdDeadlines end the search for a slot before a player's timeout. The redirect is then sent without a hold.
+var holdDeadlines = map[routing.SlotKind]time.Duration{routing.JoinSlot: 4 * time.Second, routing.SessionSlot: time.Second}
+
 // pendingHold is the Request.State of a request whose final redirect waits for its target to hold a slot.
 type pendingHold struct {
 	previousState any
@@ -53,17 +56,18 @@ type pendingHold struct {
 }
 
 // confirmRedirect responds with redirect, which leads to hop. If that is a final hop whose target has no slot of
-// kind, it handles the request again instead. A target that does not answer may still be reachable for the viewer.
+// kind, it handles the request again instead. So it does if the target is too busy to answer. A target to which this edge cannot
+// connect at all may still be reachable for the viewer.
 func (h *Handler) confirmRedirect(request *transport.Request, redirect *transport.Response, hop routing.Hop, kind routing.SlotKind, now time.Time) transport.Result {
-	if !hop.Via.IsFinal() {
+	if !hop.Via.IsFinal() || now.Sub(request.ReceivedAt) > holdDeadlines[kind] {
 		return respond(redirect)
 	}
 	pending := &pendingHold{previousState: request.State, redirect: redirect, done: make(chan struct{})}
 	request.State = pending
 	go func() {
 		defer close(pending.done)
-		if h.callEdge(hop.Edge, holdCallPrefix+string(kind), now) == http.StatusServiceUnavailable {
-			h.router.RecordRefusedHold(hop, kind, now)
+		if status := h.callEdge(hop.Edge, holdCallPrefix+string(kind), now); status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout {
+			h.router.RecordRefusedHold(hop, kind, status == http.StatusGatewayTimeout, now)
 			pending.redirect = nil
 		}
 	}()
@@ -90,7 +94,7 @@ func (h *Handler) reportLostForwards(now time.Time) {
 	for alternate, forwards := range h.router.TakeLostForwards() {
 		go func() {
 			for _, forward := range forwards {
-				if h.callEdge(alternate, fmt.Sprintf(forwardCallFormat, forward.Key, forward.Target), now) == 0 {
+				if h.callEdge(alternate, fmt.Sprintf(forwardCallFormat, forward.Key, forward.Target), now) != http.StatusOK {
 					return
 				}
 			}

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
 	homePathway   = "home"
 	backupPathway = "backup"
+	// cloneInterval limits the number of clones for a player that ignores a move.
+	cloneInterval = 5 * time.Second
 )
 
 // pathway is one of a session's two pathways, or a clone with the same URIs. hls.js avoids a pathway for
@@ -49,10 +52,13 @@ func (p pathway) String() string {
 	return id
 }
 
-// listPathways returns a steering manifest's pathways for a player that plays from current.
-func listPathways(current pathway, prefersBackup, offersClone bool) []pathway {
+// listPathways returns a steering manifest's pathways for a player that plays from current. The player may have
+// come back to a pathway of the multivariant playlist, so only sessionAge gives the clone of a move an unused number.
+func listPathways(current pathway, prefersBackup, offersClone bool, sessionAge time.Duration) []pathway {
 	staying, moving := []pathway{current}, []pathway{{isBackup: !current.isBackup}}
-	if offersClone && current != (pathway{}) {
+	if offersClone && prefersBackup != current.isBackup {
+		moving = append(moving, pathway{!current.isBackup, max(current.cloneNumber+1, uint64(max(sessionAge, 0)/cloneInterval))})
+	} else if offersClone && current != (pathway{}) {
 		moving = append(moving, pathway{!current.isBackup, current.cloneNumber + 1})
 	}
 	if prefersBackup != current.isBackup {

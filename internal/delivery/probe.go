@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -84,14 +85,16 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 	}
 }
 
-// fetchStatus returns the status of the response to url, or 0 without one.
+// fetchStatus returns the status of the response to url, http.StatusGatewayTimeout after probeTimeout, or 0 after another error.
 func (p *prober) fetchStatus(url string) int {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0
 	}
 	response, err := p.client.Do(request)
-	if err != nil {
+	if os.IsTimeout(err) {
+		return http.StatusGatewayTimeout
+	} else if err != nil {
 		return 0
 	}
 	defer response.Body.Close()

@@ -66,7 +66,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	}
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
-	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request)) {
+	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request), now.Sub(claims.issuedAt)) {
 		edge := other
 		if listed.isBackup != isHome {
 			edge = h.settings.Load().Self

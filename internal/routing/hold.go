@@ -8,8 +8,20 @@ import (
 // The reports are too old to allocate the last slots of a network, so several edges choose the same one. Before a
 // request's final redirect, the edge therefore asks the target to hold a slot, and chooses again if it has none.
 
-// holdDuration exceeds the time in which a viewer follows a redirect.
-const holdDuration = 2 * time.Second
+const (
+	// holdDuration exceeds the time in which a viewer follows a redirect.
+	holdDuration = 2 * time.Second
+	// searchDelay is the wait after which a join asks for holds although it has redirects left. The reported
+	// demand lags too, and would keep it from the last slots.
+	searchDelay = 1250 * time.Millisecond
+	// maxFailedCallCount ends those searches. The count falls by one per reportDelay, which is therefore
+	// a router's rate of failed calls in a lasting overload.
+	maxFailedCallCount = 40
+	// maxLateRedirectCount further joins whose wait has ended take an ordinary redirect instead of a refusal.
+	maxLateRedirectCount = 5
+	// silentEdgeDelay is how long an edge counts as full after it did not answer a call.
+	silentEdgeDelay = 5 * time.Second
+)
 
 // SlotKind is the room in which a slot lies.
 type SlotKind string
@@ -88,21 +100,36 @@ func (r *Router) expireHolds(now time.Time) {
 	r.setHolds(slices.DeleteFunc(r.holds, func(held hold) bool { return now.After(held.expiresAt) }))
 }
 
-// RecordRefusedHold cancels hop, whose target has no slot of kind. That overrides the target's reports for reportDelay.
-func (r *Router) RecordRefusedHold(hop Hop, kind SlotKind, now time.Time) {
+// startSearchCall reports whether a waiting join may ask target for a hold. The caller holds r.mu.
+func (r *Router) startSearchCall(target *edgeState) bool {
+	if r.failedCallCount >= maxFailedCallCount || target.isCalled {
+		return false
+	}
+	target.isCalled = true
+	return true
+}
+
+// RecordRefusedHold cancels hop, whose target has no slot of kind or, if isSilent, was too busy to answer.
+// That overrides the target's reports until they can show it.
+func (r *Router) RecordRefusedHold(hop Hop, kind SlotKind, isSilent bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.failedCallCount < maxFailedCallCount {
+		r.failedCallCount++
+	}
 	if hop.placement != nil {
 		hop.placement.target = 0
 	}
 	if state := r.byID[ComputeEdgeID(hop.Edge.Name)]; state != nil {
-		state.refusedKind, state.refusedAt = kind, now
+		if state.refusedKind, state.refusedUntil = kind, now.Add(reportDelay); isSilent {
+			state.refusedUntil = now.Add(silentEdgeDelay)
+		}
 		r.setLoad(state, state.applyRefusal(state.load, now))
 	}
 }
 
 func (e *edgeState) applyRefusal(load Load, now time.Time) Load {
-	if e.refusedKind != "" && now.Sub(e.refusedAt) < reportDelay {
+	if e.refusedKind != "" && now.Before(e.refusedUntil) {
 		if load.JoinRoom = min(load.JoinRoom, 0); e.refusedKind == SessionSlot {
 			load.SessionRoom = 0
 		}

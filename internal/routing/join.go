@@ -9,8 +9,8 @@ import (
 // comparing all of them sends every router's joins to the same edge.
 const joinSampleCount = 3
 
-// A join that has waited for finalJoinWait looks for a held slot. After maxJoinWait, it takes an ordinary redirect if it has one left.
-const finalJoinWait, maxJoinWait = 1500 * time.Millisecond, 3 * time.Second
+// maxJoinWait is how long a join waits for the last room of a zone before it takes any zone.
+const maxJoinWait = 3 * time.Second
 
 // hasJoinRoom reports whether zone may take a new viewer: its own reserve is intact, and no viewer
 // who was displaced to another zone needs the room. The caller holds r.mu.
@@ -47,21 +47,21 @@ type JoinRoute struct {
 func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duration) JoinRoute {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	mayWait := waitTime < maxJoinWait
-	if via.IsFinal() || r.joinRoom <= 0 || !mayWait && len(via) == maxHopCount-1 {
+	if via.IsFinal() || r.joinRoom <= 0 {
 		return JoinRoute{}
 	}
-	retry := JoinRoute{RetryDelay: min(ExchangeInterval+time.Duration(r.random.Int64N(int64(ExchangeInterval))), finalJoinWait-waitTime)}
-	for mayWait && waitTime >= finalJoinWait && len(via) < maxHopCount-1 {
-		via = append(slices.Clip(via), r.self.id)
-	}
-	isFinal := len(via) == maxHopCount-1
+	retry := JoinRoute{RetryDelay: ExchangeInterval + time.Duration(r.random.Int64N(int64(ExchangeInterval)))}
+	isFinal, mayWait := len(via) == maxHopCount-1, waitTime < maxJoinWait
 	// A second full edge shows that the figures are out of date.
 	if !isFinal && waitTime < time.Duration(len(via)-1)*reportDelay/2 {
 		return retry
 	}
 	r.joins.present++
-	for _, zones := range r.groupZones(func(zone *zoneState) int { return measureProximity(viewerZone, zone.name) }) {
+	rankZone := func(zone *zoneState) int { return measureProximity(viewerZone, zone.name) }
+	if !mayWait {
+		rankZone = func(*zoneState) int { return 0 }
+	}
+	for _, zones := range r.groupZones(rankZone) {
 		candidates := listEdges(slices.DeleteFunc(zones, func(zone *zoneState) bool { return !r.hasJoinRoom(zone) }), func(edge *edgeState) bool {
 			hasRefused := !isFinal && len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
 			return edge.load.JoinRoom > 0 && !hasRefused
@@ -70,8 +70,20 @@ func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duratio
 			continue
 		}
 		target := r.chooseByJoinRoom(candidates)
-		if isOversubscribed := r.isOversubscribed(target.zone); mayWait && !isFinal && (isOversubscribed || target.estimateJoinRoom() <= 0 && waitTime < reportDelay) {
+		mustWait := r.isOversubscribed(target.zone) || target.estimateJoinRoom() <= 0 && waitTime < reportDelay
+		switch {
+		case isFinal: // The join has waited its turn at each earlier edge, so few come this far.
+		case mustWait && mayWait && waitTime >= searchDelay && r.startSearchCall(target):
+			for len(via) < maxHopCount-1 {
+				via = append(slices.Clip(via), r.self.id)
+			}
+		case mustWait && mayWait:
 			return retry
+		case mustWait && r.joinRoom < r.joinRate: // Other joins are about to take the whole network's room.
+			if r.failedCallCount >= maxFailedCallCount+maxLateRedirectCount {
+				return JoinRoute{}
+			}
+			r.failedCallCount++
 		}
 		target.countSentViewer()
 		return JoinRoute{Hop: new(r.buildHop(target, via))}

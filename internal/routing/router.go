@@ -29,9 +29,11 @@ type edgeState struct {
 	load                 Load
 	isReported           bool
 	healthyAt, updatedAt time.Time
-	// refusedKind is the last slot that the edge has refused to hold, at refusedAt.
+	// refusedKind is the last slot that the edge has refused to hold.
 	refusedKind SlotKind
-	refusedAt   time.Time
+	// isCalled is true if a waiting join has asked the edge for a hold in the present reportDelay.
+	isCalled     bool
+	refusedUntil time.Time
 	// expectedJoinRoom holds two overlapping estimates: an earlier JoinRoom, less the viewers sent to the edge since.
 	expectedJoinRoom [2]estimate
 	// nextTargetIndex rotates the forwarded sessions whose multivariant playlist lists this edge over the other edges.
@@ -92,18 +94,18 @@ type Router struct {
 	placements sync.Map
 	hasHolds   atomic.Bool
 
-	mu                 sync.Mutex
-	random             *rand.Rand
-	self               *edgeState
-	edges              []*edgeState
-	byID               map[EdgeID]*edgeState
-	zones              []*zoneState
-	joinRoom, joinRate int // the sums over edges
-	meanJoinLimit      int // over the other edges that know theirs
-	backups            []*edgeState
-	backupIndex        int
-	placementCount     int
-	holds              []hold // the oldest first
+	mu                              sync.Mutex
+	random                          *rand.Rand
+	self                            *edgeState
+	edges                           []*edgeState
+	byID                            map[EdgeID]*edgeState
+	zones                           []*zoneState
+	joinRoom, joinRate              int // the sums over edges
+	meanJoinLimit                   int // over the other edges that know theirs
+	backups                         []*edgeState
+	backupIndex                     int
+	failedCallCount, placementCount int
+	holds                           []hold // the oldest first
 	// departures counts the sessions that left this edge, and joins the calls of ChooseForJoin.
 	departures, joins recentCount
 	// returnBudgets holds the number of sessions that may still return to each zone in the present reportDelay.
@@ -219,8 +221,9 @@ func (r *Router) startPeriod(now time.Time) {
 		zone.joinDemand.startPeriod()
 	}
 	for _, edge := range r.edges {
-		edge.expectedJoinRoom = [2]estimate{edge.expectedJoinRoom[1]}
+		edge.expectedJoinRoom, edge.isCalled = [2]estimate{edge.expectedJoinRoom[1]}, false
 	}
+	r.failedCallCount = max(r.failedCallCount-1, 0)
 	clear(r.returnBudgets)
 	r.expirePlacements(now)
 }

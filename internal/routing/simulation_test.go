@@ -16,6 +16,7 @@ const (
 	simulatedZoneCount = 10
 	simulatedJoinLimit = 1300
 	simulationStep     = 10 * time.Millisecond
+	callTimeout        = 600 * time.Millisecond
 	// linkDelay is the time from one node's message to its merging by another.
 	linkDelay, viewerRoundTrip = 30 * time.Millisecond, 50 * time.Millisecond
 )
@@ -28,8 +29,10 @@ type simulatedNode struct {
 	parents, children        []*simulatedNode
 	reportPhase, digestPhase time.Duration
 	isDown                   bool
-	isExchangeDue            bool
-	viewerCount              int
+	// isStarved is true for an edge that reports room, but admits nobody and answers no call in time.
+	isStarved     bool
+	isExchangeDue bool
+	viewerCount   int
 	// joinRequestCount and receivedBytes cover the present second.
 	joinRequestCount, receivedBytes int
 }
@@ -148,12 +151,15 @@ func (s *simulation) followHop(node *simulatedNode, hop Hop, kind SlotKind, arri
 	s.schedule(linkDelay, func() {
 		target.joinRequestCount++
 		s.holdRequestCount++
-		if target.refreshLoad(); target.isDown || target.router.HoldSlot(kind, uint64(s.holdRequestCount), s.now) {
+		refusalDelay := linkDelay
+		if target.refreshLoad(); target.isStarved {
+			refusalDelay = callTimeout
+		} else if target.isDown || target.router.HoldSlot(kind, uint64(s.holdRequestCount), s.now) {
 			s.schedule(linkDelay+viewerRoundTrip, func() { arrive(target) })
 			return
 		}
-		s.schedule(linkDelay, func() {
-			node.router.RecordRefusedHold(hop, kind, s.now)
+		s.schedule(refusalDelay, func() {
+			node.router.RecordRefusedHold(hop, kind, target.isStarved, s.now)
 			retry()
 		})
 	})
@@ -173,8 +179,9 @@ type joinSurge struct {
 func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTime time.Duration) {
 	node.refreshLoad()
 	if route := node.router.ChooseForJoin(zone, via, waitTime); route.Hop != nil {
+		receivedAt := s.now.Add(-waitTime)
 		s.followHop(node, *route.Hop, JoinSlot, func(target *simulatedNode) { s.requestJoin(target, zone, route.Hop.Via) },
-			func() { s.routeJoin(node, zone, via, waitTime+2*linkDelay) })
+			func() { s.routeJoin(node, zone, via, s.now.Sub(receivedAt)) })
 	} else if route.RetryDelay > 0 {
 		s.totalWaitTime += route.RetryDelay
 		s.schedule(route.RetryDelay, func() { s.routeJoin(node, zone, via, waitTime+route.RetryDelay) })
@@ -186,7 +193,7 @@ func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTim
 
 func (s *joinSurge) requestJoin(node *simulatedNode, zone string, via Via) {
 	node.joinRequestCount++
-	if node.refreshLoad(); node.viewerCount >= simulatedJoinLimit || node.router.IsRoomTaken(JoinSlot, via) {
+	if node.refreshLoad(); node.isStarved || node.viewerCount >= simulatedJoinLimit || node.router.IsRoomTaken(JoinSlot, via) {
 		s.routeJoin(node, zone, via, 0)
 		return
 	}
@@ -206,7 +213,7 @@ func runJoinSurge(network *simulation, entryCount, offeredPercent int) *joinSurg
 	s, random := &joinSurge{simulation: network, zoneViewerCounts: map[string]int{}}, rand.New(rand.NewPCG(1, 2))
 	joinsPerStep := 20_000 * len(s.edges) / 900 / int(time.Second/simulationStep)
 	totalCount := len(s.edges) * simulatedJoinLimit * offeredPercent / 100
-	s.run(time.Duration(totalCount/joinsPerStep)*simulationStep+10*time.Second, func() {
+	s.run(time.Duration(totalCount/joinsPerStep)*simulationStep+15*time.Second, func() {
 		for range min(joinsPerStep, totalCount-s.offeredCount) {
 			zoneIndex := 0
 			if random.Float64() > 0.7 {
@@ -258,6 +265,20 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 				t.Errorf("expected at most 1000 joins and %d bytes a second at an edge, and a tenth of that when idle, got %d", maxBytes, idle.maxEdgeReceivedBytes)
 			}
 		})
+	}
+}
+
+func TestSimulatedSurgePassesEdgesThatCannotUseTheirRoom(t *testing.T) {
+	t.Parallel()
+	network := newSimulation(selectSimulationSizes())
+	for _, edge := range network.zoneEdges[formatZone(0)][:4] {
+		edge.isStarved, edge.viewerCount = true, simulatedJoinLimit-10
+	}
+	network.run(3*time.Second, func() {})
+	s := runJoinSurge(network, len(network.edges), 40)
+	t.Logf("result: %d admitted, %d refused; at most %d joins a second at an edge", s.admittedCount, s.refusedCount, s.maxJoinRequestCount)
+	if s.admittedCount != s.offeredCount || s.maxJoinRequestCount > 1000 {
+		t.Error("expected no refusal, and at most 1000 joins a second at an edge")
 	}
 }
 

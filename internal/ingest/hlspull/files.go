@@ -65,7 +65,7 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 		}
 		f.relayResources(ctx, source, *entry, entry.Discontinuity && relayedCount == 0)
 		fetches.Go(func() {
-			if !f.relayParts(ctx, source, entry, relayedCount) && entry.URI != "" {
+			if hlspush.MeasureUnlistedParts(*entry) > 0 || !f.relayParts(ctx, source, entry, relayedCount) && entry.URI != "" {
 				entry.Parts = nil
 				hasFailed[index] = !f.relayFile(ctx, source.getSegmentFile(*entry), retryInterval)
 			}

@@ -229,3 +229,11 @@ func TestMissingSegmentIsListedAndRetried(t *testing.T) {
 	isPresent.Store(true)
 	output.waitForLog("late.ts/a.m3u8-1/0.ts=segment")
 }
+
+func TestSegmentWithUnlistedPartsIsFetchedWhole(t *testing.T) {
+	host := startOrigin(t, map[string]string{
+		"/a.m3u8":  mediaHeader + "#EXT-X-PART-INF:PART-TARGET=0.5\n#EXT-X-PART:DURATION=0.5,URI=\"part.ts\"\n#EXTINF:1,\nwhole.ts\n",
+		"/part.ts": "half", "/whole.ts": "whole",
+	}, func(*http.Request) {})
+	startPull(t, "http://"+host+"/a.m3u8").waitForLog("0.ts=whole")
+}

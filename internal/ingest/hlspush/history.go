@@ -67,6 +67,14 @@ func (e *entry) release() {
 	e.state, e.body, e.partBodies, e.resources, e.dateRanges = stateDone, nil, nil, entryResources{}, nil
 }
 
+// update applies a later listing of e.
+func (e *entry) update(listed listedEntry) {
+	e.isListedTwice = e.isListedTwice || listed.isListedTwice
+	if e.state == statePending && e.hasUnlistedParts() && len(listed.parts) >= len(e.parts) {
+		e.parts = listed.parts
+	}
+}
+
 // history holds what one source listed between two encoder restarts.
 type history struct {
 	entries              []*entry // ascending by number; not empty
@@ -204,8 +212,8 @@ func (h *history) merge(received *listing) {
 				added.release()
 			}
 			h.entries = slices.Insert(h.entries, index, added)
-		} else if listed.isListedTwice {
-			h.entries[index].isListedTwice = true
+		} else {
+			h.entries[index].update(listed)
 		}
 		followingDuration += listed.duration
 	}

@@ -44,6 +44,12 @@ func (s *fileStore) findPart(part listedPart, now time.Time) *file {
 	return &found
 }
 
+// hasUpload reports whether one of paths is stored or being uploaded.
+func (s *fileStore) hasUpload(paths []string) bool {
+	path := s.resolvePath(paths)
+	return s.files[path] != nil || s.isUploading(path, 0, math.MaxUint64)
+}
+
 // joinParts returns the file that the parts of pending make up and their bodies, or nil. timeout is how long after
 // its listing pending waits for a missing part, before it takes the upload of the whole segment.
 func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (joined *file, bodies [][]byte, timeout time.Duration) {
@@ -55,6 +61,9 @@ func (a *Adapter) joinParts(current *history, pending *entry, now time.Time) (jo
 	}
 	joined = &file{Upload: Upload{order: pending.listedOrder, startedAt: pending.listedAt}, completedAt: pending.listedAt}
 	for _, part := range pending.parts[min(len(bodies), len(pending.parts)):] {
+		if part.isUnlisted && part.duration <= maxFrameDuration && now.Sub(pending.listedAt) >= settleDelay && !a.files.hasUpload(pending.paths) {
+			break // Nothing contradicts an imprecise EXTINF.
+		}
 		if joined = a.files.findPart(part, now); joined == nil {
 			if a.files.isUploading(a.files.resolvePath(part.paths), 0, math.MaxUint64) {
 				return nil, nil, a.getReorderTimeout()

@@ -16,9 +16,11 @@ import (
 
 // listedPart is an EXT-X-PART tag with its URI resolved. paths is empty for a gap.
 type listedPart struct {
-	paths          []string
-	duration       time.Duration
-	isIndependent  bool
+	paths         []string
+	duration      time.Duration
+	isIndependent bool
+	// isUnlisted marks the rest of a segment that is longer than its listed parts.
+	isUnlisted     bool
 	offset, length int64
 }
 
@@ -45,8 +47,29 @@ func (e *listedEntry) setParts(parsed playlist.Entry, base uriResolver) error {
 		}
 		e.parts = append(e.parts, listed)
 	}
+	if duration := MeasureUnlistedParts(parsed); duration > 0 {
+		e.parts = append(e.parts, listedPart{duration: duration, isUnlisted: true})
+	}
 	e.hasEncryptedParts = HasEncryptedParts(parsed)
 	return nil
+}
+
+// MeasureUnlistedParts returns how much longer parsed is than its parts, or 0 if it has none or rounding explains the
+// difference. GPAC can list a segment before its last part, and any encoder may remove a segment's first parts.
+func MeasureUnlistedParts(parsed playlist.Entry) time.Duration {
+	const maxRoundingErrorPerPart = time.Millisecond
+	remaining := parsed.Duration
+	for _, part := range parsed.Parts {
+		remaining -= part.Duration
+	}
+	if len(parsed.Parts) == 0 || remaining <= time.Duration(len(parsed.Parts)+1)*maxRoundingErrorPerPart {
+		return 0
+	}
+	return remaining
+}
+
+func (e *listedEntry) hasUnlistedParts() bool {
+	return len(e.parts) > 0 && e.parts[len(e.parts)-1].isUnlisted
 }
 
 // HasEncryptedParts reports whether parsed can be relayed only whole, because AES-128 pads each of its parts.
@@ -90,7 +113,7 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 			}
 			a.output.Describe(a.getMultivariant(now))
 			media = a.buildMedia(owner, current, pending, a.locateEntry(owner, current, pending))
-			media.IsAbsent, media.Extension, media.DateRanges = false, getExtension(body.path), current.takeDateRanges(pending)
+			media.IsAbsent, media.Extension, media.DateRanges = false, getPartExtension(current, body.path), current.takeDateRanges(pending)
 			media.SourceNumber = new(pending.number)
 		}
 		media.Label, media.IngestedAt, media.HasMoreParts = "part "+body.path, body.startedAt, true
@@ -100,6 +123,14 @@ func (a *Adapter) emitOpenParts(owner *source, current *history, now time.Time) 
 		err = errors.Join(err, a.appendPart(current, media, pending.parts[index], body.data, now))
 	}
 	return err
+}
+
+// getPartExtension returns the extension of the segment that starts with the part at partPath. GPAC names its parts "5.m4s.0".
+func getPartExtension(current *history, partPath string) string {
+	if hasMediaExtension(partPath) {
+		return getExtension(partPath)
+	}
+	return getExtension(current.getLastEntry().getPath())
 }
 
 // appendPart appends body as the next part of the segment that media describes.

@@ -299,3 +299,20 @@ func TestGapForAShortenedSegmentKeepsTheVariantsAligned(t *testing.T) {
 		t.Fatalf("the variants end at different MSNs:\n%s\n%s", f.describe("a"), f.describe("b"))
 	}
 }
+
+func TestSegmentThatIsListedBeforeItsLastPartLosesNothing(t *testing.T) {
+	for _, omitsSegments := range []bool{false, true} {
+		e := &partEncoder{fixture: newFixture(t), label: "a"}
+		e.put("master.m3u8", e.startEncoder("", 0, "a").formatMultivariant())
+		for position := range 6 * partsPerSegment {
+			e.advance(partDuration)
+			for _, upload := range generatePartUploads("a", position, omitsSegments) {
+				e.put(upload.path, strings.Replace(upload.content, "#EXT-X-PART:DURATION=0.25,URI=\"a_p15.m4s\"\n", "", 1))
+				if upload.path == "a.m3u8" && omitsSegments {
+					e.put(upload.path, upload.content)
+				}
+			}
+		}
+		e.expect(e.formatSegments(6), "a")
+	}
+}

@@ -38,14 +38,6 @@ func (p *Policy) computeDeadline(state *progress, backoff int) time.Duration {
 	return max(minDeadline, duration/deadlinesPerRecord, state.source.observation.RoundTripTime*roundTripsPerDeadline)*time.Duration(backoff) + p.overloadMargin
 }
 
-// computeSpeedWindow returns the time after which the mean speed of the transfer of state counts. TCP's slow start must not dominate it.
-func (p *Policy) computeSpeedWindow(state *progress, deadline time.Duration) time.Duration {
-	if !state.transfer.isLocal {
-		deadline = p.extendForRepair(deadline)
-	}
-	return deadline + state.source.observation.RoundTripTime*roundTripsPerDeadline
-}
-
 // extendForRepair returns the deadline of a parent that is itself waiting for a record. It grows by 60% of deadline for
 // each relay tier above, so that only the tier just below a failure fails over.
 func (p *Policy) extendForRepair(deadline time.Duration) time.Duration {
@@ -54,8 +46,8 @@ func (p *Policy) extendForRepair(deadline time.Duration) time.Duration {
 
 // extendForSwitch returns how long another node must have held a record before a waiting parent is left for it. The
 // record reaches the healthy nodes of all tiers at once, and the parent needs time to switch and fetch it.
-func (p *Policy) extendForSwitch(deadline time.Duration) time.Duration {
-	return deadline + deadline*time.Duration(max(p.options.Depth-2, 0))*2/5
+func (p *Policy) extendForSwitch(source *parent, deadline time.Duration) time.Duration {
+	return deadline + (deadline/5+2*source.observation.RoundTripTime)*time.Duration(max(p.options.Depth-2, 0))
 }
 
 // computeMaxLag returns how long a parent may lack a record that another node holds, whatever its progress. That covers one

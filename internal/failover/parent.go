@@ -15,6 +15,8 @@ type parent struct {
 	readinessAt  time.Duration // when isReady last changed
 	penalty      time.Duration
 	penaltyUntil time.Duration
+	// ownTransfer measures the link from the parent, and upperTransfer the links above it.
+	ownTransfer, upperTransfer transfer
 
 	// The remaining fields describe the present Update.
 	newByteCount, newProgressBytes int64

@@ -33,21 +33,6 @@ type progress struct {
 	// A deficit is the time for which the record has been due, less the allowed transfer time of the bytes that arrived meanwhile.
 	// repairDeficit counts while source is itself waiting for the record, and deficit otherwise.
 	deficit, repairDeficit time.Duration
-	transfer               transfer
-}
-
-// transfer measures the mean speed of the link on which a due record is travelling, from its first bytes.
-type transfer struct {
-	isRunning bool
-	// isLocal is true for the link from the source, and false for one above it.
-	isLocal bool
-	// allowedDuration is the allowed transfer time of the bytes that arrived in duration.
-	duration, allowedDuration time.Duration
-}
-
-// isSlow reports whether the link is slower than requiredSpeed. The progress of a link above is one interval old.
-func (t transfer) isSlow() bool {
-	return t.isLocal && t.allowedDuration < t.duration || t.allowedDuration+peer.ProgressInterval < t.duration
 }
 
 // stage is how far a record has come at a watched node.
@@ -100,6 +85,7 @@ func (p *Policy) measureProgress(heads map[Key]Head, step time.Duration, decisio
 			byteCount += watched.newByteCount
 		}
 	}
+	p.measureSpeeds(step, byteRate)
 	isKeepingUp := false // with a record that takes long enough for the children to notice
 	for key, state := range p.progress {
 		if state.dueAge < 0 || state.source == nil {
@@ -186,7 +172,7 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 		state.advancedAt, state.requestedAt = p.clock, p.clock
 	}
 	if source != state.source || state.dueAge < 0 {
-		state.requestedAt, state.deficit, state.repairDeficit, state.transfer = p.clock, 0, 0, transfer{}
+		state.requestedAt, state.deficit, state.repairDeficit = p.clock, 0, 0
 	}
 	state.head, state.source, state.dueAt = head, source, p.clock-max(state.dueAge, 0)
 }
@@ -194,7 +180,6 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 // updateDeficit adds step to a deficit of a due record, and subtracts the progress. receivedTime is the allowed transfer time of
 // all bytes that the node has received in step.
 func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time.Duration) {
-	elapsed := step
 	// Bytes of other records count, because the node asked for them and the record may be queued behind them. It is not
 	// queued if one that became due much later has arrived.
 	if state.head.IsReceiving || p.deliveredDueAt <= max(state.dueAt, state.requestedAt)+minDeadline {
@@ -203,12 +188,6 @@ func (p *Policy) updateDeficit(key Key, state *progress, step, receivedTime time
 	reached := state.source.getStage(key, state.head)
 	if reached != stageHeld {
 		step -= computeTransferTime(state.source.newProgressBytes, state.stream.lag.byteRate)
-	}
-	if isLocal := reached == stageHeld; state.transfer.isRunning && state.transfer.isLocal == isLocal {
-		state.transfer.duration += elapsed
-		state.transfer.allowedDuration += elapsed - step
-	} else {
-		state.transfer = transfer{isRunning: isLocal || state.source.newProgressBytes > 0, isLocal: isLocal}
 	}
 	if reached == stageLoading || reached == stageKnown {
 		state.repairDeficit += step
@@ -225,15 +204,13 @@ func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
 	remaining, betterStage := deadline-state.deficit, stageKnown
 	reached := state.source.getStage(key, state.head)
 	if reached == stageLoading || reached == stageKnown {
-		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, p.extendForSwitch(deadline)-state.heldAge), stageHeld
+		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, p.extendForSwitch(state.source, deadline)-state.heldAge), stageHeld
 	}
 	if behind := min(state.heldAge, p.clock-state.requestedAt); reached != stageHeld {
 		remaining = min(remaining, p.computeMaxLag(deadline, state.recordDuration)-behind)
 	}
-	// On a link that is only a little too slow, the deficit takes longer than the record to reach the deadline. The cause
-	// may be the node's own link, so this rule is disabled while a node that it has left has a penalty.
-	if state.transfer.isSlow() && !slices.ContainsFunc(p.watched, func(left *parent) bool { return left.isPenalized(p.clock) }) {
-		remaining = min(remaining, max(p.computeSpeedWindow(state, deadline)-state.transfer.duration, p.extendForSwitch(deadline)-state.heldAge))
+	if untilSlow, isSlow := p.checkSpeed(state.source, deadline); isSlow {
+		remaining = min(remaining, max(untilSlow, p.extendForSwitch(state.source, deadline)-state.heldAge))
 	}
 	decision.NextUpdate = min(decision.NextUpdate, UpdateInterval)
 	if remaining > 0 {

@@ -53,7 +53,7 @@ func TestOnlyAParentBelowTheRequiredSpeedFails(t *testing.T) {
 					h.run(time.Minute)
 					h.expectSwitches()
 				} else {
-					h.run(h.policy.extendForSwitch(max(minDeadline, recordDuration/4)) + UpdateInterval)
+					h.run(h.policy.extendForSwitch(&parent{}, max(minDeadline, recordDuration/4)) + UpdateInterval)
 					h.expectSwitches(Switch{"a", "b", ReasonLag})
 				}
 				h.expectIsolation(false, nil)
@@ -81,7 +81,7 @@ func TestWaitingParentIsLeftOnlyForANodeThatHoldsTheRecord(t *testing.T) {
 	h.parents["a"].newest, h.parents["b"].newest = 11, 11
 	h.run(2 * time.Second)
 	h.parents["b"].last = 11
-	h.expectSwitchAfter(350*time.Millisecond, Switch{"a", "b", ReasonLag})
+	h.expectSwitchAfter(300*time.Millisecond, Switch{"a", "b", ReasonLag})
 }
 
 func TestParentThatWasJustRepairedGetsTimeToDeliver(t *testing.T) {

@@ -58,15 +58,14 @@ func TestOneParentPerTierFails(t *testing.T) {
 // TestLinksNearTheRateOfTheStream covers the rates at which a parent's deficit grows most slowly.
 func TestLinksNearTheRateOfTheStream(t *testing.T) {
 	testutil.RequireLongMode(t)
-	// Near the rate of the stream, a parent keeps its children longer, and the transfers of two tiers add up.
-	for percent, target := range map[int]time.Duration{40: time.Second, 70: time.Second, 95: 2 * time.Second, 130: 2 * time.Second} {
+	for _, percent := range []int{40, 70, 95, 130} {
 		limited := networktest.Condition{BytesPerSecond: referenceByteRate * percent / 100}
 		for name, incoming := range map[string]networktest.Condition{"sending": {}, "both": limited} {
 			t.Run(strconv.Itoa(percent)+"/"+name, func(t *testing.T) {
 				runPathFault(t, func(b *broadcast, node *localcluster.Node) {
 					b.allowsSlowParent = true
 					b.links.SetConditions(node.Name, limited, incoming)
-				}, 0, target)
+				}, 0, time.Second)
 			})
 		}
 	}

@@ -111,6 +111,8 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 		return 0, !precedesFirstBody
 	case pending.number == current.restart.lastNumber+1 && isEarlyBody(pending, body):
 		return 0, false // The old process sent it and died before it could list it.
+	case body.order < current.restart.lastOrder && isEarlyBody(pending, body):
+		return 0, false // The old process sent it, and the playlists that listed it were lost.
 	case precedesFirstBody && current.firstBodyOrder != 0:
 		return a.getReorderTimeout(), true
 	}

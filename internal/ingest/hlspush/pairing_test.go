@@ -237,3 +237,18 @@ func TestBufferedBytesAreBounded(t *testing.T) {
 		t.Fatalf("expected only init.mp4 and at most %d small files, got %d files and %d bytes", maxFileCount, len(f.adapter.files.files), f.adapter.files.byteCount+f.timeline.CountQueuedBytes())
 	}
 }
+
+func TestUnlistedBodyOfTheOldEncoderReplacesNoLostUpload(t *testing.T) {
+	f := newFixture(t)
+	first := f.startEncoder("x", 0, "a")
+	first.putBody("a", 1)
+	first.next = 10
+	first.run(5)
+	second := f.startEncoder("y", 0, "a")
+	f.advance(3 * time.Second)
+	second.putBody("a", 0)
+	second.putBoth("a", 2)
+	second.next = 3
+	second.run(4)
+	f.expect("xa10 xa11 xa12 xa13 xa14 | ya0 | ya2 ya3 ya4 ya5 ya6", "a")
+}

@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -28,14 +29,20 @@ func TestRetriedUploadsArePublishedOnceAfterARestart(t *testing.T) {
 			}
 		}
 		f.put("master.m3u8", f.startEncoder("", 0, renditions...).formatMultivariant())
-		pushParts(0, crashPosition, partDuration)
+		// The last parts before the crash reach only the first rendition.
+		all, skewPosition := renditions, crashPosition-rapid.IntRange(0, crashPosition-retryPosition).Draw(t, "skewCount")
+		pushParts(0, skewPosition, partDuration)
+		renditions = all[:1]
+		pushParts(skewPosition, crashPosition, partDuration)
+		renditions, retryPosition = all, min(retryPosition, skewPosition/partsPerSegment*partsPerSegment)
 		f.now = f.now.Add(time.Duration(resumePosition-crashPosition) * partDuration)
 		f.restartPublisher()
 		pushParts(retryPosition, resumePosition, time.Millisecond)
 		pushParts(resumePosition, segmentCount*partsPerSegment, partDuration)
 		for _, rendition := range renditions {
-			if err := checkPartContent(f.published[rendition], f.problems, segmentCount); err != nil || len(f.published[rendition]) != segmentCount {
-				t.Fatalf("expected %d records: %v\n%s\n%q", segmentCount, err, f.describe(rendition), f.problems)
+			mediaCount := len(f.published[rendition]) - strings.Count(f.describe(rendition), "gap")
+			if err := checkPartContent(f.published[rendition], f.problems, segmentCount); err != nil || mediaCount != segmentCount {
+				t.Fatalf("expected %d media records: %v\n%s\n%q", segmentCount, err, f.describe(rendition), f.problems)
 			}
 		}
 		f.expect("")

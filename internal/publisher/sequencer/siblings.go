@@ -83,11 +83,18 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 	if owner.head == nil && len(siblings) == 0 {
 		msn = max(msn, target.firstMSN)
 	}
+	var overlappingMSN uint64
 	for _, other := range siblings {
 		history = append(history, other.history...)
 		if other.period == nil || other.period.index < target.index {
-			msn = max(msn, s.getLowestMSN(other)-other.countOverlap(media))
+			if count := other.countOverlap(media); count > 0 {
+				overlappingMSN = max(overlappingMSN, s.getLowestMSN(other)-count)
+			}
+			msn = max(msn, s.getLowestMSN(other))
 		}
+	}
+	if overlappingMSN > 0 { // One sibling that has the time of media shows its MSN in all of them.
+		msn = max(lowestMSN, overlappingMSN)
 	}
 	if siblingMSN, isFound := extrapolateMSN(history, media, target, owner.getMedianDuration()); isFound {
 		msn = max(lowestMSN, siblingMSN)
@@ -111,7 +118,11 @@ func (t *track) countOverlap(media *Media) uint64 {
 		return 0
 	}
 	overlap := min(next.Start-media.Start, getEndDate(t.head).Sub(media.Run.dateOrigin.Add(media.Start)))
-	if count := countSegments(overlap, media.Duration); count > 1 {
+	segmentDuration := media.Duration
+	if media.isPart() {
+		segmentDuration = t.getMedianDuration()
+	}
+	if count := countSegments(overlap, segmentDuration); count > 1 {
 		return min(uint64(count), t.head.MSN)
 	}
 	return 0

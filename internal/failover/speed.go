@@ -1,0 +1,61 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+)
+
+// On a link that is only a little slower than requiredSpeed, a deficit takes longer than the record to reach its
+// deadline. The mean speed shows such a link within one deadline.
+
+// transfer measures a link while due records are crossing it.
+type transfer struct {
+	isRunning bool
+	// allowedDuration is the allowed transfer time of the bytes that arrived in duration.
+	duration, allowedDuration time.Duration
+}
+
+// update adds step, in which bytes with an allowed transfer time of receivedTime arrived. The measurement begins after the first active step.
+func (t *transfer) update(isActive bool, step, receivedTime time.Duration) {
+	if isActive && t.isRunning {
+		t.duration, t.allowedDuration = t.duration+step, t.allowedDuration+receivedTime
+	} else {
+		*t = transfer{isRunning: isActive}
+	}
+}
+
+// measureSpeeds updates the transfers of the watched nodes. byteRate is that of all followed streams.
+func (p *Policy) measureSpeeds(step time.Duration, byteRate int64) {
+	for _, watched := range p.watched {
+		isSending, isWaiting := false, false
+		hasBegun := watched.upperTransfer.isRunning || watched.newProgressBytes > 0
+		for key, state := range p.progress {
+			if state.source == watched && state.dueAge >= 0 {
+				// On a slow link, the announcement of a record is queued behind its bytes.
+				reached := watched.getStage(key, state.head)
+				isSending, isWaiting = isSending || reached == stageHeld || reached == stageUnknown && !hasBegun, isWaiting || reached != stageHeld
+			}
+		}
+		watched.ownTransfer.update(isSending, step, computeTransferTime(watched.newByteCount, byteRate))
+		watched.upperTransfer.update(isWaiting && hasBegun, step, computeTransferTime(watched.newProgressBytes, byteRate))
+	}
+}
+
+// checkSpeed reports whether a link from or above source is slower than requiredSpeed, and how much longer it must be
+// measured, so that TCP's slow start does not decide. The cause may be the node's own link, so no link counts as slow
+// while a watched node has a penalty.
+func (p *Policy) checkSpeed(source *parent, deadline time.Duration) (remaining time.Duration, isSlow bool) {
+	own, upper, slowStart := source.ownTransfer, source.upperTransfer, source.observation.RoundTripTime*roundTripsPerDeadline
+	switch {
+	case slices.ContainsFunc(p.watched, func(watched *parent) bool { return watched.isPenalized(p.clock) }):
+		return 0, false
+	case upper.allowedDuration+peer.ProgressInterval < upper.duration: // Announced progress is up to one interval old.
+		remaining, isSlow = p.extendForRepair(deadline)+slowStart-upper.duration, true
+	}
+	if ownRemaining := deadline + slowStart - own.duration; own.allowedDuration < own.duration && (!isSlow || ownRemaining < remaining) {
+		return ownRemaining, true
+	}
+	return remaining, isSlow
+}

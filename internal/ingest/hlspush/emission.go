@@ -81,6 +81,9 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	if !media.IsAbsent && len(current.appended.bodies) == 0 {
 		media.DateRanges = current.takeDateRanges(next)
 	}
+	if !current.run.hasMedia {
+		current.run.firstTime = start
+	}
 	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
 	a.recordProgress(current.run, start, now)
 	return a.appendSegment(current, next, media, now)

@@ -62,7 +62,7 @@ func (a *Adapter) recordObservation(now time.Time) {
 func (a *Adapter) recordProgress(advanced *run, mediaTime time.Duration, now time.Time) {
 	if mediaTime-advanced.savedTime >= observationInterval {
 		advanced.savedTime, a.savedObservedAt = mediaTime, now
-		a.isBurst = mediaTime > 2*now.Sub(advanced.startedAt)+maxArrivalError
+		a.isBurst = mediaTime-advanced.firstTime > 2*now.Sub(advanced.startedAt)+maxArrivalError
 		a.files.revision++
 	}
 }

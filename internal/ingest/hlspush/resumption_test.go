@@ -30,7 +30,7 @@ func TestRetriedUploadsArePublishedOnceAfterARestart(t *testing.T) {
 		}
 		f.put("master.m3u8", f.startEncoder("", 0, renditions...).formatMultivariant())
 		// The last parts before the crash reach only the first rendition.
-		all, skewPosition := renditions, crashPosition-rapid.IntRange(0, crashPosition-retryPosition).Draw(t, "skewCount")
+		all, skewPosition := renditions, crashPosition-rapid.IntRange(0, partsPerSegment).Draw(t, "skewCount")
 		pushParts(0, skewPosition, partDuration)
 		renditions = all[:1]
 		pushParts(skewPosition, crashPosition, partDuration)

@@ -20,6 +20,8 @@ type run struct {
 	isReplaced bool
 	// restartTime is the media time at which the source that started the next run left this one.
 	restartTime time.Duration
+	// firstTime is the media time of the first appended segment.
+	firstTime time.Duration
 	// savedTime is the media time at which the anchors were last persisted.
 	savedTime time.Duration
 	// snapshotOffset converts the media times of the restored snapshot into those of this run. It is nil until known.
@@ -89,8 +91,9 @@ func (a *Adapter) hasRunStopped(added *source, now time.Time) bool {
 // hasOutlivedRun reports whether next, an entry of current, was produced after another source had restarted. Each
 // rendition then has its own encoder process, and current must join the newest run to share its discontinuity.
 func (a *Adapter) hasOutlivedRun(current *history, next *entry) bool {
-	if current.run == a.newestRun || current.isClosed || next.listedAt.Sub(a.newestRun.startedAt) <= settleDelay {
+	delay := next.listedAt.Sub(a.newestRun.startedAt)
+	if current.run == a.newestRun || current.isClosed || delay <= settleDelay {
 		return false
 	}
-	return current.anchor == nil || current.getStart(next.number) >= current.run.restartTime+next.duration*3/4
+	return current.anchor == nil || delay > maxArrivalError || current.getStart(next.number) >= current.run.restartTime+next.duration*3/4
 }

@@ -63,7 +63,7 @@ func TestLatencyByPartDuration(t *testing.T) {
 	testutil.RequireLongMode(t)
 	for _, milliseconds := range []time.Duration{100, 200, 333, 500} {
 		partDuration := milliseconds * time.Millisecond
-		t.Run(partDuration.String(), func(t *testing.T) {
+		t.Run(partDuration.String()+" on loopback", func(t *testing.T) {
 			cluster := startLowLatencyCluster(t, twoPerTier, partDuration)
 			_, rtmpURL := startRTMPPublisher(t, cluster)
 			startCamera(t, smallLadder, rtmpURL)
@@ -75,6 +75,17 @@ func TestLatencyByPartDuration(t *testing.T) {
 				t.Logf("result: %-26s %v", observed.player.name, measureScreen(t, observed, startTime))
 			}
 			requireLatency(t, viewers[3:], startTime, 3*partDuration+400*time.Millisecond)
+		})
+		t.Run(partDuration.String()+" on a household line", func(t *testing.T) {
+			scenario := householdScenario{
+				partDuration: partDuration, tierRoundTrip: 40 * time.Millisecond, duration: 2 * time.Minute, lowerDuration: 4 * time.Second, highestDuration: 4 * time.Second,
+			}
+			scenario.run(t, func(viewers []viewer, startTime time.Time) {
+				for _, observed := range viewers[:4] {
+					t.Logf("result: %-26s %v", observed.player.name, measureScreen(t, observed, startTime))
+				}
+				requireLatency(t, viewers[4:], startTime, 3*partDuration+500*time.Millisecond)
+			})
 		})
 	}
 }

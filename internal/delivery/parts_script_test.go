@@ -55,6 +55,6 @@ func TestScriptIsToldItsThroughputOncePerSegment(t *testing.T) {
 	requireEstimate(0, "")
 	download := f.start(directory+f.sealPart("low", 110, 0).FileName(), scriptRequest)
 	download.result.DeliveryObserver.ObserveDelivery(transport.Delivery{IsComplete: true, BodyBytes: 100_000, ReadyAt: f.now, StartedAt: f.now, EndedAt: f.now.Add(50 * time.Millisecond)})
-	requireEstimate(0, `"segrelay";etp=16000`)
+	requireEstimate(0, `"segrelay";etp=40000`)
 	requireEstimate(1, "")
 }

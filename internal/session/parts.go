@@ -17,12 +17,12 @@ func (s *Session) IsJoining() bool {
 	return s.isActive && s.claim.Phase == admission.PhaseJoined
 }
 
-// GetThroughput returns the bytes a second of the latest timed transfer, including one round trip, or 0 without one.
+// GetThroughput returns the bytes a second of the latest timed transfer, less its round trip, or 0 without one.
 func (s *Session) GetThroughput() float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	latest := &s.transfers.latest
-	return float64(latest.ByteCount) / max(latest.ReceivedAt.Sub(latest.RequestedAt), timingError).Seconds()
+	return float64(latest.ByteCount) / max(latest.ReceivedAt.Sub(latest.RequestedAt)-s.transfers.roundTripTime, timingError).Seconds()
 }
 
 // SelectMedia returns media, or media.WithParts for a viewer of parts.

@@ -32,38 +32,44 @@ type householdScenario struct {
 	duration, lowerDuration, highestDuration time.Duration
 }
 
+// startViewers starts the broadcast and lowLatencyPlayers, and returns after warmUpDuration.
+func (s householdScenario) startViewers(t *testing.T, path *network.Path) []viewer {
+	testCluster := networktest.CreateCluster(t, path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
+		configureLowLatency(settings, s.partDuration)
+		delayPeerLinks(t, settings, s.tierRoundTrip/2)
+	}})
+	testutil.Must(t, testCluster.StartNodes(t.Context()))
+	_, rtmpURL := startRTMPPublisher(t, testCluster)
+	ladder := slices.Clone(referenceLadder)
+	for index := range ladder {
+		ladder[index].keyframeInterval = s.keyframeInterval
+	}
+	startCamera(t, ladder, rtmpURL)
+	joinURL, lineIndex := waitUntilListed(t, testCluster), 0
+	var viewers []viewer
+	for _, kind := range lowLatencyPlayers {
+		lineIndex = findMedianLine(path.Lines, lineIndex+1)
+		testutil.Must(t, path.SetDefaultLine(lineIndex))
+		viewers = append(viewers, startClockViewers(t, joinURL, kind)...)
+		waitForFrame(t, viewers[len(viewers)-1], func(height int) bool { return height > 0 })
+	}
+	time.Sleep(warmUpDuration)
+	return viewers
+}
+
 // run calls check at the end of s.duration, which began at startTime.
 func (s householdScenario) run(t *testing.T, check func(viewers []viewer, startTime time.Time)) {
 	networktest.Run(t, network.Options{Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
-		testCluster := networktest.CreateCluster(t, path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
-			configureLowLatency(settings, s.partDuration)
-			delayPeerLinks(t, settings, s.tierRoundTrip/2)
-		}})
-		testutil.Must(t, testCluster.StartNodes(t.Context()))
-		_, rtmpURL := startRTMPPublisher(t, testCluster)
-		ladder := slices.Clone(referenceLadder)
-		for index := range ladder {
-			ladder[index].keyframeInterval = s.keyframeInterval
-		}
-		startCamera(t, ladder, rtmpURL)
-		joinURL, lineIndex := waitUntilListed(t, testCluster), 0
-		var viewers []viewer
-		for _, kind := range lowLatencyPlayers {
-			lineIndex = findMedianLine(path.Lines, lineIndex+1)
-			testutil.Must(t, path.SetDefaultLine(lineIndex))
-			viewers = append(viewers, startClockViewers(t, joinURL, kind)...)
-			waitForFrame(t, viewers[len(viewers)-1], func(height int) bool { return height > 0 })
-		}
-		time.Sleep(warmUpDuration)
+		viewers := s.startViewers(t, path)
 		for _, observed := range viewers {
-			waitForFrame(t, observed, func(height int) bool { return height == ladder[0].height })
+			waitForFrame(t, observed, func(height int) bool { return height == referenceLadder[0].height })
 		}
 
 		startTime, cycleCount := time.Now(), 0
 		for ; time.Since(startTime) < s.duration; cycleCount++ {
-			selectRendition(t, viewers, ladder[1+cycleCount%3])
+			selectRendition(t, viewers, referenceLadder[1+cycleCount%3])
 			time.Sleep(s.lowerDuration + rand.N(time.Second))
-			selectRendition(t, viewers, ladder[0])
+			selectRendition(t, viewers, referenceLadder[0])
 			time.Sleep(s.highestDuration + rand.N(time.Second))
 		}
 		check(viewers, startTime)
@@ -116,5 +122,22 @@ func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
 	scenario := householdScenario{tierRoundTrip: 40 * time.Millisecond, duration: duration, lowerDuration: 5 * time.Second, highestDuration: 20 * time.Second}
 	scenario.run(t, func(viewers []viewer, startTime time.Time) {
 		requireLatency(t, viewers, startTime, 1500*time.Millisecond)
+	})
+}
+
+func TestLatencyOnALineSlowerThanTheHighestRendition(t *testing.T) {
+	testutil.RequireLongMode(t)
+	lines := network.HouseholdLines
+	lines.MedianBitsPerSecond, lines.MinimumBitsPerSecond = 5e6, 0
+	networktest.Run(t, network.Options{Lines: lines, Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
+		viewers := householdScenario{tierRoundTrip: 40 * time.Millisecond}.startViewers(t, path)
+		startTime := time.Now()
+		time.Sleep(2 * measurementDuration)
+		requireLatency(t, viewers, startTime, 2*time.Second)
+		for _, observed := range viewers {
+			waitForFrame(t, observed, func(height int) bool {
+				return height == referenceLadder[1].height || height == referenceLadder[2].height
+			})
+		}
 	})
 }

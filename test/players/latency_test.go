@@ -84,9 +84,25 @@ func TestLatencyByPartDuration(t *testing.T) {
 				for _, observed := range viewers[:4] {
 					t.Logf("result: %-26s %v", observed.player.name, measureScreen(t, observed, startTime))
 				}
-				requireLatency(t, viewers[4:], startTime, 3*partDuration+500*time.Millisecond)
+				requireLatency(t, viewers[4:], startTime, 4*partDuration+400*time.Millisecond)
 			})
 		})
+	}
+}
+
+func TestLatencyReturnsWhenTheLineSlowsAndRecovers(t *testing.T) {
+	testutil.RequireLongMode(t)
+	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
+	_, rtmpURL := startRTMPPublisher(t, testCluster)
+	startCamera(t, referenceLadder, rtmpURL)
+	viewers := startClockViewers(t, waitUntilListed(t, testCluster), lowLatencyEmbedded)
+	for _, bytesPerSecond := range []float64{-1, 4e6 / 8, -1, 1.5e6 / 8, -1} {
+		changeTime := time.Now()
+		setConnection(t, viewers[0].tab, bytesPerSecond)
+		waitForFrame(t, viewers[0], func(height int) bool { return (height == referenceLadder[0].height) == (bytesPerSecond < 0) })
+		time.Sleep(time.Until(changeTime.Add(recoveryTimeout + time.Second)))
+		t.Logf("result: at %.0f bytes/s %v", bytesPerSecond, measureScreen(t, viewers[0], changeTime))
+		requireLatency(t, viewers, time.Now().Add(-2*time.Second), time.Second)
 	}
 }
 

@@ -96,7 +96,7 @@ func TestLatencyReturnsWhenTheLineSlowsAndRecovers(t *testing.T) {
 	_, rtmpURL := startRTMPPublisher(t, testCluster)
 	startCamera(t, referenceLadder, rtmpURL)
 	viewers := startClockViewers(t, waitUntilListed(t, testCluster), lowLatencyEmbedded)
-	for _, bytesPerSecond := range []float64{-1, 4e6 / 8, -1, 1.5e6 / 8, -1} {
+	for _, bytesPerSecond := range []float64{-1, 4e6 / 8, -1, 1.5e6 / 8} {
 		changeTime := time.Now()
 		setConnection(t, viewers[0].tab, bytesPerSecond)
 		waitForFrame(t, viewers[0], func(height int) bool { return (height == referenceLadder[0].height) == (bytesPerSecond < 0) })

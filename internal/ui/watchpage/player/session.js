@@ -61,6 +61,12 @@ const createPlaylistLoader = (join, loadPolicy) => {
   };
 };
 
+/** @param {import('hls.js').Part} part */
+const getLoadSeconds = ({ stats: { loading } }) => (loading.end - loading.start) / 1000;
+
+/** @param {import('hls.js').Part | null} part */
+const isSlow = (part) => Boolean(part) && getLoadSeconds(part) > part.duration;
+
 /**
  * @returns {typeof import('hls.js').AbrController} A controller that switches only between segments. After a switch
  *   within one, hls.js overwrites the frames that are playing, and Chromium freezes until the next keyframe.
@@ -74,11 +80,19 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
     super(hls);
     hls.on(Hls.Events.FRAG_LOADED, (_event, { frag, part }) => {
       if (frag.type === 'main' && frag.sn !== 'initSegment') {
+        // hls.js's average would take over 20 s to fall from the rate of a fast line.
+        if (isSlow(part) && (isSlow(this.#lastPart) || !this.#isPlaying())) {
+          hls.bandwidthEstimate = 8 * part.stats.loaded / getLoadSeconds(part);
+        }
         this.#lastPart = part;
       }
     });
     // One lost packet would make hls.js abandon a part, and switch within its segment.
     hls.on(Hls.Events.FRAG_LOADING, (_event, { part }) => part && this.clearTimer());
+  }
+
+  #isPlaying() {
+    return this.hls.media?.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
   }
 
   get nextAutoLevel() {
@@ -87,8 +101,7 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
     // Until the next segment's first part is listed, hls.js would load the finished segment again in the new rendition.
     const isWithinSegment = last && details && (last.fragment.sn >= details.lastPartSn
       || details.partList?.some((part) => part.fragment.sn === last.fragment.sn && part.index > last.index));
-    const isPlaying = this.hls.media?.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
-    return isWithinSegment && isPlaying && this.forcedAutoLevel < 0 && this.hls.loadLevel >= 0 ? this.hls.loadLevel : super.nextAutoLevel;
+    return isWithinSegment && this.#isPlaying() && this.forcedAutoLevel < 0 && this.hls.loadLevel >= 0 ? this.hls.loadLevel : super.nextAutoLevel;
   }
 
   set nextAutoLevel(level) {

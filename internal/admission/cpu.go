@@ -7,8 +7,8 @@ import (
 
 const (
 	// requestCostBytes is the number of bytes whose sending costs as much CPU as one request. Its error
-	// matters only until the mix of bytes and requests has been measured.
-	requestCostBytes = 64 << 10
+	// matters only until the mix of bytes and requests has been measured. Too high a value would overfill an edge under a still picture.
+	requestCostBytes = 40 << 10
 	// The time constants of the cost's two moving averages are in busy time, so that idleness changes
 	// nothing. The higher cost counts: a CPU's speed varies, and waiting joins would fill each of its peaks.
 	shortAveragingTime, longAveragingTime = 2 * time.Second, 10 * time.Second

@@ -5,7 +5,7 @@ import "math"
 const (
 	// Joins may fill joinShare of the measured capacity, switches switchShare, and viewers from other edges watchingShare, to
 	// which an overloaded node also sheds. The rest absorbs errors of measurement, and lets viewers catch up after an interruption.
-	joinShare, switchShare, watchingShare = 0.83, 0.84, 0.9
+	joinShare, switchShare, watchingShare = 0.84, 0.85, 0.9
 
 	// minReserveRatio is the least reserve above a configured limit. It holds sessions that return after a pause.
 	minReserveRatio = 0.25

@@ -27,6 +27,8 @@ const (
 	repeatedQueueCount = 3
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.
 	maxPeakError = 1.2
+	// peakDecay multiplies the earlier peaks in each tick in which a saturated link has a queue.
+	peakDecay = 0.997
 )
 
 // linkEstimator measures the path that all viewers share.
@@ -38,7 +40,7 @@ type linkEstimator struct {
 	// provenRate is a lower bound of the capacity, in bytes a second. It is the capacity while saturationTime is positive.
 	provenRate     float64
 	saturationTime time.Duration
-	// smoothedRate is provenRate without the noise of a busy link, whose peaks waiting joins would fill.
+	// smoothedRate is provenRate without the noise of a full link, whose peaks waiting joins would fill.
 	smoothedRate float64
 	// usualShare is the lowest recent Audience.TransferShare, if hasUsualShare.
 	usualShare    float64
@@ -76,10 +78,15 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	byteCount, startedAt, fetchedRate := float64(increase.BytesAcknowledged), previousTick.Add(-acknowledgementJitter), reservedRate*audience.FetchedShare
 	e.meter.addBytes(byteCount*(1-audience.NearbyShare), startedAt, now)
 	e.acknowledgementMeter.addBytes(byteCount, startedAt, now)
+	if e.sharedDelay > 0 && e.isSaturated() { // The link is full now, so a higher rate in the past was an error of measurement.
+		e.meter.scalePeaks(peakDecay)
+	}
 	burstShare := 1 - audience.LaterPartShare
 	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, burstShare, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, burstShare, now))
 	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
+	}
+	if e.isSaturated() && e.hasQueuedRecently() {
 		e.smoothedRate += (e.provenRate - e.smoothedRate) / smoothingTickCount
 	} else {
 		e.smoothedRate = e.provenRate

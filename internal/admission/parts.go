@@ -8,6 +8,10 @@ const partShare = 0.75
 func (c *Controller) HasRoomForParts(demand Demand) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.limits.IsMeasured || c.reservations.Len() < minViewerCount ||
-		computeWork(c.reservations.sumDemand().add(demand, 1)) <= partShare*c.limits.getJoinPriority().measuredShare*c.cpu.getCapacity()
+	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
+	joinCapacity := priority.measuredShare * c.cpu.getCapacity()
+	// A configured limit may end the joins before they need the rest.
+	finalDemand := reserved.add(demand, max(meanJoinShare*c.countConfiguredRoom(demand, priority), 1))
+	hasRoom := computeWork(reserved.add(demand, 1)) <= partShare*joinCapacity || computeWork(finalDemand) <= joinCapacity
+	return hasRoom || !c.limits.IsMeasured || c.reservations.Len() < minViewerCount
 }

@@ -69,6 +69,12 @@ func (m *throughputMeter) measurePeakRate(fetchedRate, burstShare float64, now t
 	return peakRate
 }
 
+func (m *throughputMeter) scalePeaks(factor float64) {
+	for age := range m.peakRates {
+		m.peakRates[age] *= factor
+	}
+}
+
 // resetPeaks replaces all earlier measurements by rate.
 func (m *throughputMeter) resetPeaks(rate float64) {
 	clear(m.bins[:])

@@ -16,7 +16,7 @@ const (
 	// referenceRate is the mean bytes a second of a viewer at the reference load.
 	referenceRate = 3.7e6 / 8
 	// The simulated CPU spends as much on a request, and on a join, as on sending this many bytes.
-	simulatedRequestCost, simulatedJoinCost = 50e3, 300e3
+	simulatedRequestCost, simulatedJoinCost = 30e3, 300e3
 	simulatedInterruptShare                 = 0.25
 )
 

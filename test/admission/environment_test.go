@@ -36,6 +36,7 @@ type environmentOptions struct {
 	// path, if not nil, holds the edges.
 	path                          *network.Path
 	bitrateScale, bitrateFraction float64
+	partDuration                  time.Duration
 	isConstantBitrate             bool
 	configure                     func(*config.Cluster)
 	// prepare runs before the nodes start.
@@ -76,6 +77,7 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 	e := &environment{Cluster: testCluster, edges: testCluster.ListNodes(config.TierEdge), ingestURL: cluster.StartPublisher(t, testCluster).URL + "/ingest"}
 	encoderOptions := encoder.Options{
 		URL: e.ingestURL, Streams: []string{streamName}, BitrateScale: options.bitrateScale, BitrateFraction: options.bitrateFraction, InitialSegments: 4,
+		PartDuration: options.partDuration,
 	}
 	if !options.isConstantBitrate {
 		encoderOptions.SizeVariation = 0.2

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -28,7 +29,7 @@ type overloadCase struct {
 	name                                 string
 	stillPicture, audioStream            bool
 	retryWithoutPause, adaptive, polling bool
-	switchUp, displaced                  bool
+	switchUp, displaced, parts           bool
 	outage, pause                        time.Duration
 	// seed spreads the starts of the events over 10 s. With 0 they start together.
 	seed uint64
@@ -49,6 +50,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 		{name: "SwitchUp", switchUp: true},
 		{name: "Pause", pause: 5 * time.Second, retryWithoutPause: true},
 		{name: "Displaced", displaced: true},
+		{name: "Parts", parts: true},
 	}
 	for seed := firstSeed; seed < firstSeed+combinationCount; seed++ {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -71,6 +73,9 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if c.stillPicture {
 		options.bitrateFraction = 0.4
 	}
+	if c.parts {
+		options.partDuration = 200 * time.Millisecond
+	}
 	m, displace := startMatch(t, path, options), func() {}
 	if c.audioStream {
 		m.addAudioViewers(100)
@@ -81,6 +86,9 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	audience := viewer.Options{Viewers: 3 * capacity, JoinRate: bottleneck.joinRate, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
 	if c.polling {
 		audience.PollingFraction = 1
+	}
+	if c.parts {
+		audience.URLs = []string{m.edges[0].GetJoinURL(streamName) + "?latency=low"}
 	}
 	load := m.addViewers(audience)
 	time.Sleep(time.Duration(float64(audience.Viewers)/bottleneck.joinRate*float64(time.Second)) + fillDuration)
@@ -156,7 +164,7 @@ func runSelected(t *testing.T, name string, body func(*testing.T)) {
 	}
 }
 
-// TestHouseholdOverload needs 8 idle cores and takes about half an hour for each bottleneck.
+// TestHouseholdOverload needs 4 idle cores and takes up to an hour for each bottleneck.
 func TestHouseholdOverload(t *testing.T) {
 	testutil.RequireLongMode(t)
 	for index, bottleneck := range listBottlenecks() {
@@ -181,7 +189,7 @@ type bottleneck struct {
 
 func listBottlenecks() []bottleneck {
 	return []bottleneck{
-		{"Link", network.EdgeOptions{CPUCount: 3, LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
+		{"Link", network.EdgeOptions{CPUCount: min(runtime.NumCPU()/2, 3), LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
 		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35, HasConstantSpeed: true}, 12, 150},
 	}
 }

@@ -127,7 +127,9 @@ func (q *Queue) Remove(task *Task) {
 func (q *Queue) Pop() *Task {
 	next := classCount
 	for class := range classCount {
-		if len(q.tasks[class]) > 0 && (next == classCount || q.virtualTimes[class] < q.virtualTimes[next]) {
+		if class == ClassCatchingUp && q.precedesCatchUp() {
+			q.virtualTimes[class] = max(q.virtualTimes[class], q.virtualNow)
+		} else if len(q.tasks[class]) > 0 && (next == classCount || q.virtualTimes[class] < q.virtualTimes[next]) {
 			next = class
 		}
 	}
@@ -135,6 +137,13 @@ func (q *Queue) Pop() *Task {
 	q.virtualNow = q.virtualTimes[next]
 	q.Remove(task)
 	return task
+}
+
+// precedesCatchUp reports whether a playing viewer is more urgent than every task of ClassCatchingUp, which has at
+// least deliveryHorizon of slack at its StartBy.
+func (q *Queue) precedesCatchUp() bool {
+	playing, catchingUp := q.tasks[ClassPlaying], q.tasks[ClassCatchingUp]
+	return len(playing) > 0 && len(catchingUp) > 0 && playing[0].startOffset < catchingUp[0].startOffset+deliveryHorizon
 }
 
 // Charge records that a task with priority ran for elapsed from startedAt.

@@ -88,6 +88,9 @@ func TestCatchUpYieldsToJoinsOnlyWhileItHasSpareTime(t *testing.T) {
 	if early[ClassHandshake] < 0.66 || due[ClassCatchingUp] < 0.98 {
 		t.Errorf("expected 66%% for handshakes before StartBy and 98%% for viewers after it, got %v and %v", early, due)
 	}
+	if shares := measureShares(&queue, start, ClassPlaying, ClassCatchingUp, ClassHandshake); shares[ClassCatchingUp] > 0 || shares[ClassHandshake] < 0.01 {
+		t.Errorf("expected no catch-up while a more urgent viewer waits, and 1%% for handshakes, got %v", shares)
+	}
 	for bufferedTime, expected := range map[time.Duration]Priority{time.Second: {ClassPlaying, start.Add(time.Second)}, 5 * time.Second: {ClassCatchingUp, start.Add(2 * time.Second)}} {
 		if actual := PrioritizeCatchUp(start, start.Add(bufferedTime), 750e3, transport.Path{}); actual != expected {
 			t.Errorf("with %v buffered: expected %v, got %v", bufferedTime, expected, actual)

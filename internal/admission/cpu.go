@@ -15,6 +15,9 @@ const (
 	// Interrupts do interruptShare of the work for a distant peer's bytes, as it acknowledges them. The
 	// busy time includes only those that hit a busy worker, so only those count as work done.
 	interruptShare = 0.2
+	// A larger body costs a distant viewer's connection more for each byte. Reserved bytes that a still picture
+	// does not send may therefore cost extrapolationError more than the measured ones.
+	extrapolationError = 0.3
 	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
 	minBusyTime = 250 * time.Millisecond
 )
@@ -27,6 +30,8 @@ func computeWork(demand Demand) float64 {
 // cpuEstimator measures the work that the transport does for sessions in a second of busy time.
 type cpuEstimator struct {
 	short, long workAverage
+	// unfetchedShare is the recent share of the reserved bytes that distant viewers have not fetched.
+	unfetchedShare float64
 	// boundTickCount counts the latest ticks in which sessions have used all of the CPU. recentTickCount counts down from the last of them.
 	boundTickCount, recentTickCount int
 }
@@ -58,6 +63,9 @@ func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time
 		byteCount += interruptShare * (busyShare*float64(increase.BytesAcknowledged) - byteCount)
 	}
 	work := computeWork(Demand{byteCount, float64(increase.RequestCount)})
+	if audience.FetchedShare > 0 && audience.isDistant() {
+		e.unfetchedShare += (1 - audience.FetchedShare - e.unfetchedShare) * busyTime.Seconds() / shortAveragingTime.Seconds()
+	}
 	e.short.addWork(work, busyTime, shortAveragingTime)
 	e.long.addWork(work, busyTime, longAveragingTime)
 }
@@ -65,7 +73,7 @@ func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time
 // reduceWeight keeps the estimate, but lets the next measurements replace it quickly.
 func (e *cpuEstimator) reduceWeight() {
 	if e.isMeasured() {
-		e.short = workAverage{e.getCapacity() * minBusyTime.Seconds(), minBusyTime.Seconds()}
+		e.short = workAverage{e.getMeasuredRate() * minBusyTime.Seconds(), minBusyTime.Seconds()}
 		e.long = e.short
 	}
 }
@@ -79,5 +87,9 @@ func (e *cpuEstimator) getCapacity() float64 {
 	if !e.isMeasured() {
 		return math.Inf(1)
 	}
+	return e.getMeasuredRate() / (1 + extrapolationError*max(e.unfetchedShare, 0))
+}
+
+func (e *cpuEstimator) getMeasuredRate() float64 {
 	return max(min(e.short.work/e.short.busySeconds, e.long.work/e.long.busySeconds), 1)
 }

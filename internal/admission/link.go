@@ -85,6 +85,8 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, burstShare, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, burstShare, now))
 	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate
+	} else if e.busyWeight == busyTickCount {
+		e.busyRate = e.provenRate // The send rate had held the link back.
 	}
 	if e.isSaturated() && e.hasQueuedRecently() {
 		e.smoothedRate += (e.provenRate - e.smoothedRate) / smoothingTickCount

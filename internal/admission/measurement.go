@@ -124,7 +124,8 @@ func (c *Controller) computeSendRate(audience Audience) float64 {
 		return 0
 	}
 	rate := link.computeSendRate(link.getPacedCapacity())
-	if link.hasLongQueue() && !c.reservations.isSettled() { // A viewer with one segment of buffer cannot wait for a gradual drain.
+	// A viewer with one segment of buffer cannot wait for a gradual drain. The queue of nearby peers drains within a tick.
+	if link.hasLongQueue() && !c.reservations.isSettled() && link.nearbyDelay == 0 {
 		rate = min(rate, link.provenRate/2)
 	}
 	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the

@@ -37,6 +37,9 @@ func listOverloadScenarios() []overloadScenario {
 // It returns the bits a second that the viewers received after the audience had settled.
 func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenario) float64 {
 	settlingSeconds, measuredSeconds := testutil.SelectByMode(9, 15), testutil.SelectByMode(6, 25)
+	if scenario.options.JoinRate > 0 {
+		settlingSeconds += scenario.options.Viewers / int(scenario.options.JoinRate)
+	}
 	load := loadtest.StartLoad(t, scenario.options)
 	var startedAt time.Time
 	var startBytes int64
@@ -94,9 +97,10 @@ func TestOverloadOfCPU(t *testing.T) {
 	testutil.RequireLongMode(t)
 	const period = 50 * time.Millisecond
 	for _, protocol := range []struct {
-		name      string
-		coreShare float64
-	}{{"HTTP", 0.2}, {"HTTPS", 0.4}} {
+		name string
+		// A refusal follows a handshake of about 1 ms, so joinRate is that of 1,000 a second on 2 cores.
+		coreShare, joinRate float64
+	}{{"HTTP", 0.2, 1000}, {"HTTPS", 0.4, 200}} {
 		for _, scenario := range listOverloadScenarios() {
 			t.Run(protocol.name+"/"+scenario.name, func(t *testing.T) {
 				options := environmentOptions{prepare: func(testCluster *localcluster.Cluster) {
@@ -111,7 +115,7 @@ func TestOverloadOfCPU(t *testing.T) {
 				viewerCapacity := protocol.coreShare / measureCoresPerViewer(t, edge, scenario.options)
 				t.Logf("result: capacity of %.0f viewers", viewerCapacity)
 				throttleProcess(t, edge, time.Duration(protocol.coreShare*float64(period)), period)
-				scenario.options.Viewers = int(3 * viewerCapacity)
+				scenario.options.Viewers, scenario.options.JoinRate = int(3*viewerCapacity), protocol.joinRate
 				requireUsedShare(t, runOverload(t, edge, scenario)/referenceBitsPerSecond/viewerCapacity)
 			})
 		}

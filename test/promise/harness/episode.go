@@ -330,7 +330,9 @@ func (i *Injector) FailMany() {
 // findActivePublisher returns the publisher that last reported the active role
 // for the stream that both publishers receive.
 func (i *Injector) findActivePublisher() string {
-	samples, names := i.cluster.Recorder.Snapshot().PublisherSamples, i.listPublishers()
+	var samples []history.PublisherSample
+	i.cluster.Recorder.Update(func(h *history.History) { samples = h.PublisherSamples })
+	names := i.listPublishers()
 	for _, sample := range slices.Backward(samples) {
 		if sample.Publisher == names[1] {
 			if sample.Role == "active" {

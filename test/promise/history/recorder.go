@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -11,6 +12,8 @@ type Recorder struct {
 
 	mu      sync.Mutex
 	history History
+	// exchangeBlocks holds History.Exchanges. Growing one slice would pause the encoders and viewers for up to a second.
+	exchangeBlocks [][]Exchange
 }
 
 // NewRecorder starts the clock of a history whose fixed fields are in initial.
@@ -25,11 +28,23 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.startedAt) }
 // ToTime converts an offset to wall-clock time.
 func (r *Recorder) ToTime(offset time.Duration) time.Time { return r.startedAt.Add(offset) }
 
-// Update calls change with exclusive access to the history.
+// Update calls change with exclusive access to the history, apart from its Exchanges.
 func (r *Recorder) Update(change func(*History)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(&r.history)
+}
+
+// AddExchange appends exchange to the history.
+func (r *Recorder) AddExchange(exchange Exchange) {
+	const blockLength = 1024
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.exchangeBlocks) == 0 || len(r.exchangeBlocks[len(r.exchangeBlocks)-1]) == blockLength {
+		r.exchangeBlocks = append(r.exchangeBlocks, make([]Exchange, 0, blockLength))
+	}
+	block := &r.exchangeBlocks[len(r.exchangeBlocks)-1]
+	*block = append(*block, exchange)
 }
 
 // AddFault appends fault to the history.
@@ -47,5 +62,6 @@ func (r *Recorder) Snapshot() *History {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	snapshot := r.history
+	snapshot.Exchanges = slices.Concat(r.exchangeBlocks...)
 	return &snapshot
 }

@@ -103,7 +103,10 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 func (r lossReport) matchesUpload(upload *history.Upload, sealedMSN int64) bool {
 	stem := strings.TrimSuffix(upload.Path, path.Ext(upload.Path)) + "."
 	if upload.Path == "" {
-		stem = "rendition " + upload.Rendition // Frames have no file name.
+		// Frames have no file name. A report names their rendition, or their connection.
+		if stem = "rendition " + upload.Rendition; !strings.Contains(r.Message, "rendition ") {
+			stem = "publishing resumes at the next keyframe"
+		}
 	}
 	return r.Publisher == upload.Publisher && followsUpload(r.At, upload) && (r.msn > sealedMSN || strings.Contains(r.Message, stem))
 }

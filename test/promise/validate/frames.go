@@ -86,16 +86,24 @@ func (f *packagedFrames) buildUpload(content history.Content) *history.Upload {
 	}
 }
 
-// hasDuration reports whether seconds is the duration of upload. A last picture that is frozen
-// because its successors are missing may outlast its file.
+// hasDuration reports whether seconds is the duration of upload. A last picture that is frozen because its
+// successors are missing may outlast its file. A run's last file may continue with audio alone.
 func (x *index) hasDuration(upload *history.Upload, seconds float64) bool {
-	excess := (upload.MediaTime.End - upload.MediaTime.Start).Seconds() - seconds
-	var frozenDuration time.Duration
-	if frames := x.framesByUpload[upload]; frames != nil && len(frames.video) > 0 {
+	shortest := upload.MediaTime.End - upload.MediaTime.Start
+	longest := shortest
+	switch frames := x.framesByUpload[upload]; {
+	case frames == nil:
+	case len(frames.video) == 0:
+		const audioFrameDuration = history.AudioSegmentDuration / history.AudioFramesPerSegment
+		shortest, longest = shortest-audioFrameDuration, longest+audioFrameDuration
+	default:
 		last := frames.video[len(frames.video)-1].played
-		frozenDuration = max(0, last.End-last.Start-history.TickDuration/history.FramesPerSegment)
+		shortest -= max(0, last.End-last.Start-history.TickDuration/history.FramesPerSegment)
+		if len(frames.audio) > 0 && x.hasIngestFault(upload.Stream, upload.End-history.TickDuration, upload.End+history.TickDuration) {
+			longest += max(0, frames.audio[len(frames.audio)-1].played.End-last.End)
+		}
 	}
-	return -0.001 < excess && excess < frozenDuration.Seconds()+0.001
+	return (shortest-time.Millisecond).Seconds() < seconds && seconds < (longest+time.Millisecond).Seconds()
 }
 
 // markReceivedFrames sets isReceived for each keyframe interval that an encoder sent and whose pictures all reached a client.

@@ -116,7 +116,7 @@ func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exch
 		c.parseJoin(target, &result)
 	}
 	if ctx.Err() == nil {
-		recorder.Update(func(h *history.History) { h.Exchanges = append(h.Exchanges, result.Exchange) })
+		recorder.AddExchange(result.Exchange)
 	}
 	return result
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -210,7 +211,11 @@ func (c *cluster) expectRecovery(o *originProcess) (check func()) {
 }
 
 func (c *cluster) checkFailover(s *shieldProcess, change *failover.Switch) {
-	if c.isEnabled[invariantNoFailover] {
+	// A writer that fails between its two uploads of a part leaves one origin behind, and only the other can supply it.
+	lacksPart := slices.ContainsFunc(c.renditionNames, func(name string) bool {
+		return len(getOpenSegment(c.getStore(c.hosts[change.From]), name)) < len(getOpenSegment(c.getStore(c.hosts[change.To]), name))
+	})
+	if c.isEnabled[invariantNoFailover] && !lacksPart {
 		c.reportViolation(invariantNoFailover, "%s left %s: %s", s.host.name, change.From, change.Reason)
 	}
 }

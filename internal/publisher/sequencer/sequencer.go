@@ -198,6 +198,8 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 		return "it arrived after a later encoder run had been published"
 	case owner.isStopped() && media.Run == owner.period.run && !owner.precedes(sealedSegment{period: owner.period, start: media.Start, duration: media.Duration}):
 		return "it arrived after its time had been published as a gap"
+	case target != nil && s.precedesSiblings(owner, media, target):
+		return "it precedes the first segment of the other variants"
 	case target != nil && owner.isSkippedBySiblings(media, target):
 		return "it arrived after the other variants had continued past its time with a discontinuity"
 	}

@@ -64,6 +64,15 @@ func (t *track) isSkippedBySiblings(media *Media, target *period) bool {
 	})
 }
 
+// precedesSiblings reports whether media would be the first of owner, and need an MSN below the grant's minimum.
+func (s *Sequencer) precedesSiblings(owner *track, media *Media, target *period) bool {
+	return owner.mediaType == typeVideo && owner.head == nil && slices.ContainsFunc(s.listSiblings(owner), func(sibling *track) bool {
+		return slices.ContainsFunc(sibling.history, func(other sealedSegment) bool {
+			return other.period == target && other.msn == s.getLowestMSN(owner) && media.getEnd()-media.Duration/4 < other.start
+		})
+	})
+}
+
 // getLowestMSN returns the least MSN that the next segment of owner may have.
 func (s *Sequencer) getLowestMSN(owner *track) uint64 {
 	if owner.head == nil {

@@ -56,7 +56,9 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal
-		origin.claimAt = now.Add(min(max(response.RetryAfter, replication.RetryDelay), maxClaimRetryDelay))
+		if claim.Deficit.IsBehind == w.getDeficit(origin.writerEncoder, now).IsBehind { // Otherwise RetryAfter does not apply to the next claim.
+			origin.claimAt = now.Add(min(max(response.RetryAfter, replication.RetryDelay), maxClaimRetryDelay))
+		}
 	case claim.Epoch == w.progress.Epoch && claim.Epoch != w.epoch:
 		w.addGrant(claim.Epoch, response, now)
 		w.resolvePendingGrant(now)

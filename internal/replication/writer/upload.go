@@ -61,12 +61,17 @@ func (w *Writer) reportSupersededSpool(inventory replication.Inventory) {
 	}
 }
 
-// ObserveAnswer records that an origin has answered a request for inventories. An origin that is overdue meanwhile
-// gets only what another has stored, so that this one can replace the writer without its consent.
+// ObserveAnswer records that an origin has answered a request for inventories.
 func (w *Writer) ObserveAnswer(originName string, now time.Time) {
 	w.getOrigin(originName).answeredAt = now
+}
+
+// markOverdueOrigins sets isOverdue. Such an origin gets only what another has stored, so that the other can replace
+// the writer without its consent.
+func (w *Writer) markOverdueOrigins(now time.Time) {
+	isAnswering := func(origin *originView) bool { return now.Sub(origin.answeredAt) <= answerTimeout }
 	for _, origin := range w.origins {
-		origin.isOverdue = now.Sub(origin.answeredAt) > answerTimeout
+		origin.isOverdue = !isAnswering(origin) && slices.ContainsFunc(w.origins, isAnswering)
 	}
 }
 
@@ -75,7 +80,7 @@ func (w *Writer) MarkUnreachable(originName string) { w.getOrigin(originName).is
 
 // StartUploads returns the uploads to start now.
 func (w *Writer) StartUploads(now time.Time) []Upload {
-	if w.isFenced() {
+	if w.markOverdueOrigins(now); w.isFenced() {
 		return nil
 	}
 	var uploads []Upload

@@ -25,6 +25,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [one-replicated-object](one-replicated-object.md) | Each record embeds what its playlist entry needs | One replication path, for 0.2 to 1.5% more bytes |
 | [saved-status](saved-status.md) | Relay before the fsync; derive "saved" from inventories | A slow or full disk is off the delivery path |
 | [epochs](epochs.md) | The publisher proposes an epoch, without a quorum | Takeover with one origin down. Its lateness rule is **superseded** by lease |
+| [publisher-restart](publisher-restart.md) | Each record names its segment in the encoder's playlist | Retried uploads are published once, a pull skips nothing, and a restart adds one discontinuity |
 | [lease](lease.md) | Delivered media renews the writer's lease | Slow and partly failed encoders are replaced in 2.6 to 4.6 s; before, they were not |
 | [recovery](recovery.md) | Serve after a bounded time; delay readiness, grants and 404s | No saved segment denied on one core; on half a core some are |
 | [stream-budgets](stream-budgets.md) | Each rendition reserves its playlist's bytes | A large stream is refused and evicts nothing listed |

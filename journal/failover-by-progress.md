@@ -77,3 +77,26 @@ report names another parent.
 
 **200 streams** of four renditions, joined at once: on 8 cores, no failed request and no retry, but the publisher and the origins saturated the
 cores and viewers stalled. On 16, the slowest join took 829 ms and the main stream's worst delay was 112 ms.
+
+## Parts, and links near the rate
+
+**Parts.** Announcements now count the parts of the open segment, and a position is (MSN, part). A hang is found 250 ms after the next part instead of the next
+segment. The floor of 250 ms remains, for TCP's retransmission timeout. The cost is an announcement per part, and a failover when a writer fails between
+its two uploads of a part (2 of 2,000 simulated schedules).
+
+**Mean speed.** At 130% of the stream's rate, a deficit grows by 0.13 s a second and never reaches the deadline. A parent now also fails if its mean speed over one
+deadline is below 1.5 times. The rule is disabled while a former parent has a penalty, so that a node with a slow link of its own rarely moves.
+Worst delay in `NearTheRate`, one run per direction, at high priority on ten busy cores:
+
+| Speed is measured | 95% | 130% |
+|---|---|---|
+| Not at all (above) | 1.5, 1.9 s | 1.5, 1.6 s |
+| Per record. Each takes less than a deadline | 1.48 s | |
+| Per link, while a record is known to be on it | 1.02, 1.40 s | 1.14, 0.96 s |
+| Also while the announcement is queued behind the bytes | 1.01, 1.02 s | 0.97, 0.94 s |
+
+The rest is serial: a shield switches, then a regional, then an edge whose two regionals both had the slow shield.
+
+**A cascade.** One failover without a fault was no effect of busy CPUs. With a slow origin and a slow shield, regionals and edges both waited 250 ms from the moment
+that another node held the record, and the edges left 6 ms after their regionals had switched. Edges now wait 50 ms and two round trips longer.
+One case remains: a busy shield had extended its deadline to 473 ms, and its regional left after 402 ms.

@@ -11,5 +11,5 @@ the playlist with those paths. It must itself only tell a stale playlist from a 
 - The hinted part is requested together with the blocking reload, which saves a round trip. Not from an origin without blocking reloads, where a file
   server would send half a part. Pulling and passing the tiers again added 6–8 ms on loopback ([method](direct-ingest.md#delay)).
 - The host check is in the HTTP transport, so redirects and every kind of URI pass through it. It includes the port, since another port is another service.
-- A restarted publisher skips what the origin already lists. It does not record which segments it published, and repeating some seemed worse than
-  omitting those of its outage, which a pushing encoder omits too.
+- A restarted publisher first skipped what the origin already listed. It now [continues at its last record](publisher-restart.md).
+- Retrying a missing segment for three target durations held back the later ones, and viewers fell 4.2 s behind. It is now retried between reloads, until a later one arrives.

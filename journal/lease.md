@@ -129,3 +129,17 @@ stalled by 50 ms and 26 deliveries missed a speed target. The second run, on a l
 
 A clock that counts each second since 2027 four times would stay below 2^31 until October 2029. It was tried for short segments and
 reverted: numbers fell by 7 when an encoder sent 0.5 s segments in a burst, and by a million with 10 ms segments. P3 outranks one legacy player.
+Edges now give GStreamer its numbers modulo 2^31, which leaves the stream's own unchanged. The log of `playbin` shows that it uses them; the throttled switch was not repeated.
+
+## Probes instead of a backoff
+
+A publisher that was replaced for its link could not measure it, and so waited up to 60 s to replace a slow successor. It now uploads one segment of each
+rendition every three durations, which the origin discards. Continuous probes would take half of an uplink that both publishers share.
+The first version took the stream back in 3 of 400 schedules when a shared link recovered, while the successor was uploading its backlog. If a probe
+failed while the successor was behind too, the successor now gets 10 s. Two slow links in turn then passed 2,000 schedules.
+
+## A rendition stops while an origin hangs
+
+Promise seed 7001 took 4.47 s. The remaining origin may replace a writer that still delivers only if that writer has given up the other origin, which took
+the 2.5 s timeout of a request. A shorter timeout would suspend the uploads on a slow link. Instead, an origin that is silent for 1 s while the other answers gets only
+what the other has stored. The first attempt gained just 0.25 s, because the standby waited for the same timeout, and because silence was checked only on an answer.

@@ -35,7 +35,7 @@ The first guess was the unchanged duration, because it needs no second discontin
 
 ## Costs
 
-- A restart can add two discontinuities, because a new epoch begins with one. After the second, audio resumes up to one keyframe interval before video.
+- A restart added two discontinuities, [until a new epoch could continue the old one](publisher-restart.md). After the last, audio resumes up to one keyframe interval before video.
 - The adapter reads this one segment: the `sidx` boxes of fMP4, or the video timestamps of MPEG-TS. It publishes an unmodified prefix.
   A long segment without that evidence of damage is now kept, and an encrypted one is dropped as before.
 - 185 lines replace about 20.

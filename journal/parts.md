@@ -49,7 +49,7 @@ with 651 ms after. Whole segments of a stream with parts cost 791 µs, with 729 
 - 6,000 simulated schedules found an origin that stopped for good. It had closed a segment from a part whose discontinuity
   its progress did not contain. Storing a part now merges its progress.
 - They also found forks when one origin is slow and the other then fails: a takeover waits for the writer's segments, but not for
-  its parts. Nodes close their own copies, so no listed part is withdrawn. The check permits this fork in that scenario only.
+  its parts. Nodes close their own copies, so no listed part is withdrawn. [It is corrected](#later-findings).
 - The model of a 1 s encoder fault was wrong twice. It first took effect a segment late, and then damaged two segments.
 - Admission took the burst of each part for that of a segment, and refused joins on an idle link.
 - A whole upload that replaced a lost part was listed as one part longer than `PART-TARGET`. It is now split, unless several were lost.
@@ -69,3 +69,16 @@ Each has a test that failed before its correction.
 | An SRT shutdown lost the frames within the latency: 40 of 40 with 1 s | The library discards its buffer at once | A logger that blocks at the shutdown event postpones the close for up to 4 s | It depends on the library's log topic, which the test covers |
 | Audio after the last picture was lost without a report | The last part had been closed early | An open segment gets a last part with that audio | After a complete segment it is only reported; a segment without video was not tried in players |
 | Parts of two segments were joined (found by the generated encoder) | A later part was matched by its index alone, after the start of its segment had been rejected | Skipped media ends the open segment | |
+
+## Later findings
+
+| Found by | Symptom | Correction |
+|---|---|---|
+| GPAC | 7 of 18 segments lost their last part without a report. GPAC can list `EXTINF` one upload before that part | Parts make up a segment only if their durations add up to it |
+| GPAC | Segments were named `.0`, after the part `5.m4s.0` | They take the previous segment's extension |
+| Generated parts, after 1,792 to 6,996 cases | Variants ended at different MSNs. A shortened segment served as the unit of time, in two places | The median duration does. 30,000 cases then passed |
+| Generated encoders, after 34 to 1,994 cases | A regular long segment was dropped as an outage segment. With batched variants: an old process's body under a new entry, and four misalignments | Each is corrected |
+
+The simulation's fork exemption is gone. A writer's report tells each origin whether it lacks parts that the other was sent, and that origin then waits as
+it does for segments. Running that scenario alone also found a fork of whole segments in 1 of 600 schedules, when the failed origin returned during the claim;
+a grant now waits 500 ms for it. 2,000 schedules have no fork.

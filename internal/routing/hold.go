@@ -19,6 +19,8 @@ const (
 	maxFailedCallCount = 40
 	// maxLateRedirectCount further joins whose wait has ended take an ordinary redirect instead of a refusal.
 	maxLateRedirectCount = 5
+	// maxCallerCount routers, drawn at random, may call one edge for waiting joins in a reportDelay, once each.
+	maxCallerCount = 500
 	// silentEdgeDelay is how long an edge counts as full after it did not answer a call.
 	silentEdgeDelay = 5 * time.Second
 )
@@ -102,10 +104,10 @@ func (r *Router) expireHolds(now time.Time) {
 
 // startSearchCall reports whether a waiting join may ask target for a hold. The caller holds r.mu.
 func (r *Router) startSearchCall(target *edgeState) bool {
-	if r.failedCallCount >= maxFailedCallCount || target.isCalled {
+	if r.failedCallCount >= maxFailedCallCount || target.isClosedToSearch {
 		return false
 	}
-	target.isCalled = true
+	target.isClosedToSearch = true
 	return true
 }
 

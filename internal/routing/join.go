@@ -58,7 +58,9 @@ func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duratio
 	}
 	r.joins.present++
 	rankZone := func(zone *zoneState) int { return measureProximity(viewerZone, zone.name) }
-	if !mayWait {
+	// Another zone is no better while other joins are about to take the whole network's room.
+	isScarce := r.joinRoom < r.joinRate
+	if !mayWait && !isScarce {
 		rankZone = func(*zoneState) int { return 0 }
 	}
 	for _, zones := range r.groupZones(rankZone) {
@@ -79,7 +81,7 @@ func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duratio
 			}
 		case mustWait && mayWait:
 			return retry
-		case mustWait && r.joinRoom < r.joinRate: // Other joins are about to take the whole network's room.
+		case mustWait && isScarce:
 			if r.failedCallCount >= maxFailedCallCount+maxLateRedirectCount {
 				return JoinRoute{}
 			}

@@ -31,9 +31,9 @@ type edgeState struct {
 	healthyAt, updatedAt time.Time
 	// refusedKind is the last slot that the edge has refused to hold.
 	refusedKind SlotKind
-	// isCalled is true if a waiting join has asked the edge for a hold in the present reportDelay.
-	isCalled     bool
-	refusedUntil time.Time
+	// isClosedToSearch is true if no further waiting join may ask the edge for a hold in the present reportDelay.
+	isClosedToSearch bool
+	refusedUntil     time.Time
 	// expectedJoinRoom holds two overlapping estimates: an earlier JoinRoom, less the viewers sent to the edge since.
 	expectedJoinRoom [2]estimate
 	// nextTargetIndex rotates the forwarded sessions whose multivariant playlist lists this edge over the other edges.
@@ -220,8 +220,9 @@ func (r *Router) startPeriod(now time.Time) {
 	for _, zone := range r.zones {
 		zone.joinDemand.startPeriod()
 	}
+	callerCount := max(len(listEdges(r.zones, func(edge *edgeState) bool { return edge.load.JoinRate > 0 })), 1)
 	for _, edge := range r.edges {
-		edge.expectedJoinRoom, edge.isCalled = [2]estimate{edge.expectedJoinRoom[1]}, false
+		edge.expectedJoinRoom, edge.isClosedToSearch = [2]estimate{edge.expectedJoinRoom[1]}, r.random.IntN(callerCount) >= maxCallerCount
 	}
 	r.failedCallCount = max(r.failedCallCount-1, 0)
 	clear(r.returnBudgets)

@@ -39,6 +39,7 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 		}
 	} else if _, err := fmt.Sscanf(call, forwardCallFormat, &forward.Key, &forward.Target); err == nil {
 		h.router.RecordLostForward(forward, now)
+		h.isEdgeDown(forward.Target) // This starts the direct check.
 		h.prober.changed.Notify()
 	}
 	return respond(h.responses.healthy)

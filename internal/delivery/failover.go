@@ -64,6 +64,7 @@ func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
 	table.SetOwnLoad(routing.ComputeEdgeID(h.settings.Load().Self.Name), h.refreshLoad(now), now)
 	if hasLostEdge := h.router.Update(table, now); hasLostEdge {
 		h.prober.changed.Notify()
+		h.checkSteeredEdges(now)
 		h.reportLostForwards(now)
 	}
 }

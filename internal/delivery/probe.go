@@ -26,6 +26,8 @@ type prober struct {
 	client *http.Client
 	// changed signals that an edge may have failed.
 	changed cache.Notifier
+	// steeredAt maps the routing.EdgeID of each edge whose players this one steers to the time.Time of their last request.
+	steeredAt sync.Map
 
 	mu     sync.Mutex
 	probes map[string]*probe // by URL
@@ -33,8 +35,15 @@ type prober struct {
 
 type probe struct {
 	askedAt time.Time
+	// startedAt is the start of the check in progress, or zero.
+	startedAt time.Time
 	// Both are false until the first check ends.
 	isDown, isUp bool
+}
+
+// isOverdue reports whether the check in progress has used half of its timeout.
+func (p probe) isOverdue() bool {
+	return !p.startedAt.IsZero() && time.Since(p.startedAt) > probeTimeout/2
 }
 
 // newProber returns a prober that stops when ctx ends.
@@ -63,12 +72,15 @@ func (p *prober) getResult(baseURL string) probe {
 
 func (p *prober) runProbe(baseURL string, state *probe) {
 	for {
+		p.mu.Lock()
+		state.startedAt = time.Now()
+		p.mu.Unlock()
 		isDown := p.fetchStatus(baseURL+"/livez") != http.StatusOK
 		p.mu.Lock()
 		if isDown && !state.isDown {
 			p.changed.Notify()
 		}
-		state.isDown, state.isUp = isDown, !isDown
+		state.isDown, state.isUp, state.startedAt = isDown, !isDown, time.Time{}
 		isExpired := time.Since(state.askedAt) > probeRetention
 		if isExpired {
 			delete(p.probes, baseURL)

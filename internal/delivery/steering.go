@@ -54,12 +54,16 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
 	other, load, exists := h.router.Find(otherID)
 	holdTime := steeringHoldTime
-	if _, servingLoad, _ := h.router.Find(servingID); !load.IsHealthy || !servingLoad.IsHealthy {
+	serving, servingLoad, isKnown := h.router.Find(servingID)
+	if !load.IsHealthy || !servingLoad.IsHealthy {
 		holdTime = extendedHoldTime
 	}
 	if deadline := request.ReceivedAt.Add(holdTime); isHealthy && !prefersSelf && now.Before(deadline) {
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
+	// Waiting for the check's result would cost the player another TTL.
+	prefersSelf = prefersSelf || isHealthy && isKnown && !servingLoad.IsHealthy && h.prober.getResult(serving.URL).isOverdue()
+	h.prober.steeredAt.Store(otherID, now)
 
 	if prefersSelf && !playsFromHere && isBrowserScript(request) {
 		h.steered.add(token)
@@ -87,6 +91,15 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName
 	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.
 	return respond(newResponse(http.StatusOK, "application/json", "no-store", body))
+}
+
+// checkSteeredEdges starts the direct checks that the next steering requests will need.
+func (h *Handler) checkSteeredEdges(now time.Time) {
+	for id, steeredAt := range h.prober.steeredAt.Range {
+		if now.Sub(steeredAt.(time.Time)) < singleEdgeTTL*time.Second {
+			h.isEdgeDown(id.(routing.EdgeID))
+		}
+	}
 }
 
 // isEdgeDown reports whether an edge is not healthy in the reports and has failed a direct check too.

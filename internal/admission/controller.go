@@ -27,6 +27,8 @@ const (
 	recoveryTime = 15 * time.Second
 	// catchUpTime after a pause is left to the viewers who refill their buffers.
 	catchUpTime = 4 * time.Second
+	// shortBurstError applies to the share of the reserved bytes that is not fetched.
+	shortBurstError = 0.08
 	// meanJoinShare of the highest rendition is what a join is expected to keep.
 	meanJoinShare = 0.5
 	// minViewerCount is the smallest audience whose measurements describe the node and not the viewers.
@@ -100,7 +102,7 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.joinDemand = join.Demand
-	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
+	priority, reserved := c.getJoinPriority(), c.reservations.sumDemand()
 	fits := c.countMeasuredRoom(reserved, join.Demand, priority.measuredShare) >= meanJoinShare
 	mayFit := c.countMeasuredRoom(reserved.add(c.deferredDemand, meanJoinShare), join.Demand, priority.measuredShare) >= meanJoinShare
 	// Starting sessions reserve more than they will keep, and their bytes cost more CPU.
@@ -159,7 +161,7 @@ func (c *Controller) AdmitSwitch(reservation *Reservation, claim Claim) bool {
 	defer c.mu.Unlock()
 	priority, others := c.limits.getWatchingPriority(), c.reservations.sumDemand().add(reservation.Demand, -1)
 	fits := others.ByteRate+claim.Demand.ByteRate <= convertBitRate(c.limits.MaxBitsPerSecond)*priority.configuredFactor &&
-		c.countMeasuredRoom(others.add(c.reservations.totals[PhaseJoined], -1), claim.Demand, switchShare) >= 1
+		c.countMeasuredRoom(others.add(c.reservations.totals[PhaseJoined], -1), claim.Demand, switchShare*c.getConfidence()) >= 1
 	if fits {
 		c.reservations.setClaim(reservation, claim)
 		reservation.shedAt.Store(nil)
@@ -198,6 +200,18 @@ func (c *Controller) Release(reservation *Reservation) {
 // The caller of this and the following methods holds c.mu.
 func (c *Controller) countRoom(demand Demand, priority priority) float64 {
 	return min(c.countConfiguredRoom(demand, priority), c.countMeasuredRoom(c.reservations.sumDemand(), demand, priority.measuredShare))
+}
+
+// getJoinPriority leaves more room while the capacities are extrapolated from a still picture.
+func (c *Controller) getJoinPriority() priority {
+	priority := c.limits.getJoinPriority()
+	priority.measuredShare *= c.getConfidence()
+	return priority
+}
+
+// getConfidence returns 1, less the error of a capacity that only short bursts have measured.
+func (c *Controller) getConfidence() float64 {
+	return 1 - shortBurstError*max(c.cpu.unfetchedShare, 0)
 }
 
 func (c *Controller) isRecovering() bool {

@@ -17,7 +17,7 @@ const (
 	interruptShare = 0.2
 	// A larger body costs a distant viewer's connection more for each byte. Reserved bytes that a still picture
 	// does not send may therefore cost extrapolationError more than the measured ones.
-	extrapolationError = 0.3
+	extrapolationError = 0.22
 	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
 	minBusyTime = 250 * time.Millisecond
 )
@@ -64,7 +64,7 @@ func (e *cpuEstimator) addSample(increase Usage, audience Audience, elapsed time
 	}
 	work := computeWork(Demand{byteCount, float64(increase.RequestCount)})
 	if audience.FetchedShare > 0 && audience.isDistant() {
-		e.unfetchedShare += (1 - audience.FetchedShare - e.unfetchedShare) * busyTime.Seconds() / shortAveragingTime.Seconds()
+		e.unfetchedShare += (1 - audience.FetchedShare - e.unfetchedShare) * TickInterval.Seconds() / shortAveragingTime.Seconds()
 	}
 	e.short.addWork(work, busyTime, shortAveragingTime)
 	e.long.addWork(work, busyTime, longAveragingTime)

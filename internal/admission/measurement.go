@@ -107,7 +107,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	c.link.updateSaturation(reserved.ByteRate, audience, c.cpu.wasBoundRecently() && c.isAudienceDistant)
 	c.slowStart.updateLimit(&c.reservations, &c.link, audience)
 	c.surge.addSample(increase.SessionlessTime, usage.HandshakeDelay, now.Sub(previousTick))
-	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.limits.getJoinPriority().measuredShare) >= meanJoinShare || !isSettled {
+	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.getJoinPriority().measuredShare) >= meanJoinShare || !isSettled {
 		c.fullTime = 0
 	}
 	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
@@ -126,13 +126,13 @@ func (c *Controller) computeSendRate(audience Audience) float64 {
 	rate := link.computeSendRate(link.getPacedCapacity())
 	// A viewer with one segment of buffer cannot wait for a gradual drain. The queue of nearby peers drains within a tick.
 	if link.hasLongQueue() && !c.reservations.isSettled() && link.nearbyDelay == 0 {
-		rate = min(rate, link.provenRate/2)
+		rate = min(rate, drainGain*link.provenRate)
 	}
 	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
 	// measurement recover quickly from a link that delivered nothing.
 	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / watchingShare
-	if link.hasLongQueue() {
-		minRate /= 2
+	if link.hasLongQueue() || link.lasting.isConstant {
+		minRate *= drainGain
 	}
 	return max(rate, minRate)
 }

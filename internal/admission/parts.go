@@ -8,7 +8,7 @@ const partShare = 0.75
 func (c *Controller) HasRoomForParts(demand Demand) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
+	priority, reserved := c.getJoinPriority(), c.reservations.sumDemand()
 	joinCapacity := priority.measuredShare * c.cpu.getCapacity()
 	// A configured limit may end the joins before they need the rest.
 	finalDemand := reserved.add(demand, max(meanJoinShare*c.countConfiguredRoom(demand, priority), 1))

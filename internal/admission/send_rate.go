@@ -28,6 +28,8 @@ const (
 	// The gain falls with the square of the queue, towards 0 at stopDelay, but not below minGain.
 	stopDelay = 65 * time.Millisecond
 	minGain   = 0.7
+	// drainGain empties any queue within a few ticks.
+	drainGain = 0.5
 	// A long queue that lasts standingTickLimit ticks shows that the capacity has fallen to the recent rate.
 	standingTickLimit = 5
 	// Without a queue, each tick adds gainStep, and multiplies the excess over 1 by gainGrowth. At maxGain the limit ends.
@@ -52,6 +54,7 @@ type sendRateController struct {
 	// standingTickCount counts the latest ticks with a long queue. recentRate is a short average of the delivered rate.
 	standingTickCount int
 	recentRate        float64
+	lasting           lastingDelay
 	// latestRates holds the delivered rates of the latest ticks. The highest is not from a pause between two bursts.
 	latestRates [standingTickLimit - 1]float64
 	// queueCount counts the times that a queue has formed since the send rate was last unlimited.
@@ -103,6 +106,7 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		*s = sendRateController{delays: s.delays[:0], usualDelay: s.usualDelay, recentRate: rate}
 		return
 	}
+	hadQueue := s.sharedDelay > 0
 	copy(s.latestRates[1:], s.latestRates[:])
 	s.latestRates[0] = rate
 	s.recentRate += (rate - s.recentRate) * 2 / standingTickLimit
@@ -120,19 +124,28 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 		} else if !s.hasQueuedRecently() {
 			s.usualDelay += excess / risingDelayCount
 		}
+		s.lasting.addDelay(s.sharedDelay)
 	} else if !isBusy {
 		s.sharedDelay = 0
 	}
 	if s.standingTickCount++; !s.hasLongQueue() {
 		s.standingTickCount = 0
 	}
-	if s.sharedDelay > 0 {
-		if s.gain == 0 || s.gain > 1 {
-			s.queueCount++
-		}
+	s.lasting.addRate(rate)
+	if s.sharedDelay > 0 && !hadQueue {
+		s.queueCount++
+	}
+	switch {
+	case s.lasting.isConstant && (s.lasting.hasBeenIdle() || !s.hasHadLongQueue): // A short queue would grow and show again.
+		*s = sendRateController{delays: s.delays[:0], usualDelay: s.usualDelay + s.lasting.minDelay, recentRate: rate}
+	case s.lasting.isConstant:
+		s.gain = drainGain
+	case s.sharedDelay > 0 && !s.hasLongQueue() && s.gain > 1:
+		// A short queue harms nobody. It only stops the growth, so that noise cannot hold the rate down.
+	case s.sharedDelay > 0:
 		s.hasHadLongQueue = s.hasHadLongQueue || s.hasLongQueue()
 		s.gain = max(1-math.Pow(s.sharedDelay.Seconds()/stopDelay.Seconds(), 2), minGain)
-	} else if s.gain > 0 {
+	case s.gain > 0:
 		if s.gain = 1 + max(s.gain-1, 0)*gainGrowth + gainStep; s.gain > maxGain {
 			s.gain, s.queueCount, s.hasHadLongQueue = 0, 0, false
 		}

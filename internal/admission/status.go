@@ -26,7 +26,7 @@ type Status struct {
 func (c *Controller) GetStatus() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	priority, reserved := c.limits.getJoinPriority(), c.reservations.sumDemand()
+	priority, reserved := c.getJoinPriority(), c.reservations.sumDemand()
 	meanDemand := c.joinDemand
 	if viewerCount := c.reservations.Len(); viewerCount >= minViewerCount {
 		meanDemand = Demand{}.add(reserved, 1/float64(viewerCount))

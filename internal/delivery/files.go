@@ -165,7 +165,7 @@ func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
 		o.Record.Load().ObserveDelivery(delivery.BodyBytes, delivery.ReadyAt, delivery.EndedAt)
 	}
 	(*session.Session)(o).RecordDelivery(session.Delivery{
-		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes,
+		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes, PacketBytes: delivery.Path.PacketBytes,
 		ReadyAt: delivery.ReadyAt, StartedAt: delivery.StartedAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,
 		QueueingDelay: delivery.Path.RoundTripTime - delivery.Path.MinRoundTripTime,
 	})

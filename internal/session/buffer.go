@@ -3,7 +3,7 @@ package session
 import "time"
 
 // restartDelay spreads the restarts of stalled players over most of the 2 s after a pause, on a full node.
-const restartDelay = 700 * time.Millisecond
+const restartDelay = 750 * time.Millisecond
 
 // playbackBuffer models the buffer of a player that starts with its first segment and never pauses.
 type playbackBuffer struct {
@@ -38,7 +38,7 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, receivedAt, r
 	if isStarting && b.segmentCount <= 1 {
 		return now.Add(media.Duration) // A player that has not started cannot stall.
 	}
-	if now.Sub(b.playsAt) > media.Duration/2 {
+	if now.Sub(b.playsAt) > media.Duration/2 || b.playsAt.Before(resumedAt) {
 		// The player has stalled already. While it waits it uses no media, so after a pause of the node those that
 		// have resumed can build a buffer.
 		if restartAt := resumedAt.Add(restartDelay); b.playsAt.Before(restartAt) {

@@ -23,6 +23,8 @@ type renditionState struct {
 	// unless that is zero, it has requested only lower variants.
 	reserved   *Media
 	replacedAt time.Time
+	// playedRendition is that of the latest segment of a variant that the reservation covered.
+	playedRendition string
 	// highestRate is that of the stream's highest variant at the join.
 	highestRate float64
 }
@@ -50,7 +52,7 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 	claim := s.computeClaim(media, phase)
 	increase := claim.Demand.ByteRate - s.claim.Demand.ByteRate
 	switch {
-	case !isLowest && isHigher && increase > 0:
+	case !isLowest && isHigher && increase > 0 && media.Rendition != s.playedRendition:
 		if !s.table.controller.AdmitSwitch(s.reservation, claim) {
 			return false
 		}

@@ -136,7 +136,9 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
-	s.isArriving = s.isArriving && !media.IsVariant
+	if isReserved && media.IsVariant {
+		s.isArriving, s.playedRendition = false, media.Rendition
+	}
 	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt, now)
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}

@@ -22,6 +22,8 @@ type viewerGroup struct {
 	joinRate float64
 	lines    emulator.Profile
 	ladder   []float64
+	// ownDelay is the queueing delay of the viewers' own networks.
+	ownDelay time.Duration
 	// areDisplaced viewers come from another edge. canMove viewers leave when they are shed.
 	arePolling, retryWithoutPause, areDisplaced, canMove bool
 }
@@ -181,8 +183,8 @@ func (v *simulatedViewer) requestSegment() {
 func (v *simulatedViewer) recordDelivery() {
 	now := v.edge.now
 	v.session.RecordDelivery(Delivery{
-		QueueingDelay: time.Duration((v.edge.smoothedQueueSeconds + 0.02*v.edge.random.Float64()) * float64(time.Second)),
-		IsComplete:    true, ByteCount: v.segmentBytes, ReadyAt: v.sentAt, StartedAt: v.startedAt, WrittenAt: now, EndedAt: now.Add(v.getVisibleRoundTrip()),
+		QueueingDelay: v.ownDelay + time.Duration((v.edge.smoothedQueueSeconds+0.02*v.edge.random.Float64())*float64(time.Second)),
+		IsComplete:    true, ByteCount: v.segmentBytes, ReadyAt: v.sentAt, StartedAt: v.startedAt, WrittenAt: now, EndedAt: now.Add(v.getVisibleRoundTrip() + v.ownDelay),
 	})
 }
 

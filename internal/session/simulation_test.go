@@ -195,6 +195,21 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 	}
 }
 
+func TestDelayInTheViewersNetworksLimitsNothing(t *testing.T) {
+	for _, ownDelay := range []time.Duration{12 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 200 * time.Millisecond} {
+		for _, count := range []int{35, 300} {
+			runSeeds(t, fmt.Sprint(ownDelay, "/", count), 2, func(t *testing.T, e *simulatedEdge) {
+				e.addViewers(viewerGroup{count: count, ownDelay: ownDelay})
+				e.runFor(30 * time.Second)
+				requirePromise(t, e, 0)
+				if refusedCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused }); refusedCount > 0 || e.sendRate != 0 {
+					t.Errorf("expected no refusal and no send rate, got %d and %d", refusedCount, e.sendRate)
+				}
+			})
+		}
+	}
+}
+
 func TestSmallNearbyAudienceKeepsItsRenditions(t *testing.T) {
 	e := newSimulatedEdge(1, measuredLimits)
 	e.hasProxy = true

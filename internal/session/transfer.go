@@ -152,8 +152,8 @@ func (t *transferTimer) reportDelay(observeDelay func(time.Duration)) {
 // Delivery is the transport's measurement of a response.
 type Delivery struct {
 	// IsComplete is false if the response was aborted.
-	IsComplete bool
-	ByteCount  int
+	IsComplete             bool
+	ByteCount, PacketBytes int
 	// The response was scheduled at ReadyAt and began at StartedAt. Its last byte was written at WrittenAt and acknowledged at EndedAt.
 	ReadyAt, StartedAt, WrittenAt, EndedAt time.Time
 	// QueueingDelay is the connection's smoothed round-trip time less its lowest.
@@ -175,8 +175,9 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 	if t.openCount == 0 && !t.ingestedAt.IsZero() {
 		t.delay = max(delivery.WrittenAt.Sub(t.ingestedAt), 1)
 	}
-	if t.roundTripTime > 0 && delivery.ByteCount > initialWindowBytes { // A single round trip hardly moves TCP's average.
-		s.table.controller.AddQueueingDelay(delivery.QueueingDelay, t.roundTripTime)
+	// A single round trip hardly moves TCP's average, and a peer delays the acknowledgement of a single packet.
+	if t.roundTripTime > 0 && delivery.ByteCount > max(initialWindowBytes, 2*delivery.PacketBytes) {
+		s.table.controller.AddQueueingDelay(min(delivery.QueueingDelay, delivery.EndedAt.Sub(delivery.StartedAt)), t.roundTripTime)
 	}
 	if !t.isNearby() {
 		s.buffer.recordPathTime(delivery.EndedAt.Sub(delivery.StartedAt))

@@ -12,6 +12,8 @@ type Path struct {
 	// DeliveryRate is TCP's latest sample, and PeakDeliveryRate the highest that was read on the
 	// connection, in bytes a second.
 	DeliveryRate, PeakDeliveryRate int64
+	// PacketBytes is the maximum segment size.
+	PacketBytes int
 	// IsApplicationLimited means that DeliveryRate is only a lower bound, because the sender ran out of data.
 	IsApplicationLimited bool
 }

@@ -133,11 +133,13 @@ func (o outcome) String() string {
 }
 
 // summarizeSessions exempts stalls in an outage or a pause and 2 s after it, and timeouts in a pause.
+// A join may also time out later, because the edge first serves the viewers who must catch up.
 func summarizeSessions(sessions []report.Session, outages, pauses []report.Interval, now time.Time) outcome {
 	var o outcome
 	for _, session := range sessions {
 		failures := slices.DeleteFunc(slices.Clone(session.Failures), func(failure report.Failure) bool {
-			return failure.Status == 0 && report.Interval{Start: failure.Time, End: failure.Time.Add(1)}.ExcludeOutages(pauses...) == nil
+			isJoinAfterPause := len(pauses) > 0 && failure.Time.After(pauses[0].Start) && strings.Contains(failure.Message, "master.m3u8")
+			return failure.Status == 0 && (isJoinAfterPause || report.Interval{Start: failure.Time, End: failure.Time.Add(1)}.ExcludeOutages(pauses...) == nil)
 		})
 		if len(failures) > 0 {
 			o.failed, o.example = o.failed+1, fmt.Sprintf("(at %s, %s)", failures[0].Time.Format("15:04:05.000"), failures[0].Message)

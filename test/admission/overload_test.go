@@ -22,6 +22,8 @@ type overloadScenario struct {
 	options           viewer.Options
 	switchesToHighest bool
 	isLongOnly        bool
+	// allowsTimeouts is for joins that arrive faster than the CPU can do their handshakes.
+	allowsTimeouts bool
 }
 
 func listOverloadScenarios() []overloadScenario {
@@ -65,7 +67,7 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overloadScenario) {
 	t.Logf("result: %d of %d admitted, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
 		report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
-	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 || report.Refusals == 0 {
+	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 && !scenario.allowsTimeouts || report.Refusals == 0 {
 		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
 	}
 	if scenario.switchesToHighest && report.SwitchesRefused == 0 {
@@ -100,13 +102,14 @@ func TestOverloadOfCPU(t *testing.T) {
 		name string
 		// A refusal follows a handshake of about 1 ms, so joinRate is that of 1,000 a second on 2 cores.
 		coreShare, joinRate float64
-	}{{"HTTP", 0.2, 1000}, {"HTTPS", 0.4, 200}} {
+	}{{"HTTP", 0.2, 1000}, {"HTTPS", 0.4, 200}, {"HTTPSFlood", 0.4, 1000}} {
 		for _, scenario := range listOverloadScenarios() {
 			t.Run(protocol.name+"/"+scenario.name, func(t *testing.T) {
 				options := environmentOptions{prepare: func(testCluster *localcluster.Cluster) {
 					testCluster.GetNode("edge-1").Environment = append(os.Environ(), "GOMAXPROCS=1")
 				}}
-				if protocol.name == "HTTPS" {
+				scenario.allowsTimeouts = protocol.name == "HTTPSFlood"
+				if protocol.name != "HTTP" {
 					certificate := testutil.WriteCertificate(t)
 					options.configure, scenario.options.TLS = enableTLS(certificate), &tls.Config{RootCAs: certificate.Roots}
 				}

@@ -59,7 +59,7 @@ func (c *connection) sendsWithoutCopy(e *exchange.Exchange) bool {
 }
 
 func (c *connection) allowsLargestBursts() bool {
-	return c.burstBytes+c.path.packetBytes > shaper.MaxBurstBytes
+	return c.burstBytes+c.path.PacketBytes > shaper.MaxBurstBytes
 }
 
 // sendBursts is sendBytes, except that TCP joins at most burstBytes into one offloaded packet.

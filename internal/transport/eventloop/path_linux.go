@@ -29,8 +29,7 @@ type pathState struct {
 	// reportedRetransmittedBytes is the part of retransmittedBytes that a Delivery has reported.
 	retransmittedBytes, reportedRetransmittedBytes int64
 	// deliveries lists the observed responses that are written but not acknowledged, in order.
-	deliveries  []pendingDelivery
-	packetBytes int
+	deliveries []pendingDelivery
 	// windowEndOffset is the value of writtenBytes up to which TCP can send without a further acknowledgement.
 	windowEndOffset int64
 	// needsProbe is set by a sample for which isLastPacketOverdue holds.
@@ -142,7 +141,7 @@ func (c *connection) samplePath() {
 		// retransmission timeout. Setting this option makes it try again now.
 		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 	}
-	path.packetBytes, path.windowEndOffset = int(info.Snd_mss), acknowledgedBytes
+	path.PacketBytes, path.windowEndOffset = int(info.Snd_mss), acknowledgedBytes
 	if info.Notsent_bytes == 0 {
 		path.windowEndOffset += min(int64(info.Snd_cwnd)*int64(info.Snd_mss), int64(info.Snd_wnd))
 	}

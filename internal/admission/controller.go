@@ -73,6 +73,9 @@ type Controller struct {
 	// joinDemand is that of the latest join. fullTime is how long it has not fitted in the measured capacity.
 	joinDemand Demand
 	fullTime   time.Duration
+	// promisedRate is the demand after the latest join, with the least reserve above it. A lower measurement
+	// does not take that reserve away. Only an overload does.
+	promisedRate float64
 	// deferredDemand is that of the joins that were deferred since the latest Tick.
 	deferredDemand Demand
 	// The remaining fields are from the latest Tick.
@@ -112,6 +115,7 @@ func (c *Controller) AdmitJoin(reservation *Reservation, join Join) Verdict {
 		return RefuseFull
 	case fits && c.canStart(join):
 		c.reservations.setClaim(reservation, join.Claim)
+		c.promisedRate = c.reservations.sumDemand().ByteRate * watchingShare / joinShare
 		return Admit
 	case isUndecided && join.WaitTime >= MaxJoinDelay:
 		return Repeat
@@ -147,7 +151,8 @@ func (c *Controller) AdmitWatching(reservation *Reservation, claim Claim) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	priority := c.limits.getWatchingPriority()
-	fits := c.countRoom(claim.Demand, priority) >= 1 || !c.isConclusive() && c.countConfiguredRoom(claim.Demand, priority) >= 1
+	isPromised := c.reservations.sumDemand().ByteRate+claim.Demand.ByteRate <= c.promisedRate
+	fits := c.countRoom(claim.Demand, priority) >= 1 || (isPromised || !c.isConclusive()) && c.countConfiguredRoom(claim.Demand, priority) >= 1
 	if fits {
 		c.reservations.setClaim(reservation, claim)
 	}

@@ -12,18 +12,18 @@ const (
 // lastingDelay recognizes a delay that all connections have, but that is no queue of the node's link: one in the
 // viewers' own networks, or in their acknowledgements. Sending less would not shorten it.
 type lastingDelay struct {
-	// Every measurement in the last tickCount ticks was near minDelay.
-	minDelay   time.Duration
-	tickCount  int
-	isConstant bool
+	// Every measurement in the last tickCount ticks was near firstDelay, and at least minDelay.
+	firstDelay, minDelay time.Duration
+	tickCount            int
+	isConstant           bool
 	// meanRate is a moving average of the delivered rates in those ticks, and lowestRate and peakRate are its extremes.
 	meanRate, lowestRate, peakRate float64
 }
 
 // addDelay takes a measurement of the shared delay, which is 0 without one.
 func (l *lastingDelay) addDelay(delay time.Duration) {
-	if delay == 0 || l.minDelay == 0 || (delay-l.minDelay).Abs() > l.minDelay/4+minSharedDelay {
-		*l = lastingDelay{minDelay: delay}
+	if delay == 0 || l.minDelay == 0 || (delay-l.firstDelay).Abs() > l.firstDelay/8+minSharedDelay {
+		*l = lastingDelay{firstDelay: delay, minDelay: delay}
 	}
 	l.minDelay, l.isConstant = min(l.minDelay, delay), l.tickCount >= lastingTickCount
 }

@@ -54,7 +54,7 @@ func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 	// Requests wait for the CPU before they are read, where no transfer's time shows it.
 	lacksCPU := c.cpu.boundTickCount > measuredTickCount && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
 	if lacksLink || lacksCPU {
-		c.overloadedAt = now
+		c.overloadedAt, c.promisedRate = now, 0
 		c.link.resetCapacity(rate)
 		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
 	}

@@ -146,8 +146,8 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	s.table.requestCount.Add(1)
 	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
 	dueAt := s.buffer.addSegment(media, isStarting, s.transfers.estimateReceipt(now), s.table.findResumeTime(now), now)
-	if byteCount <= initialWindowBytes && dueAt.After(now) {
-		dueAt = now // It delays the others less than one lost packet would delay it.
+	if byteCount <= initialWindowBytes && media.PartDuration == 0 {
+		dueAt = dueAt.Add(-media.Duration / 2) // A longer buffer costs the others less than one lost packet would cost this viewer.
 	}
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
 	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {

@@ -15,8 +15,9 @@ type parent struct {
 	readinessAt  time.Duration // when isReady last changed
 	penalty      time.Duration
 	penaltyUntil time.Duration
-	// ownTransfer measures the link from the parent, and upperTransfer the links above it.
-	ownTransfer, upperTransfer transfer
+	transfer     transfer // of the link from the parent
+	// isReceiving is true from an announcement of progress until the parent holds every due record.
+	isReceiving bool
 
 	// The remaining fields describe the present Update.
 	newByteCount, newProgressBytes int64

@@ -11,14 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // startProcess starts command, logs its errors and kills it at the end of the test.
-func startProcess(t *testing.T, command *exec.Cmd) {
+func startProcess(t *testing.T, command *exec.Cmd) *localcluster.Child {
 	command.Stderr = t.Output()
-	cluster.StartCommand(t, command)
+	return cluster.StartCommand(t, command)
 }
 
 // Shaka Packager exits or hangs when a connection is refused. The test holds the listener, as systemd does for a socket unit.
@@ -32,12 +33,11 @@ func TestShakaPackagerSurvivesARestartOfASocketActivatedPublisher(t *testing.T) 
 	testutil.Must(t, err)
 	defer socket.Close()
 	dataDirectory := t.TempDir()
-	startPublisher := func() *exec.Cmd {
+	startPublisher := func() *localcluster.Child {
 		command := exec.Command("sh", "-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh",
 			cluster.BuildBinary(t), "publish", "--config", f.cluster.ConfigPath, "--data-dir", dataDirectory)
 		command.ExtraFiles = []*os.File{socket}
-		startProcess(t, command)
-		return command
+		return startProcess(t, command)
 	}
 	firstPublisher := startPublisher()
 

@@ -1,0 +1,42 @@
+# One hour of churn and faults
+
+**Problem.** Short tests cannot show a slow leak or a latency that grows with each fault.
+
+## Method
+
+`test/endurance` runs 2 + 2 + 2 + 3 nodes and a standby pair of publishers on about 1.2 cores. Two ffmpeg processes send one stream by RTMP and SRT,
+and another by HLS push. 24 simulated viewers play parts and 24 whole segments, over TLS and HTTP/2, in sessions of 15 s on average. Two segrelay players
+run in Chromium throughout. Every 30 s one seeded fault lasts 1 to 8 s, and each series is sampled just before the next.
+
+| Question | Choice | Reason |
+|---|---|---|
+| Which nodes are killed | One per tier. The others, which are measured, are paused, cut off or throttled | A restart hides a leak |
+| What is flat | The last quarter's median against the second's, within a tolerance per quantity | Caches fill in the first quarter, and single samples are up to 4.6 times the median |
+| Warm-up | Each publisher is the writer for one window first | Without it, a 6-minute run reported a spool that filled at a late takeover as a leak: 4.8 to 7.7 MiB |
+| Planted faults | 100 open connections per sample on a real node; synthetic drift and steps | Memory, heap, descriptors and goroutines are all reported |
+
+ffmpeg's segments carry no upload time, so the simulated viewers' delay starts at the first listing. The players' latency starts at the program date-time,
+and so covers the tree.
+
+## The hour, at c9456e5
+
+120 faults and 11,819 sessions, on ten cores shared with other work. Medians of the second and the last quarter:
+
+| | Resident MiB | Descriptors | Goroutines |
+|---|---|---|---|
+| publisher-1 | 62.7, 62.8 | 19, 19 | 34, 34 |
+| origin-1 | 43.2, 43.6 | 28, 29 | 62, 63 |
+| shield-1 | 40.5, 41.1 | 22, 22 | 49, 49 |
+| regional-1 | 40.2, 40.9 | 21, 21 | 49, 49 |
+| edge-1 | 43.0, 42.7 | 36, 34 | 38, 38 |
+
+| | Player's latency | Median delay | Worst delay | Simulated viewers' stalls |
+|---|---|---|---|---|
+| Parts | 0.67, 0.68 s | 1, 1 ms | 3.0 s | 925 |
+| Whole segments | 3.57, 3.53 s | 6, 6 ms | 3.8 s | 51 |
+
+Every series was flat and P1 to P5 held, but **the test failed.** The load generator counts each stall outside a failover against P6, and 10 of the 51 were such.
+All 51 fell in cycles that paused, throttled or cut off an edge, whose viewers may stall once for 1 s. The test now applies that target to each cycle. It thereby
+allows those 10, and no longer accepts a stall at a failover after any other fault, or a longer one.
+
+Twice the player of parts was still 3.1 s behind 23 s after a parent's fault had ended. The cause is not known.

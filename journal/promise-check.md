@@ -289,3 +289,5 @@ The sequencer judged the publisher's role when a playlist listed the upload, not
 Twenty runs of 12 episodes on b116018, seeds 7000 to 7019, each on its own 4-core machine, broke no promise and lost no upload. Thirteen passed entirely.
 Seed 7001 missed the takeover target (4.47 s against 4). Seeds 7002, 7006, 7008, 7010, 7015 and 7016 missed that of a hung edge, with examples
 of 3.2 to 4.6 s, mostly for polling viewers. Each was a whole zone that hung while the network was full. They were not traced further; the [two timeouts after a redirect](routing-sessions.md#two-timeouts-after-a-return) would explain them.
+
+[promise-sources.md](promise-sources.md) continues with every ingest protocol, the CDN and later runs.

@@ -27,6 +27,8 @@ const (
 	repeatedQueueCount = 3
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.
 	maxPeakError = 1.2
+	// One burst of parts fits in a tick, whose noise would raise the capacity. A saturated link needs minSaturatedBurstShare of a second's bytes.
+	minSaturatedBurstShare = 0.4
 	// peakDecay multiplies the earlier peaks in each tick in which a saturated link has a queue.
 	peakDecay = 0.997
 )
@@ -82,6 +84,9 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 		e.meter.scalePeaks(peakDecay)
 	}
 	burstShare := 1 - audience.LaterPartShare
+	if e.isSaturated() {
+		burstShare = max(burstShare, minSaturatedBurstShare)
+	}
 	e.provenRate = min(e.meter.measurePeakRate(fetchedRate, burstShare, now), e.acknowledgementMeter.measurePeakRate(fetchedRate, burstShare, now))
 	if e.busyWeight == busyTickCount && (e.isPacing() || e.provenRate < maxPeakError*e.busyRate) {
 		e.provenRate = e.busyRate

@@ -25,25 +25,28 @@ type acknowledgementSample struct {
 	bytesAcknowledged int64
 }
 
-// addSample returns the bytes a second of the measured ticks, or of their later half if that is higher. An
-// interruption that has ended is then no loss of capacity.
-func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, audience Audience) (rate float64) {
+func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, audience Audience) {
 	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], acknowledgementSample{now, bytesAcknowledged})
 	d.lateTickCount++
 	if audience.FastCount < minViewerCount || audience.SlowRate <= minSlowShare*audience.FastRate || audience.LateRate <= minLateShare*audience.FastRate {
 		d.lateTickCount = 0
 	}
-	for _, since := range []acknowledgementSample{d.samples[0], d.samples[len(d.samples)/2]} {
-		rate = max(rate, float64(bytesAcknowledged-since.bytesAcknowledged)/max(now.Sub(since.takenAt), TickInterval).Seconds(), 1)
-	}
-	return rate
+}
+
+// measureRate returns the bytes a second of the latest tickCount ticks, at most measuredTickCount.
+func (d *overloadDetector) measureRate(tickCount int) float64 {
+	oldest, newest := d.samples[max(len(d.samples)-1-tickCount, 0)], d.samples[len(d.samples)-1]
+	return max(float64(newest.bytesAcknowledged-oldest.bytesAcknowledged)/max(newest.takenAt.Sub(oldest.takenAt), TickInterval).Seconds(), 1)
 }
 
 // shedLostCapacity acts when the node has worked without pause, and has still delivered less than its
 // viewers play. What it has delivered is then its capacity. The caller holds c.mu.
 func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
-	rate, reserved := c.overload.addSample(now, c.usage.BytesAcknowledged, audience), c.reservations.sumSessionDemand()
-	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount || rate >= reserved.ByteRate*min(audience.FetchedShare, 1) {
+	c.overload.addSample(now, c.usage.BytesAcknowledged, audience)
+	// An interruption that has ended is no loss of capacity, so the later ticks count too.
+	rate, reserved := max(c.overload.measureRate(measuredTickCount), c.overload.measureRate(measuredTickCount/2)), c.reservations.sumSessionDemand()
+	keepsUp := max(rate, c.overload.measureRate(measuredTickCount/4)/maxPeakError) >= reserved.ByteRate*min(audience.FetchedShare, 1)
+	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount || keepsUp {
 		return
 	}
 	minLateTickCount := overloadTickCount

@@ -1,0 +1,71 @@
+# The remaining stalls and false refusals of a full edge
+
+**Problem.** After [reservations.md](reservations.md) and [interface-queue.md](interface-queue.md), a third of the runs on a full link still
+stalled a viewer, 4 of 16 combinations on a full CPU were clean, and a cold edge refused up to 616 of 1,000 joins from harsh lines.
+Each cause below came from a trace of the controller's ticks, of every delivery and of `TCP_INFO`. The constants were chosen on the cases reported here.
+
+RESULTS
+
+## The second segment
+
+A player starts with one segment, so its second must arrive within 1 s. The measure is the slowest second segment of a run of
+`HouseholdOverload/Link/Plain`, cut to 5 s.
+
+| Change, cumulative | Runs with a stall | Slowest second segment, ms: median of the runs; worst |
+|---|---|---|
+| It is due a whole segment before the buffer ends, not a third. It had waited up to 780 ms behind viewers with full buffers | 1 of 6 | 896; 1,018 |
+| No join and a send rate at the first sign of a queue | 1 of 6 | 820; 1,089 |
+| No join while the delivered rate has a plateau (dropped: 1 of 8 against 1 of 8 later, and harsh lines started 1 s later) | 1 of 6 | 748; 1,090 |
+| A socket whose packet the interface's queue refused is pushed again. Linux waited 300 ms, twice. BBR's startup gain is capped once the viewer plays | 1 of 10 | 576; 1,094 |
+| The send rate stays after a long queue. Unpaced, the burst of only 76 viewers had filled the queue | 2 of 10 | 755; 1,060 |
+| Half the rate while there is a long queue and sessions start | 0 of 10 | 615; 987 |
+| No burst below a quarter of the queueing delay. 120 kB of 5 kB bursts had left at 1.5 Mbit/s | 0 of 16 | 513; 953 |
+
+**Wrong guess:** stalls of 20 viewers and 400 to 840 ms gaps between ticks looked like faults of the edge. They coincided with the start of
+another test's emulator on the same CPUs. They did show that one short interruption shed a third of the audience, so a loss of capacity must now
+also hold in the latest ticks.
+
+Not built: reading the interface's queue with `SO_MEMINFO`. It is exact, but `fq` holds paced packets there too, and a shaper outside the machine is invisible.
+
+## A pause of the edge
+
+At 87% load, buffers grow by 0.13 s a second, so 2 s after a pause one lost final packet stalled a viewer. A stalled player uses no media. If it
+restarts later, the others build a buffer first.
+
+| Stalled viewers are due after | Last restart, s | 30th smallest buffer after 2 s, s |
+|---|---|---|
+| 0 | 1.6 | 0.15 |
+| 0.4 s | 1.6 to 1.7 | 0.17 |
+| 0.7 s | 1.7 | 0.21 to 0.32 |
+| 1 s | 1.9 to 2.0 | 0.42 to 0.50 |
+
+0.85 s restarted viewers after more than 2 s in the simulation at 90% load, so it is 0.75 s.
+
+## False refusals
+
+| Cause | Change |
+|---|---|
+| Harsh lines prove only twice their demand in each round, so 24 viewers need 5 to 7 s to become 1,000. A join could wait 4 s | It waits 3 s, and is then redirected to itself up to three times. Admitting it unproven would risk everybody |
+| A connection's first bytes cost twice the CPU, so the edge looked 75% full at 25% | No refusal while a quarter of the demand is starting; the average restarts afterwards |
+| A slow CPU made transfers slow, which counted as a full link | Only a queue counts while the CPU is the limit |
+| The estimate fell after the joins had filled it, and displaced viewers got 503 | The reserve above the latest join stays until an overload. Raising their share from 90 to 93% instead shed viewers in 3 of 200 simulations |
+| With a 60,000-byte MTU a part is one packet, whose acknowledgement is delayed. The edge probably took that for its queue: it halved its rate, and viewers fell 12 s behind | Such samples are dropped. A delay that stays constant while the link has been idle becomes the usual one |
+
+The last rule first also cleared the evidence of saturation. In one simulation, 450 joins then entered a full link.
+
+## A CPU's capacity
+
+- **The test's CPU changed speed.** A fixed unit of work took 3.0 or 4.2 µs for seconds at a time, probably with the load on the other hardware thread. One edge measured
+  331 and 461 viewers within two minutes. The throttle now times that unit and adjusts the edge's share. With exponents of 1 and 1.5 the edge's cost still moved by about
+  +20% and -10% between the two speeds, so it is 1.3. The test also measures the capacity directly after each case.
+- **A still picture hides cost.** Going from 40 to 100% of the bitrate multiplied the busy time by 1.85 to 2.7. A request cost of 64 kB fitted the viewers of parts, but shed
+  181 to 229 viewers at the rise. It is 40 kB, and unfetched bytes count 22% more.
+- **Handshakes need a reservation too.** Adaptive viewers took the CPU before the surge was answered, and 1,061 joins timed out. Sessions now leave 1.2 times the share that clients without one have been using.
+
+## What else failed
+
+| Attempt | Result in 200 simulations |
+|---|---|
+| The mean of each burst's highest ticks as the link's capacity | It filled a link to 80% under a still picture, but one constant from 0.80 to 0.85 stalled or shed in 10 |
+| Old peaks decay by 1% a tick | No stall, but 23 filled less than 80%. It is 0.3% |
+| Small bodies always first | Audio viewers took their whole backlog first; 8 stalled or shed. They are due half a segment earlier |

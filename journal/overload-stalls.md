@@ -4,8 +4,6 @@
 stalled a viewer, 4 of 16 combinations on a full CPU were clean, and a cold edge refused up to 616 of 1,000 joins from harsh lines.
 Each cause below came from a trace of the controller's ticks, of every delivery and of `TCP_INFO`. The constants were chosen on the cases reported here.
 
-RESULTS
-
 ## The second segment
 
 A player starts with one segment, so its second must arrive within 1 s. The measure is the slowest second segment of a run of
@@ -40,6 +38,9 @@ restarts later, the others build a buffer first.
 | 1 s | 1.9 to 2.0 | 0.42 to 0.50 |
 
 0.85 s restarted viewers after more than 2 s in the simulation at 90% load, so it is 0.75 s.
+
+On a full CPU, two more things waited behind the late segments. A request took up to 0.5 s to be read, so it now goes first. Displaced viewers stalled for
+1.6 and 2.6 s, probably because their handshakes had 1% of the CPU; with 4%, two runs had no stall.
 
 ## False refusals
 

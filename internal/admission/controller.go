@@ -138,7 +138,7 @@ func (c *Controller) canStart(join Join) bool {
 	if computeWork(reserved)/c.cpu.getCapacity() > c.surge.getSessionShare(join.WaitTime) {
 		return false
 	}
-	isCatchingUp := c.IsConstrained() && c.tickedAt.Sub(c.resumedAt) < catchUpTime
+	isCatchingUp := c.IsConstrained() && (c.tickedAt.Sub(c.resumedAt) < catchUpTime || c.cpu.boundTickCount > measuredTickCount)
 	if isCatchingUp || c.link.sharedDelay > 0 && !c.reservations.isSettled() {
 		return false
 	}

@@ -32,11 +32,13 @@ func (c *connection) schedule() {
 		return
 	}
 	if c.isTurnRequested || c.isWritable && (len(c.pendingOutput) > 0 || c.canReceive()) {
-		priority := scheduler.Priority{Class: c.class, StartBy: c.loop.now}
+		priority, penalty := scheduler.Priority{Class: c.class, StartBy: c.loop.now}, c.meter.GetPenalty(c.loop.now)
 		if !c.class.HasSession() && len(c.exchanges) > 0 && c.exchanges[0].NeedsHandler() {
 			priority = scheduler.PrioritizeHeld(c.exchanges[0].Request.ReceivedAt)
+		} else if c.class == scheduler.ClassPlaying && penalty == 0 {
+			priority = c.loop.queue.PrioritizeRequest(c.loop.now)
 		}
-		priority.StartBy = priority.StartBy.Add(c.meter.GetPenalty(c.loop.now))
+		priority.StartBy = priority.StartBy.Add(penalty)
 		c.loop.queue.Push(&c.task, priority)
 	}
 	if c.isWritable && c.protocol != nil && !c.pacingTask.IsQueued() {

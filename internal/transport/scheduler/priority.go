@@ -65,6 +65,15 @@ func PrioritizeHeld(receivedAt time.Time) Priority {
 	return Priority{ClassHeld, receivedAt.Add(urgentHoldTime)}
 }
 
+// PrioritizeRequest returns the priority for reading a playing viewer's request at now. Its deadline is unknown, so
+// while the responses are late it precedes them.
+func (q *Queue) PrioritizeRequest(now time.Time) Priority {
+	if q.MeasureDelay(ClassPlaying, now) > deliveryHorizon/4 {
+		return q.PrioritizeFirst(ClassPlaying, now)
+	}
+	return Priority{ClassPlaying, now}
+}
+
 // PrioritizeFirst returns a priority that precedes now and every queued task of class.
 func (q *Queue) PrioritizeFirst(class Class, now time.Time) Priority {
 	return Priority{class, now.Add(-q.MeasureDelay(class, now) - 1)}

@@ -37,9 +37,9 @@ const (
 func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 
 // classWeights divides the time among the classes that have work. Connections without a session get under
-// 4% while a playing viewer waits. They need more than nothing, because a health check or a viewer from
+// 8% while a playing viewer waits. They need more than nothing, because a health check or a viewer from
 // another edge is indistinguishable from a join until its request is read.
-var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 2, ClassHandshake: 2, ClassRefused: 1}
+var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1}
 
 // maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
 const maxCharge = 2 * time.Millisecond

@@ -74,19 +74,19 @@ func TestFloodsGetLittleTimeWhileViewersWaitAndAllOfTheRest(t *testing.T) {
 	var queue Queue
 	measureShares(&queue, start, ClassPlaying)                         // The other classes must save no credit meanwhile.
 	queue.Charge(Priority{ClassPlaying, start}, start, 10*time.Second) // Nor during a pause of the process.
-	if shares := measureShares(&queue, start.Add(-1), ClassPlaying, ClassHeld, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.96 || shares[ClassHandshake] < 0.01 {
-		t.Errorf("expected 96%% for playing viewers and 1%% for handshakes, got %v", shares)
+	if shares := measureShares(&queue, start.Add(-1), ClassPlaying, ClassHeld, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.92 || shares[ClassHandshake] < 0.03 {
+		t.Errorf("expected 92%% for playing viewers and 3%% for handshakes, got %v", shares)
 	}
-	if shares := measureShares(&queue, start, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.66 || shares[ClassRefused] < 0.33 {
-		t.Errorf("expected 66%% for handshakes and 33%% for refused clients, got %v", shares)
+	if shares := measureShares(&queue, start, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.87 || shares[ClassRefused] < 0.12 {
+		t.Errorf("expected 87%% for handshakes and 12%% for refused clients, got %v", shares)
 	}
 }
 
 func TestCatchUpYieldsToJoinsOnlyWhileItHasSpareTime(t *testing.T) {
 	var queue Queue
 	early, due := measureShares(&queue, start.Add(-1), ClassCatchingUp, ClassHandshake), measureShares(&queue, start, ClassCatchingUp, ClassHandshake)
-	if early[ClassHandshake] < 0.66 || due[ClassCatchingUp] < 0.98 {
-		t.Errorf("expected 66%% for handshakes before StartBy and 98%% for viewers after it, got %v and %v", early, due)
+	if early[ClassHandshake] < 0.66 || due[ClassCatchingUp] < 0.96 {
+		t.Errorf("expected 66%% for handshakes before StartBy and 96%% for viewers after it, got %v and %v", early, due)
 	}
 	if shares := measureShares(&queue, start, ClassPlaying, ClassCatchingUp, ClassHandshake); shares[ClassCatchingUp] > 0 || shares[ClassHandshake] < 0.01 {
 		t.Errorf("expected no catch-up while a more urgent viewer waits, and 1%% for handshakes, got %v", shares)
@@ -155,5 +155,15 @@ func TestOnlyAFloodOfRequestsIsPenalized(t *testing.T) {
 	}
 	if during, after := meter.GetPenalty(now), meter.GetPenalty(now.Add(maxPenalty)); during <= deliveryHorizon || after != 0 {
 		t.Errorf("expected a penalty above %v that ends, got %v and %v", deliveryHorizon, during, after)
+	}
+}
+
+func TestRequestsPrecedeOnlyLateResponses(t *testing.T) {
+	for lateness, expected := range map[time.Duration]bool{50 * time.Millisecond: false, time.Second: true} {
+		queue, response := new(Queue), Priority{ClassPlaying, start.Add(-lateness)}
+		queue.Push(new(Task), response)
+		if actual := queue.PrioritizeRequest(start).Before(response); actual != expected {
+			t.Errorf("lateness %v: expected the request to be first %t, got %t", lateness, expected, actual)
+		}
 	}
 }

@@ -94,6 +94,12 @@ Worst delay in `NearTheRate`, one run per direction, at high priority on ten bus
 | Per record. Each takes less than a deadline | 1.48 s | |
 | Per link, while a record is known to be on it | 1.02, 1.40 s | 1.14, 0.96 s |
 | Also while the announcement is queued behind the bytes | 1.01, 1.02 s | 0.97, 0.94 s |
+| Only on the own link, not from announced progress | 1.53, 1.12 s | 1.57, 1.52 s |
+| Both again, and an origin announces the bytes of short uploads too | 0.99, 0.91 s | 0.95, 0.97 s |
+
+Announced progress is imprecise: an origin with a link of twice the rate lost its shield three times in a minute before the last row, and once in three minutes
+with it. It is now averaged over at least 400 ms, and six minutes had no failover. **Two of the last 14 runs still missed the target:** 1.09 s at 130%, and 1.78 s at 70%. In the latter, probably an edge moves to a regional
+that is slow too, and then has the longer deadline.
 
 The rest is serial: a shield switches, then a regional, then an edge whose two regionals both had the slow shield.
 

@@ -15,9 +15,8 @@ type parent struct {
 	readinessAt  time.Duration // when isReady last changed
 	penalty      time.Duration
 	penaltyUntil time.Duration
-	transfer     transfer // of the link from the parent
-	// isReceiving is true from an announcement of progress until the parent holds every due record.
-	isReceiving bool
+	// ownTransfer measures the link from the parent, and upperTransfer the links above it.
+	ownTransfer, upperTransfer transfer
 
 	// The remaining fields describe the present Update.
 	newByteCount, newProgressBytes int64

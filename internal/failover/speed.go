@@ -3,10 +3,15 @@ package failover
 import (
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
 )
 
 // On a link that is only a little slower than requiredSpeed, a deficit takes longer than the record to reach its
 // deadline. The mean speed shows such a link within one deadline.
+
+// minProgressCount is the number of announcements of progress from which their jitter does not decide a speed.
+const minProgressCount = 8
 
 // transfer measures a link while due records are crossing it.
 type transfer struct {
@@ -28,7 +33,7 @@ func (t *transfer) update(isActive bool, step, receivedTime time.Duration) {
 func (p *Policy) measureSpeeds(step time.Duration, byteRate int64) {
 	for _, watched := range p.watched {
 		isSending, isWaiting := false, false
-		hasBegun := watched.isReceiving || watched.newProgressBytes > 0
+		hasBegun := watched.upperTransfer.isRunning || watched.newProgressBytes > 0
 		for key, state := range p.progress {
 			if state.source == watched && state.dueAge >= 0 {
 				// On a slow link, the announcement of a record is queued behind its bytes.
@@ -36,16 +41,24 @@ func (p *Policy) measureSpeeds(step time.Duration, byteRate int64) {
 				isSending, isWaiting = isSending || reached == stageHeld || reached == stageUnknown && !hasBegun, isWaiting || reached != stageHeld
 			}
 		}
-		watched.transfer.update(isSending, step, computeTransferTime(watched.newByteCount, byteRate))
-		watched.isReceiving = isWaiting && hasBegun
+		watched.ownTransfer.update(isSending, step, computeTransferTime(watched.newByteCount, byteRate))
+		watched.upperTransfer.update(isWaiting && hasBegun, step, computeTransferTime(watched.newProgressBytes, byteRate))
 	}
 }
 
-// checkSpeed reports whether the link from source is slower than requiredSpeed, and how much longer it must be measured,
-// so that TCP's slow start does not decide. The cause may be the node's own link, so no link counts as slow while a
-// watched node has a penalty.
+// checkSpeed reports whether a link from or above source is slower than requiredSpeed, and how much longer it must be
+// measured, so that TCP's slow start does not decide. The cause may be the node's own link, so no link counts as slow
+// while a watched node has a penalty.
 func (p *Policy) checkSpeed(source *parent, deadline time.Duration) (remaining time.Duration, isSlow bool) {
-	hasPenalty := slices.ContainsFunc(p.watched, func(watched *parent) bool { return watched.isPenalized(p.clock) })
-	remaining = deadline + source.observation.RoundTripTime*roundTripsPerDeadline - source.transfer.duration
-	return remaining, !hasPenalty && source.transfer.allowedDuration < source.transfer.duration
+	own, upper, slowStart := source.ownTransfer, source.upperTransfer, source.observation.RoundTripTime*roundTripsPerDeadline
+	switch {
+	case slices.ContainsFunc(p.watched, func(watched *parent) bool { return watched.isPenalized(p.clock) }):
+		return 0, false
+	case upper.allowedDuration+peer.ProgressInterval < upper.duration: // Announced progress is up to one interval old.
+		remaining, isSlow = max(p.extendForRepair(deadline), minProgressCount*peer.ProgressInterval)+slowStart-upper.duration, true
+	}
+	if ownRemaining := deadline + slowStart - own.duration; own.allowedDuration < own.duration && (!isSlow || ownRemaining < remaining) {
+		return ownRemaining, true
+	}
+	return remaining, isSlow
 }

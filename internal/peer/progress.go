@@ -22,16 +22,16 @@ func (s *Server) AnnounceUploads(handler http.HandlerFunc) http.HandlerFunc {
 
 type uploadReader struct {
 	io.ReadCloser
-	server       *Server
-	announcedAt  time.Time
-	pendingBytes int64
+	server      *Server
+	announcedAt time.Time
 }
 
 func (r *uploadReader) Read(buffer []byte) (int, error) {
 	count, err := r.ReadCloser.Read(buffer)
-	if r.pendingBytes += int64(count); time.Since(r.announcedAt) >= ProgressInterval {
-		r.server.AnnounceProgress(r.pendingBytes)
-		r.announcedAt, r.pendingBytes = time.Now(), 0
+	// The bytes of a short upload count too, because children derive the link's speed from the sum.
+	if r.server.progressBytes.Add(int64(count)); time.Since(r.announcedAt) >= ProgressInterval {
+		r.server.Refresh()
+		r.announcedAt = time.Now()
 	}
 	return count, err
 }

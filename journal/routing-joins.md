@@ -62,3 +62,13 @@ one got 1,230 requests a second.
 |---|---|
 | Holds only for a fourth redirect | 673 a second. But where 900 edges fill at once, 118 and 270 refusals: the reported demand was 15,000 a second when 300 joins were left. |
 | A timeout marks the edge full for 5 s. A router calls an edge at most once a second for waiting joins, and has a budget of failed calls | **Chosen.** 673 a second, and no refusal. |
+
+At full size such an edge still got 1,107 requests a second, so at most 500 routers may call one edge in a second: 874. Seven joins then left their zone after their 3 s,
+for another that was as full. A late join now changes zones only while the network has room to spare.
+
+Not solved: an edge whose viewers never complete a handshake keeps reporting room, and keeps getting first redirects, which no call precedes.
+
+## Planted faults
+
+Fifteen faults were planted in turn, in returns, forwards, backups, holds, the reserve, failure detection and the CDN's lifetimes. The default unit tests caught fourteen.
+Six of those were also run against the process tests, which caught each. Removing the test for oversubscription passed at the default size, until the case with starved edges was added.

@@ -62,3 +62,15 @@ the playlist even without a reservation.
 
 One run of repeated drains ended default hls.js. It was back on `home`, from which steering offered no clone, and ignored the move to `backup`, presumably
 because that was still penalized. A move now always offers a clone, numbered by the session's age.
+
+## Holding every player to 3 s
+
+The edge test had allowed 4 s. With 3 s, on shared cores, documented Shaka took up to 3.7 s and documented video.js up to 4.2 s.
+
+| Cause | Change |
+|---|---|
+| Shaka reloads up to 1 s after a publication, and looks for new segments only once a second | The snippet sets 0.25 s and 0.1 s |
+| video.js is up to 1 s late too, before a timeout of 2 s | The snippet's timeout is 1.8 s |
+| A held steering request ended just before the direct check, which cost another TTL | The check starts with the report, and one that is overdue at the end of the hold counts as failed |
+
+In the next ten hangs they took at most 1.6 s and 2.1 s. The default test run still allows 4 s, because it must pass on a busy machine.

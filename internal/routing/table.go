@@ -19,6 +19,8 @@ const (
 	maxDigestRecords = 160
 	// A digest has only minDigestRecords while the loads that have changed by minRelativeError fill at most half of that.
 	minRelativeError, minDigestRecords = 0.02, 16
+	// A JoinRate up to maxChurnRate varies at random in a steady audience, so it does not count as a change.
+	maxChurnRate = 5
 	// fullDigestCount digests of the maximum size follow a change of health, so that an edge that has started learns every load.
 	fullDigestCount = 6
 	// While no load changes, only one digest in idleDigestPeriod is sent, with twice minDigestRecords.
@@ -98,6 +100,10 @@ func measureRelativeError(lastValue, actual int) float64 {
 
 func (e *tableEntry) measureRoomError() float64 {
 	return max(measureRelativeError(e.publishedLoad.JoinRoom, e.load.JoinRoom), measureRelativeError(e.publishedLoad.SessionRoom, e.load.SessionRoom))
+}
+
+func (e *tableEntry) measureRateError() float64 {
+	return measureRelativeError(max(e.publishedLoad.JoinRate, maxChurnRate), max(e.load.JoinRate, maxChurnRate))
 }
 
 // Table holds the newest Load of every edge. Nodes merge each other's messages in any order, and the higher
@@ -242,7 +248,7 @@ func (t *Table) BuildDigest() (message []byte) {
 		}
 		if entry.load.IsHealthy != entry.publishedLoad.IsHealthy {
 			t.remainingFullDigests = fullDigestCount
-		} else if max(entry.measureRoomError(), measureRelativeError(entry.publishedLoad.JoinRate, entry.load.JoinRate)) >= minRelativeError {
+		} else if max(entry.measureRoomError(), entry.measureRateError()) >= minRelativeError {
 			changedCount++
 		}
 	}

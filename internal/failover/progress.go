@@ -23,7 +23,7 @@ type progress struct {
 	announcedEnd, highestEnd uint64
 	highestEndAt             time.Duration
 
-	known, held timeline
+	knownTimeline, heldTimeline timeline
 	// dueAge and heldAge are the times since a watched node first heard of the record and first held it, or -1.
 	dueAge, heldAge time.Duration
 	dueAt           time.Duration
@@ -166,7 +166,7 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 		// On a slow link, the announcement of a record is queued behind its bytes.
 		knownEnd, heldEnd = max(knownEnd, next+1), max(heldEnd, next+1)
 	}
-	state.dueAge, state.heldAge = state.known.update(next, knownEnd, p.clock), state.held.update(next, heldEnd, p.clock)
+	state.dueAge, state.heldAge = state.knownTimeline.update(next, knownEnd, p.clock), state.heldTimeline.update(next, heldEnd, p.clock)
 	if next != newPosition(state.head.NextMSN, state.head.PartCount) {
 		p.deliveredDueAt = max(p.deliveredDueAt, state.dueAt)
 		state.advancedAt, state.requestedAt = p.clock, p.clock

@@ -87,14 +87,14 @@ func formatSubjectJoinPath(subject string) string {
 func (n *network) joinAs(edge *localcluster.Node, subject string) (path, id string) {
 	response, body := fetchURL(n.t, edge.URL+formatSubjectJoinPath(subject), "")
 	if response.StatusCode != http.StatusOK || response.Header.Get("Segrelay-Edge") != edge.Name {
-		n.t.Fatalf("expected 200 from %s, got %s from %q", edge.Name, response.Status, response.Header.Get("Segrelay-Edge"))
+		n.t.Fatalf("expected 200 from %s, got %s from %q", edge.Name, http.StatusText(response.StatusCode), response.Header.Get("Segrelay-Edge"))
 	}
 	return "/live/" + streamName + regexp.MustCompile(`(?m)^\.(/.*)$`).FindStringSubmatch(body)[1], response.Header.Get("Segrelay-Session-Id")
 }
 
 func (n *network) checkReason(edge *localcluster.Node, path, expected string) error {
 	if response, _ := fetchURL(n.t, edge.URL+path, ""); response.Header.Get("Segrelay-Reason") != expected {
-		return fmt.Errorf("%s: expected the reason %q, got %s with %q", edge.Name, expected, response.Status, response.Header.Get("Segrelay-Reason"))
+		return fmt.Errorf("%s: expected the reason %q, got %s with %q", edge.Name, expected, http.StatusText(response.StatusCode), response.Header.Get("Segrelay-Reason"))
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func TestSurgeFillsTheNearestZonesFirst(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second)
 	if response, _ := fetchURL(t, entryURLs[0], ""); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
-		t.Errorf("expected 503 with Retry-After from the full network, got %s", response.Status)
+		t.Errorf("expected 503 with Retry-After from the full network, got %s", http.StatusText(response.StatusCode))
 	}
 	if testutil.IsLongMode() {
 		n.waitForZoneVerdict("no") // The reserve of a zone with six edges covers only one of them.

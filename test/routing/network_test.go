@@ -2,7 +2,6 @@ package routing
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/hlsclient"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
@@ -96,19 +96,15 @@ func formatEntryURL(edge *localcluster.Node) string {
 }
 
 // fetchURL makes a GET request without following redirects. An empty bearerToken is omitted.
-func fetchURL(t *testing.T, address, bearerToken string) (*http.Response, string) {
+func fetchURL(t *testing.T, address, bearerToken string) (*hlsclient.Response, string) {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
-	testutil.Must(t, err)
+	client := hlsclient.Client{Context: t.Context(), ReturnsRedirects: true}
 	if bearerToken != "" {
-		request.Header.Set("Authorization", "Bearer "+bearerToken)
+		client.Header = http.Header{"Authorization": {"Bearer " + bearerToken}}
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := client.SendRequest(http.MethodGet, address, nil)
 	testutil.Must(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	testutil.Must(t, err)
-	return response, string(body)
+	return response, string(response.Body)
 }
 
 // findJoinZone returns the zone to which entryURL redirects, or "" for any other answer.

@@ -232,11 +232,11 @@ func (h *history) merge(received *listing) {
 // did not have them before it became the first.
 func (h *history) findHeaderTags(received *listing) []string {
 	first := received.entries[0]
-	known := h.findEntry(first.number)
-	if known == nil {
+	knownEntry := h.findEntry(first.number)
+	if knownEntry == nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(first.tags), func(tag string) bool {
-		return playlist.IsDateRange(tag) || playlist.IsAdMarker(tag) || slices.Contains(known.tags, tag)
+		return playlist.IsDateRange(tag) || playlist.IsAdMarker(tag) || slices.Contains(knownEntry.tags, tag)
 	})
 }

@@ -18,6 +18,9 @@ const (
 	scriptWindowMultiple = 4
 	// maxExtensionCount bounds the segments by which a scriptWindow is extended for a reload that asks for an earlier one.
 	maxExtensionCount = 30
+	// scriptDurationMargin exceeds a browser's rounding of media times. hls.js does not go on to the next segment
+	// while its buffer ends before the sum of the EXTINF values, by however little.
+	scriptDurationMargin = 2 * time.Microsecond
 )
 
 // scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
@@ -30,6 +33,7 @@ type scriptWindow struct {
 }
 
 func (h *Handler) prepareScriptWindow(window *cache.Window, parts playlist.PartOptions) *scriptWindow {
+	parts.DurationMargin = scriptDurationMargin
 	firstIndex := playlist.CountSegmentsBefore(window.Segments, scriptWindowMultiple)
 	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN}
 	for extensionCount := range min(firstIndex, maxExtensionCount) + 1 {

@@ -45,6 +45,13 @@ func TestWindowOfAScriptIsShortAndSkipsNoRequestedSegment(t *testing.T) {
 	requireContains(t, f.get(path, 200), "#EXT-X-MEDIA-SEQUENCE:100\n")
 }
 
+func TestSegmentsOfAScriptEndBeforeItsBuffer(t *testing.T) {
+	f := newPartFixture(t)
+	target := f.join("?latency=low") + "low/parts.m3u8?_HLS_msn=110"
+	requireCompressedText(t, f.start(target, scriptRequest).finish(200), "#EXTINF:0.499998,")
+	requireContains(t, f.get(target, 200), "#EXTINF:0.500,")
+}
+
 func TestScriptIsToldItsThroughputOncePerSegment(t *testing.T) {
 	f := newPartFixture(t)
 	directory := f.join("?latency=low") + "low/"

@@ -219,6 +219,9 @@ func (w *mediaWriter) writeSegment(listed *segment.Segment) {
 	if w.options.HasExactDurations {
 		duration = listed.Duration
 	}
+	if duration > w.options.Parts.DurationMargin {
+		duration -= w.options.Parts.DurationMargin
+	}
 	decimalCount := 6
 	if duration%time.Millisecond == 0 {
 		decimalCount = 3

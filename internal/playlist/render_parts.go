@@ -27,6 +27,8 @@ const (
 type PartOptions struct {
 	// Target is the result of GetPartTarget. HoldBack is the maximum of ComputePartHoldBack over the stream's renditions.
 	Target, HoldBack time.Duration
+	// DurationMargin is subtracted from each EXTINF.
+	DurationMargin time.Duration
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport

@@ -28,6 +28,8 @@ type householdScenario struct {
 	partDuration, tierRoundTrip time.Duration
 	// keyframeInterval is in frames. 0 selects one second.
 	keyframeInterval int
+	// isAdaptive lets the players reach the highest rendition by themselves. Shaka Player cannot with parts under 16 kB.
+	isAdaptive bool
 	// For duration, the players alternate between a lower rendition for lowerDuration and the highest for highestDuration.
 	duration, lowerDuration, highestDuration time.Duration
 }
@@ -61,6 +63,9 @@ func (s householdScenario) startViewers(t *testing.T, path *network.Path) []view
 func (s householdScenario) run(t *testing.T, check func(viewers []viewer, startTime time.Time)) {
 	networktest.Run(t, network.Options{Edges: make([]network.EdgeOptions, 2)}, func(path *network.Path) {
 		viewers := s.startViewers(t, path)
+		if !s.isAdaptive {
+			selectRendition(t, viewers, referenceLadder[0])
+		}
 		for _, observed := range viewers {
 			waitForFrame(t, observed, func(height int) bool { return height == referenceLadder[0].height })
 		}
@@ -119,7 +124,9 @@ func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
 	testutil.RequireLongMode(t)
 	duration, err := time.ParseDuration(cmp.Or(os.Getenv("SEGRELAY_LATENCY_DURATION"), "10m"))
 	testutil.Must(t, err)
-	scenario := householdScenario{tierRoundTrip: 40 * time.Millisecond, duration: duration, lowerDuration: 5 * time.Second, highestDuration: 20 * time.Second}
+	scenario := householdScenario{
+		tierRoundTrip: 40 * time.Millisecond, isAdaptive: true, duration: duration, lowerDuration: 5 * time.Second, highestDuration: 20 * time.Second,
+	}
 	scenario.run(t, func(viewers []viewer, startTime time.Time) {
 		requireLatency(t, viewers, startTime, 1500*time.Millisecond)
 	})

@@ -1,0 +1,62 @@
+# Rendition switches with parts
+
+## Problem
+
+On a household line, Shaka Player and hls.js froze at rendition switches, and Shaka's latency varied from 1.1 to 1.5 s between joins.
+The target is a median of 1.5 s with no freeze in ten minutes. [Part duration](part-duration.md) describes the method and the players' settings.
+
+## Model
+
+Both players switch after any part, and then load the new rendition from its last keyframe. If Chromium's decoder has already read
+that position, it plays the old frames that it holds and waits for the next keyframe. The buffer never empties, so no stall is reported.
+With 200 ms parts and 1 s keyframe intervals, the freezes therefore last 0.23, 0.43 or 0.63 s.
+
+In the request traces, a switch was clean if the new keyframe arrived 0.18 s or more before its display, with one exception. The part before the switch,
+the new playlist and the new first part take another 0.2 to 0.25 s. So:
+
+`PART-HOLD-BACK = keyframe interval - one part + 0.45 s`, if the stream has several variants, and at least three parts.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **Hold-back from the keyframe interval** | Chosen. It costs a ladder's viewers 0.65 s, except in the segrelay player |
+| List the old rendition's remaining parts in the new playlist | Not built: it needs a playlist for each session, and hls.js appends the initialization section again, after which Chromium needs a keyframe |
+| Hold each part until the next is listed, so that hls.js is never idle within a segment | Not built: it delays every part, lowers hls.js's bandwidth estimate, and does nothing for Shaka |
+| A larger congestion window | Not the cause: `ss` showed windows of 256 to 487 packets and pacing above the line's rate, for parts of 107 packets |
+| Keyframes every 0.6 s | Gives a hold-back of 0.85 s. It exposed the rounding fault below |
+
+## Runs
+
+Median latency in seconds, with freezes in parentheses. The first two rows have five players on one line, and Shaka is switched at a random
+moment. In the others each player has its own line, and Shaka switches after a part, as its own adaptation does.
+
+| Hold-back | Round trip between tiers | Switches | Shaka default | hls.js tuned | hls.js documented | hls.js default | segrelay player |
+|---|---|---|---|---|---|---|---|
+| 0.6 | 80 ms | 8 | 1.47 (4) | 1.47 (0) | 0.92 (6) | 1.59 (0) | 0.86 (4), and no switch |
+| 1.2 | 80 ms | 26 | 1.50 (3) | 1.50 (2) | 1.50 (5) | 2.06 (0) | 1.11 (0) |
+| 1.2 | 40 ms | 20 | 1.34 (1) | 1.43 (1) | 1.41 (1) | 1.82 (0) | 0.96 (0) |
+| **1.25** | 40 ms | 48 in ten minutes | 1.39 (0) | 1.46 (0) | 1.48 (0) | 2.14 (0) | 0.92 (0) |
+| 1.25 | 40 ms | 28 | 1.56 (0) | 1.47 (0) | 1.47 (0) | 1.92 (0) | 0.96 (0) |
+| 1.25 | 80 ms | 28 | 1.49 (0) | 1.54 (0) | | 2.21 (0) | 1.10 (0) |
+
+The margins are small. Shaka's latency is fixed at its start, and exceeded the target once. In the first ten-minute run its keyframes arrived as little
+as 0.19 s before their display. In the last run a second Shaka was switched at random moments, and froze once for 0.23 s.
+hls.js also waits for one more part if it switches twice within the listed window, which caused its freezes in the third row.
+
+## Other causes
+
+| Symptom | Cause | Correction | Effect |
+|---|---|---|---|
+| Shaka starts late, by a varying time | Without `CLOSED-CAPTIONS` it searches three whole segments for captions, and then takes its old playlist for the present | The packager writes `NONE` until it sees a caption | 0.3 s of downloads on the household line are gone. A viewer who joins before the first caption gets none |
+| hls.js's latency depends on the moment of its join | It takes the last listed part for the present | A browser's first playlist waits for the next part | Seven joins on loopback: 0.76 to 1.04 s, against 0.84 to 1.25 s in earlier runs |
+| Shaka falls to 0.8 Mbps on a line of 80 Mbit/s | It counts the wait for a preload hint as download time, and estimated 1.3 Mbit/s | The edge sends its own estimate in `CMSD-Dynamic`, which Shaka averages with it | 6 Mbps within 20 s. On a line of 5 Mbit/s it stays at 1.6 Mbps, with no freeze |
+| hls.js stops loading for 1 to 3 s, with 1.2 s segments | The segment ended at 19.200000048 s and the buffer at 19.2 s, so it kept choosing that segment | Browsers get each `EXTINF` less 2 µs | Four players: 5 freezes in 11 switches before, none in 9 after |
+| The segrelay player never switches up | hls.js stores the rendition that the player keeps within a segment as a forced choice | The assignment is ignored | 0 of 8 switches before, 48 of 48 after |
+| The segrelay player freezes without a switch | One slow part triggers hls.js's emergency switch within a segment | That rule is off for parts. Two slow parts reset the bandwidth estimate | See below |
+
+## Wrong guesses
+
+- The first throughput estimate included the round trip. Shaka then stayed at 3 Mbps for over 30 s in two runs.
+- Turning off the emergency switch alone was worse. hls.js's average needed 23 s to fall from loopback's rate to 4 Mbit/s, with 21 freezes. With the reset there was one, of 0.3 s.
+  After that bad run the player stayed at 1.6 Mbps despite an estimate of 14 Mbit/s; this did not recur, and the cause is unknown.

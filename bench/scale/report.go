@@ -80,7 +80,7 @@ func (m *mergedRun) describeClocks() string {
 
 func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintf(table, "%s, joining at %.0f a second.\n", m.describeSize(), m.plan.JoinRate)
-	fmt.Fprintf(table, "%s\n%d viewers ask for parts. All join through /join, and %.0f%% ask for the first of %d zones.\n",
+	fmt.Fprintf(table, "%s\n%d viewers ask for parts, and start at PART-HOLD-BACK. All join through /join, and %.0f%% ask for the first of %d zones.\n",
 		m.hosts[0].Version, m.reports[kindParts].Viewers, 100*m.plan.ZoneShares[0], len(m.plan.ZoneShares))
 	fmt.Fprintln(table, "Each viewer has its own TLS and HTTP/2 connection, verifies every byte, and runs on its edge's machine.")
 	fmt.Fprintln(table, "A viewer who is sent to another edge is handed, with its buffer and clock, to that edge's load generator.")

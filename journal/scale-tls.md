@@ -51,5 +51,21 @@ A 3-core machine with one regional was no faster than an 8-core machine with thr
 | A tenth | 320 of 29,333 joins for parts got whole segments | A loop's busy time includes its wait for a core, which equalled its running time | Admission gives parts to every join that a configured limit has room for |
 | A tenth | 1,319 stalls of up to 190 ms among viewers of parts, when parents failed | They started three parts (0.6 s) back, as the segrelay player does. A stall is defined for `PART-HOLD-BACK`, 1.25 s | The run obeys the playlist. The stalls of a closer player remain |
 | A tenth | Upload to edge p99 of 114 ms for parts | It was measured at each edge's first viewer, behind the burst | Nodes keep a histogram for parts |
-| 974 nodes on 27 machines | 6,210 of 108,000 joins refused with room in nine zones | The popular zone's two machines had no CPU left. Its last edges with room drew up to 3,763 joins for 126 places, and refused them after their last redirect | [Routing](routing-joins.md) bounds that search, and then takes any zone |
+| 974 nodes on 27 machines | 6,210 of 108,000 joins refused with room in nine zones | The popular zone's two machines had no CPU left. Its last edges with room drew up to 3,763 joins for a limit of 126, and refused them after their last redirect | [Routing](routing-joins.md) bounds that search, and then takes any zone |
 | 974 nodes on 256 machines of one core | 91 such refusals of 144,000, but handoffs of up to 87 s and thousands of stalls | A join costs about 10 ms of CPU on both sides together, five times my estimate. Two edges whose viewers never finished a handshake kept reporting room, and drew 24,000 joins | The next test gave the popular zone its real machines |
+
+That test had all 974 nodes at a fiftieth of the bitrate, and sent the popular zone's 90 edges on 23 machines their full 8,000 joins a second. None of 160,000 was refused, and no viewer
+of that zone stalled. The other 810 edges, 45 to a machine, had 136 stalls of up to 348 ms when the overflow reached them. Joins for the zone's last room
+waited up to 5.3 s, which put the startup p99 at 2.1 s. **Open:** an edge that reports room but admits nobody keeps drawing its zone's joins.
+
+## What calibration gained
+
+A tenth of the size, on the same 23 edge machines, one run after the other:
+
+| Limits | Machines busy | Segments p99 at the peak, ms | Parts p99, ms |
+|---|---|---|---|
+| Equal per machine | 36 to 65% | 541 | 156 |
+| From the first run's traffic per busy CPU | 38 to 51% | 410 | 148 |
+
+Over the whole second run, faults included, the p99 was 770 ms for segments and 228 ms for parts. The takeover alone makes over 1% of so short a run late.
+The report names the build `5d0c4db`, which was `4facc23` with a draft of this page.

@@ -167,6 +167,9 @@ func (v *viewer) probeWindow() error {
 	if err := v.reloadPlaylist(&probe); err != nil || len(probe.playlist.entries) == 0 || probe.playlist.entries[0].gap {
 		return err
 	}
+	if probe.finalURL.server != v.video.finalURL.server && !v.options.ForgetRedirects {
+		v.video.setSource(trackSource{probe.finalURL, v.video.rendition}) // A return redirects a playlist only once.
+	}
 	_, err := v.fetchVerified(&probe, probe.playlist.getFirstMSN(), &probe.playlist.entries[0], report.StaysFetchable, &v.verifier)
 	return err
 }

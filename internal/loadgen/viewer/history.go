@@ -75,12 +75,12 @@ func (h *history) recordFailover() {
 }
 
 // checkReload checks that current only appends to previous, which is the last
-// playlist from the same URL or nil.
-func (h *history) checkReload(previous, current *playlist) {
+// playlist from the same URL or nil. After a redirect, the other server's window may start earlier.
+func (h *history) checkReload(previous, current *playlist, isSameServer bool) {
 	if previous == nil {
 		return
 	}
-	if current.getEndMSN() < previous.getEndMSN() || current.mediaSequence < previous.mediaSequence {
+	if current.getEndMSN() < previous.getEndMSN() || isSameServer && current.mediaSequence < previous.mediaSequence {
 		h.addViolation(report.IncreasingNumbers, "playlist moved back from MSN %d-%d to %d-%d",
 			previous.mediaSequence, previous.getEndMSN()-1, current.mediaSequence, current.getEndMSN()-1)
 		return

@@ -47,6 +47,7 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	case len(media.variants) > 0:
 		return fmt.Errorf("get %s from %s: expected a media playlist, got a multivariant playlist", getFileName(url.target), url.server.Host)
 	}
+	v.history.checkReload(t.playlist, media, finalURL.server == t.finalURL.server)
 	t.finalURL = finalURL.removeDirectives()
 	v.acceptPlaylist(t, media, requestTime)
 	return nil
@@ -113,7 +114,6 @@ func (v *viewer) acceptPlaylist(t *track, media *playlist, requestTime time.Time
 		interval /= 2
 	}
 	t.nextPoll = requestTime.Add(interval)
-	v.history.checkReload(previous, media)
 	v.finishPlayedSegment(t)
 	if v.updatePosition(t); t.hasSegment() {
 		t.mode = reloadBlocking

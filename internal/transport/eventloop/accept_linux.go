@@ -54,7 +54,8 @@ func (a *acceptor) closeDuplicate() {
 	}
 }
 
-// schedule queues a turn if connections can be accepted. It precedes the joins, because a viewer may be reconnecting.
+// schedule queues a turn if connections can be accepted. It precedes the joins, because a viewer may be reconnecting,
+// and because nothing measures a wait in the listener's backlog.
 func (a *acceptor) schedule() {
 	if a.isReadable && !a.task.IsQueued() && !a.loop.now.Before(a.retryAt) {
 		a.loop.queue.Push(&a.task, a.loop.queue.PrioritizeFirst(scheduler.ClassJoining, a.loop.now))

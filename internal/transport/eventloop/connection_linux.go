@@ -118,7 +118,10 @@ func setProtocol[T any, P interface {
 }
 
 func (c *connection) handleEvents(events uint32) {
-	if events&unix.EPOLLERR != 0 {
+	// A client that only closes its sending side does so right after its request.
+	hasTimedOut := events&unix.EPOLLRDHUP != 0 && !c.class.HasSession() && len(c.exchanges) == 0 && c.hasInput && !c.isClosing &&
+		!c.inputArrivedAt.IsZero() && c.loop.now.Sub(c.inputArrivedAt) > scheduler.LongWaitTime && !c.hasPeerClosed
+	if events&unix.EPOLLERR != 0 || hasTimedOut {
 		c.close()
 		return
 	}

@@ -42,3 +42,22 @@ func TestRequestThatWaitsForItsTurnOutlivesHeaderTimeout(t *testing.T) {
 		t.Errorf("expected status 200, got %q and error %v", actual, err)
 	}
 }
+
+func TestUnreadRequestIsDroppedOnlyIfItsClientClosesAfterALongWait(t *testing.T) {
+	for waitTime, expected := range map[time.Duration]bool{time.Second: false, 5 * time.Second: true} {
+		loop, err := newEventLoop(&Engine{returning: &returningViewers{seed: maphash.MakeSeed()}, options: &transport.Options{}})
+		requireNoError(t, err)
+		defer loop.poller.Close()
+		fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		requireNoError(t, err)
+		loop.now = time.Unix(1e9, 0)
+		loop.addConnection(fd, false)
+		defer loop.closeConnections()
+		loop.connections[0].handleEvents(unix.EPOLLIN)
+		loop.now = loop.now.Add(waitTime)
+		loop.connections[0].handleEvents(unix.EPOLLIN | unix.EPOLLRDHUP)
+		if actual := loop.connections[0] == nil; actual != expected {
+			t.Errorf("after %v: expected a closed connection to be %t, got %t", waitTime, expected, actual)
+		}
+	}
+}

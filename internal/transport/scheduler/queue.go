@@ -41,6 +41,14 @@ func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 // another edge is indistinguishable from a join until its request is read.
 var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1}
 
+// A request without a session that is unread after LongWaitTime has longWaitWeight, unless playing viewers are
+// maxPlayingDelay late. Its client would soon time out and reconnect, which costs several times as much as the answer.
+const (
+	LongWaitTime    = 2 * time.Second
+	longWaitWeight  = 44
+	maxPlayingDelay = 250 * time.Millisecond
+)
+
 // maxCharge exceeds the CPU time of any task. The rest of a longer run was a pause of the process.
 const maxCharge = 2 * time.Millisecond
 
@@ -151,11 +159,17 @@ func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Dura
 	class, weight := priority.Class, classWeights[priority.Class]
 	if (class == ClassCatchingUp || class == ClassHeld) && !startedAt.Before(priority.StartBy) {
 		weight = classWeights[ClassPlaying]
+	} else if (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime && !q.areViewersLate(startedAt) {
+		weight = longWaitWeight
 	}
 	q.virtualTimes[class] += min(elapsed, maxCharge) / weight
 	if class == ClassPlaying { // A class that gets work next does not start ahead of it.
 		q.virtualNow = q.virtualTimes[class]
 	}
+}
+
+func (q *Queue) areViewersLate(now time.Time) bool {
+	return max(q.MeasureDelay(ClassPlaying, now), q.MeasureDelay(ClassCatchingUp, now)) >= maxPlayingDelay
 }
 
 // MeasureDelay returns how far now is past the earliest StartBy of class, or 0.

@@ -167,3 +167,22 @@ func TestRequestsPrecedeOnlyLateResponses(t *testing.T) {
 		}
 	}
 }
+
+func TestLongUnreadRequestsGetAFifthUnlessViewersAreLate(t *testing.T) {
+	for lateness, expectedCount := range map[time.Duration]int{0: 200, maxPlayingDelay: 6} {
+		var queue Queue
+		var playing, refused Task
+		actualCount := 0
+		for range 1000 {
+			queue.Push(&playing, Priority{ClassPlaying, start.Add(-lateness)})
+			queue.Push(&refused, Priority{ClassRefused, start.Add(-2 * LongWaitTime)})
+			task := queue.Pop()
+			if queue.Charge(task.Priority(), start, time.Millisecond); task == &refused {
+				actualCount++
+			}
+		}
+		if actualCount < expectedCount-1 || actualCount > expectedCount+1 {
+			t.Errorf("viewers %v late: expected %d of 1000 turns for refused clients, got %d", lateness, expectedCount, actualCount)
+		}
+	}
+}

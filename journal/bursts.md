@@ -68,4 +68,50 @@ Behind a 10 Gbit/s token bucket, a variant of I with 8 ms bursts had 812–827 �
 A profile of B: interrupts 41%, the cipher 15%, `sendto` 14%, reading and answering requests 10%, `TCP_INFO` 2% and garbage collection 2%.
 A third of `sendto` is the kernel clearing new pages. Nearly half of the interrupt time is sampled on entry, which suggests exits from the
 virtual machine. `fq`, kernel TLS and `MSG_ZEROCOPY` address these costs, and none can be judged on this kernel and its TUN devices.
-Nothing here was measured between real machines.
+
+## Small bodies and small buffers
+
+100 ms parts had a p99 of 4 s. A trace showed that each part took two round trips. TCP cannot measure more than one body per round trip, so pacing at
+1.25 times the peak rate spread every part over a further one. A log of all writes showed a second fault: that quarter overflowed shallow buffers, and the few
+lines that then counted as lossy caused 2.8 of the 11 bursts per viewer-second.
+
+| Change | Reason |
+|---|---|
+| A burst's size, divided by twice the delay that it adds, is a second lower bound of the line's rate | It holds for bodies of any size |
+| Exceed the peak rate only by 12 ms of queue per body | A quarter of a 300 ms transfer is 60 ms |
+| After an overflow, pace at the peak rate in bursts of 8 ms; only then fall back to 3 ms | Most lines needed the lower rate, not the small bursts |
+| Restart BBR every 4 s, between bodies | Its `PROBE_RTT` would hold four packets in flight for 200 ms. We inferred that from outliers 10 s into sessions |
+| The remainder of a body is its first burst, and no burst in slow start is below ten packets | The last byte leaves sooner |
+| Send a PING when a response's last packet is overdue | Linux waits 200 ms longer for a single packet. The tenth slowest part of a run fell from 478 to 338 ms |
+
+Only the last was timed by itself. One run each, on shared cores, and including [other savings](cache-misses.md):
+
+| Workload | Before | After |
+|---|---|---|
+| Segments: bursts per viewer-second | 11.0 | 8.8 |
+| 200 ms parts, 1,300 viewers: process µs; p99; stalls | 1,263; 291 ms; 19 | 524; 141 ms; 1, and 2 to 12 in nine runs elsewhere |
+| Harsh lines, 600 viewers: µs; stalls | 1,741–1,793; 6–9 | 1,343; 2 |
+| The same with adaptive viewers: stalls | Some | None in five runs |
+
+On an idle machine, 500 viewers cost 1,324, 903, 691 and 612 µs with parts of 100, 200, 333 and 500 ms, at a p99 of 877, 171, 159 and 222 ms.
+100 ms still had 750 stalls: a client that fetches one part after another cannot keep up on a line of 90 ms. At 200 ms, the traced stalls are nearly all at a session's second part,
+which needs two round trips of 90 ms while the client's receive window is 64 KiB. Without keep-alive, the same lines need eleven round trips per
+segment, and stall 1 to 5 times in a run.
+
+## Between machines
+
+Four virtual machines, joined by user-space tunnels with an MTU of 1,500, a round trip of 30 ms and 0.05% loss. Twenty viewers share one machine, and two others
+have a line each. Admission, and with it the pacing of the link, was off. Three alternating runs of 17 s; each machine's clock has a constant error.
+
+| | Now | Variant I | fcbe817, Linux's default bursts |
+|---|---|---|---|
+| Twenty viewers: p50; p99, ms | 144–176; 541–602 | 166–174; 565–619 | 152–172; 465–741 |
+| 20 Mbit/s: p50 | 315–373 | 313–338 | 322–328 |
+| 80 Mbit/s: p50 | 74–121 | 72–85 | 77–84 |
+| Retransmitted packets | 2.3–9.1% | 3.7–10.0% | 0.4–1.3% |
+| Packets received by the edge's machine, thousands | 51–66 | 54–69 | 66–77 |
+| The edge's process, cores | 0.062–0.070 | 0.051–0.063 | 0.042–0.048 |
+
+Nobody stalled, and the delays are equal, but **large bursts lost several times as many packets.** The tunnel carries a few hundred Mbit/s, and its queue on the
+edge's machine dropped them. The emulator has no such shared queue unless it is given a link rate. A process's time omits the kernel's pacing timers, and 22 viewers
+are too few, so this check neither confirms nor refutes the gain in CPU.

@@ -46,3 +46,12 @@ Against older commits on A, with 700 viewers and one run each: 871 now, 1,166 fo
 
 On loopback, HTTP/2 fell from 467–523 to 326–380. **Plain HTTP/1.1 rose from 112–133 to 144–160.** That was not profiled. The candidates are the
 `TCP_INFO` samples, the queue, and the new work for each session.
+
+## Processors without AVX-512
+
+B is a Zen 3. It has VAES but no AVX-512, and OpenSSL 3.6 has no AES-GCM for that combination. With variants rotating among the connections of one
+run, sealing took 200 to 216 µs per viewer-second with OpenSSL, 199 to 208 with Go, and 227 to 240 with OpenSSL after a copy, interrupts included. On A with
+AVX-512 masked, a record takes 3.9 to 5.6 µs against 1.5 to 2.0 with it, and 4.2 with Go. That explains the contradiction above, and leaves
+no reason to choose at run time. BoringSSL has the missing implementation. conda-forge does not package it, so it was not tried.
+
+[cache-misses.md](cache-misses.md) has the later figures for plain HTTP.

@@ -89,7 +89,7 @@ Only the last was timed by itself. One run each, on shared cores, and including 
 | Workload | Before | After |
 |---|---|---|
 | Segments: bursts per viewer-second | 11.0 | 8.8 |
-| 200 ms parts, 1,300 viewers: process µs; p99; stalls | 1,263; 291 ms; 19 | 524; 141 ms; 1, and 2 to 12 in nine runs elsewhere |
+| 200 ms parts, 1,300 viewers: process µs; p99; stalls | 1,263; 291 ms; 19 | 524; 141 ms; 1, and 2 to 12 in ten runs elsewhere |
 | Harsh lines, 600 viewers: µs; stalls | 1,741–1,793; 6–9 | 1,343; 2 |
 | The same with adaptive viewers: stalls | Some | None in five runs |
 

@@ -10,7 +10,7 @@ with 1,300 household viewers on 2 cores.
 ## Method
 
 Whole runs on A cannot show a gain of 5%. Instead, each connection got one of four variants, rotating every second, and the loop summed the
-turns' time by variant. Three intervals of one run then agree within 2%. Other gains below are shares of two profiles, and less certain.
+turns' time by variant. The ratios in three intervals of one run then agree within 4%. Other gains below are shares of two profiles, and less certain.
 
 ## Steps
 

@@ -52,4 +52,4 @@ With the last step, a regional had 105 to 109 kB/s in three later runs, against 
 
 An execution trace showed about 17 wake-ups a second. Four were only the 125 ms ticks of admission and expiry, and one or two the heartbeat of a feed that
 nobody watched. An edge without connections now ticks every 250 ms, and the feed waits for a watcher. Side by side, and together with smaller reports, that
-took an edge from 0.0100 to 0.0090 cores. Three runs on an idle machine gave 0.0076 to 0.0094. A stream with parts was not measured.
+took an edge from 0.0100 to 0.0090 cores. Three runs on an idle machine gave 0.0076 to 0.0094. One run with 200 ms parts, on shared cores, gave 0.0129 against a target of 0.02.

@@ -31,10 +31,15 @@ On the 6 idle cores that the test specifies, with Go's cipher, three runs gave 1
 | 1,570 refused clients, each told to wait at most 60 s, need about as much of 0.35 cores as the viewers leave | Each refusal reserves a time in one schedule, whose rate follows the spare CPU |
 | A held join's answer waited behind other joins that only asked again. 65 and 362 clients timed out | Held requests have their own class, oldest first, with a viewer's weight after 3.9 s. None timed out in four runs |
 | After a pause, viewers who refill their buffers kept the loop busy | A segment that is not the newest shares the CPU with joins while its viewer has spare buffer |
+| With plain HTTP and 3,000 clients that retry without pause, timeouts caused reconnections, and the edge answered nothing for 10 s. Four of four runs failed | A request that is unread after 2 s gets a fifth of the CPU unless viewers are late, and is dropped if its client has left. Two of two runs passed |
 
-**Wrong guesses.** Overdue catch-up segments first got half of the CPU even while a viewer with less slack waited. And accepting before all
-other joins starved them: under a flood of connections, the edge answered nothing for 10 s.
+**Wrong guesses.**
 
-**Open.** Seven of the eight cases of `TestOverloadOfCPU` passed. With plain HTTP and clients that retry without pause, joins timed out in four of four
-runs, and nobody stalled: 16% of its 0.2 cores runs outside the event loop, so the edge admitted 102 to 118% of its capacity. An edge answers about 1,100 TLS joins
-a second per core. With OpenSSL the same test offers 4,200 instead of 3,200 to 0.4 cores, and a third timed out in a run before these changes.
+- Overdue catch-up segments first got half of the CPU even while a viewer with less slack waited.
+- We blamed the last finding on accepting before the other joins. Accepting in turn was worse, with 20,000 timeouts: the clients then waited in the
+  listener's backlog, where nothing measures their age.
+- The fifth first ignored late catch-up segments. Viewers fell 2 s behind, and in one run there were 422 switches to lower renditions.
+
+**Open.** On 0.2 cores, 16% of the process runs outside the event loop, so the edge admitted up to 131% of its measured capacity, without a stall.
+An edge answers about 1,100 TLS joins a second per core, and faster arrivals time out. With OpenSSL, `TestOverloadOfCPU` offered 4,200 instead of 3,200
+to 0.4 cores, and a third timed out in an early run.

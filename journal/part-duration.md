@@ -26,7 +26,7 @@ Median latency in seconds, on loopback at 1 Mbps, one run of 30 s each. No playe
 
 200 ms stays the default: it is the longest that keeps Shaka under 1 s. 100 ms doubles the requests and leaves 300 ms of buffer,
 while on the household line a part of 6 Mbps sometimes took 200 ms to arrive. No browser ran 100 ms on that line.
-With 500 viewers, [an edge spends](parts.md) 1,796, 1,220, 885 and 718 µs per viewer-second at the four durations.
+With 500 viewers, [an edge spends](bursts.md#small-bodies-and-small-buffers) 1,324, 903, 691 and 612 µs per viewer-second at the four durations.
 
 Tuned hls.js starts at a keyframe and accelerates only with over 1 s buffered, so its latency depends on the moment of its join.
 At 200 ms it ranged from 0.84 to 1.25 s. Against one MediaMTX 1.17.1 with the same bytes, segrelay first:

@@ -70,3 +70,7 @@ It now follows both. Default Shaka was not tested after a forward.
 SIGSTOP hid a fault. Behind a link that drops every packet, a zone keeps running, its sessions expire, and its last reports of the other zones
 show no deficit. After the link returned it admitted 117 waiting clients, and in another run 50 of its own 400 viewers could not return. An edge that was cut off now
 waits for new reports, as one that has started does, and admitted none.
+
+Not solved: on starved CPUs two later runs admitted 179 and 47. An overloaded edge may take longer than that 5 s cut to declare itself isolated; we did not confirm this.
+
+The load generator's window probe once took the single redirect of a return and discarded it, so the probing viewers stayed away. They now keep it.

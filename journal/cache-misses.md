@@ -39,7 +39,7 @@ turns' time by variant. The ratios in three intervals of one run then agree with
 
 | Workload | Now | Before | Peers | Runs |
 |---|---|---|---|---|
-| Household | 476–584 | 629–667 | nginx 887–1,052 | 3 |
+| Household | 476–584 | 629–667 | nginx 887–1,052 | 6; 3 before |
 | The same, 500 viewers | 620–694 | fcbe817 848–985; 603f168 1,276, both with the present kernel settings | | 3; 1 |
 | 200 ms parts, admission off | 734–820 | | nginx 1,399–1,467 | 3 |
 | The same on A, process µs | 524 | 1,263 | nginx 1,160; MediaMTX 1,764; Varnish with HAProxy 2,594 | 1 |

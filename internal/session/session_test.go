@@ -239,7 +239,7 @@ func TestStalledViewersRestartAtOneTimeAfterAPause(t *testing.T) {
 	}
 	next.MSN++
 	d.now = d.now.Add(5 * time.Second)
-	expected := d.now.Add(restartDelay)
+	expected := d.now.Add(computeRestartDelay(0))
 	for index, session := range sessions {
 		if actual := d.fetchSegment(session, next, 1e5).DueAt; !actual.Equal(expected) {
 			t.Errorf("request %d s after the pause: expected it to be due at %v, got %v", index, expected, actual)

@@ -73,6 +73,7 @@ func (q *linkQueue) remove(task *scheduler.Task) {
 func (q *linkQueue) releaseDue() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.queue.PostponeAfterPause(time.Now())
 	for !q.queue.IsEmpty() {
 		if delay := q.pacer.GetDelay(time.Now()); delay > 0 {
 			q.timer.Reset(delay)

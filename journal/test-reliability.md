@@ -23,6 +23,7 @@ Skipping queued connections in the sweep would have been shorter, but a client t
 |---|---|---|
 | Five in `transport/server` with shortened timeouts | Parallel tests starved the client | They run alone. Silence and idleness have separate servers |
 | `TestServingContinuesWithoutFileDescriptors` | The client dialled again. `http.Transport` discards a connection whose writer is descheduled for 50 ms | One pinned connection, also in three tests with the same assumption |
+| Pipelining and all body sizes in `transport/server`: 2 of 6 starved runs with `-race` | The 20 s timeout for a hang covered 3,000 responses, or 5 MB that were still arriving | A timeout per response; 200 s for the bodies |
 | `TestEncoderRestartReusesNamesWithOtherBytes`: 1 of 85 runs | The mock stored an aborted playlist after the final one | Separate names: 0 of 127 |
 | `loadgen/viewer`: 3 of 10 runs | 500 ms segments in real time, so every pause was a stall | `testing/synctest` over `testutil/memorynetwork`: 0 of 40, in 2 s instead of 49 without the one ffmpeg test, and now also under the race detector |
 

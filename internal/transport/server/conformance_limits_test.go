@@ -130,6 +130,7 @@ func TestPipelinedAndFragmentedRequestsAreAnsweredInOrder(t *testing.T) {
 		}()
 		reader := bufio.NewReader(connection)
 		for index := range requestCount {
+			requireNoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
 			if _, body := readResponse(t, reader); string(body) != fmt.Sprint("/", index, padding) {
 				t.Fatalf("expected response %d, got %.10q", index, body)
 			}

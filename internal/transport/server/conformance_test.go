@@ -119,6 +119,7 @@ func TestBodiesOfAllSizesArriveIntact(t *testing.T) {
 		f := v.start(t, transport.Options{Handler: observer.observe(func(request *transport.Request, _ time.Time) transport.Result {
 			return transport.Result{Response: responses[request.Path]}
 		})})
+		f.client.Timeout = 10 * testTimeout // The clients share one HTTP/2 connection, and the CPUs with other tests.
 		const clientCount = 6
 		var clients sync.WaitGroup
 		for range clientCount {

@@ -24,7 +24,7 @@ the new playlist and the new first part take another 0.2 to 0.25 s. So:
 | List the old rendition's remaining parts in the new playlist | Not built: it needs a playlist for each session, and hls.js appends the initialization section again, after which Chromium needs a keyframe |
 | Hold each part until the next is listed, so that hls.js is never idle within a segment | Not built: it delays every part, lowers hls.js's bandwidth estimate, and does nothing for Shaka |
 | A larger congestion window | Not the cause: `ss` showed windows of 256 to 487 packets and pacing above the line's rate, for parts of 107 packets |
-| Keyframes every 0.6 s | Gives a hold-back of 0.85 s. It exposed the rounding fault below |
+| Keyframes every 0.6 s | Gives a hold-back of 0.85 s. Behind 80 ms round trips, documented hls.js had 1.14 s and no freeze, but Shaka started at 1.06 s and froze once. It exposed the rounding fault below |
 
 ## Runs
 
@@ -37,10 +37,12 @@ moment. In the others each player has its own line, and Shaka switches after a p
 | 1.2 | 80 ms | 26 | 1.50 (3) | 1.50 (2) | 1.50 (5) | 2.06 (0) | 1.11 (0) |
 | 1.2 | 40 ms | 20 | 1.34 (1) | 1.43 (1) | 1.41 (1) | 1.82 (0) | 0.96 (0) |
 | **1.25** | 40 ms | 48 in ten minutes | 1.39 (0) | 1.46 (0) | 1.48 (0) | 2.14 (0) | 0.92 (0) |
+| **1.25** | 40 ms | 46 in ten minutes | 1.56 (0) | 1.46 (0) | 1.48 (0) | 3.58 (1) | 0.97 (0) |
 | 1.25 | 40 ms | 28 | 1.56 (0) | 1.47 (0) | 1.47 (0) | 1.92 (0) | 0.96 (0) |
 | 1.25 | 80 ms | 28 | 1.49 (0) | 1.54 (0) | | 2.21 (0) | 1.10 (0) |
 
-The margins are small. Shaka's latency is fixed at its start, and exceeded the target once. In the first ten-minute run its keyframes arrived as little
+The margins are small. Shaka's latency is fixed at its start, and exceeded the target twice. Both times it began in the last part before a keyframe,
+downloaded six parts, and switched before it played. In the first ten-minute run its keyframes arrived as little
 as 0.19 s before their display. In the last run a second Shaka was switched at random moments, and froze once for 0.23 s.
 hls.js also waits for one more part if it switches twice within the listed window, which caused its freezes in the third row.
 
@@ -50,7 +52,7 @@ hls.js also waits for one more part if it switches twice within the listed windo
 |---|---|---|---|
 | Shaka starts late, by a varying time | Without `CLOSED-CAPTIONS` it searches three whole segments for captions, and then takes its old playlist for the present | The packager writes `NONE` until it sees a caption | 0.3 s of downloads on the household line are gone. A viewer who joins before the first caption gets none |
 | hls.js's latency depends on the moment of its join | It takes the last listed part for the present | A browser's first playlist waits for the next part | Seven joins on loopback: 0.76 to 1.04 s, against 0.84 to 1.25 s in earlier runs |
-| Shaka falls to 0.8 Mbps on a line of 80 Mbit/s | It counts the wait for a preload hint as download time, and estimated 1.3 Mbit/s | The edge sends its own estimate in `CMSD-Dynamic`, which Shaka averages with it | 6 Mbps within 20 s. On a line of 5 Mbit/s it stays at 1.6 Mbps, with no freeze |
+| Shaka falls to 0.8 Mbps on a line of 80 Mbit/s | It counts the wait for a preload hint as download time, and estimated 1.3 Mbit/s | The edge sends its own estimate in `CMSD-Dynamic`, which Shaka averages with it | 6 Mbps after 9 s. On a line of 5 Mbit/s it stays at 1.6 Mbps, with no freeze |
 | hls.js stops loading for 1 to 3 s, with 1.2 s segments | The segment ended at 19.200000048 s and the buffer at 19.2 s, so it kept choosing that segment | Browsers get each `EXTINF` less 2 µs | Four players: 5 freezes in 11 switches before, none in 9 after |
 | The segrelay player never switches up | hls.js stores the rendition that the player keeps within a segment as a forced choice | The assignment is ignored | 0 of 8 switches before, 48 of 48 after |
 | The segrelay player freezes without a switch | One slow part triggers hls.js's emergency switch within a segment | That rule is off for parts. Two slow parts reset the bandwidth estimate | See below |

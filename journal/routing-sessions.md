@@ -68,9 +68,12 @@ It now follows both. Default Shaka was not tested after a forward.
 ## A real partition
 
 SIGSTOP hid a fault. Behind a link that drops every packet, a zone keeps running, its sessions expire, and its last reports of the other zones
-show no deficit. After the link returned it admitted 117 waiting clients, and in another run 50 of its own 400 viewers could not return. An edge that was cut off now
-waits for new reports, as one that has started does, and admitted none.
+show no deficit. After the link returned it admitted 117 waiting clients, and in another run 50 of its own 400 viewers could not return. An edge that was unhealthy now
+waits for new reports, as one that has started does. The next run admitted none, but that was luck.
 
-Not solved: on starved CPUs two later runs admitted 179 and 47. An overloaded edge may take longer than that 5 s cut to declare itself isolated; we did not confirm this.
+**Not solved:** most later runs admitted 30 to 187, and some viewers then stayed in other zones, without a stall or a refusal. In a cut of 5 s the
+regional becomes isolated but its edges stay healthy, so they never wait. They need a signal of their own that the other zones' reports are old.
+
+A check of another edge that began during the cut was still "down" when the link returned, and steered viewers of healthy zones. A check that no player asks for now ends after 1.2 s.
 
 The load generator's window probe once took the single redirect of a return and discarded it, so the probing viewers stayed away. They now keep it.

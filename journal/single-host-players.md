@@ -46,7 +46,7 @@ A second process of our own could act sooner, but would have to restart the node
 library call. The node notifies eight times per timeout, so only a pause of 1.75 s or more kills it. We chose 2 s because a
 player holds about that much, and a shorter timeout would sooner kill a node that is only short of CPU. The notification
 shows that the process is scheduled; it does not detect a deadlock in one component. The test plays the supervisor with the
-unit's values. It has not run under systemd itself.
+unit's values. Under systemd 252 as PID 1, the packaged unit killed a stopped edge after 1,924 to 1,995 ms in three trials and restarted it, and tolerated a pause of 1.5 s.
 
 ## mpv with a paused backup
 

@@ -17,6 +17,9 @@ const (
 	probeInterval = 300 * time.Millisecond
 	// probeRetention is how long an edge is probed after the last question about it.
 	probeRetention = 10 * time.Second
+	// earlyProbeRetention replaces it for a check that no player has asked for yet. If none does, this edge may be
+	// the one that is cut off, and the result would be wrong when the players reach it again.
+	earlyProbeRetention = 1200 * time.Millisecond
 )
 
 // prober checks other edges' /livez before an optional move. The reports travel through the tree, so they
@@ -34,7 +37,7 @@ type prober struct {
 }
 
 type probe struct {
-	askedAt time.Time
+	expiresAt time.Time
 	// startedAt is the start of the check in progress, or zero.
 	startedAt time.Time
 	// Both are false until the first check ends.
@@ -57,7 +60,10 @@ func newProber(ctx context.Context) *prober {
 }
 
 // getResult returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
-func (p *prober) getResult(baseURL string) probe {
+func (p *prober) getResult(baseURL string) probe { return p.extendProbe(baseURL, probeRetention) }
+
+// extendProbe is getResult with checks for at least retention.
+func (p *prober) extendProbe(baseURL string, retention time.Duration) probe {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	state := p.probes[baseURL]
@@ -66,7 +72,7 @@ func (p *prober) getResult(baseURL string) probe {
 		p.probes[baseURL] = state
 		go p.runProbe(baseURL, state)
 	}
-	state.askedAt = time.Now()
+	state.expiresAt = time.Now().Add(max(retention, time.Until(state.expiresAt)))
 	return *state
 }
 
@@ -81,7 +87,7 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 			p.changed.Notify()
 		}
 		state.isDown, state.isUp, state.startedAt = isDown, !isDown, time.Time{}
-		isExpired := time.Since(state.askedAt) > probeRetention
+		isExpired := time.Now().After(state.expiresAt)
 		if isExpired {
 			delete(p.probes, baseURL)
 		}

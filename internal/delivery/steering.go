@@ -96,8 +96,9 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 // checkSteeredEdges starts the direct checks that the next steering requests will need.
 func (h *Handler) checkSteeredEdges(now time.Time) {
 	for id, steeredAt := range h.prober.steeredAt.Range {
-		if now.Sub(steeredAt.(time.Time)) < singleEdgeTTL*time.Second {
-			h.isEdgeDown(id.(routing.EdgeID))
+		edge, load, exists := h.router.Find(id.(routing.EdgeID))
+		if exists && !load.IsHealthy && now.Sub(steeredAt.(time.Time)) < singleEdgeTTL*time.Second {
+			h.prober.extendProbe(edge.URL, earlyProbeRetention)
 		}
 	}
 }

@@ -4,6 +4,29 @@
 stalled a viewer, 4 of 16 combinations on a full CPU were clean, and a cold edge refused up to 616 of 1,000 joins from harsh lines.
 Each cause below came from a trace of the controller's ticks, of every delivery and of `TCP_INFO`. The constants were chosen on the cases reported here.
 
+## Results
+
+`TestHouseholdOverload`, each case once, on its own shared 4-core virtual machine. A pass needs no stall, step-down or failed request, and 80% of the capacity.
+
+| Code | Link: passed | CPU: passed | Failures |
+|---|---|---|---|
+| 72e6595 | 23 of 30 | 17 of 30 | Stalls after a pause, 503 for displaced viewers, joins that timed out, underfill. The CPU cases were offered 1,800 clients whatever their capacity |
+| 8760694 | 26 of 30 | 25 of 30 | Stalls after a pause in 4 (1 to 120 viewers, up to 376 ms), of parts in 2; step-downs in 2; 66% used in 1 |
+| 04790ba | 27 of 29; one was not finished | 24 of 30 | A viewer of parts stalled in 1; displaced viewers got 503 in 1; step-downs in 4; 74 joins timed out in 1; 78% used in 1 |
+| 04790ba, four cases with a pause, twice more | 5 of 8 | | 1 or 2 viewers stalled in 3, one of which also had 503s |
+
+The 503s followed switches that had used the reserve; a switch now renews it. Three of the last four step-downs were traced: the same audience had become 15 to 50% more expensive.
+
+A third of the capacity lost, at 8760694: nobody stalled in 8 runs, and only the newest viewers were affected. The link kept 78 to 82% of the demand, and the CPU 51, 62, 72 and 73%, where the
+test expects 67%. All ten cold-edge cases passed at 72e6595 without a refusal: startup p99 1.41 s on household lines (1.20 s with admission off), 3.9 s on harsh lines, and 6.7 s with a still picture on those.
+In the simulation, 197 of 200 combinations pass; one stalls a viewer, one sheds, and one fills just under 80%.
+
+**Open.** A pause of a full edge can still stall one or two viewers after the exempt 2 s. A viewer of 200 ms parts who starts with one part, 60 to 90 ms away, needs more than 200 ms for its second;
+that fails the case `Parts`. The model has gained constants again, and the link's estimator remains the part to replace.
+
+Three tests changed after failures. `TestOverloadOfCPU/HTTPS` joins at 200 a second, because 3,600 handshakes take 9 s of its CPU, and keeps 1,000 as a case that allows timeouts.
+The CPU's capacity is measured after each case. The viewers of `Parts` start at `PART-HOLD-BACK`, not three parts back.
+
 ## The second segment
 
 A player starts with one segment, so its second must arrive within 1 s. The measure is the slowest second segment of a run of

@@ -73,7 +73,7 @@ type Controller struct {
 	// joinDemand is that of the latest join. fullTime is how long it has not fitted in the measured capacity.
 	joinDemand Demand
 	fullTime   time.Duration
-	// promisedRate is the demand after the latest join, with the least reserve above it. A lower measurement
+	// promisedRate is the demand after the latest join or switch, with the least reserve above it. A lower measurement
 	// does not take that reserve away. Only an overload does.
 	promisedRate float64
 	// deferredDemand is that of the joins that were deferred since the latest Tick.
@@ -165,10 +165,12 @@ func (c *Controller) AdmitSwitch(reservation *Reservation, claim Claim) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	priority, others := c.limits.getWatchingPriority(), c.reservations.sumDemand().add(reservation.Demand, -1)
+	requested := others.add(c.reservations.totals[PhaseJoined], -1)
 	fits := others.ByteRate+claim.Demand.ByteRate <= convertBitRate(c.limits.MaxBitsPerSecond)*priority.configuredFactor &&
-		c.countMeasuredRoom(others.add(c.reservations.totals[PhaseJoined], -1), claim.Demand, switchShare*c.getConfidence()) >= 1
+		c.countMeasuredRoom(requested, claim.Demand, switchShare*c.getConfidence()) >= 1
 	if fits {
 		c.reservations.setClaim(reservation, claim)
+		c.promisedRate = max(c.promisedRate, (requested.ByteRate+claim.Demand.ByteRate)*watchingShare/switchShare)
 		reservation.shedAt.Store(nil)
 	}
 	return fits

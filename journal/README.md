@@ -67,8 +67,9 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 
 | Entry | Decision | Result |
 |---|---|---|
-| [reservations](reservations.md) | Sessions reserve their peak rate; only capacity is measured | 85 to 90% of a link is used instead of 81 to 261%; the targets for stalls and startup are missed, and a long test fails |
+| [reservations](reservations.md) | Sessions reserve their peak rate; only capacity is measured | 85 to 90% of a link is used instead of 81 to 261% |
 | [interface-queue](interface-queue.md) | Keep TCP from starving viewers behind the edge's own queue | Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160 |
+| [overload-stalls](overload-stalls.md) | Protect the second segment, repeat undecided joins, and spread restarts after a pause | No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses |
 | [admission-controller](admission-controller.md) | Infer capacity from transfer times and a ramp | **Superseded** by reservations |
 | [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
@@ -91,7 +92,6 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [cache-misses](cache-misses.md) | Prefetch each connection's state, and touch less of it | 1.9 times nginx's viewers per core instead of 1.4; the target of 2 is missed |
 | [join-surge](join-surge.md) | Catch-up yields to joins, and old requests are answered first | A cold edge's startup p99 is 1.4 to 1.6 s instead of 2.1 |
 | [edge-memory](edge-memory.md) | No budget for sockets | 167 MB, and 130 to 200 MB in sockets; a budget of 40 MB doubles the median delay |
-| [interface-queue](interface-queue.md) | Larger bursts behind the edge's own queue, and restarts of BBR | 0 or 1 of about 160 viewers stall on a full link instead of 6 to 13 |
 | [order-of-service](order-of-service.md) | Least slack first, due within 1 s | The best p99 of four orders; it prevents no stall on a saturated edge |
 
 ## Operation

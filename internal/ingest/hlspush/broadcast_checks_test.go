@@ -37,11 +37,12 @@ func (b *broadcast) checkCompleteness() error {
 				successorIndex = index
 			}
 		}
+		isListedLate := upload.isLate || slices.Contains(b.lostEntries, upload.String())
 		isTrue := map[string]bool{
 			"no playlist entry could use it": !upload.receiver.listed[upload.String()],
 			"had continued past its time":    b.hasFaults && isVariant(upload.rendition) && (b.losesUploads || upload.isLate),
 			"precedes the takeover":          b.hasTakeover && !hasPredecessor,
-			"precedes the first segment":     (b.losesUploads || b.hasMissedStart) && upload.isLate && !hasPredecessor,
+			"precedes the first segment":     (b.losesUploads || b.hasMissedStart) && isListedLate && !hasPredecessor,
 			"published as a gap":             b.losesUploads && successorIndex > 0 && published[successorIndex-1].Kind == segment.KindGap,
 		}
 		if !slices.ContainsFunc(upload.receiver.problems, func(problem string) bool {

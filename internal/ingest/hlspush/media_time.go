@@ -82,6 +82,9 @@ func (a *Adapter) locateEntry(owner *source, current *history, next *entry) time
 		if siblingStart, isFound := a.findSiblingStart(owner, current, next, start); isFound {
 			return siblingStart
 		}
+		if interval, isFound := a.findUnlistedInterval(current, next); isFound {
+			start = current.anchor.Start + interval
+		}
 	}
 	// Dates correct the rounding of EXTINF. A greater difference is a step of the encoder's clock.
 	if isDated && (datedStart-start).Abs() < (start-current.anchor.Start)/2 {
@@ -160,6 +163,33 @@ func (a *Adapter) findSiblingStart(owner *source, current *history, next *entry,
 		}
 	}
 	return 0, false
+}
+
+// findUnlistedInterval returns the media time from the anchor of current to next according to a rendition of any type
+// that has the same cuts there, as subtitles have those of their video.
+func (a *Adapter) findUnlistedInterval(current *history, next *entry) (time.Duration, bool) {
+	for _, other := range a.listAnchoredSources(current.run) {
+		if sibling := other.getHistory(); sibling.listsRange(current.anchor.Number, next.number) && current.hasSameCuts(sibling) {
+			return sibling.measureInterval(current.anchor.Number, next.number), true
+		}
+	}
+	return 0, false
+}
+
+// listsRange reports whether h has an entry for every number from first to last.
+func (h *history) listsRange(first, last uint64) bool {
+	firstIndex, hasFirst := h.search(first)
+	lastIndex, hasLast := h.search(last)
+	return hasFirst && hasLast && uint64(lastIndex-firstIndex) == last-first
+}
+
+// hasSameCuts reports whether each number from the anchor of h onward that both histories list has one duration.
+func (h *history) hasSameCuts(other *history) bool {
+	anchorIndex, _ := h.search(h.anchor.Number)
+	return !slices.ContainsFunc(h.entries[anchorIndex:], func(own *entry) bool {
+		shared := other.findEntry(own.number)
+		return shared != nil && shared.duration != own.duration
+	})
 }
 
 // estimateStartFromArrival assumes that every source lists a segment as soon as it ends. The reference is the one

@@ -56,7 +56,7 @@ func (s *Sequencer) fillStoppedTracks(now time.Time) {
 			missedDuration += other.duration
 		}
 		// Media time alone would run out in a burst, and the clock alone while the whole encoder pauses.
-		timeout := stopTimeouts[current.mediaType]*current.getSegmentInterval() + 2*current.getLateness()
+		timeout := stopTimeouts[current.mediaType]*current.getSegmentInterval() + 2*s.getAwaitedLateness(current)
 		mayCatchUp := missedDuration <= timeout && len(missed) < historyLength && !current.isStopped()
 		if now.Sub(current.behindSince) <= timeout || mayCatchUp {
 			continue
@@ -70,6 +70,22 @@ func (s *Sequencer) fillStoppedTracks(now time.Time) {
 		}
 	}
 	s.removeUnusedTracks()
+}
+
+// getAwaitedLateness returns the lateness of behind or, while no running sibling is ahead of it, the greatest among
+// them. Gaps with the cuts of another type of track would give behind other MSNs than a late sibling.
+func (s *Sequencer) getAwaitedLateness(behind *track) time.Duration {
+	lateness := behind.getLateness()
+	for _, sibling := range s.listSiblings(behind) {
+		if sibling.isStopped() || len(sibling.history) == 0 {
+			continue
+		}
+		if behind.precedes(sibling.history[len(sibling.history)-1]) {
+			return behind.getLateness()
+		}
+		lateness = max(lateness, sibling.getLateness())
+	}
+	return lateness
 }
 
 // listMissedSegments returns what another track has sealed after the end of behind. That track is a sibling if one

@@ -112,7 +112,7 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 		// A greater distance comes from a wrong media time.
 		msn = min(msn, lowestMSN+historyLength)
 		for owner.head.MSN+1 < msn {
-			s.sealPadding(owner, history, now)
+			s.sealPadding(owner, history, owner.computePaddingDuration(media, msn), now)
 		}
 	}
 	owner.next = Position{MSN: msn}
@@ -161,9 +161,20 @@ func extrapolateMSN(history []sealedSegment, media *Media, target *period, media
 	return uint64(max(0, int64(nearest.msn)+countSegments(media.Start-nearest.start, earlierDuration))), true
 }
 
-// sealPadding seals a gap after the head of owner, like the segment of history with that MSN if there is one.
-func (s *Sequencer) sealPadding(owner *track, history []sealedSegment, now time.Time) {
+// computePaddingDuration returns the duration of each gap between the head of t and media, which gets msn. It is
+// that of the head, unless the head is longer than the median and the gaps would pass the date of media.
+func (t *track) computePaddingDuration(media *Media, msn uint64) time.Duration {
+	if media.isPart() {
+		return t.head.Duration // The median may be that of an incomplete segment.
+	}
+	interval := media.Run.dateOrigin.Add(media.Start).Sub(getEndDate(t.head))
+	return min(t.head.Duration, max(interval/time.Duration(msn-t.head.MSN-1), t.getMedianDuration(), minSegmentDuration))
+}
+
+// sealPadding seals a gap of duration after the head of owner, or like the segment of history with that MSN if there is one.
+func (s *Sequencer) sealPadding(owner *track, history []sealedSegment, duration time.Duration, now time.Time) {
 	record := newGapRecord(owner.head, now)
+	record.Duration = duration
 	if index := slices.IndexFunc(history, func(other sealedSegment) bool { return other.msn == record.MSN }); index >= 0 {
 		other := history[index]
 		record.Duration, record.ProgramDateTime = other.duration, other.programDateTime

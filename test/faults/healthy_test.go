@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"net/http"
+	"os"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -49,15 +50,19 @@ func TestJitterBusyCPUAndPausedEncoderCauseNoFailover(t *testing.T) {
 	}
 }
 
-// startBusyLoops starts count processes that use a CPU each until ctx ends.
+// startBusyLoops starts count processes that use a CPU each until ctx ends. They begin together when a pipe
+// closes, so that the first do not delay the start of the last.
 func startBusyLoops(ctx context.Context, t *testing.T, count int) {
+	reader, writer, err := os.Pipe()
+	testutil.Must(t, err)
+	defer reader.Close()
+	defer writer.Close()
 	for range count {
-		spinner := exec.CommandContext(ctx, "sh", "-c", "sleep 1; while :; do :; done")
-		spinner.SysProcAttr = localcluster.NewChildAttributes()
+		spinner := exec.CommandContext(ctx, "sh", "-c", "read line; while :; do :; done")
+		spinner.Stdin, spinner.SysProcAttr = reader, localcluster.NewChildAttributes()
 		testutil.Must(t, spinner.Start())
 		t.Cleanup(func() { _ = spinner.Wait() })
 	}
-	time.Sleep(time.Second) // The loops wait that long, so that the first do not delay the start of the last.
 }
 
 // TestStarvedTreeKeepsItsShape lets 25 busy loops per CPU start at once beside a quarter of the reference tree.
@@ -67,10 +72,11 @@ func TestStarvedTreeKeepsItsShape(t *testing.T) {
 	b.startEncoder(encoder.Options{BitrateScale: 0.01})
 	b.load = loadtest.StartPlaying(t, time.Minute, b.newViewerOptions(900, streamName))
 	before, start := b.scrapeNodes(), time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), 21*time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	startBusyLoops(ctx, t, 25*runtime.NumCPU())
-	<-ctx.Done()
+	time.Sleep(20 * time.Second)
+	cancel()
 	time.Sleep(5 * time.Second)
 	report := b.load.Stop()
 	t.Logf("worst delivery delay %v, %d stalls", report.MergeSeconds(start, report.End).Delay.Max(), report.Stalls)

@@ -88,6 +88,7 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 	}
 	if p.current != nil {
 		decision.Parent = p.current.name
+		decision.FailoverMargin = max(p.overloadMargin, p.current.observation.Announcement.FailoverMargin)
 	}
 	for _, watched := range p.watched {
 		decision.Watches = append(decision.Watches, watched.name)

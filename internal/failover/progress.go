@@ -205,6 +205,8 @@ func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
 	reached := state.source.getStage(key, state.head)
 	if reached == stageLoading || reached == stageKnown {
 		remaining, betterStage = max(p.extendForRepair(deadline)-state.repairDeficit, p.extendForSwitch(state.source, deadline)-state.heldAge), stageHeld
+		// The repair above starts later by the announced margin, of which deadline already includes this node's own.
+		remaining += max(state.source.observation.Announcement.FailoverMargin-p.overloadMargin, 0)
 	}
 	if behind := min(state.heldAge, p.clock-state.requestedAt); reached != stageHeld {
 		remaining = min(remaining, p.computeMaxLag(deadline, state.recordDuration)-behind)

@@ -76,6 +76,31 @@ func TestWaitingParentHasTimeForARepairAbove(t *testing.T) {
 	h.expectSwitchAfter(550*time.Millisecond, Switch{"a", "b", ReasonLag})
 }
 
+func TestMarginOfAWaitingParentCountsUpToTheMaxLag(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		parentLast            uint64
+		margin, expectedDelay time.Duration
+	}{
+		"short margin":            {10, 200 * time.Millisecond, 750 * time.Millisecond},
+		"long margin":             {10, maxOverloadMargin, 850 * time.Millisecond},
+		"parent holds the record": {11, maxOverloadMargin, minDeadline},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			h.editInput = func(input Input) {
+				observation := input.Watches["a"]
+				observation.Announcement.FailoverMargin = testCase.margin
+				input.Watches["a"] = observation
+			}
+			if h.run(UpdateInterval); h.decision.FailoverMargin != testCase.margin {
+				t.Errorf("FailoverMargin is %v, expected %v", h.decision.FailoverMargin, testCase.margin)
+			}
+			h.parents["a"].last, h.parents["a"].newest, h.parents["b"].last = testCase.parentLast, 11, 11
+			h.expectSwitchAfter(testCase.expectedDelay, Switch{"a", "b", ReasonLag})
+		})
+	}
+}
+
 func TestWaitingParentIsLeftOnlyForANodeThatHoldsTheRecord(t *testing.T) {
 	h := startHarness(t)
 	h.parents["a"].newest, h.parents["b"].newest = 11, 11

@@ -142,6 +142,8 @@ type Decision struct {
 	Healthy []string
 	// OverloadMargin is what the timeouts have gained because this node or several watched nodes lack CPU time.
 	OverloadMargin time.Duration
+	// FailoverMargin is the greater of OverloadMargin and the margin that Parent announces. The caller announces it.
+	FailoverMargin time.Duration
 	// Disconnected is true if the node reaches no parent. It can then serve no stream.
 	Disconnected bool
 	// IsolatedStreams are the followed streams whose playlists the node cannot keep current.

@@ -15,6 +15,7 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 		OnPublished:     n.receiveTopic,
 		GetSummaries:    n.collectSummaries,
 		OnProgress:      n.peers.AnnounceProgress,
+		OnMargin:        n.peers.SetFailoverMargin,
 		OnCatalogChange: n.peers.Refresh,
 	})
 }

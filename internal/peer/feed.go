@@ -91,7 +91,7 @@ func (s *Server) runFeed(ctx context.Context) {
 			continue
 		}
 		current := &feed{version: previous.version + 1, topics: topics, announcement: Announcement{
-			SchedulingDelay: meter.observe(dueAt, time.Now()), ProgressBytes: s.progressBytes.Load(),
+			SchedulingDelay: meter.observe(dueAt, time.Now()), ProgressBytes: s.progressBytes.Load(), FailoverMargin: time.Duration(s.failoverMargin.Load()),
 			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
 		}}
 		current.lines = current.encodeChanges(previous)

@@ -12,6 +12,9 @@ func (s *Server) AnnounceProgress(byteCount int64) {
 	s.Refresh()
 }
 
+// SetFailoverMargin sets Announcement.FailoverMargin.
+func (s *Server) SetFailoverMargin(margin time.Duration) { s.failoverMargin.Store(int64(margin)) }
+
 // AnnounceUploads wraps handler so that the progress of a slow request body is announced, and an origin's children wait for it.
 func (s *Server) AnnounceUploads(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {

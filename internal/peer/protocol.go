@@ -37,6 +37,9 @@ type Announcement struct {
 	Draining bool `json:"draining,omitempty"`
 	// SchedulingDelay is how late the node's own timers have been in the last seconds, for lack of CPU time.
 	SchedulingDelay time.Duration `json:"scheduling_delay,omitempty"`
+	// FailoverMargin is the most that a lack of CPU time adds to a failover's deadline, at the node or above it.
+	// It is sent only with another change, such as the news of a record.
+	FailoverMargin time.Duration `json:"failover_margin,omitempty"`
 	// ProgressBytes grows by the bytes that arrive, at the node or above it, while it waits for a record.
 	ProgressBytes int64   `json:"progress_bytes,omitempty"`
 	Streams       Catalog `json:"streams,omitempty"`

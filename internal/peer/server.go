@@ -62,10 +62,11 @@ type Server struct {
 	bytesSent    prometheus.Counter
 	controlBytes prometheus.Counter
 
-	isDraining    atomic.Bool
-	fetchCount    atomic.Int64
-	progressBytes atomic.Int64
-	stop          context.CancelFunc
+	isDraining     atomic.Bool
+	fetchCount     atomic.Int64
+	progressBytes  atomic.Int64
+	failoverMargin atomic.Int64
+	stop           context.CancelFunc
 
 	feed        atomic.Pointer[feed]
 	feedChanged cache.Notifier

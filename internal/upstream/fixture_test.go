@@ -93,7 +93,7 @@ func newFixture(t *testing.T) *fixture {
 		Store:    f.store, Arrivals: &peer.Arrivals{}, Logger: logger,
 		ClientTLS: issueBundle("shield-1", credentials.RoleShield).ClientTLS,
 		Fetches:   f.fetches, Failovers: prometheus.NewCounter(prometheus.CounterOpts{Name: "failovers"}),
-		GetSummaries: func() []peer.Summary { return nil }, OnCatalogChange: func() {}, OnProgress: func(int64) {},
+		GetSummaries: func() []peer.Summary { return nil }, OnCatalogChange: func() {}, OnProgress: func(int64) {}, OnMargin: func(time.Duration) {},
 	})
 	t.Cleanup(func() {
 		for _, open := range f.upstream.links {

@@ -71,6 +71,8 @@ type Options struct {
 	GetSummaries func() []peer.Summary
 	// OnProgress receives failover.Decision.ProgressBytes. It must not block.
 	OnProgress func(byteCount int64)
+	// OnMargin receives failover.Decision.FailoverMargin. It must not block.
+	OnMargin func(margin time.Duration)
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
 	// an insertion into Store. It must not block.
 	OnCatalogChange func()
@@ -268,6 +270,7 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 	if isOverloaded := u.decision.OverloadMargin > minLoggedMargin; isOverloaded != wasOverloaded {
 		u.options.Logger.Warn("overload of the parents changed", "is_overloaded", isOverloaded, "timeout_margin", u.decision.OverloadMargin)
 	}
+	u.options.OnMargin(u.decision.FailoverMargin)
 	if u.decision.ProgressBytes > 0 {
 		u.options.OnProgress(u.decision.ProgressBytes)
 	}

@@ -67,32 +67,6 @@ func TestGeneratedEncodersLoseNothing(t *testing.T) {
 	})
 }
 
-// With this seed, a lost playlist leaves one subtitle entry unlisted. It lasts 0.8 s, and the mean duration is 1 s.
-func TestUnlistedSubtitleEntryHasTheDurationOfItsVideo(t *testing.T) {
-	settings := encoderSettings{
-		renditions:  []renditionSettings{{"a", 0.8, 0, 1}, {"b", 0.8, 0, 1}, {"c", 0.8, 0, 1}, {"audio", 1024.0 / 48000, 0, 1}, {"subtitles", 0.8, 0, 3}},
-		segmentTime: 1, windowLength: 5, uriFormat: "%s", uploadFormat: "%s", hasSections: true, dateRangePosition: "entry",
-	}
-	if err := runBroadcast(t, settings, nil, 5*time.Hour, 0.03, 0x8c).checkAll(); err != nil {
-		t.Fatal(err)
-	}
-}
-
-// With this seed, variant a loses consecutive uploads between two batches of b, and only audio is ahead of it.
-func TestStoppedVariantWaitsForTheCutsOfALateSibling(t *testing.T) {
-	const cutInterval = 19 * 1001.0 / 24000
-	settings := encoderSettings{
-		renditions: []renditionSettings{
-			{"a", cutInterval, 0, 1}, {"b", cutInterval, 0, 5},
-			{"audio", 1024.0 / 44100, 104 * time.Millisecond, 1}, {"subtitles", cutInterval, 101 * time.Millisecond, 1},
-		},
-		segmentTime: 1, windowLength: 7, uriFormat: "%s", uploadFormat: "%s", hasDates: true, hasSections: true, dateRangePosition: "end",
-	}
-	if err := runBroadcast(t, settings, []string{"takeover"}, 0, 0.03, 0xc).checkAll(); err != nil {
-		t.Fatal(err)
-	}
-}
-
 // runBroadcast applies faults about 20 s apart. The encoders have run for age before the first upload that counts.
 func runBroadcast(t failer, settings encoderSettings, faults []string, age time.Duration, lossRate float64, seed uint64) *broadcast {
 	b := &broadcast{settings: settings, segments: map[string]*generatedSegment{}, hasFaults: len(faults) > 0 || lossRate > 0}

@@ -108,6 +108,8 @@ func (c comparison) isRestart() bool {
 		return true
 	case c.hasChangedBody:
 		return c.regresses || c.followsRestart || c.reuploadCount == c.matchCount
+	case c.regresses && c.followsRestart:
+		return c.reuploadCount > 0
 	case c.regresses:
 		// A deterministic encoder repeats its bytes.
 		return c.reuploadCount >= min(2, c.listedCount)

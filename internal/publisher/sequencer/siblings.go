@@ -96,7 +96,7 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 	for _, other := range siblings {
 		history = append(history, other.history...)
 		if other.period == nil || other.period.index < target.index {
-			if count := other.countOverlap(media); count > 0 {
+			if count := other.countOverlap(media, owner.queue); count > 0 {
 				overlappingMSN = max(overlappingMSN, s.getLowestMSN(other)-count)
 			}
 			msn = max(msn, s.getLowestMSN(other))
@@ -121,7 +121,8 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 // countOverlap returns how many segments t published, before its next period, from the time of media on. A late sibling
 // supplies such media after a restart of the publisher, and gives it the same MSNs instead of gaps. An overlap of
 // one segment counts as none: one gap then keeps the discontinuity at the same MSN in both.
-func (t *track) countOverlap(media *Media) uint64 {
+// successors follow media in its own track, and give the durations of the overlap, which may vary.
+func (t *track) countOverlap(media *Media, successors []*queuedMedia) uint64 {
 	next := t.findPresent()
 	if next == nil || next.Run != media.Run || !media.Run.isResumed || media.Run.takeoverTime != nil {
 		return 0
@@ -131,7 +132,14 @@ func (t *track) countOverlap(media *Media) uint64 {
 	if media.isPart() {
 		segmentDuration = t.getMedianDuration()
 	}
-	if count := countSegments(overlap, segmentDuration); count > 1 {
+	var count int64
+	for _, successor := range successors {
+		if overlap < segmentDuration || media.isPart() || successor.isPart() || successor.Run != media.Run {
+			break
+		}
+		count, overlap, segmentDuration = count+1, overlap-segmentDuration, successor.Duration
+	}
+	if count += countSegments(overlap, segmentDuration); count > 1 {
 		return min(uint64(count), t.head.MSN)
 	}
 	return 0

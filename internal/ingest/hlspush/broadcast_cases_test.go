@@ -1,0 +1,60 @@
+package hlspush
+
+import (
+	"testing"
+	"time"
+)
+
+// TestRareBroadcastsLoseNothing repeats cases that TestGeneratedEncodersLoseNothing draws once in thousands.
+func TestRareBroadcastsLoseNothing(t *testing.T) {
+	// With a segmentTime of 1, unevenInterval gives segments of 0.79 and 1.58 s.
+	const unevenInterval, frame44kHz, frame48kHz = 19 * 1001.0 / 24000, 1024.0 / 44100, 1024.0 / 48000
+	for name, testCase := range map[string]struct {
+		renditions   []renditionSettings
+		segmentTime  float64
+		windowLength int
+		hasDates     bool
+		hasSections  bool
+		faults       []string
+		age          time.Duration
+		lossRate     float64
+		seed         uint64
+	}{
+		"unlisted subtitle entry is shorter than the mean": {
+			renditions:  []renditionSettings{{"a", 0.8, 0, 1}, {"b", 0.8, 0, 1}, {"c", 0.8, 0, 1}, {"audio", frame48kHz, 0, 1}, {"subtitles", 0.8, 0, 3}},
+			segmentTime: 1, windowLength: 5, hasSections: true, age: 5 * time.Hour, lossRate: 0.03, seed: 140,
+		},
+		"variant stops between two batches of its sibling": {
+			renditions: []renditionSettings{
+				{"a", unevenInterval, 0, 1}, {"b", unevenInterval, 0, 5},
+				{"audio", frame44kHz, 104 * time.Millisecond, 1}, {"subtitles", unevenInterval, 101 * time.Millisecond, 1},
+			},
+			segmentTime: 1, windowLength: 7, hasDates: true, faults: []string{"takeover"}, lossRate: 0.03, seed: 12,
+		},
+		"gaps of a takeover follow a long segment": {
+			renditions: []renditionSettings{
+				{"a", unevenInterval, 0, 1}, {"b", unevenInterval, 0, 1}, {"c", unevenInterval, 0, 3}, {"audio", frame44kHz, 0, 1}, {"subtitles", unevenInterval, 0, 3},
+			},
+			segmentTime: 1, windowLength: 7, faults: []string{"takeover"}, age: 55 * time.Minute, lossRate: 0.03, seed: 0xfc151,
+		},
+		"batch of uneven segments overlaps a publisher restart": {
+			renditions:  []renditionSettings{{"a", 0.8, 0, 1}, {"b", 0.8, 0, 4}, {"c", 0.8, 0, 1}},
+			segmentTime: 1, windowLength: 6, faults: []string{"publisher restart", "publisher restart"}, seed: 8773,
+		},
+		"subtitles repeat one upload after an encoder restart": {
+			renditions:  []renditionSettings{{"a", 0.5005, 0, 1}, {"audio", frame44kHz, 0, 1}, {"subtitles", 6, 0, 1}},
+			faults:      []string{"encoder restart", "publisher restart", "encoder restart", "publisher restart"},
+			segmentTime: 0.5, windowLength: 7, age: 5 * time.Hour, lossRate: 0.03, seed: 8248174908,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := encoderSettings{
+				renditions: testCase.renditions, segmentTime: testCase.segmentTime, windowLength: testCase.windowLength, hasDates: testCase.hasDates,
+				hasSections: testCase.hasSections, uriFormat: "%s", uploadFormat: "%s", dateRangePosition: "entry",
+			}
+			if err := runBroadcast(t, settings, testCase.faults, testCase.age, testCase.lossRate, testCase.seed).checkAll(); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}

@@ -62,6 +62,24 @@ func TestOnlyAParentBelowTheRequiredSpeedFails(t *testing.T) {
 	}
 }
 
+// The parent sends other records at the rate of the streams while one is due.
+func TestMeanSpeedDoesNotCountAgainstAParentThatLeadsInAnotherStream(t *testing.T) {
+	for fallbackLast, expectedDelay := range map[uint64]time.Duration{5: 300 * time.Millisecond, 4: 750 * time.Millisecond} {
+		h := startHarness(t)
+		h.announce(11)
+		h.editInput = func(input Input) {
+			h.parents["a"].byteCount += uint64(testByteRate*UpdateInterval.Seconds()) - 1 // run adds one byte.
+			for name, last := range map[string]uint64{"a": 5, "b": fallbackLast} {
+				streams := input.Watches[name].Announcement.Streams
+				streams["s"]["r"] = peer.Range{Last: 11, Newest: 11, ByteRate: testByteRate}
+				streams["other"] = map[string]peer.Range{"r": {Last: last, Newest: last}}
+			}
+			input.Heads[Key{"other", "r"}] = Head{NextMSN: 6, TargetDuration: time.Second}
+		}
+		h.expectSwitchAfter(expectedDelay, Switch{"a", "b", ReasonLag})
+	}
+}
+
 func TestParentThatMissesTheNewsOfARecordFailsAtTheDeadline(t *testing.T) {
 	for isSilent, reason := range map[bool]Reason{true: ReasonSilent, false: ReasonLag} {
 		h := startHarness(t)

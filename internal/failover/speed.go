@@ -32,18 +32,33 @@ func (t *transfer) update(isActive bool, step, receivedTime time.Duration) {
 // measureSpeeds updates the transfers of the watched nodes. byteRate is that of all followed streams.
 func (p *Policy) measureSpeeds(step time.Duration, byteRate int64) {
 	for _, watched := range p.watched {
-		isSending, isWaiting := false, false
+		isSending, isWaiting, isLeading := false, false, false
 		hasBegun := watched.upperTransfer.isRunning || watched.newProgressBytes > 0
 		for key, state := range p.progress {
+			isLeading = isLeading || state.source == watched && p.hasOvertakenFallbacks(key, state)
 			if state.source == watched && state.dueAge >= 0 {
 				// On a slow link, the announcement of a record is queued behind its bytes.
 				reached := watched.getStage(key, state.head)
 				isSending, isWaiting = isSending || reached == stageHeld || reached == stageUnknown && !hasBegun, isWaiting || reached != stageHeld
 			}
 		}
-		watched.ownTransfer.update(isSending, step, computeTransferTime(watched.newByteCount, byteRate))
-		watched.upperTransfer.update(isWaiting && hasBegun, step, computeTransferTime(watched.newProgressBytes, byteRate))
+		watched.ownTransfer.update(isSending && !isLeading, step, computeTransferTime(watched.newByteCount, byteRate))
+		watched.upperTransfer.update(isWaiting && hasBegun && !isLeading, step, computeTransferTime(watched.newProgressBytes, byteRate))
 	}
+}
+
+// hasOvertakenFallbacks reports whether the source of state has delivered a record that every other node with the
+// rendition lacks. Its links then do not limit the speed: with many streams, some record is due at all times.
+func (p *Policy) hasOvertakenFallbacks(key Key, state *progress) (hasOvertaken bool) {
+	for _, watched := range p.watched {
+		if announced, ok := watched.getRange(key, state.head); ok && watched != state.source {
+			if getHeldEnd(announced) >= newPosition(state.head.NextMSN, state.head.PartCount) {
+				return false
+			}
+			hasOvertaken = true
+		}
+	}
+	return hasOvertaken
 }
 
 // checkSpeed reports whether a link from or above source is slower than requiredSpeed, and how much longer it must be

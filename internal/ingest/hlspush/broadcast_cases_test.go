@@ -24,6 +24,10 @@ func TestRareBroadcastsLoseNothing(t *testing.T) {
 			renditions:  []renditionSettings{{"a", 0.8, 0, 1}, {"b", 0.8, 0, 1}, {"c", 0.8, 0, 1}, {"audio", frame48kHz, 0, 1}, {"subtitles", 0.8, 0, 3}},
 			segmentTime: 1, windowLength: 5, hasSections: true, age: 5 * time.Hour, lossRate: 0.03, seed: 140,
 		},
+		"unlisted variant entry is longer than the mean": {
+			renditions:  []renditionSettings{{"a", 0.8008000000000001, 0, 1}, {"b", 0.8008000000000001, 0, 4}},
+			segmentTime: 1, windowLength: 7, hasSections: true, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 398898786862,
+		},
 		"variant stops between two batches of its sibling": {
 			renditions: []renditionSettings{
 				{"a", unevenInterval, 0, 1}, {"b", unevenInterval, 0, 5},

@@ -27,12 +27,14 @@ func (b *broadcast) checkCompleteness() error {
 		if slices.ContainsFunc(published, func(sealed *segment.Segment) bool { return b.segments[string(sealed.Body)] == upload.generatedSegment }) {
 			continue
 		}
-		hasPredecessor, successorIndex := false, len(published)
+		hasPredecessor, successorIndex, nextProcessIndex := false, len(published), len(published)
 		for index, sealed := range slices.Backward(published) {
 			switch other := b.segments[string(sealed.Body)]; {
-			case other == nil || other.process != upload.process:
+			case other == nil:
+			case other.process != upload.process:
+				nextProcessIndex = index
 			case other.number < upload.number:
-				hasPredecessor = true
+				hasPredecessor, successorIndex = true, min(successorIndex, nextProcessIndex)
 			default:
 				successorIndex = index
 			}

@@ -65,13 +65,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	a.output.Describe(a.getMultivariant(now))
 	start := a.locateEntry(owner, current, next)
 	if current.anchor != nil {
-		for number := max(current.floor, next.number-min(next.number, maxHistoryCount)); number < next.number; number++ {
-			missing := current.findEntry(number)
-			if missing == nil {
-				missing = &entry{listedEntry: listedEntry{duration: current.measureInterval(number, number+1)}}
-			}
-			_ = a.appendSegment(current, missing, a.buildMedia(owner, current, missing, current.getStart(number)), now) // Absent media is never refused.
-		}
+		a.appendAbsences(owner, current, next.number, start, now)
 	}
 	a.skipEntries(owner, current, next.number)
 	media := a.buildMedia(owner, current, next, start)
@@ -87,6 +81,23 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	current.anchor, current.run.hasMedia = &Anchor{next.number, start, next.duration, next.programDateTime}, true
 	a.recordProgress(current.run, start, now)
 	return a.appendSegment(current, next, media, now)
+}
+
+// appendAbsences declares the entries of current from its floor up to, but not including, the number end absent.
+// Those that were never listed share the difference between their mean duration and endTime, the media time of end.
+func (a *Adapter) appendAbsences(owner *source, current *history, end uint64, endTime time.Duration, now time.Time) {
+	unlistedCount := min(end-current.floor-uint64(len(current.listEntriesBefore(end))), maxCountedNumber)
+	var offset time.Duration
+	for number := max(current.floor, end-min(end, maxHistoryCount)); number < end; number++ {
+		missing, start := current.findEntry(number), current.getStart(number)+offset
+		if missing == nil {
+			mean := current.measureInterval(number, number+1)
+			correction := (endTime - current.getStart(end)) / time.Duration(unlistedCount)
+			correction = min(max(correction, -mean/2), mean) // A greater one comes from a step of the encoder's clock.
+			missing, offset = &entry{listedEntry: listedEntry{duration: mean + correction}}, offset+correction
+		}
+		_ = a.appendSegment(current, missing, a.buildMedia(owner, current, missing, start), now) // Absent media is never refused.
+	}
 }
 
 func (a *Adapter) buildMedia(owner *source, current *history, listed *entry, start time.Duration) sequencer.Media {

@@ -25,7 +25,7 @@ func TestRareBroadcastsLoseNothing(t *testing.T) {
 			segmentTime: 1, windowLength: 5, hasSections: true, age: 5 * time.Hour, lossRate: 0.03, seed: 140,
 		},
 		"unlisted variant entry is longer than the mean": {
-			renditions:  []renditionSettings{{"a", 0.8008000000000001, 0, 1}, {"b", 0.8008000000000001, 0, 4}},
+			renditions:  []renditionSettings{{"a", 0.8008, 0, 1}, {"b", 0.8008, 0, 4}},
 			segmentTime: 1, windowLength: 7, hasSections: true, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 398898786862,
 		},
 		"variant stops between two batches of its sibling": {
@@ -44,6 +44,12 @@ func TestRareBroadcastsLoseNothing(t *testing.T) {
 		"batch of uneven segments overlaps a publisher restart": {
 			renditions:  []renditionSettings{{"a", 0.8, 0, 1}, {"b", 0.8, 0, 4}, {"c", 0.8, 0, 1}},
 			segmentTime: 1, windowLength: 6, faults: []string{"publisher restart", "publisher restart"}, seed: 8773,
+		},
+		"first batch after an encoder restart lacks its only repeated number": {
+			renditions: []renditionSettings{
+				{"a", 0.8008, 0, 1}, {"b", 0.8008, 0, 1}, {"c", 0.8008, 0, 1}, {"audio", frame44kHz, 0, 5}, {"subtitles", 0.8008, 0, 1},
+			},
+			segmentTime: 2, windowLength: 6, faults: []string{"encoder restart"}, lossRate: 0.03, seed: 6,
 		},
 		"subtitles repeat one upload after an encoder restart": {
 			renditions:  []renditionSettings{{"a", 0.5005, 0, 1}, {"audio", frame44kHz, 0, 1}, {"subtitles", 6, 0, 1}},

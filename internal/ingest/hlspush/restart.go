@@ -27,6 +27,8 @@ type comparison struct {
 	hasConflictingBody bool
 	// hasBody: some listed body has arrived and is unconsumed.
 	hasBody bool
+	// hasNewBody: the upload of such a body began after the history's last listing.
+	hasNewBody bool
 	// matchCount counts the entries that the history has with the same values.
 	matchCount int
 	// reuploadCount counts those whose body was paired and then arrived again, or arrived late.
@@ -57,6 +59,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 			body = nil // The upload belongs to a new entry with the same path.
 		}
 		result.hasBody = result.hasBody || body != nil
+		result.hasNewBody = result.hasNewBody || body != nil && body.order > current.lastOrder
 		switch {
 		case knownEntry == nil && listed.number >= current.entries[0].number && listed.number <= lastNumber:
 			result.matchCount++ // It fills a hole that an overtaking listing left.
@@ -109,7 +112,7 @@ func (c comparison) isRestart() bool {
 	case c.hasChangedBody:
 		return c.regresses || c.followsRestart || c.reuploadCount == c.matchCount
 	case c.regresses && c.followsRestart:
-		return c.reuploadCount > 0
+		return c.reuploadCount > 0 || c.hasNewBody
 	case c.regresses:
 		// A deterministic encoder repeats its bytes.
 		return c.reuploadCount >= min(2, c.listedCount)

@@ -105,4 +105,20 @@ The rest is serial: a shield switches, then a regional, then an edge whose two r
 
 **A cascade.** One failover without a fault was no effect of busy CPUs. With a slow origin and a slow shield, regionals and edges both waited 250 ms from the moment
 that another node held the record, and the edges left 6 ms after their regionals had switched. Edges now wait 50 ms and two round trips longer.
-One case remains: a busy shield had extended its deadline to 473 ms, and its regional left after 402 ms.
+
+In a second case, a busy shield had extended its deadline to 473 ms, and its regional, which assumed 250 ms, left after 402 ms. Each node now announces the
+greatest such margin on its path, and a child adds it while the parent is itself waiting. The maximum lag, 850 ms for 1 s segments, still ends the wait, so
+a starved parent cannot hold its children for 8 s. The cost is that viewers wait for the slower repair. A unit test covers this; the race was not reproduced.
+
+**Mean speed with many streams.** With 800 renditions some record is always due, so the measurement never ends and shows the rate of the streams, not
+of the link. Any record that was one deadline late then caused a failover. The measurement now restarts whenever the parent has delivered a record that the
+fallback lacks. `ManyCold` with 200 streams, one run each on ten cores that other jobs also used, so the comparison is weak. **All three fail:**
+
+| Version | Failovers | Retries | Failed requests of cold streams | Main stream's worst delay |
+|---|---|---|---|---|
+| `a43f631`, without mean speed | 11 | 8,843 | 219 | 5.1 s |
+| With mean speed | 7 | 5,580 | 126 | 3.7 s |
+| With the restart | 3 | 2,410 | 19 | 4.4 s |
+
+**`nice` is no isolation.** With Linux's autogroups it orders only the processes of one session. At `nice -15` beside other sessions' jobs, 4 of 14
+`PerTier` cases missed their target, the worst with 1.5 s.

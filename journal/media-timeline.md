@@ -72,8 +72,15 @@ addresses, derived subtitle playlists and a report for every unused upload.
 | Subtitles missed a restart, because their first playlist equalled the old one | Once one source has restarted, a changed body in any other is enough. |
 | A segment of 16 bytes was taken for a key, so its loss was not reported | A media extension rules that out. |
 | A variant's segment arrived after the others had passed its time with a discontinuity, and shifted its numbers for good | It is reported as lost. Unequal variants would break every later switch. |
+| An entry of a lost playlist counted with the mean duration, which put subtitles 225 ms off and shortened a gap from 1.6 to 0.9 s | A rendition of any type with the same cuts gives the time, and the gap fills it. |
+| A stopped variant got gaps with the cuts of the audio, one more than its late sibling had segments | It waits as long as that sibling may. |
+| Gaps repeated an unusually long segment and passed the next date by 0.9 s; an overlap was divided by one uneven duration | Gaps shrink to the median; the overlap is counted by the queued durations. |
+| A batched rendition missed an encoder restart when an upload was lost, and with it up to 24 s | Once one source has restarted, any new upload under a lower number is enough. |
 
-The promise check found two more. The first batch of subtitles after a restart waited 3 s for proof that the run already had, and
+With all but the last correction complete, 4 of 7,100 random cases failed. **Three of them remain,** and lose no media. In two, ten or seven
+consecutive gaps put a date 0.5 or 0.8 s late. In one, a variant with uneven segments that trails by 2.4 s is one MSN off after a publisher restart.
+
+The promise check found two more defects. The first batch of subtitles after a restart waited 3 s for proof that the run already had, and
 segments that a writer had accepted just before it lost the stream were not reported.
 
 ## Wrong guesses

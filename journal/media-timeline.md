@@ -77,8 +77,8 @@ addresses, derived subtitle playlists and a report for every unused upload.
 | Gaps repeated an unusually long segment and passed the next date by 0.9 s; an overlap was divided by one uneven duration | Gaps shrink to the median; the overlap is counted by the queued durations. |
 | A batched rendition missed an encoder restart when an upload was lost, and with it up to 24 s | Once one source has restarted, any new upload under a lower number is enough. |
 
-With all but the last correction complete, 4 of 7,100 random cases failed. **Three of them remain,** and lose no media. In two, ten or seven
-consecutive gaps put a date 0.5 or 0.8 s late. In one, a variant with uneven segments that trails by 2.4 s is one MSN off after a publisher restart.
+**Rare failures remain:** 3 of the first 9,400 random cases after these corrections, all of which failed before them too. None loses media. After a long
+run of gaps a date can be 0.5 to 0.8 s late, and after a publisher restart a late variant can be up to five MSNs off.
 
 The promise check found two more defects. The first batch of subtitles after a restart waited 3 s for proof that the run already had, and
 segments that a writer had accepted just before it lost the stream were not reported.

@@ -27,7 +27,13 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 		return status
 	}
 	for index := range 40 {
-		if statuses := [2]int{pushSegment(small, index, 50<<10), pushSegment(&huge, index, 200<<10)}; statuses != [2]int{200, 200} {
+		smallStatus := pushSegment(small, index, 50<<10)
+		if index == 0 { // If the huge stream reached an origin first, it would reserve its BANDWIDTH, and the small one would not fit.
+			for _, node := range small.cluster.ListNodes(config.TierOrigin) {
+				cluster.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual > 0 })
+			}
+		}
+		if statuses := [2]int{smallStatus, pushSegment(&huge, index, 200<<10)}; statuses != [2]int{200, 200} {
 			t.Fatalf("segment %d: expected both streams to fit, got statuses %v", index, statuses)
 		}
 	}

@@ -22,7 +22,8 @@ const (
 	// rampTickCount ticks. The rate of a saturated, busy link is averaged over about busyTickCount ticks.
 	busyDownloadShare            = 0.3
 	rampTickCount, busyTickCount = 2, 10
-	smoothingTickCount           = 24
+	// Admission averages it again, over about smoothingTickCount ticks.
+	smoothingTickCount = 24
 	// A shared queue is saturation if it lasts more than rampTickCount ticks, or forms repeatedQueueCount times.
 	repeatedQueueCount = 3
 	// maxPeakError is the factor by which the highest of many measurements can exceed their mean.

@@ -64,7 +64,7 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 	// Behind a proxy, slower transfers are the only sign of a queue.
 	if s.hiddenQueueTickCount--; !audience.isDistant() && audience.TransferShare >= link.usualShare+transferShareNoise &&
 		audience.TransferRate < slowedRateShare*link.bestTransferRate {
-		s.hiddenQueueTickCount = max(s.hiddenQueueTickCount+saturationWeight, evidenceTickCount)
+		s.hiddenQueueTickCount = min(max(s.hiddenQueueTickCount+saturationWeight, evidenceTickCount), int(maxSaturationTime/TickInterval))
 	}
 	mayHideQueue := s.hiddenQueueTickCount > 0
 	if s.hasDeferredJoin && isSteady && !mayHideQueue && audience.TransferShare < maxProbeTransferShare {

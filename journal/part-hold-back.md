@@ -52,6 +52,7 @@ hls.js also waits for one more part if it switches twice within the listed windo
 |---|---|---|---|
 | Shaka starts late, by a varying time | Without `CLOSED-CAPTIONS` it searches three whole segments for captions, and then takes its old playlist for the present | The packager writes `NONE` until it sees a caption | 0.3 s of downloads on the household line are gone. A viewer who joins before the first caption gets none |
 | hls.js's latency depends on the moment of its join | It takes the last listed part for the present | A browser's first playlist waits for the next part | Seven joins on loopback: 0.76 to 1.04 s, against 0.84 to 1.25 s in earlier runs |
+| Shaka sometimes starts above 1.5 s | A first playlist that ends with a whole segment makes it start just before a keyframe | That playlist waits for one more part. The runs above precede this | 14 joins on the household line: 1.37 to 1.53 s before, with four above 1.5, and 1.35 to 1.40 s after |
 | Shaka falls to 0.8 Mbps on a line of 80 Mbit/s | It counts the wait for a preload hint as download time, and estimated 1.3 Mbit/s | The edge sends its own estimate in `CMSD-Dynamic`, which Shaka averages with it | 6 Mbps after 9 s. On a line of 5 Mbit/s it stays at 1.6 Mbps, with no freeze |
 | hls.js stops loading for 1 to 3 s, with 1.2 s segments | The segment ended at 19.200000048 s and the buffer at 19.2 s, so it kept choosing that segment | Browsers get each `EXTINF` less 2 µs | Four players: 5 freezes in 11 switches before, none in 9 after |
 | The segrelay player never switches up | hls.js stores the rendition that the player keeps within a segment as a forced choice | The assignment is ignored | 0 of 8 switches before, 48 of 48 after |

@@ -26,8 +26,9 @@ const (
 // scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
 // the live edge by default only when their position is no longer listed. See journal/latency-recovery.md.
 type scriptWindow struct {
-	target   time.Duration
-	firstMSN uint64
+	target         time.Duration
+	firstMSN       uint64
+	hasOpenSegment bool
 	// forms[extensionCount] is the compressed playlist from firstMSN less extensionCount.
 	forms []func() playlistForm
 }
@@ -35,7 +36,7 @@ type scriptWindow struct {
 func (h *Handler) prepareScriptWindow(window *cache.Window, parts playlist.PartOptions) *scriptWindow {
 	parts.DurationMargin = scriptDurationMargin
 	firstIndex := playlist.CountSegmentsBefore(window.Segments, scriptWindowMultiple)
-	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN}
+	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN, hasOpenSegment: len(parts.Open) > 0}
 	for extensionCount := range min(firstIndex, maxExtensionCount) + 1 {
 		prepared.forms = append(prepared.forms, sync.OnceValue(func() playlistForm {
 			return h.renderForm(&cache.Window{Segments: window.Segments[firstIndex-extensionCount:], Ended: window.Ended}, parts, formGzip)

@@ -33,6 +33,8 @@ func TestFirstPlaylistOfAScriptEndsWithANewPart(t *testing.T) {
 	f.start(strings.Replace(path, "/low/", "/high/", 1), scriptRequest).finishAfter(0, 200)
 	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(part.PartTarget, 200)
 	f.start(f.join("?latency=low")+"low/parts.m3u8", transport.Request{}).finishAfter(0, 200)
+	f.closeOpenSegment("low")
+	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(2*part.PartTarget, 200)
 }
 
 func TestWindowOfAScriptIsShortAndSkipsNoRequestedSegment(t *testing.T) {

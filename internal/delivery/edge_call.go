@@ -18,12 +18,28 @@ const (
 	holdCallPrefix = "hold/"
 	// forwardCallFormat has a session's key and the ID of the edge that it was forwarded to.
 	forwardCallFormat = "forward/%x/%x"
+	// admissionCall is answered with 503 while routing.Router.IsStarved is true.
+	admissionCall = "admission"
 )
 
 // callEdge returns the result of prober.fetchStatus for call at edge.
 func (h *Handler) callEdge(edge routing.Edge, call string, now time.Time) int {
+	return h.prober.fetchStatus(h.prober.client, h.formatCallURL(edge, call, now))
+}
+
+func (h *Handler) formatCallURL(edge routing.Edge, call string, now time.Time) string {
 	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
-	return h.prober.fetchStatus(edge.URL + edgeCallDirectory + token + "/" + call)
+	return edge.URL + edgeCallDirectory + token + "/" + call
+}
+
+func isRefusalOrTimeout(status int) bool {
+	return status == http.StatusGatewayTimeout || status == http.StatusServiceUnavailable
+}
+
+// checkAdmission tells the router whether edge answers on a new connection and admits joins.
+func (h *Handler) checkAdmission(edge routing.Edge, now time.Time) {
+	status := h.prober.fetchStatus(h.prober.handshakeClient, h.formatCallURL(edge, admissionCall, now))
+	h.router.RecordAdmissionCheck(edge, isRefusalOrTimeout(status))
 }
 
 // serveEdgeCall answers callEdge. path follows edgeCallDirectory.
@@ -31,6 +47,9 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	token, call, _ := strings.Cut(path, "/")
 	if _, isValid := h.verifyToken(token, edgeCallDirectory+call, now); !isValid {
 		return h.refuse(request, reasonNotFound, now)
+	}
+	if call == admissionCall && h.router.IsStarved(now) {
+		return respond(h.responses.errors[reasonFull].choose())
 	}
 	var forward routing.LostForward
 	if kind, isHold := strings.CutPrefix(call, holdCallPrefix); isHold {
@@ -67,7 +86,7 @@ func (h *Handler) confirmRedirect(request *transport.Request, redirect *transpor
 	request.State = pending
 	go func() {
 		defer close(pending.done)
-		if status := h.callEdge(hop.Edge, holdCallPrefix+string(kind), now); status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout {
+		if status := h.callEdge(hop.Edge, holdCallPrefix+string(kind), now); isRefusalOrTimeout(status) {
 			h.router.RecordRefusedHold(hop, kind, status == http.StatusGatewayTimeout, now)
 			pending.redirect = nil
 		}

@@ -67,6 +67,9 @@ func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
 		h.checkSteeredEdges(now)
 		h.reportLostForwards(now)
 	}
+	if edge, isDue := h.router.StartAdmissionCheck(now); isDue {
+		go h.checkAdmission(edge, now)
+	}
 }
 
 // canSendViewersTo is false for an edge that shares this one's URL, behind a load balancer.

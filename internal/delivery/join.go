@@ -60,6 +60,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		return token
 	})
 	if verdict == admission.Defer || verdict == admission.DeferLonger {
+		h.router.RecordDeferredJoin(now)
 		if redirect := h.redirectDeferredJoin(request, streamName, now); redirect != nil {
 			return respond(redirect)
 		}
@@ -77,6 +78,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	if verdict != admission.Admit {
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
+	h.router.RecordAdmittedJoin()
 	h.router.ReleaseHold(readVia(request))
 	h.metrics.joins.Inc()
 	h.startRecord(request, stream.Name, token, true, now)

@@ -25,8 +25,9 @@ const (
 // prober checks other edges' /livez before an optional move. The reports travel through the tree, so they
 // prove neither that an edge has failed nor that its public URL is reachable.
 type prober struct {
-	ctx    context.Context
-	client *http.Client
+	ctx context.Context
+	// client reuses connections. handshakeClient opens one for each request, as a new viewer does.
+	client, handshakeClient *http.Client
 	// changed signals that an edge may have failed.
 	changed cache.Notifier
 	// steeredAt maps the routing.EdgeID of each edge whose players this one steers to the time.Time of their last request.
@@ -56,7 +57,9 @@ func newProber(ctx context.Context) *prober {
 	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, TLSClientConfig: unverified}}
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	context.AfterFunc(ctx, client.CloseIdleConnections)
-	return &prober{ctx: ctx, client: client, probes: map[string]*probe{}}
+	handshakeClient := *client
+	handshakeClient.Transport = &http.Transport{DisableKeepAlives: true, TLSClientConfig: unverified}
+	return &prober{ctx: ctx, client: client, handshakeClient: &handshakeClient, probes: map[string]*probe{}}
 }
 
 // getResult returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
@@ -81,7 +84,7 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 		p.mu.Lock()
 		state.startedAt = time.Now()
 		p.mu.Unlock()
-		isDown := p.fetchStatus(baseURL+"/livez") != http.StatusOK
+		isDown := p.fetchStatus(p.client, baseURL+"/livez") != http.StatusOK
 		p.mu.Lock()
 		if isDown && !state.isDown {
 			p.changed.Notify()
@@ -104,12 +107,12 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 }
 
 // fetchStatus returns the status of the response to url, http.StatusGatewayTimeout after probeTimeout, or 0 after another error.
-func (p *prober) fetchStatus(url string) int {
+func (p *prober) fetchStatus(client *http.Client, url string) int {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0
 	}
-	response, err := p.client.Do(request)
+	response, err := client.Do(request)
 	if os.IsTimeout(err) {
 		return http.StatusGatewayTimeout
 	} else if err != nil {

@@ -55,7 +55,7 @@ func (r *Router) HoldSlot(kind SlotKind, key uint64, now time.Time) bool {
 	if slices.ContainsFunc(r.holds, func(held hold) bool { return held.key == key }) {
 		return true
 	}
-	if !r.hasSlot(kind) {
+	if !r.hasSlot(kind) || kind == JoinSlot && r.deferrals.isStarved(now) {
 		return false
 	}
 	r.setHolds(append(r.holds, hold{key, now.Add(holdDuration)}))

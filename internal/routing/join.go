@@ -14,7 +14,7 @@ const maxJoinWait = 3 * time.Second
 
 // hasJoinRoom reports whether zone may take a new viewer: its own reserve is intact, and no viewer
 // who was displaced to another zone needs the room. The caller holds r.mu.
-func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 && r.joinRoom > 0 }
+func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 && r.checkNetworkRoom() }
 
 // loadingTimeout is how long an edge that has become healthy waits for the reports of edges that may not be running.
 const loadingTimeout = fullDigestCount * ExchangeInterval
@@ -47,7 +47,7 @@ type JoinRoute struct {
 func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duration) JoinRoute {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if via.IsFinal() || r.joinRoom <= 0 {
+	if via.IsFinal() || !r.checkNetworkRoom() {
 		return JoinRoute{}
 	}
 	retry := JoinRoute{RetryDelay: ExchangeInterval + time.Duration(r.random.Int64N(int64(ExchangeInterval)))}
@@ -63,43 +63,61 @@ func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duratio
 	if !mayWait && !isScarce {
 		rankZone = func(*zoneState) int { return 0 }
 	}
-	for _, zones := range r.groupZones(rankZone) {
-		candidates := listEdges(slices.DeleteFunc(zones, func(zone *zoneState) bool { return !r.hasJoinRoom(zone) }), func(edge *edgeState) bool {
-			hasRefused := !isFinal && len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
-			return edge.load.JoinRoom > 0 && !hasRefused
-		})
-		if len(candidates) == 0 {
-			continue
-		}
-		target := r.chooseByJoinRoom(candidates)
-		mustWait := r.isOversubscribed(target.zone) || target.estimateJoinRoom() <= 0 && waitTime < reportDelay
-		switch {
-		case isFinal: // The join has waited its turn at each earlier edge, so few come this far.
-		case mustWait && mayWait && waitTime >= searchDelay && r.startSearchCall(target):
-			for len(via) < maxHopCount-1 {
-				via = append(slices.Clip(via), r.self.id)
-			}
-		case mustWait && mayWait:
-			return retry
-		case mustWait && isScarce:
-			if r.failedCallCount >= maxFailedCallCount+maxLateRedirectCount {
-				return JoinRoute{}
-			}
-			r.failedCallCount++
-		}
-		target.countSentViewer()
-		return JoinRoute{Hop: new(r.buildHop(target, via))}
+	candidates := r.listJoinCandidates(rankZone, func(edge *edgeState) bool {
+		return !isFinal && len(via) > 0 && (edge == r.self || slices.Contains(via[1:], edge.id))
+	})
+	if len(candidates) == 0 {
+		return JoinRoute{}
 	}
-	return JoinRoute{}
+	target := r.chooseByJoinRoom(candidates)
+	mustWait := r.isOversubscribed(target) || target.estimateJoinRoom() <= 0 && waitTime < reportDelay
+	switch {
+	case isFinal: // The join has waited its turn at each earlier edge, so few come this far.
+	case mustWait && mayWait && waitTime >= searchDelay && r.startSearchCall(target):
+		for len(via) < maxHopCount-1 {
+			via = append(slices.Clip(via), r.self.id)
+		}
+	case mustWait && mayWait:
+		return retry
+	case mustWait && isScarce:
+		if r.failedCallCount >= maxFailedCallCount+maxLateRedirectCount {
+			return JoinRoute{}
+		}
+		r.failedCallCount++
+	}
+	target.countSentViewer()
+	target.admission.recordRedirect(r.updatedAt)
+	return JoinRoute{Hop: new(r.buildHop(target, via))}
 }
 
-// isOversubscribed counts a join as demand for zone, and reports whether it must wait. All routers
+// listJoinCandidates returns the edges with room in the zones of the highest rank that have any. It returns
+// unresponsive edges only if no zone has another. The caller holds r.mu.
+func (r *Router) listJoinCandidates(rankZone func(*zoneState) int, hasRefused func(*edgeState) bool) []*edgeState {
+	var unresponsive []*edgeState
+	for _, zones := range r.groupZones(rankZone) {
+		zones = slices.DeleteFunc(zones, func(zone *zoneState) bool { return !r.hasJoinRoom(zone) })
+		candidates := listEdges(zones, func(edge *edgeState) bool { return edge.load.JoinRoom > 0 && !hasRefused(edge) })
+		if slices.ContainsFunc(candidates, func(edge *edgeState) bool { return !edge.isUnresponsive() }) {
+			return slices.DeleteFunc(candidates, (*edgeState).isUnresponsive)
+		}
+		if len(unresponsive) == 0 {
+			unresponsive = candidates
+		}
+	}
+	return unresponsive
+}
+
+// isOversubscribed counts a join as demand for the zone of target, and reports whether it must wait. All routers
 // see the same room, so together they send a zone at most that room per ExchangeInterval. Each assumes that the
 // others' joins divide among the zones as its own do. The caller holds r.mu.
-func (r *Router) isOversubscribed(zone *zoneState) bool {
+func (r *Router) isOversubscribed(target *edgeState) bool {
+	zone, room := target.zone, target.zone.joinRoom
+	if !target.isUnresponsive() {
+		room = max(room-zone.sumUnresponsiveRoom(), min(room, target.load.JoinRoom))
+	}
 	share := float64(zone.joinDemand.getRate()) / float64(r.joins.getRate())
 	zone.joinDemand.present++
-	return r.random.Float64()*share*float64(r.joinRate)*ExchangeInterval.Seconds() > float64(zone.joinRoom)
+	return r.random.Float64()*share*float64(r.joinRate)*ExchangeInterval.Seconds() > float64(room)
 }
 
 // chooseByJoinRoom returns one of candidates. A client need not follow its

@@ -38,6 +38,7 @@ type edgeState struct {
 	expectedJoinRoom [2]estimate
 	// nextTargetIndex rotates the forwarded sessions whose multivariant playlist lists this edge over the other edges.
 	nextTargetIndex int
+	admission       admissionState
 }
 
 type estimate struct {
@@ -114,6 +115,10 @@ type Router struct {
 	// hasOldReports is true if an edge has not reported since unhealthyAt, when this one last started or was cut off.
 	hasOldReports bool
 	unhealthyAt   time.Time
+	partition     partitionState
+	deferrals     deferralSeries
+	// updatedAt is the time of the last Update, and checkStartedAt that of the last admission check.
+	updatedAt, checkStartedAt time.Time
 }
 
 // NewRouter returns a router whose random choices follow from seed. Call SetEdges before any other method.
@@ -180,6 +185,7 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hasChangedHealth, limitSum, limitCount := false, 0, 0
+	var contactAt time.Time
 	table.mu.Lock()
 	for _, entry := range table.entries {
 		if edge := r.byID[entry.id]; edge != nil && edge != r.self && entry.version > 0 {
@@ -187,7 +193,11 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 			hasLostEdge = hasLostEdge || edge.load.IsHealthy && !entry.load.IsHealthy
 			if edge.updatedAt = entry.updatedAt; entry.load.IsHealthy {
 				edge.healthyAt = now
+				if edge.zone != r.self.zone && entry.updatedAt.After(contactAt) {
+					contactAt = entry.updatedAt
+				}
 			}
+			edge.admission.observeReport(entry.load)
 			if now.Sub(edge.healthyAt) < failoverTime {
 				r.setLoad(edge, edge.applyRefusal(entry.load, now))
 			} else {
@@ -202,6 +212,8 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 		r.unhealthyAt = now
 	}
 	r.hasOldReports = slices.ContainsFunc(r.edges[1:], func(edge *edgeState) bool { return edge.updatedAt.Before(r.unhealthyAt) })
+	r.updatedAt = now
+	r.partition.update(contactAt, r.self.zone.joinRoom, now)
 	r.expireHolds(now)
 	if hasChangedHealth {
 		r.selectBackups()

@@ -59,18 +59,19 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 		token = signToken(claims, authenticated.subject, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
-	if verdict == admission.Defer || verdict == admission.DeferLonger {
+	if verdict == admission.Defer || verdict == admission.DeferLonger || verdict == admission.Repeat {
 		h.router.RecordDeferredJoin(now)
 		if redirect := h.redirectDeferredJoin(request, streamName, now); redirect != nil {
 			return respond(redirect)
 		}
-		if verdict == admission.DeferLonger {
-			waitTime := now.Sub(request.ReceivedAt)
-			return transport.Result{Deadline: now.Add(min(max(admission.LongDeferral, waitTime), admission.MaxJoinDelay-waitTime))}
-		}
-		return transport.Result{Wait: h.ticked.Changed(), Deadline: request.ReceivedAt.Add(admission.MaxJoinDelay)}
 	}
-	if verdict == admission.Repeat {
+	switch verdict {
+	case admission.DeferLonger:
+		waitTime := now.Sub(request.ReceivedAt)
+		return transport.Result{Deadline: now.Add(min(max(admission.LongDeferral, waitTime), admission.MaxJoinDelay-waitTime))}
+	case admission.Defer:
+		return transport.Result{Wait: h.ticked.Changed(), Deadline: request.ReceivedAt.Add(admission.MaxJoinDelay)}
+	case admission.Repeat:
 		if redirect := newRepeatRedirect(request); redirect != nil {
 			return respond(redirect)
 		}

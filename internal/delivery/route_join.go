@@ -113,9 +113,9 @@ func (h *Handler) routeJoin(request *transport.Request, stream string, via routi
 	return h.confirmRedirect(request, newJoinRedirect(request, stream, route.Hop), *route.Hop, routing.JoinSlot, now)
 }
 
-// redirectDeferredJoin returns a redirect for a routed join that waits at an edge that is probably full, or nil.
+// redirectDeferredJoin returns a redirect for a routed join that waits at an edge that is starved or probably full, or nil.
 func (h *Handler) redirectDeferredJoin(request *transport.Request, stream string, now time.Time) *transport.Response {
-	if via := readVia(request); via != nil && h.hasOverflow() && h.refreshLoad(now).JoinRoom <= 1 {
+	if via := readVia(request); via != nil && h.hasOverflow() && (h.refreshLoad(now).JoinRoom <= 1 || h.router.IsStarved(now)) {
 		if route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt)); route.Hop != nil && !route.Hop.Via.IsFinal() {
 			return newJoinRedirect(request, stream, route.Hop)
 		}

@@ -4,13 +4,15 @@ import "time"
 
 // An edge's reports travel on established connections, so it may report room while it completes no handshake or defers every join.
 // Room that does not fall after a redirect is no proof, because a client need not follow one and other viewers leave.
-// The router therefore asks for an admission check, and after a failure uses the edge only if no other has room.
+// The router therefore asks for an admission check, and after repeated failures uses the edge only if no other has room.
 
 const (
 	// admissionTimeout is the time after a redirect by which its target's reports show the admission.
 	admissionTimeout = 2 * reportDelay
-	// maxCheckBackoffShift limits the doubling of silentEdgeDelay between the checks of an unresponsive edge.
-	maxCheckBackoffShift = 2
+	// minFailureCount consecutive checks must fail, because a lost packet or a short pause fails one.
+	minFailureCount = 2
+	// maxCheckBackoffShift limits the doubling of the interval between failed checks, which starts at reportDelay.
+	maxCheckBackoffShift = 4
 )
 
 // admissionState is the evidence that an edge admits nobody. A report with less JoinRoom, or without health, resets it.
@@ -36,7 +38,7 @@ func (s *admissionState) recordRedirect(now time.Time) {
 	}
 }
 
-func (e *edgeState) isUnresponsive() bool { return e.admission.failureCount > 0 }
+func (e *edgeState) isUnresponsive() bool { return e.admission.failureCount >= minFailureCount }
 
 // sumUnresponsiveRoom returns the part of joinRoom that unresponsive edges report.
 func (z *zoneState) sumUnresponsiveRoom() (room int) {
@@ -69,7 +71,7 @@ func (r *Router) StartAdmissionCheck(now time.Time) (Edge, bool) {
 		return Edge{}, false
 	}
 	r.checkStartedAt = now
-	target.admission.nextCheckAt = now.Add(silentEdgeDelay << min(target.admission.failureCount, maxCheckBackoffShift))
+	target.admission.nextCheckAt = now.Add(reportDelay << min(target.admission.failureCount, maxCheckBackoffShift))
 	return target.Edge, true
 }
 

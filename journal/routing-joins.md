@@ -66,7 +66,17 @@ one got 1,230 requests a second.
 At full size such an edge still got 1,107 requests a second, so at most 500 routers may call one edge in a second: 874. Seven joins then left their zone after their 3 s,
 for another that was as full. A late join now changes zones only while the network has room to spare.
 
-Not solved: an edge whose viewers never complete a handshake keeps reporting room, and keeps getting first redirects, which no call precedes.
+An edge whose viewers never complete a handshake also kept getting first redirects, which no call precedes. Only the last of these options was built.
+
+| Option | Assessment |
+|---|---|
+| The edge stops reporting room | It does not see connections that never reach it. |
+| Routers exclude an edge whose room does not fall | Clients that ignore redirects would close a healthy edge, and so would viewers who leave as fast as others join. |
+| A call before every redirect | One more round trip, and usually one more handshake, per join. |
+| Room that has not fallen 2 s after a redirect starts a call on a new connection, at most one a second per router. After two failures the edge ranks below all zones | **Chosen.** A false result refuses nobody. An edge that has deferred every join for 2 s fails the call, holds no join slot and redirects its routed joins. |
+
+Each router finds out alone, about 3.6 s after its first redirect, so the joins of that time still reach the edge. Unit tests cover this, one with a TLS server
+whose handshakes block. It was not measured on a cluster.
 
 ## Planted faults
 

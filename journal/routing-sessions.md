@@ -71,8 +71,16 @@ SIGSTOP hid a fault. Behind a link that drops every packet, a zone keeps running
 show no deficit. After the link returned it admitted 117 waiting clients, and in another run 50 of its own 400 viewers could not return. An edge that was unhealthy now
 waits for new reports, as one that has started does. The next run admitted none, but that was luck.
 
-**Not solved:** most later runs admitted 30 to 187, and some viewers then stayed in other zones, without a stall or a refusal. In a cut of 5 s the
-regional becomes isolated but its edges stay healthy, so they never wait. They need a signal of their own that the other zones' reports are old.
+Most later runs admitted 30 to 187, and some viewers then stayed in other zones, without a stall or a refusal. In a cut of 5 s the
+regional becomes isolated but its edges stay healthy, so they never wait.
+
+| Option | Assessment |
+|---|---|
+| Joins wait while the other zones' reports are old | Not built. An edge cannot distinguish a partition from the loss of both origins, when joins must continue. |
+| The same, with a timeout from the last report | Not built. A longer partition outlasts it. |
+| After 2 s without a report from another zone, the room that the zone gains counts as a deficit of the others. That ends 2.5 s after reports resume, or 10 s after it first blocks a join | **Chosen.** Returns are not delayed, and joins continue while the network had room. No waiting client was admitted in three runs of two cuts, and every viewer was back within 6 s. |
+
+A partition that leaves two zones in contact with each other is not detected. Joins or `/healthz` checks from inside a partition start the 10 s early.
 
 A check of another edge that began during the cut was still "down" when the link returned, and steered viewers of healthy zones. A check that no player asks for now ends after 1.2 s.
 

@@ -56,7 +56,7 @@ A 3-core machine with one regional was no faster than an 8-core machine with thr
 
 That test had all 974 nodes at a fiftieth of the bitrate, and sent the popular zone's 90 edges on 23 machines their full 8,000 joins a second. None of 160,000 was refused, and no viewer
 of that zone stalled. The other 810 edges, 45 to a machine, had 136 stalls of up to 348 ms when the overflow reached them. Joins for the zone's last room
-waited up to 5.3 s, which put the startup p99 at 2.1 s. **Open:** an edge that reports room but admits nobody keeps drawing its zone's joins.
+waited up to 5.3 s, which put the startup p99 at 2.1 s. Joins now [avoid an edge that admits nobody](routing-joins.md#edges-that-cannot-use-their-room), which was not tested at this size.
 
 ## What calibration gained
 

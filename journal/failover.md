@@ -67,6 +67,28 @@ The health check cannot be per stream, and a load balancer needs it to leave an 
 
 With backfill limited per stream, 50 cold streams run 200 backfill fetches at once, and no longer yield to another stream's live edge.
 
+## Announcements on a slow link
+
+The endurance test limited all of an edge's parent links to 20 kB/s, and its viewers of whole segments stalled for 2.4 s. An edge that is cut off is
+isolated 2 s after its last byte. This one still received bytes, and measured its lag against announcements that were queued behind the same media. With parts,
+it holds almost everything that they list, however far behind it is. The fallback's watch is current only until the edge fails over to it.
+
+Each watch message and heartbeat now has the sender's monotonic time, about 15 bytes. The receiver takes the fastest message as zero delay, so no clocks need agree.
+A stream is isolated when no healthy watch is newer than two target durations, and a segment's lag includes the time for which its announcement was queued.
+Heartbeats keep the watches current during an encoder outage or a slow upload, and the overload margin applies as before. A part's ingest time
+was rejected as the measure, without a trial: a slow upload raises it on every edge alike.
+
+Each row is one run of 24 cases: 1 to 3 regionals, 2 to 90 kB/s for 8 s, 20 viewers of whole segments, one stream with parts and one without.
+
+| Model | Cases with a stall above 1 s | Longest stall | Worst delay | Cases with repeated stalls | 2 regionals at 20 kB/s |
+|---|---|---|---|---|---|
+| Lag from the arrival of an announcement | 15 | 5.77 s | 6.54 s, and undelivered segments | 7 | 2.39 s stall |
+| That, or stale announcements | 0 | 0.91 s | 3.26 s | 1 | 0.07 s stall |
+| **Lag from the sending of an announcement, or stale announcements** | 0 | 0.53 s | 2.70 s | 0 | no stall |
+
+The lag threshold is still 2.5 target durations, while a player has 2 to 3 in its buffer. A link just below the stream's rate can keep an edge between 2 and 2.5 for
+several segments, which may explain the repeated stalls of the second row.
+
 ## Failback to a slow parent
 
 A parent behind a slow link looks healthy on its watch, since announcements are small. Failback would hit the same

@@ -3,6 +3,8 @@ package failover
 import (
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
 )
 
 const (
@@ -28,6 +30,8 @@ type stream struct {
 // streamLag is the worst state among one stream's renditions.
 type streamLag struct {
 	renditionCount int
+	// recordDuration is the longest of the renditions that have not ended, or 0 if all have.
+	recordDuration time.Duration
 	// byteRate is the sum over the renditions that advance or have a due record.
 	byteRate  int64
 	isLoading bool
@@ -50,12 +54,16 @@ func (p *Policy) addLag(state *progress) {
 	duration := max(head.TargetDuration, state.recordDuration, time.Second)
 	isHeld, isRecent := head.NextMSN > 0, p.clock-state.advancedAt <= duration*3/2+p.overloadMargin
 	lag.renditionCount++
+	if !head.Ended {
+		lag.recordDuration = max(lag.recordDuration, duration)
+	}
 	if state.dueAge >= 0 || isRecent && !head.Ended {
 		lag.byteRate += state.byteRate
 	}
 	lag.isLoading = lag.isLoading || head.IsLoading
 	lag.isLate = lag.isLate || state.dueAge > duration
-	lag.isBehind = lag.isBehind || isHeld && state.announcedEnd > head.NextMSN && state.heldAge > duration*5/2+p.overloadMargin
+	availableAge := state.availableTimeline.update(newPosition(head.NextMSN, 0), newPosition(state.announcedEnd, 0), p.availableAt) + p.clock - p.availableAt
+	lag.isBehind = lag.isBehind || isHeld && state.announcedEnd > head.NextMSN && max(state.heldAge, availableAge) > duration*5/2+p.overloadMargin
 	lacksSeveralSegments := isHeld && state.announcedEnd > head.NextMSN+1
 	hasUnreadyParent := p.current != nil && !p.current.isReady
 	awaitsUnreadyParent := hasUnreadyParent && state.highestEnd > head.NextMSN && !isRecent
@@ -80,7 +88,8 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.
 		remainsIsolated := state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
-		state.isIsolated = p.isDisconnected || state.lag.isBehind || remainsIsolated
+		isStale := hasHealthyParent && state.lag.recordDuration > 0 && !p.hasRecentAnnouncement(state)
+		state.isIsolated = p.isDisconnected || state.lag.isBehind || isStale || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
 		hasSlowLink = hasSlowLink || state.hasSlowLink
 		if state.isIsolated {
@@ -92,6 +101,34 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	}
 	decision.Disconnected = p.isDisconnected
 	decision.Isolated = p.isDisconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !p.hasTimelyStream()
+}
+
+// hasRecentAnnouncement reports whether a healthy watch is recent enough to show the lag of state. On a slow link, announcements
+// are queued behind media, so a node can hold everything that they list and still be behind. The maximum age is two of the
+// three records in a player's buffer, and one to end an isolation.
+func (p *Policy) hasRecentAnnouncement(state *stream) bool {
+	maxAge := 2 * state.lag.recordDuration
+	if state.isIsolated {
+		maxAge = state.lag.recordDuration
+	}
+	return p.clock-p.announcedAt <= maxAge+p.overloadMargin
+}
+
+// updateAnnouncementTimes sets announcedAt and availableAt.
+func (p *Policy) updateAnnouncementTimes() {
+	var ages []time.Duration
+	for _, watched := range p.watched {
+		if watched.isHealthy {
+			ages = append(ages, watched.observation.AnnouncementAge)
+		}
+	}
+	announcedAt := p.clock
+	// After a pause of this node, old messages do not indicate a slow link.
+	if len(ages) > 0 && p.clock >= p.resumeUntil {
+		announcedAt = max(p.announcedAt, p.clock-slices.Min(ages))
+	}
+	// A gap above HeartbeatInterval means that messages are still queued, and the first of them may list the record.
+	p.announcedAt, p.availableAt = announcedAt, min(announcedAt, p.announcedAt+peer.HeartbeatInterval)
 }
 
 func (p *Policy) hasTimelyStream() bool {

@@ -100,3 +100,59 @@ func TestRunningReconnectDefersIsolationForABoundedTime(t *testing.T) {
 		t.Fatalf("decision %+v, expected Disconnected", h.decision)
 	}
 }
+
+// delayAnnouncements lets bytes, but no further watch message, arrive from the named parents.
+func (h *harness) delayAnnouncements(names ...string) {
+	sentAt := h.now
+	h.editInput = func(input Input) {
+		for _, name := range names {
+			if observation, isWatched := input.Watches[name]; isWatched {
+				observation.AnnouncementAge = h.now.Sub(sentAt)
+				input.Watches[name] = observation
+			}
+		}
+	}
+}
+
+func TestNodeIsIsolatedWhileAllAnnouncementsAreStale(t *testing.T) {
+	h := startHarness(t)
+	h.delayAnnouncements("a", "b", "c", "d")
+	h.run(2 * time.Second)
+	h.expectIsolation(false, nil)
+	h.run(UpdateInterval)
+	h.expectIsolation(true, map[string]bool{testKey.Stream: true})
+	h.editInput = nil
+	h.run(UpdateInterval)
+	h.expectIsolation(false, nil)
+}
+
+func TestOneCurrentWatchPreventsIsolation(t *testing.T) {
+	h := startHarness(t)
+	h.delayAnnouncements("a", "c", "d")
+	h.run(time.Minute)
+	h.expectIsolation(false, nil)
+}
+
+func TestStaleAnnouncementsOfOverloadedParentsCauseNoIsolation(t *testing.T) {
+	h := startHarness(t)
+	for _, parent := range h.parents {
+		parent.schedulingDelay = 600 * time.Millisecond
+	}
+	h.delayAnnouncements("a", "b", "c", "d")
+	h.run(5 * time.Second)
+	h.expectIsolation(false, nil)
+	h.expectSwitches()
+}
+
+func TestLagIncludesTheQueueingDelayOfTheAnnouncement(t *testing.T) {
+	const queueingDelay = 1500 * time.Millisecond
+	h := startHarness(t)
+	h.delayAnnouncements("a", "b", "c", "d")
+	h.run(peer.HeartbeatInterval + queueingDelay)
+	h.editInput = nil
+	h.announce(11)
+	h.run(behindTimeout - queueingDelay)
+	h.expectIsolation(false, nil)
+	h.run(UpdateInterval)
+	h.expectIsolation(true, map[string]bool{testKey.Stream: true})
+}

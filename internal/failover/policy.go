@@ -21,6 +21,10 @@ type Policy struct {
 	resumeUntil time.Duration
 	switchedAt  time.Duration
 	contactAt   time.Duration // when a watched node was last heard
+	// announcedAt is when the newest message on a healthy watch was sent. Without a healthy watch it equals clock.
+	announcedAt time.Duration
+	// availableAt is the estimated time since which a parent has held a record that this Update first sees announced.
+	availableAt time.Duration
 	// deliveredDueAt is the latest time at which a record became due that has since arrived.
 	deliveredDueAt time.Duration
 
@@ -75,6 +79,7 @@ func (p *Policy) ReportCorruption(name string) {
 func (p *Policy) Update(now time.Time, input Input) Decision {
 	step := p.advanceClock(now, input.Lateness)
 	p.observeWatches(input.Watches)
+	p.updateAnnouncementTimes()
 	decision := Decision{OverloadMargin: p.overloadMargin, NextUpdate: peer.HeartbeatInterval}
 	p.measureProgress(input.Heads, step, &decision)
 	if next, reason := p.chooseParent(); next != nil {

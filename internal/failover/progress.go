@@ -24,6 +24,8 @@ type progress struct {
 	highestEndAt             time.Duration
 
 	knownTimeline, heldTimeline timeline
+	// availableTimeline has the Policy.availableAt of each whole record.
+	availableTimeline timeline
 	// dueAge and heldAge are the times since a watched node first heard of the record and first held it, or -1.
 	dueAge, heldAge time.Duration
 	dueAt           time.Duration

@@ -93,6 +93,8 @@ type Observation struct {
 	ByteCount               uint64
 	IdleTime, RoundTripTime time.Duration
 	Announcement            peer.Announcement
+	// AnnouncementAge is the time since the node sent the newest watch message that has arrived.
+	AnnouncementAge time.Duration
 }
 
 // Input is what the node knows at one instant.

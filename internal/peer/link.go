@@ -46,6 +46,9 @@ type LinkState struct {
 	IdleTime  time.Duration
 	// RoundTripTime is the shortest time in which the node has answered on Conn.
 	RoundTripTime time.Duration
+	// AnnouncementAge is the time since the node sent the newest message or heartbeat that has arrived on Conn.
+	// It is 0 until a timestamp has arrived.
+	AnnouncementAge time.Duration
 }
 
 func (s *LinkState) apply(message watchMessage) {
@@ -63,6 +66,7 @@ func (s *LinkState) apply(message watchMessage) {
 type Link struct {
 	options   LinkOptions
 	state     atomic.Pointer[LinkState]
+	sentAt    atomic.Pointer[time.Time] // the newest timestamp of the present connection, in local time
 	reportDue chan struct{}
 	cancel    context.CancelFunc
 }
@@ -82,6 +86,9 @@ func (l *Link) State() LinkState {
 	if state.Conn != nil {
 		state.ByteCount, state.RoundTripTime = state.Conn.byteCount.Load(), time.Duration(state.Conn.roundTripTime.Load())
 		state.IdleTime = time.Since(state.Conn.dialedAt) - time.Duration(state.Conn.readAt.Load())
+		if sentAt := l.sentAt.Load(); sentAt != nil {
+			state.AnnouncementAge = time.Since(*sentAt)
+		}
 	}
 	return state
 }
@@ -137,10 +144,15 @@ func (l *Link) watch(ctx context.Context) error {
 	}
 	writer.mayCompress.Store(response.Header.Get("Accept-Encoding") == reportEncoding)
 	state := LinkState{Conn: conn}
-	err = readLines(response.Body, func(message watchMessage) {
+	var clock senderClock
+	l.sentAt.Store(nil)
+	err = readLines(response.Body, func(message watchLine) {
+		if message.SentAtMilliseconds != nil {
+			l.sentAt.Store(new(clock.convertTimestamp(time.Duration(*message.SentAtMilliseconds)*time.Millisecond, time.Now())))
+		}
 		// Topics come first, so that a node knows the revocations before it serves.
 		message.Topics.notify(l.options.OnPublished)
-		state.apply(message)
+		state.apply(message.watchMessage)
 		if message.Announcement != nil || message.Update != nil {
 			l.publish(state)
 		}

@@ -58,6 +58,7 @@ type Report struct {
 }
 
 // watchMessage is one line down a watch. It carries the parts that changed. A heartbeat is an empty line.
+// A timestamp precedes each of them: see watchLine.
 type watchMessage struct {
 	Announcement *Announcement `json:"announcement,omitempty"`
 	// Update replaces the announcement, except that its Streams are the result of Catalog.diff.

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -110,6 +111,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Accept-Encoding", reportEncoding)
 	controller := http.NewResponseController(w)
 	var sent *feed
+	startedAt := time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -118,7 +120,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		}
 		changed = s.feedChanged.Changed()
 		current := s.feed.Load()
-		count, err := w.Write(current.getLines(sent))
+		count, err := fmt.Fprintf(w, "%s%s", formatTimestamp(time.Since(startedAt)), current.getLines(sent))
 		sent = current
 		if err != nil || controller.Flush() != nil {
 			return

@@ -44,7 +44,7 @@ func (u *Upstream) observeLinks() map[string]failover.Observation {
 		observations[name] = failover.Observation{
 			Connected: open.state.Conn != nil, Broken: open.state.Err != nil, Reconnecting: open.state.IsReconnecting,
 			ByteCount: open.state.ByteCount, IdleTime: open.state.IdleTime, RoundTripTime: open.state.RoundTripTime,
-			Announcement: open.state.Announcement,
+			Announcement: open.state.Announcement, AnnouncementAge: open.state.AnnouncementAge,
 		}
 	}
 	return observations

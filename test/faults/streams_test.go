@@ -40,27 +40,28 @@ func TestUnfetchableStreamDoesNotAffectAnother(t *testing.T) {
 	})
 	testCluster := cluster.Create(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Edges: 1}})
 	edge := startEdgeBelowMocks(t, testCluster, mux)
-	waitForStatus := func(url string, expected int) {
-		t.Helper()
-		testutil.WaitUntil(t, 30*time.Second, func() error {
-			response, err := client.SendRequest(http.MethodGet, url, nil)
-			if err != nil {
-				return err
-			}
-			if response.StatusCode != expected {
-				return fmt.Errorf("%s: status %d, expected %d", url, response.StatusCode, expected)
-			}
-			return nil
-		})
-	}
-	waitForStatus(edge.GetJoinURL(streamName), http.StatusOK)
-	waitForStatus(edge.GetJoinURL(brokenName), http.StatusOK)
+	waitForStatus(t, edge.GetJoinURL(streamName), http.StatusOK)
+	waitForStatus(t, edge.GetJoinURL(brokenName), http.StatusOK)
 
 	isBroken.Store(true)
-	waitForStatus(edge.GetJoinURL(brokenName), http.StatusServiceUnavailable)
+	waitForStatus(t, edge.GetJoinURL(brokenName), http.StatusServiceUnavailable)
 	for _, url := range []string{edge.GetJoinURL(streamName), edge.GetJoinURL(coldName), edge.URL + "/livez"} {
-		waitForStatus(url, http.StatusOK)
+		waitForStatus(t, url, http.StatusOK)
 	}
 	isBroken.Store(false)
-	waitForStatus(edge.GetJoinURL(brokenName), http.StatusOK)
+	waitForStatus(t, edge.GetJoinURL(brokenName), http.StatusOK)
+}
+
+func waitForStatus(t *testing.T, url string, expected int) {
+	t.Helper()
+	testutil.WaitUntil(t, 30*time.Second, func() error {
+		response, err := client.SendRequest(http.MethodGet, url, nil)
+		if err != nil {
+			return err
+		}
+		if response.StatusCode != expected {
+			return fmt.Errorf("%s: status %d, expected %d", url, response.StatusCode, expected)
+		}
+		return nil
+	})
 }

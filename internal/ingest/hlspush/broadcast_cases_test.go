@@ -51,6 +51,17 @@ func TestRareBroadcastsLoseNothing(t *testing.T) {
 			},
 			segmentTime: 2, windowLength: 6, faults: []string{"encoder restart"}, lossRate: 0.03, seed: 6,
 		},
+		"late variant with uneven segments starts a period": {
+			renditions: []renditionSettings{
+				{"a", 0.8, 0, 1}, {"b", 0.8, 2417 * time.Millisecond, 1}, {"c", 0.8, 0, 1}, {"subtitles", 6, 267 * time.Millisecond, 1},
+			},
+			segmentTime: 1, windowLength: 5, hasDates: true, hasSections: true, faults: []string{"publisher restart"}, seed: 3,
+		},
+		"new encoder process reuses the name of a lost upload": {
+			renditions:  []renditionSettings{{"a", 1, 0, 1}, {"b", 1, 0, 1}, {"audio", frame48kHz, 0, 1}, {"subtitles", 6, 0, 1}},
+			faults:      []string{"encoder restart", "publisher restart", "takeover"},
+			segmentTime: 1, windowLength: 9, hasDates: true, hasSections: true, lossRate: 0.03, seed: 28,
+		},
 		"subtitles repeat one upload after an encoder restart": {
 			renditions:  []renditionSettings{{"a", 0.5005, 0, 1}, {"audio", frame44kHz, 0, 1}, {"subtitles", 6, 0, 1}},
 			faults:      []string{"encoder restart", "publisher restart", "encoder restart", "publisher restart"},

@@ -86,7 +86,7 @@ func (t *track) extendTimeline(media *Media, target *period) {
 	}
 	t.history = appendBounded(t.history, sealedSegment{
 		msn: t.head.MSN, discontinuitySequence: sequence, period: target, startsPeriod: startsPeriod, hasParts: media.isPart(),
-		start: media.Start, duration: media.Duration, programDateTime: t.head.ProgramDateTime,
+		start: media.Start, duration: media.Duration, programDateTime: t.head.ProgramDateTime, sourceNumber: media.SourceNumber,
 	}, historyLength)
 }
 

@@ -160,6 +160,9 @@ func extrapolateMSN(history []sealedSegment, media *Media, target *period, media
 	if nearest == nil {
 		return 0, false
 	}
+	if count, isPlausible := nearest.countByNumber(media, medianDuration); isPlausible {
+		return uint64(max(0, int64(nearest.msn)+count)), true
+	}
 	earlierDuration := nearest.duration
 	if media.isPart() || nearest.hasParts {
 		earlierDuration = medianDuration // Neither segment need be complete.
@@ -169,14 +172,27 @@ func extrapolateMSN(history []sealedSegment, media *Media, target *period, media
 	return uint64(max(0, int64(nearest.msn)+countSegments(media.Start-nearest.start, earlierDuration))), true
 }
 
-// computePaddingDuration returns the duration of each gap between the head of t and media, which gets msn. It is
-// that of the head, unless the head is longer than the median and the gaps would pass the date of media.
-func (t *track) computePaddingDuration(media *Media, msn uint64) time.Duration {
-	if media.isPart() {
-		return t.head.Duration // The median may be that of an incomplete segment.
+// countByNumber returns the distance from s to media by the encoder's numbers, and whether their media times confirm
+// it: the mean duration in between must lie within the known ones. With uneven durations, the times alone are ambiguous.
+func (s *sealedSegment) countByNumber(media *Media, medianDuration time.Duration) (count int64, isPlausible bool) {
+	if s.sourceNumber == nil || media.SourceNumber == nil || *s.sourceNumber == *media.SourceNumber || s.hasParts || media.isPart() {
+		return 0, false
 	}
+	count = int64(*media.SourceNumber - *s.sourceNumber)
+	mean := (media.Start - s.start) / time.Duration(count)
+	shortest, longest := min(s.duration, media.Duration, medianDuration), max(s.duration, media.Duration, medianDuration)
+	return count, shortest-durationTolerance <= mean && mean <= longest+durationTolerance
+}
+
+// computePaddingDuration returns the duration of each gap between the head of t and media, which gets msn. It is
+// that of the head, unless the last gap would then start after the date of media.
+func (t *track) computePaddingDuration(media *Media, msn uint64) time.Duration {
 	interval := media.Run.dateOrigin.Add(media.Start).Sub(getEndDate(t.head))
-	return min(t.head.Duration, max(interval/time.Duration(msn-t.head.MSN-1), t.getMedianDuration(), minSegmentDuration))
+	gapCount := time.Duration(msn - t.head.MSN - 1)
+	if lastGapStart := (gapCount - 1) * t.head.Duration; interval <= 0 || lastGapStart < interval+maxRoundingError {
+		return t.head.Duration
+	}
+	return max(interval/gapCount, minSegmentDuration)
 }
 
 // sealPadding seals a gap of duration after the head of owner, or like the segment of history with that MSN if there is one.

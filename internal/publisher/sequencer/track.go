@@ -122,6 +122,7 @@ type sealedSegment struct {
 	startsPeriod, hasParts     bool
 	start, duration            time.Duration
 	programDateTime            time.Time
+	sourceNumber               *uint64
 }
 
 // isOpen reports whether t has a playlist that has not ended.

@@ -97,7 +97,7 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
 		return 0, false // An encoder process of which this publisher saw no listing sent it.
 	}
-	if a.isFromLaterRun(current, pending, body) {
+	if isFromLaterRun(current, pending, body) {
 		return 0, false
 	}
 	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
@@ -124,11 +124,11 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 
 // isFromLaterRun reports whether pending was listed before another source restarted, and body began a whole segment
 // duration after that. The new process has then reused the name of a segment that the old one did not deliver.
-func (a *Adapter) isFromLaterRun(current *history, pending *entry, body *file) bool {
-	if current.run == nil || !current.run.hasSuccessor {
+func isFromLaterRun(current *history, pending *entry, body *file) bool {
+	if current.run == nil || current.run.successor == nil {
 		return false
 	}
-	restartedAt := a.newestRun.startedAt
+	restartedAt := current.run.successor.startedAt
 	return pending.listedAt.Before(restartedAt) && body.startedAt.Sub(restartedAt) > pending.duration
 }
 

@@ -35,6 +35,8 @@ type comparison struct {
 	reuploadCount int
 	// hasChangedBody: such a body differs from the paired one.
 	hasChangedBody bool
+	// hasLaterRunBody: such a body satisfies isFromLaterRun.
+	hasLaterRunBody bool
 }
 
 func compareListing(current *history, received *listing, files *fileStore) comparison {
@@ -47,7 +49,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 		hasShrunk:       len(received.entries) < current.listedCount,
 		isDistant:       received.getFirstNumber() > lastNumber+maxListedCount,
 		resumesAfterEnd: current.isEnded && !received.isEnded,
-		followsRestart:  current.run.hasSuccessor,
+		followsRestart:  current.run.successor != nil,
 	}
 	for _, listed := range received.entries {
 		body, knownEntry := files.files[files.resolvePath(listed.paths)], current.findEntry(listed.number)
@@ -83,6 +85,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 				result.reuploadCount++
 			}
 			result.hasChangedBody = result.hasChangedBody || isChanged
+			result.hasLaterRunBody = result.hasLaterRunBody || !knownEntry.isPaired && isFromLaterRun(current, knownEntry, body)
 		}
 	}
 	return result
@@ -107,7 +110,7 @@ func (c comparison) isRestart() bool {
 	switch {
 	case c.isUnrelated():
 		return c.hasBody
-	case c.hasConflictingBody:
+	case c.hasConflictingBody, c.hasLaterRunBody && !c.advances:
 		return true
 	case c.hasChangedBody:
 		return c.regresses || c.followsRestart || c.reuploadCount == c.matchCount

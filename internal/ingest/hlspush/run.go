@@ -13,9 +13,11 @@ const discoveryDelay = 500 * time.Millisecond
 
 // run is one encoder process. The first source that restarts starts the next run, and the others join it.
 type run struct {
-	output                 *sequencer.Run
-	startedAt              time.Time
-	hasMedia, hasSuccessor bool
+	output    *sequencer.Run
+	startedAt time.Time
+	hasMedia  bool
+	// successor is the next run, or nil.
+	successor *run
 	// isReplaced is true once a source under another path has taken the name of one of its renditions.
 	isReplaced bool
 	// restartTime is the media time at which the source that started the next run left this one.
@@ -47,11 +49,11 @@ func (a *Adapter) assignRun(started *history) {
 
 // startRun starts a run with first and with the histories that began at about the same time.
 func (a *Adapter) startRun(first *history, isResumed bool) {
+	first.run = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
 	if a.newestRun != nil {
-		a.newestRun.hasSuccessor = true
+		a.newestRun.successor = first.run
 	}
-	a.newestRun = &run{output: a.output.StartRun(isResumed, first.startedAt), startedAt: first.startedAt}
-	first.run = a.newestRun
+	a.newestRun = first.run
 	for _, owner := range a.sources {
 		other := owner.getHistory()
 		isUnanchored := other != nil && other.run != nil && other.anchor == nil

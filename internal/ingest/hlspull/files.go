@@ -64,10 +64,14 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 			continue
 		}
 		f.relayResources(ctx, source, *entry, entry.Discontinuity && relayedCount == 0)
+		retryTimeout := retryInterval
+		if index < len(batch)-1 && batch[index+1].URI != "" {
+			retryTimeout = backlogRetryTimeout
+		}
 		fetches.Go(func() {
 			if hlspush.MeasureUnlistedParts(*entry) > 0 || !f.relayParts(ctx, source, entry, relayedCount) && entry.URI != "" {
 				entry.Parts = nil
-				hasFailed[index] = !f.relayFile(ctx, source.getSegmentFile(*entry), retryInterval)
+				hasFailed[index] = !f.relayFile(ctx, source.getSegmentFile(*entry), retryTimeout)
 			}
 		})
 	}

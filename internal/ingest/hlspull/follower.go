@@ -23,6 +23,8 @@ const (
 	// retryInterval follows a failed request, and idlePollInterval a playlist that has stopped changing.
 	retryInterval    = 200 * time.Millisecond
 	idlePollInterval = time.Second
+	// backlogRetryTimeout applies to a segment that is fetched together with its successor, so that retryFailedFiles omits it.
+	backlogRetryTimeout = 4 * retryInterval
 )
 
 // follower relays one media playlist. Other goroutines use only stop and newestURL.

@@ -237,3 +237,20 @@ func TestSegmentWithUnlistedPartsIsFetchedWhole(t *testing.T) {
 	}, func(*http.Request) {})
 	startPull(t, "http://"+host+"/a.m3u8").waitForLog("0.ts=whole")
 }
+
+func TestSegmentOfABacklogSurvivesTwoFailures(t *testing.T) {
+	// A pause of the machine can use up backlogRetryTimeout, so the pull is repeated.
+	testutil.WaitUntil(t, 10*time.Second, func() error {
+		var requestCount atomic.Int64
+		files := map[string]string{"/a.m3u8": mediaHeader + "#EXTINF:1,\n0.ts\n#EXTINF:1,\n1.ts\n", "/0.ts": "first", "/1.ts": "second"}
+		host := startOrigin(t, files, func(request *http.Request) {
+			if request.URL.Path == "/0.ts" && requestCount.Add(1) <= 2 {
+				request.URL.Path = "/absent"
+			}
+		})
+		if log := startPull(t, "http://"+host+"/a.m3u8").waitForLog("a.m3u8="); !strings.Contains(log, "=first") {
+			return fmt.Errorf("expected the first segment in:\n%s", log)
+		}
+		return nil
+	})
+}

@@ -120,5 +120,7 @@ fallback lacks. `ManyCold` with 200 streams, one run each on ten cores that othe
 | With mean speed | 7 | 5,580 | 126 | 3.7 s |
 | With the restart | 3 | 2,410 | 19 | 4.4 s |
 
+On eight idle cores the last version passes: no failover, retry or failed request, a slowest join of 3.1 s and a worst delay of 857 ms.
+
 **`nice` is no isolation.** With Linux's autogroups it orders only the processes of one session. At `nice -15` beside other sessions' jobs, 4 of 14
-`PerTier` cases missed their target, the worst with 1.5 s.
+`PerTier` cases missed their target, the worst with 1.5 s. On eight idle cores, all 26 met it.

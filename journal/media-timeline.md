@@ -74,11 +74,13 @@ addresses, derived subtitle playlists and a report for every unused upload.
 | A variant's segment arrived after the others had passed its time with a discontinuity, and shifted its numbers for good | It is reported as lost. Unequal variants would break every later switch. |
 | An entry of a lost playlist counted with the mean duration, which put subtitles 225 ms off and shortened a gap from 1.6 to 0.9 s | A rendition of any type with the same cuts gives the time, and the gap fills it. |
 | A stopped variant got gaps with the cuts of the audio, one more than its late sibling had segments | It waits as long as that sibling may. |
-| Gaps repeated an unusually long segment and passed the next date by 0.9 s; an overlap was divided by one uneven duration | Gaps shrink to the median; the overlap is counted by the queued durations. |
+| Gaps repeated an unusually long segment and passed the next date by 0.9 s; an overlap was divided by one uneven duration | Gaps shrink to fit (stopping at the median was not enough); the overlap is counted by the queued durations. |
 | A batched rendition missed an encoder restart when an upload was lost, and with it up to 24 s | Once one source has restarted, any new upload under a lower number is enough. |
+| With uneven segments, media time alone gave a late variant the wrong MSN | The encoder's numbers decide if the durations confirm them. |
+| A new process's subtitle segment was paired with the old process's entry, whose upload was lost | An upload a whole segment after another source's restart belongs to the new run. |
 
-**Rare failures remain:** 3 of the first 9,400 random cases after these corrections, all of which failed before them too. None loses media. After a long
-run of gaps a date can be 0.5 to 0.8 s late, and after a publisher restart a late variant can be up to five MSNs off.
+**Rare failures remain:** 1 of 16,000 random cases after these corrections. Four such cases are known, and all failed before them too. None loses media.
+In two, a late variant is five MSNs off. In the others a date is off: by 0.5 s after ten gaps, and by 2 s in subtitles.
 
 The promise check found two more defects. The first batch of subtitles after a restart waited 3 s for proof that the run already had, and
 segments that a writer had accepted just before it lost the stream were not reported.

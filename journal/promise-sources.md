@@ -21,7 +21,7 @@ for a viewer's own rendition. Its long load had fallen from 200 viewers at the f
 On one core the planted-bug test failed three of three times: 13 streams of six renditions starved it. Each proxy bug now has one rendition, and the two
 fault tests run in turn. The default mode also counts 0.5 s in which the checker is not scheduled as an outage. That is a new exemption; the long mode has none.
 
-The default tests then passed three of three times on two cores beside two busy loops. On one core they passed two of four times. One failure was `switch-held`
+The default tests then passed five of five times on two cores beside two busy loops. On one core they passed two of four times. One failure was `switch-held`
 (below) with a delay 0.13 s over the limit. The other machine was too slow for the load: its overload left viewers 22 s behind.
 
 ## Findings
@@ -77,3 +77,24 @@ and both directions; both for a publisher; a zone cut off, once under overload; 
 
 All three violated `both-ends-agree`: 4 to 7 s after a partition healed, parents counted up to six bodies more than their children. That fits requests that TCP
 retransmitted on connections that the child had given up, which [guarantees](../docs/guarantees.md) allows. It was not traced to the packet.
+
+### Thirty runs on `7dbee6c`
+
+Seeds 9000 to 9029 had 12 episodes and 200 viewers at the full bitrates, each on its own 6-core machine. No finished run violated a rule of P1, P2 or P4 to P7.
+The worst delay of a blocking viewer during a fault that P5 covers was 3.46 s. No rule was changed afterwards.
+
+| Result | Seeds |
+|---|---|
+| Passed (17) | 9001, 9002, 9005, 9008 to 9014, 9017, 9020, 9022, 9024, 9026, 9027, 9029 |
+| Missed only a target (9) | `edge-hang-delay`, 3.16 to 3.46 s: 9004, 9015, 9018, 9028. `parent-fault-delay` behind the CDN: 9018. `no-spurious-failover`: 9019, 9023. `returns-to-zone`: 9007, 9016. `join-stays-in-zone`: 9003 |
+| Violated a rule (3) | 9000, 9006, 9021 |
+| Unknown (1) | 9025, stopped after 9.5 minutes |
+
+| Seed | Rule | Observation |
+|---|---|---|
+| 9000 | P3 `true-duration`, `true-part` and `part-never-withdrawn`, once each | One SRT connection sent nothing for 1 s. The publisher filled the hole with a segment of 0.503 s that holds one audio frame. The rules model only fillers without a sample |
+| 9006 | P3 `hint-is-listed`, twice | 40 ms after its partition healed, an origin hinted a part that no playlist listed. Not traced |
+| 9021 | `published-or-reported`, once | An SRT encoder was killed in the second after a keyframe interval's last frame. The frame may have been within SRT's latency. Not traced |
+
+On real machines, the first run's workload kept P1 to P5, with a worst delay of 2.80 s. It violated P6: 2 s into the split network, which exceeds the reserve, seven requests
+of watching viewers got `reserve-full`. `both-ends-agree` was off by eight bodies after that split. It missed four targets; 49 of 152 joins did not stay in a zone with room.

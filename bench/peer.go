@@ -18,6 +18,8 @@ import (
 
 	"github.com/segrelay/segrelay/internal/loadgen/memoryorigin"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
@@ -69,6 +71,7 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 	}
 	handler := memoryorigin.New(t.SegmentDuration)
 	handler.PartsPerSegment = t.buildEncoderOptions().CountPartsPerSegment()
+	handler.PartHoldBack = computePartHoldBack(t.SegmentDuration, handler.PartsPerSegment)
 	origin := &http.Server{Handler: handler}
 	go origin.Serve(listener)
 	d.addCleanup(func() { origin.Close() })
@@ -82,6 +85,16 @@ func (p peer) deploy(ctx context.Context, w *workspace, t trial, layout coreLayo
 		}
 	}
 	return p.startEdge(ctx, w, t, layout, d, port)
+}
+
+// computePartHoldBack returns segrelay's PART-HOLD-BACK for segments of partCount parts, so that a peer's viewers have the same buffer.
+func computePartHoldBack(segmentDuration time.Duration, partCount int) time.Duration {
+	var listed segment.Segment
+	for index := range partCount {
+		listed.PartTarget = segmentDuration / time.Duration(partCount)
+		listed.Parts = append(listed.Parts, segment.PartEntry{Duration: listed.PartTarget, IsIndependent: index == 0})
+	}
+	return playlist.ComputePartHoldBack([]*segment.Segment{&listed}, nil, true)
 }
 
 // startEdge starts the instance that viewers use on the port after port, which is that of its input.

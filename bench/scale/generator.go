@@ -38,7 +38,7 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	departures, arrivals := make(chan handoff, handoffQueueLength), make(chan []byte, handoffQueueLength)
 	options := viewer.Options{
 		Viewers: generator.ViewerCount, FirstIndex: generator.FirstViewer, JoinRate: p.JoinRate * float64(generator.ViewerCount) / float64(p.Viewers),
-		TLS: &tls.Config{RootCAs: x509.NewCertPool()}, HTTP2: true, ClockOffset: c.ClockOffset, SeparateDisplaced: true, ObeyPartHoldBack: true,
+		TLS: &tls.Config{RootCAs: x509.NewCertPool()}, HTTP2: true, ClockOffset: c.ClockOffset, SeparateDisplaced: true,
 		Handoff: &viewer.Handoff{
 			IsLocal:  func(address string) bool { return address == generator.Address },
 			Send:     func(address string, state []byte) { departures <- handoff{generatorID{address, generator.Kind}, state} },

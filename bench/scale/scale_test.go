@@ -172,6 +172,8 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		{"hang, segments: no stall", func() { getSecond(segments, phaseHang).StallDuration.Record(1, 1) }},
 		{"hang, displaced segments: one stall", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(1100*time.Millisecond, 1) }},
 		{"hang, displaced segments: one stall", func() { getSecond(displacedSegments, phaseHang).RepeatedStalls++ }},
+		{"hang, displaced parts: one stall", func() { getSecond(displacedParts, phaseHang).StallDuration.Record(1100*time.Millisecond, 1) }},
+		{"crash, displaced parts: no stall", func() { getSecond(displacedParts, phaseCrash).StallDuration.Record(1, 1) }},
 		{"zone, displaced segments: no stall", func() { getSecond(displacedSegments, phaseZone).StallDuration.Record(1, 1) }},
 		{"no node with more fetches", func() { result.Nodes[0].Totals[fetchesMetric]++ }},
 		{"no more bodies sent", func() { result.Nodes[0].Totals[sentMetric] += 50 }},

@@ -108,7 +108,6 @@ func (m *mergedRun) checkPeak() []checkedTarget {
 	}
 }
 
-// checkFault has no target for the stalls of a failed edge's viewers of parts, whose buffer is shorter than a failover.
 func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
 	name, victimCount := m.plan.Phases[phaseIndex].Name, len(m.faults[phaseIndex].Victims)
 	expectedCount := m.countExpectedVictims(phaseIndex)
@@ -121,12 +120,12 @@ func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
 		} else if name != phaseEncoder {
 			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxFaultDelay))
 		}
-		if isOnHungEdge && group.kind == kindSegments {
+		if isOnHungEdge {
 			targets = append(targets, checkedTarget{
 				fmt.Sprintf("%sone stall each at most, of %v", prefix, maxHungEdgeStall), fmt.Sprintf("%s, %d repeated", formatStalls(measured.StallDuration), measured.RepeatedStalls),
 				measured.RepeatedStalls == 0 && measured.StallDuration.Max() <= maxHungEdgeStall,
 			})
-		} else if group.kind == kindSegments || !group.isDisplaced {
+		} else {
 			targets = append(targets, checkNoStall(prefix, measured.StallDuration))
 		}
 	}

@@ -89,7 +89,6 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	}
 	if c.parts {
 		audience.URLs = []string{m.edges[0].GetJoinURL(streamName) + "?latency=low"}
-		audience.ObeyPartHoldBack = true
 	}
 	load := m.addViewers(audience)
 	time.Sleep(time.Duration(float64(audience.Viewers)/bottleneck.joinRate*float64(time.Second)) + fillDuration)

@@ -23,7 +23,7 @@ const (
 	headerTableSize      = 4096
 )
 
-// http2Connection is an HTTP/2 connection (RFC 9113) with one stream at a time, and one prefetch.
+// http2Connection is an HTTP/2 connection (RFC 9113) with one stream at a time, and its prefetches.
 type http2Connection struct {
 	writer        *bufio.Writer
 	reader        frameReader
@@ -39,9 +39,8 @@ type http2Connection struct {
 	hasTimedOut   bool
 	// connectionCredit counts received bytes not yet returned by WINDOW_UPDATE.
 	connectionCredit uint32
-	// prefetch is nil or points to prefetchStorage, whose buffer is reused.
-	prefetch        *prefetch
-	prefetchStorage prefetch
+	// prefetches has the stream ID 0 in each unused element.
+	prefetches [maxPrefetchCount]prefetch
 }
 
 // http2Stream is the state of one response.
@@ -129,12 +128,7 @@ func (h *http2Connection) readFrame(current *http2Stream) error {
 	if err != nil {
 		return err
 	}
-	var receiver *http2Stream
-	if header.StreamID == current.id {
-		receiver = current
-	} else if h.prefetch != nil && header.StreamID == h.prefetch.id {
-		receiver = &h.prefetch.http2Stream
-	}
+	receiver := h.findStream(header.StreamID, current)
 	if header.Type == http2.FrameData {
 		return h.readData(header, receiver)
 	}

@@ -28,6 +28,8 @@ type Origin struct {
 	RenditionDurations map[string]time.Duration
 	// PartsPerSegment, if set before the first request, makes every upload a part.
 	PartsPerSegment int
+	// PartHoldBack, if set before the first request, replaces the PART-HOLD-BACK of three parts.
+	PartHoldBack    time.Duration
 	segmentDuration time.Duration
 
 	mu            sync.Mutex

@@ -1,6 +1,7 @@
 package memoryorigin
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -24,7 +25,7 @@ func (o *Origin) appendPartControl(body []byte, segmentDuration time.Duration) [
 		return body
 	}
 	seconds := segmentDuration.Seconds() / float64(o.PartsPerSegment)
-	return fmt.Appendf(body, ",PART-HOLD-BACK=%.6f\n#EXT-X-PART-INF:PART-TARGET=%.6f", 3*seconds, seconds)
+	return fmt.Appendf(body, ",PART-HOLD-BACK=%.6f\n#EXT-X-PART-INF:PART-TARGET=%.6f", cmp.Or(o.PartHoldBack.Seconds(), 3*seconds), seconds)
 }
 
 // appendParts lists the parts of msn, and the preload hint if that segment is open.

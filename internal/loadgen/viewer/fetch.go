@@ -80,6 +80,7 @@ func (v *viewer) playSegment(t *track) error {
 		if isPreloaded = listed.uri == t.preload.uri && t.preload.verified != nil; isPreloaded {
 			verified = t.preload.verified
 		} else if err == nil {
+			v.prefetchParts(t, listed)
 			verified, err = v.fetchSegment(t, listed)
 		}
 		if err != nil {
@@ -134,7 +135,11 @@ func (v *viewer) fetchVerified(t *track, msn int64, listed *entry, availability 
 	}
 	v.verifier = verifier{rendition: t.rendition, key: referenceKey{msn, getFileName(uri)}}
 	defer func() { v.verifier = verifier{} }()
-	_, _, err = v.fetchURL(url, v.computeTimeouts(cmp.Or(v.options.SegmentTimeout, v.targetDuration*3/2)), sink)
+	timeout := cmp.Or(v.options.SegmentTimeout, v.targetDuration*3/2)
+	if listed.isHint {
+		timeout = v.computeReloadTimeout(t)
+	}
+	_, _, err = v.fetchURL(url, v.computeTimeouts(timeout), sink)
 	if err != nil {
 		if _, isStatus := errors.AsType[*statusError](err); isStatus && findRefusal(err) == nil && !listed.isHint {
 			v.recorder.AddViolation(availability, v.edge, "%v", err)

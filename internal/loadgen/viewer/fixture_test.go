@@ -72,6 +72,13 @@ func (f *fixture) startServer(handler http.HandlerFunc) *httptest.Server {
 	return server
 }
 
+func (f *fixture) startHTTP2Server(handler http.HandlerFunc) *httptest.Server {
+	server := f.newServer(handler)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	return server
+}
+
 // fetchFromOrigin returns the origin's response to request, with its path replaced.
 func (f *fixture) fetchFromOrigin(request *http.Request, path string) *httptest.ResponseRecorder {
 	request = request.Clone(request.Context())
@@ -94,6 +101,13 @@ func (f *fixture) editBodies(suffix string, edit func(request *http.Request, bod
 		writer.WriteHeader(response.Code)
 		writer.Write(body)
 	}
+}
+
+// listBackup returns a handler whose multivariant playlist repeats each variant on backup.
+func (f *fixture) listBackup(backup *httptest.Server) http.HandlerFunc {
+	return f.editBodies("master.m3u8", func(_ *http.Request, body []byte) []byte {
+		return append(body, strings.ReplaceAll(string(body), "0\n", "0\n"+backup.URL+"/live/final/")...)
+	})
 }
 
 // startLoad starts options against server, with 10 viewers by default.

@@ -138,6 +138,9 @@ func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *ve
 			h.recordDelay(msn, listed, verified, now)
 		}
 	}
+	if !h.hasStarted() && t.isBelowStartBuffer() {
+		return
+	}
 	if h.updateBuffer(t, now); t == &h.viewer.video && verified != nil {
 		h.recordArrival(now)
 	}

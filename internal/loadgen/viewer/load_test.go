@@ -172,9 +172,7 @@ func TestViewersFailOverToTheBackupVariant(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t)
 				backup := f.startServer(f.origin.ServeHTTP)
-				withBackup := f.editBodies("master.m3u8", func(_ *http.Request, body []byte) []byte {
-					return append(body, strings.ReplaceAll(string(body), "0\n", "0\n"+backup.URL+"/live/final/")...)
-				})
+				withBackup := f.listBackup(backup)
 				var failed atomic.Bool
 				primary := f.startServer(func(writer http.ResponseWriter, request *http.Request) {
 					if failed.Load() {

@@ -35,8 +35,6 @@ type Options struct {
 	// LowLatencyFraction, unless zero, of the viewers join with latency=low, and the others with latency=normal.
 	// Viewers play the parts that they are offered, except the polling and slow ones.
 	LowLatencyFraction float64
-	// ObeyPartHoldBack starts the viewers of parts at PART-HOLD-BACK, also where that exceeds three parts.
-	ObeyPartHoldBack bool
 	// PollingFraction of the viewers poll even if the server can block.
 	PollingFraction float64
 	// SlowFraction of the viewers read at SlowBitsPerSecond (default 500,000).
@@ -67,7 +65,8 @@ type Options struct {
 
 	// PlaylistTimeout and SegmentTimeout bound the silence of a server when the
 	// viewer has a backup. The defaults, 2 and 1.5 target durations, are those
-	// of a tuned player. Without a backup both are three times as long.
+	// of a tuned player. With parts, the first is 3 part targets or 0.8 target durations,
+	// whichever is longer. Without a backup both are three times as long.
 	PlaylistTimeout time.Duration
 	SegmentTimeout  time.Duration
 	// MaxDelay is the delivery delay above which P5 is broken. The default is

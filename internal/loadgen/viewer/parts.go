@@ -8,6 +8,13 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
+const (
+	// startBufferDuration is the least with which Chromium begins to play.
+	startBufferDuration = 200 * time.Millisecond
+	// roundingTolerance covers the rounding of listed durations.
+	roundingTolerance = time.Millisecond
+)
+
 // partPosition is a track's progress within the segment nextMSN.
 type partPosition struct {
 	// usesParts is true while the playlist has parts and the viewer plays them.
@@ -37,6 +44,7 @@ func (p *playlistParser) addPart(attributes string) (err error) {
 	part := entry{
 		uri: findAttribute(attributes, "URI"), isPart: true, partIndex: len(parent.parts), gap: findAttribute(attributes, "GAP") == "YES",
 		discontinuity: parent.discontinuity && len(parent.parts) == 0, startTime: parent.startTime, mapURI: parent.mapURI, keyURI: parent.keyURI,
+		isIndependent: findAttribute(attributes, "INDEPENDENT") == "YES",
 	}
 	if part.partIndex > 0 && !part.startTime.IsZero() {
 		previous := parent.parts[part.partIndex-1]
@@ -70,21 +78,44 @@ func (t *track) isLive(msn int64, listed *entry) bool {
 	return msn > t.liveMSN || msn == t.liveMSN && (!listed.isPart || listed.partIndex >= t.livePart)
 }
 
-// positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too few parts are listed.
-// By default it holds back at most three part targets, as the segrelay player does, because it switches only between segments.
-func (t *track) positionAtPartHoldBack(options *Options) {
-	holdBack := t.playlist.partHoldBack
-	if !options.ObeyPartHoldBack {
-		holdBack = min(holdBack, holdBackCount*t.playlist.partTarget)
-	}
-	media, remaining := t.playlist, holdBack-time.Millisecond // Listed durations are rounded.
+// positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too few parts are listed. As in hls.js and
+// Shaka Player, the download begins at the preceding keyframe, and the media before the start does not count as buffer.
+func (t *track) positionAtPartHoldBack() {
+	media, remaining := t.playlist, t.playlist.partHoldBack
 	for msn := media.getEndMSN(); msn >= media.getFirstMSN(); msn-- {
 		for index, part := range slices.Backward(media.listParts(msn)) {
-			if remaining -= part.duration; remaining <= 0 {
+			if remaining -= part.duration; remaining <= roundingTolerance && (part.isIndependent || index == 0) {
 				t.positioned, t.nextMSN, t.nextPart, t.liveMSN, t.livePart = true, msn, index, media.getEndMSN(), len(media.openParts)
+				t.bufferedDuration = min(remaining, 0)
 				return
 			}
 		}
+	}
+}
+
+// isBelowStartBuffer reports whether t has received too few parts for playback to begin.
+func (t *track) isBelowStartBuffer() bool {
+	return t.usesParts && t.bufferedDuration < startBufferDuration-roundingTolerance
+}
+
+// prefetchParts requests listed, the next part of t, together with its successor, as Shaka Player does.
+// An adaptive viewer requests one part at a time, as hls.js does.
+func (v *viewer) prefetchParts(t *track, listed *entry) {
+	if !listed.isPart || v.options.Adaptive {
+		return
+	}
+	following := t.playlist.listParts(t.nextMSN)[t.nextPart+1:]
+	if len(following) == 0 {
+		following = t.playlist.listParts(t.nextMSN + 1)
+	}
+	if len(following) == 0 || following[0].gap || following[0].mapURI != listed.mapURI {
+		return
+	}
+	first, firstErr := t.finalURL.resolveURI(listed.uri)
+	second, secondErr := t.finalURL.resolveURI(following[0].uri)
+	if firstErr == nil && secondErr == nil && first.server == second.server {
+		v.client.Prefetch(first.server, first.target)
+		v.client.Prefetch(second.server, second.target)
 	}
 }
 

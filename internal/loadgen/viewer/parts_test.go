@@ -14,7 +14,11 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
-const testPartDuration = testSegmentDuration / 2
+const (
+	testPartDuration = testSegmentDuration / 2
+	// testPartHoldBack is no multiple of testPartDuration, so playback starts within a part.
+	testPartHoldBack = 1100 * time.Millisecond
+)
 
 func TestViewersOfPartsAndOfSegmentsAreReportedSeparately(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
@@ -40,18 +44,87 @@ func TestReloadAccompaniesTheHintOverHTTP2(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := startFixtureWithParts(t, testPartDuration)
 		var openCount, overlapCount, requestCount atomic.Int64
-		server := f.newServer(func(writer http.ResponseWriter, request *http.Request) {
+		server := f.startHTTP2Server(func(writer http.ResponseWriter, request *http.Request) {
 			defer openCount.Add(-1)
 			if requestCount.Add(1); openCount.Add(1) > 1 {
 				overlapCount.Add(1)
 			}
 			f.origin.ServeHTTP(writer, request)
 		})
-		server.EnableHTTP2 = true
-		server.StartTLS()
 		result := f.stopWhen(f.startLoad(server, Options{Viewers: 1, HTTP2: true}), hasSegments(7))
 		if result.Err() != nil || result.Errors > 0 || overlapCount.Load() == 0 || requestCount.Load() > 2*result.Parts+2 {
 			t.Errorf("expected two concurrent requests per part, got %d with %d overlaps:\n%v", requestCount.Load(), overlapCount.Load(), result)
+		}
+	})
+}
+
+func TestPlaybackOfPartsStartsAtPartHoldBackAfterAKeyframe(t *testing.T) {
+	for openPartCount := range 2 {
+		t.Run(fmt.Sprint(openPartCount), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				f := startFixtureWithParts(t, testPartDuration)
+				f.origin.PartHoldBack = testPartHoldBack
+				time.Sleep(time.Duration(openPartCount) * testPartDuration)
+				var firstPosition atomic.Int64
+				load := f.startLoad(f.startServer(f.editBodies(".ts", func(request *http.Request, body []byte) []byte {
+					var position int64
+					fmt.Sscanf(path.Base(request.URL.Path), "part%d.ts", &position)
+					firstPosition.CompareAndSwap(0, position)
+					return body
+				})), Options{Viewers: 1})
+				waitUntil(t, "the start", func() bool { return load.Progress().Joins > 0 })
+				session := load.ListSessions()[0]
+				if buffer := session.BufferEnd.Sub(session.StartTime); buffer != testPartHoldBack || firstPosition.Load()%2 != 0 {
+					t.Errorf("expected a buffer of %v and an even first part, got %v and part %d", testPartHoldBack, buffer, firstPosition.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestListedPartsAreRequestedInPairsOverHTTP2(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testPartDuration)
+		var requestCount atomic.Int64
+		load := f.startLoad(f.startHTTP2Server(f.editBodies(".ts", func(_ *http.Request, body []byte) []byte {
+			requestCount.Add(1)
+			time.Sleep(testPartDuration / 2)
+			return body
+		})), Options{Viewers: 1, HTTP2: true})
+		time.Sleep(testPartDuration / 4)
+		if actual := requestCount.Load(); actual != 2 {
+			t.Errorf("expected 2 requests before the first response, got %d", actual)
+		}
+		if result := f.stopWhen(load, hasSegments(7)); result.Err() != nil || result.Errors > 0 || requestCount.Load() > result.Parts+1 {
+			t.Errorf("expected a clean run with one request per part, got %d requests and:\n%v", requestCount.Load(), result)
+		}
+	})
+}
+
+func TestViewerOfPartsLeavesAHungServerButNotAPausedEncoder(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testPartDuration)
+		var isHung atomic.Bool
+		withBackup := f.listBackup(f.startHTTP2Server(f.origin.ServeHTTP))
+		server := f.startHTTP2Server(func(writer http.ResponseWriter, request *http.Request) {
+			if isHung.Load() {
+				<-request.Context().Done()
+				return
+			}
+			withBackup(writer, request)
+		})
+		playThrough := func(injectFault func()) *report.Report {
+			load := f.startLoad(server, Options{Viewers: 1, HTTP2: true})
+			time.Sleep(2 * time.Second)
+			injectFault()
+			time.Sleep(4 * time.Second)
+			return load.Stop()
+		}
+		if result := playThrough(func() { f.encoder.Pause(); time.Sleep(3 * time.Second); f.encoder.Resume() }); result.Errors > 0 {
+			t.Errorf("paused encoder: expected no failed request, got:\n%v", result)
+		}
+		if result := playThrough(func() { isHung.Store(true) }); result.Failovers != 1 || result.Stalls > 1 || result.StallDuration.Max() > time.Second {
+			t.Errorf("hung server: expected one failover and one stall of at most 1s, got %v and:\n%v", result.StallDuration.Max(), result)
 		}
 	})
 }

@@ -55,6 +55,7 @@ type entry struct {
 	mapURI, keyURI string
 	parts          []entry
 	isPart, isHint bool
+	isIndependent  bool
 	partIndex      int
 }
 

@@ -33,13 +33,10 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	if time.Now().Before(waitTime) && !tick.SleepUntil(v.ctx, waitTime) {
 		return v.ctx.Err()
 	}
-	requestTime, timeout := time.Now(), cmp.Or(v.options.PlaylistTimeout, 2*v.targetDuration)
-	if t.mode == reloadProbing {
-		timeout /= 2
-	}
+	requestTime, timeout := time.Now(), v.computeReloadTimeout(t)
 	finalURL, media, err := v.fetchPlaylist(url.addQuery(directives), v.computeTimeouts(timeout))
 	switch {
-	case directives != "" && isReloadTimeout(err) && time.Since(requestTime) >= v.targetDuration:
+	case directives != "" && isReloadTimeout(err) && time.Since(requestTime) >= min(timeout, v.targetDuration):
 		t.mode, t.nextPoll = reloadProbing, time.Time{}
 		return nil
 	case err != nil:
@@ -51,6 +48,18 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	t.finalURL = finalURL.removeDirectives()
 	v.acceptPlaylist(t, media, requestTime)
 	return nil
+}
+
+// computeReloadTimeout returns the silence after which t abandons a reload or a preload hint. With parts, it is that of hls.js.
+func (v *viewer) computeReloadTimeout(t *track) time.Duration {
+	timeout := 2 * v.targetDuration
+	if t.usesParts && t.playlist != nil && t.mode != reloadPolling {
+		timeout = max(3*t.playlist.partTarget, v.targetDuration*4/5)
+	}
+	if timeout = cmp.Or(v.options.PlaylistTimeout, timeout); t.mode == reloadProbing {
+		return timeout / 2
+	}
+	return timeout
 }
 
 // isReloadTimeout reports whether err can be the client's or the server's timeout of a blocking reload.
@@ -133,7 +142,7 @@ func (v *viewer) updatePosition(t *track) {
 		t.positioned, t.nextMSN, t.needsAlignment = true, startMSN, !v.video.mediaTime.IsZero()
 		t.mediaTime = v.video.mediaTime.Add(t.bufferedDuration - v.video.bufferedDuration)
 	case t.usesParts && !media.ended:
-		t.positionAtPartHoldBack(v.options)
+		t.positionAtPartHoldBack()
 	case len(media.entries) >= holdBackCount || media.ended:
 		t.positioned, t.nextMSN, t.liveMSN = true, startMSN, media.getEndMSN()
 	}

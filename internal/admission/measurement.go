@@ -35,6 +35,8 @@ func (u Usage) isCPUBound(elapsed time.Duration) bool {
 
 // Audience describes a sample of the sessions at one tick.
 type Audience struct {
+	// ResumedAt is the first tick after the latest pause of the process, or zero.
+	ResumedAt time.Time
 	// LaterPartShare is the fraction of each second's demand that is in parts after the first, and so in later bursts.
 	LaterPartShare float64
 	// HasRequestedSegments is true if any session has requested a segment recently, and IsPlaying if most have.
@@ -84,7 +86,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if previousTick.IsZero() {
 		return 0
 	}
-	if now.Sub(previousTick) >= MinPauseDuration {
+	if audience.ResumedAt.Equal(now) {
 		c.overload, c.resumedAt, c.link.busyStreak = overloadDetector{}, now, 0
 	}
 	if c.link.hasQueuedRecently() {

@@ -137,10 +137,14 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 	}
 	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), getRoundTripTime(request), request.ReceivedAt, now)
 	if schedule.RetryDelay == 0 {
+		result := transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, DeliveryObserver: (*deliveryObserver)(t.session)}
 		if prepared.media.IsVariant {
 			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration)
+			if prepared.media.PartDuration == 0 {
+				result.CompletionPlanner = t.session
+			}
 		}
-		return transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, DeliveryObserver: (*deliveryObserver)(t.session)}
+		return result
 	}
 	// The minimum keeps the requests of a crowd from being examined at every byte that becomes available.
 	if retryAt := now.Add(max(schedule.RetryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= maxPacingDelay {

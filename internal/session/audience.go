@@ -22,8 +22,7 @@ const (
 // audienceSample accumulates an admission.Audience. All sums are weighted by the sessions' reserved rates.
 type audienceSample struct {
 	admission.Audience
-	// Transfers that began before resumedAt are ignored, because a pause of the process delayed them.
-	now, resumedAt time.Time
+	now time.Time
 	// handshakeDelay may also delay the first requests of a session.
 	handshakeDelay time.Duration
 
@@ -65,14 +64,14 @@ func (a *audienceSample) addSession(session *Session) {
 func (a *audienceSample) addFastSession(t *transferTimer, rate float64, duration time.Duration) {
 	// transferTime is that of the latest transfer, or of the present one if that has taken longer.
 	var transferTime, lateness time.Duration
-	if !t.latest.RequestedAt.After(a.resumedAt) {
+	if !t.latest.RequestedAt.After(a.ResumedAt) { // A pause of the process delayed the transfer.
 		t.lateness = 0
 	} else if a.now.Sub(t.latest.ReceivedAt) < 2*duration {
 		transferTime, lateness = t.latest.ReceivedAt.Sub(t.latest.RequestedAt), t.lateness
 		a.completedBytes, a.completedSeconds = a.completedBytes+float64(t.latest.ByteCount), a.completedSeconds+transferTime.Seconds()
 	}
 	if t.openCount > 0 {
-		openTime := min(a.now.Sub(t.progressedAt), a.now.Sub(a.resumedAt))
+		openTime := min(a.now.Sub(t.progressedAt), a.now.Sub(a.ResumedAt))
 		transferTime, lateness = max(transferTime, openTime), lateness+max(openTime-duration, 0)
 	}
 	if a.FastCount++; t.openCount > 0 {

@@ -2,19 +2,6 @@ package session
 
 import "time"
 
-// computeRestartDelay spreads the restarts of stalled players over most of the 2 s after a pause. The fuller the
-// node, the longer the last of them wait beyond that delay.
-func computeRestartDelay(utilization float64) time.Duration {
-	const maxSeconds, minSeconds, fullUtilization, secondsPerUtilization = 0.95, 0.7, 0.84, 4
-	seconds := maxSeconds - secondsPerUtilization*max(utilization-fullUtilization, 0)
-	return time.Duration(max(seconds, minSeconds) * float64(time.Second))
-}
-
-// resumption is the end of a pause of the node. The zero value is none.
-type resumption struct {
-	resumedAt, restartAt time.Time
-}
-
 // playbackBuffer models the buffer of a player that starts with its first segment and never pauses.
 type playbackBuffer struct {
 	// segmentCount counts the requested segments of variants. The newest has requestedMSN. It plays
@@ -32,7 +19,7 @@ func (b *playbackBuffer) recordPathTime(pathTime time.Duration) {
 
 // addSegment returns the time at which media is due. The previous segment arrived at receivedAt.
 // Audio, subtitles and repeated requests are due with the newest segment.
-func (b *playbackBuffer) addSegment(media *Media, isStarting bool, latest resumption, receivedAt, now time.Time) time.Time {
+func (b *playbackBuffer) addSegment(media *Media, isStarting bool, resumedAt, receivedAt, now time.Time) time.Time {
 	if b.segmentCount == 0 {
 		b.playsAt = now
 	}
@@ -48,13 +35,8 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, latest resump
 	if isStarting && b.segmentCount <= 1 {
 		return now.Add(media.Duration) // A player that has not started cannot stall.
 	}
-	if now.Sub(b.playsAt) > media.Duration/2 || b.playsAt.Before(latest.resumedAt) {
-		// The player has stalled already. While it waits it uses no media, so after a pause of the node those that
-		// have resumed can build a buffer.
-		if b.playsAt.Before(latest.restartAt) {
-			return latest.restartAt
-		}
-		return now
+	if now.Sub(b.playsAt) > media.Duration/2 || b.playsAt.Before(resumedAt) {
+		return now // The player has stalled already, so those that are about to stall precede it.
 	}
 	// The margin of one segment covers the error of the model and packet loss, and lets a short buffer pass a whole burst.
 	return b.playsAt.Add(-media.Duration - min(b.pathTime, media.Duration))

@@ -145,7 +145,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.table.requestCount.Add(1)
 	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
-	dueAt := s.buffer.addSegment(media, isStarting, s.table.findResumption(now), s.transfers.estimateReceipt(now), now)
+	dueAt := s.buffer.addSegment(media, isStarting, s.table.findResumeTime(now), s.transfers.estimateReceipt(now), now)
 	if byteCount <= initialWindowBytes && media.PartDuration == 0 {
 		dueAt = dueAt.Add(-media.Duration / 2) // A longer buffer costs the others less than one lost packet would cost this viewer.
 	}

@@ -231,21 +231,28 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 	}
 }
 
-func TestStalledViewersRestartAtOneTimeAfterAPause(t *testing.T) {
-	d := newDriver(admission.Limits{})
-	sessions, next := []*Session{d.join(1e5), d.join(1e5)}, d.describeMedia(1e5)
-	for _, session := range sessions {
-		d.play(session, 1e5)
-	}
-	next.MSN++
-	d.now = d.now.Add(5 * time.Second)
-	expected := d.now.Add(computeRestartDelay(0))
-	for index, session := range sessions {
-		if actual := d.fetchSegment(session, next, 1e5).DueAt; !actual.Equal(expected) {
-			t.Errorf("request %d s after the pause: expected it to be due at %v, got %v", index, expected, actual)
+func TestOnlyAFullNodeDelaysTheRestartOfAStalledViewer(t *testing.T) {
+	for _, test := range []struct {
+		viewerCount                                int
+		pause, timeSinceResume, minDelay, maxDelay time.Duration
+	}{
+		{900, 5 * time.Second, 0, 300 * time.Millisecond, time.Second},
+		{900, 5 * time.Second, 1500 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond},
+		{900, 5 * time.Second, 2 * time.Second, 0, 0},
+		{900, 0, time.Second, 0, 0},
+		{200, 5 * time.Second, 0, 0, 0},
+	} {
+		d := newDriver(admission.Limits{IsMeasured: true})
+		session := d.measureCPU(200)[0]
+		for range test.viewerCount - 200 {
+			d.play(d.adopt(), 1e5)
 		}
-		d.table.Tick(d.now, d.usage, func(time.Duration) {})
-		d.advance(time.Second)
+		d.now = d.now.Add(test.pause)
+		d.advance(admission.TickInterval + test.timeSinceResume)
+		d.fetchSegment(session, d.describeMedia(1e5), 1e5)
+		if actual := max(session.PlanCompletion(d.now).Sub(d.now), 0); actual < test.minDelay || actual > test.maxDelay {
+			t.Errorf("%+v: got a completion delay of %v with %+v", test, actual, d.GetStatus())
+		}
 	}
 }
 

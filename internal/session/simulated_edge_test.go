@@ -148,7 +148,7 @@ func (e *simulatedEdge) transferBytes() {
 		byteCount := math.Ceil(min(viewer.computePathRate()*simulationStep.Seconds(), availableBytes/float64(len(e.transferring)-index), viewer.remainingBytes))
 		availableBytes, viewer.remainingBytes, viewer.windowBytes = availableBytes-byteCount, viewer.remainingBytes-byteCount, viewer.windowBytes+math.Ln2*byteCount
 		if viewer.remainingBytes <= 0 {
-			viewer.receiveSegment()
+			viewer.finishTransfer()
 		}
 	}
 	e.queueSeconds += (offeredBytes - availableBytes) / e.linkRate

@@ -48,7 +48,8 @@ type simulatedViewer struct {
 	lossFactor                    float64
 	joinedAt, polledAt, bufferEnd time.Time
 
-	startupTime                        time.Duration
+	// minBuffer is the shortest buffer at the arrival of a segment, outside the exempt time.
+	startupTime, minBuffer             time.Duration
 	hasStalled, wasRefused, wasReduced bool
 }
 
@@ -188,18 +189,34 @@ func (v *simulatedViewer) recordDelivery() {
 	})
 }
 
+// finishTransfer delivers the last byte at the time that the session plans.
+func (v *simulatedViewer) finishTransfer() {
+	e := v.edge
+	var completeAt time.Time
+	if !e.hasProxy {
+		if v.recordDelivery(); !e.now.Before(e.edgeResumesAt) {
+			completeAt = v.session.PlanCompletion(e.now)
+		}
+	}
+	if completeAt.IsZero() {
+		v.receiveSegment()
+	} else {
+		v.nextRequest, v.requestAt = (*simulatedViewer).receiveSegment, completeAt
+	}
+}
+
 func (v *simulatedViewer) receiveSegment() {
 	e := v.edge
-	if !e.hasProxy {
-		v.recordDelivery()
-	}
 	if v.bufferEnd.IsZero() {
 		v.bufferEnd, v.startupTime = e.now, v.startupTime+e.now.Sub(v.joinedAt)
 	}
-	// After an interruption, a player restores its hold-back within the time that the promise exempts.
+	// After an encoder outage, a player restores its hold-back within the time that the promise exempts. After a pause of the edge it does not.
 	resumesAt := e.now.Add(max(0, report.RecoveryDuration-v.getTimeSinceInterruption()))
-	if e.now.Before(e.encoderResumesAt) || e.now.Before(e.edgeResumesAt) {
+	if e.now.Before(e.encoderResumesAt) || e.now.Before(e.edgeResumesAt) || v.bufferEnd.After(e.encoderResumesAt.Add(time.Second+report.RecoveryDuration)) {
 		resumesAt = e.now
+	}
+	if v.getTimeSinceInterruption() > report.RecoveryDuration {
+		v.minBuffer = min(v.minBuffer, v.bufferEnd.Sub(e.now))
 	}
 	if v.checkBuffer(); resumesAt.After(v.bufferEnd) {
 		v.bufferEnd = resumesAt

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -120,6 +121,31 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 			e.runFor(15 * time.Second)
 			requirePromise(t, e, 0.8)
 		})
+	}
+}
+
+func TestPauseOfAFullEdgeLeavesTimeForARetransmission(t *testing.T) {
+	for name, limitEdge := range bottlenecks {
+		for _, pause := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 2500 * time.Millisecond, 3 * time.Second, 5 * time.Second} {
+			runSeeds(t, fmt.Sprint(name, "/", pause), 2, func(t *testing.T, e *simulatedEdge) {
+				limitEdge(e, 200)
+				e.addViewers(viewerGroup{count: 600})
+				e.runFor(15*time.Second + time.Duration(e.random.IntN(1000))*time.Millisecond)
+				e.addViewers(viewerGroup{count: 8, areDisplaced: true})
+				e.runFor(3 * time.Second)
+				for _, viewer := range e.viewers {
+					viewer.minBuffer = time.Hour
+				}
+				playing := slices.DeleteFunc(slices.Clone(e.viewers), func(v *simulatedViewer) bool { return v.bufferEnd.IsZero() })
+				e.edgeResumesAt = e.now.Add(pause)
+				e.runFor(pause + 10*time.Second)
+				requirePromise(t, e, 0.8)
+				shortest := slices.MinFunc(playing, func(a, b *simulatedViewer) int { return cmp.Compare(a.minBuffer, b.minBuffer) })
+				if t.Log("shortest buffer", shortest.minBuffer); shortest.minBuffer < retransmissionTime {
+					t.Errorf("expected every buffer to hold at least %v, got %v", retransmissionTime, shortest.minBuffer)
+				}
+			})
+		}
 	}
 }
 

@@ -18,7 +18,6 @@ type Table struct {
 	requestCount atomic.Int64
 	// tickedAt is the time of the latest Tick, and resumedAt the end of the latest pause of the process before it. Both start as nil.
 	tickedAt, resumedAt atomic.Pointer[time.Time]
-	restartDelay        atomic.Int64
 	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge. Only Tick uses it.
 	interruptedUntil time.Time
 }
@@ -78,11 +77,6 @@ func (t *Table) findResumeTime(now time.Time) time.Time {
 	return *t.resumedAt.Load()
 }
 
-func (t *Table) findResumption(now time.Time) resumption {
-	resumedAt := t.findResumeTime(now)
-	return resumption{resumedAt, resumedAt.Add(time.Duration(t.restartDelay.Load()))}
-}
-
 // Tick ends idle sessions and passes the measurements to admission.Controller.Tick, whose result it
 // returns. It sets usage.RequestCount. It calls observeDelay about once per viewer and second, with the
 // time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
@@ -91,10 +85,9 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	if resumedAt.Equal(now) && !t.controller.HasOtherEdges() {
 		t.interruptedUntil = now.Add(minIdleTimeout)
 	}
-	t.restartDelay.Store(int64(computeRestartDelay(t.controller.GetStatus().Utilization)))
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)
-	sample := audienceSample{now: now, resumedAt: resumedAt, handshakeDelay: usage.HandshakeDelay}
+	sample := audienceSample{Audience: admission.Audience{ResumedAt: resumedAt}, now: now, handshakeDelay: usage.HandshakeDelay}
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()

@@ -43,3 +43,10 @@ type DeliveryObserver interface {
 	// the latest, so the viewer's next request may reach the handler first.
 	ObserveDelivery(delivery Delivery)
 }
+
+// CompletionPlanner decides when a response may end.
+type CompletionPlanner interface {
+	// PlanCompletion returns the earliest time for the last byte, or zero. It must not block. It is
+	// called until it returns a time or the response has ended.
+	PlanCompletion(now time.Time) time.Time
+}

@@ -73,6 +73,8 @@ type Result struct {
 	IsCatchUp bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
 	DeliveryObserver DeliveryObserver
+	// CompletionPlanner, if not nil, may delay the last byte of the body. Only the event loops ask it.
+	CompletionPlanner CompletionPlanner
 
 	// Wait must only ever be closed, never sent on. Requests that wait for the same event should
 	// share one channel. A nil Wait waits for Deadline alone.

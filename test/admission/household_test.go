@@ -6,12 +6,14 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
@@ -111,9 +113,15 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	time.Sleep(recoveryDuration)
 
 	result := m.summarize()
+	if c.parts {
+		partSessions := slices.DeleteFunc(m.listSessions(), func(session report.Session) bool { return !session.UsesParts })
+		if t.Logf("result: %d of %d viewers play parts", len(partSessions), result.admitted); len(partSessions) == 0 {
+			t.Error("expected some viewers to play parts")
+		}
+	}
 	if bottleneck.edge.CPUShare > 0 { // The speed of a virtual CPU changes by a third within minutes.
-		m.reloadConfig(disableAdmission)
-		capacity = m.measureCapacity(bottleneck.rampRate)
+		t.Logf("%.0f%% of the cold capacity used", 100*result.bitsPerSecond/referenceBitsPerSecond/float64(capacity))
+		capacity = m.remeasureCapacity(int(result.bitsPerSecond/referenceBitsPerSecond), bottleneck)
 	}
 	usedShare := result.bitsPerSecond / referenceBitsPerSecond / float64(capacity)
 	if t.Logf("result: %.0f%% used, %v", 100*usedShare, result); !result.isPromiseKept() || usedShare < 0.8 {
@@ -143,6 +151,18 @@ func (m *match) measureCapacity(joinRate float64) (capacity int) {
 	}
 	m.t.Fatalf("expected a stall within %d s", maxSeconds)
 	return 0
+}
+
+// remeasureCapacity is measureCapacity after an overload with admittedCount viewers of the reference load. It first
+// replaces all clients by a smaller audience, so that no refused one enters when admission is turned off.
+func (m *match) remeasureCapacity(admittedCount int, bottleneck bottleneck) int {
+	for _, load := range m.loads {
+		load.Stop()
+	}
+	m.reloadConfig(disableAdmission)
+	initialCount := admittedCount * 3 / 4
+	m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: initialCount, JoinRate: 3 * bottleneck.rampRate}), initialCount)
+	return m.measureCapacity(bottleneck.rampRate)
 }
 
 // measureColdCapacity measures the capacity of a new edge. SEGRELAY_CAPACITY replaces the measurement.

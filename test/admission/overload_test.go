@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"net/http"
 	"os"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
+
+var timeoutPattern = regexp.MustCompile(`timeout|timed out|deadline exceeded`)
 
 // overloadScenario is one behaviour of an audience that is three times too large.
 type overloadScenario struct {
@@ -42,6 +46,7 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 	if scenario.options.JoinRate > 0 {
 		settlingSeconds += scenario.options.Viewers / int(scenario.options.JoinRate)
 	}
+	scenario.options.KeepSessions = true
 	load := loadtest.StartLoad(t, scenario.options)
 	var startedAt time.Time
 	var startBytes int64
@@ -61,6 +66,14 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 	bitsPerSecond := 8 * float64(load.Progress().Bytes-startBytes) / time.Since(startedAt).Seconds()
 	report := load.Stop()
 	requireOnlyJoinsRefused(t, report, scenario)
+	for _, session := range load.ListSessions() {
+		for _, failure := range session.Failures {
+			isJoinTimeout := failure.Status == 0 && strings.Contains(failure.Message, "master.m3u8") && timeoutPattern.MatchString(failure.Message)
+			if !isJoinTimeout {
+				t.Errorf("viewer %d: expected no failure but the timeout of a join, got %s", session.Index, failure.Message)
+			}
+		}
+	}
 	return bitsPerSecond
 }
 

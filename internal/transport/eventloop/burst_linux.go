@@ -55,7 +55,7 @@ func (c *connection) waitForNextWrite(nextAt time.Time) error {
 }
 
 func (c *connection) sendsWithoutCopy(e *exchange.Exchange) bool {
-	return c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts()
+	return c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts() && !c.isCompletionDelayed(e)
 }
 
 func (c *connection) allowsLargestBursts() bool {

@@ -52,15 +52,20 @@ func (q *linkQueue) add(c *connection, e *exchange.Exchange) {
 	task := new(scheduler.Task)
 	task.Runner = scheduler.RunnerFunc(func() {
 		q.pacer.CountResponse(time.Now(), byteCount)
-		c.loop.post(func() {
-			if e.LinkTask == task { // Otherwise e has finished.
-				e.LinkTask, e.ReleasedAt = nil, c.loop.now
-				c.schedule()
-			}
-		})
+		c.postRelease(e, task)
 	})
 	e.LinkTask = task
 	q.queue.Push(task, e.Priority)
+}
+
+// postRelease lets e continue, if it still waits for task. It may be called from any goroutine.
+func (c *connection) postRelease(e *exchange.Exchange, task *scheduler.Task) {
+	c.loop.post(func() {
+		if e.LinkTask == task { // Otherwise e has finished.
+			e.LinkTask, e.ReleasedAt = nil, c.loop.now
+			c.schedule()
+		}
+	})
 }
 
 func (q *linkQueue) remove(task *scheduler.Task) {
@@ -73,7 +78,6 @@ func (q *linkQueue) remove(task *scheduler.Task) {
 func (q *linkQueue) releaseDue() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.queue.PostponeAfterPause(time.Now())
 	for !q.queue.IsEmpty() {
 		if delay := q.pacer.GetDelay(time.Now()); delay > 0 {
 			q.timer.Reset(delay)

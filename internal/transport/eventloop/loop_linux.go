@@ -238,7 +238,6 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 // runQueue runs the most urgent turns for pollInterval.
 func (l *eventLoop) runQueue() {
 	l.now = time.Now()
-	l.queue.PostponeAfterPause(l.now)
 	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
 		task, startedAt := l.queue.Pop(), l.now
 		priority := task.Priority()

@@ -156,7 +156,7 @@ func (c *connection) sendResponses() error {
 		if len(output.Wire) >= limit {
 			return c.waitForNextWrite(nextAt)
 		}
-		c.sendRecords(e, limit-len(output.Wire))
+		c.sendOrDelayCompletion(e, limit-len(output.Wire))
 	}
 	return nil
 }

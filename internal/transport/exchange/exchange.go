@@ -49,8 +49,10 @@ type Exchange struct {
 	// Result is zero until the handler has returned a Response.
 	transport.Result
 	Priority scheduler.Priority
-	// LinkTask is set while the response waits for the edge's link.
+	// LinkTask is set while the response waits for the edge's link, or for CompleteAt.
 	LinkTask *scheduler.Task
+	// CompleteAt is the result of the CompletionPlanner, or zero.
+	CompleteAt time.Time
 	// UnsentBody is the suffix of the body that remains to be sent.
 	UnsentBody   []byte
 	IsHeaderSent bool

@@ -99,8 +99,6 @@ type Queue struct {
 	pushCount  uint64
 	// epoch is the StartBy of the first task since the queue was empty.
 	epoch time.Time
-	// servedAt is the time of the latest PostponeAfterPause.
-	servedAt time.Time
 }
 
 // IsEmpty reports whether no task is queued.

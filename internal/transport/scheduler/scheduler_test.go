@@ -186,16 +186,3 @@ func TestLongUnreadRequestsGetAFifthUnlessViewersAreLate(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAPausePostponesLateResponses(t *testing.T) {
-	for step, expected := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
-		queue, task := new(Queue), new(Task)
-		queue.Push(task, Priority{ClassPlaying, start})
-		for elapsed := time.Duration(0); elapsed <= 3*time.Second; elapsed += step {
-			queue.PostponeAfterPause(start.Add(elapsed))
-		}
-		if actual := task.Priority().StartBy.After(start); actual != expected {
-			t.Errorf("step %v: expected the response to be postponed %t, got %t", step, expected, actual)
-		}
-	}
-}

@@ -30,12 +30,12 @@ type cutter struct {
 
 // addSample appends next, which starts a segment if isBoundary.
 func (c *cutter) addSample(next sample, isBoundary bool) {
-	if count := len(c.open.samples); count > 0 {
-		c.open.samples[count-1].duration = next.dts - c.open.samples[count-1].dts
+	if len(c.open.samples) > 0 {
+		c.extendLastSample(next.dts)
 		if isBoundary || c.isFullAt(next.dts) {
 			c.closePart(next.dts, isBoundary)
 		}
-	} else if c.open.start > 0 && next.dts-c.open.start >= c.partTarget {
+	} else if hole := next.dts - c.open.start; c.open.start > 0 && (hole >= c.partTarget || isBoundary && c.open.index > 0 && hole > boundaryTolerance) {
 		c.closePart(next.dts, isBoundary) // The frames after a closed part were lost.
 	} else if isBoundary {
 		c.finishSegment()
@@ -46,6 +46,13 @@ func (c *cutter) addSample(next sample, isBoundary bool) {
 	}
 	c.open.samples = append(c.open.samples, next)
 	c.segmentBytes += len(next.payload) + sampleOverhead
+}
+
+// extendLastSample makes the last sample of the open part, if there is one, last until end.
+func (c *cutter) extendLastSample(end time.Duration) {
+	if count := len(c.open.samples); count > 0 {
+		c.open.samples[count-1].duration = end - c.open.samples[count-1].dts
+	}
 }
 
 // isFullAt reports whether a frame that starts at dts would not fit in the open part.
@@ -72,6 +79,17 @@ func (c *cutter) closePartEarly(end, segmentEnd time.Duration) {
 	isLast := (end - segmentEnd).Abs() <= boundaryTolerance
 	if end-c.open.start <= c.partTarget && (isLast || end < segmentEnd && c.isFullAt(end)) {
 		c.closePart(end, isLast)
+	}
+}
+
+// closeSegmentAt ends the open segment at end, unless it starts there or has a later sample or part.
+func (c *cutter) closeSegmentAt(end time.Duration) {
+	switch count := len(c.open.samples); {
+	case end <= c.segmentStart+boundaryTolerance, count > 0 && end <= c.open.samples[count-1].dts:
+	case count == 0 && (end-c.open.start).Abs() <= boundaryTolerance:
+		c.finishSegment()
+	case end > c.open.start:
+		c.closePart(end, true)
 	}
 }
 

@@ -40,7 +40,9 @@ type Frame struct {
 	Duration time.Duration
 	// FollowsLoss is true if the transport lost data of this track since the previous frame.
 	FollowsLoss bool
-	Data        []byte
+	// MayBeTruncated is true if the connection closed before the end of the frame was evident. The frame is reported as lost.
+	MayBeTruncated bool
+	Data           []byte
 }
 
 // Sink receives what an adapter reads from one connection.

@@ -8,6 +8,7 @@
 //   - A run is the time during which some source is active. It has one media time, one part target and one list of
 //     segment boundaries. A source that joins a run is shifted onto those boundaries.
 //   - A rendition is one video track, with the connection's audio track if there is exactly one, or any other audio track.
+//   - Each frame of a source is appended once, or counted in a report.
 package packager
 
 import (
@@ -145,6 +146,8 @@ func (p *Packager) activateSources(sources []*Source, reference *Source, now tim
 	for _, next := range samples {
 		if next.source.err == nil {
 			next.source.err = next.source.routeSample(next.owner, next.sample, now)
+		} else {
+			next.source.recordLoss(next.owner, 1, next.source.err.Error(), now)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func newRendition(name string, source *Source, owner *run, main, audio *track) *
 func (r *rendition) addMainSample(next sample, now time.Time) {
 	if r.boundary == 0 {
 		if next.dts < r.publishedEnd-boundaryTolerance {
+			r.source.recordLoss(r.main, 1, reasonOverlap, now)
 			return
 		}
 		r.boundary = next.pts - r.run.segmentDuration/4 // A keyframe shortly after a boundary may start that segment.
@@ -79,7 +80,11 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 		r.declareAbsence(next)
 	}
 	if r.firstPTS == 0 || next.pts < r.firstPTS { // The leading pictures of an open GOP refer to frames before the first.
+		r.source.recordLoss(r.main, 1, reasonNoKeyframe, now)
 		return
+	}
+	if isBoundary && r.main.isVideo() && next.pts > r.firstPTS {
+		r.cutAtMissedBoundaries(next)
 	}
 	r.cutter.addSample(next, isBoundary)
 	r.publishedBoundary, r.hasOpenGOP = r.boundary, r.hasOpenGOP || next.pts < r.boundary
@@ -116,6 +121,15 @@ func (r *rendition) claimBoundary(keyframe sample, now time.Time) bool {
 		r.boundary = keyframe.pts
 	}
 	return isBoundary
+}
+
+// cutAtMissedBoundaries ends a segment at each boundary between the last frame and keyframe. A variant whose frames
+// were lost then keeps the MSNs and the segment times of the others.
+func (r *rendition) cutAtMissedBoundaries(keyframe sample) {
+	r.cutter.extendLastSample(keyframe.dts)
+	for missed := r.run.findNextBoundary(r.publishedBoundary); keyframe.pts-missed >= minSegmentDuration; missed = r.run.findNextBoundary(missed) {
+		r.cutter.closeSegmentAt(missed + min(0, keyframe.dts-keyframe.pts))
+	}
 }
 
 // declareAbsence appends the segments that the other renditions have between an earlier connection's last and first.
@@ -179,7 +193,7 @@ func (r *rendition) emitParts(isFinal bool, now time.Time) error {
 
 func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (err error) {
 	if r.init == nil {
-		r.takeAudio(next.start - maxAudioOverhang)
+		r.source.recordRenditionLoss(r.name, r.audio, len(r.takeAudio(next.start-maxAudioOverhang)), reasonNoKeyframe, now)
 	}
 	media := sequencer.Media{
 		Run: r.run.output, Rendition: r.name, Start: next.start, Duration: next.end - next.start, TargetDuration: r.run.getTargetDuration(),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
@@ -102,24 +101,23 @@ func (r *run) claimBoundary(previous, keyframe time.Duration) (isBoundary, isAli
 	return isBoundary, isAligned
 }
 
-// addRenditions returns the renditions of source, which is measured. They are named by position and not by resolution,
-// so that viewers stay on their playlists when the encoder returns with other settings.
+// findNextBoundary returns the boundary after the PTS previous, or where it was due if every variant lacks that keyframe.
+func (r *run) findNextBoundary(previous time.Duration) time.Duration {
+	due := previous + r.segmentDuration
+	if index, _ := slices.BinarySearch(r.boundaries, previous+boundaryTolerance); index < len(r.boundaries) && r.boundaries[index]-due < minSegmentDuration {
+		return r.boundaries[index]
+	}
+	return due
+}
+
+// addRenditions returns the renditions of source, which is measured.
 func (r *run) addRenditions(source *Source) ([]*rendition, error) {
-	videoCount := len(slices.DeleteFunc(slices.Clone(source.tracks), func(candidate *track) bool { return !candidate.isVideo() }))
-	videoTracks, audioTracks := source.tracks[:videoCount], source.tracks[videoCount:]
-	var multiplexed *track
-	audioName := cmp.Or(source.label, "audio")
-	if videoCount > 0 {
-		if audioName = strings.TrimPrefix(source.label+"-audio", "-"); len(audioTracks) == 1 {
-			multiplexed, audioTracks = audioTracks[0], nil
-		}
-	}
 	var added []*rendition
-	for index, main := range videoTracks {
-		added = append(added, newRendition(formatName(cmp.Or(source.label, "video"), index), source, r, main, multiplexed))
-	}
-	for index, main := range audioTracks {
-		added = append(added, newRendition(formatName(audioName, index), source, r, main, nil))
+	multiplexed := source.findMultiplexedTrack()
+	for _, main := range source.tracks {
+		if main != multiplexed {
+			added = append(added, newRendition(source.getRenditionName(main), source, r, main, multiplexed))
+		}
 	}
 
 	renditions := slices.Clone(r.renditions)
@@ -143,11 +141,4 @@ func (r *run) addRenditions(source *Source) ([]*rendition, error) {
 	}
 	r.renditions = renditions
 	return added, nil
-}
-
-func formatName(base string, index int) string {
-	if index == 0 {
-		return base
-	}
-	return fmt.Sprintf("%s-%d", base, index+1)
 }

@@ -40,17 +40,19 @@ type Source struct {
 	measuredAt     time.Time
 	firstSkippedAt time.Time
 	reportedAt     map[string]time.Time // by message
+	losses         []frameLoss
 	// err refuses all further frames.
 	err error
 }
 
 // WriteFrame implements Sink.WriteFrame.
 func (s *Source) WriteFrame(frame Frame, now time.Time) error {
-	if s.err == nil {
-		if err := s.acceptFrame(frame, now); err != nil {
-			s.err = err
-		}
+	if s.err != nil {
+		s.recordLoss(&track{Track: frame.Track}, 1, s.err.Error(), now)
+	} else if err := s.acceptFrame(frame, now); err != nil {
+		s.err = err
 	}
+	s.reportLosses(false, now)
 	return s.err
 }
 
@@ -58,6 +60,10 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) error {
 	owner, err := s.ensureTrack(frame.Track, now)
 	if err != nil {
 		return err
+	}
+	if frame.MayBeTruncated {
+		s.recordLoss(owner, 1, reasonTruncated, now)
+		return nil
 	}
 	next, err := owner.parser.parseFrame(frame, now)
 	switch {
@@ -67,10 +73,12 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) error {
 		return nil
 	case (next.pts - next.dts).Abs() > maxKeyframeInterval:
 		return fmt.Errorf("%s: PTS and DTS differ by %s, expected at most %s", owner, next.pts-next.dts, maxKeyframeInterval)
+	case owner.isJump(next.dts) && s.endsAudioHole(owner, next):
+		owner.hasFrame = false
 	case owner.isJump(next.dts):
 		s.ReportProblem(now, "the timestamps of %s jumped; publishing resumes at the next keyframe", owner)
 		s.deactivate(now)
-		owner.clearProbe()
+		s.discardProbe(owner, reasonProbeChanged, now)
 		owner.hasFrame, s.measuredAt = false, time.Time{}
 	}
 	const advice = "set the encoder's keyframe interval to 1 s, and turn intra refresh off"
@@ -81,13 +89,19 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) error {
 	}
 	s.newestDTS, s.newestAt = next.dts, now
 	switch {
-	case next.format == nil:
+	case next.format == nil, !s.isActive() && len(owner.probe) == 0 && !next.isKeyframe:
+		s.recordLoss(owner, 1, reasonNoKeyframe, now)
 		return nil
 	case s.isActive():
 		return s.routeSample(owner, next, now)
 	}
 	owner.appendToProbe(next)
 	return s.evaluateProbe(now)
+}
+
+// endsAudioHole reports whether next is multiplexed audio that rejoins the video, whose timeline has continued without it.
+func (s *Source) endsAudioHole(owner *track, next sample) bool {
+	return s.isActive() && owner == s.findMultiplexedTrack() && next.dts > owner.newestDTS && next.dts <= s.newestDTS+maxForwardStep
 }
 
 // ensureTrack returns the track that declared describes. A new track, codec or audio configuration makes the source probe again.
@@ -98,6 +112,7 @@ func (s *Source) ensureTrack(declared Track, now time.Time) (*track, error) {
 	case isFound && s.tracks[index].Codec == declared.Codec && (created.isVideo() || bytes.Equal(s.tracks[index].Config, declared.Config)):
 		return s.tracks[index], nil
 	case isFound:
+		s.discardProbe(s.tracks[index], reasonProbeChanged, now)
 		s.tracks[index] = created
 	case len(s.tracks) == MaxTrackCount:
 		return nil, fmt.Errorf("the connection has more than %d tracks", MaxTrackCount)
@@ -122,10 +137,11 @@ func compareTracks(a, b *track) int {
 
 // evaluateProbe asks the packager to activate s once every track is measured.
 func (s *Source) evaluateProbe(now time.Time) error {
-	s.tracks = slices.DeleteFunc(s.tracks, func(candidate *track) bool {
+	s.tracks = slices.DeleteFunc(slices.Clone(s.tracks), func(candidate *track) bool { // discardProbe reads s.tracks.
 		hasStopped := !candidate.isMeasured() && now.Sub(candidate.newestAt) > maxForwardStep && s.newestDTS-candidate.newestDTS > maxForwardStep
 		if hasStopped {
 			s.ReportProblem(now, "%s is not carried: it stopped within its first segment", candidate)
+			s.discardProbe(candidate, reasonProbeChanged, now)
 		}
 		return hasStopped
 	})
@@ -150,6 +166,7 @@ func (s *Source) isActive() bool { return s.renditions != nil }
 func (s *Source) routeSample(owner *track, next sample, now time.Time) error {
 	next, isKept := owner.convertToMediaTime(next, s.offset)
 	if !isKept {
+		s.recordLoss(owner, 1, reasonOverlap, now)
 		return nil
 	}
 	for _, target := range s.renditions {
@@ -205,7 +222,7 @@ func (s *Source) ReportProblem(now time.Time, format string, arguments ...any) {
 	}
 }
 
-// Close publishes the remaining samples. hasEnded is true if the encoder announced the end of its stream.
+// Close publishes or reports the remaining samples. hasEnded is true if the encoder announced the end of its stream.
 // The error tells that such a connection published nothing.
 func (s *Source) Close(hasEnded bool, now time.Time) error {
 	p := s.packager
@@ -214,6 +231,10 @@ func (s *Source) Close(hasEnded bool, now time.Time) error {
 	}
 	wasActive := s.isActive()
 	s.deactivate(now)
+	for _, owner := range s.tracks {
+		s.discardProbe(owner, reasonProbeClosed, now)
+	}
+	s.reportLosses(true, now)
 	p.sources = slices.DeleteFunc(p.sources, func(other *Source) bool { return other == s })
 	for _, other := range p.sources {
 		if wasActive && !other.hasPublished && other.label != s.label && (other.newestDTS-s.newestDTS).Abs() <= maxArrivalSkew && len(other.tracks) > 0 {

@@ -85,7 +85,7 @@ func TestLostKeyframeKeepsTheSegmentCount(t *testing.T) {
 			return next.ID == 1 && next.at.Truncate(time.Second) == 4*time.Second
 		}))
 		expectSegments(t, recorder.Media["video"], "0 1 2 3 4 5 6")
-		expectSegments(t, recorder.Media["video-2"], map[bool]string{false: "0 1 2 3 4 5 6", true: "0 1 2 3 4.499 5 6"}[isRTMP])
+		expectSegments(t, recorder.Media["video-2"], "0 1 2 3 4 5 6")
 	}
 }
 

@@ -93,10 +93,8 @@ type measurement struct {
 // isMeasured reports whether the probe holds a whole segment.
 func (t *track) isMeasured() bool { return t.segmentSampleCount > 0 }
 
+// appendToProbe requires that the first sample of a probe is a keyframe.
 func (t *track) appendToProbe(next sample) {
-	if len(t.probe) == 0 && !next.isKeyframe {
-		return
-	}
 	if len(t.probe) == 1 && !t.isVideo() && next.dts == t.probe[0].dts {
 		t.clearProbe() // GStreamer clamps the timestamp of the priming frame, which would delay all later audio.
 	}

@@ -2,6 +2,7 @@ package srt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -18,6 +19,8 @@ const (
 	pidMask       = 0x1fff
 	timescale     = 90000
 	timestampBits = 33
+	// counterModulus is that of the continuity counter.
+	counterModulus = 16
 )
 
 // demuxer converts a transport stream to frames. Unlike the demuxer of mediacommon, it passes each AAC frame on at
@@ -51,6 +54,16 @@ func (d *demuxer) write(data []byte) error {
 	return nil
 }
 
+// skipLostBytes tells d that the transport lost up to byteCount bytes. A continuity counter cannot show the loss of a
+// multiple of counterModulus packets, so a loss of that size interrupts every stream.
+func (d *demuxer) skipLostBytes(byteCount int) {
+	if byteCount >= counterModulus*packetSize {
+		for _, pid := range slices.Sorted(maps.Keys(d.streams)) {
+			d.streams[pid].declareLoss()
+		}
+	}
+}
+
 func (d *demuxer) readPacket(packet []byte) error {
 	if packet[0] != syncByte {
 		return fmt.Errorf("a packet starts with 0x%02x, expected MPEG-TS with the sync byte 0x%02x", packet[0], syncByte)
@@ -75,9 +88,8 @@ func (d *demuxer) readPacket(packet []byte) error {
 	if stream == nil || bytes.Equal(packet, stream.lastPacket) { // A multiplexer may send a packet twice.
 		return nil
 	}
-	if len(stream.lastPacket) > 0 && (packet[3]-stream.lastPacket[3])&0xf != 1 && !resetsCounter {
-		d.sink.ReportProblem("packets of PID %d were lost, and video resumes at its next keyframe: raise the encoder's SRT latency", pid)
-		stream.discardPayload()
+	if len(stream.lastPacket) > 0 && (packet[3]-stream.lastPacket[3])%counterModulus != 1 && !resetsCounter {
+		stream.declareLoss()
 	}
 	stream.lastPacket, stream.isPadded = append(stream.lastPacket[:0], packet...), hasAdaptation && hasStuffing(packet[4], packet[5])
 	if err := stream.readPayload(isStart, payload); err != nil {
@@ -99,14 +111,13 @@ func (d *demuxer) readTimestamp(field []byte) time.Duration {
 	return packager.ConvertToDuration(d.ticks, timescale)
 }
 
-// flush passes on each last video frame whose final packet has padding, which shows that the frame is complete.
-func (d *demuxer) flush() error {
+// flush passes on the last frame of each video stream. Only padding in its final packet shows that it is complete.
+func (d *demuxer) flush() (err error) {
 	for _, pid := range slices.Sorted(maps.Keys(d.streams)) {
-		if stream := d.streams[pid]; stream.isPadded && stream.frame.Codec != packager.CodecAAC {
-			if err := stream.emitFrame(stream.payload, 0); err != nil {
-				return err
-			}
+		if stream := d.streams[pid]; len(stream.payload) > 0 && stream.frame.Codec != packager.CodecAAC {
+			stream.frame.MayBeTruncated = !stream.isPadded
+			err = cmp.Or(err, stream.emitFrame(stream.payload, 0))
 		}
 	}
-	return nil
+	return err
 }

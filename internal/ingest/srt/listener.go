@@ -2,7 +2,6 @@
 package srt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -19,8 +18,6 @@ const (
 	// loopbackLatency replaces SRT's default of 120 ms where no packet is lost. A caller may ask for more than either,
 	// but by default libsrt asks for 0.
 	loopbackLatency = 20 * time.Millisecond
-	// idleTimeout bounds the time for which a caller may send only keepalive packets.
-	idleTimeout = 30 * time.Second
 
 	minPassphraseLength = 10
 	maxPassphraseLength = 79
@@ -72,24 +69,8 @@ func Receive(request gosrt.ConnRequest, sink packager.Sink) error {
 		return err
 	}
 	defer conn.Close()
-	reader, stream := &packetReader{conn: conn}, newDemuxer(sink)
+	reader := &packetReader{conn: conn}
 	packetReaders.Store(conn.SocketId(), reader)
 	defer packetReaders.Delete(conn.SocketId())
-	for {
-		_ = conn.SetReadDeadline(time.Now().Add(idleTimeout)) // It never fails.
-		received, err := conn.ReadPacket()
-		if reason := conn.CloseReason(); err != nil && errors.Is(reason, gosrt.ErrPeerShutdown) {
-			if unreadCount := reader.countUnreadPackets(); unreadCount > 0 {
-				sink.ReportProblem("the last %d packets were not published: they were not read within %s of the caller's shutdown", unreadCount, drainTimeout)
-			}
-			return stream.flush()
-		} else if err != nil {
-			return cmp.Or(reason, err)
-		}
-		reader.readCount.Add(1)
-		if err := stream.write(received.Data()); err != nil {
-			return err
-		}
-		received.Decommission()
-	}
+	return reader.receiveStream(sink)
 }

@@ -38,6 +38,11 @@ func (s *elementaryStream) discardPayload() {
 	s.header, s.payload, s.hasTimestamp, s.frame.FollowsLoss = nil, nil, false, true
 }
 
+func (s *elementaryStream) declareLoss() {
+	s.demuxer.sink.ReportProblem("packets of PID %d were lost, and video resumes at its next keyframe: raise the encoder's SRT latency", s.frame.ID)
+	s.discardPayload()
+}
+
 func (s *elementaryStream) readPayload(isStart bool, payload []byte) error {
 	if isStart {
 		s.header = []byte{}

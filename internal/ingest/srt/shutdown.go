@@ -2,7 +2,6 @@ package srt
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
@@ -21,19 +20,6 @@ const (
 
 // packetReaders maps the socket ID of each accepted connection to its *packetReader.
 var packetReaders sync.Map
-
-// packetReader counts the packets that Receive has read from conn.
-type packetReader struct {
-	conn      gosrt.Conn
-	readCount atomic.Uint64
-}
-
-func (r *packetReader) countUnreadPackets() uint64 {
-	var statistics gosrt.Statistics
-	readCount := r.readCount.Load()
-	r.conn.Stats(&statistics)
-	return statistics.Accumulated.PktRecvUnique - min(readCount, statistics.Accumulated.PktRecvUnique)
-}
 
 type drainingLogger struct{ gosrt.Logger }
 

@@ -1,0 +1,65 @@
+package packager
+
+import (
+	"slices"
+	"time"
+)
+
+// lossTimeout is the time without a further lost frame after which a loss is reported.
+const lossTimeout = time.Second
+
+// The reasons for which frames are not published.
+const (
+	reasonNoKeyframe   = "publishing starts or resumes at a later keyframe"
+	reasonOverlap      = "their timestamps overlap published media"
+	reasonTruncated    = "the connection closed, and its last frame may be incomplete"
+	reasonProbeClosed  = "the connection closed before their segment could be published"
+	reasonProbeChanged = "the track stopped, jumped or changed its format before their segment was complete"
+)
+
+// frameLoss counts the frames of one track that were dropped for one reason and have not been reported.
+type frameLoss struct {
+	// subject names the track and its rendition.
+	subject, reason   string
+	frameCount        int
+	firstAt, newestAt time.Time
+}
+
+// recordLoss counts frameCount frames of owner that none of its renditions publishes.
+func (s *Source) recordLoss(owner *track, frameCount int, reason string, now time.Time) {
+	s.recordRenditionLoss(s.getRenditionName(owner), owner, frameCount, reason, now)
+}
+
+// recordRenditionLoss is recordLoss for the rendition called name, or for all variants if name is empty.
+func (s *Source) recordRenditionLoss(name string, owner *track, frameCount int, reason string, now time.Time) {
+	if frameCount == 0 {
+		return
+	}
+	subject := owner.String()
+	if name != "" {
+		subject += " in rendition " + name
+	}
+	index := slices.IndexFunc(s.losses, func(loss frameLoss) bool { return loss.subject == subject && loss.reason == reason })
+	if index < 0 {
+		index, s.losses = len(s.losses), append(s.losses, frameLoss{subject: subject, reason: reason, firstAt: now})
+	}
+	s.losses[index].frameCount += frameCount
+	s.losses[index].newestAt = now
+}
+
+// discardProbe records the probe of owner as lost, and clears it.
+func (s *Source) discardProbe(owner *track, reason string, now time.Time) {
+	s.recordLoss(owner, len(owner.probe), reason, now)
+	owner.clearProbe()
+}
+
+// reportLosses reports each loss that has ended or has lasted reportInterval, or every loss if isFinal.
+func (s *Source) reportLosses(isFinal bool, now time.Time) {
+	s.losses = slices.DeleteFunc(s.losses, func(loss frameLoss) bool {
+		isDue := isFinal || now.Sub(loss.newestAt) >= lossTimeout || now.Sub(loss.firstAt) >= reportInterval
+		if isDue {
+			s.packager.output.ReportProblem("%s: %d frames of %s were not published: %s", s.description, loss.frameCount, loss.subject, loss.reason)
+		}
+		return isDue
+	})
+}

@@ -33,6 +33,8 @@ var discardLogger = slog.New(slog.DiscardHandler)
 type fixture struct {
 	t       testing.TB
 	bundles map[string]*credentials.Bundle
+	// windowBytes is the window.max_bytes of the origins, or 0 for no bound.
+	windowBytes int64
 }
 
 type testOrigin struct {
@@ -43,7 +45,7 @@ type testOrigin struct {
 func newFixture(t testing.TB) *fixture {
 	authority, err := credentials.NewAuthority()
 	testutil.Must(t, err)
-	f, directory := &fixture{t, map[string]*credentials.Bundle{}}, config.Path(t.TempDir())
+	f, directory := &fixture{t: t, bundles: map[string]*credentials.Bundle{}}, config.Path(t.TempDir())
 	for _, name := range []string{"origin-1", "origin-2", "origin-3", "shield", "edge", "publisher", "operator"} {
 		role, _, _ := strings.Cut(name, "-")
 		testutil.Must(t, authority.IssueBundles(directory, credentials.Identity{Name: name, Role: credentials.Role(role)}))
@@ -61,7 +63,7 @@ func (f *fixture) startOrigin(name string, neighbors ...Neighbor) testOrigin {
 
 // openOrigin returns as soon as the origin accepts uploads. An empty one reports cache.StateServing only later.
 func (f *fixture) openOrigin(name string, neighbors ...Neighbor) testOrigin {
-	store := cache.NewStore(cache.Limits{ListedSegments: 30, RetainedSegments: 61})
+	store := cache.NewStore(cache.Limits{ListedSegments: 30, RetainedSegments: 61, MaxBytes: f.windowBytes})
 	server, err := peer.Listen(peer.ServerOptions{Address: "127.0.0.1:0", TLS: f.bundles[name].ServerTLS(), Store: store, Logger: discardLogger})
 	testutil.Must(f.t, err)
 	f.t.Cleanup(server.Close)

@@ -2,7 +2,6 @@ package spool
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"time"
@@ -30,12 +29,8 @@ func (c *Client) PublishPart(part *segment.Part, isLast bool) error {
 func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.PartUpload) {
 	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
 	defer cancel()
-	var frames net.Buffers
-	for _, part := range upload.Parts {
-		frames = append(frames, part.Frame())
-	}
 	response := new(replication.UploadResponse)
-	if err := origin.Call(ctx, http.MethodPut, protocol.PartsPath, &frames, response); err != nil {
+	if err := origin.Call(ctx, http.MethodPut, protocol.PartsPath, gatherFrames(upload.Parts), response); err != nil {
 		c.options.Logger.Debug("upload of parts failed", "stream", s.name, "origin", origin.Name, "error", err)
 		response = nil
 	}

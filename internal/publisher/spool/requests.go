@@ -124,18 +124,29 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 		c.options.Logger.Warn("upload failed", "origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition,
 			"msn", upload.Segment.MSN, "outcome", outcome, "error", err)
 	}
-	c.applyResult(s, origin, func() { s.writer.FinishUpload(upload, response, time.Now()) })
+	c.applyResult(s, origin, func() {
+		if response != nil && response.Outcome == replication.OutcomeOverBudget {
+			// The reservation came from an outdated report. Without it, the encoder's next segment is judged by the origins' figures.
+			c.ledger.ReleaseRendition(s.name, upload.Segment.Rendition)
+		}
+		s.writer.FinishUpload(upload, response, time.Now())
+	})
 }
 
 func (c *Client) sendProbe(s *stream, origin *originLink, probe writer.Probe) {
 	ctx, cancel := context.WithTimeout(origin.ctx, probe.Timeout)
 	defer cancel()
-	var frames net.Buffers
-	for _, probed := range probe.Segments {
-		frames = append(frames, probed.Frame())
-	}
-	err := origin.Call(ctx, http.MethodPut, protocol.ProbePath, &frames, &struct{}{})
+	err := origin.Call(ctx, http.MethodPut, protocol.ProbePath, gatherFrames(probe.Segments), &struct{}{})
 	c.applyResult(s, origin, func() { s.writer.FinishProbe(probe, err == nil, time.Now()) })
+}
+
+// gatherFrames returns a request body with the frames of segments or parts, without copying them.
+func gatherFrames[Sealed interface{ Frame() []byte }](items []Sealed) *net.Buffers {
+	frames := make(net.Buffers, len(items))
+	for index, item := range items {
+		frames[index] = item.Frame()
+	}
+	return &frames
 }
 
 // watchInventory keeps a writer informed of what one origin holds, until either is removed.

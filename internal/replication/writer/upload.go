@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -180,6 +181,11 @@ func (w *Writer) FinishUpload(upload Upload, response *replication.UploadRespons
 	if response.Outcome == replication.OutcomeStored {
 		queue.storedMSN = upload.Segment.MSN
 		rendition.markPublished(upload.Segment.MSN)
+	}
+	if response.Outcome == replication.OutcomeOverBudget && !rendition.isPublished(upload.Segment) && w.options.ReportLoss != nil {
+		w.options.ReportLoss(fmt.Sprintf("%s refused MSN %d of rendition %s, which is lost unless another origin stores it: the stream does not fit in window.max_bytes",
+			origin.name, upload.Segment.MSN, upload.Segment.Rendition))
+		rendition.nextLossMSN = max(rendition.nextLossMSN, upload.Segment.MSN+1)
 	}
 }
 

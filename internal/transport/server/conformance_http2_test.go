@@ -170,7 +170,7 @@ func TestHTTP2OversizedHeaderIsRefused(t *testing.T) {
 }
 
 func TestHTTP2StreamOutlivesHeaderTimeoutAndAnOversizedHeader(t *testing.T) {
-	runVariantsAlone(t, func(t *testing.T, v variant) {
+	runVariants(t, func(t *testing.T, v variant) {
 		const headerTimeout = 2 * time.Second
 		event, body := make(chan struct{}), createBody(1, 3000)
 		client := dialHTTP2(v.start(t, transport.Options{Handler: serveBodyAfter(event, body), HeaderTimeout: headerTimeout}), 1000)

@@ -164,7 +164,7 @@ func TestSilentConnectionsAreClosed(t *testing.T) {
 }
 
 func TestIdleConnectionIsClosed(t *testing.T) {
-	runVariantsAlone(t, func(t *testing.T, v variant) {
+	runVariants(t, func(t *testing.T, v variant) {
 		f := v.start(t, transport.Options{Handler: serveBody(nil), HeaderTimeout: time.Hour, IdleTimeout: time.Second})
 		if v.protocol == tlsHTTP2 {
 			client := dialHTTP2(f, 1000)
@@ -181,7 +181,7 @@ func TestIdleConnectionIsClosed(t *testing.T) {
 }
 
 func TestTrickledHeaderDoesNotExtendTimeout(t *testing.T) {
-	runVariantsAlone(t, func(t *testing.T, v variant) {
+	runVariants(t, func(t *testing.T, v variant) {
 		f := v.start(t, transport.Options{Handler: serveBody(nil), HeaderTimeout: time.Second})
 		connection := f.dial()
 		sendText(t, connection, minimalRequest)
@@ -198,7 +198,7 @@ func TestStoppedReaderIsDisconnectedAndDelaysNobody(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("MaxUnsentBytes requires Linux")
 	}
-	runVariantsAlone(t, func(t *testing.T, v variant) {
+	runVariants(t, func(t *testing.T, v variant) {
 		body := createBody(1, largeBodyBytes) // Its write deadline is 2 s after WriteTimeout.
 		var observer countingObserver
 		f := v.start(t, transport.Options{Handler: observer.observe(serveBody(body)), WriteTimeout: 500 * time.Millisecond, MaxUnsentBytes: 16 << 10})

@@ -119,7 +119,7 @@ func TestBodiesOfAllSizesArriveIntact(t *testing.T) {
 		f := v.start(t, transport.Options{Handler: observer.observe(func(request *transport.Request, _ time.Time) transport.Result {
 			return transport.Result{Response: responses[request.Path]}
 		})})
-		f.client.Timeout = 10 * testTimeout // The clients share one HTTP/2 connection, and the CPUs with other tests.
+		f.client.Timeout = 10 * testTimeout // The clients share one HTTP/2 connection.
 		const clientCount = 6
 		var clients sync.WaitGroup
 		for range clientCount {
@@ -160,7 +160,7 @@ func TestClosingTheChannelResumesEveryWaiter(t *testing.T) {
 }
 
 func TestWaitKeepsStateAndEndsAtDeadline(t *testing.T) {
-	runVariantsAlone(t, func(t *testing.T, v variant) {
+	runVariants(t, func(t *testing.T, v variant) {
 		open, closed := make(chan struct{}), make(chan struct{})
 		close(closed)
 		const delay = time.Second

@@ -69,7 +69,6 @@ func TestMemoryInFlightToSlowReaderIsNotReused(t *testing.T) {
 
 // A send that fails halfway must leave none of its bytes for the next connection.
 func TestAbortedZeroCopySendDoesNotAffectNextResponse(t *testing.T) {
-	t.Parallel()
 	aborted, next := serveBody(createBody(1, 900_000)), createBody(2, 900_000)
 	serveNext := serveBody(next)
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, now time.Time) transport.Result {
@@ -154,7 +153,6 @@ func TestBusyLoopYieldsToOtherGoroutines(t *testing.T) {
 }
 
 func TestHTTP2FloodsEndTheConnection(t *testing.T) {
-	t.Parallel()
 	event := make(chan struct{})
 	f := variant{transport.EngineEpoll, tlsHTTP2}.start(t, transport.Options{Handler: serveBodyAfter(event, []byte("ok"))})
 	for name, writeFrame := range map[string]func(c *http2Client, id uint32) error{
@@ -193,7 +191,6 @@ func TestHTTP2FloodsEndTheConnection(t *testing.T) {
 }
 
 func TestCongestionControlIsSelectable(t *testing.T) {
-	t.Parallel()
 	body := createBody(1, 200_000)
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: serveBody(body), CongestionControl: "reno", MaxPacingRate: 50 << 20})
 	f.pinConnection()

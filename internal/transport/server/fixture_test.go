@@ -55,15 +55,9 @@ func listEngines() []transport.Engine {
 	return []transport.Engine{transport.EnginePortable}
 }
 
-// runVariants runs test in parallel for each engine and each of protocols, by default all.
+// runVariants runs test in parallel for each engine and each of protocols, by default all. Different tests never
+// overlap, because some occupy every CPU for seconds while others have timeouts.
 func runVariants(t *testing.T, test func(*testing.T, variant), protocols ...string) {
-	t.Parallel()
-	runVariantsAlone(t, test, protocols...)
-}
-
-// runVariantsAlone is runVariants without other tests in parallel. It is for tests in which a request
-// must succeed within a shortened timeout, because the other tests can occupy every CPU for seconds.
-func runVariantsAlone(t *testing.T, test func(*testing.T, variant), protocols ...string) {
 	if len(protocols) == 0 {
 		protocols = []string{plainHTTP1, tlsHTTP1, tlsHTTP2}
 	}
@@ -163,10 +157,22 @@ func (f *fixture) checkBody(path string, expected []byte) {
 		return
 	}
 	defer response.Body.Close()
-	actual, err := io.ReadAll(response.Body)
-	if err != nil || !bytes.Equal(actual, expected) {
-		f.t.Errorf("GET %s: expected %d given bytes, got %d that differ, error %v", path, len(expected), len(actual), err)
+	// The race detector remaps its shadow memory for each large allocation, which makes io.ReadAll slow.
+	comparer := bodyComparer{remaining: expected}
+	if equalCount, err := io.CopyBuffer(&comparer, response.Body, make([]byte, 16<<10)); err != nil || len(comparer.remaining) > 0 {
+		f.t.Errorf("GET %s: expected %d given bytes, got the first %d, error %v", path, len(expected), equalCount, err)
 	}
+}
+
+// bodyComparer is an io.Writer that accepts only the next bytes of remaining.
+type bodyComparer struct{ remaining []byte }
+
+func (c *bodyComparer) Write(data []byte) (int, error) {
+	if !bytes.HasPrefix(c.remaining, data) {
+		return 0, fmt.Errorf("the next %d bytes differ", len(data))
+	}
+	c.remaining = c.remaining[len(data):]
+	return len(data), nil
 }
 
 // waitForStats polls until condition holds.

@@ -74,7 +74,6 @@ func startWithHandshakeHook(t *testing.T, handler transport.Handler, onHandshake
 }
 
 func TestClientThatHasLeftCostsNoHandshake(t *testing.T) {
-	t.Parallel()
 	blocker := newLoopBlocker()
 	f, handshakeCount := startWithHandshakeHook(t, serveBody(nil), func(number int64) {
 		if number == 1 {
@@ -95,7 +94,6 @@ func TestClientThatHasLeftCostsNoHandshake(t *testing.T) {
 }
 
 func TestStartedHandshakeFinishesBeforeQueuedOnes(t *testing.T) {
-	t.Parallel()
 	const queuedCount, blockedNumber = 60, 12
 	first, second := newLoopBlocker(), newLoopBlocker()
 	var handshakesBeforeRequest, latestNumber atomic.Int64
@@ -135,7 +133,6 @@ func TestStartedHandshakeFinishesBeforeQueuedOnes(t *testing.T) {
 }
 
 func TestReturningViewersHandshakePrecedesQueuedJoins(t *testing.T) {
-	t.Parallel()
 	const joinCount = 30
 	blocker, certificate, names := newLoopBlocker(), createCertificate(t, 1), make(chan string, joinCount+4)
 	f := variant{transport.EngineEpoll, tlsHTTP1}.start(t, transport.Options{
@@ -180,7 +177,6 @@ func TestReturningViewersHandshakePrecedesQueuedJoins(t *testing.T) {
 }
 
 func TestRefusedClientIsServedAfterViewers(t *testing.T) {
-	t.Parallel()
 	blocker, paths := newLoopBlocker(), make(chan string, 8)
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, _ time.Time) transport.Result {
 		if paths <- request.Path; request.Path == "/block" {
@@ -209,7 +205,6 @@ func TestRefusedClientIsServedAfterViewers(t *testing.T) {
 }
 
 func TestViewerWhoseTurnEndedDoesNotWaitForRefusedClients(t *testing.T) {
-	t.Parallel()
 	const refusedCount, viewerRequestCount = 20, 4
 	blocker, paths := newLoopBlocker(), make(chan string, 2*refusedCount+viewerRequestCount+1)
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, _ time.Time) transport.Result {
@@ -247,7 +242,6 @@ func TestViewerWhoseTurnEndedDoesNotWaitForRefusedClients(t *testing.T) {
 }
 
 func TestSessionlessTimeExcludesConnectionsThatGetASession(t *testing.T) {
-	t.Parallel()
 	const handlerTime = 20 * time.Millisecond
 	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, _ time.Time) transport.Result {
 		time.Sleep(handlerTime)
@@ -271,7 +265,6 @@ type deliveryRecorder chan transport.Delivery
 func (r deliveryRecorder) ObserveDelivery(delivery transport.Delivery) { r <- delivery }
 
 func TestResponsesStartInOrderOfSlack(t *testing.T) {
-	t.Parallel()
 	for _, protocol := range []string{plainHTTP1, tlsHTTP1, tlsHTTP2} {
 		const viewerCount = 12
 		// The requests wait for one event, so the loop reads all of them before a deadline that is in the future.
@@ -314,7 +307,6 @@ func TestResponsesStartInOrderOfSlack(t *testing.T) {
 }
 
 func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
-	t.Parallel()
 	deliveries, start := make(deliveryRecorder, 8), time.Now()
 	// The query is the body's length, and its deadline in milliseconds before start.
 	f := variant{transport.EngineEpoll, tlsHTTP2}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, now time.Time) transport.Result {
@@ -358,7 +350,6 @@ func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
 }
 
 func TestDeliveryEndsWithTheAcknowledgementOrTheAbort(t *testing.T) {
-	t.Parallel()
 	for _, protocol := range []string{plainHTTP1, tlsHTTP1} {
 		deliveries, response := make(deliveryRecorder, 1), transport.NewResponse(http.StatusOK, nil, createBody(1, 500_000))
 		f := variant{transport.EngineEpoll, protocol}.start(t, transport.Options{

@@ -115,10 +115,10 @@ func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.
 	h.metrics.refusedJoinCount.Add(1)
 	minSeconds := 0
 	if h.controller.GetStatus().HasHandshakeQueue {
-		minSeconds = minCrowdedSeconds
+		minSeconds = minBacklogSeconds
 	}
-	if seconds := h.retries.reserveRetry(now, h.controller.GetRetryRate(), minSeconds); seconds >= minCrowdedSeconds {
-		return h.refuseWith(request, reasonCrowded, h.responses.errors[reasonCrowded][seconds-minCrowdedSeconds], now)
+	if seconds := h.retries.reserveRetry(now, h.controller.GetRetryRate(), minSeconds); seconds >= minBacklogSeconds {
+		return h.refuseWith(request, reasonRetryBacklog, h.responses.errors[reasonRetryBacklog][seconds-minBacklogSeconds], now)
 	}
 	return h.refuse(request, cause, now)
 }

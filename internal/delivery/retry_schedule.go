@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// These bound the Retry-After of reasonCrowded.
-const minCrowdedSeconds, maxCrowdedSeconds = 10, 180
+// These bound the Retry-After of reasonRetryBacklog.
+const minBacklogSeconds, maxBacklogSeconds = 10, 180
 
 // retrySchedule gives each refused join its own time to retry, so that the retries do not exceed the CPU that viewers leave.
 type retrySchedule struct {
@@ -21,8 +21,8 @@ func (s *retrySchedule) reserveRetry(now time.Time, retriesPerSecond float64, mi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delay := max(s.nextAt.Sub(now), time.Duration(minSeconds)*time.Second)
-	if delay > maxCrowdedSeconds*time.Second {
-		return maxCrowdedSeconds - rand.IntN(maxCrowdedSeconds*2/3)
+	if delay > maxBacklogSeconds*time.Second {
+		return maxBacklogSeconds - rand.IntN(maxBacklogSeconds*2/3)
 	}
 	s.nextAt = now.Add(delay + time.Duration(float64(time.Second)/retriesPerSecond) + 1)
 	return int(delay / time.Second)

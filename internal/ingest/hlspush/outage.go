@@ -30,7 +30,9 @@ type intactPrefix struct {
 // It returns false if next must be dropped, because it is twice as long as usual and its format hides the frames.
 func (a *Adapter) repairOutageSegment(owner *source, current *history, next *entry) (isUsable bool) {
 	first := current.firstListing
-	followsOutage := a.isRestored && current.restart == nil && current.anchor == nil && first.getFirstNumber() < next.number && next.number <= first.getLastNumber()
+	isResuming := a.isRestored && current.restart == nil && current.anchor == nil
+	isInFirstListing := first.getFirstNumber() < next.number && next.number <= first.getLastNumber()
+	followsOutage := isResuming && isInFirstListing
 	if !followsOutage || owner.isSubtitles || next.state != stateReady || len(next.parts) > 0 {
 		return true
 	}

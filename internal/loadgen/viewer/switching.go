@@ -23,8 +23,10 @@ type switchOrigin struct {
 // chooseLevel returns the level of the next video request.
 func (v *viewer) chooseLevel() int {
 	now, highestIndex := time.Now(), len(v.levels)-1
+	isSteady := v.history.hasStarted() && v.failureCount == 0 && v.switchOrigin == nil
+	isInsideSegment := v.video.nextPart > 0 || v.video.preload.verified != nil
 	switch highestOnly := v.load.highestOnly.Load(); {
-	case !v.history.hasStarted() || v.failureCount > 0 || v.switchOrigin != nil || v.video.nextPart > 0 || v.video.preload.verified != nil:
+	case !isSteady || isInsideSegment:
 	case v.options.Adaptive && !highestOnly:
 		return v.adaptation.chooseLevel(v.levels, v.levelIndex, now)
 	case v.video.hasSegment():

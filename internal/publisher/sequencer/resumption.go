@@ -62,11 +62,13 @@ func (s *Sequencer) hasPublishedSegment(owner *track, run *Run) bool {
 // process of this publisher sealed. It is false with parts, because a node may have closed its own copy of such a head.
 func (s *Sequencer) followsHead(owner *track, media *Media) bool {
 	head := owner.head
-	if owner.period != nil || head == nil || head.Kind != segment.KindMedia || len(head.Parts) > 0 || !s.isOwnRecord(head) {
+	isWholeSegment := head != nil && head.Kind == segment.KindMedia && len(head.Parts) == 0
+	if owner.period != nil || !isWholeSegment || !s.isOwnRecord(head) {
 		return false
 	}
 	isNext := head.Source != segment.Source{} && media.SourceNumber != nil && *media.SourceNumber == head.Source.Number+1
-	return isNext && media.IsFromPreviousEncoder && !media.isPart() && !media.Discontinuity && s.getLowestMSN(owner) == head.MSN+1
+	continuesRun := isNext && media.IsFromPreviousEncoder && !media.Discontinuity
+	return continuesRun && !media.isPart() && s.getLowestMSN(owner) == head.MSN+1
 }
 
 // isOwnRecord reports whether any process of this publisher supplied the media of record.

@@ -119,8 +119,7 @@ func setProtocol[T any, P interface {
 
 func (c *connection) handleEvents(events uint32) {
 	// A client that only closes its sending side does so right after its request.
-	hasTimedOut := events&unix.EPOLLRDHUP != 0 && !c.class.HasSession() && len(c.exchanges) == 0 && c.hasInput && !c.isClosing &&
-		!c.inputArrivedAt.IsZero() && c.loop.now.Sub(c.inputArrivedAt) > scheduler.LongWaitTime && !c.hasPeerClosed
+	hasTimedOut := events&unix.EPOLLRDHUP != 0 && !c.hasPeerClosed && c.hasOverdueJoin()
 	if events&unix.EPOLLERR != 0 || hasTimedOut {
 		c.close()
 		return
@@ -136,6 +135,13 @@ func (c *connection) handleEvents(events uint32) {
 	}
 	c.isWritable = c.isWritable || events&unix.EPOLLOUT != 0
 	c.schedule()
+}
+
+// hasOverdueJoin reports whether the request of a client without a session has been unread for LongWaitTime.
+func (c *connection) hasOverdueJoin() bool {
+	awaitsJoin := !c.class.HasSession() && len(c.exchanges) == 0 && !c.isClosing
+	hasUnreadInput := c.hasInput && !c.inputArrivedAt.IsZero()
+	return awaitsJoin && hasUnreadInput && c.loop.now.Sub(c.inputArrivedAt) > scheduler.LongWaitTime
 }
 
 // markIdle makes the connection evictable and closes it after timeout, unless markActive is called.

@@ -92,7 +92,8 @@ func (p *requestParser) addField(field headerField) {
 		return
 	}
 	isPseudo := field.kind >= kindMethod
-	if field.kind == kindMalformed || !field.hasValidValue || isPseudo && (p.hasRegularField || p.hasKind[field.kind]) {
+	isMisplacedPseudo := isPseudo && (p.hasRegularField || p.hasKind[field.kind])
+	if field.kind == kindMalformed || !field.hasValidValue || isMisplacedPseudo {
 		p.isMalformed = true
 	}
 	p.hasPseudoField, p.hasRegularField = p.hasPseudoField || isPseudo, p.hasRegularField || !isPseudo

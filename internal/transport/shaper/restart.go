@@ -22,7 +22,9 @@ func (s *Shaper) PlanRestart(now time.Time, bodyBytes int) bool {
 		s.restart.startedAt = now
 	}
 	// While the event loop paces, BBR's startup gain has no effect.
-	needsRefresh := now.Sub(s.restart.startedAt) >= refreshInterval && !s.nextAt.IsZero() && s.socket.isIdle() && !s.socket.HasInterfaceQueue && !s.line.hasOverflowed()
+	isPacedByLoop := !s.nextAt.IsZero()
+	isUncongested := s.socket.isIdle() && !s.socket.HasInterfaceQueue && !s.line.hasOverflowed()
+	needsRefresh := isPacedByLoop && isUncongested && now.Sub(s.restart.startedAt) >= refreshInterval
 	if s.hasLowRate(bodyBytes) && now.Sub(s.restart.restartedAt) >= minRestartInterval {
 		s.restart.restartedAt = now
 	} else if !needsRefresh {

@@ -45,7 +45,9 @@ func TestJoinsLeaveAnEdgeWhoseHandshakesNeverFinish(t *testing.T) {
 	t.Cleanup(server.Close)
 	entry := newEdgeNetwork(t)["edge-1"]
 	entry.configure(func(settings *Settings) { removeThirdEdge(settings); settings.OtherEdges[0].URL = server.URL })
-	entry.handler.prober = newProber(t.Context())
+	entry.handler.prober = newProber(t.Context(), Options{
+		NewEdgeTLS: func(string) *tls.Config { return server.Client().Transport.(*http.Transport).TLSClientConfig },
+	})
 	entry.handler.callEdge(entry.settings.OtherEdges[0], admissionCall, entry.now) // The check must not reuse this connection.
 	blocksHandshakes.Store(true)
 

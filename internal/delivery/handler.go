@@ -6,6 +6,8 @@ package delivery
 
 import (
 	"context"
+	"crypto/tls"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -82,6 +84,9 @@ type Options struct {
 	GetSessionKeys func() [][]byte
 	// IsRenditionOffered reports whether the node or a parent holds any of a rendition. It must not block.
 	IsRenditionOffered func(stream, rendition string) bool
+	// NewEdgeTLS returns the configuration for a call to the edge at host.
+	NewEdgeTLS func(host string) *tls.Config
+	Logger     *slog.Logger
 }
 
 // Handler implements transport.Handler.
@@ -114,7 +119,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 	h := &Handler{
 		options:      options,
 		router:       routing.NewRouter(rand.Uint64()),
-		prober:       newProber(ctx),
+		prober:       newProber(ctx, options),
 		responses:    newFixedResponses(),
 		floodLimiter: rate.NewLimiter(floodErrorRate, floodErrorBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),

@@ -3,11 +3,15 @@ package delivery
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/segrelay/segrelay/internal/cache"
 )
@@ -15,6 +19,8 @@ import (
 const (
 	probeTimeout  = 600 * time.Millisecond
 	probeInterval = 300 * time.Millisecond
+	// handshakeTimeout ends a connection attempt, which outlasts its request so that the next one can use it.
+	handshakeTimeout = 5 * time.Second
 	// probeRetention is how long an edge is probed after the last question about it.
 	probeRetention = 10 * time.Second
 	// earlyProbeRetention replaces it for a check that no player has asked for yet. If none does, this edge may be
@@ -50,15 +56,23 @@ func (p probe) isOverdue() bool {
 	return !p.startedAt.IsZero() && time.Since(p.startedAt) > probeTimeout/2
 }
 
-// newProber returns a prober that stops when ctx ends.
-func newProber(ctx context.Context) *prober {
-	// Only the viewers need to trust an edge's issuer. A request holds no secret, and only the response's status is read.
-	unverified := &tls.Config{InsecureSkipVerify: true}
-	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, TLSClientConfig: unverified}}
+// newProber returns a prober that stops when ctx ends. It uses options.NewEdgeTLS and options.Logger.
+func newProber(ctx context.Context, options Options) *prober {
+	logLimiter := rate.Sometimes{Interval: time.Minute}
+	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
+		host, _, _ := net.SplitHostPort(address) // http.Transport passes a valid address.
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: options.NewEdgeTLS(host)}
+		connection, err := dialer.DialContext(ctx, network, address)
+		if _, isRejected := errors.AsType[*tls.CertificateVerificationError](err); isRejected {
+			logLimiter.Do(func() { options.Logger.Warn("call to another edge failed", "address", address, "error", err) })
+		}
+		return connection, err
+	}
+	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, DialTLSContext: dialTLS}}
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	context.AfterFunc(ctx, client.CloseIdleConnections)
 	handshakeClient := *client
-	handshakeClient.Transport = &http.Transport{DisableKeepAlives: true, TLSClientConfig: unverified}
+	handshakeClient.Transport = &http.Transport{DisableKeepAlives: true, DialTLSContext: dialTLS}
 	return &prober{ctx: ctx, client: client, handshakeClient: &handshakeClient, probes: map[string]*probe{}}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -41,7 +42,8 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	v.certificate.Store(certificate)
 	v.handler = delivery.NewHandler(ctx, delivery.Options{
 		Store: n.store, Source: n.source, GetSessionKeys: n.bundle.SessionKeys,
-		IsRenditionOffered: n.source.IsOffered, Audience: n.audience.Tracker,
+		IsRenditionOffered: n.source.IsOffered, Audience: n.audience.Tracker, Logger: n.logger,
+		NewEdgeTLS: func(host string) *tls.Config { return n.bundle.NewEdgeCallTLS(host, nil) },
 	}, settings, time.Now())
 
 	viewer := cluster.GetViewer(n.self)
@@ -52,7 +54,9 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 		MaxUnsentBytes: int(viewer.MaxUnsentBytes), MaxConnections: viewer.MaxConnections,
 	}
 	if certificate != nil {
-		options.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return v.certificate.Load(), nil }}
+		options.TLS = &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return cmp.Or(n.bundle.FindEdgeCallCertificate(hello), v.certificate.Load()), nil
+		}}
 		tlsrecord.ShareSessionTickets(options.TLS, n.bundle.SessionKeys)
 	}
 	if v.server, err = server.Listen(options); err != nil {

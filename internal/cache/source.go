@@ -10,9 +10,19 @@ const (
 	StateServing
 	// StateIsolated means that the node cannot get what is new from a parent. Playlist requests get 503; segments are still served.
 	StateIsolated
+	// StateLagging means that one stream arrives late, but is not isolated. It is served, and an edge forwards its sessions if it can.
+	StateLagging
 )
 
-func (s State) String() string { return [...]string{"catching up", "serving", "isolated"}[s] }
+func (s State) String() string {
+	return [...]string{"catching up", "serving", "isolated", "lagging"}[s]
+}
+
+// LiveStatus summarizes how the followed streams arrive.
+type LiveStatus struct {
+	// HasTimelyStream is true if a stream advances in real time, and HasLaggingStream if one has StateLagging.
+	HasTimelyStream, HasLaggingStream bool
+}
 
 // Source fills a Store. Its methods never block, and any number of calls cause at most one upstream
 // fetch per segment. A caller waits for the result on the Changed channel of the rendition, or of the

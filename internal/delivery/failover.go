@@ -56,6 +56,9 @@ func (h *Handler) refreshLoad(now time.Time) routing.Load {
 	if status.JoinRoom < admission.MaxHeadroom || !h.settings.Load().Limits.IsMeasured {
 		load.JoinLimit = max(load.JoinRoom+status.Viewers, 1)
 	}
+	if h.options.Source.GetLiveStatus().HasLaggingStream {
+		load.SessionRoom = 0 // Edges behind one slow link would otherwise forward their sessions to each other.
+	}
 	return h.router.SetOwnLoad(load)
 }
 

@@ -20,9 +20,9 @@ const joinPath = "/live/final/master.m3u8"
 
 // fakeSource knows the streams "final" and "other", unless hasEmptyCatalog.
 type fakeSource struct {
-	state                      cache.State
-	mayArrive, hasEmptyCatalog bool
-	isolatedStream             string
+	state                         cache.State
+	mayArrive, hasEmptyCatalog    bool
+	isolatedStream, laggingStream string
 }
 
 func (s *fakeSource) Follow(stream string) bool {
@@ -36,7 +36,14 @@ func (s *fakeSource) StreamState(stream string) cache.State {
 	if stream == s.isolatedStream {
 		return cache.StateIsolated
 	}
+	if stream == s.laggingStream {
+		return cache.StateLagging
+	}
 	return s.state
+}
+
+func (s *fakeSource) GetLiveStatus() cache.LiveStatus {
+	return cache.LiveStatus{HasLaggingStream: s.laggingStream != ""}
 }
 
 // fixture is a handler on virtual time.

@@ -73,6 +73,8 @@ type Source interface {
 	cache.Source
 	// StreamState does not block and does not keep the string. The store's channel signals a change.
 	StreamState(stream string) cache.State
+	// GetLiveStatus does not block.
+	GetLiveStatus() cache.LiveStatus
 }
 
 // Options are the fixed dependencies of a Handler.

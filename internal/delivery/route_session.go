@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -36,7 +37,8 @@ func (h *Handler) describeReload(t *target) routing.Reload {
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
-	mustMove := h.isDraining.Load() || t.session.ShouldMove(now) || h.isRoomHeldForOthers(request, t, now)
+	isLagging := h.options.Source.StreamState(t.stream) == cache.StateLagging
+	mustMove := h.isDraining.Load() || isLagging || t.session.ShouldMove(now) || h.isRoomHeldForOthers(request, t, now)
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != routing.ComputeZoneID(settings.Self.Zone) || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0

@@ -93,3 +93,34 @@ func TestEmptyEdgeRefusesJoinsWhileItsZoneUsesTheReserve(t *testing.T) {
 	f.join("")
 	f.get(joinPath, 503)
 }
+
+func TestLaggingEdgeForwardsSessionsIfAnotherEdgeHasRoom(t *testing.T) {
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8"
+	f.source.laggingStream = "final"
+	f.reportOtherEdges(routing.Load{IsHealthy: true})
+	f.get(path, 200)
+	if room := f.handler.refreshLoad(f.now).SessionRoom; room != 0 {
+		t.Errorf("expected a lagging edge to report SessionRoom 0, got %d", room)
+	}
+
+	f.source.laggingStream = "other"
+	f.reportOtherEdges(loadWithRoom)
+	blocked := f.start(path+"?_HLS_msn=110", transport.Request{}).requireHeld()
+	f.source.laggingStream = "final"
+	f.store.Notify()
+	if location := parseLocation(t, blocked.finishAfter(0, 302)); location.Host == "edge-1.invalid" || location.Path != path {
+		t.Errorf("expected %s on another edge, got %s", path, location)
+	}
+}
+
+func TestLaggingEdgeEndsTheWaitForMediaThatItLacks(t *testing.T) {
+	f := newFixture(t)
+	f.reportOtherEdges(loadWithRoom)
+	session := f.join("")
+	f.source.laggingStream, f.source.mayArrive = "final", true
+	f.get(f.getSegmentPath(session, "low", 109), 200)
+	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(speculativeTimeout, 503)
+	f.reportOtherEdges(routing.Load{})
+	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(missTimeout, 503)
+}

@@ -15,6 +15,10 @@ const (
 	reconnectTimeout = 2500 * time.Millisecond
 )
 
+// computeLaggingDelay returns the delay from which viewers should use another node. A player that starts three records from
+// the live edge stalls at a delay of two, so it has half a record to move. Its buffer does not grow by the overload margin.
+func computeLaggingDelay(recordDuration time.Duration) time.Duration { return recordDuration * 3 / 2 }
+
 // stream holds what the policy decides for each followed stream by itself, so that a stream which
 // cannot be fetched changes neither the deadlines nor the playlists of the others.
 type stream struct {
@@ -39,8 +43,8 @@ type streamLag struct {
 	isOverdue bool
 	// isLate is true if a record has been due for longer than it plays.
 	isLate bool
-	// isBehind is true if a record has been available for 2.5 times its duration, which a player's buffer just covers.
-	isBehind bool
+	// isLagging is true if a parent has held a record or part for computeLaggingDelay, and isBehind if for 2.5 record durations.
+	isLagging, isBehind bool
 	// isCatchingUp is true if more than one record of a rendition is available, or if one is late and the parent is not ready.
 	isCatchingUp      bool
 	isReceivingSlowly bool
@@ -62,8 +66,11 @@ func (p *Policy) addLag(state *progress) {
 	}
 	lag.isLoading = lag.isLoading || head.IsLoading
 	lag.isLate = lag.isLate || state.dueAge > duration
-	availableAge := state.availableTimeline.update(newPosition(head.NextMSN, 0), newPosition(state.announcedEnd, 0), p.availableAt) + p.clock - p.availableAt
-	lag.isBehind = lag.isBehind || isHeld && state.announcedEnd > head.NextMSN && max(state.heldAge, availableAge) > duration*5/2+p.overloadMargin
+	if isHeld && state.availableAge >= 0 {
+		delay := max(state.heldAge, state.availableAge)
+		lag.isLagging = lag.isLagging || delay > computeLaggingDelay(duration)
+		lag.isBehind = lag.isBehind || delay > duration*5/2+p.overloadMargin
+	}
 	lacksSeveralSegments := isHeld && state.announcedEnd > head.NextMSN+1
 	hasUnreadyParent := p.current != nil && !p.current.isReady
 	awaitsUnreadyParent := hasUnreadyParent && state.highestEnd > head.NextMSN && !isRecent
@@ -76,7 +83,7 @@ func (p *Policy) addLag(state *progress) {
 // isTimely reports whether the stream shows that the parent and the link to it work.
 func (s *stream) isTimely() bool { return s.lag.isAdvancing && !s.isIsolated }
 
-// updateIsolation sets the three fields of decision that describe isolation. It reads decision.Healthy.
+// updateIsolation sets the fields of decision that describe isolation and lag. It reads decision.Healthy.
 func (p *Policy) updateIsolation(decision *Decision) {
 	hasHealthyParent := len(decision.Healthy) > 0
 	timeout := isolationTimeout
@@ -88,19 +95,29 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.
 		remainsIsolated := state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
-		isStale := hasHealthyParent && state.lag.recordDuration > 0 && !p.hasRecentAnnouncement(state)
+		isLive := state.lag.recordDuration > 0
+		isStale := hasHealthyParent && isLive && !p.hasRecentAnnouncement(state)
+		isLagging := state.lag.isLagging || isLive && p.clock-p.announcedAt > computeLaggingDelay(state.lag.recordDuration)
 		state.isIsolated = p.isDisconnected || state.lag.isBehind || isStale || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
 		hasSlowLink = hasSlowLink || state.hasSlowLink
 		if state.isIsolated {
-			if decision.IsolatedStreams == nil {
-				decision.IsolatedStreams = map[string]bool{}
-			}
-			decision.IsolatedStreams[name] = true
+			decision.IsolatedStreams = addName(decision.IsolatedStreams, name)
+		} else if isLagging && !state.lag.isLoading { // A new stream may be loading on every edge.
+			decision.LaggingStreams = addName(decision.LaggingStreams, name)
 		}
 	}
-	decision.Disconnected = p.isDisconnected
-	decision.Isolated = p.isDisconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !p.hasTimelyStream()
+	decision.Disconnected, decision.HasTimelyStream = p.isDisconnected, p.hasTimelyStream()
+	decision.Isolated = p.isDisconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
+}
+
+// addName adds name to names, which may be nil, and returns the set.
+func addName(names map[string]bool, name string) map[string]bool {
+	if names == nil {
+		names = map[string]bool{}
+	}
+	names[name] = true
+	return names
 }
 
 // hasRecentAnnouncement reports whether a healthy watch is recent enough to show the lag of state. On a slow link, announcements

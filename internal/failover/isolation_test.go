@@ -156,3 +156,53 @@ func TestLagIncludesTheQueueingDelayOfTheAnnouncement(t *testing.T) {
 	h.run(UpdateInterval)
 	h.expectIsolation(true, map[string]bool{testKey.Stream: true})
 }
+
+const laggingTimeout = 1500 * time.Millisecond // with records of 1 s
+
+func (h *harness) expectLagging(expected bool) {
+	h.Helper()
+	if actual := h.decision.LaggingStreams[testKey.Stream]; actual != expected {
+		h.Fatalf("LaggingStreams[%q] is %v, expected %v", testKey.Stream, actual, expected)
+	}
+}
+
+func TestStreamIsLaggingBeforeItsViewersStall(t *testing.T) {
+	for name, injectFault := range map[string]func(*harness){
+		"late record":         func(h *harness) { h.announce(11) },
+		"stale announcements": func(h *harness) { h.delayAnnouncements("a", "b", "c", "d") },
+		"late record of overloaded parents": func(h *harness) {
+			for _, parent := range h.parents {
+				parent.last, parent.schedulingDelay = 11, 600*time.Millisecond
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			injectFault(h)
+			h.run(laggingTimeout)
+			h.expectLagging(false)
+			h.run(2 * UpdateInterval)
+			h.expectLagging(true)
+			h.expectIsolation(false, nil)
+			h.nextMSN, h.editInput = 12, nil
+			h.run(UpdateInterval)
+			h.expectLagging(false)
+		})
+	}
+}
+
+func TestLagOfAPartIncludesTheQueueingDelayOfItsAnnouncement(t *testing.T) {
+	const queueingDelay = 800 * time.Millisecond
+	h := startHarness(t)
+	h.delayAnnouncements("a", "b", "c", "d")
+	h.run(peer.HeartbeatInterval + queueingDelay)
+	h.editInput = func(input Input) {
+		for _, observation := range input.Watches {
+			observation.Announcement.Streams[testKey.Stream][testKey.Rendition] = peer.Range{Last: 10, Newest: 10, PartCount: 1, NewestPartCount: 1}
+		}
+	}
+	h.run(laggingTimeout - queueingDelay)
+	h.expectLagging(false)
+	h.run(UpdateInterval)
+	h.expectLagging(true)
+}

@@ -24,8 +24,9 @@ type progress struct {
 	highestEndAt             time.Duration
 
 	knownTimeline, heldTimeline timeline
-	// availableTimeline has the Policy.availableAt of each whole record.
+	// availableTimeline has the Policy.availableAt of each record or part. availableAge is the time since that of the next one, or -1.
 	availableTimeline timeline
+	availableAge      time.Duration
 	// dueAge and heldAge are the times since a watched node first heard of the record and first held it, or -1.
 	dueAge, heldAge time.Duration
 	dueAt           time.Duration
@@ -163,6 +164,9 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 	}
 	if state.announcedEnd > state.highestEnd {
 		state.highestEnd, state.highestEndAt = state.announcedEnd, p.clock
+	}
+	if state.availableAge = state.availableTimeline.update(next, heldEnd, p.availableAt); state.availableAge >= 0 {
+		state.availableAge += p.clock - p.availableAt
 	}
 	if head.IsReceiving {
 		// On a slow link, the announcement of a record is queued behind its bytes.

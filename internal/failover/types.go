@@ -150,6 +150,10 @@ type Decision struct {
 	Disconnected bool
 	// IsolatedStreams are the followed streams whose playlists the node cannot keep current.
 	IsolatedStreams map[string]bool
+	// LaggingStreams are the other streams whose delay is about to stall their viewers.
+	LaggingStreams map[string]bool
+	// HasTimelyStream is true if a stream advances and is not isolated.
+	HasTimelyStream bool
 	// Isolated is true if the fault is the node's and not a stream's: it is Disconnected, or it has an
 	// isolated stream and either a slow link or no other stream that advances.
 	Isolated bool

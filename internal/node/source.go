@@ -17,6 +17,9 @@ type source interface {
 // StreamState implements source. An origin recovers all its streams together.
 func (o *originRole) StreamState(string) cache.State { return o.State() }
 
+// GetLiveStatus implements source. An origin follows no stream.
+func (o *originRole) GetLiveStatus() cache.LiveStatus { return cache.LiveStatus{} }
+
 // IsOffered implements source.
 func (o *originRole) IsOffered(stream, rendition string) bool {
 	return o.node.store.Rendition(stream, rendition) != nil

@@ -15,11 +15,11 @@ import (
 type view struct {
 	state                                        cache.State
 	isCatchingUp, isDisconnected, hasReadyParent bool
-	isolatedStreams                              map[string]bool
+	isolatedStreams, laggingStreams              map[string]bool
 	parent                                       string
 	watches                                      []string
 	followed                                     []string
-	isWarm                                       bool
+	isWarm, hasTimelyStream                      bool
 	lastFailover                                 failoverEvent
 	demands                                      map[string]*demand // one per stream in the catalog
 	// offers holds rendition.offer for each followed rendition that is offered.
@@ -87,8 +87,16 @@ func (u *Upstream) StreamState(stream string) cache.State {
 		return cache.StateIsolated
 	case current.isCatchingUp:
 		return cache.StateCatchingUp
+	case current.laggingStreams[stream]:
+		return cache.StateLagging
 	}
 	return cache.StateServing
+}
+
+// GetLiveStatus summarizes the followed streams.
+func (u *Upstream) GetLiveStatus() cache.LiveStatus {
+	current := u.view.Load()
+	return cache.LiveStatus{HasTimelyStream: current.hasTimelyStream, HasLaggingStream: len(current.laggingStreams) > 0}
 }
 
 // IsOffered reports whether the node or a healthy watched node holds any of a followed rendition.
@@ -140,7 +148,7 @@ func (u *Upstream) publishView(now time.Time) {
 		state: u.state, parent: u.decision.Parent, watches: u.decision.Healthy, isWarm: true, lastFailover: u.lastFailover,
 		isCatchingUp: u.isCatchingUp(), isDisconnected: u.decision.Disconnected, isolatedStreams: u.decision.IsolatedStreams,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
-		kept: maps.Clone(u.kept),
+		kept: maps.Clone(u.kept), laggingStreams: u.decision.LaggingStreams, hasTimelyStream: u.decision.HasTimelyStream,
 	}
 	for name, followedStream := range u.streams {
 		next.demands[name] = followedStream.demand
@@ -172,7 +180,7 @@ func (u *Upstream) publishView(now time.Time) {
 	isCatalogChanged := previous.state != next.state || hadMissedPasses || !maps.Equal(previous.demands, next.demands)
 	u.logIsolation(previous, next)
 	isStreamStateChanged := previous.isCatchingUp != next.isCatchingUp || previous.isDisconnected != next.isDisconnected ||
-		!maps.Equal(previous.isolatedStreams, next.isolatedStreams)
+		!maps.Equal(previous.isolatedStreams, next.isolatedStreams) || !maps.Equal(previous.laggingStreams, next.laggingStreams)
 	if isCatalogChanged || isStreamStateChanged || !maps.Equal(previous.absent, next.absent) {
 		u.options.Store.Notify()
 	}

@@ -13,6 +13,7 @@ import (
 var (
 	runDuration = flag.Duration("duration", time.Hour, "duration of the endurance run")
 	seed        = flag.Uint64("seed", 1, "seed of the faults and of the viewers' churn")
+	faultFilter = flag.String("faults", "", "regular expression that selects faults by name, such as 'throttle edge'")
 )
 
 // A cycle begins with one fault. Its last measurementDuration, after the recovery, gives one sample of each series.

@@ -2,6 +2,8 @@ package endurance
 
 import (
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
@@ -40,6 +42,11 @@ func (b *broadcast) listFaults() []fault {
 			func() { source.ensureEncoder(b.t) },
 			false,
 		})
+	}
+	pattern, err := regexp.Compile(*faultFilter)
+	testutil.Must(b.t, err)
+	if faults = slices.DeleteFunc(faults, func(f fault) bool { return !pattern.MatchString(f.name) }); len(faults) == 0 {
+		b.t.Fatalf("-faults %q matches no fault", *faultFilter)
 	}
 	return faults
 }

@@ -65,6 +65,7 @@ func (h *Handler) refreshLoad(now time.Time) routing.Load {
 // ExchangeLoads writes this edge's load to table, and reads those of the others. Call it at least every routing.ExchangeInterval.
 func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
 	table.SetOwnLoad(routing.ComputeEdgeID(h.settings.Load().Self.Name), h.refreshLoad(now), now)
+	h.router.SetLiveMedia(h.options.Source.GetLiveStatus().HasTimelyStream)
 	if hasLostEdge := h.router.Update(table, now); hasLostEdge {
 		h.prober.changed.Notify()
 		h.checkSteeredEdges(now)

@@ -14,7 +14,7 @@ const maxJoinWait = 3 * time.Second
 
 // hasJoinRoom reports whether zone may take a new viewer: its own reserve is intact, and no viewer
 // who was displaced to another zone needs the room. The caller holds r.mu.
-func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 && r.checkNetworkRoom() }
+func (r *Router) hasJoinRoom(zone *zoneState) bool { return zone.joinRoom > 0 && r.hasNetworkRoom() }
 
 // loadingTimeout is how long an edge that has become healthy waits for the reports of edges that may not be running.
 const loadingTimeout = fullDigestCount * ExchangeInterval
@@ -47,7 +47,7 @@ type JoinRoute struct {
 func (r *Router) ChooseForJoin(viewerZone string, via Via, waitTime time.Duration) JoinRoute {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if via.IsFinal() || !r.checkNetworkRoom() {
+	if via.IsFinal() || !r.hasNetworkRoom() {
 		return JoinRoute{}
 	}
 	retry := JoinRoute{RetryDelay: ExchangeInterval + time.Duration(r.random.Int64N(int64(ExchangeInterval)))}

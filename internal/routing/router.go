@@ -115,7 +115,8 @@ type Router struct {
 	// hasOldReports is true if an edge has not reported since unhealthyAt, when this one last started or was cut off.
 	hasOldReports bool
 	unhealthyAt   time.Time
-	partition     partitionState
+	confirmed     confirmedRoom
+	hasLiveMedia  bool
 	deferrals     deferralSeries
 	// updatedAt is the time of the last Update, and checkStartedAt that of the last admission check.
 	updatedAt, checkStartedAt time.Time
@@ -213,7 +214,10 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	}
 	r.hasOldReports = slices.ContainsFunc(r.edges[1:], func(edge *edgeState) bool { return edge.updatedAt.Before(r.unhealthyAt) })
 	r.updatedAt = now
-	r.partition.update(contactAt, r.self.zone.joinRoom, now)
+	if r.hasLiveMedia || len(r.zones) == 1 {
+		contactAt = now
+	}
+	r.confirmed.update(contactAt, r.self.zone.joinRoom, now)
 	r.expireHolds(now)
 	if hasChangedHealth {
 		r.selectBackups()

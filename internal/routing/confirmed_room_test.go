@@ -52,6 +52,16 @@ func TestJoinsContinueWithoutReportsFromOtherZones(t *testing.T) {
 
 	n := newPartitionedNetwork(0, time.Minute)
 	requireJoinAdmission(t, n.routers["0"], false)
-	n.repeatLoad(maxDeficitDuration+ExchangeInterval, newHealthyLoad(10, 20), "0", "1")
+	n.routers["0"].SetLiveMedia(true)
+	n.repeatLoad(resyncDuration+ExchangeInterval, newHealthyLoad(10, 20), "0", "1")
 	requireJoinAdmission(t, n.routers["0"], true)
+}
+
+func TestHealthChecksInsideAPartitionDoNotReleaseItsRoom(t *testing.T) {
+	n := newPartitionedNetwork(0, 3*time.Second)
+	for range 60 {
+		n.routers["0"].IsRestoringReserve()
+		n.repeatLoad(time.Second, newHealthyLoad(10, 20), "0", "1")
+	}
+	requireJoinAdmission(t, n.routers["0"], false)
 }

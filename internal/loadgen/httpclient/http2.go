@@ -109,6 +109,9 @@ func (h *http2Connection) roundTrip(target string, response *Response, sink Sink
 			// A second timeout in a row closes the connection, which may be broken.
 			reusable := errors.Is(err, os.ErrDeadlineExceeded) && !h.hasTimedOut && h.cancelStream(current.id)
 			h.hasTimedOut = true
+			for index := range h.prefetches { // Their responses could be older than that of the next request.
+				h.cancelPrefetch(&h.prefetches[index])
+			}
 			return reusable, err
 		}
 		h.hasTimedOut = false

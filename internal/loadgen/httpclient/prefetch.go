@@ -43,11 +43,16 @@ func (p *Pool) Prefetch(server Server, target string) {
 			slot = &h.prefetches[index]
 		}
 	}
+	h.cancelPrefetch(slot)
+	*slot = prefetch{target: target, header: Response{ContentLength: -1}, body: slot.body[:0]}
+	slot.http2Stream = h.sendRequest(target, &slot.header, slot)
+}
+
+func (h *http2Connection) cancelPrefetch(slot *prefetch) {
 	if slot.id != 0 && !slot.hasEnded {
 		h.cancelStream(slot.id)
 	}
-	*slot = prefetch{target: target, header: Response{ContentLength: -1}, body: slot.body[:0]}
-	slot.http2Stream = h.sendRequest(target, &slot.header, slot)
+	slot.id = 0
 }
 
 // findPrefetch returns the prefetch of target, or nil.

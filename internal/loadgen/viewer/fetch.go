@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -54,17 +53,6 @@ func (v *viewer) fetchPlaylist(url location, timeouts httpclient.Timeouts) (loca
 	}
 	parsed, err := v.load.playlists.parseBody(v.playlistSink.body, response.Gzip)
 	return url, parsed, err
-}
-
-// computeTimeouts returns the timeouts for a tolerated silence of idle.
-func (v *viewer) computeTimeouts(idle time.Duration) httpclient.Timeouts {
-	if v.profile.slow {
-		return httpclient.Timeouts{Idle: 3 * idle, Total: time.Hour}
-	}
-	if v.getSourceCount() == 1 {
-		idle *= 3
-	}
-	return httpclient.Timeouts{Idle: idle, Total: idle + 2*v.targetDuration}
 }
 
 // playSegment fetches the next segment of t, which must be listed.
@@ -135,11 +123,7 @@ func (v *viewer) fetchVerified(t *track, msn int64, listed *entry, availability 
 	}
 	v.verifier = verifier{rendition: t.rendition, key: referenceKey{msn, getFileName(uri)}}
 	defer func() { v.verifier = verifier{} }()
-	timeout := cmp.Or(v.options.SegmentTimeout, v.targetDuration*3/2)
-	if listed.isHint {
-		timeout = v.computeReloadTimeout(t)
-	}
-	_, _, err = v.fetchURL(url, v.computeTimeouts(timeout), sink)
+	_, _, err = v.fetchURL(url, v.computeTimeouts(v.computeMediaTimeout(t, listed)), sink)
 	if err != nil {
 		if _, isStatus := errors.AsType[*statusError](err); isStatus && findRefusal(err) == nil && !listed.isHint {
 			v.recorder.AddViolation(availability, v.edge, "%v", err)

@@ -65,8 +65,8 @@ type Options struct {
 
 	// PlaylistTimeout and SegmentTimeout bound the silence of a server when the
 	// viewer has a backup. The defaults, 2 and 1.5 target durations, are those
-	// of a tuned player. With parts, the first is 3 part targets or 0.8 target durations,
-	// whichever is longer. Without a backup both are three times as long.
+	// of a tuned player. With parts they are those of the segrelay player.
+	// Without a backup both are three times as long.
 	PlaylistTimeout time.Duration
 	SegmentTimeout  time.Duration
 	// MaxDelay is the delivery delay above which P5 is broken. The default is

@@ -1,10 +1,12 @@
 package viewer
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/loadgen/httpclient"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
@@ -142,7 +144,9 @@ func (t *track) needsPreload() bool {
 func (v *viewer) fetchHint(t *track) error {
 	hinted := &entry{uri: t.playlist.hintURI, isPart: true, isHint: true, duration: t.playlist.partTarget}
 	verified, err := v.fetchSegment(t, hinted)
-	t.preload = preload{hinted.uri, verified, time.Now()}
+	if !errors.Is(err, httpclient.ErrResponseTimeout) {
+		t.preload = preload{hinted.uri, verified, time.Now()}
+	}
 	switch {
 	case isReloadTimeout(err):
 		t.mode, t.nextPoll = reloadProbing, time.Time{}

@@ -120,8 +120,8 @@ func TestViewerOfPartsLeavesAHungServerButNotAPausedEncoder(t *testing.T) {
 			time.Sleep(4 * time.Second)
 			return load.Stop()
 		}
-		if result := playThrough(func() { f.encoder.Pause(); time.Sleep(3 * time.Second); f.encoder.Resume() }); result.Errors > 0 {
-			t.Errorf("paused encoder: expected no failed request, got:\n%v", result)
+		if result := playThrough(func() { f.encoder.Pause(); time.Sleep(3 * time.Second); f.encoder.Resume() }); result.Errors > 0 || result.PartDelay.Max() > time.Millisecond {
+			t.Errorf("paused encoder: expected no failed request and no late part, got:\n%v", result)
 		}
 		if result := playThrough(func() { isHung.Store(true) }); result.Failovers != 1 || result.Stalls > 1 || result.StallDuration.Max() > time.Second {
 			t.Errorf("hung server: expected one failover and one stall of at most 1s, got %v and:\n%v", result.StallDuration.Max(), result)

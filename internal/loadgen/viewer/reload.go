@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -48,18 +47,6 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	t.finalURL = finalURL.removeDirectives()
 	v.acceptPlaylist(t, media, requestTime)
 	return nil
-}
-
-// computeReloadTimeout returns the silence after which t abandons a reload or a preload hint. With parts, it is that of hls.js.
-func (v *viewer) computeReloadTimeout(t *track) time.Duration {
-	timeout := 2 * v.targetDuration
-	if t.usesParts && t.playlist != nil && t.mode != reloadPolling {
-		timeout = max(3*t.playlist.partTarget, v.targetDuration*4/5)
-	}
-	if timeout = cmp.Or(v.options.PlaylistTimeout, timeout); t.mode == reloadProbing {
-		return timeout / 2
-	}
-	return timeout
 }
 
 // isReloadTimeout reports whether err can be the client's or the server's timeout of a blocking reload.
@@ -124,7 +111,7 @@ func (v *viewer) acceptPlaylist(t *track, media *playlist, requestTime time.Time
 	}
 	t.nextPoll = requestTime.Add(interval)
 	v.finishPlayedSegment(t)
-	if v.updatePosition(t); t.hasSegment() {
+	if v.updatePosition(t); t.hasSegment() || t.usesParts {
 		t.mode = reloadBlocking
 	} else if t.mode == reloadProbing {
 		t.mode = reloadPolling

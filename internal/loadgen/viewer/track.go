@@ -21,7 +21,7 @@ const (
 	reloadBlocking reloadMode = iota
 	// reloadProbing follows a blocking reload that timed out. It tells an outage from a hung server.
 	reloadProbing
-	// reloadPolling lasts from the probe until the playlist advances.
+	// reloadPolling lasts from the probe until the playlist advances. A viewer of parts blocks again instead.
 	reloadPolling
 )
 

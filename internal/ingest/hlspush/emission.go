@@ -104,7 +104,7 @@ func (a *Adapter) buildMedia(owner *source, current *history, listed *entry, sta
 	return sequencer.Media{
 		Run: current.run.output, Rendition: a.names[owner.path], Start: start, Duration: listed.duration,
 		IsAbsent: listed.state != stateReady, Discontinuity: listed.discontinuity, Outage: listed.outage,
-		ProgramDateTime: listed.programDateTime, TargetDuration: owner.targetDuration,
+		ProgramDateTime: listed.programDateTime, TargetDuration: owner.targetDuration, PrecedingDurations: current.listDurationsBefore(listed.number),
 		Label: "segment " + listed.getPath(), Body: listed.body, IngestedAt: listed.uploadedAt,
 		Title: listed.title, Extension: getExtension(listed.getPath()),
 		Init: listed.resources.init, InitKeys: listed.resources.initKeys, Keys: listed.resources.keys,

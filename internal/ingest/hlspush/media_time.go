@@ -58,6 +58,18 @@ func (h *history) measureInterval(from, to uint64) time.Duration {
 	return interval + totalDuration/time.Duration(len(h.entries))*time.Duration(unlistedCount)
 }
 
+// listDurationsBefore returns the sequencer.Media.PrecedingDurations of the entry number.
+func (h *history) listDurationsBefore(number uint64) (durations []time.Duration) {
+	endIndex, _ := h.search(number)
+	for _, listed := range slices.Backward(h.entries[max(0, endIndex-maxExtrapolatedCount):endIndex]) {
+		if number--; listed.number != number {
+			break
+		}
+		durations = append(durations, listed.duration)
+	}
+	return durations
+}
+
 // getStart returns the media time of the entry number according to the durations. h must have an anchor.
 func (h *history) getStart(number uint64) time.Duration {
 	return h.anchor.Start + h.measureInterval(h.anchor.Number, number)

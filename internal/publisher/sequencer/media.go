@@ -60,6 +60,9 @@ type Media struct {
 	IsAbsent bool
 	// SourceNumber is the number of the segment in the encoder's playlist. It is nil without one, and for absent media.
 	SourceNumber *uint64
+	// PrecedingDurations holds the durations of the segments directly before this one, newest first, as far as the
+	// encoder has listed them. They need not have been appended.
+	PrecedingDurations []time.Duration
 	// IsFromPreviousEncoder is true if the encoder process is known to have supplied the previous process of the publisher.
 	IsFromPreviousEncoder bool
 	// Outage may be set in the first media of a resumed run.

@@ -84,10 +84,10 @@ func (t *track) extendTimeline(media *Media, target *period) {
 		t.history[len(t.history)-1].duration += media.Duration
 		return
 	}
-	t.history = appendBounded(t.history, sealedSegment{
-		msn: t.head.MSN, discontinuitySequence: sequence, period: target, startsPeriod: startsPeriod, hasParts: media.isPart(),
-		start: media.Start, duration: media.Duration, programDateTime: t.head.ProgramDateTime, sourceNumber: media.SourceNumber,
-	}, historyLength)
+	sealed := locateSegment(media)
+	sealed.msn, sealed.discontinuitySequence, sealed.programDateTime = t.head.MSN, sequence, t.head.ProgramDateTime
+	sealed.period, sealed.startsPeriod = target, startsPeriod
+	t.history = appendBounded(t.history, sealed, historyLength)
 }
 
 // appendDraft completes record with the tags and the body of media, and makes it the head of owner.

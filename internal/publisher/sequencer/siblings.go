@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -143,45 +142,6 @@ func (t *track) countOverlap(media *Media, successors []*queuedMedia) uint64 {
 		return min(uint64(count), t.head.MSN)
 	}
 	return 0
-}
-
-func countSegments(interval, segmentDuration time.Duration) int64 {
-	return int64(math.Round(float64(interval) / float64(max(segmentDuration, minSegmentDuration))))
-}
-
-// extrapolateMSN returns the MSN of media according to the nearest segment of history in target.
-func extrapolateMSN(history []sealedSegment, media *Media, target *period, medianDuration time.Duration) (msn uint64, isFound bool) {
-	var nearest *sealedSegment
-	for index, candidate := range history {
-		if candidate.period == target && (nearest == nil || (candidate.start-media.Start).Abs() < (nearest.start-media.Start).Abs()) {
-			nearest = &history[index]
-		}
-	}
-	if nearest == nil {
-		return 0, false
-	}
-	if count, isPlausible := nearest.countByNumber(media, medianDuration); isPlausible {
-		return uint64(max(0, int64(nearest.msn)+count)), true
-	}
-	earlierDuration := nearest.duration
-	if media.isPart() || nearest.hasParts {
-		earlierDuration = medianDuration // Neither segment need be complete.
-	} else if media.Start < nearest.start {
-		earlierDuration = media.Duration
-	}
-	return uint64(max(0, int64(nearest.msn)+countSegments(media.Start-nearest.start, earlierDuration))), true
-}
-
-// countByNumber returns the distance from s to media by the encoder's numbers, and whether their media times confirm
-// it: the mean duration in between must lie within the known ones. With uneven durations, the times alone are ambiguous.
-func (s *sealedSegment) countByNumber(media *Media, medianDuration time.Duration) (count int64, isPlausible bool) {
-	if s.sourceNumber == nil || media.SourceNumber == nil || *s.sourceNumber == *media.SourceNumber || s.hasParts || media.isPart() {
-		return 0, false
-	}
-	count = int64(*media.SourceNumber - *s.sourceNumber)
-	mean := (media.Start - s.start) / time.Duration(count)
-	shortest, longest := min(s.duration, media.Duration, medianDuration), max(s.duration, media.Duration, medianDuration)
-	return count, shortest-durationTolerance <= mean && mean <= longest+durationTolerance
 }
 
 // computePaddingDuration returns the duration of each gap between the head of t and media, which gets msn. It is

@@ -123,6 +123,14 @@ type sealedSegment struct {
 	start, duration            time.Duration
 	programDateTime            time.Time
 	sourceNumber               *uint64
+	precedingDurations         []time.Duration
+}
+
+// locateSegment returns the fields of a sealedSegment that its first media determines.
+func locateSegment(media *Media) sealedSegment {
+	return sealedSegment{
+		hasParts: media.isPart(), start: media.Start, duration: media.Duration, sourceNumber: media.SourceNumber, precedingDurations: media.PrecedingDurations,
+	}
 }
 
 // isOpen reports whether t has a playlist that has not ended.

@@ -67,6 +67,46 @@ func TestRareBroadcastsLoseNothing(t *testing.T) {
 			faults:      []string{"encoder restart", "publisher restart", "encoder restart", "publisher restart"},
 			segmentTime: 0.5, windowLength: 7, age: 5 * time.Hour, lossRate: 0.03, seed: 8248174908,
 		},
+		"long segment lies between the first segments of two variants": {
+			renditions:  []renditionSettings{{"a", 0.8008, 0, 1}, {"b", 0.8008, 2302 * time.Millisecond, 1}, {"audio", frame48kHz, 0, 1}},
+			segmentTime: 1, windowLength: 9, hasDates: true, hasSections: true, faults: []string{"publisher restart", "publisher restart"}, lossRate: 0.03, seed: 200129,
+		},
+		"only known duration of a late variant is a long one": {
+			renditions:  []renditionSettings{{"a", 0.8, 0, 1}, {"b", 0.8, 2152 * time.Millisecond, 1}},
+			segmentTime: 1, windowLength: 6, hasSections: true, faults: []string{"publisher restart", "publisher restart"}, lossRate: 0.03, seed: 100842,
+		},
+		"batch overlaps a discontinuity from before a publisher restart": {
+			renditions:  []renditionSettings{{"a", unevenInterval, 0, 1}, {"b", unevenInterval, 0, 5}, {"audio", frame48kHz, 0, 1}, {"subtitles", 6, 0, 2}},
+			segmentTime: 1, windowLength: 6, hasDates: true, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 101741,
+		},
+		"late subtitles are the first media after a publisher restart": {
+			renditions:  []renditionSettings{{"a", 1.001, 0, 1}, {"b", 1.001, 0, 5}, {"audio", frame48kHz, 0, 1}, {"subtitles", 1.001, 830 * time.Millisecond, 1}},
+			segmentTime: 1, windowLength: 5, faults: []string{"takeover", "publisher restart"}, lossRate: 0.03, seed: 203059,
+		},
+		"batch trails the head of a variant that has not resumed": {
+			renditions:  []renditionSettings{{"a", 1.001, 0, 1}, {"b", 1.001, 0, 5}, {"c", 1.001, 0, 3}, {"subtitles", 6, 1288 * time.Millisecond, 1}},
+			segmentTime: 2, windowLength: 5, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 203646,
+		},
+		"first batch of a variant starts a period": {
+			renditions:  []renditionSettings{{"a", 1.001, 0, 1}, {"b", 1.001, 0, 3}, {"c", 1.001, 0, 5}, {"subtitles", 1.001, 0, 5}},
+			segmentTime: 2, windowLength: 5, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 201919,
+		},
+		"first playlist of a variant names an upload of the previous encoder process": {
+			renditions:  []renditionSettings{{"a", unevenInterval, 0, 1}, {"b", unevenInterval, 0, 4}, {"c", unevenInterval, 0, 5}},
+			segmentTime: 2, windowLength: 6, faults: []string{"encoder restart", "publisher restart"}, lossRate: 0.03, seed: 103728,
+		},
+		"variant trails by a whole playlist after a publisher restart": {
+			renditions:  []renditionSettings{{"a", 0.5005, 0, 1}, {"b", 0.5005, 2389 * time.Millisecond, 1}, {"c", 0.5005, 0, 4}, {"audio", frame48kHz, 233 * time.Millisecond, 1}},
+			segmentTime: 0.5, windowLength: 5, hasSections: true, faults: []string{"publisher restart", "takeover"}, lossRate: 0.03, seed: 1300025,
+		},
+		"first segment of a variant precedes a discontinuity of its sibling": {
+			renditions:  []renditionSettings{{"a", unevenInterval, 0, 1}, {"b", unevenInterval, 0, 5}, {"audio", frame44kHz, 0, 1}},
+			segmentTime: 0.5, windowLength: 7, hasDates: true, faults: []string{"publisher restart", "encoder restart"}, lossRate: 0.03, seed: 1300211,
+		},
+		"variant starts after a publisher restart with audio far ahead": {
+			renditions:  []renditionSettings{{"a", 2, 0, 1}, {"b", 2, 0, 5}, {"audio", frame44kHz, 620 * time.Millisecond, 1}},
+			segmentTime: 1, windowLength: 7, hasSections: true, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 2200152,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			settings := encoderSettings{

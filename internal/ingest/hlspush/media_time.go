@@ -105,8 +105,8 @@ func (a *Adapter) locateEntry(owner *source, current *history, next *entry) time
 	return start
 }
 
-// locateFirstEntry uses the best evidence that it has: the dates, the media times from before a restart of the
-// publisher, a rendition with the same cuts, the start of the run, and otherwise the time of arrival.
+// locateFirstEntry uses the best evidence that it has: the dates, a rendition with the same cuts, the media times
+// from before a restart of the publisher, the start of the run, and otherwise the time of arrival.
 func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry) (start time.Duration) {
 	savedStart, isSaved := a.findSavedStart(owner, current, first)
 	defer func() {
@@ -125,11 +125,16 @@ func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry
 			return datedStart
 		}
 	}
+	if siblingStart, isFound := a.findSiblingStart(owner, current, first, estimate); isFound {
+		return siblingStart
+	}
 	if isSaved && current.run.snapshotOffset != nil {
 		return savedStart + *current.run.snapshotOffset
 	}
-	if siblingStart, isFound := a.findSiblingStart(owner, current, first, estimate); isFound {
-		return siblingStart
+	for _, other := range others {
+		if start := other.getHistory().getStart(first.number); a.hadEqualNumbers(owner, other) && (start-estimate).Abs() < maxArrivalError {
+			return start
+		}
 	}
 	for _, other := range others {
 		if reference := other.getHistory(); current.listsRunStart() && reference.listsRunStart() {
@@ -155,6 +160,15 @@ func (a *Adapter) findSavedStart(owner *source, current *history, next *entry) (
 		return 0, false
 	}
 	return saved.Start + current.measureInterval(saved.Number, next.number), true
+}
+
+// hadEqualNumbers reports whether one number stood for one media time in both sources before a restart of the publisher,
+// and their encoder still runs. A source that trails another by a whole playlist lists none of its numbers.
+func (a *Adapter) hadEqualNumbers(owner, other *source) bool {
+	own, reference := a.restored.Anchors[owner.path], a.restored.Anchors[other.path]
+	offset := own.Start - reference.Start - time.Duration(own.Number-reference.Number)*own.Duration
+	return own.Duration > 0 && own.Duration == reference.Duration && offset.Abs() < maxFrameDuration &&
+		a.isPreviousEncoder(owner, owner.getHistory()) && a.isPreviousEncoder(other, other.getHistory())
 }
 
 // findSiblingStart locates next by a rendition of the same type that lists one of its numbers with the same duration.

@@ -16,6 +16,8 @@ type run struct {
 	output    *sequencer.Run
 	startedAt time.Time
 	hasMedia  bool
+	// predecessorEndedAt is the time by which the previous run had stopped uploading, or zero if that is unknown.
+	predecessorEndedAt time.Time
 	// successor is the next run, or nil.
 	successor *run
 	// isReplaced is true once a source under another path has taken the name of one of its renditions.
@@ -42,6 +44,7 @@ func (a *Adapter) assignRun(started *history) {
 	case started.restart != nil && started.restart.run == a.newestRun:
 		a.newestRun.restartTime = started.restart.endTime
 		a.startRun(started, false)
+		started.run.predecessorEndedAt = started.restart.nextDueAt
 	default:
 		started.run = a.newestRun
 	}

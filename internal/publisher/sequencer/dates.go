@@ -34,6 +34,8 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 		start := first.Start
 		if present := current.findPresent(); present != nil && present.Run == run {
 			start = present.Start
+		} else if first.IsFromPreviousEncoder && s.isOwnRecord(current.head) {
+			continue // The track resumes after its head, however far first trails it.
 		}
 		run.dateOrigin = getLaterTime(run.dateOrigin, getEndDate(current.head).Add(-start))
 	}

@@ -66,12 +66,26 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 	s.reportExpiredMedia()
 }
 
+// getMinimumMSN returns the grant's minimum for owner. A variant that no earlier epoch had gets that of the other
+// variants, because the stream's minimum follows audio that may be far ahead.
+func (s *Sequencer) getMinimumMSN(owner *track) uint64 {
+	minimum := s.grant.GetMinimumMSN(owner.name)
+	if _, isKnown := s.grant.MinimumMSNs[owner.name]; !isKnown && owner.mediaType == typeVideo {
+		for _, other := range s.tracks {
+			if other.mediaType == typeVideo {
+				minimum = min(minimum, s.grant.GetMinimumMSN(other.name))
+			}
+		}
+	}
+	return minimum
+}
+
 // hasRaisedMinimum reports whether grant forbids a track to continue its period.
 func (s *Sequencer) hasRaisedMinimum(grant Grant) bool {
 	newest := s.getNewestPeriod()
 	return newest != nil && slices.ContainsFunc(s.listTracks(), func(current *track) bool {
-		return current.period == newest &&
-			(grant.GetMinimumMSN(current.name) > current.head.MSN+1 || grant.MinimumDiscontinuitySequence > current.head.DiscontinuitySequence)
+		return current.period == newest && (grant.MinimumDiscontinuitySequence > current.head.DiscontinuitySequence ||
+			grant.GetMinimumMSN(current.name) > current.head.MSN+1 && (grant.MinimumMSNs[current.name] > 0 || grant.MinimumMSN > s.grant.MinimumMSN))
 	})
 }
 

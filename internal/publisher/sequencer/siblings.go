@@ -35,13 +35,18 @@ func (t *track) isSiblingOf(other *track) bool {
 	if t.mediaType == typeVideo && distance <= maxSiblingSkew {
 		return true
 	}
-	matchCount := 0
-	for _, own := range t.durations {
-		if slices.ContainsFunc(other.durations, func(duration time.Duration) bool { return (duration - own).Abs() < durationTolerance }) {
+	return t.hasDurationsOf(other) || other.hasDurationsOf(t)
+}
+
+// hasDurationsOf reports whether the encoder has cut t to at least half of the newest durations of other.
+func (t *track) hasDurationsOf(other *track) bool {
+	matchCount, knownDurations := 0, slices.Concat(t.durations, t.precedingDurations)
+	for _, expected := range other.durations {
+		if slices.ContainsFunc(knownDurations, func(duration time.Duration) bool { return (duration - expected).Abs() < durationTolerance }) {
 			matchCount++
 		}
 	}
-	return matchCount > 0 && 2*matchCount >= min(len(t.durations), len(other.durations))
+	return matchCount > 0 && 2*matchCount >= len(other.durations)
 }
 
 // listSiblings returns the siblings of owner that have a record.
@@ -53,6 +58,9 @@ func (s *Sequencer) listSiblings(owner *track) []*track {
 // discontinuity. The timeline then has no position for media: its MSN already stands for a later time.
 func (t *track) isSkippedBySiblings(media *Media, target *period) bool {
 	return t.mediaType == typeVideo && t.head != nil && media.Part == 0 && slices.ContainsFunc(t.siblings, func(sibling *track) bool {
+		if sibling.period == nil && t.hasOtherNumbering(sibling) {
+			return sibling.countOverlap(media, t.queue) > 0
+		}
 		for _, other := range sibling.history {
 			if other.msn > t.head.MSN && other.period.index >= target.index {
 				isLater := other.period != target || t.period != target && media.getEnd()-media.Duration/4 < other.start
@@ -63,10 +71,22 @@ func (t *track) isSkippedBySiblings(media *Media, target *period) bool {
 	})
 }
 
-// precedesSiblings reports whether media would be the first of owner, and need an MSN below the grant's minimum.
+// hasOtherNumbering reports whether sibling has skipped some of the encoder's segments, with a discontinuity, since
+// the head of t. The heads do not show where, and so not which MSN a segment between them has.
+func (t *track) hasOtherNumbering(sibling *track) bool {
+	own, other := t.head, sibling.head
+	return own.DiscontinuitySequence < other.DiscontinuitySequence && own.MSN-own.Source.Number != other.MSN-other.Source.Number
+}
+
+// precedesSiblings reports whether media would be the first of owner, and need an MSN that is below the grant's minimum
+// or that belongs to an earlier period.
 func (s *Sequencer) precedesSiblings(owner *track, media *Media, target *period) bool {
 	return owner.mediaType == typeVideo && owner.head == nil && slices.ContainsFunc(s.listSiblings(owner), func(sibling *track) bool {
+		msn, isFound := extrapolateMSN(sibling.history, media, target, owner.getMedianDuration())
 		return slices.ContainsFunc(sibling.history, func(other sealedSegment) bool {
+			if other.period.index < target.index {
+				return isFound && other.msn >= msn
+			}
 			return other.period == target && other.msn == s.getLowestMSN(owner) && media.getEnd()-media.Duration/4 < other.start
 		})
 	})
@@ -75,15 +95,18 @@ func (s *Sequencer) precedesSiblings(owner *track, media *Media, target *period)
 // getLowestMSN returns the least MSN that the next segment of owner may have.
 func (s *Sequencer) getLowestMSN(owner *track) uint64 {
 	if owner.head == nil {
-		return s.grant.GetMinimumMSN(owner.name)
+		return s.getMinimumMSN(owner)
 	}
-	return max(owner.head.MSN+1, s.grant.GetMinimumMSN(owner.name))
+	return max(owner.head.MSN+1, s.getMinimumMSN(owner))
 }
 
 // alignWithSiblings moves owner.next to the MSN that the siblings of owner have at the time of media. The MSNs in
 // between belong to segments that owner never supplied, and become gaps.
 func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period, now time.Time) {
-	lowestMSN, siblings := s.getLowestMSN(owner), owner.siblings
+	// owner.siblings lacks those whose first record is in this period.
+	lowestMSN, siblings := s.getLowestMSN(owner), slices.DeleteFunc(s.listTracks(), func(other *track) bool {
+		return other.head == nil || !slices.Contains(owner.siblings, other) && !slices.Contains(other.siblings, owner)
+	})
 	if owner.head == nil || owner.isStopped() {
 		siblings = s.listSiblings(owner)
 	}

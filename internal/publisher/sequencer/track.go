@@ -80,6 +80,8 @@ type track struct {
 	suppliedRun            *Run
 	durations              []time.Duration
 	declaredTargetDuration time.Duration
+	// precedingDurations are those of the last media.
+	precedingDurations []time.Duration
 	// wasAbsent is true if the last media was.
 	wasAbsent bool
 	// suppliedEnd is the media time at which the last segment ends.
@@ -150,7 +152,7 @@ func (t *track) enqueue(media *queuedMedia) {
 		t.durations = appendBounded(t.durations, media.Duration, durationSampleCount)
 	}
 	t.suppliedRun, t.declaredTargetDuration, t.behindSince = media.Run, media.TargetDuration, time.Time{}
-	t.suppliedEnd = media.getEnd()
+	t.suppliedEnd, t.precedingDurations = media.getEnd(), media.PrecedingDurations
 }
 
 func (t *track) recordLateness(lateness time.Duration) {

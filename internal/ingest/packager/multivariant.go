@@ -50,16 +50,18 @@ func (r *run) buildMultivariant() *segment.Multivariant {
 			return cmp.Or(heights[b.source]-heights[a.source], cmp.Compare(a.source.label, b.source.label))
 		})
 	}
-	if len(variants) == 0 {
-		variants, audioRenditions = audioRenditions, nil
-	}
 	var groups []string
 	var groupEntries, variantEntries []segment.MultivariantEntry
+	if len(variants) == 0 {
+		variants, audioRenditions = audioRenditions, nil
+	} else {
+		groupEntries = buildCaptionGroup(variants)
+	}
 	for _, variant := range variants {
 		attributes := variant.formatVariantAttributes(audioRenditions)
 		// Without the attribute, Shaka Player searches three whole segments for captions, and that time adds to its latency.
-		if variant.main.isVideo() && !slices.ContainsFunc(variants, func(other *rendition) bool { return other.hasCaptions }) {
-			attributes += ",CLOSED-CAPTIONS=NONE"
+		if variant.main.isVideo() {
+			attributes += fmt.Sprintf(`,CLOSED-CAPTIONS="%s"`, captionGroup)
 		}
 		if len(audioRenditions) > 0 {
 			group := separateGroup

@@ -58,15 +58,6 @@ func classifyUnit(codec Codec, unit []byte) unitKind {
 	return unitOther
 }
 
-// carriesCaptions reports whether unit, which is not empty, is an SEI unit with CEA-608 or CEA-708 data (ATSC A/72, section 6.4).
-func carriesCaptions(codec Codec, unit []byte) bool {
-	isSEI := h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI
-	if unitType := h265.NALUType(unit[0] >> 1 & 0x3f); codec == CodecH265 {
-		isSEI = unitType == h265.NALUType_PREFIX_SEI_NUT || unitType == h265.NALUType_SUFFIX_SEI_NUT
-	}
-	return isSEI && bytes.Contains(unit, []byte("GA94\x03"))
-}
-
 // hasImmediateRecoveryPoint reports whether H.264 SEI messages mark the keyframe of an open GOP: a recovery point
 // with recovery_frame_cnt 0 (section D.2.8). Intra refresh has a greater count.
 func hasImmediateRecoveryPoint(messages cryptobyte.String) bool {

@@ -36,8 +36,8 @@ type frameParser struct {
 	hasNewSets bool
 	// hasKeyframe is true if nothing was lost since the last keyframe.
 	hasKeyframe bool
-	// hasCaptions is true once a frame has carried closed captions.
-	hasCaptions bool
+	// captions holds the channels of closed captions that any frame has carried.
+	captions captionChannels
 }
 
 // parseFrame returns a sample without a payload if frame has no picture or sound.
@@ -109,7 +109,8 @@ func (p *frameParser) scanUnits(codec Codec, units [][]byte) (hasKind [unitOther
 		if kind <= unitPPS && !hasKind[kind] && !bytes.Equal(unit, p.sets[kind]) {
 			p.sets[kind], p.hasNewSets = bytes.Clone(unit), true
 		}
-		hasKind[kind], p.hasCaptions = true, p.hasCaptions || carriesCaptions(codec, unit)
+		hasKind[kind] = true
+		p.captions.addChannels(findCaptionChannels(codec, unit))
 	}
 	return hasKind
 }

@@ -32,8 +32,8 @@ type rendition struct {
 	// hasOpenGOP is true after a leading picture. Their number varies, and with it the DTS of a keyframe.
 	hasOpenGOP bool
 	audioQueue []sample
-	// hasCaptions is main.parser.hasCaptions as of the last multivariant playlist.
-	hasCaptions bool
+	// captions is main.parser.captions as of the last multivariant playlist.
+	captions captionChannels
 
 	// mainFormat and audioFormat are those of init, which is nil until the first part.
 	mainFormat, audioFormat *format
@@ -53,7 +53,7 @@ type rendition struct {
 func newRendition(name string, source *Source, owner *run, main, audio *track) *rendition {
 	first, measured := main.probe[0], main.measureProbe()
 	created := &rendition{
-		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format, hasCaptions: main.parser.hasCaptions,
+		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format, captions: main.parser.captions,
 		cutter: cutter{partTarget: max(owner.partTarget, computePartTarget(0, measured.frameDuration)), frameDuration: measured.frameDuration},
 	}
 	created.cutter.maxSegmentDuration = owner.getTargetDuration() + 499*time.Millisecond
@@ -219,8 +219,8 @@ func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (
 		r.mainFormat, r.init = changed, nil
 		r.source.packager.output.Describe(r.run.buildMultivariant())
 	}
-	if r.main.parser.hasCaptions && !r.hasCaptions {
-		r.hasCaptions = true
+	if r.main.parser.captions != r.captions {
+		r.captions = r.main.parser.captions
 		r.source.packager.output.Describe(r.run.buildMultivariant())
 	}
 	tracks := []fragmentTrack{{r.mainFormat, next.samples}}

@@ -95,7 +95,7 @@ func TestNewResolutionGetsANewInitializationSection(t *testing.T) {
 	source := recorder.AddSource("", "test")
 	writeFrames(newEncoder(0, 2*time.Second).generateFrames(source), smaller.generateFrames(source))
 	changed := recorder.Media["video"][10]
-	if !changed.Discontinuity || !strings.Contains(string(changed.Init.Data), sps160x80) || !strings.Contains(recorder.Multivariant.Entries[0].Attributes, "160x80") {
+	if !changed.Discontinuity || !strings.Contains(string(changed.Init.Data), sps160x80) || !strings.Contains(recorder.Multivariant.Entries[1].Attributes, "160x80") {
 		t.Errorf("expected a discontinuity and 160x80, got %+v and %v", changed, recorder.Multivariant)
 	}
 }
@@ -111,7 +111,7 @@ func TestVideoContinuesWhenAudioStops(t *testing.T) {
 }
 
 func TestAudioLayouts(t *testing.T) {
-	const video = `CODECS="avc1.42c00b,mp4a.40.2",RESOLUTION=160x96,FRAME-RATE=25.000,CLOSED-CAPTIONS=NONE`
+	const video = `CODECS="avc1.42c00b,mp4a.40.2",RESOLUTION=160x96,FRAME-RATE=25.000,CLOSED-CAPTIONS="captions"`
 	for expected, connections := range map[string]map[string][2]int{
 		`audio: CODECS="mp4a.40.2"`: {"": {0, 1}},
 		`audio: TYPE=AUDIO,GROUP-ID="audio",NAME="audio",AUTOSELECT=YES,CHANNELS="2",LANGUAGE="eng",DEFAULT=YES
@@ -131,7 +131,9 @@ video: ` + video + `,AUDIO="alternative"`: {"": {1, 1}, "commentary": {0, 1}},
 		writeFrames(arrivals)
 		var lines []string
 		for _, entry := range recorder.Multivariant.Entries {
-			lines = append(lines, entry.Rendition+": "+regexp.MustCompile(`BANDWIDTH=\d+,`).ReplaceAllString(entry.Attributes, ""))
+			if !strings.HasPrefix(entry.Attributes, "TYPE=CLOSED-CAPTIONS") {
+				lines = append(lines, entry.Rendition+": "+regexp.MustCompile(`BANDWIDTH=\d+,`).ReplaceAllString(entry.Attributes, ""))
+			}
 		}
 		if actual := strings.Join(lines, "\n"); actual != expected {
 			t.Errorf("expected\n%s\ngot\n%s", expected, actual)
@@ -139,19 +141,33 @@ video: ` + video + `,AUDIO="alternative"`: {"": {1, 1}, "commentary": {0, 1}},
 	}
 }
 
-func TestVariantsDeclareNoCaptionsUntilOneCarriesThem(t *testing.T) {
-	for captionTime, expectedCount := range map[time.Duration]int{0: 0, 2 * time.Second: 0, time.Hour: 2} {
+func TestVariantsDeclareCC1AndEachCaptionChannelThatOneCarries(t *testing.T) {
+	for _, testCase := range []struct {
+		captionTime        time.Duration
+		triplets, expected string
+	}{
+		{time.Hour, "", "CC1"},
+		{0, "\xfc\x94\x2c\xfd\x80\x80\xf9\x15\x2c\xfa\x00\x00", "CC1"},
+		{0, "\xfc\x1c\x2c\xfd\x9d\x2c", "CC1 CC2 CC4"},
+		{2 * time.Second, "\xfd\x15\x2c", "CC1 CC3"},
+		{2 * time.Second, "\xfe\x61a\xff\x04\x21\xfea\x41\xfeb\xe1\xfe\x09c\xff\x02\xe1", "CC1 SERVICE1 SERVICE2 SERVICE9"},
+	} {
 		recorder, ladder := packagertest.NewRecorder(), newEncoder(0, 3*time.Second)
 		ladder.videoCount = 2
 		arrivals := ladder.generateFrames(recorder.AddSource("", "test"))
 		for index, next := range arrivals {
-			if next.Codec == packager.CodecH264 && next.ID == 1 && next.at == captionTime {
-				arrivals[index].Data = append([]byte(startCode+"\x06\x04\x0e\xb5\x00\x31GA94\x03\x41\xff\xfc\x94\x2c\xff\x80"), next.Data...)
+			if size := len(testCase.triplets); next.Codec == packager.CodecH264 && next.ID == 1 && next.at == testCase.captionTime {
+				arrivals[index].Data = fmt.Appendf(nil, "%s\x06\x04%c\xb5\x00\x31GA94\x03%c\xff%s\xff\x80%s", startCode, 11+size, 0x40+size/3, testCase.triplets, next.Data)
 			}
 		}
 		writeFrames(arrivals)
-		if actual := fmt.Sprint(recorder.Multivariant); strings.Count(actual, "CLOSED-CAPTIONS=NONE") != expectedCount {
-			t.Errorf("caption at %s: expected %d variants without captions, got %s", captionTime, expectedCount, actual)
+		description := fmt.Sprint(recorder.Multivariant)
+		var channels []string
+		for _, match := range regexp.MustCompile(`INSTREAM-ID="(\w+)"`).FindAllStringSubmatch(description, -1) {
+			channels = append(channels, match[1])
+		}
+		if strings.Join(channels, " ") != testCase.expected || strings.Count(description, `CLOSED-CAPTIONS="captions"`) != 2 {
+			t.Errorf("triplets %q at %s: expected two variants with %s, got %s", testCase.triplets, testCase.captionTime, testCase.expected, description)
 		}
 	}
 }

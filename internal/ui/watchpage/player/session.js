@@ -1,6 +1,7 @@
 // Plays one admitted join with hls.js, and moves between its edges when one fails.
 
 /** @typedef {{url: string, playlist: string, hasSession: boolean}} Join A multivariant playlist and its final URL. */
+/** @typedef {{delayMs: number, timeoutMs: number}} EdgeProbe The check of an edge that holds a part's reload for delayMs. 0 disables it. */
 
 // The least interval between two failovers doubles with each consecutive failure.
 const MINIMUM_FAILOVER_INTERVAL_MS = 50;
@@ -10,6 +11,7 @@ const REFILL_RATE = 0.95;
 const HOLD_BACK_PART_COUNT = 3;
 // A part's request and download take two round trips, and the recovery of a lost packet two more.
 const HOLD_BACK_ROUND_TRIP_COUNT = 4;
+const MINIMUM_PROBE_TIMEOUT_MS = 500;
 
 /**
  * @param {number | undefined} status HTTP status; 0 or undefined without a response.
@@ -43,9 +45,10 @@ const createLoadPolicy = (maxTimeToFirstByteMs) => {
  * @param {Join} join Answers the request for the multivariant playlist, which would otherwise join again.
  * @param {import('hls.js').LoaderConfig} loadPolicy Replaces hls.js's 0.8 s timeout for a part's blocking reload,
  *   which expires before the edge's and so cannot distinguish a paused encoder from a hung edge.
+ * @param {EdgeProbe} probe
  * @returns {import('hls.js').PlaylistLoaderConstructor}
  */
-const createPlaylistLoader = (join, loadPolicy) => {
+const createPlaylistLoader = (join, loadPolicy, probe) => {
   const DefaultLoader = /** @type {import('hls.js').PlaylistLoaderConstructor} */ (Hls.DefaultConfig.loader);
   return class extends DefaultLoader {
     /** @type {import('hls.js').Loader<import('hls.js').PlaylistLoaderContext>['load']} */
@@ -56,6 +59,27 @@ const createPlaylistLoader = (join, loadPolicy) => {
       } else {
         // A retry inside the loader would hide the error from PlaybackSession.
         super.load(context, { ...config, loadPolicy: { ...loadPolicy, timeoutRetry: null, errorRetry: null } }, callbacks);
+        if (probe.delayMs && context.url.includes('_HLS_msn=')) {
+          setTimeout(() => this.#probeEdge(context.url), probe.delayMs);
+        }
+      }
+    }
+
+    #isPending() {
+      return Boolean(this.context) && !this.stats.aborted && !this.stats.loading.first;
+    }
+
+    /** @param {string} blockingUrl Its request times out now if the edge does not answer it without directives either. */
+    async #probeEdge(blockingUrl) {
+      if (!this.#isPending()) {
+        return;
+      }
+      const url = new URL(blockingUrl);
+      url.searchParams.delete('_HLS_msn');
+      url.searchParams.delete('_HLS_part');
+      const error = await fetch(url, { method: 'HEAD', signal: AbortSignal.timeout(probe.timeoutMs) }).then(() => null, (reason) => reason);
+      if (error?.name === 'TimeoutError' && this.#isPending()) {
+        /** @type {any} */ (this).loadtimeout();
       }
     }
   };
@@ -112,6 +136,20 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
   }
 };
 
+/**
+ * Marks the parts before buffered in its segment as loaded. hls.js forgets them if it trims the back buffer during an
+ * append, and can then stop loading until they are no longer listed. See journal/latency-recovery.md.
+ * @param {import('hls.js').Part[]} parts
+ * @param {import('hls.js').Part} buffered
+ */
+const markEarlierPartsLoaded = (parts, buffered) => {
+  for (const part of parts) {
+    if (part.fragment.sn === buffered.fragment.sn && part.index <= buffered.index && !part.loaded) {
+      part.elementaryStreams.audiovideo = { startPTS: part.start, endPTS: part.end, startDTS: part.start, endDTS: part.end };
+    }
+  }
+};
+
 /** All times are values of performance.now. */
 class PlaybackSession {
   hls;
@@ -133,6 +171,9 @@ class PlaybackSession {
 
   #video;
   #playlistPolicy = createLoadPolicy(2000);
+  #fragmentPolicy = createLoadPolicy(1500);
+  /** @type {EdgeProbe} */
+  #edgeProbe = { delayMs: 0, timeoutMs: 0 };
   #answerTime = performance.now();
   #failoverTime = -Infinity;
   #hasFatalError = false;
@@ -146,10 +187,10 @@ class PlaybackSession {
     this.#video = video;
     const hasParts = join.playlist.includes('/parts.m3u8');
     this.hls = new Hls({
-      pLoader: createPlaylistLoader(join, this.#playlistPolicy.default),
+      pLoader: createPlaylistLoader(join, this.#playlistPolicy.default, this.#edgeProbe),
       abrController: createAbrController(),
       playlistLoadPolicy: this.#playlistPolicy,
-      fragLoadPolicy: createLoadPolicy(1500),
+      fragLoadPolicy: this.#fragmentPolicy,
       keyLoadPolicy: createLoadPolicy(1500),
       // A CDN has no session to report to, and might cache each query separately.
       cmcd: join.hasSession ? { includeKeys: ['bl', 'bs'] } : undefined,
@@ -162,6 +203,11 @@ class PlaybackSession {
     });
     this.hls.on(Hls.Events.LEVEL_LOADED, (_event, loaded) => this.#observePlaylist(loaded));
     this.hls.on(Hls.Events.ERROR, (_event, error) => this.#handleError(error));
+    this.hls.on(Hls.Events.FRAG_BUFFERED, (_event, { frag, part }) => {
+      if (part && frag.type === 'main') {
+        markEarlierPartsLoaded(this.hls.levels[frag.level]?.details?.partList ?? [], part);
+      }
+    });
     this.hls.attachMedia(video);
     this.hls.loadSource(join.url);
   }
@@ -194,8 +240,7 @@ class PlaybackSession {
     this.#playlistPolicy.default.maxTimeToFirstByteMs = details.targetduration * 1500 + 500;
 
     if (details.partTarget) {
-      // PART-HOLD-BACK also covers a switch within a segment, which this player avoids.
-      this.hls.targetLatency = HOLD_BACK_PART_COUNT * details.partTarget + Math.min(HOLD_BACK_ROUND_TRIP_COUNT * this.hls.ttfbEstimate / 1000, details.targetduration);
+      this.#adaptToParts(details);
     }
 
     // Renditions may be numbered differently, so only consecutive playlists of one rendition are compared.
@@ -208,6 +253,17 @@ class PlaybackSession {
       this.#correctLatency(details);
     }
     this.isInterrupted = now - this.advanceTime > details.targetduration * 1400;
+  }
+
+  /** @param {import('hls.js').LevelDetails} details Sets the target latency and the timeouts. */
+  #adaptToParts({ partTarget, targetduration }) {
+    const holdBackSeconds = HOLD_BACK_PART_COUNT * partTarget;
+    const networkSeconds = Math.min(HOLD_BACK_ROUND_TRIP_COUNT * this.hls.ttfbEstimate / 1000, targetduration);
+    // PART-HOLD-BACK also covers a switch within a segment, which this player avoids.
+    this.hls.targetLatency = holdBackSeconds + networkSeconds;
+    this.#edgeProbe.delayMs = 1000 * (holdBackSeconds + networkSeconds);
+    this.#edgeProbe.timeoutMs = Math.round(MINIMUM_PROBE_TIMEOUT_MS + 1000 * networkSeconds);
+    this.#fragmentPolicy.default.maxTimeToFirstByteMs = this.#edgeProbe.delayMs + this.#edgeProbe.timeoutMs;
   }
 
   /** @param {import('hls.js').LevelDetails} details A playlist that has just grown, so that its end is the live edge. */

@@ -44,6 +44,7 @@ func (o *Origin) mountRoutes() {
 	server.Handle("PUT "+protocol.PartsPath, publishers, o.requireRecovery(server.AnnounceUploads(o.servePartUpload)))
 	server.Handle("POST "+protocol.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
 	server.Handle("GET "+protocol.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
+	server.Handle("GET "+protocol.PresencePath+"{stream}", publishers, o.servePresence)
 	server.Handle("PUT "+protocol.ProbePath, publishers, serveProbe)
 	server.Handle("POST "+protocol.ReportPath, publishers, o.serveReport)
 	server.Handle("GET "+peerInventoriesPath, origins, o.serveInventories)
@@ -214,6 +215,13 @@ func (o *Origin) serveSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o.options.Server.SendSegment(w, held)
+}
+
+func (o *Origin) servePresence(_ http.ResponseWriter, r *http.Request) {
+	presence := replica.Presence{Stream: r.PathValue("stream"), Publisher: r.URL.Query().Get("publisher")}
+	o.update(func(time.Time) { o.replica.BeginPresence(presence) })
+	<-r.Context().Done()
+	o.update(func(now time.Time) { o.replica.EndPresence(presence, now) })
 }
 
 func serveProbe(w http.ResponseWriter, r *http.Request) {

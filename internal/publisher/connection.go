@@ -28,6 +28,8 @@ type connection struct {
 	authorizedBy *config.Cluster
 	input        *Input
 	source       *packager.Source
+	// endPresence is nil until source has supplied media.
+	endPresence func()
 }
 
 func (p *Publisher) newConnection(protocol, peerAddress string) *connection {
@@ -67,7 +69,11 @@ func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
 	defer owner.logger.Info("encoder disconnected", "connection", c.description)
 	owner.update(func(time.Time) { c.source = owner.packager.AddSource(c.label, c.description) })
 	hasEnded := false
-	defer owner.update(func(now time.Time) { err = cmp.Or(err, c.source.Close(hasEnded, now)) })
+	defer owner.update(func(now time.Time) {
+		if err = cmp.Or(err, c.source.Close(hasEnded, now)); c.endPresence != nil {
+			owner.presenceEnds = append(owner.presenceEnds, c.endPresence)
+		}
+	})
 	err = readFrames(c)
 	hasEnded = err == nil
 	return err
@@ -80,6 +86,9 @@ func (c *connection) WriteFrame(frame packager.Frame) error {
 	}
 	c.publisher.metrics.uploadedBytes.Add(float64(len(frame.Data)))
 	return c.input.Update(func(_ *sequencer.Sequencer, now time.Time) error {
+		if c.endPresence == nil && c.source.HasPublished() {
+			c.endPresence = c.publisher.replicator.BeginPresence(c.streamName)
+		}
 		settings := c.input.stream.packager
 		settings.PartDuration, settings.MaxSegmentSize = c.authorizedBy.GetStream(c.streamName).GetPartDuration(), int(c.publisher.getSizeLimit(""))
 		return c.source.WriteFrame(frame, now)

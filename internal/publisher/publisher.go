@@ -34,6 +34,7 @@ const (
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
+	BeginPresence(stream string) (endPresence func())
 	ReserveBytes(budget.Segment) error
 	CheckBytes(budget.Segment) error
 	CheckSize(stream string, size int64) error

@@ -59,11 +59,13 @@ func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	return nil
 }
 
-func (o *memoryOrigins) PublishPart(*segment.Part, bool) error                 { return errors.ErrUnsupported }
-func (o *memoryOrigins) CheckBytes(budget.Segment) error                       { return nil }
-func (o *memoryOrigins) ReserveBytes(budget.Segment) error                     { return nil }
-func (o *memoryOrigins) IsSpooled(string, time.Time) bool                      { return false }
-func (o *memoryOrigins) CheckSize(string, int64) error                         { return nil }
+func (o *memoryOrigins) PublishPart(*segment.Part, bool) error { return errors.ErrUnsupported }
+func (o *memoryOrigins) CheckBytes(budget.Segment) error       { return nil }
+func (o *memoryOrigins) ReserveBytes(budget.Segment) error     { return nil }
+func (o *memoryOrigins) IsSpooled(string, time.Time) bool      { return false }
+func (o *memoryOrigins) CheckSize(string, int64) error         { return nil }
+func (o *memoryOrigins) BeginPresence(string) func()           { return func() {} }
+
 func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}
 
 func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,8 @@ type stream struct {
 	publishingReceipts map[sequencer.Receipt]struct{}
 	// nextReceiptWrite is nil unless a write has been requested and has not begun.
 	nextReceiptWrite *receiptWrite
+	// presenceEnds holds the endPresence of each connection that has closed since the last sealAndPublish.
+	presenceEnds []func()
 
 	// Only run uses the remaining fields.
 	publications    sync.WaitGroup
@@ -156,14 +159,32 @@ func (s *stream) sealAndPublish() {
 		s.hasFailed.Store(false)
 		s.update(func(time.Time) { s.timeline.Reset() })
 	}
+	s.mu.Lock()
+	presenceEnds := s.presenceEnds
+	s.presenceEnds = nil
+	s.mu.Unlock()
 	drafts, problems := s.advanceTimeline()
 	maps.DeleteFunc(s.lastPublication, func(_ string, finished chan struct{}) bool { return wakeup.IsClosed(finished) })
 	for _, draft := range drafts {
 		s.startPublication(draft)
 	}
+	for _, endPresence := range presenceEnds {
+		s.runAfterPublications(endPresence)
+	}
 	for _, problem := range problems {
 		s.publisher.problems.reportProblem(s.name, problem)
 	}
+}
+
+// runAfterPublications calls callback in the background once the publications that have started are finished.
+func (s *stream) runAfterPublications(callback func()) {
+	pending := slices.Collect(maps.Values(s.lastPublication))
+	s.publications.Go(func() {
+		for _, finished := range pending {
+			<-finished
+		}
+		callback()
+	})
 }
 
 func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string) {

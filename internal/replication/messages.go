@@ -65,6 +65,8 @@ type EntryRange struct {
 type Inventory struct {
 	Progress
 	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
+	// IsReleased is true if the writer's encoder or process has disconnected, so that a claim may succeed now.
+	IsReleased bool `json:"released,omitempty"`
 }
 
 // AddEntry builds the inventory of a node of the tier below, which reports only its records.

@@ -222,6 +222,9 @@ func (s *Source) ReportProblem(now time.Time, format string, arguments ...any) {
 	}
 }
 
+// HasPublished reports whether the source has supplied media to the sequencer.
+func (s *Source) HasPublished() bool { return s.hasPublished }
+
 // Close publishes or reports the remaining samples. hasEnded is true if the encoder announced the end of its stream.
 // The error tells that such a connection published nothing.
 func (s *Source) Close(hasEnded bool, now time.Time) error {

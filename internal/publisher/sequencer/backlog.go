@@ -73,7 +73,7 @@ func (s *Sequencer) reportExpiredMedia() {
 // prepareTakeover drops the media that the previous writer, whose last record is previous, has already shown. It
 // cuts all tracks at one media time. What arrived during that writer's silence stays, and refills the viewers'
 // buffers. Clock skew between the publishers only decides between one and three segments.
-func (s *Sequencer) prepareTakeover(previous *segment.Record, now time.Time) {
+func (s *Sequencer) prepareTakeover(previous *segment.Record, isForced bool, now time.Time) {
 	run, interval := s.newestRun, s.getSegmentInterval()
 	s.expiredCount = 0
 	if run == nil {
@@ -83,12 +83,19 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, now time.Time) {
 		s.suppressRun() // An operator's end applies to the standby's encoder too.
 		return
 	}
-	first := s.findTakeoverMedia(getLaterTime(now.Add(-interval*5/2), previous.IngestedAt.Add(getLastDuration(previous)/2)))
+	cutoff := getLaterTime(now.Add(-interval*5/2), previous.IngestedAt.Add(getLastDuration(previous)/2))
+	first := s.findTakeoverMedia(cutoff)
 	if first == nil {
 		return
 	}
 	first.Run.takeoverTime = new(first.Start)
+	// What is repeated adds to the latency of a player of parts for good. An operator's takeover must not freeze it instead.
+	skipsFirst := first.isPart() && first.appendedAt.Before(cutoff) && !isForced
+	if skipsFirst {
+		first.Run.takeoverTime = new(first.getEnd())
+	}
 	for _, current := range s.tracks {
+		current.skipsLeadingParts = skipsFirst
 		for len(current.queue) > 0 && current.queue[0].precedesTakeover(first) {
 			s.reportDemotion(current.queue[0])
 			current.dequeue()
@@ -116,7 +123,15 @@ func (s *Sequencer) findTakeoverMedia(cutoff time.Time) (found *queuedMedia) {
 	return found
 }
 
-// precedesTakeover reports whether m, the first of its queue, is older than first. A leading part belongs to a dropped segment.
+// precedesTakeover reports whether m, the first of its queue, is older than the takeoverTime of the run of first. A leading part belongs to a dropped segment.
 func (m *queuedMedia) precedesTakeover(first *queuedMedia) bool {
-	return m.Part > 0 || m.Run.index < first.Run.index || m.Run == first.Run && m.getMidpoint() < first.Start
+	return m.Part > 0 || m.Run.index < first.Run.index || m.Run == first.Run && m.getMidpoint() < *first.Run.takeoverTime
+}
+
+// dropSkippedPart removes the first queued media of owner if prepareTakeover has skipped its segment, and reports whether it did.
+func (s *Sequencer) dropSkippedPart(owner *track) bool {
+	if owner.skipsLeadingParts = owner.skipsLeadingParts && owner.queue[0].Part > 0; owner.skipsLeadingParts {
+		owner.dequeue()
+	}
+	return owner.skipsLeadingParts
 }

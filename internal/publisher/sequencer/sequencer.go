@@ -162,7 +162,7 @@ func (s *Sequencer) reportLoss(lost *Media, reason string) {
 // sealNextMedia seals or rejects the earliest media that needs no decision about other tracks, and reports whether there was any.
 func (s *Sequencer) sealNextMedia(now time.Time) bool {
 	for _, current := range s.listQueuedTracks() {
-		if s.dropRepetition(current) {
+		if s.dropRepetition(current) || s.dropSkippedPart(current) {
 			return true
 		}
 		s.resumeLateTrack(current)

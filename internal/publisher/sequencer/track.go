@@ -97,6 +97,8 @@ type track struct {
 
 // trackOutput is what a track has sealed. It belongs to one epoch.
 type trackOutput struct {
+	// skipsLeadingParts is true from a takeover within a segment until the next segment begins.
+	skipsLeadingParts bool
 	// head is the newest record, or nil. next is the position that follows it.
 	head *segment.Record
 	next Position

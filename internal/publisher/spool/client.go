@@ -127,6 +127,8 @@ type stream struct {
 	isDiscarded bool
 	// notified is the grant of which the waiters on Client.Changed were last told, without its heads.
 	notified Grant
+	// presenceCancellations end the presence requests of encoders that have disconnected.
+	presenceCancellations []context.CancelFunc
 }
 
 // spoolState is what a publisher persists besides segments.

@@ -45,6 +45,7 @@ func (c *Client) dispatch(s *stream) {
 			c.group.Go(func() { c.sendClaim(s, origin, claim) })
 		}
 	}
+	s.cancelEndedPresences()
 
 	grant, isActive := s.writer.GetGrant()
 	grant.Heads = nil

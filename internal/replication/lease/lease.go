@@ -3,7 +3,7 @@
 //
 // Each audio or video segment renews the lease by its duration. A period is a rendition's median segment duration.
 // The lease expires when no rendition is renewed for silencePeriods, or one rendition's deficit reaches
-// maxDeficitPeriods.
+// maxDeficitPeriods. A source that disconnects releases it.
 package lease
 
 import (
@@ -64,6 +64,8 @@ type Lease struct {
 	// startedAt and initialPeriod apply until there is a meter.
 	startedAt     time.Time
 	initialPeriod time.Duration
+	// releasedUntil is zero unless the source has disconnected.
+	releasedUntil time.Time
 }
 
 // Transfer starts the lease of another source, which inherits only the period.
@@ -73,11 +75,25 @@ func (l *Lease) Transfer(now time.Time) {
 
 // Restart cancels every deficit. The owner calls it after a time in which it could not observe the source.
 func (l *Lease) Restart(now time.Time) {
-	l.startedAt = now
+	l.startedAt, l.releasedUntil = now, time.Time{}
 	for _, rendition := range l.meters {
 		rendition.restart(now)
 	}
 }
+
+// Release records that the source has disconnected. A claimant that keeps up may then take the lease, until the
+// silence decides. It has no effect just after Transfer or Restart, when the owner may have caused the disconnection.
+func (l *Lease) Release(now time.Time) {
+	if timeout := l.GetSilenceTimeout(); now.Sub(l.startedAt) >= timeout {
+		l.releasedUntil = now.Add(timeout)
+	}
+}
+
+// CancelRelease records that the source has connected again.
+func (l *Lease) CancelRelease() { l.releasedUntil = time.Time{} }
+
+// IsReleased reports whether the source has disconnected.
+func (l *Lease) IsReleased() bool { return !l.releasedUntil.IsZero() }
 
 // Renew records a segment, or corrects the estimate that ObserveNumber made of it. required names the audio and
 // video renditions that the source declared with that segment.
@@ -224,6 +240,9 @@ func (l *Lease) IsSteady(now time.Time) bool {
 func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 	remaining := l.GetSilenceDeadline().Sub(now)
 	if !claimant.IsBehind {
+		if now.Before(l.releasedUntil) {
+			return 0
+		}
 		for _, rendition := range l.meters {
 			if now.Before(rendition.expiredUntil) {
 				return 0

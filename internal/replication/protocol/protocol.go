@@ -33,6 +33,9 @@ const (
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	// With "incremental", the answer omits the entries that the version "after" had too.
 	InventoriesPath = "/v1/publish/inventories"
+	// PresencePath is followed by the stream name, with the query parameter "publisher". The origin holds the GET until
+	// the publisher cancels it. See replica.Presence.
+	PresencePath = "/v1/publish/presences/"
 	// ProbePath takes any body by PUT, discards it, and returns an empty object.
 	ProbePath = "/v1/publish/probes"
 	// ReportPath takes a Report by POST and returns a ReportResponse.

@@ -41,6 +41,9 @@ type StreamState struct {
 // Replica is one origin's state. It starts in recovery: it collects segments from its disk and its
 // neighbors, and lists, accepts and grants nothing until IsRecovered.
 type Replica struct {
+	// presenceCounts holds the number of open presence requests.
+	presenceCounts map[Presence]int
+
 	options Options
 	streams map[string]*replicaStream
 	ledger  *budget.Ledger

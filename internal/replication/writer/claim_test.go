@@ -7,6 +7,7 @@ import (
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/replicationtest"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 func TestGrantThatLacksAnotherOriginsRecordsIsDeferred(t *testing.T) {
@@ -87,5 +88,26 @@ func TestClaimStaysContestedBetweenRefusalsForAWriterWithADeficit(t *testing.T) 
 	w.FinishClaim("connected", claim, &replication.ClaimResponse{Refusal: "active", RetryAfter: 400 * time.Millisecond, SilentAfter: time.Second}, startTime)
 	if claim, _ = w.StartClaim("isolated", startTime.Add(maxClaimRetryDelay)); !claim.IsContested {
 		t.Error("expected a contested claim until the connected origin answers again")
+	}
+}
+
+func TestFirstPartsAfterATakeoverAreUploadedBeforeTheirSegmentEnds(t *testing.T) {
+	head := replicationtest.SealSegment(epochB, 100)
+	response := replication.ClaimResponse{Heads: map[string]segment.Record{"720p": head.Record}}
+	response.Inventory.AddEntry("720p", replication.DescribeSegment(head))
+	w, grant := newGrantedWriter(response, replicationtest.MemoryDisk{})
+	w.ObserveInventory("origin-1", "1", response.Inventory)
+	record := replicationtest.SealSegment(grant.Epoch, 101).Record
+	record.PartTarget = record.Duration
+	for index := range 2 {
+		part, err := segment.SealPart(segment.PartRecord{Record: record, Index: index}, []byte("body"))
+		testutil.Must(t, err)
+		testutil.Must(t, w.AppendPart(part, false, startTime))
+		w.StartUploads(startTime)
+		uploads := w.StartPartUploads()
+		if len(uploads) != 1 || len(uploads[0].Parts) != 1 || uploads[0].Parts[0] != part {
+			t.Fatalf("expected one upload of part %d, got %+v", index, uploads)
+		}
+		w.FinishPartUpload(uploads[0], &replication.UploadResponse{Outcome: replication.OutcomeStored})
 	}
 }

@@ -97,6 +97,9 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 	}
 	for _, origin := range w.origins {
 		for name, open := range replication.IterateSorted(w.openSegments) {
+			if w.renditions[name] == nil && len(origin.inventory.Renditions[name].Entries) > 0 {
+				origin.ensureQueue(name).isEmpty = true // After a takeover, the first parts follow another writer's segments.
+			}
 			queue := origin.queues[name]
 			if queue == nil || !origin.isReachable || origin.isOverdue || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
 				continue

@@ -144,3 +144,13 @@ func findSavedMSN(spool replication.History, inventories []replication.Rendition
 func (s *spooledRendition) isPublished(spooled *segment.Segment) bool {
 	return s.publishedMSN != nil && spooled.MSN <= *s.publishedMSN
 }
+
+// HasUnpublishedSegment reports whether the writer is active, and no origin is known to hold some rendition's newest segment.
+func (w *Writer) HasUnpublishedSegment() bool {
+	for _, rendition := range w.renditions {
+		if newest := rendition.segments.GetNewest(); newest.Epoch == w.epoch && !rendition.isPublished(newest) {
+			return w.IsActive()
+		}
+	}
+	return false
+}

@@ -41,6 +41,9 @@ type Upload struct {
 func (w *Writer) ObserveInventory(originName, incarnation string, inventory replication.Inventory) {
 	origin := w.getOrigin(originName)
 	origin.isReachable, origin.incarnation, origin.inventory = true, incarnation, inventory
+	if inventory.IsReleased {
+		origin.claimAt = time.Time{}
+	}
 	for _, queue := range origin.queues {
 		queue.isEmpty = false
 	}
@@ -79,6 +82,13 @@ func (w *Writer) markOverdueOrigins(now time.Time) {
 // MarkUnreachable suspends the uploads to an origin, and stops counting its copies, until its next inventory.
 func (w *Writer) MarkUnreachable(originName string) { w.getOrigin(originName).isReachable = false }
 
+func (o *originView) ensureQueue(renditionName string) *uploadQueue {
+	if o.queues[renditionName] == nil {
+		o.queues[renditionName] = &uploadQueue{answeredBy: map[segment.Digest]string{}}
+	}
+	return o.queues[renditionName]
+}
+
 // StartUploads returns the uploads to start now.
 func (w *Writer) StartUploads(now time.Time) []Upload {
 	if w.markOverdueOrigins(now); w.isFenced() {
@@ -86,13 +96,11 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 	}
 	var uploads []Upload
 	for _, origin := range w.origins {
-		maps.DeleteFunc(origin.queues, func(name string, queue *uploadQueue) bool { return w.renditions[name] == nil && !queue.isUploading })
+		maps.DeleteFunc(origin.queues, func(name string, queue *uploadQueue) bool {
+			return w.renditions[name] == nil && len(w.openSegments[name]) == 0 && !queue.isUploading
+		})
 		for name, rendition := range replication.IterateSorted(w.renditions) {
-			queue := origin.queues[name]
-			if queue == nil {
-				queue = &uploadQueue{answeredBy: map[segment.Digest]string{}}
-				origin.queues[name] = queue
-			}
+			queue := origin.ensureQueue(name)
 			if !origin.isReachable || queue.isUploading || queue.isEmpty || now.Before(queue.retryAt) {
 				continue
 			}

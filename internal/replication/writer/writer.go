@@ -43,6 +43,8 @@ type Grant struct {
 	MinimumDiscontinuitySequence uint64
 	// MinimumMSN applies to the renditions that MinimumMSNs lacks. It is at least as high as any of those.
 	MinimumMSN uint64
+	// IsForced is true after an operator's takeover.
+	IsForced bool
 }
 
 // GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
@@ -82,6 +84,7 @@ type Writer struct {
 	// publisher flushes its spool even if its encoder never returns.
 	epoch     segment.Epoch
 	isGranted bool
+	isForced  bool
 	heads     map[string]segment.Record
 	// spooledSources is Grant.SpooledSources.
 	spooledSources map[string][]segment.Source
@@ -170,6 +173,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
+		IsForced:                     w.isForced,
 	}, true
 }
 

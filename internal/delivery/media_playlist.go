@@ -203,9 +203,8 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		request.State = admittedReload{}
 	}
-	// After a segment's last part, Shaka Player would start just before a keyframe, and download a whole segment first.
-	isAtSegmentEnd := isScriptOfParts && directives.msn == 0 && request.WaitCount == 1 && !prepared.parts.hasOpenSegment
-	if (isFirstRequest || isAtSegmentEnd) && !reload.hasEnded && prepared.parts.target > 0 {
+	isUnsafeStart := isScriptOfParts && directives.msn == 0 && request.WaitCount > 0 && request.WaitCount < maxStartWaitCount && !prepared.parts.isSafeStart
+	if (isFirstRequest || isUnsafeStart) && !reload.hasEnded && prepared.parts.target > 0 {
 		// A player takes the end of its first playlist for the present, so the age of the last part would add to its latency.
 		return transport.Result{Wait: reload.changed, Deadline: now.Add(prepared.parts.target)}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -21,14 +22,19 @@ const (
 	// scriptDurationMargin exceeds a browser's rounding of media times. hls.js does not go on to the next segment
 	// while its buffer ends before the sum of the EXTINF values, by however little.
 	scriptDurationMargin = 2 * time.Microsecond
+	// hlsJSBufferTolerance is how much of a segment's end hls.js may lack and still take the segment for buffered.
+	hlsJSBufferTolerance = 200 * time.Millisecond
+	// maxStartWaitCount is the number of parts for which a script's first playlist may wait.
+	maxStartWaitCount = 3
 )
 
 // scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
 // the live edge by default only when their position is no longer listed. See journal/latency-recovery.md.
 type scriptWindow struct {
-	target         time.Duration
-	firstMSN       uint64
-	hasOpenSegment bool
+	target   time.Duration
+	firstMSN uint64
+	// isSafeStart is the result of isSafeStart.
+	isSafeStart bool
 	// forms[extensionCount] is the compressed playlist from firstMSN less extensionCount.
 	forms []func() playlistForm
 }
@@ -36,13 +42,24 @@ type scriptWindow struct {
 func (h *Handler) prepareScriptWindow(window *cache.Window, parts playlist.PartOptions) *scriptWindow {
 	parts.DurationMargin = scriptDurationMargin
 	firstIndex := playlist.CountSegmentsBefore(window.Segments, scriptWindowMultiple)
-	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN, hasOpenSegment: len(parts.Open) > 0}
+	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN, isSafeStart: isSafeStart(window.Last(), parts.Open)}
 	for extensionCount := range min(firstIndex, maxExtensionCount) + 1 {
 		prepared.forms = append(prepared.forms, sync.OnceValue(func() playlistForm {
 			return h.renderForm(&cache.Window{Segments: window.Segments[firstIndex-extensionCount:], Ended: window.Ended}, parts, formGzip)
 		}))
 	}
 	return prepared
+}
+
+// isSafeStart reports whether a script's first playlist may end with last and open. After a segment's last part, Shaka
+// Player would download that whole segment first. Just before it, hls.js would learn of the segment's end while its
+// worker starts, never load the rest, and freeze for 2.4 s. last predicts that end. See journal/part-hold-back.md.
+func isSafeStart(last *segment.Segment, open segment.OpenSegment) bool {
+	var remaining time.Duration
+	for _, part := range last.Parts[min(len(open), len(last.Parts)):] {
+		remaining += part.Duration
+	}
+	return len(open) > 0 && (remaining == 0 || remaining.Round(10*time.Millisecond) > hlsJSBufferTolerance)
 }
 
 // selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.

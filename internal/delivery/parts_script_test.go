@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -34,7 +35,27 @@ func TestFirstPlaylistOfAScriptEndsWithANewPart(t *testing.T) {
 	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(part.PartTarget, 200)
 	f.start(f.join("?latency=low")+"low/parts.m3u8", transport.Request{}).finishAfter(0, 200)
 	f.closeOpenSegment("low")
-	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(2*part.PartTarget, 200)
+	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(maxStartWaitCount*part.PartTarget, 200)
+}
+
+func TestFirstPlaylistOfAScriptDoesNotEndJustBeforeItsSegment(t *testing.T) {
+	const partDuration = 200 * time.Millisecond
+	f := newPartFixture(t)
+	insertParts := func(msn uint64, indexes ...int) {
+		for _, index := range indexes {
+			record := f.sealPart("low", msn, index).PartRecord
+			record.Duration = partDuration
+			part, err := segment.SealPart(record, []byte("body"))
+			testutil.Must(t, err)
+			f.store.InsertPart(part)
+		}
+	}
+	insertParts(111, 0, 1, 2)
+	f.closeOpenSegment("low")
+	insertParts(112, 0)
+	first := f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).requireHeld()
+	insertParts(112, 1)
+	first.finishAfter((maxStartWaitCount-1)*f.sealPart("low", 112, 0).PartTarget, 200)
 }
 
 func TestWindowOfAScriptIsShortAndSkipsNoRequestedSegment(t *testing.T) {

@@ -10,6 +10,8 @@ var (
 	libraryLicense string
 	//go:embed player/hls.min.js
 	librarySource string
+	//go:embed player/part_buffer.js
+	partBufferSource string
 	//go:embed player/session.js
 	sessionSource string
 	//go:embed player/player.js
@@ -20,6 +22,6 @@ var (
 func BuildPlayerScript() string {
 	return strings.Join([]string{
 		"/*! The segrelay player (MIT). It includes hls.js under this licence:\n", libraryLicense, "*/", librarySource,
-		";{", sessionSource, playerSource, "globalThis.SegrelayPlayer = SegrelayPlayer;", "}\n",
+		";{", partBufferSource, sessionSource, playerSource, "globalThis.SegrelayPlayer = SegrelayPlayer;", "}\n",
 	}, "\n")
 }

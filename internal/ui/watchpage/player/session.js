@@ -38,7 +38,7 @@ const createLoadPolicy = (maxTimeToFirstByteMs) => {
     maxNumRetry: Infinity, retryDelayMs: 250, maxRetryDelayMs: 250,
     shouldRetry: (_config, _count, _isTimeout, response) => isEdgeFailure(response?.code),
   };
-  return { default: { maxTimeToFirstByteMs, maxLoadTimeMs: 20000, timeoutRetry: retry, errorRetry: retry } };
+  return { default: { maxTimeToFirstByteMs, maxLoadTimeMs: 20000, timeoutRetry: { ...retry, retryDelayMs: 0 }, errorRetry: retry } };
 };
 
 /**
@@ -77,8 +77,9 @@ const createPlaylistLoader = (join, loadPolicy, probe) => {
       const url = new URL(blockingUrl);
       url.searchParams.delete('_HLS_msn');
       url.searchParams.delete('_HLS_part');
-      const error = await fetch(url, { method: 'HEAD', signal: AbortSignal.timeout(probe.timeoutMs) }).then(() => null, (reason) => reason);
-      if (error?.name === 'TimeoutError' && this.#isPending()) {
+      const isTimeout = await fetch(url, { method: 'HEAD', signal: AbortSignal.timeout(probe.timeoutMs) })
+        .then(() => false, (error) => error.name === 'TimeoutError');
+      if (isTimeout && this.#isPending()) {
         /** @type {any} */ (this).loadtimeout();
       }
     }
@@ -136,20 +137,6 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
   }
 };
 
-/**
- * Marks the parts before buffered in its segment as loaded. hls.js forgets them if it trims the back buffer during an
- * append, and can then stop loading until they are no longer listed. See journal/latency-recovery.md.
- * @param {import('hls.js').Part[]} parts
- * @param {import('hls.js').Part} buffered
- */
-const markEarlierPartsLoaded = (parts, buffered) => {
-  for (const part of parts) {
-    if (part.fragment.sn === buffered.fragment.sn && part.index <= buffered.index && !part.loaded) {
-      part.elementaryStreams.audiovideo = { startPTS: part.start, endPTS: part.end, startDTS: part.start, endDTS: part.end };
-    }
-  }
-};
-
 /** All times are values of performance.now. */
 class PlaybackSession {
   hls;
@@ -203,11 +190,8 @@ class PlaybackSession {
     });
     this.hls.on(Hls.Events.LEVEL_LOADED, (_event, loaded) => this.#observePlaylist(loaded));
     this.hls.on(Hls.Events.ERROR, (_event, error) => this.#handleError(error));
-    this.hls.on(Hls.Events.FRAG_BUFFERED, (_event, { frag, part }) => {
-      if (part && frag.type === 'main') {
-        markEarlierPartsLoaded(this.hls.levels[frag.level]?.details?.partList ?? [], part);
-      }
-    });
+    restorePartsAfterFlushes(this.hls, video);
+    restartDecoderAfterOverwrites(this.hls, video);
     this.hls.attachMedia(video);
     this.hls.loadSource(join.url);
   }

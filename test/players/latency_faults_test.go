@@ -75,7 +75,7 @@ func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) 
 		if fault == "parents crash" && whole.freezeCount > 0 && name != untunedHLSJS.name {
 			t.Errorf("%s: expected no freeze", name)
 		}
-		if maxLatency := computeRecoveredLatency(observed.player, baselines[index], len(ladder)); final.medianLatency > maxLatency || final.freezeCount > 0 && name != untunedHLSJS.name {
+		if maxLatency := computeRecoveredLatency(observed.player, fault, baselines[index], len(ladder)); final.medianLatency > maxLatency || final.freezeCount > 0 && name != untunedHLSJS.name {
 			t.Errorf("%s: expected at most %v and no further freeze after %v", name, maxLatency, recoveryTimeout)
 		}
 	}
@@ -95,14 +95,14 @@ func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) 
 }
 
 // computeRecoveredLatency returns the greatest latency that kind may keep after a freeze. See journal/latency-recovery.md.
-func computeRecoveredLatency(kind player, baseline time.Duration, renditionCount int) time.Duration {
+func computeRecoveredLatency(kind player, fault string, baseline time.Duration, renditionCount int) time.Duration {
 	target := time.Second
 	if renditionCount > 1 {
 		target = 1500 * time.Millisecond
 	}
 	earlier := min(baseline, target) + latencyTolerance
 	switch {
-	case kind.catchesUp:
+	case kind.catchesUp, kind.name != untunedHLSJS.name && fault != "edge hangs" && fault != "encoder restarts":
 		return earlier
 	case kind.name == tunedHLSJS.name:
 		return max(earlier, time.Second+2*latencyTolerance) // It accelerates only while more than 1 s is buffered.

@@ -1,6 +1,9 @@
 package players
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +59,52 @@ func TestLatencyThroughFourTiersMatchesMediaMTX(t *testing.T) {
 			t.Errorf("%s: expected at most %v more than with MediaMTX", name, latencyTolerance)
 		}
 	}
+}
+
+func TestLatencyOfALadderWithRenditionSwitches(t *testing.T) {
+	testutil.RequireLongMode(t)
+	for keyframeInterval, maxLatency := range map[int]time.Duration{cameraFrameRate * 2 / 5: time.Second, cameraFrameRate: 1500 * time.Millisecond} {
+		t.Run(fmt.Sprint("a keyframe every ", keyframeInterval, " frames"), func(t *testing.T) {
+			ladder := []cameraRendition{{180, 1000, keyframeInterval}, {72, 200, keyframeInterval}}
+			testCluster := startLowLatencyCluster(t, twoPerTier, 0)
+			_, rtmpURL := startRTMPPublisher(t, testCluster)
+			startCamera(t, ladder, rtmpURL)
+			viewers := startClockViewers(t, waitUntilListed(t, testCluster), lowLatencyPlayers...)
+			time.Sleep(warmUpDuration)
+			startTime := time.Now()
+			for index := 0; time.Since(startTime) < 2*measurementDuration; index++ {
+				selectRendition(t, viewers, ladder[index%2])
+				time.Sleep(4*time.Second + rand.N(time.Second))
+				for _, observed := range viewers {
+					waitForFrame(t, observed, func(height int) bool { return height == ladder[index%2].height })
+				}
+			}
+			requireLatency(t, viewers, startTime, maxLatency)
+		})
+	}
+}
+
+func TestLatencyHoldsWhenTheBackBufferIsTrimmedDuringAnAppend(t *testing.T) {
+	testutil.RequireLongMode(t)
+	trimming := lowLatencyEmbedded
+	trimming.script = `Hls = class extends Hls {
+		constructor(config) {
+			super(config);
+			this.on(Hls.Events.BUFFER_APPENDING, (_, {part}) => part?.index === 2 && video.currentTime > 8 &&
+				this.trigger(Hls.Events.BUFFER_FLUSHING, {startOffset: 0, endOffset: video.currentTime - 4, type: null}));
+		}
+	};` + trimming.script
+	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
+	_, rtmpURL := startRTMPPublisher(t, testCluster)
+	stopCamera := startCamera(t, smallLadder, rtmpURL)
+	viewers := startClockViewers(t, waitUntilListed(t, testCluster), trimming)
+	waitForFrame(t, viewers[0], func(height int) bool { return height > 0 })
+	stopCamera(os.Kill)
+	startCamera(t, smallLadder, rtmpURL) // Its audio starts before its video, so hls.js times the segments by the audio.
+	time.Sleep(recoveryTimeout)
+	startTime := time.Now()
+	time.Sleep(warmUpDuration)
+	requireLatency(t, viewers, startTime, time.Second)
 }
 
 // TestLatencyByPartDuration supplies the figures of journal/part-duration.md.

@@ -48,7 +48,13 @@ func TestNodeFarBehindRestartsNearTheLiveEdge(t *testing.T) {
 	f.insertMedia(1, 5)
 	f.followUntilListed(5)
 	f.insertMedia(6, 60)
-	time.Sleep(time.Second) // No pass runs, as in a pause, until both announcements have arrived.
+	// No pass runs, as in a pause, until both announcements have arrived.
+	time.Sleep(pauseThreshold)
+	for name, open := range f.upstream.links {
+		testutil.WaitUntil(t, 10*time.Second, func() error {
+			return compareValues("last MSN announced by "+name, open.State().Announcement.Streams[streamName][renditionName].Last, 60)
+		})
+	}
 	testutil.Must(t, compareValues("listed segment count", len(f.followUntilListed(60).Segments), cache.MinListedSegments))
 }
 

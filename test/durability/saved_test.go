@@ -161,15 +161,13 @@ func TestDiskEmptiedUnderRunningOriginIsWrittenAgain(t *testing.T) {
 
 func TestVerifyDetectsLostSegment(t *testing.T) {
 	b := startBroadcast(t, 0)
+	const name = "1080p"
+	lostMSN := b.recording.Renditions[name].SavedMSN - 5 // stopPublisher can raise SavedMSN above the recorded segments.
 	b.stopPublisher()
 	b.origin1.Kill()
 	b.origin2.Kill()
-	var expected string
-	for name, rendition := range b.recording.Renditions {
-		expected = fmt.Sprintf("%s MSN %d: GET", name, rendition.SavedMSN-5)
-		testutil.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, rendition.SavedMSN-5))[0]))
-		break
-	}
+	expected := fmt.Sprintf("%s MSN %d: GET", name, lostMSN)
+	testutil.Must(t, os.Remove(listFiles(t, b.origin1, fmt.Sprintf("*.%s.%d.*", name, lostMSN))[0]))
 	cluster.Restart(t, b.origin1.Process)
 	// The status is not 404, because the stopped peer may hold the segment.
 	if _, err := b.recording.Verify(t.Context(), b.origin1.URL); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "status 503") {

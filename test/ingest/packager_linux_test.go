@@ -54,7 +54,9 @@ func TestShakaPackagerSurvivesARestartOfASocketActivatedPublisher(t *testing.T) 
 	startProcess(t, source)
 	startProcess(t, packager)
 	watcher := startViewer(t, f.joinURL, 2)
-	watcher.waitForSegments(0, 3)
+	// The packager blocks during the outage, so its next playlist is late. If the outage exceeds the packager's age,
+	// that playlist could be from a new process, and the publisher discards the stored initialization sections.
+	watcher.waitForSegments(0, 10)
 
 	testutil.Must(t, firstPublisher.Process.Signal(syscall.SIGTERM))
 	testutil.Must(t, firstPublisher.Wait())

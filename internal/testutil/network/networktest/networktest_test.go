@@ -89,12 +89,19 @@ func TestCPUShareLimitsAProcessAndIsNotItsCost(t *testing.T) {
 		start := time.Now()
 		before, err := edge.ReadBusyTime()
 		testutil.Must(t, err)
+		stolenBefore, err := edge.CPUs.ReadStolenTime()
+		testutil.Must(t, err)
 		busyLoop := exec.Command("timeout", "1", "taskset", "-c", edge.CPUs.String(), "sh", "-c", "while :; do :; done")
 		_ = busyLoop.Run() // The timeout is its only exit.
 		after, err := edge.ReadBusyTime()
 		testutil.Must(t, err)
-		processTime, busyShare := busyLoop.ProcessState.UserTime(), (after-before).Seconds()/time.Since(start).Seconds()
-		if t.Logf("process time %v, busy share %.2f", processTime, busyShare); processTime > 500*time.Millisecond || busyShare < 0.1 || busyShare > 0.5 {
+		stolenAfter, err := edge.CPUs.ReadStolenTime()
+		testutil.Must(t, err)
+		processTime, elapsedSeconds := busyLoop.ProcessState.UserTime(), time.Since(start).Seconds()
+		busyShare, stolenShare := (after-before).Seconds()/elapsedSeconds, (stolenAfter-stolenBefore).Seconds()/elapsedSeconds
+		t.Logf("process time %v, busy share %.2f, stolen share %.2f", processTime, busyShare, stolenShare)
+		// ReadBusyTime subtracts all steal time, including that within the throttle's share.
+		if processTime > 500*time.Millisecond || busyShare+stolenShare < 0.1 || busyShare > 0.5 {
 			t.Error("expected about 300 ms and 0.3")
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/bluenviron/gortmplib"
@@ -96,19 +97,43 @@ func openSRT(host, streamID string) (*frameConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffered := bufio.NewWriterSize(connection, srtPayloadSize)
+	sender := &srtSender{connection: connection}
+	buffered := bufio.NewWriterSize(sender, srtPayloadSize)
 	video, audio := &mpegts.Track{Codec: &tscodecs.H264{}}, &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: audioConfig}}
 	writer := &mpegts.Writer{W: buffered, Tracks: []*mpegts.Track{video, audio}}
 	if err := writer.Initialize(); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &frameConnection{close: func() { connection.Close() }, writeFrame: func(f frame) error {
+	return &frameConnection{close: sender.close, writeFrame: func(f frame) error {
 		if f.IsAudio {
 			return errors.Join(writer.WriteMPEG4Audio(audio, int64(f.Number)*audioSampleDuration*videoTimescale/audioSampleRate, f.units), buffered.Flush())
 		}
 		timestamp := int64(f.Number) * videoSampleDuration
 		return errors.Join(writer.WriteH264(video, timestamp, timestamp, f.units), buffered.Flush())
 	}}, nil
+}
+
+// srtSender writes one packet per call of Write.
+type srtSender struct {
+	connection  srt.Conn
+	packetCount atomic.Uint64
+}
+
+func (s *srtSender) Write(payload []byte) (int, error) {
+	s.packetCount.Add(1)
+	return s.connection.Write(payload)
+}
+
+// close sends each written packet once before it closes the connection, which discards the library's send queue.
+// The history has recorded those packets as sent. It does not wait for their acknowledgement or delivery.
+func (s *srtSender) close() {
+	defer s.connection.Close()
+	var statistics srt.Statistics
+	for deadline := time.Now().Add(connectTimeout); time.Now().Before(deadline) && s.connection.CloseReason() == nil; time.Sleep(time.Millisecond) {
+		if s.connection.Stats(&statistics); statistics.Accumulated.PktSentUnique >= s.packetCount.Load() {
+			return
+		}
+	}
 }
 
 // openFMP4 starts one long POST, with a fragment for each frame.

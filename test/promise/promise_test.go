@@ -3,6 +3,7 @@ package promise
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -94,7 +95,8 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	load.SecondStream, load.Ingest, load.UsesParts = "studio", source.ingest, source.usesParts
 	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v\n", options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN)
 	report := runCheck(t, options, load, func(injector *harness.Injector) {
-		injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)))
+		startDeadline := time.Duration(readNumber(t, "SEGRELAY_SECONDS", math.MaxInt32)) * time.Second
+		injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)), startDeadline)
 	})
 	if count := report.CountViolations(true); count > 0 {
 		t.Errorf("seed %d: %d violations, of which %d break a promise", options.Seed, count, report.CountViolations(false))

@@ -63,10 +63,12 @@ func (i *Injector) DrawShortEpisode() Episode {
 		(*Injector).FailZone, (*Injector).FailMany, (*Injector).SplitNetwork)
 }
 
-// RunRandomEpisodes draws and runs count episodes.
-func (i *Injector) RunRandomEpisodes(count int) {
-	for range count {
+// RunRandomEpisodes draws and runs count episodes, and prints when each ends. It starts none
+// after startDeadline on the recorder's clock.
+func (i *Injector) RunRandomEpisodes(count int, startDeadline time.Duration) {
+	for index := 0; index < count && i.cluster.Recorder.Now() < startDeadline; index++ {
 		i.RunEpisode(i.drawEpisode(), 5*time.Second)
+		fmt.Printf("episode %d of %d ended at %.0f s\n", index+1, count, i.cluster.Recorder.Now().Seconds())
 	}
 }
 

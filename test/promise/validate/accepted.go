@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -88,7 +90,7 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 		if _, err := fmt.Sscanf(problem.Message, "a segment of rendition %s was not published: publish %s MSN %d", &rendition, &trackName, &firstMSN); err == nil {
 			lastMSN = firstMSN
 		} else if _, err := fmt.Sscanf(problem.Message, "MSNs %d to %d of rendition %s are lost", &firstMSN, &lastMSN, &rendition); err != nil {
-			reports = append(reports, lossReport{problem, -1})
+			reports = append(reports, slices.Repeat([]lossReport{{problem, -1}}, countReportedUploads(problem.Message))...)
 			continue
 		}
 		for msn := firstMSN; rendition == track.Rendition && msn <= lastMSN; msn++ {
@@ -96,6 +98,22 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 		}
 	}
 	return reports
+}
+
+var lostFramesPattern = regexp.MustCompile(`(\d+) frames of (\S+) track`)
+
+// countReportedUploads returns the number of uploads for which message can account. Frames count in keyframe
+// intervals, and lost audio frames account for none.
+func countReportedUploads(message string) int {
+	match := lostFramesPattern.FindStringSubmatch(message)
+	if match == nil {
+		return 1
+	}
+	if match[2] == "AAC" {
+		return 0
+	}
+	frameCount, _ := strconv.Atoi(match[1])
+	return (frameCount + history.FramesPerSegment - 1) / history.FramesPerSegment
 }
 
 // matchesUpload reports whether r names the file of upload or of one of its parts, or an MSN above sealedMSN,

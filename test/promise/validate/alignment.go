@@ -77,7 +77,7 @@ func validateMediaTimes(x *index, result *Result, a, b *publication) {
 		}
 	case a.upload.MediaTime.End <= b.upload.MediaTime.Start:
 		requireAligned(result, "aligned-discontinuities", a.entry.DiscontinuitySequence <= b.entry.DiscontinuitySequence || x.trailsRestart(a, b), a, b)
-	case isSameSequence:
+	case isSameSequence && !x.isFiller(a.upload) && !x.isFiller(b.upload):
 		dateA, errA := time.Parse(time.RFC3339, a.entry.ProgramDateTime)
 		dateB, errB := time.Parse(time.RFC3339, b.entry.ProgramDateTime)
 		skew := dateB.Sub(dateA) - (b.upload.MediaTime.Start - a.upload.MediaTime.Start)
@@ -97,10 +97,10 @@ func (x *index) trailsRestart(a, b *publication) bool {
 	})
 }
 
-// isMediaTimeKnown reports whether the publisher got a date with upload, or the duration
+// isMediaTimeKnown reports whether the publisher got a date or frames' timestamps with upload, or the duration
 // of every earlier segment of its run.
 func (x *index) isMediaTimeKnown(upload *history.Upload) bool {
-	return upload.HasDate || !slices.ContainsFunc(x.Uploads, func(other history.Upload) bool {
+	return upload.HasDate || x.framesByUpload[upload] != nil || !slices.ContainsFunc(x.Uploads, func(other history.Upload) bool {
 		return !other.Accepted && other.Stream == upload.Stream && isSameRun(&other, upload) && other.Start < upload.End
 	})
 }

@@ -95,7 +95,9 @@ func (x *index) hasDuration(upload *history.Upload, seconds float64) bool {
 	case frames == nil:
 	case len(frames.video) == 0:
 		const audioFrameDuration = history.AudioSegmentDuration / history.AudioFramesPerSegment
-		shortest, longest = shortest-audioFrameDuration, longest+audioFrameDuration
+		if shortest, longest = shortest-audioFrameDuration, longest+audioFrameDuration; x.isFiller(upload) {
+			longest = history.SegmentDuration * 3 / 2 // The rule true-timeline checks the exact duration.
+		}
 	default:
 		last := frames.video[len(frames.video)-1].played
 		shortest -= max(0, last.End-last.Start-history.TickDuration/history.FramesPerSegment)
@@ -103,7 +105,7 @@ func (x *index) hasDuration(upload *history.Upload, seconds float64) bool {
 			longest += max(0, frames.audio[len(frames.audio)-1].played.End-last.End)
 		}
 	}
-	return (shortest-time.Millisecond).Seconds() < seconds && seconds < (longest+time.Millisecond).Seconds()
+	return (shortest-durationTolerance).Seconds() < seconds && seconds < (longest+durationTolerance).Seconds()
 }
 
 // markReceivedFrames sets isReceived for each keyframe interval that an encoder sent and whose pictures all reached a client.
@@ -136,6 +138,7 @@ func validateFrames(x *index, result *Result) {
 	}
 	references := map[sequenceKey]packagedFrame{}
 	for _, track := range x.listTracks() {
+		validateTimeline(x, result, track)
 		var previous *publication
 		for _, found := range x.listSurvivingPublications(track) {
 			frames := x.framesByUpload[found.upload]

@@ -3,6 +3,7 @@ package validate
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
 	"github.com/segrelay/segrelay/test/promise/hls"
@@ -108,7 +109,16 @@ func (x *index) containsPart(whole *history.Upload, part *listedPart) bool {
 	contained := slices.Concat(frames.video, frames.audio)
 	isMissing := func(frame packagedFrame) bool { return !slices.Contains(contained, frame) }
 	startsSegment := part.upload.MediaTime.Start == whole.MediaTime.Start
-	return startsSegment == (part.Index == 0) && !slices.ContainsFunc(slices.Concat(partFrames.video, partFrames.audio), isMissing)
+	return (startsSegment == (part.Index == 0) || x.isFiller(whole)) && !slices.ContainsFunc(slices.Concat(partFrames.video, partFrames.audio), isMissing)
+}
+
+// findLiveTime returns when any node first listed the newest media of media. A node that catches up lists it later.
+func (x *index) findLiveTime(track history.Track, media *hls.Media) time.Duration {
+	liveTime := x.published[track][media.LastMSN()].listing.End
+	if len(media.Parts) == 0 {
+		return liveTime
+	}
+	return max(liveTime, x.listedParts[fileKey{track, media.Parts[len(media.Parts)-1].URI}].listing.End)
 }
 
 // validatePartListings checks that all playlists agree on each part, and that a hint names a later part.
@@ -133,9 +143,10 @@ func validatePartListings(x *index, result *Result) {
 			result.require("stable-part", part == first.Part || isSuperseded[key], exchange.End,
 				"%v: lists %+v, but %s listed %+v at %.3fs", exchange, part, first.listing.Node, first.Part, first.listing.End.Seconds())
 		}
-		at := exchange.End
+		validatePartSums(result, exchange, media)
+		at := x.findLiveTime(exchange.Track, media)
 		if media.HintURI != "" && at < x.IngestEnd-ingestMargin && !x.hasIngestFault(exchange.Stream, at-ingestMargin, at+history.TickDuration) {
-			result.require("hint-is-listed", x.listedParts[fileKey{exchange.Track, media.HintURI}] != nil, at,
+			result.require("hint-is-listed", x.listedParts[fileKey{exchange.Track, media.HintURI}] != nil, exchange.End,
 				"%v: no playlist listed its hint %s, and no encoder or publisher failed", exchange, media.HintURI)
 		}
 	}

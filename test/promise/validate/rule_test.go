@@ -40,6 +40,13 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 		}
 	}
 	reportRange := addProblem("MSNs 101 to 101 of rendition 1080p are lost: fenced", 20*second)
+	reportFrames := func(frames string) func(testHistory) {
+		return func(h testHistory) {
+			addLostUpload(h)
+			h.Uploads[2].Path, h.Uploads[3].Path = "", ""
+			addProblem(frames+" track 256 in rendition 1080p were not published", 13*second)(h)
+		}
+	}
 	runRuleCases(t, "published-or-reported", func(h testHistory) {
 		h.IngestEnd = time.Minute
 		h.Uploads = append(h.Uploads, history.Upload{Track: testTrack, Publisher: "publisher-2"})
@@ -58,6 +65,9 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 		{"reported as fenced", false, addProblem("a segment of rendition 1080p was not published: publish final/1080p MSN 101 in epoch 1", 13*second)},
 		{"an older number is reported", true, addProblem("MSNs 99 to 100 of rendition 1080p are lost: fenced", 20*second)},
 		{"one report for two uploads", true, func(h testHistory) { reportRange(h); addLostUpload(h) }},
+		{"pictures of two keyframe intervals are reported", false, reportFrames("31 frames of H.264")},
+		{"pictures of one of two keyframe intervals are reported", true, reportFrames("30 frames of H.264")},
+		{"only audio frames are reported", true, reportFrames("90 frames of AAC")},
 		{"a crash follows at once", false, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 13*second, 14*second) }},
 		{"a crash that keeps the disk follows at once", true, func(h testHistory) {
 			h.addFault(history.FaultKill, "publisher-1", 13*second, 14*second)
@@ -65,6 +75,23 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 		}},
 		{"a crash follows later", true, func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 14*second, 15*second) }},
 		{"a drain follows at once", true, func(h testHistory) { h.addFault(history.FaultDrain, "publisher-1", 13*second, 14*second) }},
+	})
+}
+
+func TestWithdrawnHint(t *testing.T) {
+	const second = time.Second
+	addHint := func(h testHistory, node string, at time.Duration) {
+		h.addListing(node, testTrack, "first.ts\n#EXT-X-PART:DURATION=0.2,URI=\"part.ts\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"hint.ts\"", at)
+	}
+	runRuleCases(t, "hint-is-listed", func(h testHistory) {
+		h.IngestEnd = time.Minute
+		addHint(h, "origin-1", 12*second)
+		addHint(h, "origin-2", 30*second)
+	}, []ruleCase{
+		{"without a fault", true, func(testHistory) {}},
+		{"only the late origin failed", true, func(h testHistory) { h.addFault(history.FaultPartition, "origin-2", 10*second, 30*second) }},
+		{"the encoder failed at that part", false, func(h testHistory) { h.addFault(history.FaultEncoder, "publisher-1", 12*second, 13*second) }},
+		{"the encoder failed at the late listing", true, func(h testHistory) { h.addFault(history.FaultEncoder, "publisher-1", 29*second, 30*second) }},
 	})
 }
 

@@ -24,7 +24,7 @@ import (
 	"github.com/segrelay/segrelay/test/promise/workload"
 )
 
-var errViolation = errors.New("the history violates a promise")
+var errViolation = errors.New("the history violates a rule")
 
 type checkFlags struct {
 	Faults  string `type:"path" help:"File of the injected faults, read when the run ends: one 'START END KIND [TARGET]' per line, in Unix seconds. Without it, at most one node per tier is assumed to be failing at any time."`

@@ -10,7 +10,8 @@ const (
 )
 
 // lastingDelay recognizes a delay that all connections have, but that is no queue of the node's link: one in the
-// viewers' own networks, or in their acknowledgements. Sending less would not shorten it.
+// viewers' own networks, or in their acknowledgements. A constant delay alone does not
+// show that, because the send rate also holds the queue of a busy link constant.
 type lastingDelay struct {
 	// Every measurement in the last tickCount ticks was near firstDelay, and at least minDelay.
 	firstDelay, minDelay time.Duration

@@ -133,7 +133,7 @@ func (c *Controller) computeSendRate(audience Audience) float64 {
 	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
 	// measurement recover quickly from a link that delivered nothing.
 	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / watchingShare
-	if link.hasLongQueue() || link.lasting.isConstant {
+	if link.hasLongQueue() {
 		minRate *= drainGain
 	}
 	return max(rate, minRate)

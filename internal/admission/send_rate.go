@@ -138,8 +138,6 @@ func (s *sendRateController) updateGain(rate float64, isBusy, isCPUBound bool) {
 	switch {
 	case s.lasting.isConstant && (s.lasting.hasBeenIdle() || !s.hasHadLongQueue): // A short queue would grow and show again.
 		*s = sendRateController{delays: s.delays[:0], usualDelay: s.usualDelay + s.lasting.minDelay, recentRate: rate}
-	case s.lasting.isConstant:
-		s.gain = drainGain
 	case s.sharedDelay > 0 && !s.hasLongQueue() && s.gain > 1:
 		// A short queue harms nobody. It only stops the growth, so that noise cannot hold the rate down.
 	case s.sharedDelay > 0:

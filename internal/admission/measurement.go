@@ -86,9 +86,10 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if previousTick.IsZero() {
 		return 0
 	}
-	if audience.ResumedAt.Equal(now) {
-		c.overload, c.resumedAt, c.link.busyStreak = overloadDetector{}, now, 0
+	if c.resumedAt = audience.ResumedAt; c.resumedAt.Equal(now) {
+		c.overload, c.link.busyStreak = overloadDetector{}, 0
 	}
+	hasReconnected := now.Sub(c.resumedAt) >= reconnectionTime
 	if c.link.hasQueuedRecently() {
 		audience.NearbyShare = 0 // TCP sees the bottleneck, so no proxy hides it.
 	}
@@ -100,10 +101,14 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	// The first ticks after a pause include what peers acknowledged during it.
 	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
 		c.isAudienceDistant = audience.isDistant()
-		c.cpu.addSample(increase, audience, now.Sub(previousTick))
+		if hasReconnected {
+			c.cpu.addSample(increase, audience, now.Sub(previousTick))
+		}
 		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
-	c.shedLostCapacity(audience, now)
+	if hasReconnected {
+		c.shedLostCapacity(audience, now)
+	}
 
 	reserved := c.reservations.sumDemand()
 	c.link.updateSaturation(reserved.ByteRate, audience, c.cpu.wasBoundRecently() && c.isAudienceDistant)

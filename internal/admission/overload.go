@@ -16,49 +16,76 @@ const (
 // overloadDetector notices that a node has lost capacity: its link has degraded, or another process has taken its CPU.
 type overloadDetector struct {
 	// samples holds the latest ticks, the oldest first.
-	samples       []acknowledgementSample
+	samples       []usageSample
 	lateTickCount int
 }
 
-type acknowledgementSample struct {
-	takenAt           time.Time
-	bytesAcknowledged int64
+type usageSample struct {
+	Usage
+	takenAt time.Time
 }
 
-func (d *overloadDetector) addSample(now time.Time, bytesAcknowledged int64, audience Audience) {
-	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], acknowledgementSample{now, bytesAcknowledged})
+func (d *overloadDetector) addSample(now time.Time, usage Usage, audience Audience) {
+	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], usageSample{usage, now})
 	d.lateTickCount++
 	if audience.FastCount < minViewerCount || audience.SlowRate <= minSlowShare*audience.FastRate || audience.LateRate <= minLateShare*audience.FastRate {
 		d.lateTickCount = 0
 	}
 }
 
-// measureRate returns the bytes a second of the latest tickCount ticks, at most measuredTickCount.
-func (d *overloadDetector) measureRate(tickCount int) float64 {
+// measureUsage returns the increase of the totals during the latest tickCount ticks, at most measuredTickCount.
+func (d *overloadDetector) measureUsage(tickCount int) (increase Usage, elapsed time.Duration) {
 	oldest, newest := d.samples[max(len(d.samples)-1-tickCount, 0)], d.samples[len(d.samples)-1]
-	return max(float64(newest.bytesAcknowledged-oldest.bytesAcknowledged)/max(newest.takenAt.Sub(oldest.takenAt), TickInterval).Seconds(), 1)
+	return newest.subtractTotals(oldest.Usage), max(newest.takenAt.Sub(oldest.takenAt), TickInterval)
 }
+
+// measureRate returns the load a second that the node has delivered during the latest tickCount ticks.
+func (d *overloadDetector) measureRate(tickCount int, computeLoad func(Demand) float64) float64 {
+	increase, elapsed := d.measureUsage(tickCount)
+	return max(computeLoad(Demand{float64(increase.BytesAcknowledged), float64(increase.RequestCount)})/elapsed.Seconds(), 1)
+}
+
+// measureCapacity is measureRate for an overload. An interruption that has ended is no loss of capacity, so the later ticks count too.
+func (d *overloadDetector) measureCapacity(computeLoad func(Demand) float64) float64 {
+	return max(d.measureRate(measuredTickCount, computeLoad), d.measureRate(measuredTickCount/2, computeLoad))
+}
+
+func (d *overloadDetector) keepsUp(played Demand, computeLoad func(Demand) float64) bool {
+	return max(d.measureCapacity(computeLoad), d.measureRate(measuredTickCount/4, computeLoad)/maxPeakError) >= computeLoad(played)
+}
+
+func getByteRate(demand Demand) float64 { return demand.ByteRate }
 
 // shedLostCapacity acts when the node has worked without pause, and has still delivered less than its
 // viewers play. What it has delivered is then its capacity. The caller holds c.mu.
 func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
-	c.overload.addSample(now, c.usage.BytesAcknowledged, audience)
-	// An interruption that has ended is no loss of capacity, so the later ticks count too.
-	rate, reserved := max(c.overload.measureRate(measuredTickCount), c.overload.measureRate(measuredTickCount/2)), c.reservations.sumSessionDemand()
-	keepsUp := max(rate, c.overload.measureRate(measuredTickCount/4)/maxPeakError) >= reserved.ByteRate*min(audience.FetchedShare, 1)
-	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount || keepsUp {
+	c.overload.addSample(now, c.usage, audience)
+	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount {
+		return
+	}
+	increase, elapsed := c.overload.measureUsage(measuredTickCount)
+	isCPUBound, computeLoad := increase.isCPUBound(elapsed) && c.isConclusive(), getByteRate
+	if isCPUBound {
+		computeLoad = computeWork // A viewer who steps down still makes as many requests.
+	}
+	rate, reserved := c.overload.measureCapacity(computeLoad), c.reservations.sumSessionDemand()
+	// Viewers who catch up make fewer requests for their bytes, or more if they have stepped down, so both measures must fall short.
+	played := Demand{reserved.ByteRate * min(audience.FetchedShare, 1), reserved.RequestRate}
+	if c.overload.keepsUp(played, getByteRate) || c.overload.keepsUp(played, computeLoad) {
 		return
 	}
 	minLateTickCount := overloadTickCount
-	if rate < interruptedShare*reserved.ByteRate {
+	if rate < interruptedShare*computeLoad(reserved) {
 		minLateTickCount = interruptedTickCount
 	}
-	lacksLink := c.overload.lateTickCount >= minLateTickCount && (!audience.isDistant() || c.link.busyStreak >= busyTickCount)
+	areViewersLate := c.overload.lateTickCount >= minLateTickCount && (!audience.isDistant() || c.link.busyStreak >= busyTickCount)
 	// Requests wait for the CPU before they are read, where no transfer's time shows it.
-	lacksCPU := c.cpu.boundTickCount > measuredTickCount && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
-	if lacksLink || lacksCPU {
-		c.overloadedAt, c.promisedRate = now, 0
-		c.link.resetCapacity(rate)
-		c.reservations.shedNewest(rate, c.limits.ReserveRatio > 0, now)
+	hasIdled := increase.BusyTime < elapsed-TickInterval/2
+	lacksCPU := isCPUBound && !hasIdled && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
+	if !areViewersLate && !lacksCPU {
+		return
 	}
+	c.link.resetCapacity(c.overload.measureCapacity(getByteRate))
+	c.overloadedAt, c.promisedRate = now, 0
+	c.reservations.shedNewest(watchingShare*rate, computeLoad, c.limits.ReserveRatio > 0, now)
 }

@@ -104,18 +104,18 @@ func (l *reservationList) removeReservation(reservation *Reservation) {
 	}
 }
 
-// shedNewest reduces the newest reservations to their MinDemand, until all fit in watchingShare of capacity.
+// shedNewest reduces the newest reservations to their MinDemand, until computeLoad of all is at most maxLoad.
 // With canMove, it expects those sessions to leave.
-func (l *reservationList) shedNewest(capacity float64, canMove bool, now time.Time) {
-	var leavingRate float64
-	for element := l.Back(); element != nil && l.sumDemand().ByteRate-leavingRate > watchingShare*capacity; element = element.Prev() {
+func (l *reservationList) shedNewest(maxLoad float64, computeLoad func(Demand) float64, canMove bool, now time.Time) {
+	var leaving Demand
+	for element := l.Back(); element != nil && computeLoad(l.sumDemand().add(leaving, -1)) > maxLoad; element = element.Prev() {
 		reservation := element.Value.(*Reservation)
 		if !reservation.IsShed() {
 			reservation.shedAt.Store(&now)
 			l.setClaim(reservation, Claim{reservation.Phase, reservation.MinDemand, reservation.MinDemand})
 		}
 		if canMove && reservation.ShouldMove(now) {
-			leavingRate += reservation.Demand.ByteRate
+			leaving = leaving.add(reservation.Demand, 1)
 		}
 	}
 }

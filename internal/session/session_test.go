@@ -250,7 +250,7 @@ func TestOnlyAFullNodeDelaysTheRestartOfAStalledViewer(t *testing.T) {
 		d.now = d.now.Add(test.pause)
 		d.advance(admission.TickInterval + test.timeSinceResume)
 		d.fetchSegment(session, d.describeMedia(1e5), 1e5)
-		if actual := max(session.PlanCompletion(d.now).Sub(d.now), 0); actual < test.minDelay || actual > test.maxDelay {
+		if actual := max(session.PlanCompletion(d.now, d.now).Sub(d.now), 0); actual < test.minDelay || actual > test.maxDelay {
 			t.Errorf("%+v: got a completion delay of %v with %+v", test, actual, d.GetStatus())
 		}
 	}

@@ -195,7 +195,7 @@ func (v *simulatedViewer) finishTransfer() {
 	var completeAt time.Time
 	if !e.hasProxy {
 		if v.recordDelivery(); !e.now.Before(e.edgeResumesAt) {
-			completeAt = v.session.PlanCompletion(e.now)
+			completeAt = v.session.PlanCompletion(v.startedAt, e.now)
 		}
 	}
 	if completeAt.IsZero() {

@@ -149,6 +149,24 @@ func TestPauseOfAFullEdgeLeavesTimeForARetransmission(t *testing.T) {
 	}
 }
 
+func TestReconnectionsAfterAPauseShedNobody(t *testing.T) {
+	e := newSimulatedEdge(1, measuredLimits)
+	e.limitCPU(200)
+	e.addViewers(viewerGroup{count: 600})
+	e.runFor(15 * time.Second)
+	e.edgeResumesAt = e.now.Add(8 * time.Second)
+	e.runFor(8*time.Second - simulationStep)
+	for range 1400 * time.Millisecond / simulationStep { // Handshakes take all of the CPU.
+		e.cpuBudget = 0
+		e.spendCPU(e.cpuRate * simulationStep.Seconds())
+		e.runFor(simulationStep)
+	}
+	e.runFor(10 * time.Second)
+	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasReduced }); count > 0 {
+		t.Errorf("expected no viewer to be shed, got %d", count)
+	}
+}
+
 func TestSimulationDetectsAnEdgeThatDoesNotMeasure(t *testing.T) {
 	e := newSimulatedEdge(1, admission.Limits{})
 	bottlenecks["Link"](e, 100)
@@ -271,8 +289,9 @@ func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
 						newestKept = viewer.joinedAt
 					}
 				}
-				if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || usedShare < 0.8 || usedShare > 1 || newestKept.Sub(oldestReduced) > time.Second {
-					t.Errorf("expected no stall, a used share of 0.8 to 1 and only the newest reduced, got %d, %.2f and an overlap of %v", stalledCount, usedShare, newestKept.Sub(oldestReduced))
+				maxUsedShare := map[bool]float64{false: 0.93, true: 0.96}[canMove]
+				if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || usedShare < 0.8 || usedShare > maxUsedShare || newestKept.Sub(oldestReduced) > time.Second {
+					t.Errorf("expected no stall, a used share of 0.8 to %g and only the newest reduced, got %d, %.2f and an overlap of %v", maxUsedShare, stalledCount, usedShare, newestKept.Sub(oldestReduced))
 				}
 			})
 		}

@@ -46,7 +46,7 @@ type DeliveryObserver interface {
 
 // CompletionPlanner decides when a response may end.
 type CompletionPlanner interface {
-	// PlanCompletion returns the earliest time for the last byte, or zero. It must not block. It is
-	// called until it returns a time or the response has ended.
-	PlanCompletion(now time.Time) time.Time
+	// PlanCompletion returns the earliest time for the last byte of a body that began at startedAt, or zero.
+	// It must not block. It is called until it returns a time or the response has ended.
+	PlanCompletion(startedAt, now time.Time) time.Time
 }

@@ -69,7 +69,13 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	}
 	// Two thirds of an audience that fitted still fit.
 	keptShare := keptBitsPerSecond / before.bitsPerSecond
-	t.Logf("result: %d moved or stepped down, %.0f%% of the demand kept, %v", affectedCount, 100*keptShare, result)
+	t.Logf("result: %d moved or stepped down, %.0f%% of the demand kept, utilization %.2f, %v", affectedCount, 100*keptShare,
+		cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio"), result)
+	if bottleneck.edge.CPUShare > 0 {
+		// Ingest and the throttle cost a fixed share, so the capacity for viewers falls by more than a third.
+		keptCount := int(keptBitsPerSecond / referenceBitsPerSecond)
+		t.Logf("result: %d%% of the remaining capacity used", 100*keptCount/m.remeasureCapacity(keptCount, bottleneck))
+	}
 	if result.stalled+result.failed > 0 || affectedCount == 0 || keptShare < 2.0/3 || len(path.Edges) > 1 && result.steppedDown > 0 {
 		t.Error("expected some viewers, with at most a third of the demand, to move or else step down, and no stall or failure")
 	}

@@ -53,6 +53,9 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 		{name: "Pause", pause: 5 * time.Second, retryWithoutPause: true},
 		{name: "Displaced", displaced: true},
 		{name: "Parts", parts: true},
+		{name: "PartsPause", parts: true, pause: 5 * time.Second},
+		{name: "PartsOutage", parts: true, outage: 5 * time.Second},
+		{name: "ShortPause", pause: 2 * time.Second, switchUp: true, displaced: true},
 	}
 	for seed := firstSeed; seed < firstSeed+combinationCount; seed++ {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -207,9 +210,15 @@ type bottleneck struct {
 	rampRate, joinRate float64
 }
 
+// listBottlenecks takes the edge's share of a core from SEGRELAY_CPU_SHARE. Lower it on a CPU that is fast enough for
+// over 600 viewers, because the emulator and the viewers would become the limit.
 func listBottlenecks() []bottleneck {
+	cpuShare, err := strconv.ParseFloat(os.Getenv("SEGRELAY_CPU_SHARE"), 64)
+	if err != nil {
+		cpuShare = 0.35
+	}
 	return []bottleneck{
 		{"Link", network.EdgeOptions{CPUCount: min(runtime.NumCPU()/2, 3), LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
-		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: 0.35, HasConstantSpeed: true}, 12, 150},
+		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: cpuShare, HasConstantSpeed: true}, 12, 150},
 	}
 }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/transport/exchange"
@@ -10,7 +11,7 @@ import (
 // isCompletionDelayed reports whether the last byte of e must wait.
 func (c *connection) isCompletionDelayed(e *exchange.Exchange) bool {
 	if e.CompletionPlanner != nil && e.CompleteAt.IsZero() {
-		e.CompleteAt = e.CompletionPlanner.PlanCompletion(c.loop.now)
+		e.CompleteAt = e.CompletionPlanner.PlanCompletion(cmp.Or(e.StartedAt, c.loop.now), c.loop.now)
 	}
 	return !e.CompleteAt.IsZero() && c.loop.now.Before(e.CompleteAt)
 }

@@ -12,7 +12,7 @@ import (
 // completionDelay is a transport.CompletionPlanner.
 type completionDelay time.Duration
 
-func (d completionDelay) PlanCompletion(now time.Time) time.Time { return now.Add(time.Duration(d)) }
+func (d completionDelay) PlanCompletion(_, now time.Time) time.Time { return now.Add(time.Duration(d)) }
 
 func TestOnlyTheLastByteWaitsForThePlannedCompletion(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,18 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+func TestConstantQueueOfABusyLinkKeepsTheSendRate(t *testing.T) {
+	var controller sendRateController
+	for tick := range 4 * lastingTickCount {
+		for range minDelayCount {
+			controller.addDelay(28*time.Millisecond, 30*time.Millisecond, time.Unix(1e9, 0))
+		}
+		if controller.updateGain(1e8, true, false); controller.gain < 0.85 {
+			t.Fatalf("tick %d: expected a gain of at least 0.85, got %.2f", tick, controller.gain)
+		}
+	}
+}

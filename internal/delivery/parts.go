@@ -56,6 +56,8 @@ func (h *Handler) preparePartWindow(rendition *cache.Rendition, listed *cache.Pa
 	return listed.Memo.Load(func() any {
 		prepared := *h.prepareWindow(rendition, listed.Window, now)
 		options := h.buildPartOptions(listed)
+		// A player that finds its next part unlisted fetches the whole segment again.
+		options.ExtraListingCount = int(h.sessions.GetPauseBacklog(now) / prepared.media.Duration)
 		h.prepareForms(&prepared, listed.Window, options)
 		prepared.parts = h.prepareScriptWindow(listed.Window, options)
 		return &prepared
@@ -114,5 +116,8 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	prepared := part.Memo.Load(func() any {
 		return &preparedSegment{newFile(part.FileName, part.Body, segmentCacheControl), h.describeMedia(part.Record).DescribePart(index, part.Record.PartTarget)}
 	}).(*preparedSegment)
+	if listed := rendition.PartWindow(); listed != nil && listed.HasPart(msn, index+1) {
+		prepared = &preparedSegment{prepared.file, prepared.media.DescribeOlderPart()}
+	}
 	return h.scheduleMedia(request, t, prepared, now)
 }

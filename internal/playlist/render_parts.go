@@ -29,6 +29,8 @@ type PartOptions struct {
 	Target, HoldBack time.Duration
 	// DurationMargin is subtracted from each EXTINF.
 	DurationMargin time.Duration
+	// ExtraListingCount is the number of older segments whose parts are listed too.
+	ExtraListingCount int
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport
@@ -91,7 +93,7 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 	parts, count := w.options.Parts, len(segments)
 	if parts.Target > 0 {
 		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", formatSeconds(parts.HoldBack), formatSeconds(parts.Target))
-		count = CountSegmentsBefore(segments, partListingMultiple)
+		count = max(CountSegmentsBefore(segments, partListingMultiple)-parts.ExtraListingCount, 0)
 	}
 	w.firstPartMSN = segments[0].MSN + uint64(count)
 	w.WriteByte('\n')

@@ -57,11 +57,12 @@ func (a *audienceSample) addSession(session *Session) {
 		a.nearbyRate += rate
 	}
 	if t.wasFast && !session.reservation.IsShed() {
-		a.addFastSession(t, rate, t.getPlayingTime(session.reserved))
+		a.addFastSession(t, rate, session.reserved)
 	}
 }
 
-func (a *audienceSample) addFastSession(t *transferTimer, rate float64, duration time.Duration) {
+func (a *audienceSample) addFastSession(t *transferTimer, rate float64, reserved *Media) {
+	duration := t.getPlayingTime(reserved)
 	// transferTime is that of the latest transfer, or of the present one if that has taken longer.
 	var transferTime, lateness time.Duration
 	if !t.latest.RequestedAt.After(a.ResumedAt) { // A pause of the process delayed the transfer.
@@ -80,7 +81,7 @@ func (a *audienceSample) addFastSession(t *transferTimer, rate float64, duration
 	if a.FastRate += rate; !isFast(transferTime, duration) {
 		a.SlowRate += rate
 	}
-	if isDownloading := t.openCount > 0 || t.unconfirmedMedia != nil; isDownloading && lateness.Seconds() > lateShare*duration.Seconds() {
+	if isDownloading := t.openCount > 0 || t.unconfirmedMedia != nil; isDownloading && lateness.Seconds() > lateShare*reserved.Duration.Seconds() {
 		a.LateRate += rate
 	}
 	if transferTime > 0 {

@@ -38,6 +38,8 @@ type Media struct {
 	// PartDuration is zero unless the media is one part of segment MSN, that with PartIndex.
 	PartDuration time.Duration
 	PartIndex    int
+	// IsOlderPart is true if a later part is listed, so that the viewer is filling its buffer.
+	IsOlderPart bool
 	// WithParts is the same for a viewer of parts, who makes more requests. It is nil if the rendition has none.
 	WithParts *Media
 }

@@ -41,6 +41,14 @@ func (m Media) DescribePart(index int, duration time.Duration) Media {
 	return m
 }
 
+// DescribeOlderPart returns m, which is a part, with IsOlderPart.
+func (m Media) DescribeOlderPart() Media {
+	if m.IsOlderPart = true; m.WithParts != nil {
+		m.WithParts = new(m.WithParts.DescribeOlderPart())
+	}
+	return m
+}
+
 // follows reports whether m is a later part of the segment of previous, or belongs to the next segment.
 func (m *Media) follows(previous *Media) bool {
 	return m.MSN == previous.MSN+1 || m.MSN == previous.MSN && m.PartIndex > previous.PartIndex

@@ -3,9 +3,10 @@ package session
 import "time"
 
 const (
-	// restartTimeout is the time after a pause of the node by which every stalled player gets its last byte. The
-	// rest of the 2 s that P6 exempts covers the path and one retransmission.
-	restartTimeout = 1700 * time.Millisecond
+	// P6 exempts stalls for 2 s after a pause of the node. The last byte leaves restartRoundTripCount round trips before
+	// restartTimeout, which leaves the time to detect its loss and to repeat it.
+	restartTimeout        = 1850 * time.Millisecond
+	restartRoundTripCount = 3
 	// A buffer below retransmissionTime counts as stalled, because the next lost packet would empty it.
 	retransmissionTime = 300 * time.Millisecond
 )
@@ -23,9 +24,10 @@ func (s *Session) PlanCompletion(startedAt, now time.Time) time.Time {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	restartBy = restartBy.Add(-restartRoundTripCount * s.transfers.roundTripTime)
 	// A node that is half full sends both rounds within one segment's duration.
 	share := min(2*s.table.controller.GetStatus().Utilization-1, 1)
-	completeAt := startedAt.Add(min(time.Duration(share*float64(s.reserved.Duration)), restartBy.Sub(startedAt)))
+	completeAt := startedAt.Add(min(time.Duration(share*float64(s.buffer.playingTime)), restartBy.Sub(startedAt)))
 	if !completeAt.After(now) || s.buffer.segmentCount <= 1 || s.buffer.playsAt.Sub(now) > retransmissionTime || completeAt.Before(s.buffer.playsAt) {
 		return time.Time{}
 	}

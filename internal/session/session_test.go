@@ -237,7 +237,7 @@ func TestOnlyAFullNodeDelaysTheRestartOfAStalledViewer(t *testing.T) {
 		pause, timeSinceResume, minDelay, maxDelay time.Duration
 	}{
 		{900, 5 * time.Second, 0, 300 * time.Millisecond, time.Second},
-		{900, 5 * time.Second, 1500 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond},
+		{900, 5 * time.Second, 1500 * time.Millisecond, 260 * time.Millisecond, 260 * time.Millisecond},
 		{900, 5 * time.Second, 2 * time.Second, 0, 0},
 		{900, 0, time.Second, 0, 0},
 		{200, 5 * time.Second, 0, 0, 0},
@@ -253,6 +253,26 @@ func TestOnlyAFullNodeDelaysTheRestartOfAStalledViewer(t *testing.T) {
 		if actual := max(session.PlanCompletion(d.now, d.now).Sub(d.now), 0); actual < test.minDelay || actual > test.maxDelay {
 			t.Errorf("%+v: got a completion delay of %v with %+v", test, actual, d.GetStatus())
 		}
+	}
+}
+
+func TestOlderPartsAreDueByTheViewersBuffer(t *testing.T) {
+	const partDuration = 200 * time.Millisecond
+	d := newDriver(admission.Limits{})
+	session := d.join(1e5)
+	var actual []int
+	for index := range 10 {
+		media := d.describeMedia(1e5)
+		media.MSN += uint64(index / 5)
+		part := media.DescribePart(index%5, partDuration)
+		if index < 9 {
+			part = part.DescribeOlderPart()
+		}
+		actual = append(actual, int(d.fetchSegment(session, &part, 2e4).DueAt.Sub(d.now)/partDuration))
+	}
+	// Playback may start at the last part of the first segment. The newest part is due at once.
+	if expected := []int{-5, -5, -5, -5, -5, -5, -4, -3, -2, 0}; !slices.Equal(actual, expected) {
+		t.Errorf("expected the parts to be due after %v part durations, got %v", expected, actual)
 	}
 }
 

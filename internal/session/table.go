@@ -18,6 +18,8 @@ type Table struct {
 	requestCount atomic.Int64
 	// tickedAt is the time of the latest Tick, and resumedAt the end of the latest pause of the process before it. Both start as nil.
 	tickedAt, resumedAt atomic.Pointer[time.Time]
+	// pauseDuration is the length of that pause, in nanoseconds.
+	pauseDuration atomic.Int64
 	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge. Only Tick uses it.
 	interruptedUntil time.Time
 }
@@ -77,13 +79,26 @@ func (t *Table) findResumeTime(now time.Time) time.Time {
 	return *t.resumedAt.Load()
 }
 
+// GetPauseBacklog returns how far behind the live edge the latest pause of the process may have left a viewer at now.
+func (t *Table) GetPauseBacklog(now time.Time) time.Duration {
+	const catchUpDivisor = 10 // A full node has a tenth of its capacity to spare.
+	resumedAt, pauseDuration := t.findResumeTime(now), time.Duration(t.pauseDuration.Load())
+	if resumedAt.Equal(now) {
+		pauseDuration = max(pauseDuration, now.Sub(*t.tickedAt.Load()))
+	}
+	return max(pauseDuration-now.Sub(resumedAt)/catchUpDivisor, 0)
+}
+
 // Tick ends idle sessions and passes the measurements to admission.Controller.Tick, whose result it
 // returns. It sets usage.RequestCount. It calls observeDelay about once per viewer and second, with the
 // time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
 func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
 	resumedAt := t.findResumeTime(now)
-	if resumedAt.Equal(now) && !t.controller.HasOtherEdges() {
-		t.interruptedUntil = now.Add(minIdleTimeout)
+	if resumedAt.Equal(now) {
+		t.pauseDuration.Store(int64(now.Sub(*t.tickedAt.Load())))
+		if !t.controller.HasOtherEdges() {
+			t.interruptedUntil = now.Add(minIdleTimeout)
+		}
 	}
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)

@@ -1,0 +1,30 @@
+package delivery
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func TestPartsStayListedForViewersWhomAPauseLeftBehind(t *testing.T) {
+	for tickInterval, expected := range map[time.Duration]bool{admission.TickInterval: false, 5 * time.Second: true} {
+		f := newPartFixture(t)
+		directory := f.join("?latency=low") + "low/"
+		for range 2 {
+			f.now = f.now.Add(tickInterval)
+			f.handler.sessions.Tick(f.now, admission.Usage{}, func(time.Duration) {})
+		}
+		for msn := uint64(111); msn < 119; msn++ {
+			f.store.InsertPart(f.sealPart("low", msn, 0))
+			f.store.InsertPart(f.sealPart("low", msn, 1))
+			f.closeOpenSegment("low")
+		}
+		body := f.start(directory+"parts.m3u8", transport.Request{}).finishAfter(0, 200).Body()
+		if actual := strings.Contains(string(body), f.sealPart("low", 110, 1).FileName()); actual != expected {
+			t.Errorf("%v between ticks: expected a part from 4 s ago to be listed %t, got %t", tickInterval, expected, actual)
+		}
+	}
+}

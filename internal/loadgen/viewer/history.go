@@ -168,7 +168,11 @@ func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegmen
 	sample := report.DelaySample{Count: 1, Blocking: h.isBlocking(), UsesParts: v.video.usesParts, FromListing: !verified.synthetic}
 	if verified.synthetic {
 		sample.UploadStart = verified.info.UploadStart.Add(v.options.ClockOffset)
-		h.recordUpload(sample.UploadStart, listed.duration)
+		holdBack := holdBackCount * listed.duration
+		if listed.isPart {
+			holdBack = v.video.playlist.partHoldBack
+		}
+		h.recordUpload(sample.UploadStart, listed.duration, holdBack)
 	} else if listed.isPart {
 		sample.UploadStart = verified.firstResponseTime
 	} else {

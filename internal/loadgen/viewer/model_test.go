@@ -73,11 +73,11 @@ func TestOutageExemptsStallsForTwoSecondsAndRestoresTheHoldBack(t *testing.T) {
 	} {
 		var p playback
 		var actual time.Duration
-		p.recordUpload(time.Unix(1, 0), time.Second)
+		p.recordUpload(time.Unix(1, 0), time.Second, holdBackCount*time.Second)
 		p.startPlayback(time.Second, time.Unix(3, 0))
 		for index, delay := range test.delaysMilliseconds {
 			uploadStart := time.Unix(int64(12+index), 0)
-			p.recordUpload(uploadStart, time.Second)
+			p.recordUpload(uploadStart, time.Second, holdBackCount*time.Second)
 			stall, _ := p.extendBuffer(p.playableDuration+time.Second, uploadStart.Add(delay*time.Millisecond))
 			for _, part := range stall.ExcludeOutages(p.outage) {
 				actual += part.Duration()

@@ -82,6 +82,22 @@ func TestPlaybackOfPartsStartsAtPartHoldBackAfterAKeyframe(t *testing.T) {
 	}
 }
 
+func TestViewerOfPartsRestoresPartHoldBackAfterAnOutage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWithParts(t, testPartDuration)
+		f.origin.PartHoldBack = testPartHoldBack
+		load := f.startLoad(f.startServer(f.origin.ServeHTTP), Options{Viewers: 1})
+		time.Sleep(time.Second)
+		f.encoder.Pause()
+		time.Sleep(3 * time.Second)
+		f.encoder.Resume()
+		time.Sleep(3 * time.Second)
+		if actual := time.Until(load.ListSessions()[0].BufferEnd); actual < testPartHoldBack-testPartDuration || actual > testPartHoldBack {
+			t.Errorf("expected a buffer within one part below %v, got %v", testPartHoldBack, actual)
+		}
+	})
+}
+
 func TestListedPartsAreRequestedInPairsOverHTTP2(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := startFixtureWithParts(t, testPartDuration)

@@ -43,12 +43,12 @@ func (p *playback) recordTakeover(resumeTime time.Time) {
 }
 
 // recordUpload notes the upload of the next video segment, which has duration. An upload that is over
-// half a segment late ends an outage. The outage has consumed the hold-back, which the player restores
+// half a segment late ends an outage. The outage has consumed holdBack, which the player restores
 // within the exempt time. Otherwise any jitter would stall it for the rest of the session.
-func (p *playback) recordUpload(uploadStart time.Time, duration time.Duration) {
+func (p *playback) recordUpload(uploadStart time.Time, duration, holdBack time.Duration) {
 	if dueTime := p.lastUpload.Add(duration); !p.lastUpload.IsZero() && uploadStart.Sub(dueTime) > duration/2 {
 		p.outage = report.Interval{Start: p.lastUpload, End: uploadStart}
-		p.resumeTime = uploadStart.Add(min((holdBackCount-1)*duration, report.RecoveryDuration))
+		p.resumeTime = uploadStart.Add(min(holdBack-duration, report.RecoveryDuration))
 	}
 	p.lastUpload = uploadStart
 }

@@ -158,10 +158,10 @@ func (c *connection) samplePath() {
 	path.needsProbe = len(path.deliveries) > 0 && path.MinRoundTripTime >= nearbyRoundTripTime && isLastPacketOverdue(&info)
 }
 
-// isLastPacketOverdue reports whether a single packet is unacknowledged after 1.25 round trips. Linux takes that for a delayed
-// acknowledgement and waits 200 ms more. The acknowledgement of any further packet reveals a loss at once.
+// isLastPacketOverdue reports whether packets are unacknowledged 1.25 round trips after the last transmission. Linux waits for
+// about three, or 200 ms more for a single packet and in loss recovery. The acknowledgement of any further packet reveals a loss at once.
 func isLastPacketOverdue(info *unix.TCPInfo) bool {
-	return info.Unacked == 1 && info.Notsent_bytes == 0 && time.Duration(info.Last_data_sent)*time.Millisecond > time.Duration(info.Rtt)*time.Microsecond*5/4
+	return info.Unacked > 0 && info.Notsent_bytes == 0 && time.Duration(info.Last_data_sent)*time.Millisecond > time.Duration(info.Rtt)*time.Microsecond*5/4
 }
 
 // endDeliveries reports every remaining response before the socket closes.

@@ -11,11 +11,12 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/http2"
 )
 
-func TestOnlyASingleOverduePacketNeedsAProbe(t *testing.T) {
+func TestOnlyAnOverdueLastPacketNeedsAProbe(t *testing.T) {
 	for info, expected := range map[unix.TCPInfo]bool{
 		{Rtt: 40_000, Last_data_sent: 51, Unacked: 1}:                   true,
 		{Rtt: 40_000, Last_data_sent: 50, Unacked: 1}:                   false,
-		{Rtt: 40_000, Last_data_sent: 51, Unacked: 2}:                   false,
+		{Rtt: 40_000, Last_data_sent: 51, Unacked: 2}:                   true,
+		{Rtt: 40_000, Last_data_sent: 51}:                               false,
 		{Rtt: 40_000, Last_data_sent: 51, Unacked: 1, Notsent_bytes: 1}: false,
 	} {
 		if actual := isLastPacketOverdue(&info); actual != expected {

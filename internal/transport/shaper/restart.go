@@ -4,8 +4,9 @@ import "time"
 
 const (
 	// TCP's rate has collapsed below 1/collapseDivisor of what it has delivered. BBR itself drains at a third.
-	collapseDivisor    = 6
-	minRestartInterval = 2 * time.Second
+	collapseDivisor = 6
+	// minRestartInterval is well below the buffer of a viewer of parts, which must outlast a second collapse.
+	minRestartInterval = 500 * time.Millisecond
 	// refreshInterval, plus the duration of a segment, is within the 10 s after which BBR sends only four packets
 	// per round trip for 200 ms, to empty the queue. The pause between two bodies has already emptied it.
 	refreshInterval = 4 * time.Second

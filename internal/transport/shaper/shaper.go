@@ -12,6 +12,8 @@ const (
 	overflowedBurstDuration = 8 * time.Millisecond
 	slowBurstDuration       = 6 * time.Millisecond
 	lossyBurstDuration      = 3 * time.Millisecond
+	// maxEnlargedBurstCount is the most bursts in a body for which one more is a noticeable cost.
+	maxEnlargedBurstCount = 8
 	// FramingBytes is the allowance in each write for a response header and for the framing of its records.
 	FramingBytes = 512
 	// assumedRate gives a burst of TCP's initial window, ten packets, which every line absorbs (RFC 6928).
@@ -103,6 +105,9 @@ func (s *Shaper) PlanWrite(now time.Time, bodyBytes int, bufferedTime time.Durat
 			rate = min(rate, max(lineRate*3/2, s.line.chooseRate(bodyBytes, socket.HasInterfaceQueue)))
 		}
 		burstBytes = s.computeBurstBytes(max(rate, s.line.getProvenRate(), assumedRate), burstDuration)
+		if socket.AcknowledgedBytes >= int64(bodyBytes) {
+			burstBytes = s.absorbRemainder(burstBytes, bodyBytes)
+		}
 	}
 	if burstTime := computeSendTime(burstBytes+socket.UnsentBytes, rate); socket.UnsentBytes >= burstBytes || burstTime < PacingResolution || burstTime > slowTransferTime {
 		return Write{BurstBytes: burstBytes}
@@ -118,6 +123,18 @@ func (s *Shaper) PlanWrite(now time.Time, bodyBytes int, bufferedTime time.Durat
 	}
 	s.nextAt = now.Add(interval)
 	return Write{BurstBytes: burstBytes, BodyBytes: byteCount, NextAt: s.nextAt}
+}
+
+// absorbRemainder enlarges burstBytes if that saves a body of bodyBytes a last burst of less than half that size, which
+// costs as much CPU time as a whole one. It allows one more packet for the playlist that precedes a part.
+func (s *Shaper) absorbRemainder(burstBytes, bodyBytes int) int {
+	packetBytes := max(s.socket.PacketBytes, 1)
+	burstCount := max((bodyBytes+burstBytes/2)/burstBytes, 1)
+	packetCount := ((bodyBytes+packetBytes)/burstCount+FramingBytes)/packetBytes + 1
+	if burstCount > maxEnlargedBurstCount || packetCount*packetBytes > MaxBurstBytes {
+		return burstBytes
+	}
+	return max(burstBytes, packetCount*packetBytes)
 }
 
 func computeSendTime(byteCount int, rate int64) time.Duration {

@@ -71,6 +71,17 @@ func TestPartLeavesAtOnceIfBurstsDoNotQueue(t *testing.T) {
 	}
 }
 
+func TestPartHasNoShortLastBurst(t *testing.T) {
+	const playlistBytes = 700
+	// 20 Mbit/s gives bursts of 30,000 to 37,500 bytes.
+	for partBytes, expectedCount := range map[int]int{40_000: 1, 60_000: 2, 75_000: 2, 150_000: 4} {
+		write := newShaper(describeLine(20)).PlanWrite(start, partBytes, time.Second, true)
+		if actual := (playlistBytes + partBytes + write.BodyBytes - 1) / write.BodyBytes; actual != expectedCount {
+			t.Errorf("part of %d bytes: expected %d bursts, got %d of %d bytes", partBytes, expectedCount, actual, write.BodyBytes)
+		}
+	}
+}
+
 func TestFirstBurstHasTheRemainderOfTheBody(t *testing.T) {
 	const fullBytes = MaxBurstBytes - FramingBytes
 	shaper := newShaper(describeLine(80))
@@ -97,7 +108,7 @@ func TestBurstsAreSmallWhileALineLosesManyPackets(t *testing.T) {
 
 func TestOnlyACollapsedRateCausesARestartWhileTheKernelPaces(t *testing.T) {
 	var shaper Shaper
-	for second, step := range []struct {
+	for index, step := range []struct {
 		name                     string
 		pacingRate, deliveryRate int64
 		expected                 bool
@@ -111,7 +122,7 @@ func TestOnlyACollapsedRateCausesARestartWhileTheKernelPaces(t *testing.T) {
 		{"line stays slow", 100e3, 100e3, false},
 	} {
 		shaper.RecordSocket(SocketState{PacingRate: step.pacingRate, DeliveryRate: step.deliveryRate})
-		if actual := shaper.PlanRestart(start.Add(time.Duration(second)*time.Second), 750e3); actual != step.expected {
+		if actual := shaper.PlanRestart(start.Add(time.Duration(index)*250*time.Millisecond), 750e3); actual != step.expected {
 			t.Errorf("%s: expected restart %t, got %t", step.name, step.expected, actual)
 		}
 	}

@@ -62,7 +62,9 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 	// Waiting for the check's result would cost the player another TTL.
-	prefersSelf = prefersSelf || isHealthy && isKnown && !servingLoad.IsHealthy && h.prober.getResult(serving.URL).isOverdue()
+	if isReportedDown := isKnown && !servingLoad.IsHealthy; isHealthy && !prefersSelf && isReportedDown {
+		prefersSelf = h.prober.getResult(serving.URL).isOverdue()
+	}
 	h.prober.steeredAt.Store(otherID, now)
 
 	if prefersSelf && !playsFromHere && isBrowserScript(request) {

@@ -39,7 +39,9 @@ func (p *Policy) measureSpeeds(step time.Duration, byteRate int64) {
 			if state.source == watched && state.dueAge >= 0 {
 				// On a slow link, the announcement of a record is queued behind its bytes.
 				reached := watched.getStage(key, state.head)
-				isSending, isWaiting = isSending || reached == stageHeld || reached == stageUnknown && !hasBegun, isWaiting || reached != stageHeld
+				mayBeUnannounced := reached == stageUnknown && !hasBegun
+				isSending = isSending || reached == stageHeld || mayBeUnannounced
+				isWaiting = isWaiting || reached != stageHeld
 			}
 		}
 		watched.ownTransfer.update(isSending && !isLeading, step, computeTransferTime(watched.newByteCount, byteRate))

@@ -77,9 +77,11 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 // same zone again. The caller holds r.mu.
 func (r *Router) chooseReturnTarget(session Session) *edgeState {
 	alternate := r.findAlternate(session)
+	isBesideAlternate := len(r.zones) > 1 && alternate != r.self && alternate.zone == r.self.zone
+	hasEnteredElsewhere := r.findEntry(session).zone != r.self.zone
 	for _, zone := range r.zones {
 		isHome := zone.id == session.HomeZone && zone != r.self.zone
-		sharesZone := len(r.zones) > 1 && zone == r.self.zone && zone == alternate.zone && alternate != r.self && r.findEntry(session).zone != zone
+		sharesZone := zone == r.self.zone && isBesideAlternate && hasEnteredElsewhere
 		if !isHome && !sharesZone || !r.hasReturnBudget(zone) {
 			continue
 		}
@@ -123,5 +125,7 @@ func (r *Router) ShouldSteerHere(homeZone ZoneID, other EdgeID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	edge := r.byID[other]
-	return edge != nil && r.self.zone.id == homeZone && edge.zone != r.self.zone && r.self.load.JoinRoom > 0 && r.self.zone.joinRoom > 0
+	isOtherInAnotherZone := edge != nil && edge.zone != r.self.zone
+	hasJoinRoom := r.self.load.JoinRoom > 0 && r.self.zone.joinRoom > 0
+	return r.self.zone.id == homeZone && isOtherInAnotherZone && hasJoinRoom
 }

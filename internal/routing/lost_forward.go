@@ -20,7 +20,9 @@ func (r *Router) TakeLostForwards() map[Edge][]LostForward {
 	for key, stored := range r.placements.Range {
 		placed := stored.(*placement)
 		target, alternate := r.byID[placed.target], r.byID[placed.alternate]
-		if target != nil && !target.load.IsHealthy && alternate != nil && alternate != r.self && alternate.load.IsHealthy {
+		isTargetDown := target != nil && !target.load.IsHealthy
+		canCallAlternate := alternate != nil && alternate != r.self && alternate.load.IsHealthy
+		if isTargetDown && canCallAlternate {
 			forwards[alternate.Edge], placed.target = append(forwards[alternate.Edge], LostForward{key.(uint64), target.id}), 0
 		}
 	}

@@ -71,8 +71,9 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	defer r.mu.Unlock()
 	placed := r.touchPlacement(session.Key, now)
 	target := r.byID[placed.target]
-	if target == nil || !target.load.IsHealthy || slices.Contains(session.Via, target.id) || session.Via.IsFinal() ||
-		placed.homeward.detectEnd(reload, now) {
+	isTargetHealthy := target != nil && target.load.IsHealthy
+	canRedirect := isTargetHealthy && !slices.Contains(session.Via, target.id) && !session.Via.IsFinal()
+	if !canRedirect || placed.homeward.detectEnd(reload, now) {
 		placed.target, placed.homeward.redirectedAt = 0, nil
 		return Hop{}, false
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/segrelay/segrelay/internal/cache"
-	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -23,11 +22,13 @@ func describeSession(request *transport.Request, t *target) routing.Session {
 	return routing.Session{Key: computeSessionKey(t.token), Primary: claims.home, Backup: claims.backup, HomeZone: claims.zone, Via: readVia(request)}
 }
 
-func (h *Handler) describeReload(t *target) routing.Reload {
+func (h *Handler) describeReload(t *target, now time.Time) routing.Reload {
 	reload := routing.Reload{PlaylistHash: xxhash.Sum64String(t.rendition), SegmentDuration: time.Second}
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
 		if window := rendition.Window(); window != nil {
-			reload.SegmentDuration *= time.Duration(playlist.GetTargetDuration(window.Segments))
+			prepared := h.prepareWindow(rendition, window, now)
+			reload.SegmentDuration = prepared.targetDuration
+			reload.IsOverdue = now.Sub(prepared.listedAt) > prepared.targetDuration*3/2
 		}
 	}
 	return reload
@@ -46,7 +47,7 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	if !settings.HasBackupVariants || !mustMove && !mayMove {
 		return transport.Result{}, false
 	}
-	session, reload := describeSession(request, t), h.describeReload(t)
+	session, reload := describeSession(request, t), h.describeReload(t, now)
 	hop, exists := h.router.FindForward(session, reload, now)
 	isRemembered := exists
 	if !exists && mustMove {

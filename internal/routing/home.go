@@ -18,6 +18,8 @@ type Reload struct {
 	// PlaylistHash is equal for two requests for the same media playlist.
 	PlaylistHash    uint64
 	SegmentDuration time.Duration
+	// IsOverdue is true if the playlist's next segment is late, as in an encoder outage. Players then time out on every edge.
+	IsOverdue bool
 }
 
 // returnState is the progress of a session's return by redirect.
@@ -28,13 +30,15 @@ type returnState struct {
 	playingSince, lastReloadAt time.Time
 	// redirectedAt holds the time of the redirect of each Reload.PlaylistHash. It is nil without a return.
 	redirectedAt map[uint64]time.Time
-	// attemptCount is the number of returns so far.
+	// shortestDuration is the least Reload.SegmentDuration among them. A player reloads that playlist most often.
+	shortestDuration time.Duration
+	// attemptCount is the number of returns so far, without those that an outage of the stream ended.
 	attemptCount int
 }
 
 // isContinuous reports whether a reload at now can belong to the same playback as one at previous.
-func (r Reload) isContinuous(previous, now time.Time) bool {
-	return now.Sub(previous) <= 3*r.SegmentDuration
+func isContinuous(previous, now time.Time, segmentDuration time.Duration) bool {
+	return now.Sub(previous) <= 3*segmentDuration
 }
 
 // detectEnd reports whether reload ends a return, because the player asks for a playlist that it was redirected
@@ -44,8 +48,12 @@ func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
 		return false
 	}
 	previous, isRepeated := s.redirectedAt[reload.PlaylistHash]
-	s.redirectedAt[reload.PlaylistHash] = now
-	s.isDisabled = s.isDisabled || isRepeated && reload.isContinuous(previous, now)
+	s.redirectedAt[reload.PlaylistHash], s.shortestDuration = now, min(s.shortestDuration, reload.SegmentDuration)
+	if isRepeated && reload.IsOverdue {
+		s.attemptCount--
+	} else if isRepeated && isContinuous(previous, now, s.shortestDuration) {
+		s.isDisabled = true
+	}
 	return isRepeated || len(s.redirectedAt) > maxReturnedPlaylistCount
 }
 
@@ -55,11 +63,11 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := &r.touchPlacement(session.Key, now).homeward
-	if !reload.isContinuous(state.lastReloadAt, now) {
+	if !isContinuous(state.lastReloadAt, now, reload.SegmentDuration) {
 		state.playingSince = now
 	}
 	// The delay doubles, because a player that comes back late may have waited for a long timeout.
-	if state.lastReloadAt = now; state.isDisabled || now.Sub(state.playingSince) < returnDelay<<state.attemptCount {
+	if state.lastReloadAt = now; state.isDisabled || reload.IsOverdue || now.Sub(state.playingSince) < returnDelay<<state.attemptCount {
 		return Hop{}, false
 	}
 	target := r.chooseReturnTarget(session)
@@ -67,7 +75,9 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 		return Hop{}, false
 	}
 	r.returnBudgets[target.zone]--
-	*state = returnState{redirectedAt: map[uint64]time.Time{reload.PlaylistHash: now}, attemptCount: state.attemptCount + 1}
+	*state = returnState{
+		redirectedAt: map[uint64]time.Time{reload.PlaylistHash: now}, shortestDuration: reload.SegmentDuration, attemptCount: state.attemptCount + 1,
+	}
 	session.Via = r.truncateVia(session.Via)
 	return r.recordForward(session, target, true, now), true
 }

@@ -1,0 +1,45 @@
+package routing
+
+import (
+	"testing"
+	"time"
+)
+
+// requireReturn reloads at edge 2 every second until that starts a return, which must take at most timeout.
+func (n *testNetwork) requireReturn(t *testing.T, session Session, reload Reload, timeout time.Duration) {
+	t.Helper()
+	for deadline := n.now.Add(timeout); !n.now.After(deadline); n.advanceTime(time.Second) {
+		if _, exists := n.routers["2"].ReturnHome(session, reload, func(Edge) bool { return true }, n.now); exists {
+			return
+		}
+	}
+	t.Fatalf("expected a return within %v", timeout)
+}
+
+func (n *testNetwork) requireForward(t *testing.T, session Session, reload Reload, expected bool) {
+	t.Helper()
+	if _, exists := n.routers["2"].FindForward(session, reload, n.now); exists != expected {
+		t.Fatalf("FindForward(%+v) returned %t, expected %t", reload, exists, expected)
+	}
+}
+
+func TestTimeoutsInEncoderOutagesDoNotDelayTheNextReturn(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+	for range 5 {
+		video := Reload{PlaylistHash: 1, SegmentDuration: time.Second}
+		n.requireReturn(t, session, video, returnDelay)
+		n.advanceTime(2 * time.Second)
+		video.IsOverdue = true
+		n.requireForward(t, session, video, false)
+	}
+}
+
+func TestLateRequestForALongerPlaylistDoesNotDisableReturns(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+	video, subtitles := Reload{PlaylistHash: 1, SegmentDuration: time.Second}, Reload{PlaylistHash: 2, SegmentDuration: 2 * time.Second}
+	n.requireReturn(t, session, video, returnDelay)
+	n.requireForward(t, session, subtitles, true)
+	n.advanceTime(4 * time.Second)
+	n.requireForward(t, session, subtitles, false)
+	n.requireReturn(t, session, video, 2*returnDelay)
+}

@@ -6,6 +6,8 @@ const (
 	// returnDelay is how long a session plays on an edge before it may return. By then the
 	// failure that displaced it is in the reports.
 	returnDelay = 3 * time.Second
+	// maxRecoveryDelay limits delayReturns. After a longer outage, clients have closed their old connections.
+	maxRecoveryDelay = 15 * time.Second
 	// returnReserveShare of the home zone's reserve is open to sessions that occupy the reserve here. Otherwise
 	// the last of them would compete with joins for the last room.
 	returnReserveShare = 0.1
@@ -57,6 +59,13 @@ func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
 	return isRepeated || len(s.redirectedAt) > maxReturnedPlaylistCount
 }
 
+// delayReturns sets acceptsReturnsAt for an edge that was down from healthyAt until now. A player reuses its
+// old connection, on which TCP doubles the time between retransmissions. That may stay silent for as long again as the outage.
+func (e *edgeState) delayReturns(now time.Time) {
+	outageDuration := now.Sub(e.healthyAt) + silenceTimeout
+	e.acceptsReturnsAt = now.Add(max(min(outageDuration, maxRecoveryDelay), e.acceptsReturnsAt.Sub(now)))
+}
+
 // ReturnHome chooses a better edge for a session that plays here, and remembers it for FindForward: one in its
 // home zone, or one that is independent of its alternate. isReachable confirms the choice, and must not block.
 func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edge) bool, now time.Time) (Hop, bool) {
@@ -96,7 +105,8 @@ func (r *Router) chooseReturnTarget(session Session) *edgeState {
 			continue
 		}
 		candidates := listEdges([]*zoneState{zone}, func(edge *edgeState) bool {
-			return edge.estimateSessionRoom() > 0 && (zone != alternate.zone || edge == alternate)
+			isAvailable := edge.estimateSessionRoom() > 0 && !r.updatedAt.Before(edge.acceptsReturnsAt)
+			return isAvailable && (zone != alternate.zone || edge == alternate)
 		})
 		if len(candidates) > 0 {
 			return chooseInTurn(candidates, alternate)

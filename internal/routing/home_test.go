@@ -43,3 +43,16 @@ func TestLateRequestForALongerPlaylistDoesNotDisableReturns(t *testing.T) {
 	n.requireForward(t, session, subtitles, false)
 	n.requireReturn(t, session, video, 2*returnDelay)
 }
+
+func TestSessionsReturnOnlyAfterAnEdgeWasUpAsLongAsItWasDown(t *testing.T) {
+	for outageDuration, expectedDelay := range map[time.Duration]time.Duration{7 * time.Second: 8 * time.Second, time.Hour: maxRecoveryDelay} {
+		n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+		n.setLoad(Load{}, "0")
+		n.advanceTime(outageDuration)
+		n.setLoad(newHealthyLoad(5, 10), "0")
+		for range expectedDelay/time.Second - 1 {
+			requireEdge(t, n.reloadAway(session, 1, true), "")
+		}
+		requireEdge(t, n.reloadAway(session, 1, true), "0")
+	}
+}

@@ -29,6 +29,7 @@ type edgeState struct {
 	load                 Load
 	isReported           bool
 	healthyAt, updatedAt time.Time
+	acceptsReturnsAt     time.Time
 	// refusedKind is the last slot that the edge has refused to hold.
 	refusedKind SlotKind
 	// isClosedToSearch is true if no further waiting join may ask the edge for a hold in the present reportDelay.
@@ -193,6 +194,9 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 			hasChangedHealth = hasChangedHealth || !edge.isReported || edge.load.IsHealthy != entry.load.IsHealthy
 			hasLostEdge = hasLostEdge || edge.load.IsHealthy && !entry.load.IsHealthy
 			if edge.updatedAt = entry.updatedAt; entry.load.IsHealthy {
+				if !edge.load.IsHealthy && !edge.healthyAt.IsZero() {
+					edge.delayReturns(now)
+				}
 				edge.healthyAt = now
 				if edge.zone != r.self.zone && entry.updatedAt.After(contactAt) {
 					contactAt = entry.updatedAt

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/tick"
 )
 
 const (
@@ -24,6 +26,9 @@ const (
 	processTimeout = 20 * time.Second
 	// pingInterval is the silence after which either end sends a ping.
 	pingInterval = 2 * time.Second
+
+	roundTripInterval       = time.Second
+	negligibleRoundTripTime = 10 * time.Millisecond
 
 	// Each HTTP/2 frame costs the receiver a wake-up and a window update. Uploads use smaller ones, because an origin
 	// sees their progress only frame by frame.
@@ -105,6 +110,21 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 		c.roundTripTime.CompareAndSwap(shortest, min(shortest, int64(time.Since(sentAt))))
 	}
 	return response, err
+}
+
+// refreshRoundTripTime sends a trivial request every roundTripInterval, until ctx ends or the round trip is negligible.
+// The handshakes may have met a slow link, and the answer to a live fetch waits for its record, so neither is a good sample.
+func (c *Conn) refreshRoundTripTime(ctx context.Context) {
+	for time.Duration(c.roundTripTime.Load()) > negligibleRoundTripTime {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.After(roundTripInterval):
+		}
+		if response, err := c.Do(ctx, http.MethodGet, "/v1/ping", nil); err == nil { // An older node's 404 is a sample too.
+			response.Body.Close()
+		}
+	}
 }
 
 // GetInventory lists what the node holds of one stream, or of all if stream is empty.

@@ -134,6 +134,7 @@ func (l *Link) watch(ctx context.Context) error {
 		conn.Close()
 	})
 	go l.writeReports(ctx, writer)
+	go conn.refreshRoundTripTime(ctx)
 
 	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch", reports)
 	if err != nil {

@@ -109,6 +109,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
 	s.Handle("GET /v1/parts/{stream}", NodeRoles, s.serveOpenParts)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
+	s.Handle("GET /v1/ping", NodeRoles, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	return s, nil
 }
 

@@ -113,7 +113,12 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	prepared, lifetime := reload.prepared, reload.prepared.targetDuration/2
 	if reload.isBlocked {
 		// The timeout ends in the present playlist. A cache would not share an error, and would forward every waiting request.
-		deadline := request.ReceivedAt.Add(prepared.computeHoldTime(request, h.settings.Load().ReloadTimeout))
+		targetDurationCount := h.settings.Load().ReloadTimeout
+		if h.options.Source.IsAnnounced(t.stream, t.rendition, prepared.media.MSN+1) {
+			// The segment is in transit, and the cached playlist would hide it for a second.
+			targetDurationCount = max(targetDurationCount, standardReloadTimeout)
+		}
+		deadline := request.ReceivedAt.Add(prepared.computeHoldTime(request, targetDurationCount))
 		if now.Before(deadline) {
 			return transport.Result{Wait: reload.changed, Deadline: deadline}
 		}

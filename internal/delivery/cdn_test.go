@@ -54,6 +54,12 @@ func TestSharedBlockingReloadIsCachedBrieflyAfterATimeout(t *testing.T) {
 	requireHeader(t, held.finishAfter(0, 200), "Cache-Control", formatSharedLifetime(6*time.Second))
 }
 
+func TestSharedBlockingReloadWaitsLongerForAnAnnouncedSegment(t *testing.T) {
+	f := newCDNFixture(t)
+	f.source.announcedMSN = 110
+	f.start("/cdn/final/low/index.m3u8?_HLS_msn=110", cacheRequest).finishAfter(3*time.Second, 200)
+}
+
 func TestViewersOverflowOnlyWhenNoEdgeHasRoom(t *testing.T) {
 	f := newCDNFixture(t)
 	f.get(parseLocation(t, f.get("/join/final.m3u8", 302)).RequestURI(), 200)

@@ -23,6 +23,7 @@ type fakeSource struct {
 	state                         cache.State
 	mayArrive, hasEmptyCatalog    bool
 	isolatedStream, laggingStream string
+	announcedMSN                  uint64
 }
 
 func (s *fakeSource) Follow(stream string) bool {
@@ -41,6 +42,8 @@ func (s *fakeSource) StreamState(stream string) cache.State {
 	}
 	return s.state
 }
+
+func (s *fakeSource) IsAnnounced(_, _ string, msn uint64) bool { return msn <= s.announcedMSN }
 
 func (s *fakeSource) GetLiveStatus() cache.LiveStatus {
 	return cache.LiveStatus{HasLaggingStream: s.laggingStream != ""}

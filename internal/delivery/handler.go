@@ -73,6 +73,8 @@ type Source interface {
 	cache.Source
 	// StreamState does not block and does not keep the string. The store's channel signals a change.
 	StreamState(stream string) cache.State
+	// IsAnnounced reports whether a parent has heard of the whole segment msn. It does not block.
+	IsAnnounced(stream, rendition string, msn uint64) bool
 	// GetLiveStatus does not block.
 	GetLiveStatus() cache.LiveStatus
 }

@@ -17,6 +17,9 @@ type source interface {
 // StreamState implements source. An origin recovers all its streams together.
 func (o *originRole) StreamState(string) cache.State { return o.State() }
 
+// IsAnnounced implements source. An origin has no parent.
+func (o *originRole) IsAnnounced(string, string, uint64) bool { return false }
+
 // GetLiveStatus implements source. An origin follows no stream.
 func (o *originRole) GetLiveStatus() cache.LiveStatus { return cache.LiveStatus{} }
 

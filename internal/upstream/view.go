@@ -93,6 +93,12 @@ func (u *Upstream) StreamState(stream string) cache.State {
 	return cache.StateServing
 }
 
+// IsAnnounced reports whether a healthy watched node has heard of the record msn of a followed rendition.
+func (u *Upstream) IsAnnounced(stream, rendition string, msn uint64) bool {
+	offer, isOffered := u.view.Load().offers[failover.Key{Stream: stream, Rendition: rendition}]
+	return isOffered && offer.Newest >= msn
+}
+
 // GetLiveStatus summarizes the followed streams.
 func (u *Upstream) GetLiveStatus() cache.LiveStatus {
 	current := u.view.Load()

@@ -143,7 +143,9 @@ type reload struct {
 func (h *Handler) findReload(request *transport.Request, t *target, now time.Time) (reload, transport.Result) {
 	rendition, changed := h.findRendition(t)
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
-		return reload{}, result
+		if isHeld := result.Wait != nil; !isHeld || !h.listsAwaitedSegment(request, t, rendition) {
+			return reload{}, result
+		}
 	}
 	var window *cache.Window
 	var partWindow *cache.PartWindow
@@ -174,6 +176,17 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		}
 	}
 	return reload{directives, prepared, window.Ended, isBlocked, changed}, transport.Result{}
+}
+
+// listsAwaitedSegment reports whether request is a blocking reload for a segment that rendition lists and a parent confirms.
+// A relay answers it while it catches up after a pause, so that its link does not idle. rendition may be nil.
+func (h *Handler) listsAwaitedSegment(request *transport.Request, t *target, rendition *cache.Rendition) bool {
+	directives, _ := parseReloadDirectives(request.Query) // findReload refuses an invalid query.
+	if rendition == nil || directives.msn == 0 {
+		return false
+	}
+	window := rendition.Window()
+	return window != nil && directives.msn <= window.Last().MSN && h.options.Source.IsAnnounced(t.stream, t.rendition, directives.msn)
 }
 
 // admittedReload is the Request.State of a playlist request that admission has accepted.

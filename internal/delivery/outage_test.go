@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -48,4 +49,16 @@ func TestGStreamerGetsNumbersOf31Bits(t *testing.T) {
 	f.store.Rendition("final", "low").SkipTo(msn)
 	requireContains(t, f.get(path, 200), "#EXT-X-MEDIA-SEQUENCE:1099511627783\n", "CAN-BLOCK-RELOAD=YES")
 	requireContains(t, f.start(path, transport.Request{UserAgent: "GStreamer souphttpsrc"}).finish(200), "#EXT-X-MEDIA-SEQUENCE:7\n", "CONTROL:CAN-SKIP-UNTIL")
+}
+
+func TestRelayAnswersASatisfiedBlockingReloadWhileItCatchesUp(t *testing.T) {
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8"
+	f.source.state = cache.StateCatchingUp
+	f.start(path+"?_HLS_msn=109", transport.Request{}).requireHeld() // A recovering origin may have listed more.
+	f.source.announcedMSN = 112
+	f.start(path, transport.Request{}).requireHeld()
+	blocked := f.start(path+"?_HLS_msn=110", transport.Request{}).requireHeld()
+	f.publish("low", 110)
+	blocked.finishAfter(0, 200)
 }

@@ -22,12 +22,13 @@ func describeSession(request *transport.Request, t *target) routing.Session {
 	return routing.Session{Key: computeSessionKey(t.token), Primary: claims.home, Backup: claims.backup, HomeZone: claims.zone, Via: readVia(request)}
 }
 
-func (h *Handler) describeReload(t *target, now time.Time) routing.Reload {
-	reload := routing.Reload{PlaylistHash: xxhash.Sum64String(t.rendition), SegmentDuration: time.Second}
+func (h *Handler) describeReload(request *transport.Request, t *target, now time.Time) routing.Reload {
+	directives, _ := parseReloadDirectives(request.Query) // findReload refuses an invalid query.
+	reload := routing.Reload{PlaylistHash: xxhash.Sum64String(t.rendition), SegmentDuration: time.Second, AwaitedMSN: directives.msn}
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
 		if window := rendition.Window(); window != nil {
 			prepared := h.prepareWindow(rendition, window, now)
-			reload.SegmentDuration = prepared.targetDuration
+			reload.SegmentDuration, reload.LastMSN = prepared.targetDuration, prepared.media.MSN
 			reload.IsOverdue = now.Sub(prepared.listedAt) > prepared.targetDuration*3/2
 		}
 	}
@@ -47,7 +48,7 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	if !settings.HasBackupVariants || !mustMove && !mayMove {
 		return transport.Result{}, false
 	}
-	session, reload := describeSession(request, t), h.describeReload(t, now)
+	session, reload := describeSession(request, t), h.describeReload(request, t, now)
 	hop, exists := h.router.FindForward(session, reload, now)
 	isRemembered := exists
 	if !exists && mustMove {

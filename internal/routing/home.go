@@ -20,8 +20,16 @@ type Reload struct {
 	// PlaylistHash is equal for two requests for the same media playlist.
 	PlaylistHash    uint64
 	SegmentDuration time.Duration
+	// LastMSN is the playlist's last MSN on this edge. AwaitedMSN is 0 unless the reload blocks.
+	LastMSN, AwaitedMSN uint64
 	// IsOverdue is true if the playlist's next segment is late, as in an encoder outage. Players then time out on every edge.
 	IsOverdue bool
+}
+
+// returnRedirect is the time of one playlist's redirect, and the Reload.LastMSN at that time.
+type returnRedirect struct {
+	sentAt  time.Time
+	lastMSN uint64
 }
 
 // returnState is the progress of a session's return by redirect.
@@ -30,11 +38,11 @@ type returnState struct {
 	isDisabled bool
 	// playingSince is the start of the present series of reloads, which ends at lastReloadAt.
 	playingSince, lastReloadAt time.Time
-	// redirectedAt holds the time of the redirect of each Reload.PlaylistHash. It is nil without a return.
-	redirectedAt map[uint64]time.Time
+	// redirects holds the redirect of each Reload.PlaylistHash. It is nil without a return.
+	redirects map[uint64]returnRedirect
 	// shortestDuration is the least Reload.SegmentDuration among them. A player reloads that playlist most often.
 	shortestDuration time.Duration
-	// attemptCount is the number of returns so far, without those that an outage of the stream ended.
+	// attemptCount is the number of returns since the last that succeeded, without those that an outage of the stream ended.
 	attemptCount int
 }
 
@@ -46,17 +54,22 @@ func isContinuous(previous, now time.Time, segmentDuration time.Duration) bool {
 // detectEnd reports whether reload ends a return, because the player asks for a playlist that it was redirected
 // from. If it does so at once, it cannot reach the target, or it would need both edges for every reload.
 func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
-	if s.redirectedAt == nil {
+	if s.redirects == nil {
 		return false
 	}
-	previous, isRepeated := s.redirectedAt[reload.PlaylistHash]
-	s.redirectedAt[reload.PlaylistHash], s.shortestDuration = now, min(s.shortestDuration, reload.SegmentDuration)
-	if isRepeated && reload.IsOverdue {
-		s.attemptCount--
-	} else if isRepeated && isContinuous(previous, now, s.shortestDuration) {
+	previous, isRepeated := s.redirects[reload.PlaylistHash]
+	switch {
+	case !isRepeated:
+		s.redirects[reload.PlaylistHash], s.shortestDuration = returnRedirect{now, reload.LastMSN}, min(s.shortestDuration, reload.SegmentDuration)
+		return len(s.redirects) > maxReturnedPlaylistCount
+	case !reload.IsOverdue && isContinuous(previous.sentAt, now, s.shortestDuration):
 		s.isDisabled = true
+	case reload.AwaitedMSN > previous.lastMSN+1: // The player has received segments from the target.
+		s.attemptCount = 0
+	case reload.IsOverdue:
+		s.attemptCount--
 	}
-	return isRepeated || len(s.redirectedAt) > maxReturnedPlaylistCount
+	return true
 }
 
 // delayReturns sets acceptsReturnsAt for an edge that was down from healthyAt until now. A player reuses its
@@ -85,7 +98,8 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 	}
 	r.returnBudgets[target.zone]--
 	*state = returnState{
-		redirectedAt: map[uint64]time.Time{reload.PlaylistHash: now}, shortestDuration: reload.SegmentDuration, attemptCount: state.attemptCount + 1,
+		redirects:        map[uint64]returnRedirect{reload.PlaylistHash: {now, reload.LastMSN}},
+		shortestDuration: reload.SegmentDuration, attemptCount: state.attemptCount + 1,
 	}
 	session.Via = r.truncateVia(session.Via)
 	return r.recordForward(session, target, true, now), true

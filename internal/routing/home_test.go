@@ -56,3 +56,18 @@ func TestSessionsReturnOnlyAfterAnEdgeWasUpAsLongAsItWasDown(t *testing.T) {
 		requireEdge(t, n.reloadAway(session, 1, true), "0")
 	}
 }
+
+func TestOnlyReturnsWithoutPlaybackDoubleTheDelay(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+	video := Reload{PlaylistHash: 1, SegmentDuration: time.Second, LastMSN: 100, AwaitedMSN: 101}
+	for _, playedCount := range []uint64{10, 10, 10, 0} {
+		n.requireReturn(t, session, video, returnDelay)
+		n.advanceTime(10 * time.Second)
+		video.LastMSN, video.AwaitedMSN = video.LastMSN+10, video.AwaitedMSN+playedCount
+		n.requireForward(t, session, video, false)
+	}
+	for range 2 * returnDelay / time.Second {
+		requireEdge(t, n.reloadAway(session, 1, true), "")
+	}
+	requireEdge(t, n.reloadAway(session, 1, true), "0")
+}

@@ -74,7 +74,7 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	isTargetHealthy := target != nil && target.load.IsHealthy
 	canRedirect := isTargetHealthy && !slices.Contains(session.Via, target.id) && !session.Via.IsFinal()
 	if !canRedirect || placed.homeward.detectEnd(reload, now) {
-		placed.target, placed.homeward.redirectedAt = 0, nil
+		placed.target, placed.homeward.redirects = 0, nil
 		return Hop{}, false
 	}
 	return r.buildHop(target, session.Via), true

@@ -22,6 +22,11 @@ type fault struct {
 // mayStallViewers reports whether f hangs an edge or cuts it off, which may stall that edge's viewers of whole segments.
 func (f fault) mayStallViewers() bool { return f.isTransient && strings.Contains(f.name, "edge") }
 
+// outlastsPartHoldBack reports whether f costs a takeover or a player's timeout, both of which exceed PART-HOLD-BACK.
+func (f fault) outlastsPartHoldBack() bool {
+	return f.mayStallViewers() || strings.Contains(f.name, "publisher")
+}
+
 // isRestartable selects one node of each tier. A restart would hide a leak, so the other processes run throughout.
 func isRestartable(node *localcluster.Node) bool { return strings.HasSuffix(node.Name, "-2") }
 

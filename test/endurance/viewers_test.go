@@ -27,7 +27,7 @@ type viewerGroup struct {
 
 func (b *broadcast) startViewers(latency config.Latency, streams ...string) viewerGroup {
 	options := viewer.Options{
-		Viewers: viewerCount, Seed: *seed, SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second,
+		Viewers: viewerCount, Seed: *seed, SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second, PollingFraction: 0.1,
 		TLS: &tls.Config{RootCAs: b.certificate.Roots}, HTTP2: true,
 	}
 	for _, edge := range b.ListNodes(config.TierEdge) {
@@ -52,8 +52,10 @@ func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, cycles []cycle
 	t.Logf("%s:\n%s", g.name, result)
 	for _, current := range cycles {
 		description := fmt.Sprintf("%s: %s: %s", current.startTime.Format(time.TimeOnly), current.name, g.name)
-		// A takeover lasts longer than the hold-back of three parts. For those viewers, P5 bounds a stall.
-		if err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), current.fault); err != nil && !g.usesParts {
+		isExempt := g.usesParts && current.outlastsPartHoldBack()
+		if err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), current.fault); err != nil && isExempt {
+			t.Logf("%s: only P5 applies: %v", description, err)
+		} else if err != nil {
 			t.Errorf("%s: %v", description, err)
 		}
 		measured := result.MergeSeconds(current.endTime.Add(-measurementDuration), current.endTime)
@@ -76,7 +78,7 @@ func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, cycles []cycle
 	}
 }
 
-// checkStalls applies the targets for viewers of whole segments to the cycle of injected.
+// checkStalls applies the stall targets to the cycle of injected.
 func checkStalls(measured *report.Measurements, injected fault) error {
 	switch durations := measured.StallDuration; {
 	case durations.Count() > 0 && !injected.mayStallViewers():

@@ -18,6 +18,8 @@ const (
 	demandTimeout = time.Minute
 	// withdrawalTimeout is how long a node keeps a stream or rendition that its ready parents no longer announce.
 	withdrawalTimeout = 5 * time.Minute
+	// endedRetention is how long a node keeps an ended rendition that it no longer follows. The origins keep it no longer.
+	endedRetention = time.Hour
 )
 
 // stream is one entry of the catalog.
@@ -154,6 +156,9 @@ func (u *Upstream) stopFollowing(followedStream *stream, followed *rendition, no
 	followed.cachedRendition.StopListing()
 	u.kept[followed.key] = struct{}{}
 	retention := time.Duration(u.options.Store.Limits().RetainedSegments) * followed.getHead().TargetDuration
+	if followed.getHead().Ended {
+		retention = endedRetention
+	}
 	followedStream.keptUntil = now.Add(max(retention, followedStream.keptUntil.Sub(now)))
 }
 

@@ -103,6 +103,23 @@ func TestStreamThatIsFollowedAgainReusesItsSegments(t *testing.T) {
 	})
 }
 
+func TestEndedStreamIsNotFetchedAgainAfterAnIdlePeriod(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	for _, origin := range f.origins {
+		origin.insertRecords(segment.KindEnd, 6, 6)
+	}
+	f.followUntilListed(5)
+	expected := f.store.Rendition(streamName, renditionName)
+	for range 10 {
+		f.clockOffset += demandTimeout
+		f.upstream.runPass(t.Context(), time.Now().Add(f.clockOffset))
+	}
+	testutil.Must(t, compareValues("window without demand", expected.Window(), nil))
+	f.followUntilListed(5)
+	testutil.Must(t, compareValues("rendition", f.store.Rendition(streamName, renditionName), expected))
+}
+
 func TestWithdrawnStreamIsForgottenDespiteDemand(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 5)

@@ -18,7 +18,8 @@ const viewerCount = 24
 // maxStallDuration is the target for the viewers of an edge that hangs or is cut off.
 const maxStallDuration = time.Second
 
-// viewerGroup is simulated viewers that join through every edge, switch renditions, leave and are replaced.
+// viewerGroup is simulated viewers that join through every edge, switch renditions, leave and are replaced. None polls: that
+// adds a stall to a takeover, which the load generator cannot recognize in ffmpeg's media.
 type viewerGroup struct {
 	*viewer.Load
 	name      string
@@ -27,7 +28,7 @@ type viewerGroup struct {
 
 func (b *broadcast) startViewers(latency config.Latency, streams ...string) viewerGroup {
 	options := viewer.Options{
-		Viewers: viewerCount, Seed: *seed, SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second, PollingFraction: 0.1,
+		Viewers: viewerCount, Seed: *seed, SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second,
 		TLS: &tls.Config{RootCAs: b.certificate.Roots}, HTTP2: true,
 	}
 	for _, edge := range b.ListNodes(config.TierEdge) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -119,6 +120,9 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 			targetDurationCount = max(targetDurationCount, standardReloadTimeout)
 		}
 		deadline := request.ReceivedAt.Add(prepared.computeHoldTime(request, targetDurationCount))
+		if h.options.Source.StreamState(t.stream) == cache.StateLagging {
+			deadline = now.Add(prepared.targetDuration) // The segment or the stream's isolation ends the wait.
+		}
 		if now.Before(deadline) {
 			return transport.Result{Wait: reload.changed, Deadline: deadline}
 		}

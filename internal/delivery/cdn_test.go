@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -58,6 +59,20 @@ func TestSharedBlockingReloadWaitsLongerForAnAnnouncedSegment(t *testing.T) {
 	f := newCDNFixture(t)
 	f.source.announcedMSN = 110
 	f.start("/cdn/final/low/index.m3u8?_HLS_msn=110", cacheRequest).finishAfter(3*time.Second, 200)
+}
+
+func TestLaggingEdgeSendsACacheToAnotherEdge(t *testing.T) {
+	f := newCDNFixture(t)
+	f.source.laggingStream = "final"
+	f.reportOtherEdges(routing.Load{})
+	f.get("/livez", 200)
+	f.reportOtherEdges(loadWithRoom)
+	f.get("/livez", 503)
+	held := f.start("/cdn/final/low/index.m3u8?_HLS_msn=110", cacheRequest)
+	held.result = f.handler.Handle(&held.request, f.now.Add(3200*time.Millisecond))
+	held.requireHeld()
+	f.source.isolatedStream = "final"
+	held.finish(503)
 }
 
 func TestViewersOverflowOnlyWhenNoEdgeHasRoom(t *testing.T) {

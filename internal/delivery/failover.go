@@ -27,10 +27,23 @@ func (h *Handler) serveHealth(requiresRoom bool, now time.Time) transport.Result
 	if cause := h.findUnhealthyReason(); cause != 0 {
 		return respond(h.responses.errors[cause].choose())
 	}
+	if h.shouldYieldToOtherEdges() {
+		return respond(h.responses.errors[reasonIsolated].choose())
+	}
 	if requiresRoom && (h.controller.GetStatus().IsFull || h.router.IsRestoringReserve()) {
 		return respond(h.responses.errors[reasonFull].choose())
 	}
 	return respond(h.responses.healthy)
+}
+
+// shouldYieldToOtherEdges reports whether this edge lags with no timely stream, while another is healthy. Viewers behind a
+// load balancer or a cache cannot be forwarded, so only a failed health check moves them in time.
+func (h *Handler) shouldYieldToOtherEdges() bool {
+	if status := h.options.Source.GetLiveStatus(); !status.HasLaggingStream || status.HasTimelyStream {
+		return false
+	}
+	exists, _ := h.router.HasHealthyEdge()
+	return exists
 }
 
 // serveOptions answers a CORS preflight, or HAProxy's default health check.

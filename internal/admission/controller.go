@@ -27,8 +27,8 @@ const (
 	recoveryTime = 15 * time.Second
 	// catchUpTime after a pause is left to the viewers who refill their buffers.
 	catchUpTime = 4 * time.Second
-	// reconnectionTime after a pause shows no capacity, because the viewers whose requests have timed out need a handshake.
-	reconnectionTime = 1500 * time.Millisecond
+	// resumptionTime after a pause shows no capacity, because the node fetches what it has missed, and viewers reconnect.
+	resumptionTime = 1500 * time.Millisecond
 	// shortBurstError applies to the share of the reserved bytes that is not fetched.
 	shortBurstError = 0.08
 	// meanJoinShare of the highest rendition is what a join is expected to keep.

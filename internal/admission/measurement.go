@@ -89,7 +89,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	if c.resumedAt = audience.ResumedAt; c.resumedAt.Equal(now) {
 		c.overload, c.link.busyStreak = overloadDetector{}, 0
 	}
-	hasReconnected := now.Sub(c.resumedAt) >= reconnectionTime
+	hasResumed := now.Sub(c.resumedAt) >= resumptionTime
 	if c.link.hasQueuedRecently() {
 		audience.NearbyShare = 0 // TCP sees the bottleneck, so no proxy hides it.
 	}
@@ -101,12 +101,12 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	// The first ticks after a pause include what peers acknowledged during it.
 	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
 		c.isAudienceDistant = audience.isDistant()
-		if hasReconnected {
+		if hasResumed {
 			c.cpu.addSample(increase, audience, now.Sub(previousTick))
 		}
 		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
 	}
-	if hasReconnected {
+	if hasResumed {
 		c.shedLostCapacity(audience, now)
 	}
 

@@ -52,7 +52,7 @@ func (b *playbackBuffer) addSegment(media *Media, isStarting bool, resumedAt, re
 	hasStalled := now.Sub(b.playsAt) > media.Duration/2 || b.playsAt.Before(resumedAt)
 	switch isPart := media.PartDuration > 0; {
 	case isPart && b.playsAt.Before(resumedAt):
-		return now.Add(media.Duration) // It restarts with one part, so the others first fill their buffers.
+		return resumedAt.Add(media.Duration) // It restarts with one part, so the others first fill their buffers.
 	case isPart:
 		return b.playsAt.Add(-media.Duration)
 	case isStarting && b.segmentCount <= 1:

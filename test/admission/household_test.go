@@ -117,8 +117,7 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 
 	result := m.summarize()
 	if c.parts {
-		partSessions := slices.DeleteFunc(m.listSessions(), func(session report.Session) bool { return !session.UsesParts })
-		if t.Logf("result: %d of %d viewers play parts", len(partSessions), result.admitted); len(partSessions) == 0 {
+		if t.Logf("result: %d of %d viewers play parts", m.countPartViewers(), result.admitted); m.countPartViewers() == 0 {
 			t.Error("expected some viewers to play parts")
 		}
 	}
@@ -130,6 +129,10 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if t.Logf("result: %.0f%% used, %v", 100*usedShare, result); !result.isPromiseKept() || usedShare < 0.8 {
 		t.Error("expected at least 80% of the capacity in use, and no effect but refused joins and held switches")
 	}
+}
+
+func (m *match) countPartViewers() int {
+	return len(slices.DeleteFunc(m.listSessions(), func(session report.Session) bool { return !session.UsesParts }))
 }
 
 func disableAdmission(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }
@@ -163,7 +166,12 @@ func (m *match) remeasureCapacity(admittedCount int, bottleneck bottleneck) int 
 		load.Stop()
 	}
 	m.reloadConfig(disableAdmission)
-	initialCount := admittedCount * 3 / 4
+	partViewerCount := m.countPartViewers()
+	if partViewerCount > 0 { // They cost more CPU, so the capacity is that with as many of them.
+		partURLs := []string{m.edges[0].GetJoinURL(streamName) + "?latency=low"}
+		m.waitUntilPlaying(m.addViewers(viewer.Options{URLs: partURLs, Viewers: partViewerCount, JoinRate: 3 * bottleneck.rampRate}), partViewerCount)
+	}
+	initialCount := max((admittedCount-partViewerCount)*3/4, 1)
 	m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: initialCount, JoinRate: 3 * bottleneck.rampRate}), initialCount)
 	return m.measureCapacity(bottleneck.rampRate)
 }

@@ -3,7 +3,6 @@ package eventloop
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"net"
 	"runtime"
 	"sync"
@@ -30,7 +29,7 @@ type Engine struct {
 	maxLoopCount       int
 	connectionsPerLoop int64
 	link               *linkQueue
-	returning          *returningViewers
+	returning, refused *addressSet
 
 	connectionCount  atomic.Int64
 	runningLoopCount atomic.Int64 // Loops that are not parked.
@@ -45,7 +44,7 @@ type Engine struct {
 // Start serves a duplicate of listener's socket. The caller still owns listener.
 func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
 	e := &Engine{options: options, link: newLinkQueue(), maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
-	e.returning = &returningViewers{seed: maphash.MakeSeed()}
+	e.returning, e.refused = newAddressSet(), newAddressSet()
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
 		e.tlsConfig = tlsrecord.NewConfig(options.TLS)

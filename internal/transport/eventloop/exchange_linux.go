@@ -97,6 +97,7 @@ func (c *connection) updateClass(result *transport.Result) {
 	case c.hasSession || result.Response == nil:
 	case result.Response.Status() >= http.StatusBadRequest:
 		c.class = scheduler.ClassRefused
+		c.loop.engine.refused.addAddress(c.peerAddress)
 	default:
 		c.class = scheduler.ClassJoining
 	}

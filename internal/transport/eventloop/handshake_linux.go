@@ -3,6 +3,7 @@ package eventloop
 import (
 	"github.com/segrelay/segrelay/internal/transport/http1"
 	"github.com/segrelay/segrelay/internal/transport/http2"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -29,6 +30,7 @@ func (c *connection) continueHandshake() error {
 		return errClosed
 	}
 	if c.tls == nil {
+		c.class = min(c.class, scheduler.ClassJoining) // A client that retries has waited once already.
 		c.markIdle(loop.options.HeaderTimeout)
 		c.tls = tlsrecord.NewConn(loop.engine.tlsConfig, c.readSocket, &loop.output.Wire)
 		loop.output.Reset(c.tls)

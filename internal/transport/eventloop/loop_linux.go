@@ -279,6 +279,8 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	c.peerAddress = readPeerAddress(fd)
 	if l.engine.returning.takeAddress(c.peerAddress) {
 		c.class = scheduler.ClassPlaying
+	} else if l.options.TLS != nil && l.engine.refused.takeAddress(c.peerAddress) {
+		c.class = scheduler.ClassRefused
 	}
 	c.samplePath()
 	if err := l.poller.Add(fd, id); err != nil {

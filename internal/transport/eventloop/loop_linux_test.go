@@ -121,3 +121,27 @@ func TestOldestHeldJoinResumesFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryingClientsHandshakesDoNotDelayANewClient(t *testing.T) {
+	const retryCount = 20
+	options := &transport.Options{HeaderTimeout: 10 * time.Second, TLS: &tls.Config{}}
+	loop, err := newEventLoop(&Engine{options: options, link: newLinkQueue(), returning: newAddressSet(), refused: newAddressSet()})
+	requireNoError(t, err)
+	defer loop.poller.Close()
+	loop.now = time.Unix(1e9, 0)
+	for index := range retryCount + 1 {
+		// All these sockets have the same, empty address.
+		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+		requireNoError(t, err)
+		defer unix.Close(descriptors[0])
+		defer unix.Close(descriptors[1])
+		if index < retryCount {
+			newConnection(loop, -1, 0).updateClass(&transport.Result{Response: transport.NewErrorResponse(503)})
+		}
+		loop.addConnection(descriptors[0], false)
+		loop.connections[index].handleEvents(unix.EPOLLIN)
+	}
+	if actual := loop.queue.Pop().Runner.(*connection).id; actual != retryCount {
+		t.Errorf("expected the handshake of connection %d first, got %d", retryCount, actual)
+	}
+}

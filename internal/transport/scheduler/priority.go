@@ -54,10 +54,13 @@ func (q *Queue) PrioritizeHandshake(class Class, now time.Time, roundTripTime, m
 	if class.HasSession() {
 		return Priority{class, now.Add(max(deliveryHorizon-reconnectionRoundTripCount*roundTripTime, 0))}
 	}
-	if q.MeasureDelay(ClassHandshake, now) > maxDelay {
-		return q.PrioritizeFirst(ClassHandshake, now)
+	if class != ClassRefused { // A client that retries must not delay a viewer from another edge.
+		class = ClassHandshake
 	}
-	return Priority{ClassHandshake, now}
+	if q.MeasureDelay(class, now) > maxDelay {
+		return q.PrioritizeFirst(class, now)
+	}
+	return Priority{class, now}
 }
 
 // PrioritizeHeld returns the priority of a request without a session that has waited since receivedAt. The oldest is first.

@@ -22,13 +22,13 @@ const (
 	// the time with joins until its StartBy, and then has the weight of ClassPlaying.
 	ClassCatchingUp
 	// ClassHeld is a request without a session that the handler has made wait. It has the weight of ClassPlaying from
-	// its StartBy. That work is bounded, because each such request was first read in one of the next classes.
+	// its StartBy, unless playing viewers are maxPlayingDelay late.
 	ClassHeld
 	// ClassJoining is a connection without a session, apart from the next two classes.
 	ClassJoining
 	// ClassHandshake is the key exchange of a TLS handshake.
 	ClassHandshake
-	// ClassRefused is a connection without a session whose last answer was an error.
+	// ClassRefused is a connection without a session whose last answer was an error, and the next one from its address.
 	ClassRefused
 	classCount
 )
@@ -157,7 +157,7 @@ func (q *Queue) precedesCatchUp() bool {
 // Charge records that a task with priority ran for elapsed from startedAt.
 func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Duration) {
 	class, weight := priority.Class, classWeights[priority.Class]
-	if (class == ClassCatchingUp || class == ClassHeld) && !startedAt.Before(priority.StartBy) {
+	if (class == ClassCatchingUp || class == ClassHeld && !q.areViewersLate(startedAt)) && !startedAt.Before(priority.StartBy) {
 		weight = classWeights[ClassPlaying]
 	} else if (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime && !q.areViewersLate(startedAt) {
 		weight = longWaitWeight

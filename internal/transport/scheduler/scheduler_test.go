@@ -186,3 +186,22 @@ func TestLongUnreadRequestsGetAFifthUnlessViewersAreLate(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldRequestsGetHalfUnlessViewersAreLate(t *testing.T) {
+	for lateness, expectedCount := range map[time.Duration]int{0: 500, maxPlayingDelay: 12} {
+		var queue Queue
+		var playing, held Task
+		actualCount := 0
+		for range 1000 {
+			queue.Push(&playing, Priority{ClassPlaying, start.Add(-lateness)})
+			queue.Push(&held, PrioritizeHeld(start.Add(-urgentHoldTime)))
+			task := queue.Pop()
+			if queue.Charge(task.Priority(), start, time.Millisecond); task == &held {
+				actualCount++
+			}
+		}
+		if actualCount < expectedCount-1 || actualCount > expectedCount+1 {
+			t.Errorf("viewers %v late: expected %d of 1000 turns for held requests, got %d", lateness, expectedCount, actualCount)
+		}
+	}
+}

@@ -71,12 +71,15 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	keptShare := keptBitsPerSecond / before.bitsPerSecond
 	t.Logf("result: %d moved or stepped down, %.0f%% of the demand kept, utilization %.2f, %v", affectedCount, 100*keptShare,
 		cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio"), result)
+	hasKeptEnough := keptShare >= 2.0/3
 	if bottleneck.edge.CPUShare > 0 {
 		// Ingest and the throttle cost a fixed share, so the capacity for viewers falls by more than a third.
 		keptCount := int(keptBitsPerSecond / referenceBitsPerSecond)
-		t.Logf("result: %d%% of the remaining capacity used", 100*keptCount/m.remeasureCapacity(keptCount, bottleneck))
+		usedPercent := 100 * keptCount / m.remeasureCapacity(keptCount, bottleneck)
+		t.Logf("result: %d%% of the remaining capacity used", usedPercent)
+		hasKeptEnough = usedPercent >= 80
 	}
-	if result.stalled+result.failed > 0 || affectedCount == 0 || keptShare < 2.0/3 || len(path.Edges) > 1 && result.steppedDown > 0 {
-		t.Error("expected some viewers, with at most a third of the demand, to move or else step down, and no stall or failure")
+	if result.stalled+result.failed > 0 || affectedCount == 0 || !hasKeptEnough || len(path.Edges) > 1 && result.steppedDown > 0 {
+		t.Error("expected some viewers to move or else step down, two thirds of the demand (80% of the remaining CPU) to stay, and no stall or failure")
 	}
 }

@@ -224,7 +224,7 @@ func (c *Controller) getConfidence() float64 {
 }
 
 func (c *Controller) isRecovering() bool {
-	return !c.overloadedAt.IsZero() && c.tickedAt.Sub(c.overloadedAt) < recoveryTime && c.isConclusive()
+	return c.limits.IsMeasured && !c.overloadedAt.IsZero() && c.tickedAt.Sub(c.overloadedAt) < recoveryTime && c.isConclusive()
 }
 
 func (c *Controller) isConclusive() bool {

@@ -101,7 +101,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	// The first ticks after a pause include what peers acknowledged during it.
 	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
 		c.isAudienceDistant = audience.isDistant()
-		if hasResumed {
+		if hasResumed && audience.IsPlaying { // The requests during an encoder outage tell nothing about the cost of bytes.
 			c.cpu.addSample(increase, audience, now.Sub(previousTick))
 		}
 		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)

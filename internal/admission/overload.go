@@ -11,6 +11,8 @@ const (
 	overloadTickCount, measuredTickCount = 2, 12
 	// A rate below interruptedShare of the demand may be a short interruption, so it must last interruptedTickCount ticks.
 	interruptedShare, interruptedTickCount = 1.0 / 3, 10
+	// The viewers' buffers absorb a CPU that falls behind by less than toleratedBacklog.
+	toleratedBacklog = 400 * time.Millisecond
 )
 
 // overloadDetector notices that a node has lost capacity: its link has degraded, or another process has taken its CPU.
@@ -18,6 +20,8 @@ type overloadDetector struct {
 	// samples holds the latest ticks, the oldest first.
 	samples       []usageSample
 	lateTickCount int
+	// backlog is the playing time by which the node has fallen behind since its CPU was last idle.
+	backlog time.Duration
 }
 
 type usageSample struct {
@@ -54,12 +58,24 @@ func (d *overloadDetector) keepsUp(played Demand, computeLoad func(Demand) float
 	return max(d.measureCapacity(computeLoad), d.measureRate(measuredTickCount/4, computeLoad)/maxPeakError) >= computeLoad(played)
 }
 
+// updateBacklog takes the bytes a second that the viewers play.
+func (d *overloadDetector) updateBacklog(playedRate float64) {
+	latest, elapsed := d.measureUsage(1)
+	d.backlog += elapsed - time.Duration(min(float64(latest.BytesAcknowledged)/max(playedRate, 1), 1)*float64(time.Second))
+	if recent, recentElapsed := d.measureUsage(2); d.backlog < 0 || recent.BusyTime < recentElapsed/2 {
+		d.backlog = 0
+	}
+}
+
 func getByteRate(demand Demand) float64 { return demand.ByteRate }
 
 // shedLostCapacity acts when the node has worked without pause, and has still delivered less than its
 // viewers play. What it has delivered is then its capacity. The caller holds c.mu.
 func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
+	reserved := c.reservations.sumSessionDemand()
+	played := Demand{reserved.ByteRate * min(audience.FetchedShare, 1), reserved.RequestRate}
 	c.overload.addSample(now, c.usage, audience)
+	c.overload.updateBacklog(played.ByteRate)
 	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount {
 		return
 	}
@@ -68,9 +84,8 @@ func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 	if isCPUBound {
 		computeLoad = computeWork // A viewer who steps down still makes as many requests.
 	}
-	rate, reserved := c.overload.measureCapacity(computeLoad), c.reservations.sumSessionDemand()
+	rate := c.overload.measureCapacity(computeLoad)
 	// Viewers who catch up make fewer requests for their bytes, or more if they have stepped down, so both measures must fall short.
-	played := Demand{reserved.ByteRate * min(audience.FetchedShare, 1), reserved.RequestRate}
 	if c.overload.keepsUp(played, getByteRate) || c.overload.keepsUp(played, computeLoad) {
 		return
 	}
@@ -80,8 +95,7 @@ func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 	}
 	areViewersLate := c.overload.lateTickCount >= minLateTickCount && (!audience.isDistant() || c.link.busyStreak >= busyTickCount)
 	// Requests wait for the CPU before they are read, where no transfer's time shows it.
-	hasIdled := increase.BusyTime < elapsed-TickInterval/2
-	lacksCPU := isCPUBound && !hasIdled && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
+	lacksCPU := isCPUBound && c.overload.backlog > toleratedBacklog && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
 	if !areViewersLate && !lacksCPU {
 		return
 	}

@@ -167,6 +167,36 @@ func TestReconnectionsAfterAPauseShedNobody(t *testing.T) {
 	}
 }
 
+func TestBuffersAbsorbAShortSlowdownOfTheCPU(t *testing.T) {
+	e := newSimulatedEdge(1, measuredLimits)
+	e.limitCPU(200)
+	e.addViewers(viewerGroup{count: 600})
+	e.runFor(15 * time.Second)
+	e.limitCPU(165)
+	e.runFor(8 * time.Second)
+	e.limitCPU(200)
+	e.runFor(5 * time.Second)
+	requirePromise(t, e, 0.8)
+}
+
+func TestOutageOfTheLargestStreamRaisesNoCapacity(t *testing.T) {
+	e := newSimulatedEdge(1, measuredLimits)
+	e.limitCPU(200)
+	e.addViewers(viewerGroup{count: 150})
+	e.runFor(15 * time.Second)
+	e.encoderResumesAt = e.now.Add(time.Hour)
+	e.runFor(5 * time.Second)
+	expected, audio := e.controller.GetStatus().Utilization, e.table.Adopt("audio", "radio", e.now)
+	for msn := range uint64(50) {
+		audio.RequestSegment(describeVariant(audioLadder, 0, msn), 8e3, 30*time.Millisecond, e.now, e.now)
+		audio.RecordDelivery(Delivery{IsComplete: true, ByteCount: 8e3, ReadyAt: e.now, StartedAt: e.now, EndedAt: e.now})
+		e.runFor(time.Second)
+	}
+	if actual := e.controller.GetStatus().Utilization; actual < expected {
+		t.Errorf("expected a utilization of at least %.3f, got %.3f", expected, actual)
+	}
+}
+
 func TestSimulationDetectsAnEdgeThatDoesNotMeasure(t *testing.T) {
 	e := newSimulatedEdge(1, admission.Limits{})
 	bottlenecks["Link"](e, 100)

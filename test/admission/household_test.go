@@ -122,7 +122,7 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 		}
 	}
 	if bottleneck.edge.CPUShare > 0 { // The speed of a virtual CPU changes by a third within minutes.
-		t.Logf("%.0f%% of the cold capacity used", 100*result.bitsPerSecond/referenceBitsPerSecond/float64(capacity))
+		t.Logf("%.0f%% of the cold capacity used, %v", 100*result.bitsPerSecond/referenceBitsPerSecond/float64(capacity), result)
 		capacity = m.remeasureCapacity(int(result.bitsPerSecond/referenceBitsPerSecond), bottleneck)
 	}
 	usedShare := result.bitsPerSecond / referenceBitsPerSecond / float64(capacity)

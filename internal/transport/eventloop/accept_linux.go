@@ -54,11 +54,10 @@ func (a *acceptor) closeDuplicate() {
 	}
 }
 
-// schedule queues a turn if connections can be accepted. It precedes the joins, because a viewer may be reconnecting,
-// and because nothing measures a wait in the listener's backlog.
+// schedule queues a turn if connections can be accepted.
 func (a *acceptor) schedule() {
 	if a.isReadable && !a.task.IsQueued() && !a.loop.now.Before(a.retryAt) {
-		a.loop.queue.Push(&a.task, a.loop.queue.PrioritizeFirst(scheduler.ClassJoining, a.loop.now))
+		a.loop.queue.Push(&a.task, scheduler.Priority{Class: scheduler.ClassAccepting, StartBy: a.loop.now})
 	}
 }
 

@@ -16,6 +16,9 @@ const handshakeQueueFactor = 3
 func (c *connection) scheduleHandshake() {
 	switch loop := c.loop; {
 	case c.hasPeerClosed || loop.isDraining:
+		if c.class == scheduler.ClassRefused {
+			loop.engine.refused.addAddress(c.peerAddress) // The next attempt is a retry too.
+		}
 		c.close() // The handshake cannot finish, so it is not worth a key exchange.
 	case c.hasInput && !c.task.IsQueued():
 		c.markIdle(handshakeQueueFactor * loop.options.HeaderTimeout)

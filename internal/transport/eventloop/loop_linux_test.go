@@ -145,3 +145,17 @@ func TestRetryingClientsHandshakesDoNotDelayANewClient(t *testing.T) {
 		t.Errorf("expected the handshake of connection %d first, got %d", retryCount, actual)
 	}
 }
+
+func TestListenerBacklogDoesNotStarveAcceptedClients(t *testing.T) {
+	loop := &eventLoop{now: time.Unix(1e9, 0), options: &transport.Options{}}
+	listener, c := newAcceptor(loop, -1), newConnection(loop, -1, 0)
+	listener.isReadable = true
+	c.requestTurn()
+	for range 2 {
+		listener.schedule()
+		loop.queue.Charge(loop.queue.Pop().Priority(), loop.now, time.Millisecond)
+	}
+	if c.task.IsQueued() {
+		t.Error("expected the accepted client to get one of two turns")
+	}
+}

@@ -58,7 +58,7 @@ func (q *Queue) PrioritizeHandshake(class Class, now time.Time, roundTripTime, m
 		class = ClassHandshake
 	}
 	if q.MeasureDelay(class, now) > maxDelay {
-		return q.PrioritizeFirst(class, now)
+		return q.prioritizeFirst(class, now)
 	}
 	return Priority{class, now}
 }
@@ -72,13 +72,13 @@ func PrioritizeHeld(receivedAt time.Time) Priority {
 // while the responses are late it precedes them.
 func (q *Queue) PrioritizeRequest(now time.Time) Priority {
 	if q.MeasureDelay(ClassPlaying, now) > deliveryHorizon/4 {
-		return q.PrioritizeFirst(ClassPlaying, now)
+		return q.prioritizeFirst(ClassPlaying, now)
 	}
 	return Priority{ClassPlaying, now}
 }
 
-// PrioritizeFirst returns a priority that precedes now and every queued task of class.
-func (q *Queue) PrioritizeFirst(class Class, now time.Time) Priority {
+// prioritizeFirst returns a priority that precedes now and every queued task of class.
+func (q *Queue) prioritizeFirst(class Class, now time.Time) Priority {
 	return Priority{class, now.Add(-q.MeasureDelay(class, now) - 1)}
 }
 

@@ -30,6 +30,8 @@ const (
 	ClassHandshake
 	// ClassRefused is a connection without a session whose last answer was an error, and the next one from its address.
 	ClassRefused
+	// ClassAccepting is the listener. Its backlog hides the viewers who reconnect.
+	ClassAccepting
 	classCount
 )
 
@@ -37,9 +39,9 @@ const (
 func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 
 // classWeights divides the time among the classes that have work. Connections without a session get under
-// 8% while a playing viewer waits. They need more than nothing, because a health check or a viewer from
+// 8% while a playing viewer waits, and the listener 6%. They need more than nothing, because a health check or a viewer from
 // another edge is indistinguishable from a join until its request is read.
-var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1}
+var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1, ClassAccepting: 12}
 
 // A request without a session that is unread after LongWaitTime has longWaitWeight, unless playing viewers are
 // maxPlayingDelay late. Its client would soon time out and reconnect, which costs several times as much as the answer.

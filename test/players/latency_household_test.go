@@ -52,8 +52,7 @@ func (s householdScenario) startViewers(t *testing.T, path *network.Path) []view
 	for _, kind := range lowLatencyPlayers {
 		lineIndex = findMedianLine(path.Lines, lineIndex+1)
 		testutil.Must(t, path.SetDefaultLine(lineIndex))
-		viewers = append(viewers, startClockViewers(t, joinURL, kind)...)
-		waitForFrame(t, viewers[len(viewers)-1], func(height int) bool { return height > 0 })
+		viewers = append(viewers, startPlayingViewer(t, joinURL, kind))
 	}
 	time.Sleep(warmUpDuration)
 	return viewers
@@ -107,6 +106,14 @@ func selectRendition(t *testing.T, viewers []viewer, rendition cameraRendition) 
 		browsertest.Evaluate[chromedp.Void](t, observed.tab, fmt.Sprintf("selectHeight(%d)", rendition.height))
 	}
 	return selectTime
+}
+
+// startPlayingViewer returns after the first frame. A player keeps the delay of its start, so two must not start at once.
+func startPlayingViewer(t *testing.T, joinURL string, kind player) viewer {
+	t.Helper()
+	started := startClockViewers(t, joinURL, kind)[0]
+	waitForFrame(t, started, func(height int) bool { return height > 0 })
+	return started
 }
 
 // waitForFrame returns once the height of the frame that observed displays, or 0 before the first, satisfies isExpected.

@@ -69,7 +69,10 @@ func TestLatencyOfALadderWithRenditionSwitches(t *testing.T) {
 			testCluster := startLowLatencyCluster(t, twoPerTier, 0)
 			_, rtmpURL := startRTMPPublisher(t, testCluster)
 			startCamera(t, ladder, rtmpURL)
-			viewers := startClockViewers(t, waitUntilListed(t, testCluster), lowLatencyPlayers...)
+			var viewers []viewer
+			for _, kind := range lowLatencyPlayers {
+				viewers = append(viewers, startPlayingViewer(t, waitUntilListed(t, testCluster), kind))
+			}
 			time.Sleep(warmUpDuration)
 			startTime := time.Now()
 			for index := 0; time.Since(startTime) < 2*measurementDuration; index++ {
@@ -97,8 +100,7 @@ func TestLatencyHoldsWhenTheBackBufferIsTrimmedDuringAnAppend(t *testing.T) {
 	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
 	_, rtmpURL := startRTMPPublisher(t, testCluster)
 	stopCamera := startCamera(t, smallLadder, rtmpURL)
-	viewers := startClockViewers(t, waitUntilListed(t, testCluster), trimming)
-	waitForFrame(t, viewers[0], func(height int) bool { return height > 0 })
+	viewers := []viewer{startPlayingViewer(t, waitUntilListed(t, testCluster), trimming)}
 	stopCamera(os.Kill)
 	startCamera(t, smallLadder, rtmpURL) // Its audio starts before its video, so hls.js times the segments by the audio.
 	time.Sleep(recoveryTimeout)

@@ -1,20 +1,33 @@
 package players
 
 import (
+	"math"
 	"math/rand/v2"
+	"net/http"
+	"path"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+)
+
+// longFaults interrupt the parts for longer than the hold-back. A player without settings may keep that freeze as latency.
+var (
+	shortFaults = []string{"parents crash", "parents hang", "edge crashes", "encoder crashes", "publisher crashes"}
+	longFaults  = []string{"edge hangs", "watchdog kills the edge", "publisher hangs", "encoder restarts"}
 )
 
 func TestLatencyRecoversFromFaults(t *testing.T) {
 	testutil.RequireLongMode(t)
-	for _, fault := range []string{"parents crash", "parents hang", "edge crashes", "edge hangs", "encoder crashes", "publisher crashes", "encoder restarts"} {
+	for _, fault := range slices.Concat(shortFaults, longFaults) {
 		t.Run(fault+" with one rendition", func(t *testing.T) { checkLatencyRecovery(t, fault, smallLadder) })
 		t.Run(fault+" with a ladder", func(t *testing.T) { checkLatencyRecovery(t, fault, []cameraRendition{{180, 1000, 0}, {72, 200, 0}}) })
 	}
@@ -55,6 +68,12 @@ func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) 
 		edge.Kill()
 	case "edge hangs":
 		testutil.Must(t, edge.Pause())
+	case "watchdog kills the edge":
+		testutil.Must(t, edge.Pause())
+		time.Sleep(2 * time.Second) // WatchdogSec of the packaged unit
+		edge.Kill()
+	case "publisher hangs":
+		testutil.Must(t, publisher.Pause())
 	case "encoder crashes":
 		stopCamera(syscall.SIGKILL)
 	case "publisher crashes":
@@ -102,7 +121,7 @@ func computeRecoveredLatency(kind player, fault string, baseline time.Duration, 
 	}
 	earlier := min(baseline, target) + latencyTolerance
 	switch {
-	case kind.catchesUp, kind.name != untunedHLSJS.name && fault != "edge hangs" && fault != "encoder restarts":
+	case kind.catchesUp, kind.name != untunedHLSJS.name && slices.Contains(shortFaults, fault):
 		return earlier
 	case kind.name == tunedHLSJS.name:
 		return max(earlier, time.Second+2*latencyTolerance) // It accelerates only while more than 1 s is buffered.
@@ -119,4 +138,35 @@ func listAncestors(t *testing.T, cluster *localcluster.Cluster, node *localclust
 		ancestors = append(ancestors, node)
 	}
 	return ancestors
+}
+
+func TestPlayersOfPartsLeaveEdgeThatHangsDuringAPart(t *testing.T) {
+	testutil.RequireLongMode(t)
+	var armed atomic.Pointer[localcluster.Node]
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1, Edges: 2}, Configure: func(settings *config.Cluster) {
+		configureLowLatency(settings, 0)
+		assignHostNames(settings)
+		insertProxy(t, &settings.Nodes[1], func(writer http.ResponseWriter, request *http.Request, edge http.Handler) {
+			if _, index, isPart := segment.ParsePartName(path.Base(request.URL.Path)); isPart && index == 1 && armed.Load() != nil {
+				if err := armed.Load().Pause(); err != nil {
+					t.Error(err)
+				}
+			}
+			edge.ServeHTTP(writer, request)
+		})
+	}})
+	_, rtmpURL := startRTMPPublisher(t, testCluster)
+	startCamera(t, smallLadder, rtmpURL)
+	viewers := startClockViewers(t, waitUntilListed(t, testCluster), lowLatencyEmbedded, catchUpHLSJS)
+	time.Sleep(warmUpDuration)
+	faultTime := markEvent(viewers, "hang at the next segment's second part")
+	armed.Store(testCluster.GetNode("edge-1"))
+	time.Sleep(5 * time.Second)
+	for _, observed := range viewers {
+		actual := measureScreen(t, observed, faultTime)
+		t.Logf("result: %-18s %v", observed.player.name, actual)
+		if actual.longestGap > time.Second || strings.Contains(observed.formatLog(math.MaxInt), " fatal ") {
+			t.Errorf("%s: expected a freeze of at most 1 s and no fatal error", observed.player.name)
+		}
+	}
 }

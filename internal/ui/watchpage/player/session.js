@@ -288,7 +288,7 @@ class PlaybackSession {
       return;
     }
     // hls.js would try every rendition of a failed edge before its backup. details.url differs from uri after a redirect.
-    const failedOrigin = new URL(error.frag?.url ?? error.url).origin;
+    const failedOrigin = new URL(error.frag?.baseurl ?? error.url).origin; // An open segment has no url.
     const isCurrentEdge = [level.uri, level.details?.url].some((url) => url && new URL(url).origin === failedOrigin);
     if (isCurrentEdge && performance.now() - this.#failoverTime >= MINIMUM_FAILOVER_INTERVAL_MS * 2 ** this.failedOrigins.length) {
       this.#failoverTime = performance.now();

@@ -37,6 +37,8 @@ func (u Usage) isCPUBound(elapsed time.Duration) bool {
 type Audience struct {
 	// ResumedAt is the first tick after the latest pause of the process, or zero.
 	ResumedAt time.Time
+	// BufferShare is the mean of the players' buffers, as a share of the three segments that they hold back.
+	BufferShare float64
 	// LaterPartShare is the fraction of each second's demand that is in parts after the first, and so in later bursts.
 	LaterPartShare float64
 	// HasRequestedSegments is true if any session has requested a segment recently, and IsPlaying if most have.

@@ -11,8 +11,8 @@ const (
 	overloadTickCount, measuredTickCount = 2, 12
 	// A rate below interruptedShare of the demand may be a short interruption, so it must last interruptedTickCount ticks.
 	interruptedShare, interruptedTickCount = 1.0 / 3, 10
-	// The viewers' buffers absorb a CPU that falls behind by less than toleratedBacklog.
-	toleratedBacklog = 400 * time.Millisecond
+	// The viewers' buffers absorb a slow CPU while Audience.BufferShare is at least minBufferShare.
+	minBufferShare = 0.7
 )
 
 // overloadDetector notices that a node has lost capacity: its link has degraded, or another process has taken its CPU.
@@ -20,8 +20,6 @@ type overloadDetector struct {
 	// samples holds the latest ticks, the oldest first.
 	samples       []usageSample
 	lateTickCount int
-	// backlog is the playing time by which the node has fallen behind since its CPU was last idle.
-	backlog time.Duration
 }
 
 type usageSample struct {
@@ -58,15 +56,6 @@ func (d *overloadDetector) keepsUp(played Demand, computeLoad func(Demand) float
 	return max(d.measureCapacity(computeLoad), d.measureRate(measuredTickCount/4, computeLoad)/maxPeakError) >= computeLoad(played)
 }
 
-// updateBacklog takes the bytes a second that the viewers play.
-func (d *overloadDetector) updateBacklog(playedRate float64) {
-	latest, elapsed := d.measureUsage(1)
-	d.backlog += elapsed - time.Duration(min(float64(latest.BytesAcknowledged)/max(playedRate, 1), 1)*float64(time.Second))
-	if recent, recentElapsed := d.measureUsage(2); d.backlog < 0 || recent.BusyTime < recentElapsed/2 {
-		d.backlog = 0
-	}
-}
-
 func getByteRate(demand Demand) float64 { return demand.ByteRate }
 
 // shedLostCapacity acts when the node has worked without pause, and has still delivered less than its
@@ -75,7 +64,6 @@ func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 	reserved := c.reservations.sumSessionDemand()
 	played := Demand{reserved.ByteRate * min(audience.FetchedShare, 1), reserved.RequestRate}
 	c.overload.addSample(now, c.usage, audience)
-	c.overload.updateBacklog(played.ByteRate)
 	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount {
 		return
 	}
@@ -95,11 +83,15 @@ func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 	}
 	areViewersLate := c.overload.lateTickCount >= minLateTickCount && (!audience.isDistant() || c.link.busyStreak >= busyTickCount)
 	// Requests wait for the CPU before they are read, where no transfer's time shows it.
-	lacksCPU := isCPUBound && c.overload.backlog > toleratedBacklog && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
+	lacksCPU := isCPUBound && audience.BufferShare < minBufferShare && computeWork(reserved) > c.cpu.getCapacity() && c.reservations.Len() >= minConclusiveCount
 	if !areViewersLate && !lacksCPU {
 		return
 	}
+	canMove := c.limits.ReserveRatio > 0
+	if isCPUBound && canMove { // A CPU's speed varies, and an overload shows at its lowest. Further moves would relieve it at once.
+		rate = max(rate, (rate+min(c.cpu.getCapacity(), rate/watchingShare))/2)
+	}
 	c.link.resetCapacity(c.overload.measureCapacity(getByteRate))
 	c.overloadedAt, c.promisedRate = now, 0
-	c.reservations.shedNewest(watchingShare*rate, computeLoad, c.limits.ReserveRatio > 0, now)
+	c.reservations.shedNewest(watchingShare*rate, computeLoad, canMove, now)
 }

@@ -30,6 +30,7 @@ type audienceSample struct {
 	totalRate, observedRate, fetchedRate, unprovenRate float64
 	receivingRate, requestingRate, nearbyRate          float64
 	completedBytes, completedSeconds                   float64
+	bufferShareSum                                     float64
 	timedRate, transferShareSum, laterPartRate         float64
 }
 
@@ -53,6 +54,7 @@ func (a *audienceSample) addSession(session *Session) {
 	if t.openCount == 0 && a.now.Sub(t.progressedAt) > 2*duration {
 		return
 	}
+	a.bufferShareSum += rate * session.buffer.getBufferedTime(t.openCount > 0, a.now).Seconds() / (holdBackCount * duration.Seconds())
 	if a.requestingRate += rate; t.isNearby() {
 		a.nearbyRate += rate
 	}
@@ -102,7 +104,7 @@ func (t *transferTimer) subtractRoundTrips(transferTime time.Duration) time.Dura
 
 func (a *audienceSample) getAudience() admission.Audience {
 	a.HasRequestedSegments, a.IsPlaying = a.requestingRate > 0, 2*a.requestingRate > a.receivingRate
-	a.NearbyShare = a.nearbyRate / max(a.requestingRate, 1)
+	a.NearbyShare, a.BufferShare = a.nearbyRate/max(a.requestingRate, 1), a.bufferShareSum/max(a.requestingRate, 1)
 	a.FetchedShare, a.UnprovenShare = a.fetchedRate/max(a.observedRate, 1), a.unprovenRate/max(a.totalRate, 1)
 	a.TransferShare = a.transferShareSum / max(a.timedRate, 1)
 	a.TransferRate = a.completedBytes / max(a.completedSeconds, timingError.Seconds())

@@ -179,6 +179,19 @@ func TestBuffersAbsorbAShortSlowdownOfTheCPU(t *testing.T) {
 	requirePromise(t, e, 0.8)
 }
 
+func TestSlowdownOfTheCPUAfterAPauseStallsNobody(t *testing.T) {
+	e := newSimulatedEdge(1, measuredLimits)
+	e.limitCPU(200)
+	e.addViewers(viewerGroup{count: 600})
+	e.runFor(15 * time.Second)
+	e.edgeResumesAt = e.now.Add(2 * time.Second)
+	e.limitCPU(160)
+	e.runFor(25 * time.Second)
+	if count := countViewers(e.viewers, hasStalled); count > 0 {
+		t.Errorf("expected no stall, got %d", count)
+	}
+}
+
 func TestOutageOfTheLargestStreamRaisesNoCapacity(t *testing.T) {
 	e := newSimulatedEdge(1, measuredLimits)
 	e.limitCPU(200)

@@ -15,6 +15,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [crash-receipts](crash-receipts.md) | Write an upload's name before answering, without fsync | A crash reports what it lost; a power cut may not |
 | [direct-ingest](direct-ingest.md) | Libraries for the transports, own readers for the containers | A part reaches an edge after 47 ms by RTMP and 74 ms by SRT |
 | [packager](packager.md) | Measure the first segment; the first keyframe after 0.74 s ends each one | Variants are cut together; one segment of delay per connection |
+| [frame-losses](frame-losses.md) | Count every dropped frame; cut holes at the shared boundaries | Frames written = published + reported |
+| [late-variants](late-variants.md) | Align by the encoder's listed durations and numbers | From 31 failures in 12,000 generated cases to none in 26,500 |
 | [hls-pull](hls-pull.md) | The puller feeds the push adapter | 6 to 8 ms more on loopback |
 | [many-streams-ingest](many-streams-ingest.md) | Remove two scans under locks | 200 streams pass on 8 cores, with little slack |
 

@@ -37,7 +37,7 @@ The measurement showed 74 ms with and without the caller's option: libsrt asks i
 packets for good. Only callers on loopback now get 20 ms. At 120 ms the median was 172–173 ms, but one of three connections still lost its
 first keyframe interval; the cause is unknown.
 
-Not solved: gosrt discards its receive buffer when the caller closes, so the last frames within the latency are lost.
+gosrt discards its receive buffer when the caller closes. The listener therefore delays the close until the buffer is read (`srt/shutdown.go`).
 
 ## A second connection to one address
 

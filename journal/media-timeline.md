@@ -79,8 +79,7 @@ addresses, derived subtitle playlists and a report for every unused upload.
 | With uneven segments, media time alone gave a late variant the wrong MSN | The encoder's numbers decide if the durations confirm them. |
 | A new process's subtitle segment was paired with the old process's entry, whose upload was lost | An upload a whole segment after another source's restart belongs to the new run. |
 
-**Rare failures remain:** 1 of 16,000 random cases after these corrections. Four such cases are known, and all failed before them too. None loses media.
-In two, a late variant is five MSNs off. In the others a date is off: by 0.5 s after ten gaps, and by 2 s in subtitles.
+After these corrections, 1 of 16,000 random cases still failed. [Late variants](late-variants.md) has the causes.
 
 The promise check found two more defects. The first batch of subtitles after a restart waited 3 s for proof that the run already had, and
 segments that a writer had accepted just before it lost the stream were not reported.

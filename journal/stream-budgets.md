@@ -37,3 +37,17 @@ The old model was 20 lines and the new one is about 230. `TestHugeStreamIsRefuse
 - `WaitForState` measured its timeout from when the queue was last empty, so on a busy, healthy disk it returned at once. The
   timeout now restarts with each finished batch, and the wait is for the caller's version of the state.
 - Any error while reading a segment counted as damage and deleted the file. Errors of the device are now retried and delete nothing.
+
+## The publisher that loses a race
+
+A publisher reserved from a report that was up to a second old, and both origins then refused its segments. Its own reservation covered every later
+segment, so the encoder got 200 for as long as it ran. The loss was reported 61 segments later as a full spool, or never if a smaller segment fitted in between.
+
+An origin's refusal is now reported at once, and releases the publisher's reservation. The next report then leads to 507.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Retry the refused segment | One oversized segment would stop its rendition until it leaves the spool. |
+| Answer the encoder only after an origin has | Ingest would stop while both origins restart. |
+
+The refused MSN stays a hole. If the stream fits again later, its playlists restart after that hole.

@@ -61,7 +61,8 @@ func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) er
 func (p *Publisher) authorizeSRT(request gosrt.ConnRequest, name string, verified *string) error {
 	if p.exposures.srt.isProtected || request.IsEncrypted() {
 		passphrase, err := readSRTPassphrase(p.cluster.Load().GetStream(name))
-		if err == nil && passphrase != *verified && (*verified != "" || !request.IsEncrypted() || request.SetPassphrase(passphrase) != nil) {
+		needsVerification, canVerify := err == nil && passphrase != *verified, *verified == "" && request.IsEncrypted()
+		if needsVerification && (!canVerify || request.SetPassphrase(passphrase) != nil) {
 			err = fmt.Errorf("the connection is not encrypted with the passphrase in srt_passphrase_file of stream %s", name)
 		}
 		if err != nil {

@@ -107,6 +107,38 @@ func TestRareBroadcastsLoseNothing(t *testing.T) {
 			renditions:  []renditionSettings{{"a", 2, 0, 1}, {"b", 2, 0, 5}, {"audio", frame44kHz, 620 * time.Millisecond, 1}},
 			segmentTime: 1, windowLength: 7, hasSections: true, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 2200152,
 		},
+		"dates are ahead of the clock at a publisher restart": {
+			renditions:  []renditionSettings{{"a", 2.002, 0, 1}, {"b", 2.002, 0, 1}, {"c", 2.002, 0, 3}},
+			segmentTime: 0.5, windowLength: 5, faults: []string{"takeover", "publisher restart"}, lossRate: 0.03, seed: 3002353,
+		},
+		"overlap starts with a long segment": {
+			renditions:  []renditionSettings{{"a", 0.8008, 0, 1}, {"b", 0.8008, 2487 * time.Millisecond, 1}, {"subtitles", 0.8008, 0, 4}},
+			segmentTime: 1, windowLength: 9, hasSections: true, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 3002891,
+		},
+		"first batch of a variant precedes the heads of its siblings": {
+			renditions:  []renditionSettings{{"a", 2, 0, 1}, {"b", 2, 0, 4}, {"c", 2, 0, 5}, {"audio", frame48kHz, 0, 1}, {"subtitles", 2, 954 * time.Millisecond, 1}},
+			segmentTime: 1, windowLength: 5, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 3206077,
+		},
+		"playlist of a new encoder process continues the numbers of the previous one": {
+			renditions:  []renditionSettings{{"a", 2.002, 0, 1}, {"b", 2.002, 0, 5}, {"subtitles", 6, 0, 2}},
+			segmentTime: 2, windowLength: 5, hasSections: true, faults: []string{"takeover"}, lossRate: 0.03, seed: 5100654,
+		},
+		"head of a variant that has not resumed is a short segment": {
+			renditions:  []renditionSettings{{"a", 0.52, 0, 1}, {"b", 0.52, 0, 5}, {"audio", frame48kHz, 0, 1}, {"subtitles", 6, 0, 4}},
+			segmentTime: 1, windowLength: 5, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 5200917,
+		},
+		"short segment lies between late subtitles and the video": {
+			renditions:  []renditionSettings{{"a", 0.52, 0, 1}, {"b", 0.52, 0, 1}, {"audio", frame44kHz, 0, 4}, {"subtitles", 0.52, 2450 * time.Millisecond, 1}},
+			segmentTime: 1, windowLength: 5, faults: []string{"publisher restart"}, lossRate: 0.03, seed: 5103970,
+		},
+		"variant stops before the first batch of its sibling": {
+			renditions:  []renditionSettings{{"a", 2.002, 0, 1}, {"b", 2.002, 0, 5}, {"audio", frame48kHz, 0, 1}, {"subtitles", 2.002, 0, 4}},
+			segmentTime: 1, windowLength: 6, faults: []string{"publisher restart", "publisher restart"}, lossRate: 0.03, seed: 7000537,
+		},
+		"subtitles of a standby overlap the head": {
+			renditions:  []renditionSettings{{"a", 0.52, 0, 1}, {"b", 0.52, 0, 4}, {"c", 0.52, 0, 5}, {"audio", frame44kHz, 0, 2}, {"subtitles", 0.52, 1514 * time.Millisecond, 1}},
+			segmentTime: 2, windowLength: 6, faults: []string{"takeover"}, age: 55 * time.Minute, lossRate: 0.03, seed: 7203102,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			settings := encoderSettings{

@@ -121,8 +121,6 @@ type restart struct {
 	lastNumber uint64
 	lastOrder  uint64
 	run        *run
-	// nextDueAt is when its next listing was due.
-	nextDueAt time.Time
 	// endTime is the media time in run, or 0 if the history had none.
 	endTime time.Duration
 }

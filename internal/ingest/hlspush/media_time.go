@@ -132,7 +132,9 @@ func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry
 		return savedStart + *current.run.snapshotOffset
 	}
 	for _, other := range others {
-		if start := other.getHistory().getStart(first.number); a.hadEqualNumbers(owner, other) && (start-estimate).Abs() < maxArrivalError {
+		nearest := min(max(other.getHistory().getLastNumber(), current.entries[0].number), current.getLastNumber())
+		start := other.getHistory().getStart(nearest) + current.measureInterval(nearest, first.number)
+		if a.hadEqualNumbers(owner, other) && (start-estimate).Abs() < maxArrivalError {
 			return start
 		}
 	}

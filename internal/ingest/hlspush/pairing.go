@@ -97,7 +97,7 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	if current.restart == nil && pending.listedOrder != current.firstOrder && current.firstBodyAt.Sub(body.completedAt) > pending.duration*3/4 {
 		return 0, false // An encoder process of which this publisher saw no listing sent it.
 	}
-	if isFromEarlierRun(current, pending, body) || isFromLaterRun(current, pending, body) {
+	if isFromEarlierRun(a.newestRun, pending, body) || isFromLaterRun(current, pending, body) {
 		return 0, false
 	}
 	followsRunStart := current.hasJoinedLate() && body.startedAt.After(current.run.startedAt)
@@ -122,10 +122,10 @@ func (a *Adapter) computePairingDelay(current *history, pending *entry, body *fi
 	return settleDelay, true
 }
 
-// isFromEarlierRun reports whether body arrived too early for pending, and before another source's previous process
-// had stopped. That process sent it under the same name, and the playlist that listed it was lost.
-func isFromEarlierRun(current *history, pending *entry, body *file) bool {
-	return current.hasJoinedLate() && body.startedAt.Before(current.run.predecessorEndedAt) && body.startedAt.Before(current.run.startedAt) && isEarlyBody(pending, body)
+// isFromEarlierRun reports whether body arrived too early for pending, and before the restart that another source has
+// shown. The previous process sent it under the same name, and the playlist that listed it was lost.
+func isFromEarlierRun(newest *run, pending *entry, body *file) bool {
+	return pending.listedAt.Sub(newest.startedAt) > settleDelay && body.completedAt.Before(newest.restartedAt) && isEarlyBody(pending, body)
 }
 
 // isFromLaterRun reports whether pending was listed before another source restarted, and body began a whole segment

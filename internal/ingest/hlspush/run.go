@@ -16,8 +16,8 @@ type run struct {
 	output    *sequencer.Run
 	startedAt time.Time
 	hasMedia  bool
-	// predecessorEndedAt is the time by which the previous run had stopped uploading, or zero if that is unknown.
-	predecessorEndedAt time.Time
+	// restartedAt is the estimated start of an encoder process that replaced another, or zero.
+	restartedAt time.Time
 	// successor is the next run, or nil.
 	successor *run
 	// isReplaced is true once a source under another path has taken the name of one of its renditions.
@@ -44,7 +44,7 @@ func (a *Adapter) assignRun(started *history) {
 	case started.restart != nil && started.restart.run == a.newestRun:
 		a.newestRun.restartTime = started.restart.endTime
 		a.startRun(started, false)
-		started.run.predecessorEndedAt = started.restart.nextDueAt
+		started.run.restartedAt = estimateEncoderStart(started.firstListing, 0)
 	default:
 		started.run = a.newestRun
 	}
@@ -80,7 +80,8 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	_, isKnown := a.restored.ListedCounts[owner.path]
 	isNewPlaylist := !isKnown && !current.isEnded
 	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart())
-	if isNewProcess && current.run == a.newestRun && !owner.isSubtitles && current.hasJoinedLate() && a.hasRunStopped(owner, now) {
+	isLateInNewestRun := current.run == a.newestRun && current.hasJoinedLate()
+	if isNewProcess && isLateInNewestRun && !owner.isSubtitles && a.hasRunStopped(owner, now) {
 		a.startRun(current, false) // The encoder restarted with other playlist names.
 	}
 	return true

@@ -110,8 +110,7 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 func (s *source) startHistory(first *listing) *history {
 	started := &history{firstOrder: first.order, firstListing: first, startedAt: first.receivedAt}
 	if previous := s.getHistory(); previous != nil {
-		last := previous.getLastEntry()
-		started.restart = &restart{lastNumber: last.number, lastOrder: previous.lastOrder, run: previous.run, nextDueAt: last.listedAt.Add(last.duration)}
+		started.restart = &restart{lastNumber: previous.getLastNumber(), lastOrder: previous.lastOrder, run: previous.run}
 		if previous.anchor != nil {
 			started.restart.endTime = previous.getStart(previous.getLastNumber() + 1)
 		}

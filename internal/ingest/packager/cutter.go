@@ -30,12 +30,14 @@ type cutter struct {
 
 // addSample appends next, which starts a segment if isBoundary.
 func (c *cutter) addSample(next sample, isBoundary bool) {
+	hole, endsOpenSegment := next.dts-c.open.start, isBoundary && c.open.index > 0
+	needsFiller := hole >= c.partTarget || endsOpenSegment && hole > boundaryTolerance
 	if len(c.open.samples) > 0 {
 		c.extendLastSample(next.dts)
 		if isBoundary || c.isFullAt(next.dts) {
 			c.closePart(next.dts, isBoundary)
 		}
-	} else if hole := next.dts - c.open.start; c.open.start > 0 && (hole >= c.partTarget || isBoundary && c.open.index > 0 && hole > boundaryTolerance) {
+	} else if c.open.start > 0 && needsFiller {
 		c.closePart(next.dts, isBoundary) // The frames after a closed part were lost.
 	} else if isBoundary {
 		c.finishSegment()

@@ -240,7 +240,8 @@ func (s *Source) Close(hasEnded bool, now time.Time) error {
 	s.reportLosses(true, now)
 	p.sources = slices.DeleteFunc(p.sources, func(other *Source) bool { return other == s })
 	for _, other := range p.sources {
-		if wasActive && !other.hasPublished && other.label != s.label && (other.newestDTS-s.newestDTS).Abs() <= maxArrivalSkew && len(other.tracks) > 0 {
+		sharesClock := len(other.tracks) > 0 && (other.newestDTS-s.newestDTS).Abs() <= maxArrivalSkew
+		if isSibling := sharesClock && other.label != s.label; isSibling && wasActive && !other.hasPublished {
 			other.closedSibling = s
 		}
 	}

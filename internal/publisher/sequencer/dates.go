@@ -28,12 +28,24 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 	}
 	for _, current := range s.tracks {
 		isInRun := current.period != nil && current.period.run == run
-		if run.hasEncoderDates || current.head == nil || !current.mediaType.isAudioOrVideo() || isInRun {
+		if run.hasEncoderDates || current.head == nil || isInRun {
+			continue
+		}
+		present := current.findPresent()
+		hasResumed := present != nil && present.Run == run
+		if !current.mediaType.isAudioOrVideo() {
+			if hasResumed { // Its segments may be long, so the new one may overlap the head.
+				run.dateOrigin = getLaterTime(run.dateOrigin, current.head.ProgramDateTime.Add(-present.Start))
+			}
 			continue
 		}
 		start := first.Start
-		if present := current.findPresent(); present != nil && present.Run == run {
+		if hasResumed {
 			start = present.Start
+			missedCount, _ := s.countMissedSegments(current.head, &present.Media)
+			for _, missedDuration := range present.PrecedingDurations[:min(missedCount, int64(len(present.PrecedingDurations)))] {
+				start -= missedDuration // A late sibling may still supply that segment, or have a gap for it.
+			}
 		} else if first.IsFromPreviousEncoder && s.isOwnRecord(current.head) {
 			continue // The track resumes after its head, however far first trails it.
 		}

@@ -69,24 +69,43 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 // getMinimumMSN returns the grant's minimum for owner. A variant that no earlier epoch had gets that of the other
 // variants, because the stream's minimum follows audio that may be far ahead.
 func (s *Sequencer) getMinimumMSN(owner *track) uint64 {
-	minimum := s.grant.GetMinimumMSN(owner.name)
+	var variantMinimum uint64
 	if _, isKnown := s.grant.MinimumMSNs[owner.name]; !isKnown && owner.mediaType == typeVideo {
 		for _, other := range s.tracks {
 			if other.mediaType == typeVideo {
-				minimum = min(minimum, s.grant.GetMinimumMSN(other.name))
+				variantMinimum = max(variantMinimum, s.grant.MinimumMSNs[other.name])
 			}
 		}
 	}
-	return minimum
+	return cmp.Or(variantMinimum, s.grant.GetMinimumMSN(owner.name))
 }
 
 // hasRaisedMinimum reports whether grant forbids a track to continue its period.
 func (s *Sequencer) hasRaisedMinimum(grant Grant) bool {
 	newest := s.getNewestPeriod()
 	return newest != nil && slices.ContainsFunc(s.listTracks(), func(current *track) bool {
-		return current.period == newest && (grant.MinimumDiscontinuitySequence > current.head.DiscontinuitySequence ||
-			grant.GetMinimumMSN(current.name) > current.head.MSN+1 && (grant.MinimumMSNs[current.name] > 0 || grant.MinimumMSN > s.grant.MinimumMSN))
+		if current.period != newest {
+			return false
+		}
+		_, hasOwnMinimum := grant.MinimumMSNs[current.name]
+		appliesToTrack := hasOwnMinimum || grant.MinimumMSN > s.grant.MinimumMSN // See getMinimumMSN.
+		return appliesToTrack && grant.GetMinimumMSN(current.name) > current.head.MSN+1 || grant.MinimumDiscontinuitySequence > current.head.DiscontinuitySequence
 	})
+}
+
+// precedesHealing reports whether owner has neither audio nor video, and most of media precedes the period that
+// started when a split network healed.
+func (s *Sequencer) precedesHealing(owner *track, media *Media) bool {
+	if owner.mediaType.isAudioOrVideo() || owner.period == nil || owner.period.isInherited() || len(s.periods) == 0 {
+		return false
+	}
+	first := s.periods[0]
+	return owner.period.index < first.index && owner.period.run == media.Run && first.run == media.Run && media.getMidpoint() < first.start
+}
+
+// mayContinue reports whether the grant lets the next record of owner follow its head without a gap or discontinuity.
+func (s *Sequencer) mayContinue(owner *track) bool {
+	return s.getLowestMSN(owner) == owner.head.MSN+1 && s.grant.MinimumDiscontinuitySequence <= owner.head.DiscontinuitySequence
 }
 
 // restoreHead continues the track name from head, which an earlier epoch sealed.

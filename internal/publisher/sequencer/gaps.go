@@ -103,10 +103,26 @@ func (s *Sequencer) listMissedSegments(behind *track) []sealedSegment {
 	if len(running) == 0 {
 		return nil
 	}
-	history := slices.MaxFunc(running, func(a, b *track) int {
+	leading := slices.MaxFunc(running, func(a, b *track) int {
 		return cmp.Or(cmp.Compare(a.period.index, b.period.index), cmp.Compare(a.end, b.end))
-	}).history
-	return history[slices.IndexFunc(history, behind.precedes):]
+	})
+	missed := leading.history[slices.IndexFunc(leading.history, behind.precedes):]
+	if behind.mediaType == typeVideo && leading.mediaType != typeVideo {
+		return mergeSegments(missed, behind.getMedianDuration()) // A sibling that starts later has the cuts of behind.
+	}
+	return missed
+}
+
+// mergeSegments joins consecutive segments of one period into intervals of at most about duration.
+func mergeSegments(segments []sealedSegment, duration time.Duration) (merged []sealedSegment) {
+	for _, next := range segments {
+		if index := len(merged) - 1; index >= 0 && merged[index].period == next.period && merged[index].duration+next.duration <= duration+minSegmentDuration {
+			merged[index].duration += next.duration
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
 }
 
 // precedes reports whether t ends before the midpoint of other.

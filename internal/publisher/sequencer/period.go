@@ -51,6 +51,9 @@ func (s *Sequencer) findPeriod(owner *track, media *Media) (found *period) {
 	if owner.period.isInherited() && s.precedesFirstPeriod(owner, media) {
 		return owner.period
 	}
+	if s.precedesHealing(owner, media) && s.mayContinue(owner) {
+		return owner.period
+	}
 	for _, candidate := range s.periods {
 		hasStarted := media.Part == 0 && candidate.start <= media.getMidpoint()
 		if candidate.run == media.Run && (found == nil || candidate == owner.period || hasStarted) {

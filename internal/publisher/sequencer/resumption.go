@@ -71,6 +71,15 @@ func (s *Sequencer) followsHead(owner *track, media *Media) bool {
 	return continuesRun && !media.isPart() && s.getLowestMSN(owner) == head.MSN+1
 }
 
+// countMissedSegments returns how many segments the encoder has numbered between head, which an earlier epoch sealed, and media.
+func (s *Sequencer) countMissedSegments(head *segment.Record, media *Media) (missedCount int64, isKnown bool) {
+	isHeadNumbered := head.Kind == segment.KindMedia && head.Source != segment.Source{} && s.isOwnRecord(head)
+	if !isHeadNumbered || !media.IsFromPreviousEncoder || media.SourceNumber == nil {
+		return 0, false
+	}
+	return max(0, int64(*media.SourceNumber-head.Source.Number)-1), true
+}
+
 // isOwnRecord reports whether any process of this publisher supplied the media of record.
 func (s *Sequencer) isOwnRecord(record *segment.Record) bool {
 	return record.GetMediaEpoch().GetPublisherID() == s.grant.Epoch.GetPublisherID()

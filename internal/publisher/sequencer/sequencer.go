@@ -193,6 +193,8 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 		return reasonMissingPart
 	case media.Part == 0 && media.Run.takeoverTime != nil && media.getMidpoint() < *media.Run.takeoverTime:
 		return "it precedes the takeover by this publisher"
+	case target != owner.period && s.precedesHealing(owner, media):
+		return "the other side of a split network had used its number"
 	case target == nil && newest != nil && media.Run.index < newest.run.index,
 		owner.period != nil && media.Run.index < owner.period.run.index:
 		return "it arrived after a later encoder run had been published"
@@ -200,7 +202,7 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 		return "it arrived after its time had been published as a gap"
 	case target != nil && s.precedesSiblings(owner, media, target):
 		return "it precedes the first segment of the other variants"
-	case target != nil && owner.isSkippedBySiblings(media, target):
+	case target != nil && s.isSkippedBySiblings(owner, media, target):
 		return "it arrived after the other variants had continued past its time with a discontinuity"
 	}
 	return ""

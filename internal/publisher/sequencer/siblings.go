@@ -32,7 +32,7 @@ func (t *track) isSiblingOf(other *track) bool {
 			return false
 		}
 	}
-	if t.mediaType == typeVideo && distance <= maxSiblingSkew {
+	if hasOnlyHead := t.suppliedRun == nil || other.suppliedRun == nil; t.mediaType == typeVideo && (distance <= maxSiblingSkew || hasOnlyHead) {
 		return true
 	}
 	return t.hasDurationsOf(other) || other.hasDurationsOf(t)
@@ -56,14 +56,14 @@ func (s *Sequencer) listSiblings(owner *track) []*track {
 
 // isSkippedBySiblings reports whether another variant has passed the time of media, which belongs to target, with a
 // discontinuity. The timeline then has no position for media: its MSN already stands for a later time.
-func (t *track) isSkippedBySiblings(media *Media, target *period) bool {
-	return t.mediaType == typeVideo && t.head != nil && media.Part == 0 && slices.ContainsFunc(t.siblings, func(sibling *track) bool {
-		if sibling.period == nil && t.hasOtherNumbering(sibling) {
-			return sibling.countOverlap(media, t.queue) > 0
+func (s *Sequencer) isSkippedBySiblings(owner *track, media *Media, target *period) bool {
+	return owner.mediaType == typeVideo && owner.head != nil && media.Part == 0 && slices.ContainsFunc(owner.siblings, func(sibling *track) bool {
+		if sibling.period == nil && owner.hasOtherNumbering(sibling) {
+			return s.countOverlap(sibling, media) > 0
 		}
 		for _, other := range sibling.history {
-			if other.msn > t.head.MSN && other.period.index >= target.index {
-				isLater := other.period != target || t.period != target && media.getEnd()-media.Duration/4 < other.start
+			if other.msn > owner.head.MSN && other.period.index >= target.index {
+				isLater := other.period != target || owner.period != target && media.getEnd()-media.Duration/4 < other.start
 				return other.startsPeriod && isLater
 			}
 		}
@@ -82,6 +82,9 @@ func (t *track) hasOtherNumbering(sibling *track) bool {
 // or that belongs to an earlier period.
 func (s *Sequencer) precedesSiblings(owner *track, media *Media, target *period) bool {
 	return owner.mediaType == typeVideo && owner.head == nil && slices.ContainsFunc(s.listSiblings(owner), func(sibling *track) bool {
+		if sibling.period == nil {
+			return s.countOverlap(sibling, media) > 0
+		}
 		msn, isFound := extrapolateMSN(sibling.history, media, target, owner.getMedianDuration())
 		return slices.ContainsFunc(sibling.history, func(other sealedSegment) bool {
 			if other.period.index < target.index {
@@ -118,7 +121,7 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 	for _, other := range siblings {
 		history = append(history, other.history...)
 		if other.period == nil || other.period.index < target.index {
-			if count := other.countOverlap(media, owner.queue); count > 0 {
+			if count := s.countOverlap(other, media); count > 0 {
 				overlappingMSN = max(overlappingMSN, s.getLowestMSN(other)-count)
 			}
 			msn = max(msn, s.getLowestMSN(other))
@@ -140,29 +143,24 @@ func (s *Sequencer) alignWithSiblings(owner *track, media *Media, target *period
 	owner.next = Position{MSN: msn}
 }
 
-// countOverlap returns how many segments t published, before its next period, from the time of media on. A late sibling
-// supplies such media after a restart of the publisher, and gives it the same MSNs instead of gaps. An overlap of
+// countOverlap returns how many segments sibling published, before its next period, from the time of media on. A late
+// track supplies such media after a restart of the publisher, and gives it the same MSNs instead of gaps. An overlap of
 // one segment counts as none: one gap then keeps the discontinuity at the same MSN in both.
-// successors follow media in its own track, and give the durations of the overlap, which may vary.
-func (t *track) countOverlap(media *Media, successors []*queuedMedia) uint64 {
-	next := t.findPresent()
+func (s *Sequencer) countOverlap(sibling *track, media *Media) uint64 {
+	next, head := sibling.findPresent(), sibling.head
 	if next == nil || next.Run != media.Run || !media.Run.isResumed || media.Run.takeoverTime != nil {
 		return 0
 	}
-	overlap := min(next.Start-media.Start, getEndDate(t.head).Sub(media.Run.dateOrigin.Add(media.Start)))
-	segmentDuration := media.Duration
-	if media.isPart() {
-		segmentDuration = t.getMedianDuration()
+	countUntilNext := func(first sealedSegment) int64 {
+		return max(0, first.countSegmentsUntil(new(locateSegment(&next.Media)), sibling.getMedianDuration()))
 	}
-	var count int64
-	for _, successor := range successors {
-		if overlap < segmentDuration || media.isPart() || successor.isPart() || successor.Run != media.Run {
-			break
-		}
-		count, overlap, segmentDuration = count+1, overlap-segmentDuration, successor.Duration
+	// The encoder's numbers are exact, whereas each process of the publisher may choose another origin for its dates.
+	missedCount, isKnown := s.countMissedSegments(head, &next.Media)
+	if !isKnown {
+		missedCount = countUntilNext(sealedSegment{start: getEndDate(head).Sub(media.Run.dateOrigin), duration: sibling.getMedianDuration()})
 	}
-	if count += countSegments(overlap, segmentDuration); count > 1 {
-		return min(uint64(count), t.head.MSN)
+	if count := countUntilNext(locateSegment(media)) - missedCount; count > 1 {
+		return min(uint64(count), head.MSN)
 	}
 	return 0
 }

@@ -49,7 +49,8 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 	if now.Sub(w.pending.receivedAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
 		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && origin.inventory.Epoch != w.pending.epoch
 		mayHaveReturned := origin.isClaiming && now.Sub(w.pending.receivedAt) < maxClaimRetryDelay
-		return origin.isReachable && !origin.isOverdue && mayReceiveMore || (origin.isReachable || mayHaveReturned) && w.hasNewerRecord(origin.inventory)
+		isTimely, mayAnswer := origin.isReachable && !origin.isOverdue, origin.isReachable || mayHaveReturned
+		return isTimely && mayReceiveMore || mayAnswer && w.hasNewerRecord(origin.inventory)
 	}) {
 		w.standbyReason = "the grant lacks segments that another origin holds"
 		return

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -79,7 +80,7 @@ func (w *Writer) closeAbandonedSegments(candidates []segment.OpenSegment, now ti
 	for _, candidate := range candidates {
 		first := candidate[0]
 		head, chosen := w.heads[first.Rendition], w.openSegments[first.Rendition]
-		isBetter := len(chosen) == 0 || first.Epoch.Compare(chosen[0].Epoch) > 0 || first.Epoch == chosen[0].Epoch && len(candidate) > len(chosen)
+		isBetter := len(chosen) == 0 || cmp.Or(first.Epoch.Compare(chosen[0].Epoch), len(candidate)-len(chosen)) > 0
 		if isBetter && first.Continues(&head) && first.Epoch.Compare(w.epoch) < 0 {
 			w.openSegments[first.Rendition] = candidate
 		}
@@ -134,7 +135,8 @@ func (w *Writer) LacksParts(originName string) bool {
 	for _, other := range w.origins {
 		for name, queue := range other.queues {
 			sent, own := queue.sentPart, target.queues[name]
-			if other == target || sent == nil || own == nil || sent.Epoch != w.epoch || sent.MSN <= max(own.storedMSN, getNewestMSN(target.inventory.Renditions[name])) {
+			wasSentElsewhere := other != target && sent != nil && sent.Epoch == w.epoch
+			if !wasSentElsewhere || own == nil || sent.MSN <= max(own.storedMSN, getNewestMSN(target.inventory.Renditions[name])) {
 				continue
 			}
 			if msn, index, _ := segment.ParsePartName(own.heldPartName); msn < sent.MSN || msn == sent.MSN && index < sent.Index {

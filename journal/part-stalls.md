@@ -1,0 +1,61 @@
+# Stalls and cost of viewers of parts
+
+**Problem.** With 1,300 viewers of 200 ms parts on the household path, every run had stalls, so none counted. In the scale rehearsal, all
+such viewers of a hung edge stalled for up to 1.4 s. A is a shared Zen 5 virtual machine with 8 cores, and B an idle Zen 3 with 32.
+
+## The stalls were the simulated viewer's
+
+Two traced runs on A had 15 and 4 stalls, all at a session's second part. The viewer began to play with one part, and only then requested the next.
+In TCP's slow start on a long line, that took 200 to 252 ms. Real players start differently:
+
+| Rule | Before | Now | Source |
+|---|---|---|---|
+| Start | Three parts back | Exactly at `PART-HOLD-BACK`, 1.25 s for a ladder | The definition of a stall; hls.js 1.7.4 and Shaka Player 5.3.8 |
+| First download | That part | From the preceding keyframe, which adds no buffer but opens TCP's window | `getNextPart` in hls.js, `getIteratorForTime` in Shaka |
+| Playback begins | With any part | With 200 ms | Chromium, given one frame at a time, began at 205 to 271 ms in four cases |
+| Listed parts in flight | One | Two over HTTP/2; one with `--adaptive` | Shaka's `segmentPrefetchLimit`; hls.js has one |
+| After an encoder outage | Three parts | `PART-HOLD-BACK` | As for [segments](viewer-model.md#stalls-after-an-outage) |
+
+The first three rules alone gave no stall in two runs. **The change of the viewer removed these stalls, and no change of the edge.**
+The viewer is a composite that no single player matches, and it no longer simulates the segrelay player's buffer of three parts.
+It still starts with 250 ms, which one lost retransmission can use up.
+
+## What the edge added
+
+With the new viewer, 3 of 15 runs still had one stalled viewer each. We logged `TCP_INFO` and every write before each slow part.
+
+| Trace | Cause | Change |
+|---|---|---|
+| 2 to 8 packets unacknowledged for 200 to 350 ms | The line's buffer dropped the end of a part. Linux probes after three round trips, and in loss recovery waits for its retransmission timeout | The PING for a single overdue packet now follows any overdue tail |
+| A pacing rate of 2 Mbit/s for 400 ms; elsewhere a part that took 1.8 s | BBR's estimate had collapsed in loss recovery. We inferred that the 2 s between two restarts prevented the correction | 500 ms |
+| Four parts of 20 kB in 15 to 34 ms each, and the next in 287 ms | Presumably a starting viewer waited behind the playing ones | [The session models a buffer of parts](overload-stalls.md) |
+
+These were not measured apart. Afterwards, five of six runs on A had no stall. In the sixth, all viewers were about 700 ms late at once while the hypervisor took
+15% of the cores, and one stalled for 17 ms. The slowest part of a run takes 0.6 to 0.9 s, against 0.3 to 0.4 s with the old viewer. In the traces that is one line, on which
+most parts take 230 ms. We did not find why.
+
+## A hung edge
+
+The viewer waited 1.5 s for a hint and 1 s for its probe. It now has the segrelay player's timeouts: three part targets, and then 500 ms, each plus four round trips.
+After an answered probe it blocks again, because polling made the first parts after a pause late. `bench/scale` had no target for the stalls of displaced viewers of parts, and now has that of the others.
+
+| Viewers of parts on the hung edge | Stalled | Worst delay |
+|---|---|---|
+| Before, 120,000 viewers | 568 of 568, for up to 1.4 s | 2.6 s |
+| After, 4,000 viewers on one machine | 0 of 59 | 1.1 s |
+
+## Cost
+
+The profile is flat: incoming packets 31%, `sendto` 21%, the cipher 9% with AVX-512, the handler 8%, and allocation with garbage collection 5%.
+A packet capture showed 13 to 18 bursts per viewer-second, where 64 KiB allows 10.5. A part of 40 kB often left as 33 kB and 7 kB.
+
+| Variant, on A | Bursts per viewer-second | Process µs per viewer-second | Packets lost |
+|---|---|---|---|
+| Before | 13.3, 14.5 | 415–494 in five runs | 0.09% |
+| **Enlarge the bursts if that saves a last one of less than half the size** | 11.6 | 426–483 in four | 0.08–0.09% |
+| That, and size them by the whole measured rate instead of half | 12.0 | 436, 459 | 0.10%, and a stalled viewer |
+| That, and keep the highest rate of 8 s against noise | 12.5 | 379–461 in four | 0.08–0.09% |
+
+The bursts fell by an eighth or more, but **the gain in CPU time is within the noise.** On A, whose kernel is Linux 7.3, the cores' idle time gave costs from 296 to 779 µs for equal work, so only the process's time is usable.
+I expected Go's allocations to matter with ten requests a second. The avoidable ones are under 2%, and stayed.
+On Zen 3, the remaining lever is [an AES-GCM for VAES without AVX-512](cipher.md#processors-without-avx-512). conda-forge has no AWS-LC either, and we did not write our own.

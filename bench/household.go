@@ -24,6 +24,7 @@ type workloadFlags struct {
 	Adaptive        bool          `help:"Let the viewers choose their renditions."`
 	SeparateAudio   bool          `help:"Add an audio rendition, which doubles the requests."`
 	SegmentDuration time.Duration `default:"1s" help:"Duration of one segment."`
+	JoinsPerSegment int           `default:"1000" help:"Viewers who join in the duration of one segment."`
 	PartDuration    time.Duration `placeholder:"TIME" help:"Give the stream parts of about this duration, and let the viewers play them."`
 	WholeSegments   bool          `help:"Let segrelay's viewers play whole segments although the stream has parts."`
 	HTTP1           bool          `name:"http1" help:"Use HTTP/1.1 over TLS on the household path."`

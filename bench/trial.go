@@ -33,13 +33,9 @@ const (
 	tlsHTTP2  protocol = "http2"
 )
 
-const (
-	// joinsPerSegment keeps the bytes per second of the joins independent of the segment duration.
-	joinsPerSegment = 1000
-	// The measured interval starts warmUpDuration after 1.5 times the time that
-	// the joins need, since an edge that ramps its admissions holds some back.
-	warmUpDuration = 3 * time.Second
-)
+// The measured interval starts warmUpDuration after 1.5 times the time that
+// the joins need, since an edge that ramps its admissions holds some back.
+const warmUpDuration = 3 * time.Second
 
 // trial describes one run.
 type trial struct {
@@ -142,7 +138,7 @@ func (d *deployment) startStreams(ctx context.Context, t trial) (joinURLs []stri
 
 func (t trial) buildLoadArguments(d *deployment) []string {
 	arguments := []string{"load", "--json", "--insecure", "--duration", "24h",
-		"--viewers", strconv.Itoa(t.viewerCount), "--join-rate", fmt.Sprint(joinsPerSegment / t.SegmentDuration.Seconds()), fmt.Sprint("--http2=", t.usesHTTP2()),
+		"--viewers", strconv.Itoa(t.viewerCount), "--join-rate", fmt.Sprint(float64(t.JoinsPerSegment) / t.SegmentDuration.Seconds()), fmt.Sprint("--http2=", t.usesHTTP2()),
 		fmt.Sprint("--tls12=", t.TLS12), fmt.Sprint("--no-keep-alive=", t.NoKeepAlive), fmt.Sprint("--adaptive=", t.Adaptive)}
 	if t.protocol == household {
 		arguments = append(arguments, "--source-addresses", network.ViewerAddresses.String(), "--first-viewer", strconv.Itoa(t.firstLine))
@@ -174,7 +170,7 @@ func (w *workspace) measureLoad(ctx context.Context, t trial, layout coreLayout,
 	if err := generator.Start(); err != nil {
 		return result{}, err
 	}
-	joinDuration := time.Duration(t.viewerCount) * t.SegmentDuration / joinsPerSegment
+	joinDuration := time.Duration(t.viewerCount) * t.SegmentDuration / time.Duration(t.JoinsPerSegment)
 	start := time.Now().Add(joinDuration*3/2 + warmUpDuration + max(t.SegmentDuration, time.Second)).Truncate(time.Second)
 	measured := result{Viewers: t.viewerCount, EdgeCores: len(layout.edge), GeneratorCores: len(layout.generator)}
 	used, err := sampleInterval(ctx, start, t, layout.edge, d, generator.Process.Pid, &measured)

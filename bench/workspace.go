@@ -43,8 +43,8 @@ type trialFlags struct {
 
 // Validate is called by the command line parser.
 func (f trialFlags) Validate() error {
-	if f.Viewers < 1 || f.Seconds < 1 || f.Workload.SegmentDuration <= 0 || f.Workload.LinkRate < 0 {
-		return errors.New("--viewers, --seconds, --segment-duration and --link-rate: expected positive values")
+	if min(f.Viewers, f.Seconds, f.Workload.JoinsPerSegment) < 1 || f.Workload.SegmentDuration <= 0 || f.Workload.LinkRate < 0 {
+		return errors.New("--viewers, --seconds, --joins-per-segment, --segment-duration and --link-rate: expected positive values")
 	}
 	return nil
 }

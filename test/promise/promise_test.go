@@ -101,6 +101,9 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if count := report.CountViolations(true); count > 0 {
 		t.Errorf("seed %d: %d violations, of which %d break a promise", options.Seed, count, report.CountViolations(false))
 	}
+	if coverage := report.MeasureCoverage(); load.UsesParts && coverage.PartSessionCount == 0 || coverage.HasOverload && coverage.RefusedJoinCount == 0 {
+		t.Errorf("parts or full edges were not exercised: %v", coverage)
+	}
 }
 
 // runCheck loads a new cluster, calls injectFaults and validates the history. It

@@ -23,6 +23,9 @@ const TickDuration = 1001 * time.Millisecond
 // WindowLength is the number of newest segments that must stay fetchable.
 const WindowLength = 30
 
+// RetainedLength is the number of newest segments that a node keeps, listed or not.
+const RetainedLength = 61
+
 // History is the record of one run. Every time.Duration that denotes an
 // instant is an offset from StartedAt on the recording process's monotonic
 // clock, so no check depends on the clocks of the cluster.
@@ -176,6 +179,8 @@ const (
 	RoleCache Role = "cache"
 	// RoleSlowReader reads segments more slowly than they are produced.
 	RoleSlowReader Role = "slow-reader"
+	// RoleLateReader fetches a segment that has left the playlist of the node that listed it.
+	RoleLateReader Role = "late-reader"
 	// RoleAudit fetches a saved segment from a node whose playlist has reached it.
 	RoleAudit Role = "audit"
 	// RoleUnreadyAudit fetches a saved segment from a node that has just answered its playlist with 503.

@@ -24,6 +24,24 @@ func validateFilesFound(x *index, result *Result) {
 	}
 }
 
+// validateRetention checks that a process keeps a segment that it listed until RetainedLength newer ones exist.
+func validateRetention(x *index, result *Result) {
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if exchange.Role != history.RoleLateReader || exchange.Resource != history.ResourceSegment || exchange.Status == 0 {
+			continue
+		}
+		found, evictor := x.published[exchange.Track][exchange.MSN], x.published[exchange.Track][exchange.MSN+history.RetainedLength]
+		mayBeEvicted := evictor != nil && evictor.getStart() < exchange.End
+		mayHaveRestarted := x.hasFault(found.listedAt[exchange.Node], exchange.End, func(fault history.Fault) bool {
+			return fault.Kind == history.FaultUnknown || fault.IsRestart() && fault.Target == exchange.Node
+		})
+		if !mayBeEvicted && !mayHaveRestarted && !found.hasConflict && !x.mayHaveLostSplit(exchange.Track, found) {
+			result.require("stays-retained", exchange.Status == http.StatusOK, exchange.End, "%v: the node listed it at %.3fs", exchange, found.listedAt[exchange.Node].Seconds())
+		}
+	}
+}
+
 // mayBeLost reports whether found, which exchange requested, may not exist for the
 // node: a split separated the node from it, or an outage came before it was saved.
 func (x *index) mayBeLost(exchange *history.Exchange, found *publication) bool {

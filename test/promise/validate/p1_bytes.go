@@ -16,7 +16,7 @@ func validateBytes(x *index, result *Result) {
 		if exchange.Resource.IsPart() {
 			upload = x.partsByContent[exchange.Content]
 		}
-		isFrozen := x.isEmpty[exchange.Content] && x.hasIngestFault(exchange.Stream, exchange.Start-retainedLength*history.SegmentDuration, exchange.End)
+		isFrozen := x.isEmpty[exchange.Content] && x.hasIngestFault(exchange.Stream, exchange.Start-history.RetainedLength*history.SegmentDuration, exchange.End)
 		result.require("uploaded-bytes", isFrozen || upload != nil && upload.Track == exchange.Track && upload.Initialization == isInitialization,
 			exchange.End, "%v: the %d bytes are %v", exchange, exchange.Size, uploadName{upload})
 		result.require("framed", !exchange.CloseDelimited, exchange.End, "%v: only the end of the connection delimits the body", exchange)

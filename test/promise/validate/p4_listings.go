@@ -13,6 +13,7 @@ import (
 func validateListings(x *index, result *Result) {
 	validateStreamsFound(x, result)
 	validateSubtitlesListed(x, result)
+	validateRetention(x, result)
 	for _, client := range sortKeys(x.exchangesByClient) {
 		var listing *history.Exchange
 		for _, exchange := range x.exchangesByClient[client] {

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// retainedLength is the number of segments per rendition that a starting node may fetch.
-	retainedLength = 61
 	// Framing, records and heartbeats may add this much to the bytes of the segments.
 	wireOverheadPercent        = 5
 	wireOverheadBytesPerSecond = 40_000
@@ -102,7 +100,7 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 	availableCount := 0
 	for _, publications := range x.published {
 		for msn, found := range publications {
-			evictor := publications[msn+retainedLength]
+			evictor := publications[msn+history.RetainedLength]
 			if found.getStart() < sample.End && (evictor == nil || evictor.listing.End > startedAt) {
 				availableCount++
 				if found.isForked {

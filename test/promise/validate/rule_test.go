@@ -1,7 +1,9 @@
 package validate
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +94,25 @@ func TestWithdrawnHint(t *testing.T) {
 		{"only the late origin failed", true, func(h testHistory) { h.addFault(history.FaultPartition, "origin-2", 10*second, 30*second) }},
 		{"the encoder failed at that part", false, func(h testHistory) { h.addFault(history.FaultEncoder, "publisher-1", 12*second, 13*second) }},
 		{"the encoder failed at the late listing", true, func(h testHistory) { h.addFault(history.FaultEncoder, "publisher-1", 29*second, 30*second) }},
+	})
+}
+
+func TestRetentionAfterThePlaylist(t *testing.T) {
+	const second = time.Second
+	addEvictor := func(at time.Duration) func(testHistory) {
+		return func(h testHistory) {
+			h.addListing("origin-2", testTrack, "last.ts", at)
+			h.Playlists[1] = strings.Replace(h.Playlists[1], fmt.Sprint(testMSN), fmt.Sprint(testMSN+history.RetainedLength), 1)
+		}
+	}
+	runRuleCases(t, "stays-retained", func(h testHistory) {
+		h.addExchange("origin-1", history.ResourceSegment, http.StatusNotFound, 70*second).Role = history.RoleLateReader
+	}, []ruleCase{
+		{"served", false, func(h testHistory) { h.getLastExchange().Status = http.StatusOK }},
+		{"evicted early", true, addEvictor(72 * second)},
+		{"evicted in time", false, addEvictor(70 * second)},
+		{"the node restarted", false, func(h testHistory) { h.addFault(history.FaultKill, "origin-1", 20*second, 21*second) }},
+		{"the node was paused", true, func(h testHistory) { h.addFault(history.FaultPause, "origin-1", 20*second, 21*second) }},
 	})
 }
 

@@ -92,6 +92,7 @@ func (r *Report) Print(output io.Writer) {
 	x := r.index
 	fmt.Fprintf(output, "seed %d, started %s: %.0f s, %d nodes, %d uploads, %d viewer sessions, %d requests, %d faults\n",
 		x.Seed, x.StartedAt.Format("15:04:05.000 MST"), x.IngestEnd.Seconds(), len(x.Nodes), len(x.Uploads), len(x.Sessions), len(x.Exchanges), len(x.Faults))
+	fmt.Fprintf(output, "  coverage: %v\n", r.MeasureCoverage())
 	for _, fault := range slices.SortedStableFunc(slices.Values(x.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
 		fmt.Fprintf(output, "  %s; worst delay %.2fs\n", fault, x.findWorstDelay(fault.Interval).Seconds())
 	}

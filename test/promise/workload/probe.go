@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
+	"github.com/segrelay/segrelay/test/promise/hls"
 )
 
 // recoveryTimeout is how long a ready node may take to serve a playlist again.
@@ -72,6 +75,34 @@ func (w *Workload) readSlowly(ctx context.Context, edge history.Node, track hist
 		if playlistURL := w.catalog.getProbeURL(probeKey{edge.Name, track}); playlistURL != nil {
 			if media := c.loadPlaylist(ctx, playlistURL, track, "").media; media != nil {
 				c.fetchEntry(ctx, playlistURL, track, media.Entries[len(media.Entries)-1], history.ResourceSegment, "")
+			}
+		}
+	}
+}
+
+// readLate fetches one of the oldest segments of track that node must retain, every two seconds.
+func (w *Workload) readLate(ctx context.Context, node history.Node, track history.Track) {
+	// Two more segments may arrive between the two requests.
+	const segmentAge = history.RetainedLength - 3
+	c, listed := w.newClient(history.RoleLateReader), map[uint64]hls.Entry{}
+	defer c.close()
+	// A new connection may reach a new process, which would fetch a segment that its predecessor listed from upstream.
+	var hasReconnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(string, string) { hasReconnected.Store(true) }})
+	for sleep(ctx, 2*history.SegmentDuration) {
+		playlistURL := w.catalog.getProbeURL(probeKey{node.Name, track})
+		if playlistURL == nil {
+			continue
+		}
+		if media := c.loadPlaylist(ctx, playlistURL, track, "").media; media != nil {
+			if hasReconnected.Swap(false) {
+				clear(listed)
+			}
+			for _, entry := range media.Entries {
+				listed[entry.MSN] = entry
+			}
+			if entry, wasListed := listed[media.LastMSN()-segmentAge]; wasListed && !entry.Gap {
+				c.fetchEntry(ctx, playlistURL, track, entry, history.ResourceSegment, "")
 			}
 		}
 	}

@@ -150,6 +150,7 @@ func (w *Workload) startEncoders(publisher Publisher, publisherIndex int) {
 
 func (w *Workload) startProbes(node history.Node) {
 	ctx := w.clientContext
+	w.clients.Go(func() { w.readLate(ctx, node, history.Track{Stream: w.options.Stream, Rendition: "1080p"}) })
 	if node.Tier == history.TierEdge {
 		w.clients.Go(func() { w.readSlowly(ctx, node, history.Track{Stream: w.options.Stream, Rendition: "1080p"}) })
 		if w.options.CDN != nil {

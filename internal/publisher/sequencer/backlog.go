@@ -73,7 +73,7 @@ func (s *Sequencer) reportExpiredMedia() {
 // prepareTakeover drops the media that the previous writer, whose last record is previous, has already shown. It
 // cuts all tracks at one media time. What arrived during that writer's silence stays, and refills the viewers'
 // buffers. Clock skew between the publishers only decides between one and three segments.
-func (s *Sequencer) prepareTakeover(previous *segment.Record, isForced bool, now time.Time) {
+func (s *Sequencer) prepareTakeover(previous *segment.Record, isReleased bool, now time.Time) {
 	run, interval := s.newestRun, s.getSegmentInterval()
 	s.expiredCount = 0
 	if run == nil {
@@ -89,8 +89,8 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, isForced bool, now
 		return
 	}
 	first.Run.takeoverTime = new(first.Start)
-	// What is repeated adds to the latency of a player of parts for good. An operator's takeover must not freeze it instead.
-	skipsFirst := first.isPart() && first.appendedAt.Before(cutoff) && !isForced
+	// The previous writer has shown the start of first, and a repetition adds to the latency of a player of parts for good.
+	skipsFirst := first.isPart() && first.appendedAt.Before(cutoff) && isReleased
 	if skipsFirst {
 		first.Run.takeoverTime = new(first.getEnd())
 	}
@@ -130,8 +130,13 @@ func (m *queuedMedia) precedesTakeover(first *queuedMedia) bool {
 
 // dropSkippedPart removes the first queued media of owner if prepareTakeover has skipped its segment, and reports whether it did.
 func (s *Sequencer) dropSkippedPart(owner *track) bool {
-	if owner.skipsLeadingParts = owner.skipsLeadingParts && owner.queue[0].Part > 0; owner.skipsLeadingParts {
-		owner.dequeue()
+	if !owner.skipsLeadingParts {
+		return false
 	}
-	return owner.skipsLeadingParts
+	isSkipped := owner.queue[0].Part > 0
+	if !isSkipped || !owner.dequeue().HasMoreParts {
+		owner.skipsLeadingParts = false
+		s.ReportProblem("one segment of rendition %s was not published: this publisher took over within it, and resumed at the next keyframe", owner.name)
+	}
+	return isSkipped
 }

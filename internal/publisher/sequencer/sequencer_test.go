@@ -138,15 +138,15 @@ func TestUploadThatIsListedOnlyAfterTheDemotionIsReported(t *testing.T) {
 	}
 }
 
-func TestTakeoverWithinASegmentRepeatsPartsOnlyIfForced(t *testing.T) {
-	for isForced, expected := range map[bool][2]string{false: {"", "| 10.0=4"}, true: {"| 10.0=2", "10.1=3 11.0=4"}} {
+func TestTakeoverWithinASegmentSkipsAndReportsItOnlyAfterARelease(t *testing.T) {
+	for isReleased, expected := range map[bool][3]string{true: {"", "| 10.0=4", "rendition a was not published"}, false: {"| 10.0=2", "10.1=3 11.0=4", ""}} {
 		f := newFixture(t)
 		f.appendParts(0, 1, 2)
-		f.offer.IsForced, f.offer.Heads = isForced, map[string]segment.Record{"a": {
+		f.offer.IsReleased, f.offer.Heads = isReleased, map[string]segment.Record{"a": {
 			Kind: segment.KindMedia, MSN: 9, Epoch: segment.Epoch{Counter: 1, Publisher: "other"}, IngestedAt: f.now, Duration: time.Second, TargetDuration: 1,
 		}}
 		f.expectSealed(expected[0], "")
 		f.appendParts(3, 4)
-		f.expectSealed(expected[1], "")
+		f.expectSealed(expected[1], expected[2])
 	}
 }

@@ -107,7 +107,6 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 			w.heads[name], isConfirmed = newest.Record, true
 		}
 	}
-	w.isForced = now.Before(w.forcedUntil)
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = granted.epoch, true, time.Time{}, ""
 	w.sealed, w.clockMSN = replication.Position{}, 0
 	if w.progress.Earlier == nil || !isConfirmed {

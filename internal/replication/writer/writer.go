@@ -43,8 +43,8 @@ type Grant struct {
 	MinimumDiscontinuitySequence uint64
 	// MinimumMSN applies to the renditions that MinimumMSNs lacks. It is at least as high as any of those.
 	MinimumMSN uint64
-	// IsForced is true after an operator's takeover.
-	IsForced bool
+	// IsReleased is true if the previous writer disconnected, so that its media reaches the present.
+	IsReleased bool
 }
 
 // GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
@@ -84,7 +84,6 @@ type Writer struct {
 	// publisher flushes its spool even if its encoder never returns.
 	epoch     segment.Epoch
 	isGranted bool
-	isForced  bool
 	heads     map[string]segment.Record
 	// spooledSources is Grant.SpooledSources.
 	spooledSources map[string][]segment.Source
@@ -99,6 +98,8 @@ type Writer struct {
 	forcedUntil   time.Time
 	standbyReason string
 	pending       pendingGrant
+	// isReleased is the Grant.IsReleased of proposal.
+	isReleased bool
 	supply
 	linkState
 }
@@ -173,7 +174,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
-		IsForced:                     w.isForced,
+		IsReleased:                   w.isReleased,
 	}, true
 }
 

@@ -31,10 +31,19 @@ func TestSplitNetworkHealsAboveBothSides(t *testing.T) {
 		cluster.Restart(t, process)
 	}
 	b.publisher = loser
-	encoder := b.startEncoder(loser, 10)
+	const initialSegments = 10
+	encoder := b.startEncoder(loser, initialSegments)
 	b.waitForPublished(1)
+	testutil.WaitUntil(t, waitTimeout, func() error {
+		for name, playlist := range b.fetchPlaylists() {
+			if len(playlist.FileNames) < initialSegments {
+				return fmt.Errorf("%s lists %d segments, expected %d", name, len(playlist.FileNames), initialSegments)
+			}
+		}
+		return nil
+	})
 	encoder.Restart()
-	b.waitForPublished(2)
+	b.waitForDiscontinuities(nil, 1)
 	b.publisher = winner
 	b.startEncoder(winner, 1) // Its claim is later, so its epoch is higher.
 	winnerMSN := b.waitForPublished(1)

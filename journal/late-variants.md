@@ -34,3 +34,6 @@ A first rule for stale uploads used the time at which the old process's next pla
 Promise seed 9016 listed a subtitle after the discontinuity of a healed split, although it preceded audio before that discontinuity. The sequencer had
 forgotten the earlier period when the batch arrived. Late subtitles now stay in that period. If the other side has used their MSN, they are reported as lost, as at a takeover.
 This was derived from the violation and reproduced in `TestLateSubtitlesStayBeforeTheDiscontinuityOfAHealedSplit`; the run's logs were not read.
+
+Seed 9170 violated the same rule after a publisher restarted with an old disk. Its snapshot preceded the encoder's start, so the late batch of subtitles could
+not continue their head. The head's own time now shows as well that the encoder was running.

@@ -143,3 +143,12 @@ failed while the successor was behind too, the successor now gets 10 s. Two slow
 Promise seed 7001 took 4.47 s. The remaining origin may replace a writer that still delivers only if that writer has given up the other origin, which took
 the 2.5 s timeout of a request. A shorter timeout would suspend the uploads on a slow link. Instead, an origin that is silent for 1 s while the other answers gets only
 what the other has stored. The first attempt gained just 0.25 s, because the standby waited for the same timeout, and because silence was checked only on an answer.
+
+## A restarted origin's veto
+
+In promise seed 9112, an encoder needed 1.7 s for each segment for 9 s, and was never replaced. One origin had restarted meanwhile. It counted the deficit from
+zero, which makes it refuse its consent although its peer's lease has expired. A restarted origin now consents until it has seen two segments of that writer on time.
+Its own lease still decides the claims that it receives, so two restarted origins replace nobody.
+
+Copying the peer's deficit during recovery was rejected because it changes the protocol. A paused or isolated origin keeps its veto, since its peer may have been
+isolated too. It can therefore still delay the replacement of a slow encoder until it has measured the deficit again.

@@ -71,6 +71,9 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	media := a.buildMedia(owner, current, next, start)
 	if !media.IsAbsent {
 		media.SourceNumber, media.IsFromPreviousEncoder = new(next.number), a.isPreviousEncoder(owner, current)
+		if current.restart == nil && owner.hasMissedStart {
+			media.EncoderStartedAt = owner.encoderStartedAt
+		}
 	}
 	if !media.IsAbsent && len(current.appended.bodies) == 0 {
 		media.DateRanges = current.takeDateRanges(next)

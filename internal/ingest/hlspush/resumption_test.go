@@ -75,11 +75,22 @@ func TestRestartedEncoderMayRepeatItsBytes(t *testing.T) {
 }
 
 func TestBatchedSubtitlesShareTheDiscontinuityOfARestart(t *testing.T) {
+	expectBatchedSubtitlesAfterRestart(newFixture(t), (*fixture).restartPublisher)
+}
+
+func TestBatchedSubtitlesShareTheDiscontinuityOfARestartWithAnOldDisk(t *testing.T) {
+	f := newFixture(t)
+	f.put("master.m3u8", (&encoder{renditions: []string{"a", "subtitles"}}).formatMultivariant())
+	outdated := f.adapter.TakeSnapshot()
+	expectBatchedSubtitlesAfterRestart(f, func(f *fixture) { f.restoreSnapshot(outdated) })
+}
+
+func expectBatchedSubtitlesAfterRestart(f *fixture, restartPublisher func(*fixture)) {
 	const batchSize, restartNumber = 4, 7
-	e := newFixture(t).startEncoder("", 0, "a", "subtitles")
+	e := f.startEncoder("", 0, "a", "subtitles")
 	for range 3 * batchSize {
 		if e.next == restartNumber {
-			e.restartPublisher()
+			restartPublisher(f)
 		}
 		e.runRound(func(rendition string, number int) {
 			if rendition == "a" {

@@ -65,6 +65,8 @@ type Media struct {
 	PrecedingDurations []time.Duration
 	// IsFromPreviousEncoder is true if the encoder process is known to have supplied the previous process of the publisher.
 	IsFromPreviousEncoder bool
+	// EncoderStartedAt is the latest start that the playlist allows for an encoder whose start the adapter missed, or zero.
+	EncoderStartedAt time.Time
 	// Outage may be set in the first media of a resumed run.
 	Outage Outage
 	// Discontinuity is the encoder's own EXT-X-DISCONTINUITY.

@@ -66,8 +66,10 @@ func (s *Sequencer) followsHead(owner *track, media *Media) bool {
 	if owner.period != nil || !isWholeSegment || !s.isOwnRecord(head) {
 		return false
 	}
+	// An outdated data directory does not know the encoder, but head does.
+	isSameEncoder := media.IsFromPreviousEncoder || !media.EncoderStartedAt.IsZero() && media.EncoderStartedAt.Before(head.IngestedAt)
 	isNext := head.Source != segment.Source{} && media.SourceNumber != nil && *media.SourceNumber == head.Source.Number+1
-	continuesRun := isNext && media.IsFromPreviousEncoder && !media.Discontinuity
+	continuesRun := isNext && isSameEncoder && !media.Discontinuity
 	return continuesRun && !media.isPart() && s.getLowestMSN(owner) == head.MSN+1
 }
 

@@ -45,6 +45,11 @@ func (r *Replica) BeginClaim(streamName string, claim replication.Claim, now tim
 
 // CheckClaim returns a refusal unless claim may replace the stream's present writer. It adopts nothing.
 func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
+	return r.checkClaim(streamName, claim, false, now)
+}
+
+// checkClaim implements CheckClaim. isChecked is true if either origin's CheckClaim has just permitted claim.
+func (r *Replica) checkClaim(streamName string, claim replication.Claim, isChecked bool, now time.Time) replication.ClaimResponse {
 	r.detectPause(now)
 	r.detectIsolation(now)
 	stream := r.ensureStream(streamName, now)
@@ -62,6 +67,8 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 	case !r.IsRecovered():
 		// A recovering origin accepts no upload, so it has no evidence of a live writer. It still adopts
 		// the epoch, or it could accept the previous writer's uploads a moment later.
+	case isChecked && stream.isDeficitUnknown:
+		// The peer has measured the deficit from before this origin's restart.
 	case needsExpiry(claim, present) && remaining > 0:
 		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remaining
 		response.SilentAfter, stream.unconsentedAt = stream.lease.GetSilenceDeadline().Sub(now), time.Time{}
@@ -77,10 +84,10 @@ func needsExpiry(claim replication.Claim, present segment.Epoch) bool {
 	return !claim.IsForced && !isRestart && !isAdopted && present != segment.Epoch{}
 }
 
-// AcceptClaim adopts the claimed epoch if CheckClaim permits it. The inventory in its answer is taken
+// AcceptClaim adopts an epoch that either origin's CheckClaim has permitted, unless this origin objects. The inventory in its answer is taken
 // after the previous writer has been fenced.
 func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
-	response := r.CheckClaim(streamName, claim, now)
+	response := r.checkClaim(streamName, claim, true, now)
 	if response.Refusal != "" {
 		return response
 	}

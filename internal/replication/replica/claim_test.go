@@ -94,3 +94,19 @@ func TestIsolationDoesNotCountAsTheWritersSilence(t *testing.T) {
 		t.Errorf("adopted %v after the isolation, expected %v, which is two segments", actual, expected)
 	}
 }
+
+func TestRestartedOriginVetoesItsPeerOnlyForAWriterThatKeepsUp(t *testing.T) {
+	for interval, expectsConsent := range map[time.Duration]bool{6 * time.Second: false, 10 * time.Second: true} {
+		r, claim := newTestReplica(0, startLateWriter(false).state), replication.Claim{Epoch: epochB}
+		for msn := uint64(103); msn <= 105; msn++ {
+			r.advanceTime(interval)
+			r.uploadSegment(replicationtest.SealSegment(epochA, msn))
+		}
+		if r.CheckClaim("final", claim, r.now).Refusal == "" {
+			t.Errorf("6 s segments every %s: expected the origin's own lease to last", interval)
+		}
+		if refusal := r.AcceptClaim("final", claim, r.now).Refusal; (refusal == "") != expectsConsent {
+			t.Errorf("6 s segments every %s: expected consent to be %t, got the refusal %q", interval, expectsConsent, refusal)
+		}
+	}
+}

@@ -20,6 +20,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 		renewal.Duration = added.Duration
 	}
 	s.lease.Renew(renewal, listAudioVideoRenditions(added.Multivariant), now)
+	s.isDeficitUnknown = s.isDeficitUnknown && !s.lease.IsSteady(now)
 }
 
 // transferLease starts the lease of the epoch that has replaced previous.
@@ -29,6 +30,7 @@ func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
 		s.lateEpoch = previous
 	}
 	s.lease.Transfer(now)
+	s.isDeficitUnknown = false
 }
 
 // listAudioVideoRenditions leaves out subtitles, I-frames and images, which encoders may send late or in batches.

@@ -22,7 +22,7 @@ It still starts with 250 ms, which one lost retransmission can use up.
 
 ## What the edge added
 
-With the new viewer, 3 of 15 runs still had one stalled viewer each. We logged `TCP_INFO` and every write before each slow part.
+With the new viewer, 3 of 17 runs still had one stalled viewer each. We logged `TCP_INFO` and every write before each slow part.
 
 | Trace | Cause | Change |
 |---|---|---|
@@ -31,7 +31,7 @@ With the new viewer, 3 of 15 runs still had one stalled viewer each. We logged `
 | Four parts of 20 kB in 15 to 34 ms each, and the next in 287 ms | Presumably a starting viewer waited behind the playing ones | [The session models a buffer of parts](overload-stalls.md) |
 
 These were not measured apart. Afterwards, five of six runs on A had no stall. In the sixth, all viewers were about 700 ms late at once while the hypervisor took
-15% of the cores, and one stalled for 17 ms. The slowest part of a run takes 0.6 to 0.9 s, against 0.3 to 0.4 s with the old viewer. In the traces that is one line, on which
+15% of the cores, and one stalled for 17 ms. The slowest part of a run takes 0.4 to 1.2 s, against 0.3 to 0.4 s in two runs with the old viewer. In the traces it is mostly one line, on which
 most parts take 230 ms. We did not find why.
 
 ## A hung edge
@@ -59,3 +59,24 @@ A packet capture showed 13 to 18 bursts per viewer-second, where 64 KiB allows 1
 The bursts fell by an eighth or more, but **the gain in CPU time is within the noise.** On A, whose kernel is Linux 7.3, the cores' idle time gave costs from 296 to 779 µs for equal work, so only the process's time is usable.
 I expected Go's allocations to matter with ten requests a second. The avoidable ones are under 2%, and stayed.
 On Zen 3, the remaining lever is [an AES-GCM for VAES without AVX-512](cipher.md#processors-without-avx-512). conda-forge has no AWS-LC either, and we did not write our own.
+
+## Results
+
+`bench compare --scenarios household --peers nginx-new-short`, three alternating runs each. Costs are those of the cores on B, and of the process on A. nginx broke a promise in every run.
+
+| Machine | Workload | Cost | p99, ms | Stalls | nginx's cost | Ratio of medians |
+|---|---|---|---|---|---|---|
+| B | Parts, 100 joins a second | 869, 796, 741 | 168, 161, 158 | 0 | 1,505, 1,436, 1,427 | 1.80 |
+| B, beside another benchmark | Parts, admission off | 786, 780, 782 | 164, 164, 164 | 0 | 1,520, 1,415, 1,463 | 1.87 |
+| A | Parts | 440, 401, 437 | 128, 123, 127 | 0 | 965, 880, 981 | 2.21 |
+| B | Segments | 553, 542, 582 | 459, 455, 451 | 0 | 1,051, 888, 1,013 | 1.83 |
+| B | Segments, 71b615c, before parts | 674, 682, 724 | 545, 569, 590 | 3, 0, 0 | | |
+| B, beside another benchmark | Segments | 544, 583, 591 | 449, 440, 453 | 0 | 987, 958, 1,022 | 1.69 |
+| The same, partly | Segments of a stream with parts | 525, 498, 486 | 428, 444, 412 | 0 | | |
+| A; the emulator was late twice | Segments | 296, 320, 301 | 420, 422, 422 | | 529, 542, 506 | 1.76 |
+
+**The target of 2 is missed.** A's ratio for parts does not count, since a process's time omits some interrupts.
+
+**A cold edge gives whole segments too early.** At 1,000 joins a second with measured admission, a third of the joins on B got whole segments, although all 1,300 viewers of parts need half of its CPU time.
+One of those three runs had two stalls, which we did not trace. On A it happened in four of eight runs, and at 100 joins a second to 12% in B's first run above.
+The first estimate of the CPU's capacity comes from connections in slow start, and rose more than fivefold within 4 s in a trace. That is not corrected.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
@@ -27,6 +28,11 @@ func (c *connection) sendOrDelayCompletion(e *exchange.Exchange, maxBodyBytes in
 	}
 	c.trackDelivery(e, true) // The delay is no property of the path, so the measurement ends here.
 	task := new(scheduler.Task)
-	e.LinkTask, e.DeliveryObserver = task, nil
+	e.LinkTask, e.DeliveryObserver = task, lastByteObserver{}
 	time.AfterFunc(time.Until(e.CompleteAt), func() { c.postRelease(e, task) })
 }
+
+// lastByteObserver discards the measurement of a withheld byte. Without an observer, samplePath would not probe for its loss.
+type lastByteObserver struct{}
+
+func (lastByteObserver) ObserveDelivery(transport.Delivery) {}

@@ -77,6 +77,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
 | [routing-loads](routing-loads.md) | Versioned load records travel through the tree | Every edge knows of a silent zone after 1.0 s (simulated) |
 | [routing-joins](routing-joins.md) | Draw by room, and hold a slot before the last redirect | 1.17 million joins fill every slot, and none leaves a zone with room (simulated) |
+| [routing-lag](routing-lag.md) | An edge forwards its sessions from a lag of 1.5 segments | A throttled edge stalls no viewer of whole segments |
 | [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout |
 | [cdn](cdn.md) | URLs without a session, with reserved bandwidth | 1,000 viewers through a cache, without a stall |
 | [audience](audience.md) | Rising counters; admit first and end the oldest session later | Under 0.5% of an edge's CPU time |
@@ -113,7 +114,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [promise-check](promise-check.md) | Record a history from outside, then validate each promise | Every run and finding, the open ones included |
 | [promise-sources](promise-sources.md) | Check every ingest protocol by decoding frames; run a cache as the CDN | Eight findings, one of them only on real machines |
 | [simulation](simulation.md) | Drive the policies from a seeded event queue | 60,000 schedules pass; it found a deposed healthy writer |
-| [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults; a throttled edge stalled a viewer for 2.4 s, against a target of 1 s |
+| [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults |
 | [test-reliability](test-reliability.md) | An expired connection gets one more turn; simulated viewers are tested on a virtual clock | 0 of 40 runs fail on busy cores instead of 3 of 10 |
 | [load-generator](load-generator.md) | An own client that compares with one shared copy | About 126 µs per viewer-second instead of 570 |
 | [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |

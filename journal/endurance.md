@@ -46,5 +46,5 @@ Twice the player of parts was still 3.1 s behind 23 s after a parent's fault had
 The same seed, with failover deadlines per part and the check per cycle. Every series was flat and P1 to P5 held. The players' latencies were 0.70 and 0.66 s
 with parts, and 3.52 and 3.56 s without.
 
-**The test failed on one of 60 faults, which is open.** With an edge's links to its parents at 20 kB/s for 5.2 s, its 8 viewers of whole segments stalled
+**The test failed on one of 60 faults,** which [is fixed](routing-lag.md). With an edge's links to its parents at 20 kB/s for 5.2 s, its 8 viewers of whole segments stalled
 once each: 219 ms at the median, and 2.4 s at worst. The player of parts was 3.2 s behind in one sample, after a regional's crash.

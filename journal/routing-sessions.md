@@ -80,7 +80,7 @@ regional becomes isolated but its edges stay healthy, so they never wait.
 | The same, with a timeout from the last report | Not built. A longer partition outlasts it. |
 | After 2 s without a report from another zone, the room that the zone gains counts as a deficit of the others. That ends 2.5 s after reports resume, or 10 s after it first blocks a join | **Chosen.** Returns are not delayed, and joins continue while the network had room. No waiting client was admitted in three runs of two cuts, and every viewer was back within 6 s. |
 
-A partition that leaves two zones in contact with each other is not detected. Joins or `/healthz` checks from inside a partition start the 10 s early.
+A partition that leaves two zones in contact with each other is not detected. Joins or `/healthz` checks from inside a partition started the 10 s early, so [that timeout is gone](routing-lag.md#a-cut-off-zone).
 
 A check of another edge that began during the cut was still "down" when the link returned, and steered viewers of healthy zones. A check that no player asks for now ends after 1.2 s.
 

@@ -20,10 +20,10 @@ const joinPath = "/live/final/master.m3u8"
 
 // fakeSource knows the streams "final" and "other", unless hasEmptyCatalog.
 type fakeSource struct {
-	state                         cache.State
-	mayArrive, hasEmptyCatalog    bool
-	isolatedStream, laggingStream string
-	announcedMSN                  uint64
+	state                                       cache.State
+	mayArrive, hasEmptyCatalog, hasTimelyStream bool
+	isolatedStream, laggingStream               string
+	announcedMSN                                uint64
 }
 
 func (s *fakeSource) Follow(stream string) bool {
@@ -46,7 +46,7 @@ func (s *fakeSource) StreamState(stream string) cache.State {
 func (s *fakeSource) IsAnnounced(_, _ string, msn uint64) bool { return msn <= s.announcedMSN }
 
 func (s *fakeSource) GetLiveStatus() cache.LiveStatus {
-	return cache.LiveStatus{HasLaggingStream: s.laggingStream != ""}
+	return cache.LiveStatus{HasTimelyStream: s.hasTimelyStream, HasLaggingStream: s.laggingStream != ""}
 }
 
 // fixture is a handler on virtual time.

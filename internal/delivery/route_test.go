@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/routing"
@@ -123,4 +124,17 @@ func TestLaggingEdgeEndsTheWaitForMediaThatItLacks(t *testing.T) {
 	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(speculativeTimeout, 503)
 	f.reportOtherEdges(routing.Load{})
 	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(missTimeout, 503)
+}
+
+func TestEdgeThatWasCutOffSteersNoPlayerToItself(t *testing.T) {
+	for hadLiveMedia, expected := range map[bool]string{false: `"PATHWAY-PRIORITY":["backup"`, true: `"PATHWAY-PRIORITY":["home"`} {
+		path, backup := newFixture(t).join("")+steeringName, newColdFixture(t, "edge-2")
+		backup.configure(func(s *Settings) { s.Self.Zone = "a" })
+		backup.handler.prober.probes["http://edge-1.invalid"] = &probe{isDown: true}
+		backup.source.hasTimelyStream = hadLiveMedia
+		backup.reportOtherEdges(loadWithRoom)
+		backup.now, backup.source.hasTimelyStream = backup.now.Add(5*time.Second), false
+		backup.reportOtherEdges(routing.Load{})
+		requireContains(t, backup.get(path, 200), expected)
+	}
 }

@@ -50,7 +50,9 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	changed := h.prober.changed.Changed()
 	isHealthy := h.findUnhealthyReason() == 0
 	servingID := h.router.FindServingEdge(computeSessionKey(token), otherID, now)
-	prefersSelf := isHealthy && (playsFromHere || h.isEdgeDown(otherID) || h.isEdgeDown(servingID))
+	hasCurrentReports := !h.router.WasCutOff()
+	isOtherDown := func() bool { return hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID)) }
+	prefersSelf := isHealthy && (playsFromHere || isOtherDown())
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
 	other, load, exists := h.router.Find(otherID)
 	holdTime := steeringHoldTime
@@ -62,7 +64,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 	// Waiting for the check's result would cost the player another TTL.
-	if isReportedDown := isKnown && !servingLoad.IsHealthy; isHealthy && !prefersSelf && isReportedDown {
+	if isReportedDown := hasCurrentReports && isKnown && !servingLoad.IsHealthy; isHealthy && !prefersSelf && isReportedDown {
 		prefersSelf = h.prober.getResult(serving.URL).isOverdue()
 	}
 	h.prober.steeredAt.Store(otherID, now)

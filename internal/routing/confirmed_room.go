@@ -19,10 +19,11 @@ type confirmedRoom struct {
 	contactAt, silentAt time.Time
 	// room is the zone's joinRoom at the last contact with current reports, and peakRoom its maximum since.
 	room, peakRoom int
-	isOutdated     bool
+	// hadLiveMedia is true if that contact included live media.
+	hadLiveMedia, isOutdated bool
 }
 
-func (c *confirmedRoom) update(contactAt time.Time, zoneRoom int, now time.Time) {
+func (c *confirmedRoom) update(contactAt time.Time, hasLiveMedia bool, zoneRoom int, now time.Time) {
 	hasNewContact := contactAt.After(c.contactAt)
 	if hasNewContact {
 		c.contactAt = contactAt
@@ -30,7 +31,7 @@ func (c *confirmedRoom) update(contactAt time.Time, zoneRoom int, now time.Time)
 	if !c.contactAt.IsZero() && now.Sub(c.contactAt) > contactTimeout {
 		c.isOutdated, c.silentAt = true, now
 	} else if hasNewContact && now.Sub(c.silentAt) > resyncDuration {
-		*c = confirmedRoom{contactAt: contactAt, room: zoneRoom, peakRoom: zoneRoom}
+		*c = confirmedRoom{contactAt: contactAt, room: zoneRoom, peakRoom: zoneRoom, hadLiveMedia: hasLiveMedia}
 	}
 	c.peakRoom = max(c.peakRoom, zoneRoom)
 }
@@ -48,6 +49,14 @@ func (r *Router) SetLiveMedia(hasLiveMedia bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hasLiveMedia = hasLiveMedia
+}
+
+// WasCutOff reports whether this edge lost both its media and the other zones' reports, and has no current reports yet.
+// An edge that it then finds down is probably healthy.
+func (r *Router) WasCutOff() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.confirmed.isOutdated && r.confirmed.hadLiveMedia
 }
 
 // hasNetworkRoom reports whether the network has join room that no displaced viewer needs. The caller holds r.mu.

@@ -221,7 +221,7 @@ func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
 	if r.hasLiveMedia || len(r.zones) == 1 {
 		contactAt = now
 	}
-	r.confirmed.update(contactAt, r.self.zone.joinRoom, now)
+	r.confirmed.update(contactAt, r.hasLiveMedia, r.self.zone.joinRoom, now)
 	r.expireHolds(now)
 	if hasChangedHealth {
 		r.selectBackups()

@@ -45,3 +45,8 @@ An origin that catches up passes through the playlist before that discontinuity,
 
 The discontinuity was the defect: the video had never stopped, and it lost up to a keyframe interval. Multiplexed audio that resumes at the video's time now continues the run.
 After a real takeover, a node that catches up still shows the old writer's last hint for a moment, and answers it with 404 once the next segment arrives.
+
+## Seed 9119: a join without one variant
+
+Two connections of one keyframe interval closed 13 ms apart, so only the second one's records described both. Their MSNs were equal, and an edge chose
+between the descriptions in map order until the next segment. The later time of ingest now decides. A join within those 13 ms still gets one variant.

@@ -74,7 +74,7 @@ func findMultivariant(stream *cache.Stream) *segment.Multivariant {
 		if window := rendition.Window(); candidate.Multivariant == nil && window != nil {
 			candidate = window.Last()
 		}
-		if candidate.Multivariant != nil && (newest == nil || cmp.Or(candidate.Epoch.Compare(newest.Epoch), cmp.Compare(candidate.MSN, newest.MSN)) > 0) {
+		if candidate.Multivariant != nil && (newest == nil || compareRecency(candidate, newest) > 0) {
 			newest = candidate
 		}
 	}
@@ -82,6 +82,11 @@ func findMultivariant(stream *cache.Stream) *segment.Multivariant {
 		return nil
 	}
 	return newest.Multivariant
+}
+
+// compareRecency orders the records of two renditions. One epoch has one clock.
+func compareRecency(a, b *segment.Segment) int {
+	return cmp.Or(a.Epoch.Compare(b.Epoch), cmp.Compare(a.MSN, b.MSN), a.IngestedAt.Compare(b.IngestedAt))
 }
 
 func findWindow(stream *cache.Stream, name string) *cache.Window {

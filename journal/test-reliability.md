@@ -34,3 +34,36 @@ The first pinned connection kept `http.Client.Timeout`, which leaves a goroutine
 
 **Not changed.** The process tests assert real-time promises and need idle cores. `test/faults` failed on ten oversubscribed cores,
 where nodes raised their overload margin to 1.35 s, and passed with `-parallel 1`.
+
+## Second search
+
+`TestShutdownFinishesRequestsInProgress` timed out in CI under `-race`, after 2.6 of 3 MB. **Wrong guess:** a lost wake-up in the draining loop.
+Alone, 917 of 917 runs passed, and on a busy machine all six variants failed, net/http's too. Two parallel tests caused 2.5 million page faults
+(`io.ReadAll` under the race detector) and starved the other readers. Bodies are now compared as they arrive, which three planted faults fail, and tests do not overlap.
+On five busy cores the subtest took 0.45 s instead of 11.5 s, and the package 56 s instead of 66 s (one run each).
+
+The other tests were then read and repeated on four virtual CPUs, on a machine where steal time was about a quarter of the CPU demand.
+
+| Runs | Result |
+|---|---|
+| Unit tests with `GOMAXPROCS=32`, 7 to 16 processes at once, most with `SIGSTOP` pauses of up to 0.4 to 1.2 s. Those with sockets or goroutines also under `-race` | No failed assertion in 1,400 package runs and 27,000 test runs. Two batches of CPU-bound tests were still running at the runner's limit of 5 minutes |
+| `networktest` | 0 of 124 test runs failed |
+| Process tests, one parallel test per CPU as in CI | No failure in `admission`, `durability`, `faults`, `ingest`, `operations`, `promise` and `routing` |
+| Process tests, 4 to 8 per CPU | `parts` 0 of 12, `operations` 0 of 3, `routing` 0 of 2, `ingest` 1 of 3, `admission` 1 of 1, `durability` 4 of 5 |
+
+Most failures in the last row were starvation: a fetch took up to 2 s, and standbys rightly took over. `durability` passed with 2.5 tests per CPU.
+The others, and the reading, found these faults in tests:
+
+| Test | Cause | Change |
+|---|---|---|
+| Shaka Packager with socket activation | The packager blocks, so its next playlist is late and it appears younger. An outage longer than its age discards [its sections](restored-resources.md), which left 1.5 s for the restart | The restart follows 10 segments instead of 3. With a 5 s outage, 0 of 2 runs fail instead of 2 of 2 |
+| `TestVerifyDetectsLostSegment` | It could delete a segment that it had not recorded | It selects a recorded one |
+| `TestSplitNetworkHealsAboveBothSides` | The encoder's initial burst could satisfy the wait for segments after its restart | It waits for the discontinuity |
+| `TestCPUShareLimitsAProcessAndIsNotItsCost`, by calculation | Busy time omits steal time, so 20% of it in one second crosses the lower bound | That bound counts steal time |
+| `TestNodeFarBehindRestartsNearTheLiveEdge`, by reading | A sleep stood in for two announcements | It waits for them |
+
+**Wrong guesses.** `TestReloadReplacesEveryParentWithoutASecondFetch` takes up to 9.5 s beside a timeout of 10 s, but it also passed in 13 s, because the timeout is per wait.
+Slow fetches in `durability` looked like a regression in the planned completion of responses, but fell below 1 ms when the other tests ended.
+
+**Open.** With 12 copies at once, the split test failed 2 of 144 runs. In both, the writer published nothing in the same 2 s of wall time and was replaced.
+That suggests a pause of the machine, which was not measured. Any real-time test can fail after such a pause.

@@ -42,7 +42,7 @@ After an answered probe it blocks again, because polling made the first parts af
 | Viewers of parts on the hung edge | Stalled | Worst delay |
 |---|---|---|
 | Before, 120,000 viewers | 568 of 568, for up to 1.4 s | 2.6 s |
-| After, 4,000 viewers on one machine | 0 of 59 | 1.1 s |
+| After, 4,000 viewers on one machine, three runs | 0 of 59; 29 of 99, for up to 222 ms; 0 of 59 | 1.1, 1.3 and 0.9 s |
 
 ## Cost
 

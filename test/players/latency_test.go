@@ -82,6 +82,11 @@ func TestLatencyOfALadderWithRenditionSwitches(t *testing.T) {
 					waitForFrame(t, observed, func(height int) bool { return height == ladder[index%2].height })
 				}
 			}
+			if maxLatency <= time.Second {
+				// Shaka Player can pause its reloads for 1 s at a switch, so it is only reported. See journal/part-hold-back.md.
+				t.Logf("result: %-26s %v", viewers[0].player.name, measureScreen(t, viewers[0], startTime))
+				viewers = viewers[1:]
+			}
 			requireLatency(t, viewers, startTime, maxLatency)
 		})
 	}

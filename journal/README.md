@@ -61,7 +61,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |
 | [part-duration](part-duration.md) | Parts of 200 ms | 0.6 to 0.8 s from capture to screen on loopback |
 | [part-hold-back](part-hold-back.md) | A ladder's hold-back covers a keyframe interval | Shaka Player and tuned hls.js did not freeze in 94 switches, at 1.4 to 1.6 s |
-| [latency-recovery](latency-recovery.md) | Browsers get a short playlist of parts | Default Shaka Player returns to the live edge after long freezes, but not after short ones |
+| [latency-recovery](latency-recovery.md) | Browsers get a short playlist of parts, and a disconnect releases the lease | Default Shaka Player keeps its latency through a crash of the encoder, but not through a freeze of under 3 s |
 | [player-states](player-states.md) | Video is live once the playlist has grown | No clock is needed, and old video is not shown as live |
 | [demo-stream](demo-stream.md) | Repeat an embedded clip with advancing timestamps | Moving video without ffmpeg, in 411 kB |
 

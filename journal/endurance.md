@@ -39,7 +39,7 @@ Every series was flat and P1 to P5 held, but **the test failed.** The load gener
 All 51 fell in cycles that paused, throttled or cut off an edge, whose viewers may stall once for 1 s. The test now applies that target to each cycle. It thereby
 allows those 10, and no longer accepts a stall at a failover after any other fault, or a longer one.
 
-Twice the player of parts was still 3.1 s behind 23 s after a parent's fault had ended. The cause is not known.
+Twice the player of parts was still 3.1 s behind 23 s after a parent's fault had ended. The cause was [a defect of hls.js](latency-recovery.md#the-freezes-of-the-endurance-test), unrelated to that fault.
 
 ## Thirty minutes, at 9fffe96
 

@@ -65,7 +65,7 @@ The second row was worse: with nothing newer listed, hls.js loaded the whole fin
 
 - **Default hls.js sometimes skips a segment's last part,** freezes for 2 s and stays over 3 s behind. The guess was its 0.2 s tolerance for
   a buffered segment, and was dropped when 16 delayed appends skipped nothing. It was right. In three later stalls hls.js's state showed the segment as complete
-  and its last part as not loaded. In two traces, that part was listed 5 ms after the download of its predecessor. It is not corrected, and was seen only
+  and its last part as not loaded. In two traces, that part was listed 5 ms after the download of its predecessor. It is [corrected for joins](part-hold-back.md#other-causes), and was seen only
   with hls.js's worker, which the documented settings turn off.
 - **Default Shaka twice stopped requesting media** after a long stall, while it kept reloading the playlist. The guess was that it had missed a
   segment's end, because that segment's parts were no longer listed. A playlist that lists every part for such clients was built, but

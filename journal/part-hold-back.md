@@ -38,6 +38,7 @@ moment. In the others each player has its own line, and Shaka switches after a p
 | 1.2 | 40 ms | 20 | 1.34 (1) | 1.43 (1) | 1.41 (1) | 1.82 (0) | 0.96 (0) |
 | **1.25** | 40 ms | 48 in ten minutes | 1.39 (0) | 1.46 (0) | 1.48 (0) | 2.14 (0) | 0.92 (0) |
 | **1.25** | 40 ms | 46 in ten minutes | 1.56 (0) | 1.46 (0) | 1.48 (0) | 3.58 (1) | 0.97 (0) |
+| **1.25** | 40 ms | 48 in ten minutes, at a load average of 60 | 1.44 (2) | 1.49 (2) | 1.49 (2) | 2.10 (0) | 1.02 (0) |
 | 1.25 | 40 ms | 28 | 1.56 (0) | 1.47 (0) | 1.47 (0) | 1.92 (0) | 0.96 (0) |
 | 1.25 | 80 ms | 28 | 1.49 (0) | 1.54 (0) | | 2.21 (0) | 1.10 (0) |
 
@@ -46,13 +47,31 @@ downloaded six parts, and switched before it played. In the first ten-minute run
 as 0.19 s before their display. In the last run a second Shaka was switched at random moments, and froze once for 0.23 s.
 hls.js also waits for one more part if it switches twice within the listed window, which caused its freezes in the third row.
 
+The third ten-minute run missed the target, with freezes of 0.23 to 0.41 s. Three players froze at one switch to 6 Mbps, and two others at one switch each.
+
+## A ladder on loopback
+
+Can a ladder reach 1.0 s without a freeze? Two renditions, with 12 to 14 switches in a minute:
+
+| Keyframe interval | Hold-back | Shaka default | hls.js tuned | hls.js documented | segrelay player |
+|---|---|---|---|---|---|
+| 1 s | 1.25 | 1.26 (0) | 1.38 (0) | 1.38 (0) | 0.71 (0) |
+| 1 s | 0.85, as an experiment | 1.04 (4) | 1.25 (0) | 0.99 (2) | 0.70 (0) |
+| 0.5 s | 1.25, because no part starts at the second keyframe | 1.36 (0) | 1.36 (0) | 1.36 (0) | 0.71 (0) |
+| 0.4 s | 0.65 | 1.06 (1, in the warm-up) | 0.96 (0) | 0.78 (0) | 0.73 (0) |
+| 0.4 s | 0.65 | 1.14 (1) | 0.89 (0) | 0.78 (0) | 0.73 (0) |
+
+hls.js can, with frequent keyframes. Shaka cannot. If a reload is in progress when it switches, `updateStream_` returns before it sets the next interval, and `onUpdate_` then
+waits a fixed 1 s. It freezes once, and stays at 1.1 s. The first guess was that other tabs had slowed its start; ten joins alone began at 0.64 to 0.70 s, but starting the players in turn changed nothing.
+
 ## Other causes
 
 | Symptom | Cause | Correction | Effect |
 |---|---|---|---|
-| Shaka starts late, by a varying time | Without `CLOSED-CAPTIONS` it searches three whole segments for captions, and then takes its old playlist for the present | The packager writes `NONE` until it sees a caption | 0.3 s of downloads on the household line are gone. A viewer who joins before the first caption gets none |
+| Shaka starts late, by a varying time | Without `CLOSED-CAPTIONS` it searches three whole segments for captions, and then takes its old playlist for the present | The packager declares CC1 and each channel that it has seen. At first it wrote `NONE`, which hid captions from earlier joins | 0.3 s of downloads on the household line are gone. Ten joins each had medians of 0.68 s with CC1 and 0.67 s with `NONE`. A stream without captions offers an empty track |
 | hls.js's latency depends on the moment of its join | It takes the last listed part for the present | A browser's first playlist waits for the next part | Seven joins on loopback: 0.76 to 1.04 s, against 0.84 to 1.25 s in earlier runs |
 | Shaka sometimes starts above 1.5 s | A first playlist that ends with a whole segment makes it start just before a keyframe | That playlist waits for one more part. The runs above precede this | 14 joins on the household line: 1.37 to 1.53 s before, with four above 1.5, and 1.35 to 1.40 s after |
+| Default hls.js freezes for 2.4 s at its start, and stays 3 s behind | Its first playlist lacked only the segment's last part, and the next arrived while its worker started. It takes a segment that lacks 0.2 s for complete | That playlist waits for the next segment, which adds 0.4 s to a fifth of the joins | 3 of 5 joins before, none of 22 after |
 | Shaka falls to 0.8 Mbps on a line of 80 Mbit/s | It counts the wait for a preload hint as download time, and estimated 1.3 Mbit/s | The edge sends its own estimate in `CMSD-Dynamic`, which Shaka averages with it | 6 Mbps after 9 s. On a line of 5 Mbit/s it stays at 1.6 Mbps, with no freeze |
 | hls.js stops loading for 1 to 3 s, with 1.2 s segments | The segment ended at 19.200000048 s and the buffer at 19.2 s, so it kept choosing that segment | Browsers get each `EXTINF` less 2 µs | Four players: 5 freezes in 11 switches before, none in 9 after |
 | The segrelay player never switches up | hls.js stores the rendition that the player keeps within a segment as a forced choice | The assignment is ignored | 0 of 8 switches before, 48 of 48 after |

@@ -132,8 +132,8 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if !s.isActive {
 		s.reserved = media
 	}
-	if s.isWaitingForEncoder && now.Sub(s.buffer.playsAt) > media.Duration {
-		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes.
+	if s.isWaitingForEncoder && now.Sub(s.buffer.playsAt) > media.Duration && s.lastActiveAt.After(s.table.findResumeTime(now)) {
+		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes, except after a pause of the node.
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
 	if isReserved && media.IsVariant {

@@ -256,6 +256,19 @@ func TestOnlyAFullNodeDelaysTheRestartOfAStalledViewer(t *testing.T) {
 	}
 }
 
+func TestPauseAfterAnOutageLeavesNoBuffer(t *testing.T) {
+	d := newDriver(admission.Limits{})
+	session := d.join(1e5)
+	d.play(session, 1e5)
+	d.stoppedMSN = uint64(d.now.Unix())
+	d.advance(3 * time.Second)
+	d.reload(session, 1e5)
+	d.stoppedMSN, d.now = 0, d.now.Add(7*time.Second)
+	if actual := d.fetchSegment(session, d.describeMedia(1e5), 1e5).DueAt; !actual.Equal(d.now) {
+		t.Errorf("expected the segment to be due at once, got a delay of %v", actual.Sub(d.now))
+	}
+}
+
 func TestOlderPartsAreDueByTheViewersBuffer(t *testing.T) {
 	const partDuration = 200 * time.Millisecond
 	d := newDriver(admission.Limits{})

@@ -98,3 +98,5 @@ The worst delay of a blocking viewer during a fault that P5 covers was 3.46 s. N
 
 On real machines, the first run's workload kept P1 to P5, with a worst delay of 2.80 s. It violated P6: 2 s into the split network, which exceeds the reserve, seven requests
 of watching viewers got `reserve-full`. `both-ends-agree` was off by eight bodies after that split. It missed four targets; 49 of 152 joins did not stay in a zone with room.
+
+[promise-rules.md](promise-rules.md) traces these seeds and lists later runs.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ func checkOutages(t *testing.T, viewers audience, outages ...outage) {
 		}
 	}
 	t.Logf("result: worst delay by fault %v", worstDelays)
+	if t.Failed() {
+		t.Logf("session with the worst delay: %+v", slices.MaxFunc(viewers.listSessions(), func(a, b report.Session) int { return cmp.Compare(a.MaxDelay, b.MaxDelay) }))
+	}
 	for _, session := range viewers.listSessions() {
 		for index, stall := range session.Stalls {
 			if during := findOutage(stall.Start); stall.Duration() > during.maxStall || index > 0 && session.Stalls[index-1].Start.After(during.Start) {

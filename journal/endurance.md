@@ -48,3 +48,10 @@ with parts, and 3.52 and 3.56 s without.
 
 **The test failed on one of 60 faults,** which [is fixed](routing-lag.md). With an edge's links to its parents at 20 kB/s for 5.2 s, its 8 viewers of whole segments stalled
 once each: 219 ms at the median, and 2.4 s at worst. The player of parts was 3.2 s behind in one sample, after a regional's crash.
+
+## Every fault, after that fix
+
+Seeds 1 to 4 each passed all 35 faults (`-duration 1050s`), two at a time on 4 cores. In seeds 3 and 4, viewers of parts started at `PART-HOLD-BACK`, and no parent's fault or edge's restart was allowed to stall them.
+**They miss the target of one stall of 1 s** on an edge that is cut off (1.7 s) or throttled (repeated stalls of up to 1.3 s), which the test only logs.
+
+With a tenth of 150 viewers polling, two stalled for up to 0.25 s in each of two takeovers. The load generator cannot recognize a takeover in ffmpeg's media, so none polls.

@@ -58,6 +58,12 @@ health checks inside the partition started that timeout. Live media separates th
 The costs: a network that was full when both origins failed admits nobody until one returns, and has nothing new to play meanwhile. A side with its own origin and
 publisher, or with two zones, gives its departed viewers' room to joins. Those viewers then stay where they are.
 
+### A regression
+
+After these changes the long `CutOff` test failed 4 of 6 runs, and `e6f3676` passed 5 of 5. After the second cut, viewers of healthy zones moved into the zone that had just
+returned, and waiting clients took their room. Its reports and checks evidently still showed their edges as down. Which change exposed that is unknown; the delayed returns shift the second cut.
+An edge that has lost both media and reports now steers nobody to itself until its reports are current. The test then passed 6 of 6 runs.
+
 ## Calls between edges
 
 They skipped verification, because only viewers need to trust an edge's certificate. A host on the path could therefore answer a check, or replay a hold.
@@ -70,3 +76,12 @@ They skipped verification, because only viewers need to trust an edge's certific
 | An ALPN entry selects it, and a proxy's certificate needs the system's roots | **Chosen.** |
 
 Over plain HTTP, the calls are as exposed as viewers' sessions.
+
+## Open misses of the long tests
+
+On 6 cores:
+
+| Test | Result |
+|---|---|
+| `InTurn/OneZone` | One hang in the first of two runs cost 3.07 s, against 3 s. Not traced, and twelve hangs aimed at a burst cost at most 2.25 s. A failure now logs the slowest session |
+| `PerTier` | 3 of 26 cases missed their target: `killed/cut_through` 323 ms, `paused/before_repair` 1.28 s and `sends_slowly/together` 1.02 s. The published figures are from 8 cores, and `e6f3676` was not run on these |

@@ -54,13 +54,13 @@ Each had 200 viewers at the full bitrates and its own 6-core machine, and 12 epi
 | `e1093b2` | 9108, 9133 | 9101 | 9110, 9113, 9119 |
 | `64d8789` | 9154 | 9162 | |
 | `98890d2` | 9112, 9169 to 9171, 9172 (6), 9173 (6), 9174, 9175, 9177, 9178, 9180 (11), 9181 to 9184 | 9176, 9179 | |
-| `aeeca5d` | 9112 | | |
+| `aeeca5d` | 9112, 9170 | | |
 
-Runs of 9025, 9112, 9125, 9150 and 9170 were stopped without a result, to free their machines.
+Runs of 9025, 9112, 9125 and 9150 were stopped without a result, to free their machines.
 
 | Seeds | Finding | State |
 |---|---|---|
-| 16 runs with parts | `published-or-reported`: a new, faster takeover dropped the standby's open segment without a report | Fixed in `0938695` |
+| 16 runs with parts | `published-or-reported`: a new, faster takeover dropped the standby's open segment without a report. Five of the runs were attributed to it by their pattern alone | Fixed in `0938695` |
 | 9112 | `standby-takes-over`: a restarted origin vetoed the replacement of a slow encoder | Fixed in `98890d2` |
 | 9170 | `aligned-discontinuities`, after a publisher returned with an old disk | Fixed in `98890d2` |
 | 9119 | A join lacked a variant after an SRT run of one keyframe interval | Fixed in `78c7cd9`; not run again |

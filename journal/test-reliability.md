@@ -48,7 +48,7 @@ The other tests were then read and repeated on four virtual CPUs, on a machine w
 |---|---|
 | Unit tests with `GOMAXPROCS=32`, 7 to 16 processes at once, most with `SIGSTOP` pauses of up to 0.4 to 1.2 s. Those with sockets or goroutines also under `-race` | No failed assertion in 1,400 package runs and 27,000 test runs. Two batches of CPU-bound tests were still running at the runner's limit of 5 minutes |
 | `networktest` | 0 of 124 test runs failed |
-| Process tests, one parallel test per CPU as in CI | No failure in `admission`, `durability`, `faults`, `ingest`, `operations`, `promise` and `routing` |
+| Process tests, one parallel test per CPU as in CI | No failure in two runs of `admission` and `faults`, and one of `durability`, `ingest`, `operations`, `promise`, `routing` and `players` (two CPUs per test) |
 | Process tests, 4 to 8 per CPU | `parts` 0 of 12, `operations` 0 of 3, `routing` 0 of 2, `ingest` 1 of 3, `admission` 1 of 1, `durability` 4 of 5 |
 
 Most failures in the last row were starvation: a fetch took up to 2 s, and standbys rightly took over. `durability` passed with 2.5 tests per CPU.

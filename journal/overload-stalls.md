@@ -21,7 +21,7 @@ A third of the capacity lost, at 8760694: nobody stalled in 8 runs, and only the
 test expects 67%. All ten cold-edge cases passed at 72e6595 without a refusal: startup p99 1.41 s on household lines (1.20 s with admission off), 3.9 s on harsh lines, and 6.7 s with a still picture on those.
 In the simulation, 197 of 200 combinations pass; one stalls a viewer, one sheds, and one fills just under 80%.
 
-**Open.** A pause of a full edge can still stall one or two viewers after the exempt 2 s. A viewer of 200 ms parts who starts with one part, 60 to 90 ms away, needs more than 200 ms for its second;
+**Open** at that time, and continued in [restart-after-pause.md](restart-after-pause.md). A pause of a full edge can still stall one or two viewers after the exempt 2 s. A viewer of 200 ms parts who starts with one part, 60 to 90 ms away, needs more than 200 ms for its second;
 that fails the case `Parts`. The model has gained constants again, and the link's estimator remains the part to replace.
 
 Three tests changed after failures. `TestOverloadOfCPU/HTTPS` joins at 200 a second, because 3,600 handshakes take 9 s of its CPU, and keeps 1,000 as a case that allows timeouts.

@@ -28,7 +28,7 @@ With the new viewer, 3 of 17 runs still had one stalled viewer each. We logged `
 |---|---|---|
 | 2 to 8 packets unacknowledged for 200 to 350 ms | The line's buffer dropped the end of a part. Linux probes after three round trips, and in loss recovery waits for its retransmission timeout | The PING for a single overdue packet now follows any overdue tail |
 | A pacing rate of 2 Mbit/s for 400 ms; elsewhere a part that took 1.8 s | BBR's estimate had collapsed in loss recovery. We inferred that the 2 s between two restarts prevented the correction | 500 ms |
-| Four parts of 20 kB in 15 to 34 ms each, and the next in 287 ms | Presumably a starting viewer waited behind the playing ones | [The session models a buffer of parts](overload-stalls.md) |
+| Four parts of 20 kB in 15 to 34 ms each, and the next in 287 ms | Presumably a starting viewer waited behind the playing ones | [The session models a buffer of parts](restart-after-pause.md) |
 
 These were not measured apart. Afterwards, five of six runs on A had no stall. In the sixth, all viewers were about 700 ms late at once while the hypervisor took
 15% of the cores, and one stalled for 17 ms. The slowest part of a run takes 0.4 to 1.2 s, against 0.3 to 0.4 s in two runs with the old viewer. In the traces it is mostly one line, on which

@@ -101,7 +101,7 @@ A reload that is held for three parts means a paused encoder or a hung edge. The
 | None | 1.3 s |
 | The probe | 0.76 s, and then 0.38 s, because hls.js overwrote frames that Chromium had decoded |
 | A seek in place after that overwrite | One freeze. It lasted 4.4 s if a part's request timed out: an open segment has no URL, the error handler threw, and the player joined again |
-| The handler takes the playlist's URL | 0.7 to 0.9 s in eight runs |
+| The handler takes the playlist's URL | 0.7 to 0.9 s in eight runs. A ninth, which shared its cores with another cluster and three browsers, just exceeded the limit of 1 s |
 
 The hls.js snippet follows the same steps, with 0.7 to 0.9 s in four runs. Documented Shaka still freezes for 1.6 to 1.9 s, because one timeout covers its held and its other requests.
 

@@ -60,6 +60,7 @@ Can a ladder reach 1.0 s without a freeze? Two renditions, with 12 to 14 switche
 | 0.5 s | 1.25, because no part starts at the second keyframe | 1.36 (0) | 1.36 (0) | 1.36 (0) | 0.71 (0) |
 | 0.4 s | 0.65 | 1.06 (1, in the warm-up) | 0.96 (0) | 0.78 (0) | 0.73 (0) |
 | 0.4 s | 0.65 | 1.14 (1) | 0.89 (0) | 0.78 (0) | 0.73 (0) |
+| 0.4 s | 0.65 | 1.02 (1) | 0.90 (0) | 0.75 (0) | 0.74 (0) |
 
 hls.js can, with frequent keyframes. Shaka cannot. If a reload is in progress when it switches, `updateStream_` returns before it sets the next interval, and `onUpdate_` then
 waits a fixed 1 s. It freezes once, and stays at 1.1 s. The first guess was that other tabs had slowed its start; ten joins alone began at 0.64 to 0.70 s, but starting the players in turn changed nothing.

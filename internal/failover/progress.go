@@ -232,6 +232,8 @@ func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
 		}
 		watched.isAhead = true
 		switch {
+		case watched == p.current && state.awaitsUnreadySource(key) && watched.getStage(key, state.head) == stageHeld:
+			decision.Abandoned = append(decision.Abandoned, key)
 		case remaining > 0:
 		case state.isAt(p.current):
 			watched.isBetter, decision.Miss = true, Miss{key, state.head.NextMSN, state.dueAge, deadline}
@@ -239,6 +241,13 @@ func (p *Policy) checkDeadline(key Key, state *progress, decision *Decision) {
 			decision.Abandoned = append(decision.Abandoned, key)
 		}
 	}
+}
+
+// awaitsUnreadySource reports whether the source lacks the record and announces that it cannot keep current. The
+// deadline, which prevents needless failovers, does not apply to such a source once the node has left it.
+func (s *progress) awaitsUnreadySource(key Key) bool {
+	announcement := s.source.observation.Announcement
+	return !announcement.Ready && !announcement.Draining && s.source.getStage(key, s.head) != stageHeld
 }
 
 // isAt reports whether the record's fetch, if one is running, is at asked.

@@ -217,6 +217,36 @@ func TestOverdueFetchAtAFormerParentIsAbandonedWithoutAFailover(t *testing.T) {
 	h.expectSwitches()
 }
 
+func TestFetchAtAFormerParentIsAbandonedAtOnceOnlyIfThatIsUnreadyAndBehind(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		former                   mockParent
+		parentMSN                uint64
+		isReceiving, isAbandoned bool
+	}{
+		"unready and behind":         {former: mockParent{isIsolated: true, last: 10}, parentMSN: 14, isAbandoned: true},
+		"unready, holds the record":  {former: mockParent{isIsolated: true, last: 11}, parentMSN: 14},
+		"unready, sends the record":  {former: mockParent{isIsolated: true, last: 10}, parentMSN: 14, isReceiving: true},
+		"no parent holds the record": {former: mockParent{isIsolated: true, last: 10, newest: 11}, parentMSN: 10},
+		"draining":                   {former: mockParent{isIsolated: true, isDraining: true, last: 10}, parentMSN: 11},
+		"ready again":                {former: mockParent{last: 10}, parentMSN: 11},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			h.parents["a"].isIsolated = true
+			h.run(readinessTimeout + 2*UpdateInterval)
+			h.expectSwitches(Switch{"a", "b", ReasonNotReady})
+			*h.parents["a"], h.parents["b"].last = testCase.former, testCase.parentMSN
+			h.editInput = func(input Input) {
+				input.Heads[testKey] = Head{NextMSN: 11, Source: "a", IsLoading: true, IsReceiving: testCase.isReceiving}
+			}
+			if h.run(UpdateInterval); len(h.decision.Abandoned) > 0 != testCase.isAbandoned {
+				t.Fatalf("Abandoned is %v, expected an entry: %v", h.decision.Abandoned, testCase.isAbandoned)
+			}
+			h.expectSwitches()
+		})
+	}
+}
+
 func TestNodeWithASlowLinkRarelyChangesItsParent(t *testing.T) {
 	h := startHarness(t)
 	h.playStream(time.Second, func(string) float64 { return 1.3 })

@@ -129,7 +129,8 @@ type Decision struct {
 	Switch *Switch
 	// Miss is the zero value unless another node would do better for a record.
 	Miss Miss
-	// Abandoned are the renditions whose overdue fetches at another node than Parent the caller aborts.
+	// Abandoned are the renditions whose fetches at another node than Parent the caller aborts, because they are
+	// overdue or that node is not ready.
 	Abandoned []Key
 	// IsBacklogged is true while the live edge occupies the node's link.
 	IsBacklogged bool

@@ -43,6 +43,7 @@ type rendition struct {
 	cachedRendition *cache.Rendition
 	heldAt          time.Time
 	startMSN        *uint64  // the parent's head when the node asked for its first segment
+	requiredMSN     *uint64  // offer.Last when liveEdgeTimeout had first expired
 	missing         []uint64 // the MSNs of a full window that are offered and not held, ascending
 	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
 	offer     peer.Range

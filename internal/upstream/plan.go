@@ -12,8 +12,7 @@ import (
 const (
 	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
 	backfillTimeout = 500 * time.Millisecond
-	// liveEdgeTimeout is how long it waits for the newest segment that any watch holds, so that a restarted
-	// node lists nothing older than before. It covers a failover from a parent that lags.
+	// liveEdgeTimeout is how long each new segment at a watch raises the MSN that it must reach. See checkLiveEdge.
 	liveEdgeTimeout = 2 * time.Second
 	// liveEdgeSegments before the head are awaited without a timeout, so that no viewer skips a number.
 	liveEdgeSegments = 8
@@ -42,7 +41,7 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		followed.missing = u.findMissing(followed)
 		age := now.Sub(followed.heldAt)
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
-		if followed.isOffered && isBackfilled && (followed.isCaughtUp() || age >= liveEdgeTimeout) {
+		if followed.isOffered && isBackfilled && followed.checkLiveEdge(age) {
 			followed.cachedRendition.StartListing()
 		}
 	}
@@ -61,6 +60,17 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 	if !followedStream.isLoading && !followedStream.isLoaded() {
 		followedStream.isLoading, u.loading = true, append(u.loading, followedStream)
 	}
+}
+
+// checkLiveEdge reports whether a rendition that has been held for age is recent enough to be listed. A restarted node may
+// have listed anything that a watch holds, so no timeout waives that. liveEdgeTimeout only sets r.requiredMSN, because
+// a node on a slow link may always be one segment behind.
+func (r *rendition) checkLiveEdge(age time.Duration) bool {
+	if r.requiredMSN == nil && age >= liveEdgeTimeout {
+		last := r.offer.Last
+		r.requiredMSN = &last
+	}
+	return r.isCaughtUp() || r.requiredMSN != nil && r.getHead().NextMSN > *r.requiredMSN
 }
 
 // isLoaded reports whether the stream lists every offered rendition and lacks nothing below their heads.

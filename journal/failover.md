@@ -94,3 +94,16 @@ several segments, which may explain the repeated stalls of the second row.
 A parent behind a slow link looks healthy on its watch, since announcements are small. Failback would hit the same
 1.3 s delay every few seconds. A parent left for lag therefore gets a penalty of 10 s that doubles to 5 minutes.
 Probing it with a real segment was rejected: it would be a second fetch.
+
+## A restart on a stale parent
+
+In promise seed 9110, a regional restarted on a shield that was cut off from the origins, and listed two subtitle segments fewer than before its restart.
+
+| Cause | Fix |
+|---|---|
+| A cold rendition was listed after 2 s even if a watch held more. The wrong guess was that 2 s covers a failover | The timeout only fixes the MSN that the head must reach. Until then a reload is held, and gets 503 after 3 s. Without any timeout, a node that is always one segment behind would never list |
+| `not_ready` is a planned switch, so the live fetch stayed at the cut-off shield until its deadline. For 2 s segments of a loading stream, that was 1.8 s after the switch | The fetch moves at once if the former parent is unready and lacks a record that the new one holds. Aborting on every planned switch would fetch bodies twice after a failback |
+| Found in the code: the stale window was listed at once if its backfill ended before the fallback had announced the rendition | With an unready parent, the node waits up to 2 s for a watch that is connecting or loading |
+
+A parent stays ready for the first 2 s of its cut-off. A child that restarts within that time can still list its window before the fallback has
+answered. Waiting for the fallback of a ready parent would delay cold streams in a healthy tree, and was not tried.

@@ -13,6 +13,7 @@ const (
 	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
 	backfillTimeout = 500 * time.Millisecond
 	// liveEdgeTimeout is how long each new segment at a watch raises the MSN that it must reach. See checkLiveEdge.
+	// It also bounds the wait for a fallback's range. See awaitsFallback.
 	liveEdgeTimeout = 2 * time.Second
 	// liveEdgeSegments before the head are awaited without a timeout, so that no viewer skips a number.
 	liveEdgeSegments = 8
@@ -41,7 +42,8 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		followed.missing = u.findMissing(followed)
 		age := now.Sub(followed.heldAt)
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
-		if followed.isOffered && isBackfilled && followed.checkLiveEdge(age) {
+		isOfferKnown := followed.isOffered && (age >= liveEdgeTimeout || !u.awaitsFallback(followed))
+		if isOfferKnown && isBackfilled && followed.checkLiveEdge(age) {
 			followed.cachedRendition.StartListing()
 		}
 	}
@@ -60,6 +62,21 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 	if !followedStream.isLoading && !followedStream.isLoaded() {
 		followedStream.isLoading, u.loading = true, append(u.loading, followedStream)
 	}
+}
+
+// awaitsFallback reports whether the parent is not ready, so that its range may be stale, and another watch is about
+// to announce one: it is in its first connection attempt, or is ready and still loading followed.
+func (u *Upstream) awaitsFallback(followed *rendition) bool {
+	if parent := u.links[u.decision.Parent]; parent == nil || parent.state.Announcement.Ready {
+		return false
+	}
+	for _, open := range u.links {
+		_, isAnnounced := open.state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
+		if open.state.Conn == nil && open.state.Err == nil || open.state.Announcement.Ready && !isAnnounced {
+			return true
+		}
+	}
+	return false
 }
 
 // checkLiveEdge reports whether a rendition that has been held for age is recent enough to be listed. A restarted node may

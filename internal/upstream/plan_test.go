@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -28,17 +29,14 @@ func TestColdRenditionIsNotListedBehindAWatch(t *testing.T) {
 		"fallback fails":            {{0, 3, 7, false}, {liveEdgeTimeout, 3, 7, false}, {time.Minute, 3, 0, true}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, startMSN := cache.NewStore(testLimits), uint64(staleMSN)
-			u := &Upstream{options: Options{Store: store}, links: map[string]*link{}}
+			u, followedStream := newColdStream(t, staleMSN)
 			addWatch := func(name string, last uint64) {
 				catalog := peer.Catalog{streamName: {renditionName: {First: 1, Last: last, Newest: last}}}
 				u.links[name] = &link{state: peer.LinkState{Announcement: peer.Announcement{Streams: catalog}}}
 				u.decision.Healthy = append(u.decision.Healthy, name)
 			}
-			followed := &rendition{key: failover.Key{Stream: streamName, Rendition: renditionName}, startMSN: &startMSN}
-			followedStream := &stream{renditions: map[string]*rendition{renditionName: followed}}
 			for _, current := range steps {
-				(&fakeOrigin{t: t, store: store}).insertRecords(segment.KindMedia, 1, current.headMSN)
+				(&fakeOrigin{t: t, store: u.options.Store}).insertRecords(segment.KindMedia, 1, current.headMSN)
 				u.decision.Healthy = nil
 				if addWatch("stale", staleMSN); current.fallbackMSN > 0 {
 					addWatch("fallback", current.fallbackMSN)
@@ -49,4 +47,44 @@ func TestColdRenditionIsNotListedBehindAWatch(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestColdRenditionOfAnUnreadyParentWaitsForTheFallback(t *testing.T) {
+	catalog := peer.Catalog{streamName: {renditionName: {First: 1, Last: 3, Newest: 3}}}
+	newState := func(isReady bool, streams peer.Catalog) peer.LinkState {
+		return peer.LinkState{Conn: &peer.Conn{}, Announcement: peer.Announcement{Ready: isReady, Streams: streams}}
+	}
+	for name, testCase := range map[string]struct {
+		fallback                      peer.LinkState
+		isParentReady, isListedAtOnce bool
+	}{
+		"fallback connects":     {},
+		"fallback loads":        {fallback: newState(true, peer.Catalog{streamName: {}})},
+		"fallback has the head": {fallback: newState(true, catalog), isListedAtOnce: true},
+		"fallback is unready":   {fallback: newState(false, nil), isListedAtOnce: true},
+		"fallback has failed":   {fallback: peer.LinkState{Err: io.EOF}, isListedAtOnce: true},
+		"parent is ready":       {isParentReady: true, isListedAtOnce: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u, followedStream := newColdStream(t, 3)
+			u.decision = failover.Decision{Parent: "parent", Healthy: []string{"parent"}}
+			u.links["parent"], u.links["fallback"] = &link{state: newState(testCase.isParentReady, catalog)}, &link{state: testCase.fallback}
+			now := time.Unix(1, 0)
+			u.planStream(t.Context(), followedStream, now)
+			testutil.Must(t, compareValues("result of isListed", followedStream.isListed(), testCase.isListedAtOnce))
+			u.planStream(t.Context(), followedStream, now.Add(liveEdgeTimeout))
+			testutil.Must(t, compareValues("result of isListed after liveEdgeTimeout", followedStream.isListed(), true))
+		})
+	}
+}
+
+// newColdStream returns an unlisted stream that holds the MSNs 1 to startMSN and has a running fetch of the next one.
+func newColdStream(t *testing.T, startMSN uint64) (*Upstream, *stream) {
+	store, key := cache.NewStore(testLimits), failover.Key{Stream: streamName, Rendition: renditionName}
+	(&fakeOrigin{t: t, store: store}).insertRecords(segment.KindMedia, 1, startMSN)
+	u := &Upstream{
+		options: Options{Store: store}, links: map[string]*link{},
+		fetches: map[failover.Key][]*fetch{key: {{Span: peer.Span{MSN: startMSN + 1, Count: 1}}}},
+	}
+	return u, &stream{renditions: map[string]*rendition{renditionName: {key: key, startMSN: &startMSN}}}
 }

@@ -107,3 +107,7 @@ In promise seed 9110, a regional restarted on a shield that was cut off from the
 
 A parent stays ready for the first 2 s of its cut-off. A child that restarts within that time can still list its window before the fallback has
 answered. Waiting for the fallback of a ready parent would delay cold streams in a healthy tree, and was not tried.
+
+On four cores of a shared machine, `test/faults` failed in two of three runs with these fixes (the first run lacked the third fix): in `TestColdFailoverDoesNotCascade` twice, while the
+nodes logged overload, and in `TestOneParentPerTierFails/sends_slowly/staggered` once. The failing runs took 239 and 219 s, and the passing one 160 s, which suggests a lack of CPU time
+but does not prove it. In two alternating runs per version, both tests passed, with worst delays of 805 and 860 ms before the fixes, and 899 and 812 ms after. Seed 9110 was not replayed.

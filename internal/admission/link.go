@@ -67,6 +67,9 @@ func (e *linkEstimator) addSample(increase Usage, reservedRate float64, audience
 	rate := float64(increase.BytesAcknowledged) / now.Sub(previousTick).Seconds()
 	followsSendRate := e.gain < 1 && rate >= e.gain*e.provenRate && e.standingTickCount < standingTickLimit
 	e.updateGain(rate, e.busyStreak > 0, increase.isCPUBound(now.Sub(previousTick)))
+	if !audience.IsPlaying { // An encoder outage is no evidence that the link has room.
+		e.gain = min(e.gain, 1)
+	}
 	if e.queuedStreak++; e.sharedDelay == 0 || rate < e.provenRate/2 {
 		e.queuedStreak = 0
 	}

@@ -16,3 +16,14 @@ func TestConstantQueueOfABusyLinkKeepsTheSendRate(t *testing.T) {
 		}
 	}
 }
+
+func TestSendRateOutlastsAnOutageOfTheLargestStream(t *testing.T) {
+	link, now := linkEstimator{sendRateController: sendRateController{gain: 1}}, time.Unix(1e9, 0)
+	for range time.Minute / TickInterval {
+		link.addSample(Usage{BytesAcknowledged: 1e5}, 1e8, Audience{HasRequestedSegments: true}, now, now.Add(TickInterval))
+		now = now.Add(TickInterval)
+	}
+	if !link.isPacing() {
+		t.Errorf("expected the first burst after the outage to be paced, got a gain of %.2f", link.gain)
+	}
+}

@@ -37,6 +37,8 @@ type slowStart struct {
 	probeShare      float64
 	// growthPerSecond is waitingGrowth, scaled for a still picture, or 0 at the first sign of a queue.
 	growthPerSecond float64
+	// extraWaitSeconds postpones that growth. Under a still picture, only the next burst of all viewers shows a full link.
+	extraWaitSeconds float64
 	// The proven rate last grew by significantGrowth, to grownRate, stagnantTickCount ticks ago.
 	grownRate         float64
 	stagnantTickCount int
@@ -48,7 +50,7 @@ type slowStart struct {
 func (s *slowStart) admitJoin(join Join, reservedRate float64) bool {
 	initialCount := min(minViewerCount+int(join.RoundTripTime/initialJoinInterval), maxInitialCount)
 	waitSeconds := join.WaitTime.Seconds()
-	waitFactor := min(initialWaitFactor+waitingGrowth*waitSeconds, 1) + s.growthPerSecond*max(waitSeconds-1, 0)
+	waitFactor := min(initialWaitFactor+waitingGrowth*waitSeconds, 1) + s.growthPerSecond*max(waitSeconds-1-s.extraWaitSeconds, 0)
 	fits := reservedRate+join.Demand.ByteRate <= max(waitFactor*s.limit, float64(initialCount)*join.Demand.ByteRate)
 	s.hasDeferredJoin = s.hasDeferredJoin || !fits
 	return fits
@@ -82,6 +84,9 @@ func (s *slowStart) updateLimit(reservations *reservationList, link *linkEstimat
 		s.limit = max(s.limit, stillPictureShare*link.provenRate/share)
 		if !mayHideQueue && (audience.isDistant() || s.stagnantTickCount < evidenceTickCount) {
 			s.growthPerSecond = waitingGrowth * max(min(audience.TransferShare/householdTransferShare, 1/share), 1)
+			// The limit at MaxJoinDelay stays the same, because slow lines need it.
+			growthSeconds, remainingShare := MaxJoinDelay.Seconds()-1, min(max(share, stillPictureShare), 1)
+			s.extraWaitSeconds, s.growthPerSecond = growthSeconds*(1-remainingShare), s.growthPerSecond/remainingShare
 		}
 	}
 

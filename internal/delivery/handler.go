@@ -244,7 +244,7 @@ func (h *Handler) followStream(request *transport.Request, stream string, change
 	exists := h.options.Source.Follow(stream)
 	switch state := h.options.Source.StreamState(stream); {
 	case state == cache.StateCatchingUp:
-		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now), false
+		return h.waitOrRefuse(request, changed, missTimeout+h.sessions.GetPauseBacklog(now), reasonCatchingUp, now), false
 	case state == cache.StateIsolated:
 		return h.refuse(request, reasonIsolated, now), false
 	case !exists:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -26,5 +27,16 @@ func TestPartsStayListedForViewersWhomAPauseLeftBehind(t *testing.T) {
 		if actual := strings.Contains(string(body), f.sealPart("low", 110, 1).FileName()); actual != expected {
 			t.Errorf("%v between ticks: expected a part from 4 s ago to be listed %t, got %t", tickInterval, expected, actual)
 		}
+	}
+}
+
+func TestPauseDoesNotUseUpAReloadsWaitForTheCatchUp(t *testing.T) {
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8"
+	f.handler.sessions.Tick(f.now, admission.Usage{}, func(time.Duration) {})
+	f.source.state = cache.StateCatchingUp
+	request := transport.Request{Method: "GET", Path: path, ReceivedAt: f.now}
+	if result := f.handler.Handle(&request, f.now.Add(5*time.Second)); result.Response != nil {
+		t.Errorf("expected the reload to wait, got status %d", result.Response.Status())
 	}
 }

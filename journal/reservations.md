@@ -78,6 +78,22 @@ A proxy acknowledges what it has not delivered. For a peer under 1 ms away, only
 Whether a blocking reload is such a proof is learned from the order of its requests, not from its user agent. Behind a buffering
 proxy, 73 to 80% of the link is used with no stall.
 
+## An edge that shed too late
+
+A promise run cut an edge's link to 60 Mbit/s and missed P5 with 7.67 s, because the edge moved its first session after 7 s. A trace of a shorter run
+that took 5 s showed why. A rate below a third of the reserved demand needed ten consecutive ticks in which half of the demand was slow, and viewers who
+switched down became fast and reset that count. A standing queue at a steady delivered rate now replaces both conditions. A late viewer of parts also
+went 4.9 s between reloads, longer than the 3 s in which a shed session could move, so a move now stays available until the next reload.
+
+| Nine runs each: 200 viewers, six edges, network namespaces | Before | After |
+|---|---|---|
+| Time to the first shedding, median and range | 2.8 s, 1.2 to 5.0 | 2.0 s, 1.7 to 3.1 |
+| Worst delay, median and range | 3.7 s, 1.9 to 4.2 | 2.9 s, 2.1 to 4.2 |
+| Deliveries over the speed target for a hung edge | 170 | 30 |
+
+None of these 45 s runs exceeded 6 s, so they did not reproduce the violation itself. At 30 Mbit/s the worst delay fell from 4.9 to 4.2 s (one run each).
+At 84 Mbit/s nothing improved: 1.8 to 2.7 s before and 2.2 to 3.0 s after (three each). Behind a proxy the edge sees no queue, so the earlier conditions apply.
+
 ## Wrong guesses
 
 - **First segments last.** In a strict order they starved, and the simulation lost sessions. They are now due after one segment duration.

@@ -4,12 +4,14 @@ import "time"
 
 const (
 	// Among the viewers who were fast, an overloaded node makes minSlowShare of the demand slow and
-	// minLateShare late. A fault in some viewers' network leaves the others fast.
+	// minLateShare late. A fault in some viewers' network leaves the others fast. So does a full link for those who
+	// have switched down, so a standing queue replaces minSlowShare.
 	minSlowShare, minLateShare = 0.5, 0.1
 	// overloadTickCount consecutive ticks of that are an overload. The capacity is measured over
 	// measuredTickCount ticks, during which the late viewers were waiting.
 	overloadTickCount, measuredTickCount = 2, 12
-	// A rate below interruptedShare of the demand may be a short interruption, so it must last interruptedTickCount ticks.
+	// A rate below interruptedShare of the demand may be a short interruption, so without a standing queue it must
+	// last interruptedTickCount ticks.
 	interruptedShare, interruptedTickCount = 1.0 / 3, 10
 	// The viewers' buffers absorb a slow CPU while Audience.BufferShare is at least minBufferShare.
 	minBufferShare = 0.7
@@ -27,10 +29,11 @@ type usageSample struct {
 	takenAt time.Time
 }
 
-func (d *overloadDetector) addSample(now time.Time, usage Usage, audience Audience) {
+func (d *overloadDetector) addSample(now time.Time, usage Usage, audience Audience, hasStandingQueue bool) {
 	d.samples = append(d.samples[max(len(d.samples)-measuredTickCount, 0):], usageSample{usage, now})
 	d.lateTickCount++
-	if audience.FastCount < minViewerCount || audience.SlowRate <= minSlowShare*audience.FastRate || audience.LateRate <= minLateShare*audience.FastRate {
+	isBottleneckShared := hasStandingQueue || audience.SlowRate > minSlowShare*audience.FastRate
+	if audience.FastCount < minViewerCount || !isBottleneckShared || audience.LateRate <= minLateShare*audience.FastRate {
 		d.lateTickCount = 0
 	}
 }
@@ -63,7 +66,8 @@ func getByteRate(demand Demand) float64 { return demand.ByteRate }
 func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 	reserved := c.reservations.sumSessionDemand()
 	played := Demand{reserved.ByteRate * min(audience.FetchedShare, 1), reserved.RequestRate}
-	c.overload.addSample(now, c.usage, audience)
+	hasStandingQueue := c.link.hasStandingQueue()
+	c.overload.addSample(now, c.usage, audience, hasStandingQueue)
 	if !c.limits.IsMeasured || len(c.overload.samples) <= measuredTickCount {
 		return
 	}
@@ -78,7 +82,7 @@ func (c *Controller) shedLostCapacity(audience Audience, now time.Time) {
 		return
 	}
 	minLateTickCount := overloadTickCount
-	if rate < interruptedShare*computeLoad(reserved) {
+	if rate < interruptedShare*computeLoad(reserved) && !hasStandingQueue {
 		minLateTickCount = interruptedTickCount
 	}
 	areViewersLate := c.overload.lateTickCount >= minLateTickCount && (!audience.isDistant() || c.link.busyStreak >= busyTickCount)

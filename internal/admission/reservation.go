@@ -37,6 +37,8 @@ const (
 type Reservation struct {
 	// shedAt is set when the controller has reduced Demand to MinDemand, until AdmitSwitch succeeds.
 	shedAt atomic.Pointer[time.Time]
+	// hasReloaded is true if the session has requested a playlist since shedAt.
+	hasReloaded atomic.Bool
 
 	// Controller.mu guards the remaining fields.
 	Claim
@@ -58,6 +60,13 @@ func (r *Reservation) ShouldMove(now time.Time) bool {
 	shedAt := r.shedAt.Load()
 	return shedAt != nil && now.Sub(*shedAt) < moveTimeout
 }
+
+// RecordReload records a playlist request that was not redirected.
+func (r *Reservation) RecordReload() { r.hasReloaded.Store(true) }
+
+// IsAwaitingReload reports whether the session is shed and has had no opportunity to move or step down.
+// A player that is behind fetches all listed media first, which can take longer than moveTimeout.
+func (r *Reservation) IsAwaitingReload() bool { return r.IsShed() && !r.hasReloaded.Load() }
 
 // reservationList holds a node's reservations, the oldest first, and their totals.
 type reservationList struct {
@@ -111,6 +120,7 @@ func (l *reservationList) shedNewest(maxLoad float64, computeLoad func(Demand) f
 	for element := l.Back(); element != nil && computeLoad(l.sumDemand().add(leaving, -1)) > maxLoad; element = element.Prev() {
 		reservation := element.Value.(*Reservation)
 		if !reservation.IsShed() {
+			reservation.hasReloaded.Store(false)
 			reservation.shedAt.Store(&now)
 			l.setClaim(reservation, Claim{reservation.Phase, reservation.MinDemand, reservation.MinDemand})
 		}

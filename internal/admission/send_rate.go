@@ -91,6 +91,12 @@ func (s *sendRateController) hasQueuedRecently() bool { return s.gain > 0 }
 // hasLongQueue reports whether the shared path has certainly been busy.
 func (s *sendRateController) hasLongQueue() bool { return s.sharedDelay >= 2*minSharedDelay }
 
+// hasStandingQueue reports whether a long queue has lasted while the link delivers at a steady rate.
+// An interrupted link keeps its latest sharedDelay, but delivers nothing.
+func (s *sendRateController) hasStandingQueue() bool {
+	return s.standingTickCount >= standingTickLimit && slices.Min(s.latestRates[:]) > idleRateShare*slices.Max(s.latestRates[:])
+}
+
 // computeSendRate returns bytes a second, or 0 for no limit.
 func (s *sendRateController) computeSendRate(capacity float64) float64 {
 	if s.standingTickCount >= standingTickLimit {

@@ -58,7 +58,9 @@ func (s *Session) IsActive() bool {
 }
 
 // ShouldMove reports whether the node has lost capacity, so that the session should use another edge if one has room.
-func (s *Session) ShouldMove(now time.Time) bool { return s.reservation.ShouldMove(now) }
+func (s *Session) ShouldMove(now time.Time) bool {
+	return s.reservation.ShouldMove(now) || s.reservation.IsAwaitingReload()
+}
 
 // Release ends the reservation of a session that was sent to another edge. Its segments are still served.
 func (s *Session) Release(now time.Time) {
@@ -86,6 +88,7 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 	if !s.isActive && !s.resume(media, now) {
 		return admission.RefuseFull
 	}
+	s.reservation.RecordReload()
 	s.transfers.recordReload(s.table.controller, media, awaitedMSN, now)
 	switch {
 	case s.selectRendition(media, now):

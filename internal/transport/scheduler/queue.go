@@ -22,7 +22,7 @@ const (
 	// the time with joins until its StartBy, and then has the weight of ClassPlaying.
 	ClassCatchingUp
 	// ClassHeld is a request without a session that the handler has made wait. It has the weight of ClassPlaying from
-	// its StartBy, unless playing viewers are maxPlayingDelay late.
+	// its StartBy, unless playing viewers are twice maxPlayingDelay late.
 	ClassHeld
 	// ClassJoining is a connection without a session, apart from the next two classes.
 	ClassJoining
@@ -159,7 +159,9 @@ func (q *Queue) precedesCatchUp() bool {
 // Charge records that a task with priority ran for elapsed from startedAt.
 func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Duration) {
 	class, weight := priority.Class, classWeights[priority.Class]
-	if (class == ClassCatchingUp || class == ClassHeld && !q.areViewersLate(startedAt)) && !startedAt.Before(priority.StartBy) {
+	// The viewers who start in a surge are somewhat late too, so held joins yield only to short buffers.
+	mayPrecede := class == ClassCatchingUp || class == ClassHeld && q.MeasureDelay(ClassPlaying, startedAt) < 2*maxPlayingDelay
+	if mayPrecede && !startedAt.Before(priority.StartBy) {
 		weight = classWeights[ClassPlaying]
 	} else if (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime && !q.areViewersLate(startedAt) {
 		weight = longWaitWeight

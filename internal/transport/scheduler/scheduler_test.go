@@ -188,7 +188,7 @@ func TestLongUnreadRequestsGetAFifthUnlessViewersAreLate(t *testing.T) {
 }
 
 func TestHeldRequestsGetHalfUnlessViewersAreLate(t *testing.T) {
-	for lateness, expectedCount := range map[time.Duration]int{0: 500, maxPlayingDelay: 12} {
+	for lateness, expectedCount := range map[time.Duration]int{0: 500, maxPlayingDelay: 500, 2 * maxPlayingDelay: 12} {
 		var queue Queue
 		var playing, held Task
 		actualCount := 0

@@ -15,6 +15,9 @@ The constants were chosen on the cases reported here.
 | Link, aeeca5d, 7 cases with a pause on another machine | 6 of 7 | `Seed9` stalled 5 |
 | Link, dd66e2b, `Seed1`, `Seed7` and four times `Seed9` | 6 of 6 | |
 | CPU, 9288793 | 26 of 33 | `ShortPause` stalled 1 and `PartsPause` 3. `Outage60s`, `Seed18` and `Seed32` stepped 76 to 206 down. `AudioStream` and `Seed28` used just under 80%, and 76%. Joins also timed out in two of these |
+| CPU, a traced draft of 9dbca43, stopped after 30 cases | 18 of 30 | Joins timed out in 5. `PartsPause` stalled 13 and stepped 103 down, `ShortPause` stalled 1, and `PartsOutage` 1 at its start. Two more stepped down, and two used 71 and 77%. Steal time was under 10% in most of these, so it does not explain them |
+| Link, aa0b7b8 without 0a550ad: all combinations and 8 events | 23 of 24 | `Seed9` stalled 2 for up to 0.27 s, with a punctual emulator. Not traced |
+| CPU, the same code, 12 runs of events | 8 of 12 | No stall. `Pause` and `ShortPause` stepped 130 and 74 down, `Outage1s` used 67%, and in `Parts` 219 joins failed, with handshake timeouts |
 
 The link's runs that passed used 82 to 98% of 190 viewers. The first pass measured capacities of 149 to 176, and the later ones were given 190.
 On one machine, e6f3676 measured 160 and 172, and 9288793 165 and 173.
@@ -50,6 +53,8 @@ the simulation kept everybody playing with 0.1 to 0.3 s for several seconds. An 
 | That byte was then not probed for loss, which probably explains `Seed10` | It is tracked separately |
 | The send rate holds a backlogged link's queue constant. The edge took that for the viewers' own delay, and halved the rate | That test is deleted. Simulated pauses that failed: 3 of 120 before, none after |
 | A pause directly after an outage, as in `Seed9`: the model assumed a refilled buffer | It no longer does |
+| Under a still picture, waiting joins reserved 95% of the proven rate before the next burst showed the queue. `Seed12` used 87 to 98%, and `Seed7` stalled two viewers after its outage | The limit grows later and faster, and the send rate outlasts an outage. `Seed12` used 85 to 86% in three runs. On harsh lines, a still picture's startup p99 was 8 and 10 s instead of 7 s |
+| A displaced or new viewer got 503, probably because the pause had used up its reload's wait for the catch-up | The pause does not count |
 | Every part was due at once, so a new viewer's second part waited for the burst of all others | Older parts are due by the viewer's buffer. Two later runs, both with a late emulator, still stalled 5 and 9 viewers, the longest at their start |
 | After 3 s the next part is unlisted, and the player fetches its whole segment again. That extra round stalled 46 of 155 | Parts stay listed after a pause; none stalled in the next two runs on an idle machine |
 
@@ -59,7 +64,7 @@ the simulation kept everybody playing with 0.1 to 0.3 s for several seconds. An 
 
 | Cause, from traces | Change |
 |---|---|
-| Held refusals took half of the CPU from viewers with 0.4 s of buffer | Not while viewers are late |
+| Held refusals took half of the CPU from viewers with 0.4 s of buffer | Not while playing viewers are 0.5 s late. The first version yielded to any late response, and hundreds of held joins timed out after a surge |
 | Displaced viewers connected after 2.5 to 4 s, behind retrying clients and the listener's backlog | An address that was just refused shakes hands last, and the listener has its own share. After a pause of 8 s, the last viewers still restarted at 1.9 to 2.4 s |
 | The edge sent nothing for 1.2 s after a pause, probably while it fetched the missed segments, and shed 78% of its demand | The first 1.5 s show no capacity |
 | Cheap requests during an outage raised the capacity by 6% | They are not measured |
@@ -69,10 +74,11 @@ the simulation kept everybody playing with 0.1 to 0.3 s for several seconds. An 
 
 - Tolerating a fixed backlog of 0.4 s before shedding. After a pause that was the whole buffer, and 296 and 513 viewers stalled.
 - Reserving 4 to 8% of the CPU for ingest. Ingest is sometimes in the busy time already, and simulations then filled only 78%.
+- Measuring the process's CPU time while all loops are parked. I had guessed that it was a tenth of this CPU. On a full edge it was 0.2 to 1.5%.
 - Letting handshakes save 80 ms for one burst. One pair of runs showed no gain.
 
-**Open.** The busy time omits work outside the loops. Ingest takes about a tenth of this small CPU, so a nominal 84% is often 90% or more of the measured capacity, and
-catching up leaves no margin. That work should be measured. Of twelve runs with a pause of 8 s, retries, switches and displaced viewers on a CPU, none passed; all preceded 9288793.
+**Open.** The edge's measured cost moves by up to 20% within seconds on these machines, despite the throttle's compensation, and waiting joins fill each fast period.
+That exceeds the margin between 80% and a full CPU. Of twelve runs with a pause of 8 s, retries, switches and displaced viewers on a CPU, none passed; all preceded 9288793.
 A surge on a cold edge also underestimates the CPU for about 4 s, and gives some joins whole segments instead of parts.
 
 ## Changes of tests

@@ -78,6 +78,9 @@ waits a fixed 1 s. It freezes once, and stays at 1.1 s. The first guess was that
 | The segrelay player never switches up | hls.js stores the rendition that the player keeps within a segment as a forced choice | The assignment is ignored | 0 of 8 switches before, 48 of 48 after |
 | The segrelay player freezes without a switch | One slow part triggers hls.js's emergency switch within a segment | That rule is off for parts. Two slow parts reset the bandwidth estimate | See below |
 
+The ten-minute household test also failed on `8f57809`, on seven cores of a busy machine. Shaka's median was 1.53 s, without a freeze. Tuned hls.js had 1.47 s and one freeze of 0.21 s.
+The documented hls.js settings (1.47 s), default hls.js (3.41 s) and the segrelay player (1.00 s) did not freeze. It has not run on an idle machine since the players' failover changed.
+
 ## Wrong guesses
 
 - The first throughput estimate included the round trip. Shaka then stayed at 3 Mbps for over 30 s in two runs.

@@ -64,7 +64,7 @@ Runs of 9025, 9112, 9125 and 9150 were stopped without a result, to free their m
 | 9112 | `standby-takes-over`: a restarted origin vetoed the replacement of a slow encoder | Fixed in `98890d2` |
 | 9170 | `aligned-discontinuities`, after a publisher returned with an old disk | Fixed in `98890d2` |
 | 9119 | A join lacked a variant after an SRT run of one keyframe interval | Fixed in `78c7cd9`; not run again |
-| 9110 | `append-only`: a regional restarted below a cut-off shield. After a hold of 2 s it listed two subtitle segments fewer than before, although it had changed to the healthy shield | Open |
+| 9110 | `append-only`: a regional restarted below a cut-off shield. After a hold of 2 s it listed two subtitle segments fewer than before, although it had changed to the healthy shield | Fixed in `58a0236`; not run again. [A narrower case](failover.md) remains |
 | 9101, 9157, 9176, 9179 | `no-spurious-failover`. In the first two, a regional left its shield while a publisher or origin was slow | Open |
 | 9120, 9162, 9166 | Joins or sessions stayed outside a zone below its configured limit, perhaps because its edges measured less room | Open |
 | 9110, 9120, 9166 | A takeover or a narrow link missed its target of delay | Not traced |
@@ -80,3 +80,24 @@ The faults of [the run on real machines](promise-sources.md#on-real-machines) al
 | `aeeca5d`, the same seed | With viewers of parts that switch down, P1 to P7 held. The narrow edge took 3.28 s against a target of 3 s |
 
 `both-ends-agree` held in all three, so its violations on real machines remain unexplained. An earlier run on a saturated core violated most rules and was not traced.
+
+## Thirty runs on `7cc6b98`
+
+Seeds 9200 to 9229 ran as above; 9222 finished 11 episodes and 9227 ten. 26 passed, against 17 of the [previous thirty](promise-sources.md#thirty-runs-on-7dbee6c).
+No rule was changed afterwards, and nothing below is fixed.
+
+| Seed | Rule | Observation |
+|---|---|---|
+| 9200 | `published-or-reported`, once | The losing publisher of a split pulled four segments 54 ms before it was fenced, and reported only three. The winner published its own segment under that MSN. The fourth may have reached the sequencer as a standby's media, which is not reported; that is unconfirmed |
+| 9220 | P1 `uploaded-bytes`, 58 requests for one part | The encoder had omitted that audio part, so the publisher cut it from the whole segment. It has the omitted part's size, and the segment's bytes were right. The checker records no digest for an omitted part, so the rule is probably incomplete |
+| 9208 | Target `takeover-delay` | 4.09 s against 4 s |
+| 9210 | Target `edge-hang-delay` | 3.03 s against 3 s, behind the CDN |
+
+**On fifteen real machines,** with pushed parts and skewed clocks, P1 and P4 to P7 held, `both-ends-agree` included. The narrowed edge's worst delay was 3.35 s with viewers of parts that never
+switch down. 2 of 154 joins left a zone with room, against 49 of 152 before, and nine deliveries missed a target.
+
+That run violated `stable-entry` and `stays-fetchable` for one MSN. The power cut of all origins, shields and publishers interrupted a segment after two parts, one above `saved_msn`.
+The regionals closed it with those parts, and the origins listed a gap. P3 allows that for an unsaved segment, but the gap was saved before the checker saw the conflict, so its exception did not apply.
+
+On `8f57809`, seed 3331393743 passed all 30 episodes on an idle 8-core machine, after three failures on four shared cores. There `PerTier` met every target: 176 ms for crashes, 419 ms for
+simultaneous hangs and 910 ms otherwise. `ManyCold` had no failed request or retry, but failed on two stalls; it [needs 16 cores](failover-by-progress.md).

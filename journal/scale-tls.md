@@ -69,3 +69,14 @@ A tenth of the size, on the same 23 edge machines, one run after the other:
 
 Over the whole second run, faults included, the p99 was 770 ms for segments and 228 ms for parts. The takeover alone makes over 1% of so short a run late.
 The report names the build `5d0c4db`, which was `4facc23` with a draft of this page.
+
+## Plan for the full size
+
+It has not run, because admission [is still changing](restart-after-pause.md) and the run costs about 400 core-hours. The same commands met all 49 targets three times on one machine, with 29 nodes and 4,000 viewers.
+
+| Step | Detail |
+|---|---|
+| Hosts | 256, with 1,952 cores: 2 origin hosts of 8 cores, 4 shield and 20 regional hosts of 4, and 230 edge hosts of 8 |
+| Settings | The packaged kernel settings, transparent huge pages `always`, and 20,000 file descriptors |
+| Calibration, 109 s | `scale plan --idle 5s --hold 10s --faults none` |
+| Final, 213 s | `scale plan --idle 5s --hold 30s --fault-duration 10s --recovery 16s --calibration DIR` |

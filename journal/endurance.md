@@ -55,3 +55,18 @@ Seeds 1 to 4 each passed all 35 faults (`-duration 1050s`), two at a time on 4 c
 **They miss the target of one stall of 1 s** on an edge that is cut off (1.7 s) or throttled (repeated stalls of up to 1.3 s), which the test only logs.
 
 With a tenth of 150 viewers polling, two stalled for up to 0.25 s in each of two takeovers. The load generator cannot recognize a takeover in ffmpeg's media, so none polls.
+
+## The hour, at a693393
+
+The test passed all 120 faults on 4 cores. Medians of the second and the last quarter:
+
+| | Resident MiB | Descriptors | Goroutines |
+|---|---|---|---|
+| publisher-1 | 62.0, 61.7 | 19, 19 | 42, 43 |
+| origin-1 | 42.8, 43.7 | 27, 29 | 64, 66 |
+| shield-1 | 41.1, 41.6 | 21, 22 | 47, 49 |
+| regional-1 | 41.5, 42.1 | 21, 21 | 49, 49 |
+| edge-1 | 45.0, 45.1 | 37, 36 | 38, 38 |
+
+The players' latencies were 0.68 and 0.72 s with parts, and 3.55 and 3.61 s without. The player of parts was never sampled above 1.03 s, so its 3.1 s did not recur.
+In 23 cycles, simulated viewers of parts had stalls that the test only logs: up to 1.5 s on a cut-off or throttled edge, and up to 1.2 s at a takeover.

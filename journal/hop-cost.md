@@ -53,3 +53,6 @@ With the last step, a regional had 105 to 109 kB/s in three later runs, against 
 An execution trace showed about 17 wake-ups a second. Four were only the 125 ms ticks of admission and expiry, and one or two the heartbeat of a feed that
 nobody watched. An edge without connections now ticks every 250 ms, and the feed waits for a watcher. Side by side, and together with smaller reports, that
 took an edge from 0.0100 to 0.0090 cores. Three runs on an idle machine gave 0.0076 to 0.0094. One run with 200 ms parts, on shared cores, gave 0.0129 against a target of 0.02.
+
+**A heavier case collapsed,** at `7cc6b98`: `bench/scale` with 1,800 load generators of one viewer, half of them on parts, on 32 cores that had just shown 20% steal time.
+It had 4,598 stalls, 8 failovers and 4,186 violations, and was not traced. The case above has not run on that commit.

@@ -61,3 +61,8 @@ Not built:
 - **Incremental inventories.** Each update repeats all 61 entries of every rendition of the stream. Encoding and decoding them, and the
   garbage that this makes, are the largest remaining cost on an origin.
 - **Incremental catalogs.** Decoding them is 5% of a shield's samples at 100 streams.
+
+## On a slow disk
+
+On 32 cores with about 20% steal time, `ManyCold` with 200 streams had no failed request, but 204 stalls at `e6f3676` and 134 at `7cc6b98`. With its data on tmpfs the latter passed,
+and the main stream's worst delay fell from 1.7 s to 203 ms. One run each.

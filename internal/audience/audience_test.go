@@ -118,7 +118,7 @@ func TestLimitEndsOnlyTheOldestConcurrentSessions(t *testing.T) {
 		}
 		actual := ""
 		for _, record := range records {
-			actual += map[EndReason]string{"": ".", EndSessionLimit: "x"}[edges[0].FindEndReason(record)]
+			actual += map[EndReason]string{"": ".", EndSessionLimit: "x"}[edges[0].FindEndReason(record.Keys)]
 		}
 		if actual != test.expected {
 			t.Errorf("%s: expected the ended sessions %s, got %s", name, test.expected, actual)
@@ -189,7 +189,7 @@ func BenchmarkViewerSecond(b *testing.B) {
 			for _, token := range tokens {
 				record := tracker.Find(token)
 				record.ObserveRequest(now, 0, list)
-				tracker.FindEndReason(record)
+				tracker.FindEndReason(record.Keys)
 				record.ObserveVariant("720p", time.Second)
 				record.ObserveDelivery(1, now, now)
 			}

@@ -50,16 +50,17 @@ type Identity struct {
 	IssuedAt time.Time
 }
 
-// sessionKeys are the hashes of an Identity.
-type sessionKeys struct {
+// SessionKeys are the hashes of an Identity.
+type SessionKeys struct {
 	// subject is equal in all streams, and streamSubject is not.
 	id, subject, streamSubject uint64
 	issuedAt                   uint32
 }
 
-func (i Identity) computeKeys() sessionKeys {
-	return sessionKeys{computeKey(i.Token), computeKey(i.Subject), computeKey(i.Stream + "/" + i.Subject), uint32(i.IssuedAt.Unix())}
+// ComputeKeys returns the hashes of i.
+func (i Identity) ComputeKeys() SessionKeys {
+	return SessionKeys{computeKey(i.Token), computeKey(i.Subject), computeKey(i.Stream + "/" + i.Subject), uint32(i.IssuedAt.Unix())}
 }
 
 // getOrder returns a number that is greater for a later join.
-func (k sessionKeys) getOrder() uint64 { return uint64(k.issuedAt)<<32 | k.id>>32 }
+func (k SessionKeys) getOrder() uint64 { return uint64(k.issuedAt)<<32 | k.id>>32 }

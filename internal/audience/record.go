@@ -21,7 +21,7 @@ const (
 // Record is the history of one session on one node. It is safe for concurrent use.
 type Record struct {
 	Identity
-	keys    sessionKeys
+	Keys    SessionKeys
 	address netip.Addr
 	// reportedStream is guarded by Tracker.mu.
 	reportedStream *streamCounter
@@ -132,7 +132,7 @@ type Description struct {
 // describe returns the record's Description. The caller holds r.mu.
 func (r *Record) describe(edge string) Description {
 	description := Description{
-		ID: formatID(r.keys.id), Subject: r.Subject, Stream: r.Stream, Edge: edge, StartedAt: r.startedAt,
+		ID: formatID(r.Keys.id), Subject: r.Subject, Stream: r.Stream, Edge: edge, StartedAt: r.startedAt,
 		Rendition: r.rendition, Renditions: slices.Clone(r.renditions), Seconds: int(r.lastRequestAt.Sub(r.startedAt).Seconds()),
 		Bytes: r.byteCount, RoundTripMilliseconds: r.roundTripTime.Milliseconds(), LateResponses: r.lateCount, Stalls: r.stallCount,
 	}

@@ -26,7 +26,7 @@ const (
 )
 
 type sessionSample struct {
-	keys          sessionKeys
+	keys          SessionKeys
 	lastRequestAt uint32
 }
 
@@ -39,7 +39,7 @@ type sessionSampler struct {
 // add ignores a record without a subject. The caller holds record.mu.
 func (s *sessionSampler) add(record *Record) {
 	if record.Subject != "" {
-		s.samples = append(s.samples, sessionSample{record.keys, uint32(record.lastRequestAt.Unix())})
+		s.samples = append(s.samples, sessionSample{record.Keys, uint32(record.lastRequestAt.Unix())})
 		s.subjects = append(s.subjects, record.Subject)
 	}
 }
@@ -95,7 +95,7 @@ func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string)
 			maps.Copy(names, streamReport.Subjects)
 			limit := getLimit(stream)
 			for encoded := streamReport.Samples; len(encoded) >= sampleSize; encoded = encoded[sampleSize:] {
-				keys := sessionKeys{streamSubject: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint64(encoded[8:]), issuedAt: binary.BigEndian.Uint32(encoded[16:])}
+				keys := SessionKeys{streamSubject: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint64(encoded[8:]), issuedAt: binary.BigEndian.Uint32(encoded[16:])}
 				if t.addSample(sessionSample{keys, binary.BigEndian.Uint32(encoded[20:])}) > 1 {
 					limits[keys.streamSubject] = limit
 				}

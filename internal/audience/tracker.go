@@ -64,7 +64,7 @@ type Arrival struct {
 // Start returns the record of identity, whose strings it keeps, and creates it if necessary.
 func (t *Tracker) Start(identity Identity, arrival Arrival, now time.Time) *Record {
 	record := &Record{
-		Identity: identity, keys: identity.computeKeys(), address: arrival.Address, roundTripTime: arrival.RoundTripTime,
+		Identity: identity, Keys: identity.ComputeKeys(), address: arrival.Address, roundTripTime: arrival.RoundTripTime,
 		startedAt: now, lastRequestAt: now, countedUntil: now, segmentDuration: time.Second, bufferMilliseconds: -1,
 	}
 	started := event{message: "session resumed", description: record.describe(t.edge)}
@@ -99,10 +99,9 @@ func (t *Tracker) IsRevoked(subject string) bool {
 	return t.Revocations.endsSession(computeKey(subject), 0)
 }
 
-// FindEndReason applies the rules to record. It takes no lock.
-func (t *Tracker) FindEndReason(record *Record) EndReason {
-	switch keys := record.keys; {
-	case record.Subject == "":
+// FindEndReason applies the rules to the session with keys. It takes no lock.
+func (t *Tracker) FindEndReason(keys SessionKeys) EndReason {
+	switch {
 	case t.Revocations.endsSession(keys.subject, keys.getOrder()):
 		return EndRevoked
 	case t.Limits.endsSession(keys.streamSubject, keys.getOrder()):
@@ -116,11 +115,11 @@ func (t *Tracker) Search(subject, id string) []Description {
 	found := []Description{}
 	for _, value := range t.records.Range {
 		record := value.(*Record)
-		if isMatch := subject != "" && record.Subject == subject || id != "" && formatID(record.keys.id) == id; !isMatch {
+		if isMatch := subject != "" && record.Subject == subject || id != "" && formatID(record.Keys.id) == id; !isMatch {
 			continue
 		}
 		record.mu.Lock()
-		if record.nextEdge == "" && t.FindEndReason(record) == "" {
+		if record.nextEdge == "" && t.FindEndReason(record.Keys) == "" {
 			found = append(found, record.describe(t.edge))
 		}
 		record.mu.Unlock()
@@ -167,7 +166,7 @@ func (t *Tracker) advance(now time.Time) (events []event) {
 func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	counter, reason := r.reportedStream, t.FindEndReason(r)
+	counter, reason := r.reportedStream, t.FindEndReason(r.Keys)
 	counter.usedAt = now
 	isIdle := now.Sub(r.lastRequestAt) > max(idleSegmentCount*r.segmentDuration, minIdleTimeout)
 	if isIdle {

@@ -14,13 +14,16 @@ func (h *Handler) startRecord(request *transport.Request, stream, token string, 
 	if settings := h.settings.Load(); settings.RecordsAddresses {
 		arrival.Address = settings.Locator.FindViewerAddress(request.PeerAddress, request.ForwardedFor)
 	}
-	identity := audience.Identity{Token: strings.Clone(token), Stream: strings.Clone(stream), Subject: readSubject(token), IssuedAt: readClaims(token).issuedAt}
-	return h.options.Audience.Start(identity, arrival, now)
+	return h.options.Audience.Start(readIdentity(strings.Clone(stream), strings.Clone(token)), arrival, now)
 }
 
-// recordRequest adds request to its session's record, which was record at its previous request.
-// It returns the reason to refuse the session, or 0.
-func (h *Handler) recordRequest(request *transport.Request, record *audience.Record, stream, token string, now time.Time) (*audience.Record, reason) {
+// readIdentity returns what token, which has been verified for stream, says about its viewer.
+func readIdentity(stream, token string) audience.Identity {
+	return audience.Identity{Token: token, Stream: stream, Subject: readSubject(token), IssuedAt: readClaims(token).issuedAt}
+}
+
+// recordRequest adds request to its session's record, which was record at its previous request, and returns that record.
+func (h *Handler) recordRequest(request *transport.Request, record *audience.Record, stream, token string, now time.Time) *audience.Record {
 	if record == nil || record.IsRemoved() {
 		record = h.options.Audience.Find(token)
 	}
@@ -33,11 +36,5 @@ func (h *Handler) recordRequest(request *transport.Request, record *audience.Rec
 	} else {
 		record.ObserveRequest(now, request.RoundTripTime)
 	}
-	switch h.options.Audience.FindEndReason(record) {
-	case audience.EndRevoked:
-		return record, reasonRevoked
-	case audience.EndSessionLimit:
-		return record, reasonSessionLimit
-	}
-	return record, 0
+	return record
 }

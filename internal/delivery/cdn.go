@@ -53,19 +53,8 @@ func (s *Settings) allowsCDN(stream string) bool {
 	return s.Verifiers[stream] == nil || slices.Contains(s.CDN.VerifiedStreams, stream)
 }
 
-// serveCDN answers a downstream cache. path follows /cdn/. A response depends only on the URL, and is the same on every edge.
-func (h *Handler) serveCDN(request *transport.Request, path string, now time.Time) transport.Result {
-	settings := h.settings.Load()
-	if settings.CDN.AcceptsToken == nil || !settings.CDN.AcceptsToken(findBearerToken(request)) {
-		return h.refuse(request, reasonInvalidCDNToken, now)
-	}
-	stream, path, _ := strings.Cut(path, "/")
-	if segment.ValidateName(stream) != nil {
-		return h.refuse(request, reasonUnknownStream, now)
-	}
-	if !settings.allowsCDN(stream) {
-		return h.refuse(request, reasonCDNUnverified, now)
-	}
+// serveCDN answers a downstream cache. path follows the stream's name. A response depends only on the URL, and is the same on every edge.
+func (h *Handler) serveCDN(request *transport.Request, stream, path string, now time.Time) transport.Result {
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, rendition: rendition, fileName: fileName}
 	var result transport.Result
@@ -151,12 +140,8 @@ func (h *Handler) overflowJoin(request *transport.Request, stream string, cause 
 		return h.refuseJoin(request, cause, now)
 	}
 	baseURL := settings.CDN.URL
-	if verifier := settings.Verifiers[stream]; verifier != nil {
-		token := findJWT(request)
-		if _, err := verifier.Verify(token, stream, now); err != nil {
-			return h.refuseJWT(request, err, now)
-		}
-		baseURL += "/jwt/" + url.PathEscape(token)
+	if settings.Verifiers[stream] != nil {
+		baseURL += "/jwt/" + url.PathEscape(findJWT(request))
 	}
 	h.metrics.overflows.Inc()
 	return respond(newRedirect(appendPlayerForm(baseURL+cdnDirectory+stream+"/"+multivariantName+formatLatencyQuery(request), request)))

@@ -9,7 +9,6 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/segment"
-	"github.com/segrelay/segrelay/internal/session/jwtauth"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -103,10 +102,11 @@ func TestPlayerGetsTheSamePlaylistFormThroughTheCDN(t *testing.T) {
 func TestJWTStreamNeedsAVerifyingCDN(t *testing.T) {
 	f := newCDNFixture(t)
 	f.join("")
-	f.configure(func(s *Settings) { s.Verifiers = map[string]*jwtauth.Verifier{"final": {}} })
+	query := f.requireJWT("fan")
 	f.start(cdnJoinPath, cacheRequest).finish(403)
 	f.start(f.getSegmentPath("/cdn/final/", "low", 109), cacheRequest).finish(403)
-	f.get("/join/final.m3u8", 503)
+	f.get("/join/final.m3u8"+query, 503)
+	f.get("/join/final.m3u8", 401)
 	f.configure(func(s *Settings) { s.CDN.VerifiedStreams = []string{"final"} })
 	f.start(cdnJoinPath, cacheRequest).finish(200)
 	f.get("/join/final.m3u8?token=a.b.c", 401)

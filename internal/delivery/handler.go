@@ -173,21 +173,8 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 	default:
 		return h.refuse(request, reasonMethodNotAllowed, now)
 	}
-	if rest, isLive := strings.CutPrefix(request.Path, "/live/"); isLive {
-		stream, rest, _ := strings.Cut(rest, "/")
-		if rest, hasSession := strings.CutPrefix(rest, sessionDirectory); hasSession {
-			token, rest, _ := strings.Cut(rest, "/")
-			return h.serveSession(request, stream, token, rest, now)
-		}
-		if rest == multivariantName {
-			return h.serveJoin(request, stream, now)
-		}
-	} else if rest, isEntry := strings.CutPrefix(request.Path, "/join/"); isEntry {
-		if stream, isPlaylist := strings.CutSuffix(rest, ".m3u8"); isPlaylist {
-			return h.redirectJoin(request, stream, now)
-		}
-	} else if rest, isCDN := strings.CutPrefix(request.Path, cdnDirectory); isCDN {
-		return h.serveCDN(request, rest, now)
+	if route, isViewerRoute := parseViewerRoute(request.Path); isViewerRoute {
+		return h.serveViewer(request, &route, now)
 	} else if rest, isCall := strings.CutPrefix(request.Path, edgeCallDirectory); isCall {
 		return h.serveEdgeCall(request, rest, now)
 	} else if isHealthPath(request.Path) {
@@ -196,32 +183,40 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 	return h.refuse(request, reasonNotFound, now)
 }
 
+func (h *Handler) serveViewer(request *transport.Request, route *viewerRoute, now time.Time) transport.Result {
+	if refusal, isAuthorized := h.authorize(request, route, now); !isAuthorized {
+		return refusal
+	}
+	switch route.kind {
+	case entryRoute:
+		return h.redirectJoin(request, route.stream, now)
+	case joinRoute:
+		return h.serveJoin(request, route.stream, route.subject, now)
+	case cdnRoute:
+		return h.serveCDN(request, route.stream, route.path, now)
+	}
+	return h.serveSession(request, route, now)
+}
+
 // target is a parsed request for a rendition. Under /cdn/ it has no token and no session. Its strings belong to the request.
 type target struct {
 	stream, token, rendition, fileName string
 	session                            *session.Session
 }
 
-// serveSession handles the URLs that contain a token. path follows the token.
-func (h *Handler) serveSession(request *transport.Request, stream, token, path string, now time.Time) transport.Result {
+// serveSession handles the URLs that contain a token.
+func (h *Handler) serveSession(request *transport.Request, route *viewerRoute, now time.Time) transport.Result {
+	stream, token, path, session := route.stream, route.token, route.path, route.session
 	if path == steeringName {
 		return h.serveSteering(request, stream, token, now)
 	}
-	session := h.sessions.Find(token)
-	if session == nil || session.Stream() != stream {
-		if _, isValid := h.verifyToken(token, stream, now); !isValid {
-			return h.refuse(request, reasonInvalidSession, now)
-		}
+	if session == nil {
 		if session = h.sessions.Adopt(strings.Clone(token), strings.Clone(stream), now); session == nil {
 			return h.refuse(request, reasonReserveFull, now)
 		}
 		h.metrics.transfers.Inc()
 	}
-	record, cause := h.recordRequest(request, session.Record.Load(), stream, token, now)
-	if cause != 0 {
-		return h.refuse(request, cause, now)
-	}
-	session.Record.Store(record)
+	session.Record.Store(h.recordRequest(request, session.Record.Load(), stream, token, now))
 	rendition, fileName, _ := strings.Cut(path, "/")
 	parsed := target{stream: stream, token: token, rendition: rendition, fileName: fileName, session: session}
 	var result transport.Result

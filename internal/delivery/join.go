@@ -7,34 +7,16 @@ import (
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// authenticatedJoin is the Request.State of a join whose JWT has been verified.
-type authenticatedJoin struct{ subject string }
-
-// serveJoin admits a viewer and returns the multivariant playlist with its session token.
-func (h *Handler) serveJoin(request *transport.Request, streamName string, now time.Time) transport.Result {
-	if segment.ValidateName(streamName) != nil {
-		return h.refuse(request, reasonUnknownStream, now)
-	}
+// serveJoin admits a viewer and returns the multivariant playlist with its session token. subject is that of its JWT, or empty.
+func (h *Handler) serveJoin(request *transport.Request, streamName, subject string, now time.Time) transport.Result {
 	if _, isValid := findLatency(request); !isValid {
 		return h.refuse(request, reasonInvalidLatency, now)
 	}
 	settings := h.settings.Load()
-	if verifier := settings.Verifiers[streamName]; verifier != nil && request.State == nil {
-		subClaim, err := verifier.Verify(findJWT(request), streamName, now)
-		if err != nil {
-			return h.refuseJWT(request, err, now)
-		}
-		request.State = authenticatedJoin{audience.DeriveSubject(subClaim, findJWT(request))}
-	}
-	authenticated, _ := request.State.(authenticatedJoin)
-	if h.options.Audience.IsRevoked(authenticated.subject) {
-		return h.refuse(request, reasonRevoked, now)
-	}
 	if h.isDraining.Load() || readVia(request) != nil && h.findUnhealthyReason() != 0 {
 		return h.forwardJoin(request, streamName, reasonNoEdge, now)
 	}
@@ -48,7 +30,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 	}
 	var token string
 	var backup routing.Edge
-	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: request.State != nil}
+	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: subject != ""}
 	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: getRoundTripTime(request)}
 	verdict := h.sessions.Join(join, now, func() string {
 		if canFailOver(request) {
@@ -56,7 +38,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName string, now t
 				backup, claims.backup = chosen, routing.ComputeEdgeID(chosen.Name)
 			}
 		}
-		token = signToken(claims, authenticated.subject, stream.Name, h.options.GetSessionKeys()[0])
+		token = signToken(claims, subject, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
 	if verdict == admission.Defer || verdict == admission.DeferLonger || verdict == admission.Repeat {

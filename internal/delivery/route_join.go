@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -70,9 +69,6 @@ func (h *Handler) findHomeZone(request *transport.Request) routing.ZoneID {
 
 // redirectJoin answers /join: it sends a new viewer to an edge with room.
 func (h *Handler) redirectJoin(request *transport.Request, stream string, now time.Time) transport.Result {
-	if segment.ValidateName(stream) != nil {
-		return h.refuse(request, reasonUnknownStream, now)
-	}
 	return h.routeJoin(request, stream, nil, reasonNoEdge, now)
 }
 

@@ -34,10 +34,7 @@ type steeringManifest struct {
 // request, which Shaka Player waits for. Later requests go to the edge that the player does not play
 // from, which can still answer when the other one fails. A player moves when its edge fails, and back when its zone has room again.
 func (h *Handler) serveSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
-	claims, isValid := h.verifyToken(token, stream, now)
-	if !isValid {
-		return h.refuse(request, reasonInvalidSession, now)
-	}
+	claims := readClaims(token)
 	isHome := claims.home == routing.ComputeEdgeID(h.settings.Load().Self.Name)
 	otherID := claims.home
 	if isHome {

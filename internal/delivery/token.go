@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"path"
 	"slices"
 	"time"
 
@@ -55,7 +54,10 @@ func signToken(claims tokenClaims, subject, stream string, key []byte) string {
 func computeSignature(payload []byte, stream, suffix string, key []byte) []byte {
 	mac := hmac.New(sha256.New, key)
 	mac.Write(payload)
-	mac.Write([]byte(path.Join(stream, suffix))) // No stream name contains a slash.
+	mac.Write([]byte(stream))
+	if suffix != "" {
+		mac.Write([]byte("/" + suffix)) // Both are single path elements, so the slash is unambiguous.
+	}
 	return mac.Sum(nil)[:tokenSize-tokenPayloadSize]
 }
 

@@ -1,0 +1,89 @@
+package delivery
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/session/jwtauth"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// requireJWT makes the stream "final" require a JWT, and returns a query with one for subject.
+func (f *fixture) requireJWT(subject string) string {
+	secret, path := []byte(strings.Repeat("secret!", 5)), filepath.Join(f.t.TempDir(), "secret")
+	testutil.Must(f.t, os.WriteFile(path, secret, 0o600))
+	verifier, err := jwtauth.LoadVerifier(config.JWT{SecretFiles: []config.Path{config.Path(path)}})
+	testutil.Must(f.t, err)
+	f.configure(func(s *Settings) { s.Verifiers = map[string]*jwtauth.Verifier{"final": verifier} })
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": f.now.Unix() + 600, "sub": subject}).SignedString(secret)
+	testutil.Must(f.t, err)
+	return "?token=" + token
+}
+
+func TestRevokedSubjectIsRefusedOnEveryRoute(t *testing.T) {
+	home, other := newCDNFixture(t), newCDNFixture(t)
+	query := home.requireJWT("pirate")
+	session := home.join(query)
+	other.join(other.requireJWT("fan"))
+	for name, f := range map[string]*fixture{"home": home, "other": other} {
+		f.configure(func(s *Settings) { s.CDN.VerifiedStreams = []string{"final"} })
+		if location := f.get("/join/final.m3u8"+query, 302).HeaderValue("Location"); !strings.HasPrefix(location, "http://cdn.invalid/jwt/") {
+			t.Fatalf("%s: expected the full network to overflow to the CDN, got %s", name, location)
+		}
+		f.handler.options.Audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
+		for _, path := range []string{
+			"/join/final.m3u8" + query, joinPath + query, session + steeringName, session + "low/index.m3u8", f.getSegmentPath(session, "low", 109),
+		} {
+			requireHeader(t, f.get(path, 403), "Segrelay-Reason", "revoked")
+		}
+	}
+	if other.handler.sessions.Find(strings.Split(session, "/")[4]) != nil {
+		t.Error("expected a refused token to create no session")
+	}
+}
+
+func TestRevocationEndsAHeldReload(t *testing.T) {
+	f := newFixture(t)
+	held := f.start(f.join(f.requireJWT("pirate"))+"low/index.m3u8?_HLS_msn=110", transport.Request{}).requireHeld()
+	f.handler.options.Audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
+	f.publish("low", 110)
+	held.finish(403)
+}
+
+func TestSessionTokenHasOneSpelling(t *testing.T) {
+	f := newFixture(t)
+	session := strings.TrimSuffix(f.join(""), "/")
+	f.get(session+"/low/index.m3u8", 200)
+	for _, path := range []string{session + ".", session + "..", strings.Replace(session, "/final/", "//", 1) + "final", strings.Replace(session, "/final/", "/./", 1) + "final"} {
+		f.get(path+"/low/index.m3u8", 403)
+	}
+}
+
+func TestReleasedTokensStayValid(t *testing.T) {
+	for _, token := range []string{"EGtJ0gAAAAAAAAAAAAAAAnTeJLtgJA4q6v_ninzwpsvtLCGb", "EGtJ0gAAAAAAAAAAAAAAmw0-jlJ9PTVudZm6b1R0RqqCsqqEZmFu"} {
+		if _, isValid := parseToken(token, "final", [][]byte{[]byte("first key")}); !isValid {
+			t.Errorf("expected %s to be valid", token)
+		}
+	}
+}
+
+func FuzzEditedTokenIsRefused(f *testing.F) {
+	f.Add("", "final", ".")
+	f.Add("fan", "final", "=")
+	f.Add("", "", "final")
+	f.Fuzz(func(t *testing.T, subject, stream, addition string) {
+		key := []byte("key")
+		token := signToken(tokenClaims{}, audience.NormalizeSubject(subject), "final", key)
+		_, isValid := parseToken(token+addition, stream, [][]byte{key})
+		if isUnedited := stream == "final" && addition == ""; isValid != isUnedited && !strings.Contains(stream+addition, "/") {
+			t.Errorf("stream %q and addition %q: expected valid=%t", stream, addition, isUnedited)
+		}
+	})
+}

@@ -152,3 +152,29 @@ Its own lease still decides the claims that it receives, so two restarted origin
 
 Copying the peer's deficit during recovery was rejected because it changes the protocol. A paused or isolated origin keeps its veto, since its peer may have been
 isolated too. It can therefore still delay the replacement of a slow encoder until it has measured the deficit again.
+
+## An origin that pauses repeatedly
+
+That remaining veto was a fault. With one origin paused for 1.2 s of every 2.2 s, three stopped renditions were never replaced: each pause restarted that
+origin's lease, so it refused its consent whenever it ran. When it was paused, the other origin would not replace a writer that still delivered.
+
+A restarted lease is the absence of evidence, and the code had used it as evidence. The rule is now the same for a stop, a pause and an isolation: the origin abstains until it
+can refute what its peer found. The request for consent names the finding.
+
+| Option | Verdict |
+|---|---|
+| Apply the restarted origin's rule, two segments on time, to pauses | Rejected by reading. A restart made a stopped rendition look punctual, and "on time" tolerates an encoder that is 50% slow |
+| Subtract the pause from the clock and keep the deficit | Rejected by reading. The burst after the pause then cancels the deficit of a slow encoder |
+| **One segment refutes silence; ten in real time refute a deficit** | Chosen. Ten segments in real time also cancel the peer's deficit, so no time remains in which the origin vetoes a true finding |
+
+The process test had no takeover within its 20 s before, and one after 2.58 s now. Of 150 simulated schedules with repeated pauses, the old code failed 20, at which the run stops, within the first 50.
+
+The price is that a request for consent which the network delayed through an isolation now succeeds. Its sender had found the lease expired, and would have granted without an answer.
+
+An origin's own lease has a related rule, for the case that its peer is dead: a restart cancels the deficit only of renditions that had a segment since the previous restart.
+
+## Uploads that start just before a fence
+
+Four uploads started within 32 ms before the loser of a split was fenced, and one was reported (also promise seed 9200). The first failed in the spool, which reset the
+sequencer. That reset also erased the fact that the publisher had been the writer, so the other three counted as a standby's media, whose loss is normal. The role now outlasts a reset.
+Reading the other ways out of the queue found three more silent ones, which now report: media that the backlog's limit dropped, a fence directly before an exit, and the unconfirmed parts of an open segment.

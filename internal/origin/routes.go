@@ -114,7 +114,9 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 
 // decideClaim performs the steps that package replica describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim replication.Claim) (response replication.ClaimResponse) {
-	o.update(func(now time.Time) { response = o.replica.BeginClaim(stream, claim, now) })
+	o.update(func(now time.Time) {
+		response, claim = o.replica.BeginClaim(stream, claim, now), o.replica.BuildConsentRequest(stream, claim, now)
+	})
 	if response.Refusal != "" {
 		return response
 	}

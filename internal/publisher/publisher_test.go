@@ -34,6 +34,8 @@ type memoryOrigins struct {
 	published []*segment.Segment
 	// failureCount is the number of next publications that fail.
 	failureCount int
+	// fenceAtFailure makes the first failure end the grant, which sets isFenced.
+	fenceAtFailure, isFenced bool
 }
 
 func (o *memoryOrigins) Claim(stream string) (spool.Grant, bool) {
@@ -45,14 +47,14 @@ func (o *memoryOrigins) Claim(stream string) (spool.Grant, bool) {
 			grant.Heads[sealed.Rendition] = sealed.Record
 		}
 	}
-	return grant, true
+	return grant, !o.isFenced
 }
 
 func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.failureCount > 0 {
-		o.failureCount--
+		o.failureCount, o.isFenced = o.failureCount-1, o.fenceAtFailure
 		return errors.New("planted failure")
 	}
 	o.published = append(o.published, sealed)

@@ -119,6 +119,8 @@ type Claim struct {
 	// IsCorroborated is true if every other origin has just told the publisher that the lease has expired.
 	// It replaces the consent of a peer that only the publisher reaches.
 	IsCorroborated bool `json:"corroborated,omitempty"`
+	// IsWriterLate is set in an origin's request for consent if it finds the present writer late, rather than silent.
+	IsWriterLate bool `json:"writer_late,omitempty"`
 	// Progress is what the claimant has learned from all origins.
 	Progress Progress `json:"progress,omitzero"`
 	// Deficit is that of the claimant's encoder.

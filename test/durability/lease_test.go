@@ -1,11 +1,13 @@
 package durability
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,6 +124,31 @@ func TestStandbyReplacesAFailingEncoder(t *testing.T) {
 			b.waitForDiscontinuities(nil, 1)
 		})
 	}
+}
+
+// pauseRepeatedly alternates 1.2 s paused and 1 s running until the test ends.
+func pauseRepeatedly(t *testing.T, target *localcluster.Process) {
+	var pauses sync.WaitGroup
+	t.Cleanup(pauses.Wait)
+	pauses.Go(func() {
+		for t.Context().Err() == nil {
+			err := target.Pause()
+			time.Sleep(1200 * time.Millisecond)
+			if err = errors.Join(err, target.Resume()); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestStandbyReplacesAFailingEncoderWhileAnOriginPausesRepeatedly(t *testing.T) {
+	b, active := startScriptedBroadcast(t)
+	b.startStandby()
+	pauseRepeatedly(t, b.origin2.Process)
+	b.waitForPublished(3)
+	active.setBehavior(encoderDefects["three of four renditions stop"].behavior)
+	b.requireTakeover(takeoverTimeout)
 }
 
 func TestStatusNamesAFailingEncoderWithoutAStandby(t *testing.T) {

@@ -221,3 +221,35 @@ func selectHangDuringTakeover(uint64) scenario {
 		c.requireTakeover(start, start+4500*time.Millisecond)
 	}}
 }
+
+// scheduleRepeatedPauses pauses origin for 1.05 to 2 s at a time, with 0.3 to 1.5 s between the pauses.
+func (c *cluster) scheduleRepeatedPauses(origin *host) {
+	pauseDuration, runDuration := c.drawDuration(1050*time.Millisecond, 2*time.Second), c.drawDuration(300*time.Millisecond, 1500*time.Millisecond)
+	for start := faultsStart; start+pauseDuration < faultsEnd; start += pauseDuration + runDuration {
+		c.scheduleFault(start, pauseDuration, c.newPause(origin), origin)
+	}
+}
+
+var repeatedPauseScenarios = []scenario{
+	{name: "the writer's encoder fails while one origin pauses repeatedly", schedule: func(c *cluster) {
+		c.scheduleRepeatedPauses(drawElement(c, c.originHosts))
+		start := c.drawDuration(8*time.Second, 12*time.Second)
+		defect, missingAfter := c.drawDefect()
+		c.scheduleFault(start, faultsEnd-start, c.newEncoderDefect(c.findWriter().host, defect))
+		c.requireTakeover(start, start+missingAfter+4*time.Second) // One pause may be added to the 2 s of scheduleFailingEncoder.
+	}},
+	{name: "the writer crashes while one origin pauses repeatedly", schedule: func(c *cluster) {
+		c.scheduleRepeatedPauses(drawElement(c, c.originHosts))
+		start := c.drawDuration(8*time.Second, 12*time.Second)
+		c.scheduleFault(start, faultsEnd-start, c.newPowerCut(c.findWriter().host))
+		c.requireTakeover(start, start+5*time.Second)
+	}},
+	{name: "the writer is healthy while one origin pauses repeatedly", schedule: func(c *cluster) {
+		c.isEnabled[invariantNoFork], c.isEnabled[invariantNoTakeover] = true, true
+		c.scheduleRepeatedPauses(drawElement(c, c.originHosts))
+	}},
+}
+
+func selectRepeatedPauses(seed uint64) scenario {
+	return repeatedPauseScenarios[seed%uint64(len(repeatedPauseScenarios))]
+}

@@ -327,6 +327,7 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		reply(&response)
 		return
 	}
+	claim = o.replica.BuildConsentRequest(streamName, claim, o.now())
 	var peerResponses []replication.ClaimResponse
 	askConsent := func(timeout time.Duration, done func()) {
 		sendRequest(o.process, o.peer, timeout, func(reply func(*replication.ClaimResponse)) {

@@ -84,6 +84,8 @@ func TestConsecutiveSlowLinkSchedules(t *testing.T) { runSchedules(t, selectCons
 
 func TestHangDuringTakeoverSchedules(t *testing.T) { runSchedules(t, selectHangDuringTakeover, 100) }
 
+func TestRepeatedPauseSchedules(t *testing.T) { runSchedules(t, selectRepeatedPauses, 150) }
+
 func TestDriftingRenditionSchedules(t *testing.T) { runSchedules(t, selectDrifting, 300) }
 
 // runSchedules runs defaultCount schedules, or 50 times as many in the long mode, and returns how many had a fork.

@@ -16,14 +16,7 @@ const (
 
 // Tick drops the oldest media until the backlog is within its limits. The caller calls it at least once a second.
 func (s *Sequencer) Tick(now time.Time) {
-	for _, current := range s.listQueuedTracks() {
-		for _, queued := range current.queue {
-			// The delay lets a writer whose grant only expired while it was idle get a new one.
-			if !s.isWriter && queued.needsReport && (s.isDraining || now.Sub(queued.appendedAt) > 3*s.getSegmentInterval()) {
-				s.reportDemotion(queued)
-			}
-		}
-	}
+	s.reportDemotions(now)
 	for byteCount := s.CountQueuedBytes(); ; {
 		queued := s.listQueuedTracks()
 		if len(queued) == 0 {
@@ -33,12 +26,26 @@ func (s *Sequencer) Tick(now time.Time) {
 		if byteCount <= MaxBacklogBytes && now.Sub(oldest.queue[0].appendedAt) <= backlogTimeout {
 			return
 		}
-		if expired := oldest.dequeue(); !expired.IsAbsent {
-			byteCount -= len(expired.Body)
+		expired := oldest.queue[0]
+		if byteCount -= len(oldest.dequeue().Body); expired.needsReport {
+			s.reportLoss(&expired.Media, "the backlog exceeded its limit")
+		} else if !expired.IsAbsent {
 			s.expiredCount++
 		}
 		if oldest.period != nil && oldest.mediaType.isAudioOrVideo() {
 			s.periods = nil // The next media does not continue the track.
+		}
+	}
+}
+
+// reportDemotions calls reportDemotion for the queued media of a standby.
+func (s *Sequencer) reportDemotions(now time.Time) {
+	for _, current := range s.listQueuedTracks() {
+		for _, queued := range current.queue {
+			// The delay lets a writer whose grant only expired while it was idle get a new one.
+			if !s.isWriter && queued.needsReport && (s.isDraining || now.Sub(queued.appendedAt) > 3*s.getSegmentInterval()) {
+				s.reportDemotion(queued)
+			}
 		}
 	}
 }

@@ -15,9 +15,6 @@ type Grant = writer.Grant
 // epochState is the part of Sequencer that belongs to one epoch.
 type epochState struct {
 	grant Grant
-	// isWriter is true from Seal until Suspend, whose time is demotedAt.
-	isWriter  bool
-	demotedAt time.Time
 	// periods holds the newest periods, which late tracks still need. periodCount counts all of them.
 	periods     []*period
 	periodCount int
@@ -38,6 +35,7 @@ func (s *Sequencer) Suspend(now time.Time) {
 	if s.isWriter {
 		s.isWriter, s.demotedAt = false, now
 	}
+	s.reportDemotions(now)
 }
 
 // Reset discards the numbering after a draft was not published. The next Seal continues from its grant's heads

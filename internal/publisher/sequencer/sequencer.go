@@ -30,8 +30,11 @@ type Sequencer struct {
 	// expiredCount is the number of segments that left the backlog and have not been reported.
 	expiredCount int
 	isDraining   bool
-	drafts       []Draft
-	problems     []string
+	// isWriter is true from Seal until Suspend, whose time is demotedAt. Both outlast Reset, which often precedes Suspend.
+	isWriter  bool
+	demotedAt time.Time
+	drafts    []Draft
+	problems  []string
 
 	epochState
 	ending

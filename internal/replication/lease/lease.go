@@ -66,6 +66,8 @@ type Lease struct {
 	initialPeriod time.Duration
 	// releasedUntil is zero unless the source has disconnected.
 	releasedUntil time.Time
+	// restartedAt is the time of the last Restart of this source's lease, or zero.
+	restartedAt time.Time
 }
 
 // Transfer starts the lease of another source, which inherits only the period.
@@ -73,12 +75,30 @@ func (l *Lease) Transfer(now time.Time) {
 	*l = Lease{startedAt: now, initialPeriod: l.getLongestPeriod()}
 }
 
-// Restart cancels every deficit. The owner calls it after a time in which it could not observe the source.
-func (l *Lease) Restart(now time.Time) {
-	l.startedAt, l.releasedUntil = now, time.Time{}
+// Restart records that the owner could not observe the source from unobservedSince until now. It cancels the deficit of
+// each rendition that has had a segment since the previous Restart. In the others only the unobserved time is
+// discounted, so that repeated restarts do not renew a rendition that has stopped.
+func (l *Lease) Restart(unobservedSince, now time.Time) {
+	unobserved := min(now.Sub(unobservedSince), now.Sub(l.restartedAt))
 	for _, rendition := range l.meters {
-		rendition.restart(now)
+		if l.restartedAt.IsZero() || rendition.hasArrivalSince(l.restartedAt) {
+			rendition.restart(now)
+		} else {
+			rendition.updatedAt = rendition.updatedAt.Add(min(unobserved, now.Sub(rendition.updatedAt)))
+		}
 	}
+	l.startedAt, l.restartedAt, l.releasedUntil = now, now, time.Time{}
+}
+
+// CanRefute reports whether this lease has evidence against another observer's finding that the source is late or, if
+// isLate is false, silent. After a Restart, one segment refutes silence, and only a whole history in real time
+// refutes a deficit, because that cancels the other observer's too.
+func (l *Lease) CanRefute(isLate bool) bool {
+	hasArrival, isOnTime := false, true
+	for _, rendition := range l.meters {
+		hasArrival, isOnTime = hasArrival || rendition.hasArrivalSince(l.restartedAt), isOnTime && rendition.onTimeSince.After(l.restartedAt)
+	}
+	return l.restartedAt.IsZero() || hasArrival && (isOnTime || !isLate)
 }
 
 // Release records that the source has disconnected. A claimant that keeps up may then take the lease, until the

@@ -33,6 +33,12 @@ type meter struct {
 	// on time and without an expiry. Segments that arrive in batches are on time, but expire repeatedly.
 	expiryCount             int
 	expiredAt, expiredUntil time.Time
+	// onTimeSince is the first arrival of the newest whole history that was on time, or zero.
+	onTimeSince time.Time
+}
+
+func (m *meter) hasArrivalSince(start time.Time) bool {
+	return len(m.arrivals) > 0 && !m.arrivals[len(m.arrivals)-1].at.Before(start)
 }
 
 func (m *meter) scale(periodCount float64) time.Duration {
@@ -121,6 +127,7 @@ func (m *meter) recalculate(targetDuration time.Duration) {
 	m.accumulateDeficit()
 	first, last := m.arrivals[0], m.arrivals[len(m.arrivals)-1]
 	if len(m.arrivals) == historyLength && float64(last.at.Sub(first.at)) <= (1+clockTolerance)*float64(mediaTime-first.duration) {
+		m.onTimeSince = first.at
 		m.cancelOldDeficit()
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
-//  1. BeginClaim.
+//  1. BeginClaim and BuildConsentRequest.
 //  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
 //     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
@@ -48,6 +48,12 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 	return r.checkClaim(streamName, claim, false, now)
 }
 
+// BuildConsentRequest returns the argument of a peer's AcceptClaim for a claim that BeginClaim has just permitted.
+func (r *Replica) BuildConsentRequest(streamName string, claim replication.Claim, now time.Time) replication.Claim {
+	claim.IsWriterLate = r.streams[streamName] != nil && r.streams[streamName].isWriterLate(now)
+	return claim
+}
+
 // checkClaim implements CheckClaim. isChecked is true if either origin's CheckClaim has just permitted claim.
 func (r *Replica) checkClaim(streamName string, claim replication.Claim, isChecked bool, now time.Time) replication.ClaimResponse {
 	r.detectPause(now)
@@ -67,8 +73,8 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 	case !r.IsRecovered():
 		// A recovering origin accepts no upload, so it has no evidence of a live writer. It still adopts
 		// the epoch, or it could accept the previous writer's uploads a moment later.
-	case isChecked && stream.isDeficitUnknown:
-		// The peer has measured the deficit from before this origin's restart.
+	case isChecked && !stream.lease.CanRefute(claim.IsWriterLate):
+		// The peer has observed the writer while this origin was stopped, paused or isolated.
 	case needsExpiry(claim, present) && remaining > 0:
 		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remaining
 		response.SilentAfter, stream.unconsentedAt = stream.lease.GetSilenceDeadline().Sub(now), time.Time{}

@@ -87,7 +87,7 @@ func TestIsolationDoesNotCountAsTheWritersSilence(t *testing.T) {
 	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
 	r.advanceTime(20 * time.Second)
 	var actual time.Duration
-	for ; actual < time.Minute && r.AcceptClaim("final", claim, r.now).Refusal != ""; actual += time.Second {
+	for ; actual < time.Minute && r.CheckClaim("final", claim, r.now).Refusal != ""; actual += time.Second {
 		r.advanceTime(time.Second)
 	}
 	if expected := 12 * time.Second; actual != expected {
@@ -95,18 +95,42 @@ func TestIsolationDoesNotCountAsTheWritersSilence(t *testing.T) {
 	}
 }
 
-func TestRestartedOriginVetoesItsPeerOnlyForAWriterThatKeepsUp(t *testing.T) {
-	for interval, expectsConsent := range map[time.Duration]bool{6 * time.Second: false, 10 * time.Second: true} {
-		r, claim := newTestReplica(0, startLateWriter(false).state), replication.Claim{Epoch: epochB}
-		for msn := uint64(103); msn <= 105; msn++ {
-			r.advanceTime(interval)
-			r.uploadSegment(replicationtest.SealSegment(epochA, msn))
+func TestRestartedOriginVetoesItsPeerOnlyWithEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		interval                     time.Duration
+		segmentCount                 uint64
+		isWriterLate, expectsConsent bool
+	}{
+		"no segment does not refute silence":       {expectsConsent: true},
+		"one segment refutes silence":              {interval: 6 * time.Second, segmentCount: 1},
+		"late segments do not refute a deficit":    {interval: 10 * time.Second, segmentCount: 3, isWriterLate: true, expectsConsent: true},
+		"slightly late ones do not either":         {interval: 6300 * time.Millisecond, segmentCount: 10, isWriterLate: true, expectsConsent: true},
+		"a history in real time refutes a deficit": {interval: 6 * time.Second, segmentCount: 10, isWriterLate: true},
+	} {
+		r, claim := newTestReplica(0, startLateWriter(false).state), replication.Claim{Epoch: epochB, IsWriterLate: test.isWriterLate}
+		for index := range test.segmentCount {
+			r.advanceTime(test.interval)
+			r.uploadSegment(replicationtest.SealSegment(epochA, 103+index))
 		}
 		if r.CheckClaim("final", claim, r.now).Refusal == "" {
-			t.Errorf("6 s segments every %s: expected the origin's own lease to last", interval)
+			t.Errorf("%s: expected the origin's own lease to last", name)
 		}
-		if refusal := r.AcceptClaim("final", claim, r.now).Refusal; (refusal == "") != expectsConsent {
-			t.Errorf("6 s segments every %s: expected consent to be %t, got the refusal %q", interval, expectsConsent, refusal)
+		if refusal := r.AcceptClaim("final", claim, r.now).Refusal; (refusal == "") != test.expectsConsent {
+			t.Errorf("%s: expected consent to be %t, got the refusal %q", name, test.expectsConsent, refusal)
 		}
+	}
+}
+
+func TestRepeatedPausesDoNotRenewASilentWriter(t *testing.T) {
+	r, claim := newTestReplica(0, nil), replication.Claim{Epoch: epochB}
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	var observed time.Duration
+	for ; observed < time.Minute && r.CheckClaim("final", claim, r.now).Refusal != ""; observed += time.Second {
+		r.now = r.now.Add(1200 * time.Millisecond)
+		r.Tick(r.now)
+		r.advanceTime(time.Second)
+	}
+	if expected := 12 * time.Second; observed != expected {
+		t.Errorf("permitted the claim after %v of observed silence, expected %v, which is two segments", observed, expected)
 	}
 }

@@ -20,17 +20,20 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 		renewal.Duration = added.Duration
 	}
 	s.lease.Renew(renewal, listAudioVideoRenditions(added.Multivariant), now)
-	s.isDeficitUnknown = s.isDeficitUnknown && !s.lease.IsSteady(now)
 }
 
 // transferLease starts the lease of the epoch that has replaced previous.
 func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
 	s.lateEpoch, s.isSoleOrigin, s.lacksParts, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, false, time.Time{}, lease.Condition{}
-	if !s.lease.IsSilent(now) && s.lease.GetCondition(now).IsBehind() {
+	if s.isWriterLate(now) {
 		s.lateEpoch = previous
 	}
 	s.lease.Transfer(now)
-	s.isDeficitUnknown = false
+}
+
+// isWriterLate reports whether the writer delivers, but does not keep up.
+func (s *replicaStream) isWriterLate(now time.Time) bool {
+	return !s.lease.IsSilent(now) && s.lease.GetCondition(now).IsBehind()
 }
 
 // listAudioVideoRenditions leaves out subtitles, I-frames and images, which encoders may send late or in batches.
@@ -51,8 +54,8 @@ func listAudioVideoRenditions(multivariant *segment.Multivariant) (names []strin
 func (r *Replica) ListLateStreams(now time.Time) map[string]lease.Condition {
 	conditions := map[string]lease.Condition{}
 	for name, stream := range r.streams {
-		if condition := stream.lease.GetCondition(now); condition.IsBehind() && !stream.lease.IsSilent(now) {
-			conditions[name] = condition
+		if stream.isWriterLate(now) {
+			conditions[name] = stream.lease.GetCondition(now)
 		}
 	}
 	return conditions

@@ -62,9 +62,6 @@ type Replica struct {
 }
 
 type replicaStream struct {
-	// isDeficitUnknown is true from the origin's restart until the writer of that time is seen to keep up.
-	isDeficitUnknown bool
-
 	progress   replication.Progress
 	renditions map[string]*replicaRendition
 	// peerInventories holds the latest inventory of each other origin.

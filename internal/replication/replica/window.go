@@ -73,27 +73,27 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 // detectPause restarts every lease after a pause, during which this origin could not hear the writer.
 func (r *Replica) detectPause(now time.Time) {
 	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
-		r.restartLeases(now)
+		r.restartLeases(r.tickedAt, now)
 	}
 	r.tickedAt = now
 }
 
-// detectIsolation restarts every lease at the first message after a time without any. A claim or a request for consent
-// that the network has delayed until then would otherwise depose a writer that has served the peer all along.
+// detectIsolation restarts every lease at the first message after a time without any. A claim that the network
+// has delayed until then would otherwise depose a writer that has served the peer all along.
 func (r *Replica) detectIsolation(now time.Time) {
 	if r.contactedAt.IsZero() {
 		return
 	}
 	if now.Sub(r.contactedAt) > isolationThreshold {
-		r.restartLeases(now)
+		r.restartLeases(r.contactedAt, now)
 	}
 	r.contactedAt = now
 }
 
-func (r *Replica) restartLeases(now time.Time) {
+func (r *Replica) restartLeases(unobservedSince, now time.Time) {
 	for _, stream := range r.streams {
 		if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
-			stream.lease.Restart(now)
+			stream.lease.Restart(unobservedSince, now)
 		}
 	}
 }

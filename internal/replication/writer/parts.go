@@ -146,3 +146,19 @@ func (w *Writer) LacksParts(originName string) bool {
 	}
 	return false
 }
+
+// reportUnconfirmedParts reports the parts of the open segments that no origin has confirmed, after a fence.
+func (w *Writer) reportUnconfirmedParts() {
+	for name, open := range replication.IterateSorted(w.openSegments) {
+		lostCount := len(open)
+		for _, origin := range w.origins {
+			if queue := origin.queues[name]; queue != nil {
+				lostCount = min(lostCount, len(open.ListPartsAfter(queue.heldPartName)))
+			}
+		}
+		if lostCount > 0 && w.options.ReportLoss != nil {
+			w.options.ReportLoss(fmt.Sprintf("MSNs %d to %[1]d of rendition %s are lost from part %d on: no origin confirmed those parts, and another publisher took over",
+				open[0].MSN, name, len(open)-lostCount))
+		}
+	}
+}

@@ -189,6 +189,7 @@ func (w *Writer) mergeProgress(observed replication.Progress) {
 		for _, rendition := range replication.IterateSorted(w.renditions) {
 			w.reportUnpublished(rendition, rendition.segments, "another publisher took over")
 		}
+		w.reportUnconfirmedParts()
 	}
 }
 

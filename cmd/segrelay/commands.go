@@ -46,6 +46,8 @@ type commandLine struct {
 	Stream      streamCommand      `cmd:"" help:"End a stream or switch it to the standby encoder."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
+
+	Watchdog watchdogCommand `cmd:"" hidden:"" help:"Kill the parent process, a supervised edge, when it hangs."`
 }
 
 // configFlag is embedded by the commands that read the cluster file.

@@ -23,7 +23,7 @@ func TestEveryCommandFlagAndVariableIsDocumented(t *testing.T) {
 		documented[name] = true
 	}
 	defined := map[string]bool{}
-	for _, command := range kong.Must(&commandLine{}, kong.Vars{"version": ""}).Model.Leaves(false) {
+	for _, command := range kong.Must(&commandLine{}, kong.Vars{"version": ""}).Model.Leaves(true) {
 		if !strings.Contains(reference, "`"+command.Path()) {
 			t.Errorf("the reference lacks the command %s", command.Path())
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"sync/atomic"
 
 	"github.com/segrelay/segrelay/internal/node"
 )
@@ -12,13 +13,15 @@ type nodeCommand struct {
 	configFlag
 	Name          string `required:"" env:"SEGRELAY_NAME" help:"This node's name in the cluster file."`
 	DataDirectory string `name:"data-dir" required:"" env:"SEGRELAY_DATA_DIR" placeholder:"DIR" help:"Directory for an origin's window."`
+	Supervised    bool   `env:"SEGRELAY_SUPERVISED" help:"A supervisor restarts this node when it is killed. An edge then runs a watchdog that kills it within 1 s of a hang."`
 }
 
-func (c nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
+func (c nodeCommand) Run(ctx context.Context, commands *commandLine, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent()
 	}
-	if err := startWatchdogKeepAlive(logger); err != nil {
+	var started atomic.Pointer[node.Node]
+	if err := startSystemdKeepAlive(&started, logger); err != nil {
 		return err
 	}
 	reloads := notifyReload()
@@ -27,6 +30,12 @@ func (c nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer running.Close()
+	started.Store(running)
+	if c.Supervised && running.IsEdge() {
+		if err := startEdgeWatchdog(running, commands.logFlags, logger); err != nil {
+			return err
+		}
+	}
 	for {
 		select {
 		case <-reloads:

@@ -101,7 +101,9 @@ func (c *Cluster) applyConfig(settings *config.Cluster) {
 	c.config = settings
 	for _, node := range settings.Nodes {
 		if !slices.ContainsFunc(c.nodes, func(candidate *Node) bool { return candidate.Name == node.Name }) {
-			c.nodes = append(c.nodes, &Node{Node: node, Process: c.newProcess(node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name)})
+			process := c.newProcess(node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name)
+			process.IsSupervised = node.Tier == config.TierEdge
+			c.nodes = append(c.nodes, &Node{Node: node, Process: process})
 		}
 	}
 }

@@ -38,19 +38,27 @@ type Process struct {
 	// Arguments precede --config and --data-dir.
 	Arguments   []string
 	Environment []string
+	// IsSupervised runs a node as the packaged unit does: an edge is killed by its watchdog when it hangs,
+	// and is started again. It is the default for edges.
+	IsSupervised bool
 
 	name, readyURL string
 
 	mutex sync.Mutex
 	// child is the latest execution, or nil.
-	child    *Child
-	isPaused bool
+	child                      *Child
+	isPaused, isRestartEnabled bool
 }
 
 // Start starts the process without waiting for it to be ready.
 func (p *Process) Start() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.start()
+}
+
+// start is Start for a caller that holds p.mutex.
+func (p *Process) start() error {
 	if p.child.IsAlive() {
 		return fmt.Errorf("start %s: already running as process %d", p.name, p.child.Process.Pid)
 	}
@@ -65,29 +73,34 @@ func (p *Process) Start() error {
 	arguments := slices.Concat(p.CommandPrefix, []string{p.Binary}, p.Arguments, []string{"--config", p.ConfigPath, "--data-dir", p.DataDirectory})
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = logFile, logFile, p.Environment
+	if p.IsSupervised {
+		command.Env = append(command.Environ(), "SEGRELAY_SUPERVISED=true")
+	}
 	child, err := StartChild(command)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", p.name, err)
 	}
-	p.child, p.isPaused = child, false
+	p.child, p.isPaused, p.isRestartEnabled = child, false, p.IsSupervised
+	if p.IsSupervised {
+		go p.supervise(child)
+	}
 	return nil
 }
 
 // WaitUntilReady waits until a node's /readyz, or a publisher's /v1/status, answers 200.
 // It fails with the end of the log if the process exits or ctx ends first.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
-	child := p.getChild()
-	if child == nil {
+	if p.getChild() == nil {
 		return fmt.Errorf("wait for %s: not started", p.name)
 	}
 	for {
 		_, err := fetchBody(ctx, p.readyURL)
-		if err == nil && child.IsAlive() {
+		if p.GetState() == StateStopped {
+			return fmt.Errorf("%s exited before it was ready (%v):\n%s", p.name, p.getChild().Wait(), p.ReadLogTail(10))
+		} else if err == nil {
 			return nil
 		}
 		select {
-		case <-child.exited:
-			return fmt.Errorf("%s exited before it was ready (%v):\n%s", p.name, child.exitError, p.ReadLogTail(10))
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not ready: %w:\n%s", p.name, err, p.ReadLogTail(10))
 		case <-time.After(readyPollInterval):
@@ -97,7 +110,7 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 
 // Kill sends SIGKILL and waits for the exit. It does nothing to a stopped process.
 func (p *Process) Kill() {
-	if child := p.getChild(); child != nil {
+	if child := p.disableRestart(); child != nil {
 		child.Stop(os.Kill)
 	}
 }
@@ -105,7 +118,7 @@ func (p *Process) Kill() {
 // Terminate sends SIGTERM, which drains a node, and returns nil if the process exits with status 0.
 // When ctx ends first, it kills the process.
 func (p *Process) Terminate(ctx context.Context) error {
-	child := p.getChild()
+	child := p.disableRestart()
 	if err := p.Signal(syscall.SIGTERM); err != nil {
 		return err
 	}
@@ -131,11 +144,19 @@ func (p *Process) EraseData() error {
 	return os.RemoveAll(p.DataDirectory)
 }
 
-// Pause sends SIGSTOP. The process's sockets stay open.
+// Pause sends SIGSTOP. The process's sockets stay open, unless it is a supervised edge, which its watchdog
+// kills. Either way it stays out of service until Resume.
 func (p *Process) Pause() error { return p.Signal(syscall.SIGSTOP) }
 
-// Resume sends SIGCONT.
-func (p *Process) Resume() error { return p.Signal(syscall.SIGCONT) }
+// Resume sends SIGCONT, or starts the process again if its watchdog has killed it.
+func (p *Process) Resume() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isRestartDue() {
+		return p.start()
+	}
+	return p.sendSignal(syscall.SIGCONT)
+}
 
 // Reload sends SIGHUP. It does not wait for the reload.
 func (p *Process) Reload() error { return p.Signal(syscall.SIGHUP) }
@@ -144,22 +165,28 @@ func (p *Process) Reload() error { return p.Signal(syscall.SIGHUP) }
 func (p *Process) Signal(signal syscall.Signal) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.sendSignal(signal)
+}
+
+// sendSignal is Signal for a caller that holds p.mutex.
+func (p *Process) sendSignal(signal syscall.Signal) error {
 	if !p.child.IsAlive() {
 		return fmt.Errorf("send signal %q to %s: not running", signal, p.name)
 	}
 	if err := p.child.Process.Signal(signal); err != nil {
 		return fmt.Errorf("send signal %q to %s: %w", signal, p.name, err)
 	}
+	p.isRestartEnabled = p.isRestartEnabled && signal != syscall.SIGKILL
 	p.isPaused = signal == syscall.SIGSTOP || (p.isPaused && signal != syscall.SIGCONT)
 	return nil
 }
 
-// GetState returns whether the process is running, paused or stopped.
+// GetState returns whether the process is running, paused or stopped. One that awaits its restart is not stopped.
 func (p *Process) GetState() State {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
-	case !p.child.IsAlive():
+	case !p.child.IsAlive() && !p.isRestartDue():
 		return StateStopped
 	case p.isPaused:
 		return StatePaused

@@ -72,6 +72,12 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	return v, nil
 }
 
+// WaitForProgress returns when each event loop of the viewer port has run, and never if one is stuck.
+func (n *Node) WaitForProgress() { n.viewer.server.WaitForProgress() }
+
+// IsEdge reports whether the node's tier is edge.
+func (n *Node) IsEdge() bool { return n.self.Tier == config.TierEdge }
+
 // updateAdmission passes the server's usage to admission control, and applies the resulting send rate.
 func (v *viewerRole) updateAdmission(time.Time) {
 	stats := v.server.Stats()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"syscall"
 	"time"
 )
@@ -35,6 +36,9 @@ type Options struct {
 	Logger *slog.Logger
 	// Engine defaults to EngineAuto.
 	Engine Engine
+	// TrackConnection, if not nil, receives the addresses of each accepted connection, and returns the
+	// function to call when it closes. Both are called concurrently and must not block.
+	TrackConnection func(local, remote netip.AddrPort) (untrack func())
 
 	// MaxConnections bounds the open connections. At the limit, a new connection replaces the one
 	// that has been idle longest, or is closed if none is idle. The default is the limit on open

@@ -38,7 +38,9 @@ type environmentOptions struct {
 	bitrateScale, bitrateFraction float64
 	partDuration                  time.Duration
 	isConstantBitrate             bool
-	configure                     func(*config.Cluster)
+	// isUnsupervised runs edge-1 without its watchdog, so that it survives a pause.
+	isUnsupervised bool
+	configure      func(*config.Cluster)
 	// prepare runs before the nodes start.
 	prepare func(*localcluster.Cluster)
 }
@@ -68,6 +70,7 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 	} else {
 		testCluster = networktest.CreateCluster(t, options.path, clusterOptions)
 	}
+	testCluster.GetNode("edge-1").IsSupervised = !options.isUnsupervised
 	if options.prepare != nil {
 		options.prepare(testCluster)
 	}

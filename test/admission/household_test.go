@@ -81,6 +81,7 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if c.parts {
 		options.partDuration = 200 * time.Millisecond
 	}
+	options.isUnsupervised = c.pause > 0
 	m, displace := startMatch(t, path, options), func() {}
 	if c.audioStream {
 		m.addAudioViewers(100)

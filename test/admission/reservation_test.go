@@ -16,7 +16,7 @@ func TestBandwidthLimitHoldsThroughAStillPictureAnOutageAndAPause(t *testing.T) 
 	networktest.Run(t, network.Options{}, func(path *network.Path) {
 		const maxBandwidth = 10_000_000
 		m := startMatch(t, path, environmentOptions{
-			bitrateScale: 0.1, bitrateFraction: 0.4,
+			bitrateScale: 0.1, bitrateFraction: 0.4, isUnsupervised: true,
 			configure: func(settings *config.Cluster) { settings.Viewer.MaxBandwidth = maxBandwidth },
 		})
 		m.addAudioViewers(testutil.SelectByMode(30, 100))

@@ -97,6 +97,7 @@ func checkPausedEdge(t *testing.T, pauseDuration time.Duration) {
 	testutil.RunInParallel(t)
 	b := startBroadcast(t, standardSizes, encoder.Options{})
 	edge := b.cluster.GetNode("edge-1")
+	cluster.RestartUnsupervised(t, edge.Process)
 	playlists, err := findMediaPlaylists(edge)
 	testutil.Must(t, err)
 	reference, err := findMediaPlaylists(b.cluster.GetNode("edge-2"))

@@ -35,6 +35,8 @@ type broadcastOptions struct {
 	// sharesHostName leaves both edges on 127.0.0.1, which disables content steering.
 	sharesHostName bool
 	usesTLS        bool
+	// hasWatchdog keeps the edges supervised. Without it a paused edge stays silent, as a lost machine does.
+	hasWatchdog bool
 	// joinQuery, with its question mark, is appended to every join.
 	joinQuery string
 	// zoneLink, if not nil, leads to the nodes of one zone.
@@ -82,6 +84,11 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 			options.configure(settings)
 		}
 	}})
+	for _, edge := range testCluster.ListNodes(config.TierEdge) {
+		if !options.hasWatchdog {
+			cluster.RestartUnsupervised(t, edge.Process)
+		}
+	}
 	live := &broadcast{
 		cluster:      testCluster,
 		home:         testCluster.GetNode("edge-1"),

@@ -39,6 +39,9 @@ func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) 
 		script: shakaControl + readSnippet(t, "Shaka Player") + readSnippet(t, "Shaka Player with parts"),
 	}
 	testCluster := startLowLatencyCluster(t, twoPerTier, 0)
+	if fault == "edge hangs" {
+		cluster.RestartUnsupervised(t, testCluster.GetNode("edge-1").Process)
+	}
 	publisher, rtmpURL := startRTMPPublisher(t, testCluster)
 	stopCamera := startCamera(t, ladder, rtmpURL)
 	viewers := startClockViewers(t, waitUntilListed(t, testCluster), append(slices.Clone(lowLatencyPlayers), catchUpShaka)...)
@@ -66,12 +69,8 @@ func checkLatencyRecovery(t *testing.T, fault string, ladder []cameraRendition) 
 		}
 	case "edge crashes":
 		edge.Kill()
-	case "edge hangs":
+	case "edge hangs", "watchdog kills the edge":
 		testutil.Must(t, edge.Pause())
-	case "watchdog kills the edge":
-		testutil.Must(t, edge.Pause())
-		time.Sleep(2 * time.Second) // WatchdogSec of the packaged unit
-		edge.Kill()
 	case "publisher hangs":
 		testutil.Must(t, publisher.Pause())
 	case "encoder crashes":
@@ -155,6 +154,7 @@ func TestPlayersOfPartsLeaveEdgeThatHangsDuringAPart(t *testing.T) {
 			edge.ServeHTTP(writer, request)
 		})
 	}})
+	cluster.RestartUnsupervised(t, testCluster.GetNode("edge-1").Process)
 	_, rtmpURL := startRTMPPublisher(t, testCluster)
 	startCamera(t, smallLadder, rtmpURL)
 	viewers := startClockViewers(t, waitUntilListed(t, testCluster), lowLatencyEmbedded, catchUpHLSJS)

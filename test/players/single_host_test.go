@@ -1,19 +1,15 @@
 package players
 
 import (
-	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
-	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
@@ -47,37 +43,6 @@ func addSharedHostName(t *testing.T, players []player) []player {
 	return players
 }
 
-// restartWithWatchdog restarts edge under a supervisor that acts as systemd does with the packaged unit.
-func restartWithWatchdog(t *testing.T, edge *localcluster.Node) {
-	t.Helper()
-	unit, err := os.ReadFile("../../deploy/debian/segrelay@.service")
-	testutil.Must(t, err)
-	match := regexp.MustCompile(`(?m)^WatchdogSec=(.*)\nWatchdogSignal=SIGKILL$`).FindSubmatch(unit)
-	if match == nil {
-		t.Fatal("expected WatchdogSec and WatchdogSignal=SIGKILL in the unit")
-	}
-	timeout, err := time.ParseDuration(string(match[1]))
-	testutil.Must(t, err)
-	socket, err := net.ListenPacket("unixgram", fmt.Sprintf("@segrelay-watchdog-%d", edge.GetPID()))
-	testutil.Must(t, err)
-	t.Cleanup(func() { socket.Close() })
-
-	edge.CommandPrefix = []string{"env", "NOTIFY_SOCKET=" + socket.LocalAddr().String(), fmt.Sprint("WATCHDOG_USEC=", timeout.Microseconds())}
-	cluster.Restart(t, edge.Process)
-	go func() {
-		message := make([]byte, 64)
-		for deadline := time.Now().Add(timeout); socket.SetReadDeadline(deadline) == nil; {
-			byteCount, _, err := socket.ReadFrom(message)
-			if errors.Is(err, os.ErrDeadlineExceeded) {
-				edge.Kill()
-				return
-			} else if string(message[:byteCount]) == "WATCHDOG=1" {
-				deadline = time.Now().Add(timeout)
-			}
-		}
-	}()
-}
-
 func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []edgeFault{pauseFault, killFault, drainFault} {
@@ -87,8 +52,7 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 			}
 			runInParallel(t)
 			players := addSharedHostName(t, []player{chromiumNative, gstreamer, exoPlayer, ffmpeg, mpv})
-			live := startBroadcast(t, broadcastOptions{configure: configureSharedURL})
-			restartWithWatchdog(t, live.home)
+			live := startBroadcast(t, broadcastOptions{configure: configureSharedURL, hasWatchdog: true})
 			viewers := startViewers(t, live.getJoinURL(), players...)
 			waitUntilPlaying(t, viewers)
 			if count := cluster.ReadMetric(t, live.backup, "segrelay_viewers"); count != 0 {
@@ -105,8 +69,7 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 func TestWatchdogMovesDefaultShakaOffAHungEdge(t *testing.T) {
 	testutil.RequireLongMode(t)
 	runInParallel(t)
-	live := startBroadcast(t, broadcastOptions{})
-	restartWithWatchdog(t, live.home)
+	live := startBroadcast(t, broadcastOptions{hasWatchdog: true})
 	viewers := startViewers(t, live.getJoinURL(), defaultShaka)
 	waitUntilPlaying(t, viewers)
 	requireFailover(t, live, viewers, pauseFault, injectFault(t, pauseFault, live.home, viewers))

@@ -102,6 +102,7 @@ func (n *network) checkReason(edge *localcluster.Node, path, expected string) er
 func TestSharedTokenIsReportedFoundAndRevokedEverywhere(t *testing.T) {
 	testutil.RunInParallel(t)
 	n := startProtectedNetwork(t, 0)
+	cluster.RestartUnsupervised(t, n.edges[1].Process) // It must learn of the revocation after a pause.
 	fanPath, fanID := n.joinAs(n.edges[1], "fan")
 	var paths []string
 	for index := range 12 {

@@ -74,6 +74,14 @@ func Restart(t testing.TB, process *localcluster.Process) {
 	testutil.Must(t, process.Restart(newStartContext(t)))
 }
 
+// RestartUnsupervised restarts an edge without its watchdog, so that it survives a pause.
+func RestartUnsupervised(t testing.TB, process *localcluster.Process) {
+	t.Helper()
+	process.Kill()
+	process.IsSupervised = false
+	Restart(t, process)
+}
+
 // ReadMetric returns Metrics.Sum(name, labelPairs...) of a new scrape of node.
 func ReadMetric(t testing.TB, node *localcluster.Node, name string, labelPairs ...string) float64 {
 	t.Helper()

@@ -39,6 +39,7 @@ type connection struct {
 	fd          int // -1 after close.
 	id          int32
 	peerAddress netip.Addr
+	untrack     func()
 	path        pathState
 	// tls is nil without TLS, and until the ClientHello is read, so that a silent client costs no stack.
 	tls *tlsrecord.Conn

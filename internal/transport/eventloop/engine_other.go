@@ -15,6 +15,7 @@ type Engine interface {
 	Shutdown(ctx context.Context) error
 	SetSendRate(bytesPerSecond int64)
 	ReadStats() transport.Stats
+	WaitForProgress()
 }
 
 // Start always fails.

@@ -276,6 +276,7 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 	l.freeIDs = l.freeIDs[:len(l.freeIDs)-1]
 	c := newConnection(l, fd, id)
 	l.connections[id] = c
+	c.untrack = l.engine.trackConnection(fd)
 	c.peerAddress = readPeerAddress(fd)
 	if l.engine.returning.takeAddress(c.peerAddress) {
 		c.class = scheduler.ClassPlaying
@@ -294,6 +295,7 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 
 // removeConnection forgets c, whose socket is closed.
 func (l *eventLoop) removeConnection(c *connection) {
+	c.untrack()
 	l.connections[c.id] = nil
 	l.freeIDs = append(l.freeIDs, c.id)
 	l.counters.Connections.Add(-1)

@@ -175,11 +175,6 @@ func (c *connection) endDeliveries() {
 
 // readPeerAddress returns the remote address of the socket fd, or the zero value after a reset.
 func readPeerAddress(fd int) netip.Addr {
-	switch address, _ := unix.Getpeername(fd); address := address.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrFrom4(address.Addr)
-	case *unix.SockaddrInet6:
-		return netip.AddrFrom16(address.Addr).Unmap()
-	}
-	return netip.Addr{}
+	address, _ := unix.Getpeername(fd)
+	return convertSocketAddress(address).Addr()
 }

@@ -31,6 +31,8 @@ func (l connectionListener) Accept() (net.Conn, error) {
 type connection struct {
 	net.Conn
 	socket net.Conn
+	// untrack is the result of Options.TrackConnection, or nil.
+	untrack func()
 	// isHandled is set from the call of the handler until the connection is idle.
 	isHandled atomic.Bool
 	// isInHeader is set from the first byte of a request line to the next empty line.

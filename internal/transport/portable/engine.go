@@ -44,6 +44,7 @@ func Start(listener net.Listener, options *transport.Options) *Engine {
 			if state == http.StateIdle {
 				socket.(*connection).isHandled.Store(false)
 			}
+			e.trackConnection(socket.(*connection), state)
 			limiter.trackState(socket, state)
 		},
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
@@ -65,6 +66,15 @@ func Start(listener net.Listener, options *transport.Options) *Engine {
 	return e
 }
 
+// trackConnection reports the start and the end of c to Options.TrackConnection.
+func (e *Engine) trackConnection(c *connection, state http.ConnState) {
+	if track := e.options.TrackConnection; track != nil && state == http.StateNew {
+		c.untrack = track(c.LocalAddr().(*net.TCPAddr).AddrPort(), c.RemoteAddr().(*net.TCPAddr).AddrPort())
+	} else if track != nil && state == http.StateClosed {
+		c.untrack()
+	}
+}
+
 // Shutdown lets requests in progress finish until ctx ends, and closes every connection.
 func (e *Engine) Shutdown(ctx context.Context) error {
 	err := e.server.Shutdown(ctx)
@@ -77,6 +87,9 @@ func (e *Engine) Shutdown(ctx context.Context) error {
 
 // SetSendRate does nothing, because this engine does not order its responses.
 func (*Engine) SetSendRate(int64) {}
+
+// WaitForProgress returns at once, because no connection of this engine can block another.
+func (*Engine) WaitForProgress() {}
 
 // ReadStats returns the current measurements.
 func (e *Engine) ReadStats() transport.Stats {

@@ -24,6 +24,7 @@ type engine interface {
 	Shutdown(ctx context.Context) error
 	SetSendRate(bytesPerSecond int64)
 	ReadStats() transport.Stats
+	WaitForProgress()
 }
 
 // Listen binds options.Address and serves it in the background until Shutdown or Close.
@@ -74,6 +75,9 @@ func (s *Server) Stats() transport.Stats { return s.engine.ReadStats() }
 // SetSendRate makes the responses that have a DueAt start in order of slack, at bytesPerSecond of their
 // bodies. 0 is no limit, and the default. The portable engine ignores it.
 func (s *Server) SetSendRate(bytesPerSecond int64) { s.engine.SetSendRate(bytesPerSecond) }
+
+// WaitForProgress returns when every event loop has begun another iteration, and never if one is stuck.
+func (s *Server) WaitForProgress() { s.engine.WaitForProgress() }
 
 // Shutdown stops accepting, closes idle connections and lets requests in progress finish, waiting
 // ones included. When ctx ends first, it closes the remaining connections and returns ctx's error.

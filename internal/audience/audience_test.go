@@ -9,8 +9,11 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)
@@ -87,6 +90,89 @@ func TestFiguresMatchGeneratedAudiencesThroughMovesRestartsAndLostReports(t *tes
 		if later := merged.Summarize("final", startTime.Add(time.Hour)); later.Sessions != 0 || later.PeakViewers != 0 {
 			t.Errorf("seed %d: expected nothing an hour later, got %+v", seed, later)
 		}
+	}
+}
+
+func TestFiguresCoverThirtyDaysOfADailyStream(t *testing.T) {
+	const edgeCount, dayCount, retainedDayCount = 90, 120, 30
+	for _, hasDailyCounters := range []bool{true, false} {
+		origins, now := []Figures{{}, {}}, startTime
+		for day := range dayCount {
+			now = startTime.Add(time.Duration(day) * 24 * time.Hour)
+			var reports []Report
+			for edge := range edgeCount {
+				report := StreamReport{CounterID: fmt.Sprint(edge), Totals: Totals{Sessions: day + 1}}
+				if hasDailyCounters {
+					report = StreamReport{CounterID: fmt.Sprint(edge, "-", day), Totals: Totals{Sessions: 1}}
+				}
+				reports = append(reports, Report{map[string]StreamReport{"daily": report}})
+			}
+			if day == 70 {
+				origins[1] = Figures{} // The disk is lost.
+			}
+			// The second origin is down for 35 days, and returns with its old disk.
+			isDown := day >= 25 && day < 60
+			for index, figures := range origins {
+				if !isDown {
+					figures.Merge(origins[1-index])
+				}
+				if index == 0 || !isDown {
+					figures.AddReports(reports, now)
+					figures.Expire(now.Add(time.Hour))
+				}
+			}
+		}
+		for index, figures := range origins {
+			summary := figures.Summarize("daily", time.Time{})
+			if expected := edgeCount * retainedDayCount; summary.Sessions != expected || summary.Curve[0].Sessions != edgeCount || len(figures["daily"].Counters) > expected {
+				t.Errorf("daily counters %t, origin %d: expected %d sessions and no more counters, got %d and %d, and %d sessions on the first day",
+					hasDailyCounters, index, expected, summary.Sessions, len(figures["daily"].Counters), summary.Curve[0].Sessions)
+			}
+		}
+	}
+}
+
+func TestReleasedFiguresOpenWhole(t *testing.T) {
+	const file = `{"final":{"counters":{"a":{"sessions":3,"stalled_sessions":1,"watch_seconds":40}},` +
+		`"curve":{"1800000000":{"viewers":2,"sessions":3,"stalled_sessions":1,"watch_seconds":40}}}}`
+	var saved Figures
+	if err := json.Unmarshal([]byte(file), &saved); err != nil {
+		t.Fatal(err)
+	}
+	figures := Figures{}
+	figures.Merge(saved)
+	figures.Expire(startTime.Add(29 * 24 * time.Hour))
+	if actual := figures.Summarize("final", time.Time{}); actual.Totals != (Totals{3, 1, 40}) || actual.PeakViewers != 2 {
+		t.Errorf("expected the saved figures, got %+v", actual)
+	}
+}
+
+// blockedWriter signals its first write, and returns once release is closed.
+type blockedWriter struct{ entered, release chan struct{} }
+
+func (w blockedWriter) Write(data []byte) (int, error) {
+	wakeup.Send(w.entered)
+	<-w.release
+	return len(data), nil
+}
+
+func TestJoinsDoNotWaitForATick(t *testing.T) {
+	log := blockedWriter{make(chan struct{}, 1), make(chan struct{})}
+	tracker := NewTracker("edge", slog.New(slog.NewTextHandler(log, nil)))
+	requestSegment(tracker, Identity{Token: "first", Stream: "final", IssuedAt: startTime}, startTime)
+	var tick, joins sync.WaitGroup
+	tick.Go(func() { tracker.Tick(startTime) })
+	<-log.entered
+	for index := range 1000 {
+		joins.Go(func() {
+			requestSegment(tracker, Identity{Token: fmt.Sprint(index), Stream: "final", IssuedAt: startTime}, startTime)
+		})
+	}
+	joins.Wait()
+	close(log.release)
+	tick.Wait()
+	if tracker.Tick(startTime); tracker.GetReport().Streams["final"].Sessions != 1001 {
+		t.Errorf("expected 1001 sessions, got %+v", tracker.GetReport().Streams["final"].Totals)
 	}
 }
 

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,13 +21,25 @@ type Figures map[string]*StreamFigures
 // StreamFigures is the audience of one stream.
 type StreamFigures struct {
 	// Counters holds the last totals of each StreamReport.CounterID.
-	Counters map[string]Totals `json:"counters"`
+	Counters map[string]Counter `json:"counters"`
+	// Retired is the sum of the counters that last changed at or before the Unix time RetiredThrough, which Counters omits.
+	Retired        Totals `json:"retired,omitzero"`
+	RetiredThrough int64  `json:"retired_through,omitzero"`
+	// Expired holds the totals at the start of the retention time, which a summary subtracts.
+	Expired Totals `json:"expired,omitzero"`
 	// Curve holds the intervals in which something was counted, by their start in Unix seconds.
 	Curve map[int64]Point `json:"curve"`
 
 	// viewersBySecond sums the counters' RecentViewers, and lastReports holds what each has contributed.
 	viewersBySecond map[int64]int
 	lastReports     map[string]StreamReport
+}
+
+// Counter is the state of one StreamReport.CounterID.
+type Counter struct {
+	Totals
+	// ChangedAt is in Unix seconds. Files of c15e4e7 lack it.
+	ChangedAt int64 `json:"changed_at"`
 }
 
 // Point holds the peak of an interval, and the totals at its end.
@@ -37,7 +50,7 @@ type Point struct {
 
 func (f Figures) ensureStream(name string) *StreamFigures {
 	if f[name] == nil {
-		f[name] = &StreamFigures{map[string]Totals{}, map[int64]Point{}, map[int64]int{}, map[string]StreamReport{}}
+		f[name] = &StreamFigures{Counters: map[string]Counter{}, Curve: map[int64]Point{}, viewersBySecond: map[int64]int{}, lastReports: map[string]StreamReport{}}
 	}
 	return f[name]
 }
@@ -47,7 +60,7 @@ func (f Figures) AddReports(reports []Report, now time.Time) bool {
 	changed := map[*StreamFigures]bool{}
 	for _, report := range reports {
 		for name, streamReport := range report.Streams {
-			if stream := f.ensureStream(name); stream.addReport(streamReport) {
+			if stream := f.ensureStream(name); stream.addReport(streamReport, now) {
 				changed[stream] = true
 			}
 		}
@@ -58,12 +71,12 @@ func (f Figures) AddReports(reports []Report, now time.Time) bool {
 	return len(changed) > 0
 }
 
-func (s *StreamFigures) addReport(report StreamReport) (hasChanged bool) {
-	knownTotals, previous := s.Counters[report.CounterID], s.lastReports[report.CounterID]
+func (s *StreamFigures) addReport(report StreamReport, now time.Time) (hasChanged bool) {
+	knownTotals, previous := s.Counters[report.CounterID].Totals, s.lastReports[report.CounterID]
 	if knownTotals.merge(report.Totals) == knownTotals {
 		return false
 	}
-	s.Counters[report.CounterID], s.lastReports[report.CounterID] = knownTotals.merge(report.Totals), report
+	s.Counters[report.CounterID], s.lastReports[report.CounterID] = Counter{knownTotals.merge(report.Totals), now.Unix()}, report
 	for index, viewerCount := range report.RecentViewers {
 		second := report.Second - int64(index)
 		if previousIndex := previous.Second - second; previousIndex >= 0 && previousIndex < int64(len(previous.RecentViewers)) {
@@ -82,9 +95,10 @@ func (s *StreamFigures) mergePoint(second, intervalSeconds int64, point Point) {
 	s.Curve[start] = Point{max(s.Curve[start].Viewers, point.Viewers), s.Curve[start].merge(point.Totals)}
 }
 
-func (s *StreamFigures) sumTotals() (sum Totals) {
-	for _, totals := range s.Counters {
-		sum = sum.add(totals, 1)
+func (s *StreamFigures) sumTotals() Totals {
+	sum := s.Retired
+	for _, counter := range s.Counters {
+		sum = sum.add(counter.Totals, 1)
 	}
 	return sum
 }
@@ -96,12 +110,18 @@ func (f Figures) Merge(other Figures) {
 			continue
 		}
 		stream := f.ensureStream(name)
-		for id, totals := range source.Counters {
-			stream.Counters[id] = stream.Counters[id].merge(totals)
-		}
+		var newestStart int64
 		for start, point := range source.Curve {
 			stream.mergePoint(start, fineSeconds, point)
+			newestStart = max(newestStart, start)
 		}
+		for id, counter := range source.Counters {
+			known := stream.Counters[id]
+			stream.Counters[id] = Counter{known.merge(counter.Totals), max(known.ChangedAt, cmp.Or(counter.ChangedAt, newestStart))}
+		}
+		stream.Retired, stream.Expired = stream.Retired.merge(source.Retired), stream.Expired.merge(source.Expired)
+		stream.RetiredThrough = max(stream.RetiredThrough, source.RetiredThrough)
+		maps.DeleteFunc(stream.Counters, func(_ string, counter Counter) bool { return counter.ChangedAt <= stream.RetiredThrough })
 	}
 }
 
@@ -112,9 +132,16 @@ func (f Figures) Expire(now time.Time) {
 		for start, point := range stream.Curve {
 			if getAge(start) > retention {
 				delete(stream.Curve, start)
+				stream.Expired = stream.Expired.merge(point.Totals)
 			} else if getAge(start) > fineRetention && start%coarseSeconds != 0 {
 				delete(stream.Curve, start)
 				stream.mergePoint(start, coarseSeconds, point)
+			}
+		}
+		for id, counter := range stream.Counters {
+			if getAge(counter.ChangedAt) > retention {
+				delete(stream.Counters, id)
+				stream.Retired, stream.RetiredThrough = stream.Retired.add(counter.Totals, 1), max(stream.RetiredThrough, counter.ChangedAt)
 			}
 		}
 		maps.DeleteFunc(stream.viewersBySecond, func(second int64, _ int) bool { return getAge(second) > time.Hour })
@@ -145,7 +172,7 @@ type TimedPoint struct {
 // Summarize returns the figures of the stream called name from the interval that contains since.
 func (f Figures) Summarize(name string, since time.Time) Summary {
 	stream, summary := f.ensureStream(name), Summary{Stream: name, Curve: []TimedPoint{}}
-	var earlier, latest Totals
+	earlier, latest := stream.Expired, stream.Expired
 	for _, start := range slices.Sorted(maps.Keys(stream.Curve)) {
 		point := stream.Curve[start]
 		if latest = latest.merge(point.Totals); start+fineSeconds <= since.Unix() {

@@ -2,7 +2,6 @@ package audience
 
 import (
 	"log/slog"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -22,8 +21,9 @@ const (
 type Record struct {
 	Identity
 	Keys    SessionKeys
-	address netip.Addr
-	// reportedStream is guarded by Tracker.mu.
+	arrival Arrival
+	// Only Tracker.Tick uses older, the link in Tracker.newest, and reportedStream.
+	older          *Record
 	reportedStream *streamCounter
 	isRemoved      atomic.Bool
 
@@ -129,16 +129,24 @@ type Description struct {
 	BufferMilliseconds *int `json:"buffer_ms"`
 }
 
-// describe returns the record's Description. The caller holds r.mu.
-func (r *Record) describe(edge string) Description {
+// describeArrival returns the Description that the record had when it began.
+func (r *Record) describeArrival(edge string) Description {
 	description := Description{
 		ID: formatID(r.Keys.id), Subject: r.Subject, Stream: r.Stream, Edge: edge, StartedAt: r.startedAt,
-		Rendition: r.rendition, Renditions: slices.Clone(r.renditions), Seconds: int(r.lastRequestAt.Sub(r.startedAt).Seconds()),
-		Bytes: r.byteCount, RoundTripMilliseconds: r.roundTripTime.Milliseconds(), LateResponses: r.lateCount, Stalls: r.stallCount,
+		RoundTripMilliseconds: r.arrival.RoundTripTime.Milliseconds(),
 	}
-	if r.address.IsValid() {
-		description.Address = r.address.String()
+	if r.arrival.Address.IsValid() {
+		description.Address = r.arrival.Address.String()
 	}
+	return description
+}
+
+// describe returns the record's Description. The caller holds r.mu.
+func (r *Record) describe(edge string) Description {
+	description := r.describeArrival(edge)
+	description.Rendition, description.Renditions = r.rendition, slices.Clone(r.renditions)
+	description.Seconds, description.Bytes = int(r.lastRequestAt.Sub(r.startedAt).Seconds()), r.byteCount
+	description.RoundTripMilliseconds, description.LateResponses, description.Stalls = r.roundTripTime.Milliseconds(), r.lateCount, r.stallCount
 	if r.bufferMilliseconds >= 0 {
 		description.BufferMilliseconds = new(r.bufferMilliseconds)
 	}

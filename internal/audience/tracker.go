@@ -3,7 +3,9 @@ package audience
 import (
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,12 +27,15 @@ type Tracker struct {
 	// records maps a token to its *Record.
 	records sync.Map
 
-	mu       sync.Mutex
+	// newest heads the list of the records that Tick has not seen. Requests share no lock with Tick or each other.
+	newest atomic.Pointer[Record]
+	report atomic.Pointer[Report]
+
+	// tickMu orders the calls of Tick, which alone uses the remaining fields.
+	tickMu   sync.Mutex
+	counted  []*Record
 	streams  map[string]*streamCounter
 	tickedAt time.Time
-	// events wait for Tick, so that a slow log never delays a request.
-	events []event
-	report Report
 }
 
 // event is one line of the log.
@@ -42,7 +47,9 @@ type event struct {
 
 // NewTracker returns the tracker of the node called edge.
 func NewTracker(edge string, logger *slog.Logger) *Tracker {
-	return &Tracker{edge: edge, logger: logger, streams: map[string]*streamCounter{}}
+	t := &Tracker{edge: edge, logger: logger, streams: map[string]*streamCounter{}}
+	t.report.Store(&Report{})
+	return t
 }
 
 // Find returns the record of token, or nil.
@@ -64,24 +71,17 @@ type Arrival struct {
 // Start returns the record of identity, whose strings it keeps, and creates it if necessary.
 func (t *Tracker) Start(identity Identity, arrival Arrival, now time.Time) *Record {
 	record := &Record{
-		Identity: identity, Keys: identity.ComputeKeys(), address: arrival.Address, roundTripTime: arrival.RoundTripTime,
+		Identity: identity, Keys: identity.ComputeKeys(), arrival: arrival, roundTripTime: arrival.RoundTripTime,
 		startedAt: now, lastRequestAt: now, countedUntil: now, segmentDuration: time.Second, bufferMilliseconds: -1,
 	}
-	started := event{message: "session resumed", description: record.describe(t.edge)}
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if found, exists := t.records.LoadOrStore(identity.Token, record); exists {
 		return found.(*Record)
 	}
-	if t.streams[identity.Stream] == nil {
-		t.streams[identity.Stream] = newStreamCounter(now)
+	for {
+		if record.older = t.newest.Load(); t.newest.CompareAndSwap(record.older, record) {
+			return record
+		}
 	}
-	if record.reportedStream = t.streams[identity.Stream]; arrival.IsJoin {
-		started.message = "session started"
-		record.reportedStream.totals.Sessions++
-	}
-	t.events = append(t.events, started)
-	return record
 }
 
 // EndReason tells why a session may not continue. It is empty if the session may.
@@ -128,42 +128,54 @@ func (t *Tracker) Search(subject, id string) []Description {
 }
 
 // GetReport returns the report of the last Tick, which must not be modified.
-func (t *Tracker) GetReport() Report {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.report
-}
+func (t *Tracker) GetReport() Report { return *t.report.Load() }
 
-// Tick counts the watch time, ends idle sessions, builds the report and writes the log.
+// Tick counts the watch time, ends idle sessions, builds the report and writes the log. A slow log delays no request.
 func (t *Tracker) Tick(now time.Time) {
-	for _, logged := range t.advance(now) {
+	t.tickMu.Lock()
+	defer t.tickMu.Unlock()
+	wasPaused := !t.tickedAt.IsZero() && now.Sub(t.tickedAt) > pauseThreshold
+	t.tickedAt = now
+	events := t.addNewRecords(now)
+	for _, counter := range t.streams {
+		counter.startTick(now)
+	}
+	for _, record := range t.counted {
+		events = t.advanceRecord(events, record, wasPaused, now)
+	}
+	t.counted = slices.DeleteFunc(t.counted, (*Record).IsRemoved)
+	report := Report{Streams: map[string]StreamReport{}}
+	for name, counter := range t.streams {
+		if report.Streams[name] = counter.buildReport(); now.Sub(counter.usedAt) > counterRetention {
+			delete(t.streams, name)
+		}
+	}
+	t.report.Store(&report)
+	for _, logged := range events {
 		t.logger.Info(logged.message, slog.Any("", logged.description), logged.detail)
 	}
 }
 
-func (t *Tracker) advance(now time.Time) (events []event) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	wasPaused := !t.tickedAt.IsZero() && now.Sub(t.tickedAt) > pauseThreshold
-	for _, counter := range t.streams {
-		counter.startTick(now)
-	}
-	for _, value := range t.records.Range {
-		t.advanceRecord(value.(*Record), wasPaused, now)
-	}
-	t.report = Report{Streams: map[string]StreamReport{}}
-	for name, counter := range t.streams {
-		if t.report.Streams[name] = counter.buildReport(); now.Sub(counter.usedAt) > counterRetention {
-			delete(t.streams, name)
+// addNewRecords moves the list at t.newest to t.counted, and returns the events of its arrivals, oldest first.
+func (t *Tracker) addNewRecords(now time.Time) (events []event) {
+	for record := t.newest.Swap(nil); record != nil; record, record.older = record.older, nil {
+		if t.streams[record.Stream] == nil {
+			t.streams[record.Stream] = newStreamCounter(now)
 		}
+		started := event{message: "session resumed", description: record.describeArrival(t.edge)}
+		if record.reportedStream = t.streams[record.Stream]; record.arrival.IsJoin {
+			started.message = "session started"
+			record.reportedStream.totals.Sessions++
+		}
+		t.counted, events = append(t.counted, record), append(events, started)
 	}
-	events, t.events, t.tickedAt = t.events, nil, now
+	slices.Reverse(events)
 	return events
 }
 
-// advanceRecord counts only time between two requests, so a session that has moved or ended is never in
-// two places. The caller holds t.mu.
-func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
+// advanceRecord counts only time between two requests, so a session that has moved or ended is never on
+// two nodes. It appends the record's event, if it has one, to events.
+func (t *Tracker) advanceRecord(events []event, r *Record, wasPaused bool, now time.Time) []event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	counter, reason := r.reportedStream, t.FindEndReason(r.Keys)
@@ -178,7 +190,7 @@ func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
 		r.countedUntil = r.lastRequestAt
 	}
 	if r.isEndLogged {
-		return
+		return events
 	}
 	if r.rendition != "" {
 		counter.addWatchTime(r.countedUntil, r.lastRequestAt)
@@ -190,11 +202,11 @@ func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
 	}
 	switch r.isEndLogged = isAbsent; {
 	case reason != "":
-		t.events = append(t.events, event{"session ended", r.describe(t.edge), slog.Any("reason", reason)})
+		events = append(events, event{"session ended", r.describe(t.edge), slog.Any("reason", reason)})
 	case r.nextEdge != "":
-		t.events = append(t.events, event{"session moved", r.describe(t.edge), slog.String("to", r.nextEdge)})
+		events = append(events, event{"session moved", r.describe(t.edge), slog.String("to", r.nextEdge)})
 	case isIdle:
-		t.events = append(t.events, event{"session ended", r.describe(t.edge), slog.Any("reason", endIdle)})
+		events = append(events, event{"session ended", r.describe(t.edge), slog.Any("reason", endIdle)})
 		if r.rendition != "" {
 			// On average a viewer leaves halfway between two requests.
 			counter.totals.WatchSeconds += r.segmentDuration.Seconds() / 2
@@ -204,4 +216,5 @@ func (t *Tracker) advanceRecord(r *Record, wasPaused bool, now time.Time) {
 			counter.viewersByRendition[r.rendition]++
 		}
 	}
+	return events
 }

@@ -77,6 +77,7 @@ func TestAnnouncementsThumbnailsAndEmptySubtitlesReachTheViewer(t *testing.T) {
 func TestFFmpegNamingOptions(t *testing.T) {
 	for name, option := range map[string]string{
 		"base URL":          "-hls_base_url https://cdn.example/live/",
+		"time in the name":  "-strftime 1 -hls_segment_filename INGEST/cam-%Y-%m-%dT%H:%M:%S.ts",
 		"name in the query": "-hls_segment_filename INGEST/upload?file=main%d.ts",
 	} {
 		t.Run(name, func(t *testing.T) {

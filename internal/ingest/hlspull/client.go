@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/cookiejar"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/net/publicsuffix"
 )
 
 const (
@@ -26,6 +29,8 @@ type guard struct {
 	source       *url.URL
 	allowedHosts []string
 	transport    *http.Transport
+	// cookies returns an origin's access tokens to it, as a player does.
+	cookies http.CookieJar
 }
 
 // normalizeHost returns the host of target in lower case, without its scheme's default port.
@@ -59,7 +64,8 @@ func newGuard(source *url.URL, allowedHosts []string) *guard {
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	// All requests share an HTTP/2 connection, so retries alone would never replace a dead one.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 2 * time.Second}
-	return &guard{source, allowedHosts, transport}
+	cookies, _ := cookiejar.New(&cookiejar.Options{PublicSuffixList: publicsuffix.List}) // It returns no error.
+	return &guard{source, allowedHosts, transport, cookies}
 }
 
 func checkRedirect(request *http.Request, previous []*http.Request) error {
@@ -98,7 +104,7 @@ func (g *guard) fetch(ctx context.Context, target location, timeout time.Duratio
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", target.offset, target.offset+target.length-1))
 	}
 	var body []byte
-	received, err := (&http.Client{Transport: g, CheckRedirect: checkRedirect}).Do(request)
+	received, err := (&http.Client{Transport: g, CheckRedirect: checkRedirect, Jar: g.cookies}).Do(request)
 	if err != nil {
 		err = errors.Unwrap(err) // A url.Error contains the query.
 	} else {

@@ -14,10 +14,12 @@ const (
 	initialSegmentCount = 3
 	// maxResumedCount bounds the segments with which a resumed stream starts. It is the default length of a playlist.
 	maxResumedCount = 30
-	// maxStaleCount is how many segments a cached playlist may lack. One that goes back further is from a restart.
+	// maxStaleCount is how many segments a playlist may lack before it is checked for a restart.
 	maxStaleCount = 2
-	// maxIdentityCount is the number of newest segments that a cursor remembers.
-	maxIdentityCount = 16
+	// maxInitialCount bounds the entries of the first playlist that a poll finds after an encoder's restart.
+	maxInitialCount = 2
+	// maxIdentityCount and maxChecksumCount are the numbers of newest segments whose listings and bytes a cursor remembers.
+	maxIdentityCount, maxChecksumCount = 16, 1024
 )
 
 // progress tells how a playlist relates to the previous ones.
@@ -27,6 +29,9 @@ const (
 	progressContinues progress = iota
 	progressIsStale
 	progressRestarts
+	// progressRepeats is a playlist that ends with a segment that was relayed. If that has the same bytes, the playlist
+	// is from a cache. Otherwise it is from an encoder that restarted with the same file names.
+	progressRepeats
 )
 
 // identity distinguishes two segments with one MSN. It omits what a session or a signature adds to a URI.
@@ -58,19 +63,29 @@ type cursor struct {
 	hasEnded     bool
 	// identities is keyed by MSN. It is nil before the first playlist.
 	identities map[uint64]identity
+	// checksums holds those of the segments that were fetched whole, by MSN.
+	checksums map[uint64]uint64
 }
 
-// applyPlaylist moves the cursor into media, which has an entry, unless media is stale.
+// applyPlaylist moves the cursor into media, which has an entry, unless media is stale or repeats.
 func (c *cursor) applyPlaylist(media *playlist.Media) progress {
-	firstMSN, endMSN := media.Entries[0].MSN, media.Entries[len(media.Entries)-1].MSN+1
-	result := c.classifyPlaylist(media, endMSN)
-	switch {
-	case result == progressIsStale:
-		return result
-	case c.isResumed && result == progressContinues:
-		*c = cursor{nextMSN: max(c.nextMSN, endMSN-min(endMSN, maxResumedCount)), restartCount: 1, identities: map[uint64]identity{}}
-	case c.identities == nil, result == progressRestarts:
-		*c = cursor{nextMSN: endMSN - min(endMSN, initialSegmentCount), restartCount: c.restartCount + 1, identities: map[uint64]identity{}}
+	result := c.classifyPlaylist(media)
+	if result == progressContinues || result == progressRestarts {
+		c.moveInto(media, result == progressRestarts)
+	}
+	return result
+}
+
+func getEndMSN(media *playlist.Media) uint64 { return media.Entries[len(media.Entries)-1].MSN + 1 }
+
+func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
+	firstMSN, endMSN := media.Entries[0].MSN, getEndMSN(media)
+	if c.identities == nil || hasRestarted {
+		nextMSN := endMSN - min(endMSN, initialSegmentCount)
+		if c.isResumed && !hasRestarted {
+			nextMSN = max(c.nextMSN, endMSN-min(endMSN, maxResumedCount))
+		}
+		*c = cursor{nextMSN: nextMSN, restartCount: c.restartCount + 1, identities: map[uint64]identity{}, checksums: map[uint64]uint64{}}
 	}
 	if c.nextMSN < firstMSN {
 		c.nextMSN, c.partCount = firstMSN, 0
@@ -79,20 +94,30 @@ func (c *cursor) applyPlaylist(media *playlist.Media) progress {
 		c.identities[entry.MSN] = getIdentity(entry)
 	}
 	maps.DeleteFunc(c.identities, func(msn uint64, _ identity) bool { return msn+maxIdentityCount < endMSN })
+	maps.DeleteFunc(c.checksums, func(msn, _ uint64) bool { return msn+maxChecksumCount < endMSN })
 	c.hasEnded = media.EndList
-	return result
 }
 
-func (c *cursor) classifyPlaylist(media *playlist.Media, endMSN uint64) progress {
+func (c *cursor) classifyPlaylist(media *playlist.Media) progress {
+	endMSN := getEndMSN(media)
 	for _, entry := range media.Entries {
 		if knownIdentity, isKnown := c.identities[entry.MSN]; isKnown && !entry.Gap && knownIdentity.conflictsWith(getIdentity(entry)) {
 			return progressRestarts
 		}
 	}
 	_, regresses := c.identities[endMSN]
+	_, hasChecksum := c.checksums[endMSN-1]
 	switch {
 	case endMSN+maxStaleCount < c.nextMSN:
-		return progressRestarts
+		switch {
+		case c.isResumed, len(media.Entries) <= maxInitialCount:
+			return progressRestarts // An encoder with a constant input repeats its bytes too.
+		case hasChecksum:
+			return progressRepeats
+		case endMSN+maxResumedCount < c.nextMSN:
+			return progressRestarts
+		}
+		return progressIsStale
 	case regresses, c.isResumed && endMSN <= c.nextMSN, c.hasEnded && !media.EndList && endMSN == c.nextMSN:
 		return progressIsStale
 	}

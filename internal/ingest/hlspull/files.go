@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
 )
@@ -54,7 +56,7 @@ func (f *follower) retryFailedFiles(ctx context.Context) {
 // A file that cannot be fetched stays listed, and so becomes a gap or a discontinuity.
 func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playlist.Entry) {
 	var fetches sync.WaitGroup
-	hasFailed := make([]bool, len(batch))
+	hasFailed, checksums := make([]bool, len(batch)), make([]uint64, len(batch))
 	for index := range batch {
 		entry, relayedCount := &batch[index], 0
 		if index == 0 {
@@ -71,7 +73,10 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 		fetches.Go(func() {
 			if hlspush.MeasureUnlistedParts(*entry) > 0 || !f.relayParts(ctx, source, entry, relayedCount) && entry.URI != "" {
 				entry.Parts = nil
-				hasFailed[index] = !f.relayFile(ctx, source.getSegmentFile(*entry), retryTimeout)
+				body, isUploaded := f.relayBody(ctx, source.getSegmentFile(*entry), retryTimeout)
+				if hasFailed[index] = !isUploaded; isUploaded {
+					checksums[index] = xxhash.Sum64(body)
+				}
 			}
 		})
 	}
@@ -79,6 +84,9 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 		return
 	}
 	for index, entry := range batch {
+		if checksums[index] != 0 {
+			f.cursor.checksums[entry.MSN] = checksums[index]
+		}
 		if hasFailed[index] {
 			f.failedFiles = append(f.failedFiles[max(0, len(f.failedFiles)+1-maxFetchCount):], source.getSegmentFile(entry))
 		} else if entry.URI != "" {
@@ -125,6 +133,12 @@ func (f *follower) relayResources(ctx context.Context, source *mirror, entry pla
 
 // relayFile fetches and uploads target, and reports whether it did. It retries for retryTimeout after the first failure.
 func (f *follower) relayFile(ctx context.Context, target file, retryTimeout time.Duration) bool {
+	_, isUploaded := f.relayBody(ctx, target, retryTimeout)
+	return isUploaded
+}
+
+// relayBody is relayFile that also returns the file's bytes.
+func (f *follower) relayBody(ctx context.Context, target file, retryTimeout time.Duration) ([]byte, bool) {
 	body, err := f.fetchFile(ctx, target.location)
 	for deadline := time.Now().Add(retryTimeout); err != nil && !errors.Is(err, errNotAllowed) && ctx.Err() == nil && time.Now().Before(deadline); {
 		sleep(ctx, retryInterval)
@@ -136,7 +150,7 @@ func (f *follower) relayFile(ctx context.Context, target file, retryTimeout time
 		}
 	}
 	f.puller.reportError(ctx, err)
-	return err == nil
+	return body, err == nil
 }
 
 func (f *follower) fetchFile(ctx context.Context, target location) ([]byte, error) {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/wakeup"
@@ -108,7 +110,13 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 		return err
 	}
 	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
-	if result := f.cursor.applyPlaylist(media); result == progressIsStale {
+	result := f.cursor.applyPlaylist(media)
+	if result == progressRepeats {
+		if result, err = f.compareNewestSegment(ctx, media, fetched.url); err != nil {
+			return err
+		}
+	}
+	if result == progressIsStale {
 		return nil
 	} else if isResumed && f.cursor.nextMSN > expectedMSN+1 {
 		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: they expired while the publisher was down", expectedMSN+1, f.cursor.nextMSN-1, f.path))
@@ -124,4 +132,19 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 		return err
 	}
 	return f.relayEntries(ctx, translated)
+}
+
+// compareNewestSegment resolves progressRepeats, and moves the cursor into media if the origin has restarted.
+func (f *follower) compareNewestSegment(ctx context.Context, media *playlist.Media, base *url.URL) (progress, error) {
+	translated, err := newMirror(media, base, "")
+	if err != nil {
+		return 0, err
+	}
+	newest := media.Entries[len(media.Entries)-1]
+	body, err := f.fetchFile(ctx, translated.getSegmentFile(newest).location)
+	if err != nil || xxhash.Sum64(body) == f.cursor.checksums[newest.MSN] {
+		return progressIsStale, err
+	}
+	f.cursor.moveInto(media, true)
+	return progressRestarts, nil
 }

@@ -72,9 +72,12 @@ func derivePlaylistPath(target *url.URL) string {
 	return strings.TrimPrefix(path.Join(path.Base(directory), cmp.Or(strings.TrimSuffix(name, path.Ext(name)), "index")+".m3u8"), "/")
 }
 
-// resolveURI treats a uri that cannot be parsed as a path without escapes, such as "100%.ts".
+// resolveURI treats a uri that cannot be parsed as a path without escapes, such as "100%.ts". A colon in a
+// name, as in "T12:00.ts", starts no scheme, because such a URI would name no host.
 func resolveURI(base *url.URL, uri string) *url.URL {
-	if resolved, err := base.Parse(uri); err == nil {
+	if resolved, err := base.Parse(uri); err == nil && resolved.Opaque != "" {
+		return resolveURI(base, "./"+uri)
+	} else if err == nil {
 		return resolved
 	}
 	return base.ResolveReference(&url.URL{Path: uri})

@@ -254,3 +254,53 @@ func TestSegmentOfABacklogSurvivesTwoFailures(t *testing.T) {
 		return nil
 	})
 }
+
+func TestCookieOfTheSourceAuthorizesItsFiles(t *testing.T) {
+	files := map[string]string{"/master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n", "/a.m3u8": mediaHeader + "#EXTINF:1,\ncam-T12:00.ts\n", "/cam-T12:00.ts": "segment"}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/master.m3u8" {
+			http.SetCookie(writer, &http.Cookie{Name: "token", Value: "secret", Path: "/"})
+		} else if _, err := request.Cookie("token"); err != nil {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		fmt.Fprint(writer, files[request.URL.Path])
+	}))
+	t.Cleanup(server.Close)
+	startPull(t, server.URL+"/master.m3u8").waitForLog("0.ts=segment")
+}
+
+func TestOldPlaylistIsARestartOnlyIfItsBytesDiffer(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		// Each reload gets the next of these windows of five segments.
+		endMSNs := []int{20, 21, 22, 19, 23, 24, 25, 26, 23, 20, 27}
+		const restartIndex = 8
+		var reloadCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/a.m3u8" {
+				fmt.Fprintf(writer, "[%s %t]", request.URL.Path, restarts && reloadCount.Load()-2 >= restartIndex)
+				return
+			}
+			index := min(max(reloadCount.Add(1)-2, 0), int64(len(endMSNs)-1)) // The first request is the join.
+			if restarts {
+				index = min(index, restartIndex)
+			}
+			fmt.Fprintf(writer, "%s#EXT-X-MEDIA-SEQUENCE:%d\n", mediaHeader, endMSNs[index]-5)
+			for msn := endMSNs[index] - 5; msn < endMSNs[index]; msn++ {
+				fmt.Fprintf(writer, "#EXTINF:1,\n%d.ts\n", msn)
+			}
+		}))
+		t.Cleanup(server.Close)
+		output := startPull(t, server.URL+"/a.m3u8")
+		if restarts {
+			output.waitForLog("a.m3u8-2/22.ts=[/22.ts true]")
+			continue
+		}
+		log := output.waitForLog("[/26.ts false]")
+		for msn := 17; msn < 27; msn++ {
+			if actual := strings.Count(log, fmt.Sprintf("[/%d.ts", msn)); actual != 1 || strings.Contains(log, "a.m3u8-2") {
+				t.Fatalf("expected segment %d once and no restart, got it %d times in:\n%s", msn, actual, log)
+			}
+		}
+	}
+}

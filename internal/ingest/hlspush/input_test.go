@@ -61,6 +61,8 @@ func TestURIsFindTheirUploads(t *testing.T) {
 	for _, test := range []struct{ uri, requestPath, query string }{
 		{"cam#N.ts", "v/cam#N.ts", ""},
 		{"cam%23N.ts", "v/cam#N.ts", ""},
+		{"cam-2027-01-09T04:50:0N.ts", "v/cam-2027-01-09T04:50:0N.ts", ""},
+		{"cam-T04:50:0N", "v/cam-T04:50:0N", ""},
 		{"N.ts#t=0", "v/N.ts", ""},
 		{"upload?file=mainN.ts", "v/upload", "file=mainN.ts"},
 		{"mainN.ts", "v/upload.php", "file=mainN.ts"},

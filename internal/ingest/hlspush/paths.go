@@ -21,6 +21,8 @@ const (
 	maxPathLength = 512
 	// maxSuffixLength bounds the elements of a public address that can be part of an upload path.
 	maxSuffixLength = 6
+	// fairPlayScheme starts a key URI whose remainder is an arbitrary ID.
+	fairPlayScheme = "skd"
 )
 
 // errExternalURI marks a URI that names a file outside the stream's ingest directory.
@@ -112,7 +114,9 @@ func parseURI(uri string) (*url.URL, error) {
 		uri = strings.ReplaceAll(uri, "#", "%23")
 	}
 	reference, err := url.Parse(uri)
-	if err == nil {
+	if err == nil && hasKnownExtension(reference.Opaque) && reference.Scheme != fairPlayScheme {
+		return parseURI("./" + uri) // The colon of a name such as "cam-T12:00.ts" starts no scheme.
+	} else if err == nil {
 		return reference, nil
 	}
 	name, query, _ := strings.Cut(strings.ReplaceAll(uri, "%23", "#"), "?")
@@ -157,6 +161,9 @@ func (r uriResolver) resolveMedia(uri string) ([]string, error) {
 		return paths, nil
 	}
 	reference, _ := parseURI(uri)
+	if reference != nil && reference.Opaque != "" && reference.Scheme != "data" {
+		return r.resolve("./" + uri) // No other scheme can locate media without a host.
+	}
 	if reference == nil || !path.IsAbs(reference.Path) || strings.HasPrefix(path.Clean(reference.Path), ingestPrefix) {
 		return nil, err
 	}

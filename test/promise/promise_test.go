@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -84,6 +85,11 @@ var sources = []source{
 	{workload.IngestRTMP, true}, {workload.IngestSRT, true}, {workload.IngestFMP4, true},
 }
 
+// latencies holds the values of harness.Options.RoundTrip and FallbackRoundTrip in long runs.
+var latencies = []struct{ roundTrip, fallbackRoundTrip time.Duration }{
+	{0, 0}, {0, 40 * time.Millisecond}, {0, 40 * time.Millisecond}, {0, 120 * time.Millisecond}, {40 * time.Millisecond, 0},
+}
+
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if !isLongMode {
 		t.Skip("set SEGRELAY_LONG=1 to run")
@@ -93,10 +99,19 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	options.JoinLimit, options.UsesTLS, options.UsesCDN = load.ViewerCount/3+20, options.Seed%4 != 0, options.Seed%3 == 0
 	source := sources[options.Seed%uint64(len(sources))]
 	load.SecondStream, load.Ingest, load.UsesParts = "studio", source.ingest, source.usesParts
-	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v\n", options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN)
+	latency := latencies[options.Seed%uint64(len(latencies))]
+	options.RoundTrip, options.FallbackRoundTrip = latency.roundTrip, latency.fallbackRoundTrip
+	namePattern, err := regexp.Compile(os.Getenv("SEGRELAY_EPISODE_NAMES"))
+	if err != nil {
+		t.Fatalf("SEGRELAY_EPISODE_NAMES must be a regular expression: %v", err)
+	}
+	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v, round trip %v and %v more to fallbacks\n",
+		options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN, options.RoundTrip, options.FallbackRoundTrip)
 	report := runCheck(t, options, load, func(injector *harness.Injector) {
 		startDeadline := time.Duration(readNumber(t, "SEGRELAY_SECONDS", math.MaxInt32)) * time.Second
-		injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)), startDeadline)
+		if err := injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)), namePattern, startDeadline); err != nil {
+			t.Error(err)
+		}
 	})
 	if count := report.CountViolations(true); count > 0 {
 		t.Errorf("seed %d: %d violations, of which %d break a promise", options.Seed, count, report.CountViolations(false))

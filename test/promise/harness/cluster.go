@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 
@@ -42,6 +43,9 @@ type Options struct {
 	PulledStream string
 	// UsesCDN gives the edges Cluster.CDN as their overflow.
 	UsesCDN bool
+	// RoundTrip is the latency between any two processes. A node's links to all parents but its
+	// first have FallbackRoundTrip more.
+	RoundTrip, FallbackRoundTrip time.Duration
 }
 
 // Cluster is a running cluster whose peer traffic passes through fault proxies.
@@ -239,7 +243,7 @@ func (c *Cluster) addProcess(configPath, name, readyURL string, arguments ...str
 	return editClusterFile(configPath, prefix+".yaml", func(file *clusterFile) (err error) {
 		for _, node := range file.Nodes {
 			if node["name"] != name && err == nil {
-				node["peer_address"], err = c.network.addProxy(name, node["name"], node["peer_listen"])
+				node["peer_address"], err = c.network.addProxy(name, node["name"], node["peer_listen"], c.getRoundTrip(name, node["name"]))
 			}
 		}
 		return err

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -44,8 +45,8 @@ func ListShortEpisodes() []Episode {
 func ListPartEpisodes() []Episode {
 	killPublisher := func(duration time.Duration) Episode {
 		return func(i *Injector) {
-			untilMiddleOfSegment := (history.TickDuration*3/2 - i.cluster.Recorder.Now()%history.TickDuration) % history.TickDuration
-			delayStep(untilMiddleOfSegment, i.killProcess(i.findActivePublisher(), diskIntact, duration))()
+			i.sleepUntilPhase(history.TickDuration / 2)
+			i.killProcess(i.findActivePublisher(), diskIntact, duration)()
 		}
 	}
 	return []Episode{
@@ -63,22 +64,52 @@ func (i *Injector) DrawShortEpisode() Episode {
 		(*Injector).FailZone, (*Injector).FailMany, (*Injector).SplitNetwork)
 }
 
-// RunRandomEpisodes draws and runs count episodes, and prints when each ends. It starts none
-// after startDeadline on the recorder's clock.
-func (i *Injector) RunRandomEpisodes(count int, startDeadline time.Duration) {
-	for index := 0; index < count && i.cluster.Recorder.Now() < startDeadline; index++ {
-		i.RunEpisode(i.drawEpisode(), 5*time.Second)
-		fmt.Printf("episode %d of %d ended at %.0f s\n", index+1, count, i.cluster.Recorder.Now().Seconds())
-	}
+// randomEpisodes holds the episodes of a long run. Each is drawn in proportion to its weight.
+var randomEpisodes = []struct {
+	name    string
+	weight  int
+	episode Episode
+}{
+	{"FailOnePerTier", 4, (*Injector).FailOnePerTier},
+	{"RestartEncoder", 2, (*Injector).RestartEncoder},
+	{"FailPublisher", 2, (*Injector).FailPublisher},
+	{"OverloadEdges", 1, (*Injector).OverloadEdges},
+	{"CutPower", 1, (*Injector).CutPower},
+	{"ReplaceOrigins", 1, (*Injector).ReplaceOrigins},
+	{"FailMany", 2, (*Injector).FailMany},
+	{"RestartEncoderRepeatedly", 1, (*Injector).RestartEncoderRepeatedly},
+	{"RestartAllNodes", 1, (*Injector).RestartAllNodes},
+	{"SplitNetwork", 1, (*Injector).SplitNetwork},
+	{"DegradeEncoder", 2, (*Injector).DegradeEncoder},
+	{"FailZone", 1, (*Injector).FailZone},
+	{"FailEdgesInTurn", 1, (*Injector).FailEdgesInTurn},
+	{"NarrowLink", 1, (*Injector).NarrowLink},
+	{"PausePathRepeatedly", 2, (*Injector).PausePathRepeatedly},
+	{"FailEncoderBesidePausingOrigin", 1, (*Injector).FailEncoderBesidePausingOrigin},
+	{"FailBesideSlowDisks", 2, (*Injector).FailBesideSlowDisks},
+	{"RestartBelowCutOffParent", 2, (*Injector).RestartBelowCutOffParent},
+	{"RestartWriterPath", 1, (*Injector).RestartWriterPath},
+	{"RestartUpperTiers", 1, (*Injector).RestartUpperTiers},
 }
 
-func (i *Injector) drawEpisode() Episode {
-	return choose(i.random,
-		(*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier, (*Injector).FailOnePerTier,
-		(*Injector).RestartEncoder, (*Injector).RestartEncoder, (*Injector).FailPublisher, (*Injector).FailPublisher,
-		(*Injector).OverloadEdges, (*Injector).CutPower, (*Injector).ReplaceOrigins, (*Injector).FailMany,
-		(*Injector).FailMany, (*Injector).RestartEncoderRepeatedly, (*Injector).RestartAllNodes, (*Injector).SplitNetwork,
-		(*Injector).DegradeEncoder, (*Injector).DegradeEncoder, (*Injector).FailZone, (*Injector).FailEdgesInTurn, (*Injector).NarrowLink)
+// RunRandomEpisodes draws and runs count of the episodes whose names match namePattern, and prints
+// when each ends. It starts none after startDeadline on the recorder's clock.
+func (i *Injector) RunRandomEpisodes(count int, namePattern *regexp.Regexp, startDeadline time.Duration) error {
+	var candidates []int
+	for index, candidate := range randomEpisodes {
+		if namePattern.MatchString(candidate.name) {
+			candidates = append(candidates, slices.Repeat([]int{index}, candidate.weight)...)
+		}
+	}
+	if len(candidates) == 0 {
+		return fmt.Errorf("no episode's name matches %q", namePattern)
+	}
+	for index := 0; index < count && i.cluster.Recorder.Now() < startDeadline; index++ {
+		drawn := randomEpisodes[choose(i.random, candidates...)]
+		i.RunEpisode(drawn.episode, 5*time.Second)
+		fmt.Printf("episode %d of %d, %s, ended at %.0f s\n", index+1, count, drawn.name, i.cluster.Recorder.Now().Seconds())
+	}
+	return nil
 }
 
 // WarmUp waits for a loaded cluster and takes the first snapshot of each disk.
@@ -93,8 +124,7 @@ func (i *Injector) WarmUp() {
 // cluster without faults for recoveryDuration.
 func (i *Injector) RunEpisode(episode Episode, recoveryDuration time.Duration) {
 	// Half of the episodes start within the burst that follows a tick.
-	phase := i.drawDuration(0, choose(i.random, 40*time.Millisecond, history.TickDuration))
-	time.Sleep((history.TickDuration + phase - i.cluster.Recorder.Now()%history.TickDuration) % history.TickDuration)
+	i.sleepUntilPhase(i.drawDuration(0, choose(i.random, 40*time.Millisecond, history.TickDuration)))
 	episode(i)
 	time.Sleep(recoveryDuration)
 	if i.random.IntN(3) == 0 {
@@ -123,13 +153,10 @@ func (i *Injector) FailOnePerTier() {
 func (i *Injector) failPath(kinds ...history.FaultKind) {
 	stagger := choose(i.random, time.Millisecond, 2*time.Second)
 	var steps []step
-	name := choose(i.random, i.cluster.listTier(history.TierEdge)...)
+	path := i.drawPath()
 	for index, kind := range slices.Backward(kinds) {
 		if kind != "" {
-			steps = append(steps, delayStep(i.drawDuration(0, stagger), i.drawFault(kind, name, i.drawFaultDuration())))
-		}
-		if index > 0 {
-			name = i.findNode(name).Parents[0]
+			steps = append(steps, delayStep(i.drawDuration(0, stagger), i.drawFault(kind, path[len(kinds)-1-index], i.drawFaultDuration())))
 		}
 	}
 	runTogether(steps...)

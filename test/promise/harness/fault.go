@@ -107,6 +107,39 @@ func (i *Injector) pauseProcess(name string, duration time.Duration) step {
 	}
 }
 
+// pauseRepeatedly alternates name between paused and running until duration has passed.
+func (i *Injector) pauseRepeatedly(name string, paused, running, duration time.Duration) step {
+	process := i.cluster.processes[name]
+	detail := fmt.Sprintf("%.2f s paused and %.2f s running in turn", paused.Seconds(), running.Seconds())
+	return func() {
+		i.recordFault(history.FaultPause, name, detail, func(*history.Fault) {
+			for deadline := time.Now().Add(duration - paused); ; time.Sleep(running) {
+				isLast := time.Now().After(deadline)
+				process.sendSignal(syscall.SIGSTOP)
+				time.Sleep(paused)
+				if process.sendSignal(syscall.SIGCONT); isLast {
+					break
+				}
+			}
+			process.waitUntilReady()
+		})
+	}
+}
+
+// slowDownDisk delays each fsync, rename and deletion of name by delay, for duration.
+func (i *Injector) slowDownDisk(name string, delay, duration time.Duration) step {
+	process, recorder := i.cluster.processes[name], i.cluster.Recorder
+	return func() {
+		fault := history.Fault{Kind: history.FaultSlowDisk, Target: name, Detail: fmt.Sprint(delay, " per operation"), DiskDelay: delay}
+		fault.Start = recorder.Now()
+		process.recordError("slow down disk", process.slowDisk.setDelay(delay))
+		time.Sleep(duration)
+		fault.End = recorder.Now()
+		process.recordError("restore disk", process.slowDisk.setDelay(0))
+		recorder.Update(func(h *history.History) { h.SlowDisks = append(h.SlowDisks, fault) })
+	}
+}
+
 func (i *Injector) impairLinks(kind history.FaultKind, name, detail string, condition Condition, duration time.Duration) step {
 	return func() {
 		i.recordFault(kind, name, detail, func(*history.Fault) {
@@ -167,20 +200,40 @@ func (i *Injector) drawPartition(name string, duration time.Duration) step {
 	direction := choose(i.random, "both ways", "inbound", "outbound")
 	condition := Condition{BlocksInbound: direction != "outbound", BlocksOutbound: direction != "inbound"}
 	var others []string
-	switch node := i.findNode(name); {
+	switch {
 	case i.random.IntN(2) == 0:
-	case node == nil:
+	case i.findNode(name) == nil:
 		others = []string{choose(i.random, i.cluster.listTier(history.TierOrigin)...)}
-	case node.Tier == history.TierOrigin:
-		others = append(i.cluster.listTier(history.TierOrigin), i.listPublishers()...)
 	default:
-		others = node.Parents
+		others = i.listSources(name)
 	}
 	if others != nil {
 		condition.AppliesTo = func(process string) bool { return slices.Contains(others, process) }
 		direction += fmt.Sprint(" with ", others)
 	}
 	return i.impairLinks(history.FaultPartition, name, direction, condition, duration)
+}
+
+// listSources returns the processes from which the node name can get new segments.
+func (i *Injector) listSources(name string) []string {
+	if node := i.findNode(name); node.Tier != history.TierOrigin {
+		return node.Parents
+	}
+	return append(i.cluster.listTier(history.TierOrigin), i.listPublishers()...)
+}
+
+// drawPath returns a random edge and the first parent of each node from there up to an origin.
+func (i *Injector) drawPath() []string {
+	path := []string{choose(i.random, i.cluster.listTier(history.TierEdge)...)}
+	for node := i.findNode(path[0]); node.Tier != history.TierOrigin; node = i.findNode(node.Parents[0]) {
+		path = append(path, node.Parents[0])
+	}
+	return path
+}
+
+// sleepUntilPhase waits for the next instant that is phase after a tick.
+func (i *Injector) sleepUntilPhase(phase time.Duration) {
+	time.Sleep((history.TickDuration + phase - i.cluster.Recorder.Now()%history.TickDuration) % history.TickDuration)
 }
 
 // findNode returns nil for a publisher.

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -36,8 +37,8 @@ func newNetwork() *network {
 }
 
 // addProxy returns the address at which dialer reaches target, which listens on
-// targetAddress.
-func (n *network) addProxy(dialer, target, targetAddress string) (string, error) {
+// targetAddress, with a latency of roundTrip.
+func (n *network) addProxy(dialer, target, targetAddress string, roundTrip time.Duration) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -49,14 +50,15 @@ func (n *network) addProxy(dialer, target, targetAddress string) (string, error)
 			if err != nil {
 				return
 			}
-			go n.serveConnection(connection.(*net.TCPConn), dialer, target, targetAddress)
+			go n.serveConnection(connection.(*net.TCPConn), dialer, target, targetAddress, roundTrip)
 		}
 	}()
 	return listener.Addr().String(), nil
 }
 
-func (n *network) serveConnection(downstream *net.TCPConn, dialer, target, targetAddress string) {
+func (n *network) serveConnection(downstream *net.TCPConn, dialer, target, targetAddress string, roundTrip time.Duration) {
 	defer downstream.Close()
+	time.Sleep(roundTrip) // TCP's handshake
 	n.waitUntilOpen(dialer, target)
 	n.waitUntilOpen(target, dialer)
 	upstream, err := net.Dial("tcp", targetAddress)
@@ -65,12 +67,13 @@ func (n *network) serveConnection(downstream *net.TCPConn, dialer, target, targe
 		return
 	}
 	defer upstream.Close()
-	go n.forward(downstream, upstream, dialer, target, new(atomic.Int64))
-	n.forward(upstream, downstream, target, dialer, n.getReceivedBytes(dialer))
+	go n.forward(delayReader(downstream, roundTrip/2), upstream, dialer, target, new(atomic.Int64))
+	n.forward(delayReader(upstream, roundTrip/2), downstream, target, dialer, n.getReceivedBytes(dialer))
 }
 
 // forward copies source, the connection to sender, to destination until either fails.
-func (n *network) forward(source, destination net.Conn, sender, receiver string, byteCount *atomic.Int64) {
+func (n *network) forward(source io.ReadCloser, destination net.Conn, sender, receiver string, byteCount *atomic.Int64) {
+	defer source.Close()
 	defer destination.Close()
 	buffer := make([]byte, 64<<10)
 	for {

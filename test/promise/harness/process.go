@@ -32,6 +32,8 @@ type process struct {
 	command        *exec.Cmd
 	exited         chan struct{}
 	isExitExpected atomic.Bool
+	// slowDisk may be used concurrently.
+	slowDisk slowDisk
 }
 
 func (p *process) start() {
@@ -50,6 +52,7 @@ func (p *process) start() {
 	}
 	p.command, p.exited = command, exited
 	p.isExitExpected.Store(false)
+	p.recordError("slow down disk", p.slowDisk.setPID(command.Process.Pid))
 	go func() {
 		defer close(exited)
 		if err := command.Wait(); !p.isExitExpected.Load() {

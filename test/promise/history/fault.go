@@ -21,6 +21,8 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultSlow limits the rate of the target's peer traffic.
 	FaultSlow FaultKind = "slow"
+	// FaultSlowDisk delays the target's disk operations. It appears only in History.SlowDisks.
+	FaultSlowDisk FaultKind = "slow-disk"
 	// FaultEncoder stops, pauses, slows or partly stops the encoders of the target publisher.
 	FaultEncoder FaultKind = "encoder"
 	// FaultOverload offers more viewers than the edges admit. It has no target.
@@ -49,6 +51,8 @@ type Fault struct {
 	// Stopped is the part of a kill or pause in which the target certainly did
 	// not run. It is zero if unknown.
 	Stopped Interval
+	// DiskDelay is what a FaultSlowDisk adds to each operation.
+	DiskDelay time.Duration `json:",omitempty"`
 	// KeepsDisk is true if the target is known to restart with its data directory intact.
 	KeepsDisk bool
 	// AffectsClients is true if the fault may also impair the link between the

@@ -59,7 +59,9 @@ type History struct {
 	Problems         []Problem
 	NodeSamples      []NodeSample
 	Faults           []Fault
-	Incidents        []Incident
+	// SlowDisks is separate from Faults, because a slow disk excuses only a late saved_msn.
+	SlowDisks []Fault
+	Incidents []Incident
 	// RecorderStalls lists when the recording process itself was not scheduled.
 	// They excuse nothing, unless DeclareMachinePauses is called.
 	RecorderStalls []Interval

@@ -28,6 +28,12 @@ func (m *Media) ListParts(msn uint64) []Part {
 	return slices.DeleteFunc(slices.Clone(m.Parts), func(part Part) bool { return part.MSN != msn })
 }
 
+// ListsURI reports whether uri is that of a listed segment or part.
+func (m *Media) ListsURI(uri string) bool {
+	return slices.ContainsFunc(m.Entries, func(entry Entry) bool { return entry.URI == uri }) ||
+		slices.ContainsFunc(m.Parts, func(part Part) bool { return part.URI == uri })
+}
+
 // GetEnd returns the first position that the playlist does not list.
 func (m *Media) GetEnd() Position {
 	return Position{m.LastMSN() + 1, len(m.ListParts(m.LastMSN() + 1))}

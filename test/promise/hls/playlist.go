@@ -30,6 +30,8 @@ type Media struct {
 	Entries    []Entry
 	Parts      []Part
 	PartTarget float64
+	// PartHoldBack is PART-HOLD-BACK in seconds, or 0.
+	PartHoldBack float64
 	// HintURI is the URI of EXT-X-PRELOAD-HINT, or empty.
 	HintURI string
 	Delta   bool
@@ -42,6 +44,7 @@ func (m *Media) LastMSN() uint64 { return m.Entries[len(m.Entries)-1].MSN }
 var (
 	uriAttribute      = regexp.MustCompile(`(?:^|,)URI="([^"]+)"`)
 	durationAttribute = regexp.MustCompile(`(?:^|,)DURATION=([\d.]+)`)
+	holdBackAttribute = regexp.MustCompile(`(?:^|,)PART-HOLD-BACK=([\d.]+)`)
 	skippedAttribute  = regexp.MustCompile(`(?:^|,)SKIPPED-SEGMENTS=(\d+)`)
 )
 
@@ -78,6 +81,10 @@ func ParseMedia(text string) (*Media, error) {
 			next.ProgramDateTime = value
 		case "#EXT-X-PART-INF":
 			media.PartTarget, err = strconv.ParseFloat(strings.TrimPrefix(value, "PART-TARGET="), 64)
+		case "#EXT-X-SERVER-CONTROL":
+			if holdBack := findAttribute(holdBackAttribute, value); holdBack != "" {
+				media.PartHoldBack, err = strconv.ParseFloat(holdBack, 64)
+			}
 		case "#EXT-X-PART":
 			part := Part{Position: Position{next.MSN, partIndex}, URI: findAttribute(uriAttribute, value), InitializationURI: next.InitializationURI}
 			part.Duration, err = strconv.ParseFloat(findAttribute(durationAttribute, value), 64)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,16 @@ func TestForkExemption(t *testing.T) {
 	}{
 		{"both origins fail", slowSecondOrigin, false},
 		{"an origin and the publisher fail", func(h testHistory) { h.addFault(history.FaultKill, "publisher-1", 11*second, 19*second) }, false},
+		{"a working edge holds the first entry", func(h testHistory) {
+			h.addFault(history.FaultKill, "publisher-1", 11*second, 19*second)
+			h.addListing("edge-1", testTrack, "first.ts", 11*second)
+		}, true},
+		{"the only other holder fails too", func(h testHistory) {
+			h.addFault(history.FaultKill, "publisher-1", 11*second, 19*second)
+			h.addListing("edge-1", testTrack, "first.ts", 11*second)
+			h.addFault(history.FaultPause, "edge-1", 12*second, 19*second)
+		}, false},
+		{"the second origin cannot reach the holder", func(h testHistory) { slowSecondOrigin(h); h.addListing("edge-1", testTrack, "first.ts", 11*second) }, false},
 		{"one origin fails", func(testHistory) {}, true},
 		{"one origin has two faults", func(h testHistory) { h.addFault(history.FaultSlow, "origin-1", 10*second, 19*second) }, true},
 		{"an origin and a shield fail", func(h testHistory) { h.addFault(history.FaultKill, "shield-1", 10*second, 19*second) }, true},
@@ -165,4 +176,23 @@ func TestStreamFound(t *testing.T) {
 			h.expectRule(t, "stream-found", test.isViolated)
 		})
 	}
+}
+
+func TestRestartedNodeCatchesUpInAnOutage(t *testing.T) {
+	const second = time.Second
+	runRuleCases(t, "append-only", func(h testHistory) {
+		h.Nodes[2].Parents = []string{"origin-1", "origin-2"}
+		h.addFault(history.FaultOutage, "", 12*second, 15*second)
+		h.addFault(history.FaultKill, "shield-1", 12*second, 13*second)
+		for _, at := range []time.Duration{11 * second, 14 * second} {
+			h.addListing("shield-1", testTrack, "first.ts", at)
+			h.Exchanges[len(h.Exchanges)-1].Client = "probe"
+		}
+		last := &h.Playlists[len(h.Playlists)-1]
+		*last = strings.Replace(*last, fmt.Sprint(testMSN), fmt.Sprint(testMSN-1), 1)
+	}, []ruleCase{
+		{"a working parent holds the unsaved segment", true, func(testHistory) {}},
+		{"that parent restarted too", false, func(h testHistory) { h.addFault(history.FaultKill, "origin-1", 12*second, 13*second) }},
+		{"the node is cut off", false, func(h testHistory) { h.addFault(history.FaultPartition, "shield-1", 13*second, 15*second) }},
+	})
 }

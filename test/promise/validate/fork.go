@@ -11,10 +11,14 @@ import (
 // 500 ms for the delay with which a probe sees a segment.
 const minimumWriterSilence = 2*history.SegmentDuration - 500*time.Millisecond
 
+// maximumGrantAge is the longest time from the grant of an epoch to the listing of its first segment.
+const maximumGrantAge = 2 * history.SegmentDuration
+
 // mayFork reports whether docs/storage.md allows conflict, a playlist request, to
 // list a second URI under the MSN of found. The MSN must not have been saved, and
 // when it or its first part was first listed the network was split, an origin and a publisher
-// failed together, or both origins failed and the writer fell silent.
+// failed together, or both origins failed and the writer fell silent. Except in a split, no
+// working node may have held the first URI when the second was assigned.
 func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 	if x.findSavedMSN(conflict.Track, conflict.Start) >= int64(found.entry.MSN) {
 		return false
@@ -24,8 +28,36 @@ func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 	}
 	at := found.listing.End
 	partListedAt := cmp.Or(x.partListedAt[numberKey{conflict.Track, found.entry.MSN}], at)
-	return x.hasSplit(at, at) || x.hasFaultDuringOriginFault(at, isPublisherFault) || x.hasFaultDuringOriginFault(partListedAt, isPublisherFault) ||
+	hasCause := x.hasFaultDuringOriginFault(at, isPublisherFault) || x.hasFaultDuringOriginFault(partListedAt, isPublisherFault) ||
 		x.hasFaultDuringOriginFault(at, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
+	return x.hasSplit(at, at) || hasCause && !x.hasReachableHolder(found.entry.URI, conflict)
+}
+
+// hasReachableHolder reports whether the node of conflict, or its origin, could have learned of uri from a
+// node that had listed it before the epoch of conflict was granted, and has had no fault since.
+func (x *index) hasReachableHolder(uri string, conflict *history.Exchange) bool {
+	isCutOff := x.hasFault(conflict.End-recoveryAllowance, conflict.End, func(fault history.Fault) bool {
+		return fault.Target == conflict.Node && !fault.IsRestart()
+	})
+	if isCutOff {
+		return false
+	}
+	// A grant is at most maximumGrantAge old, and follows the kill of the previous writer.
+	earliestGrant := conflict.End - maximumGrantAge
+	for _, fault := range x.Faults {
+		if fault.Kind == history.FaultKill && x.streamsByPublisher[fault.Target][conflict.Stream] && fault.Start < conflict.End {
+			earliestGrant = max(earliestGrant, fault.Start)
+		}
+	}
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		media := x.getMedia(exchange)
+		if media != nil && exchange.Track == conflict.Track && exchange.End <= earliestGrant && media.ListsURI(uri) &&
+			exchange.Node != history.CDNNode && !x.mayHaveFailed(exchange.Node, exchange.End, conflict.End) {
+			return true
+		}
+	}
+	return false
 }
 
 func (x *index) isOriginFault(fault history.Fault) bool {

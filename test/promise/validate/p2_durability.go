@@ -10,6 +10,9 @@ import (
 // saveTimeout is how long a healthy cluster may take to report a segment as saved.
 const saveTimeout = 3 * time.Second
 
+// slowDiskOnset is how long a slow disk may take to affect every thread of its process.
+const slowDiskOnset = time.Second
+
 // validateDurability checks P2: the saved status is true, and saved segments
 // stay fetchable for the window.
 func validateDurability(x *index, result *Result) {
@@ -89,6 +92,13 @@ func validateSavedStatus(x *index, result *Result) {
 					sample.Publisher, sample.Track, saved, found.upload.Start.Seconds(), fault.Target, fault.Stopped.Start.Seconds())
 			}
 		}
+		for _, disk := range x.SlowDisks {
+			isDelayed := disk.Start+slowDiskOnset < found.upload.Start && sample.End < disk.End && !x.mayBeStopped(disk.Target, disk.Start, sample.End)
+			if x.isOriginFault(disk) && isDelayed {
+				result.require("saved-after-fsync", sample.End-found.upload.Start >= disk.DiskDelay, sample.End,
+					"%s reports %s MSN %d as saved, but it was uploaded at %.3fs, during: %v", sample.Publisher, sample.Track, saved, found.upload.Start.Seconds(), disk)
+			}
+		}
 	}
 }
 
@@ -98,7 +108,10 @@ func validateSaveProgress(x *index, result *Result) {
 	for _, track := range x.listTracks() {
 		for msn, found := range x.published[track] {
 			deadline := found.listing.End + saveTimeout
-			if deadline < x.IngestEnd && !x.hasProcessFault(found.listing.End-time.Second, deadline) {
+			hasSlowDisk := slices.ContainsFunc(x.SlowDisks, func(fault history.Fault) bool {
+				return x.isOriginFault(fault) && fault.Overlaps(found.listing.End, deadline)
+			})
+			if deadline < x.IngestEnd && !hasSlowDisk && !x.hasProcessFault(found.listing.End-time.Second, deadline) {
 				savedMSN := x.findSavedMSN(track, deadline)
 				result.require("becomes-saved", savedMSN >= int64(msn), deadline,
 					"%s MSN %d was listed %v ago and nothing has failed since, but the highest saved_msn is %d", track, msn, saveTimeout, savedMSN)

@@ -112,12 +112,40 @@ func validatePlaylistProgress(x *index, result *Result, exchanges []*history.Exc
 					lastMSN = min(lastMSN, parentMSN)
 				}
 			}
+			// Neither excuses a node that could have caught up from a working neighbor.
+			if media.LastMSN() < earlier.LastMSN() {
+				lastMSN = max(lastMSN, min(int64(earlier.LastMSN()), x.findNeighborMSN(previous, exchange)))
+			}
 		}
 		keepsParts := mayHaveRestarted || media.GetEnd().Compare(earlier.GetEnd()) >= 0
 		// A restarted node may list more old segments than it did before.
 		result.require("append-only", keepsParts && int64(media.LastMSN()) >= lastMSN && (mayHaveRestarted || media.FirstMSN >= earlier.FirstMSN), exchange.End,
 			"%v: lists from MSN %d up to %v, but at %.3fs from %d up to %v", exchange, media.FirstMSN, media.GetEnd(), previous.End.Seconds(), earlier.FirstMSN, earlier.GetEnd())
 	}
+}
+
+// findNeighborMSN returns the highest MSN that a source of the restarted node of exchange had listed at the
+// time of previous, among those without a fault since, or -1. An origin's sources are the origins and their children.
+func (x *index) findNeighborMSN(previous, exchange *history.Exchange) int64 {
+	node, neighborMSN := x.nodes[exchange.Node], int64(-1)
+	if x.hasSplit(previous.Start, exchange.End) || x.hasImpairedLink(node.Name, previous.Start, exchange.End) {
+		return neighborMSN
+	}
+	for _, other := range x.Nodes {
+		isSource := slices.Contains(node.Parents, other.Name) ||
+			node.Tier == history.TierOrigin && (other.Tier == history.TierOrigin || slices.Contains(other.Parents, node.Name))
+		if isSource && !x.mayHaveFailed(other.Name, previous.Start-recoveryAllowance, exchange.End) {
+			neighborMSN = max(neighborMSN, x.findListedMSN(other.Name, exchange.Track, previous.End))
+		}
+	}
+	return neighborMSN
+}
+
+// hasImpairedLink reports whether the peer traffic of node was blocked or slowed in [start, end].
+func (x *index) hasImpairedLink(node string, start, end time.Duration) bool {
+	return x.hasFault(start, end, func(fault history.Fault) bool {
+		return fault.Target == node && (fault.Kind == history.FaultPartition || fault.Kind == history.FaultSlow)
+	})
 }
 
 // findParentMSN returns the MSN that the restarted relay of exchange could get
@@ -133,9 +161,7 @@ func (x *index) findParentMSN(exchange *history.Exchange) (int64, bool) {
 		}
 	}
 	start := exchange.Start - time.Second
-	isLinkImpaired := x.hasFault(start, exchange.End, func(fault history.Fault) bool {
-		return fault.Target == exchange.Node && (fault.Kind == history.FaultPartition || fault.Kind == history.FaultSlow)
-	})
+	isLinkImpaired := x.hasImpairedLink(exchange.Node, start, exchange.End)
 	var reachableMSNs, uncertainMSNs []int64
 	for _, parent := range x.nodes[exchange.Node].Parents {
 		isStopped := x.hasFault(restartedAt, exchange.End, func(fault history.Fault) bool {

@@ -105,14 +105,18 @@ func (x *index) mayBeReloadTimeout(exchange *history.Exchange) bool {
 
 // isDisplaced reports whether the viewer of d used an edge that was failing.
 func (x *index) isDisplaced(d delivery) bool {
-	start := d.ingestedAt - history.SegmentDuration
-	exchanges := x.exchangesByClient[d.session.Client]
+	return x.usedFailingEdge(d.session, d.ingestedAt-history.SegmentDuration, d.getEnd())
+}
+
+// usedFailingEdge reports whether session had a request to a failing edge in [start, end].
+func (x *index) usedFailingEdge(session *history.Session, start, end time.Duration) bool {
+	exchanges := x.exchangesByClient[session.Client]
 	for index, exchange := range exchanges {
 		usage := exchange.Interval
 		if index == len(exchanges)-1 {
-			usage.End = d.session.End // The request that the viewer abandoned when it left is not recorded.
+			usage.End = session.End // The request that the viewer abandoned when it left is not recorded.
 		}
-		if usage.Overlaps(start, d.getEnd()) && x.mayHaveFailed(exchange.Node, usage.Start-time.Second, usage.End) {
+		if usage.Overlaps(start, end) && x.mayHaveFailed(exchange.Node, usage.Start-time.Second, usage.End) {
 			return true
 		}
 	}

@@ -52,9 +52,9 @@ func (x *index) getMediaUpload(exchange *history.Exchange) *history.Upload {
 // maySupersede applies the exemption for forks to part and conflict, a later playlist that contradicts it.
 func (x *index) maySupersede(part *listedPart, conflict *history.Exchange) bool {
 	if found := x.published[conflict.Track][part.MSN]; found != nil && found.isForked {
-		return true
+		return x.hasSplit(part.listing.End, conflict.End) || !x.hasReachableHolder(part.URI, conflict)
 	}
-	return x.mayFork(&publication{entry: hls.Entry{MSN: part.MSN}, listing: part.listing, upload: part.upload}, conflict)
+	return x.mayFork(&publication{entry: hls.Entry{MSN: part.MSN, URI: part.URI}, listing: part.listing, upload: part.upload}, conflict)
 }
 
 // validateParts checks the rules that only parts have. The other validators cover

@@ -233,3 +233,15 @@ func TestRefusalOfOneRendition(t *testing.T) {
 		}},
 	})
 }
+
+func TestSavedWaitsForASlowDisk(t *testing.T) {
+	const second = time.Second
+	runRuleCases(t, "saved-after-fsync", func(h testHistory) {
+		h.Uploads[0].Start = 10 * second
+		h.SlowDisks = []history.Fault{{Interval: history.Interval{Start: 5 * second, End: 20 * second}, Target: "origin-2", DiskDelay: 5 * second}}
+	}, []ruleCase{
+		{"saved before the fsync can have ended", true, func(h testHistory) { h.markSaved(14 * second) }},
+		{"saved after it", false, func(h testHistory) { h.markSaved(15 * second) }},
+		{"the disk has recovered", false, func(h testHistory) { h.SlowDisks[0].End = 13 * second; h.markSaved(14 * second) }},
+	})
+}

@@ -86,14 +86,14 @@ func (r *Report) CountViolations(includesTargets bool) int {
 	return count
 }
 
-// Print writes the fault timeline, each rule's counts, and the first violation
+// Print writes the fault timeline, the stalls, each rule's counts, and the first violation
 // of each burst of violations.
 func (r *Report) Print(output io.Writer) {
 	x := r.index
 	fmt.Fprintf(output, "seed %d, started %s: %.0f s, %d nodes, %d uploads, %d viewer sessions, %d requests, %d faults\n",
 		x.Seed, x.StartedAt.Format("15:04:05.000 MST"), x.IngestEnd.Seconds(), len(x.Nodes), len(x.Uploads), len(x.Sessions), len(x.Exchanges), len(x.Faults))
 	fmt.Fprintf(output, "  coverage: %v\n", r.MeasureCoverage())
-	for _, fault := range slices.SortedStableFunc(slices.Values(x.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, fault := range slices.SortedStableFunc(slices.Values(slices.Concat(x.Faults, x.SlowDisks)), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
 		fmt.Fprintf(output, "  %s; worst delay %.2fs\n", fault, x.findWorstDelay(fault.Interval).Seconds())
 	}
 	if len(x.RecorderStalls) > 0 {
@@ -101,6 +101,7 @@ func (r *Report) Print(output io.Writer) {
 		fmt.Fprintf(output, "  the machine was short of CPU: the checker was not scheduled %d times, longest from %.2fs to %.2fs\n",
 			len(x.RecorderStalls), longest.Start.Seconds(), longest.End.Seconds())
 	}
+	r.printStalls(output)
 	for _, result := range r.Results {
 		result.print(output)
 	}

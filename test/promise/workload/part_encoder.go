@@ -44,16 +44,19 @@ func (e *encoder) uploadPart(ctx context.Context, rendition rendition, runNumber
 	whole, wholeBody := part, []byte(nil)
 	whole.IsPrefix = part.PartCount < partsPerSegment && !isEnded
 	whole.Path, whole.Accepted = rendition.name+"/"+e.stream.formatSegmentName(rendition, part.Index), !whole.IsPrefix
-	// A publisher that lacks a part may publish the rest of the whole segment in its place.
-	var remainders []history.Upload
+	// A publisher that lacks a part may cut that part, or the rest of the segment, from the whole segment.
+	var replacements []history.Upload
 	for number := partNumber; number >= firstNumber; number-- {
 		member, memberBody := e.generatePart(rendition, runNumber, number, batch.listed[number])
-		isAccepted, _ := e.acceptedParts.Load(member.Content)
+		isAccepted, isSent := e.acceptedParts.Load(member.Content)
 		wholeBody, whole.Accepted = append(memberBody, wholeBody...), whole.Accepted && isAccepted == true
 		if number < partNumber && !whole.IsPrefix {
-			member.Content, member.Captured, member.Start = describeContent(wholeBody), joinParts(batch.listed[number:]).captured, part.Start
+			if member.Start = part.Start; !isSent {
+				replacements = append(replacements, member)
+			}
+			member.Content, member.Captured = describeContent(wholeBody), joinParts(batch.listed[number:]).captured
 			member.MediaTime = member.Captured
-			remainders = append(remainders, member)
+			replacements = append(replacements, member)
 		}
 	}
 	whole.Content, whole.Captured = describeContent(wholeBody), joinParts(batch.listed[firstNumber:]).captured
@@ -65,5 +68,5 @@ func (e *encoder) uploadPart(ctx context.Context, rendition rendition, runNumber
 	isListed := e.put(ctx, rendition.name+"/index.m3u8", strings.NewReader(playlist))
 	part.Accepted, whole.Accepted = isPartAccepted && isListed, whole.Accepted && isListed
 	e.record(whole)
-	e.workload.recorder.Update(func(h *history.History) { h.Parts = append(append(h.Parts, part), remainders...) })
+	e.workload.recorder.Update(func(h *history.History) { h.Parts = append(append(h.Parts, part), replacements...) })
 }

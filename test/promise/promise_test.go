@@ -29,6 +29,9 @@ var isLongMode = os.Getenv("SEGRELAY_LONG") == "1"
 // machine, counts an outage. Two such pauses exceed the slack of a viewer or of the writer's lease.
 const machinePauseDuration = history.SegmentDuration / 2
 
+// referenceWindowMaxBytes holds the retained segments of both streams at the reference bitrates twice.
+const referenceWindowMaxBytes = 256 << 20
+
 func TestMain(m *testing.M) {
 	if binaryPath != "" {
 		m.Run()
@@ -105,12 +108,18 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if err != nil {
 		t.Fatalf("SEGRELAY_EPISODE_NAMES must be a regular expression: %v", err)
 	}
+	if !load.UsesParts {
+		options.WindowMaxBytes = int(referenceWindowMaxBytes * load.BitrateScale)
+	}
 	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v, round trip %v and %v more to fallbacks\n",
 		options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN, options.RoundTrip, options.FallbackRoundTrip)
 	report := runCheck(t, options, load, func(injector *harness.Injector) {
 		startDeadline := time.Duration(readNumber(t, "SEGRELAY_SECONDS", math.MaxInt32)) * time.Second
 		if err := injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)), namePattern, startDeadline); err != nil {
 			t.Error(err)
+		}
+		if options.WindowMaxBytes > 0 {
+			injector.RunEpisode((*harness.Injector).ExhaustBudget, 0)
 		}
 	})
 	if count := report.CountViolations(true); count > 0 {

@@ -43,6 +43,8 @@ type Options struct {
 	PulledStream string
 	// UsesCDN gives the edges Cluster.CDN as their overflow.
 	UsesCDN bool
+	// WindowMaxBytes, unless 0, is window.max_bytes.
+	WindowMaxBytes int
 	// RoundTrip is the latency between any two processes. A node's links to all parents but its
 	// first have FallbackRoundTrip more.
 	RoundTrip, FallbackRoundTrip time.Duration
@@ -217,6 +219,9 @@ func editClusterFile(sourcePath, targetPath string, edit func(*clusterFile) erro
 // applyOptions sets the options for which `segrelay init` has no flag.
 func (c *Cluster) applyOptions(file *clusterFile) error {
 	file.Rest["viewer"].(map[string]any)["measure_saturation"] = !c.options.AdmitsByLimitOnly
+	if c.options.WindowMaxBytes > 0 {
+		file.Rest["window"] = map[string]any{"max_bytes": fmt.Sprint(c.options.WindowMaxBytes>>20, "MiB")}
+	}
 	if c.CDN != nil {
 		file.Rest["cdn"] = map[string]any{"url": "http://" + c.CDN.Address, "token_sha256": []string{fmt.Sprintf("%x", sha256.Sum256([]byte(c.CDN.Token)))}}
 	}

@@ -93,3 +93,23 @@ func (i *Injector) drawRestartsWithinSegment(names []string) step {
 		runTogether(steps...)
 	}
 }
+
+// ExhaustBudget lets the standby publisher take the free part of Options.WindowMaxBytes just before the active
+// encoder's segments grow, and then audits the window on an empty path. The budget stays exhausted, so
+// it must be the last episode.
+func (i *Injector) ExhaustBudget() {
+	active, path, recorder := i.findActivePublisher(), i.drawPath(), i.cluster.Recorder
+	standby := i.cluster.Publishers[1-slices.Index(i.listPublishers(), active)]
+	reserve := i.workload.StartFillerStream(standby, i.cluster.options.WindowMaxBytes)
+	time.Sleep(history.TickDuration)
+	i.sleepUntilPhase(history.TickDuration - i.drawDuration(100*time.Millisecond, 250*time.Millisecond))
+	recorder.AddFault(history.Fault{Kind: history.FaultBudget, Interval: history.Interval{Start: recorder.Now(), End: recorder.Now() + time.Minute}})
+	runTogether(reserve, i.interruptEncoder(active, workload.EncoderOversized, history.TickDuration))
+	time.Sleep(3 * history.TickDuration)
+	var restarts []step
+	for _, name := range path[:len(path)-1] {
+		restarts = append(restarts, i.killProcess(name, diskEmpty, 0))
+	}
+	runTogether(restarts...)
+	i.workload.AuditWindow(path...)
+}

@@ -25,6 +25,8 @@ const (
 	FaultSlowDisk FaultKind = "slow-disk"
 	// FaultEncoder stops, pauses, slows or partly stops the encoders of the target publisher.
 	FaultEncoder FaultKind = "encoder"
+	// FaultBudget marks a period in which other streams have reserved all of window.max_bytes. It has no target.
+	FaultBudget FaultKind = "budget"
 	// FaultOverload offers more viewers than the edges admit. It has no target.
 	FaultOverload FaultKind = "overload"
 	// FaultOutage marks a period with more failures than P5 tolerates. It has no

@@ -32,7 +32,8 @@ func validateRetention(x *index, result *Result) {
 			continue
 		}
 		found, evictor := x.published[exchange.Track][exchange.MSN], x.published[exchange.Track][exchange.MSN+history.RetainedLength]
-		mayBeEvicted := evictor != nil && evictor.getStart() < exchange.End
+		mayBeEvicted := evictor != nil && evictor.getStart() < exchange.End ||
+			x.hasFault(exchange.Start, exchange.End, func(fault history.Fault) bool { return fault.Kind == history.FaultBudget })
 		mayHaveRestarted := x.hasFault(found.listedAt[exchange.Node], exchange.End, func(fault history.Fault) bool {
 			return fault.Kind == history.FaultUnknown || fault.IsRestart() && fault.Target == exchange.Node
 		})

@@ -41,6 +41,8 @@ const (
 	EncoderWithoutVariants
 	// EncoderWithoutAudio loses the uploads of the audio rendition.
 	EncoderWithoutAudio
+	// EncoderOversized doubles the size of its whole segments. It does not affect parts or frames.
+	EncoderOversized
 )
 
 const slowEncoderFactor = 1.7
@@ -48,7 +50,7 @@ const slowEncoderFactor = 1.7
 func (s EncoderState) endsRun() bool { return s == EncoderTerminated || s == EncoderKilled }
 
 func (s EncoderState) String() string {
-	return [...]string{"running", "paused", "terminated", "killed", "slow", "without variants", history.DetailWithoutAudio}[s]
+	return [...]string{"running", "paused", "terminated", "killed", "slow", "without variants", history.DetailWithoutAudio, "oversized"}[s]
 }
 
 // SetEncoderState changes the state of every encoder of the named publisher. A
@@ -178,7 +180,11 @@ func (e *encoder) uploadBatch(ctx context.Context, rendition rendition, runNumbe
 	var uploads []history.Upload
 	for index := batch.firstNewIndex; index < len(batch.listed); index++ {
 		segment := batch.listed[index]
-		upload, body := e.generateUpload(rendition, runNumber, index, e.drawSize(rendition, segment, random))
+		size := e.drawSize(rendition, segment, random)
+		if state == EncoderOversized {
+			size *= 2
+		}
+		upload, body := e.generateUpload(rendition, runNumber, index, size)
 		upload.Path, upload.Captured, upload.MediaTime = rendition.name+"/"+e.stream.formatSegmentName(rendition, index), segment.captured, segment.summed
 		if upload.HasDate = e.stream.fragmented; upload.HasDate {
 			upload.MediaTime = segment.captured
@@ -246,7 +252,7 @@ func (e *encoder) put(ctx context.Context, path string, body io.Reader) bool {
 		return false
 	}
 	defer reply.Body.Close()
-	if reply.StatusCode/100 != 2 {
+	if reply.StatusCode/100 != 2 && (reply.StatusCode != http.StatusInsufficientStorage || !e.workload.isBudgetExhausted.Load()) {
 		message, _ := io.ReadAll(io.LimitReader(reply.Body, 200))
 		e.workload.recorder.AddIncident(e.publisher.Name, fmt.Sprintf("upload of %s/%s: status %d %s", e.stream.name, path, reply.StatusCode, message))
 	}

@@ -65,7 +65,8 @@ type Workload struct {
 	catalog  *catalog
 	encoders []*encoder
 
-	clientCount atomic.Int64
+	clientCount       atomic.Int64
+	isBudgetExhausted atomic.Bool
 	// Clients and encoders stop before monitors, so that the last samples are
 	// taken from an idle cluster.
 	clientContext             context.Context

@@ -30,6 +30,8 @@ type Source struct {
 	IsReporting bool `json:"reporting"`
 	IsSupplying bool `json:"supplying"`
 	lease.Condition
+	// TrackProblems describes each track of the encoder that is not carried at present.
+	TrackProblems []string `json:"track_problems,omitempty"`
 }
 
 type receivedReport struct {
@@ -61,7 +63,7 @@ func (t publisherTable) addReport(report protocol.Report, now time.Time) {
 		return
 	}
 	t.reports[publisherID] = receivedReport{report, now}
-	for stream := range report.Encoders {
+	for _, stream := range slices.Concat(slices.Collect(maps.Keys(report.Encoders)), slices.Collect(maps.Keys(report.TrackProblems))) {
 		if t.sources[stream] != nil || len(t.sources) < replica.MaxStreams {
 			t.sources[stream] = updateSources(t.sources[stream], knownSource{publisherID: publisherID, host: report.Host, suppliedAt: now})
 		}
@@ -98,8 +100,8 @@ func (t publisherTable) listSources() map[string][]Source {
 	for stream, sources := range t.sources {
 		for _, source := range sources {
 			report, isReporting := t.reports[source.publisherID]
-			if condition, isSupplying := report.Encoders[stream]; isSupplying || source.hasOverlapped {
-				listed[stream] = append(listed[stream], Source{source.publisherID, source.host, isReporting, isSupplying, condition})
+			if condition, isSupplying := report.Encoders[stream]; isSupplying || source.hasOverlapped || len(report.TrackProblems[stream]) > 0 {
+				listed[stream] = append(listed[stream], Source{source.publisherID, source.host, isReporting, isSupplying, condition, report.TrackProblems[stream]})
 			}
 		}
 	}

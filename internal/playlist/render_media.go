@@ -204,7 +204,7 @@ func (w *mediaWriter) writeLeadingTags(listed *segment.Record) {
 	}
 	w.writeKeys(listed.Keys)
 	if !listed.ProgramDateTime.IsZero() {
-		w.writeLines("#EXT-X-PROGRAM-DATE-TIME:" + listed.ProgramDateTime.UTC().Format("2006-01-02T15:04:05.000Z"))
+		w.writeLines("#EXT-X-PROGRAM-DATE-TIME:" + FormatDateTime(listed.ProgramDateTime))
 	}
 	w.writeLines(listed.Tags...)
 }
@@ -268,3 +268,6 @@ func isSameKey(a, b segment.Key) bool {
 func isSameResource(a, b *segment.Resource) bool {
 	return a == b || a != nil && b != nil && a.Extension == b.Extension && bytes.Equal(a.Data, b.Data)
 }
+
+// FormatDateTime returns date as the value of EXT-X-PROGRAM-DATE-TIME or START-DATE.
+func FormatDateTime(date time.Time) string { return date.UTC().Format("2006-01-02T15:04:05.000Z") }

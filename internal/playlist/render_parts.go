@@ -67,7 +67,9 @@ func GetPartTarget(segments []*segment.Segment, open segment.OpenSegment) (targe
 // freezes until the next one if it has already decoded that position. See journal/part-hold-back.md.
 func ComputePartHoldBack(segments []*segment.Segment, open segment.OpenSegment, isSwitchable bool) time.Duration {
 	holdBack := partHoldBackMultiple * GetPartTarget(segments, open).Round(time.Microsecond)
-	if !isSwitchable {
+	if count := len(segments); count > 0 && segments[count-1].SwitchHoldBack > 0 {
+		return max(holdBack, segments[count-1].SwitchHoldBack)
+	} else if !isSwitchable {
 		return holdBack
 	}
 	for _, listed := range segments {
@@ -76,12 +78,17 @@ func ComputePartHoldBack(segments []*segment.Segment, open segment.OpenSegment, 
 			if part.IsIndependent {
 				keyframeAge = 0
 			} else {
-				holdBack = max(holdBack, (keyframeAge + switchDuration).Round(holdBackResolution))
+				holdBack = max(holdBack, ComputeSwitchHoldBack(keyframeAge))
 			}
 			keyframeAge += part.Duration
 		}
 	}
 	return holdBack
+}
+
+// ComputeSwitchHoldBack returns the PART-HOLD-BACK for a switch at a part that starts keyframeAge after its keyframe.
+func ComputeSwitchHoldBack(keyframeAge time.Duration) time.Duration {
+	return (keyframeAge + switchDuration).Round(holdBackResolution)
 }
 
 func formatSeconds(duration time.Duration) string {

@@ -31,3 +31,16 @@ func TestPartHoldBackCoversASwitchFromTheLastKeyframe(t *testing.T) {
 		}
 	}
 }
+
+func TestDeclaredHoldBackDoesNotDependOnTheListedParts(t *testing.T) {
+	const expected = 1250 * time.Millisecond
+	listed := &segment.Segment{Record: segment.Record{PartTarget: 210 * time.Millisecond, SwitchHoldBack: expected}}
+	for range 7 {
+		listed.Parts = append(listed.Parts, segment.PartEntry{Duration: 208 * time.Millisecond})
+		for _, isSwitchable := range []bool{false, true} {
+			if actual := ComputePartHoldBack([]*segment.Segment{listed}, nil, isSwitchable); actual != expected {
+				t.Errorf("%d parts: expected %s, got %s", len(listed.Parts), expected, actual)
+			}
+		}
+	}
+}

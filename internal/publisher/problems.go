@@ -54,6 +54,8 @@ const (
 	maxLoggedPerSecond = 20
 	maxLossesPerSecond = 1000
 	maxProblemPathSize = 200
+	// maxTrackProblemCount bounds the standing problems of one stream, which keeps a report below the origins' limit on requests.
+	maxTrackProblemCount = 8
 )
 
 // Problem is a rejected upload, or accepted input that could not be published.
@@ -75,6 +77,8 @@ type problemLog struct {
 	byReason map[reason]*problemHistory
 	// reloadError is empty unless the last reload failed.
 	reloadError string
+	// trackProblems holds the standing problems of each open connection that has any.
+	trackProblems map[*connection][]string
 }
 
 type problemHistory struct {
@@ -85,7 +89,7 @@ type problemHistory struct {
 }
 
 func newProblemLog(logger *slog.Logger) *problemLog {
-	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}}
+	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}, trackProblems: map[*connection][]string{}}
 }
 
 // reportRejection records a refused request for path. stream is empty if its name is invalid.
@@ -131,11 +135,25 @@ func (l *problemLog) recordReload(err error) {
 	}
 }
 
-// buildReport returns the number of rejected uploads since the start, and the error of the last reload.
+// setTrackProblems replaces the standing problems of owner.
+func (l *problemLog) setTrackProblems(owner *connection, messages []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.trackProblems[owner] = messages; len(messages) == 0 {
+		delete(l.trackProblems, owner)
+	}
+}
+
+// buildReport returns the number of rejected uploads since the start, the error of the last reload, and the standing problems.
 func (l *problemLog) buildReport() protocol.Report {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	report := protocol.Report{ReloadError: l.reloadError}
+	report := protocol.Report{ReloadError: l.reloadError, TrackProblems: map[string][]string{}}
+	for owner, messages := range l.trackProblems {
+		merged := slices.Concat(report.TrackProblems[owner.streamName], messages)
+		slices.Sort(merged)
+		report.TrackProblems[owner.streamName] = merged[:min(len(merged), maxTrackProblemCount)]
+	}
 	for kind, history := range l.byReason {
 		if kind != reasonUnusable {
 			report.RejectedUploads += history.totalCount

@@ -18,6 +18,8 @@ type Status struct {
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// ReloadError is the error of the last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
+	// TrackProblems describes, by stream, each track of its encoder that is not carried at present.
+	TrackProblems map[string][]string `json:"track_problems,omitempty"`
 	// Problems holds the newest problems of each kind, newest first.
 	Problems []Problem `json:"problems"`
 }
@@ -37,7 +39,7 @@ func (p *Publisher) getStatus() Status {
 	report := p.problems.buildReport()
 	status := Status{
 		Streams: map[string]StreamStatus{}, Origins: p.replicator.Origins(),
-		RejectedUploads: report.RejectedUploads, ReloadError: report.ReloadError, Problems: p.problems.listProblems(),
+		RejectedUploads: report.RejectedUploads, ReloadError: report.ReloadError, TrackProblems: report.TrackProblems, Problems: p.problems.listProblems(),
 	}
 	if err := p.replicator.SpoolError(); err != nil {
 		status.SpoolError = err.Error()

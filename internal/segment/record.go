@@ -66,6 +66,10 @@ type Record struct {
 	// PartTarget is the rendition's PART-TARGET, and Parts divide the body. A segment without parts has neither.
 	PartTarget time.Duration `json:"part_target,omitempty"`
 	Parts      []PartEntry   `json:"parts,omitempty"`
+	// SwitchHoldBack is the PART-HOLD-BACK that a switch between variants needs. It is 0 unless the publisher cuts the parts.
+	SwitchHoldBack time.Duration `json:"switch_hold_back,omitempty"`
+	// IsFiller is true if the publisher started the segment while the rendition's own track was paused. It renews no lease.
+	IsFiller bool `json:"filler,omitempty"`
 	// PartEpoch is the parts' epoch if their writer left the segment open and the writer of Epoch closed it.
 	PartEpoch Epoch `json:"part_epoch,omitzero"`
 

@@ -50,6 +50,13 @@ func listSourceProblems(stream Stream, sources []origin.Source) (problems []Prob
 		addProblem(HealthCritical, "the upload from %s to the origins %s", nameSource(writer), describeCondition(stream.Deliveries))
 	}
 	for _, source := range sources {
+		severity := HealthWarning
+		if source.Publisher == writer.Publisher && !source.IsSupplying {
+			severity = HealthCritical // The stream is live only because the publisher fills in for its tracks.
+		}
+		for _, message := range source.TrackProblems {
+			addProblem(severity, "%s: %s", nameSource(source), message)
+		}
 		switch {
 		case source.Publisher == writer.Publisher:
 		case source.IsBehind():

@@ -27,6 +27,22 @@ func ValidateDateRange(line string) error {
 	return err
 }
 
+// TimedDateRange is an EXT-X-DATERANGE tag whose START-DATE is given as a media time.
+type TimedDateRange struct {
+	Start time.Duration
+	// Attributes lacks START-DATE.
+	Attributes playlist.Attributes
+}
+
+// listDateRanges returns the EXT-X-DATERANGE lines that m announces. Its run has a date origin.
+func (m *Media) listDateRanges() []string {
+	lines := slices.Clone(m.DateRanges)
+	for _, timed := range m.TimedDateRanges {
+		lines = append(lines, "#EXT-X-DATERANGE:"+timed.Attributes.WithQuoted("START-DATE", playlist.FormatDateTime(m.Run.dateOrigin.Add(timed.Start))).String())
+	}
+	return lines
+}
+
 // dateRange is one EXT-X-DATERANGE line.
 type dateRange struct {
 	line       string // as the encoder wrote it

@@ -93,7 +93,7 @@ func (s *Sequencer) sealEndIfDue(now time.Time) {
 	if isRequested {
 		s.suppressRun()
 	}
-	s.periods, s.targetDuration, s.isEnded, s.isEndedByOperator = nil, 0, true, isRequested
+	s.periods, s.targetDuration, s.switchHoldBack, s.isEnded, s.isEndedByOperator = nil, 0, 0, true, isRequested
 }
 
 // suppressRun discards all media until the next run.

@@ -22,6 +22,8 @@ type epochState struct {
 	unusedMSN uint64
 	// targetDuration is in seconds. It is 0 before the stream's first period and after its end.
 	targetDuration int
+	// switchHoldBack is segment.Record.SwitchHoldBack. Like targetDuration, later writers inherit it.
+	switchHoldBack time.Duration
 }
 
 // NeedsEpoch reports whether the caller should claim the stream and call Seal.
@@ -123,7 +125,7 @@ func (s *Sequencer) restoreHead(name string, head *segment.Record) {
 		restored.durations = slices.Insert(restored.durations, 0, head.Duration)
 	}
 	if restored.mediaType.isAudioOrVideo() {
-		s.targetDuration = max(s.targetDuration, head.TargetDuration)
+		s.targetDuration, s.switchHoldBack = max(s.targetDuration, head.TargetDuration), max(s.switchHoldBack, head.SwitchHoldBack)
 	}
 }
 

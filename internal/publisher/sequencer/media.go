@@ -76,6 +76,12 @@ type Media struct {
 	TargetDuration  time.Duration
 	// DateRanges holds the EXT-X-DATERANGE lines that the encoder announces at present. Each is published once.
 	DateRanges []string
+	// TimedDateRanges is DateRanges for an encoder without dates.
+	TimedDateRanges []TimedDateRange
+	// SwitchHoldBack is the adapter's proposal for segment.Record.SwitchHoldBack. A stream keeps the first that is not zero.
+	SwitchHoldBack time.Duration
+	// IsFiller is segment.Record.IsFiller. It is equal in all parts of a segment.
+	IsFiller bool
 	// HeldDuration is how long before IngestedAt the adapter received the first sample.
 	HeldDuration time.Duration
 	// Label names the media in problems, such as "segment 720p/5.ts".

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ func (s *Sequencer) sealMedia(owner *track, media *Media, target *period, now ti
 		record = segment.Record{
 			Kind: segment.KindMedia, Title: media.Title, IngestedAt: media.IngestedAt, Extension: media.Extension, HoldBack: media.HoldBack,
 			Init: media.Init, InitKeys: media.InitKeys, Keys: media.Keys, PlaylistTags: media.PlaylistTags, PartTarget: media.getPartTarget(),
+			IsFiller: media.IsFiller,
 		}
 		if owner.isOpen() && owner.head.Init != nil && media.Init == nil {
 			s.ReportProblem("%s has no EXT-X-MAP but earlier ones do, which HLS cannot express; players fail until those leave the window", media.Label)
@@ -99,7 +101,9 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 	}
 	if record.Kind != segment.KindEnd {
 		record.TargetDuration, record.Multivariant = s.updateTargetDuration(owner), s.multivariant
-		owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.DateRanges)
+		owner.dateRanges.annotate(&record, slices.Concat(owner.carriedTags, media.Tags), media.listDateRanges())
+		s.switchHoldBack = cmp.Or(s.switchHoldBack, media.SwitchHoldBack)
+		record.SwitchHoldBack = s.switchHoldBack
 		owner.carriedTags = nil
 	}
 	owner.head, owner.next, owner.needsGap = &record, Position{MSN: record.MSN + 1}, false

@@ -9,6 +9,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // These tests use the sequencer as an adapter for a streaming protocol does. Package hlspush tests it with whole segments.
@@ -148,5 +149,21 @@ func TestTakeoverWithinASegmentSkipsAndReportsItOnlyAfterARelease(t *testing.T) 
 		f.expectSealed(expected[0], "")
 		f.appendParts(3, 4)
 		f.expectSealed(expected[1], expected[2])
+	}
+}
+
+func TestStreamKeepsItsFirstSwitchHoldBackAcrossRunsAndWriters(t *testing.T) {
+	const expected = 1250 * time.Millisecond
+	f := newFixture(t)
+	for index, proposed := range []time.Duration{expected, 1500 * time.Millisecond, 0, time.Second} {
+		if index == 3 {
+			head := f.sealed[len(f.sealed)-1].Record
+			f = newFixture(t)
+			f.offer.Epoch.Counter, f.offer.Heads = 3, map[string]segment.Record{"a": head}
+		}
+		testutil.Must(t, f.Append(Media{Run: f.StartRun(false, f.now), Rendition: "a", Duration: time.Second, IngestedAt: f.now, SwitchHoldBack: proposed}, f.now))
+		if f.sealed = f.Seal(f.offer, f.now); len(f.sealed) != 1 || f.sealed[0].Record.SwitchHoldBack != expected {
+			t.Fatalf("run %d: expected one record with a hold-back of %s, got %+v", index, expected, f.sealed)
+		}
 	}
 }

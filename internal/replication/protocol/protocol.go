@@ -87,6 +87,8 @@ type Report struct {
 	Host string `json:"host,omitempty"`
 	// Encoders holds the condition of each stream's encoder while it supplies segments.
 	Encoders map[string]lease.Condition `json:"encoders,omitempty"`
+	// TrackProblems describes, by stream, each track of its encoder that is not carried at present.
+	TrackProblems map[string][]string `json:"track_problems,omitempty"`
 	// StreamsLackingParts names the streams of which another origin may have listed parts that the receiver lacks.
 	StreamsLackingParts []string `json:"streams_lacking_parts,omitempty"`
 }

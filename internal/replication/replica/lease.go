@@ -16,7 +16,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 		return
 	}
 	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
-	if added.Kind == segment.KindMedia {
+	if added.Kind == segment.KindMedia && !added.IsFiller {
 		renewal.Duration = added.Duration
 	}
 	s.lease.Renew(renewal, listAudioVideoRenditions(added.Multivariant), now)

@@ -15,6 +15,9 @@ const meanRecordCount = 16
 type Range struct {
 	// First is the lowest MSN from which the node holds, or can fetch, every record up to Last.
 	First uint64 `json:"first"`
+	// OlderCount is the distance from First down to the lowest record that the node holds or can fetch. It is 0
+	// unless a hole or a fork lies below First.
+	OlderCount uint64 `json:"older_count,omitempty"`
 	// Last is the node's head, which it holds.
 	Last uint64 `json:"last"`
 	// Newest is the highest MSN that the node holds or has heard of from above.
@@ -31,6 +34,12 @@ type Range struct {
 	RecordDuration time.Duration `json:"record_duration,omitempty"`
 }
 
+// GetOldest returns the lowest MSN that the node may be able to deliver.
+func (r Range) GetOldest() uint64 { return r.First - min(r.OlderCount, r.First) }
+
+// SetOldest sets r.OlderCount, for the present r.First, so that GetOldest returns at most msn.
+func (r *Range) SetOldest(msn uint64) { r.OlderCount = r.First - min(msn, r.First) }
+
 // MergeNews raises r.Newest and r.NewestPartCount to those of other.
 func (r *Range) MergeNews(other Range) {
 	if other.Newest > r.Newest || other.Newest == r.Newest && other.NewestPartCount > r.NewestPartCount {
@@ -46,12 +55,21 @@ type Catalog map[string]map[string]Range
 func BuildCatalog(store *cache.Store) Catalog {
 	catalog := Catalog{}
 	for name, stream := range store.Streams() {
-		catalog[name] = make(map[string]Range, len(stream.Renditions))
-		for _, rendition := range stream.Renditions {
-			catalog[name][rendition.Name] = describeRendition(rendition)
-		}
+		catalog[name] = DescribeStream(stream)
 	}
 	return catalog
+}
+
+// DescribeStream returns the held range of each rendition of stream, which may be nil.
+func DescribeStream(stream *cache.Stream) map[string]Range {
+	if stream == nil {
+		return nil
+	}
+	ranges := make(map[string]Range, len(stream.Renditions))
+	for name, rendition := range stream.Renditions {
+		ranges[name] = describeRendition(rendition)
+	}
+	return ranges
 }
 
 func describeRendition(rendition *cache.Rendition) Range {
@@ -61,6 +79,7 @@ func describeRendition(rendition *cache.Rendition) Range {
 		described.PartCount, described.NewestPartCount = len(open), len(open)
 	}
 	entries := rendition.Entries()
+	described.SetOldest(entries[0].MSN)
 	entries = entries[max(len(entries)-meanRecordCount, 0):]
 	var byteCount int64
 	var duration time.Duration

@@ -204,7 +204,7 @@ func (u *Upstream) insert(fetched *segment.Segment, purpose purpose) error {
 	return nil
 }
 
-// chooseSource returns the parent, unless its range starts above msn and a fallback's contains it. It
+// chooseSource returns the parent, unless its range starts above msn and a fallback is more likely to have it. It
 // returns "" while the parent does not announce the rendition, as after the encoder has dropped it.
 func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 	if !slices.Contains(u.decision.Healthy, u.decision.Parent) {
@@ -214,9 +214,11 @@ func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 	if !isAtParent {
 		return ""
 	}
-	if msn < atParent.First {
+	// A range without a hole is certain to contain msn, so it is preferred to the records below one.
+	for _, isBelowHole := range []bool{false, true} {
 		for _, name := range u.decision.Healthy {
-			if announced, ok := u.getRange(name, followed); ok && announced.First <= msn && msn <= announced.Newest {
+			announced, ok := u.getRange(name, followed)
+			if msn < atParent.First && ok && msn <= announced.Newest && (announced.First <= msn || isBelowHole && announced.GetOldest() <= msn) {
 				return name
 			}
 		}

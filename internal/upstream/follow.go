@@ -42,9 +42,10 @@ type rendition struct {
 	// cachedRendition is nil until the head has reached startMSN, at heldAt.
 	cachedRendition *cache.Rendition
 	heldAt          time.Time
-	startMSN        *uint64  // the parent's head when the node asked for its first segment
-	requiredMSN     *uint64  // offer.Last when liveEdgeTimeout had first expired
-	missing         []uint64 // the MSNs of a full window that are offered and not held, ascending
+	startMSN        *uint64 // the parent's head when the node asked for its first segment
+	// firstOffer is offer as of the first time at which no watch was awaited. See checkLiveEdge.
+	firstOffer *peer.Range
+	missing    []uint64 // the MSNs of a full window that are offered and not held, ascending
 	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
 	offer     peer.Range
 	isOffered bool
@@ -233,14 +234,16 @@ func (u *Upstream) updateOffer(followed *rendition) {
 		return
 	}
 	slices.SortFunc(ranges, func(a, b peer.Range) int { return cmp.Compare(b.First, a.First) })
-	offer := ranges[0]
+	offer, oldest := ranges[0], ranges[0].GetOldest()
 	for _, announced := range ranges[1:] {
+		oldest = min(oldest, announced.GetOldest())
 		if announced.Newest+1 >= offer.First {
 			offer.First, offer.Last = announced.First, max(offer.Last, announced.Last)
 			offer.MergeNews(announced)
 			offer.ExpiryFloor = max(offer.ExpiryFloor, announced.ExpiryFloor)
 		}
 	}
+	offer.SetOldest(oldest)
 	followed.offer = offer
 }
 

@@ -16,8 +16,9 @@ const distantReconnectDelay = 3 * time.Second
 // link is a watch on one parent, with its state at the start of this pass.
 type link struct {
 	*peer.Link
-	address string
-	state   peer.LinkState
+	address  string
+	openedAt time.Time
+	state    peer.LinkState
 }
 
 func (u *Upstream) applySettings(settings Settings) {
@@ -122,5 +123,5 @@ func (u *Upstream) openLink(name string) {
 	if rank >= 2 {
 		options.MaxReconnectDelay = distantReconnectDelay
 	}
-	u.links[name] = &link{Link: peer.OpenLink(options), address: options.Address}
+	u.links[name] = &link{Link: peer.OpenLink(options), address: options.Address, openedAt: time.Now()}
 }

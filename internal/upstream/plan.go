@@ -1,19 +1,20 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/peer"
 )
 
 const (
 	// backfillTimeout is how long a cold rendition waits for its whole window before it is listed.
 	backfillTimeout = 500 * time.Millisecond
-	// liveEdgeTimeout is how long each new segment at a watch raises the MSN that it must reach. See checkLiveEdge.
-	// It also bounds the wait for a fallback's range. See awaitsFallback.
+	// liveEdgeTimeout bounds how long a cold rendition waits for a watch's range, and for records that no watch holds.
 	liveEdgeTimeout = 2 * time.Second
 	// liveEdgeSegments before the head are awaited without a timeout, so that no viewer skips a number.
 	liveEdgeSegments = 8
@@ -42,8 +43,11 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		followed.missing = u.findMissing(followed)
 		age := now.Sub(followed.heldAt)
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
-		isOfferKnown := followed.isOffered && (age >= liveEdgeTimeout || !u.awaitsFallback(followed))
-		if isOfferKnown && isBackfilled && followed.checkLiveEdge(age) {
+		if followed.cachedRendition.Window() != nil || !followed.isOffered {
+			continue
+		}
+		isOfferComplete := followed.firstOffer != nil || age >= liveEdgeTimeout || !u.awaitsWatch(followed, now)
+		if isOfferComplete && followed.checkLiveEdge(age) && isBackfilled {
 			followed.cachedRendition.StartListing()
 		}
 	}
@@ -57,37 +61,41 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		if cached == nil {
 			return false
 		}
-		return cached.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(cached, followed.offer)
+		return cached.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(cached, followed.offer.GetOldest())
 	})
 	if !followedStream.isLoading && !followedStream.isLoaded() {
 		followedStream.isLoading, u.loading = true, append(u.loading, followedStream)
 	}
 }
 
-// awaitsFallback reports whether the parent is not ready, so that its range may be stale, and another watch is about
-// to announce one: it is in its first connection attempt, or is ready and still loading followed.
-func (u *Upstream) awaitsFallback(followed *rendition) bool {
-	if parent := u.links[u.decision.Parent]; parent == nil || parent.state.Announcement.Ready {
-		return false
-	}
-	for _, open := range u.links {
-		_, isAnnounced := open.state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
-		if open.state.Conn == nil && open.state.Err == nil || open.state.Announcement.Ready && !isAnnounced {
+// awaitsWatch reports whether a watched node is about to announce followed: it is in its first connection attempt,
+// or is ready and still loading. No single parent's range shows the live edge, because a node announces readiness
+// for 2 s after it was cut off.
+func (u *Upstream) awaitsWatch(followed *rendition, now time.Time) bool {
+	for name, open := range u.links {
+		ranges, hasStream := open.state.Announcement.Streams[followed.key.Stream]
+		_, isAnnounced := ranges[followed.key.Rendition]
+		isConnecting := open.state.Conn == nil && open.state.Err == nil && now.Sub(open.openedAt) < liveEdgeTimeout
+		if isConnecting || hasStream && !isAnnounced && open.state.Announcement.Ready && slices.Contains(u.decision.Healthy, name) {
 			return true
 		}
 	}
 	return false
 }
 
-// checkLiveEdge reports whether a rendition that has been held for age is recent enough to be listed. A restarted node may
-// have listed anything that a watch holds, so no timeout waives that. liveEdgeTimeout only sets r.requiredMSN, because
-// a node on a slow link may always be one segment behind.
+// checkLiveEdge reports whether a rendition that has been held for age has reached everything that this node may have
+// listed before a restart. The watches had all that when they first announced it, so later records are not required.
+// What they have only heard of, and parts, may never arrive, and are awaited until liveEdgeTimeout.
 func (r *rendition) checkLiveEdge(age time.Duration) bool {
-	if r.requiredMSN == nil && age >= liveEdgeTimeout {
-		last := r.offer.Last
-		r.requiredMSN = &last
+	if r.firstOffer == nil {
+		r.firstOffer = new(r.offer)
 	}
-	return r.isCaughtUp() || r.requiredMSN != nil && r.getHead().NextMSN > *r.requiredMSN
+	head := r.getHead()
+	hasReached := func(offer peer.Range) bool {
+		hasNews := cmp.Or(cmp.Compare(head.NextMSN, offer.Newest+1), cmp.Compare(head.PartCount, offer.NewestPartCount)) >= 0
+		return head.NextMSN > offer.Last && (hasNews || age >= liveEdgeTimeout)
+	}
+	return hasReached(*r.firstOffer) || hasReached(r.offer) // The offer falls when the watch that was ahead fails.
 }
 
 // isLoaded reports whether the stream lists every offered rendition and lacks nothing below their heads.
@@ -157,7 +165,7 @@ func (u *Upstream) findMissing(followed *rendition) (missing []uint64) {
 	if !followed.isOffered {
 		return nil
 	}
-	for msn := max(u.getFirstFetchable(followed.cachedRendition, followed.offer), subtractSaturating(head.MSN+1, listed)); msn < runStart; msn++ {
+	for msn := max(u.getFirstFetchable(followed.cachedRendition, followed.offer.First), subtractSaturating(head.MSN+1, listed)); msn < runStart; msn++ {
 		if followed.cachedRendition.Get(msn) == nil && !u.failures[fetchKey{followed.key, msn}].isAbsent {
 			missing = append(missing, msn)
 		}

@@ -23,9 +23,9 @@ func TestColdRenditionIsNotListedBehindAWatch(t *testing.T) {
 	}
 	for name, steps := range map[string][]step{
 		"equal heads":               {{0, 3, 3, true}},
-		"caught up before timeout":  {{0, 3, 7, false}, {time.Second, 7, 8, false}, {time.Second, 8, 8, true}},
+		"caught up before timeout":  {{0, 3, 7, false}, {time.Second, 6, 8, false}, {time.Second, 7, 8, true}},
 		"stale after timeout":       {{0, 3, 7, false}, {liveEdgeTimeout, 3, 7, false}, {time.Minute, 6, 7, false}, {time.Minute, 7, 7, true}},
-		"always one segment behind": {{0, 3, 4, false}, {liveEdgeTimeout, 5, 6, false}, {liveEdgeTimeout + time.Second, 6, 7, true}},
+		"always one segment behind": {{0, 3, 4, false}, {time.Second, 4, 5, true}},
 		"fallback fails":            {{0, 3, 7, false}, {liveEdgeTimeout, 3, 7, false}, {time.Minute, 3, 0, true}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -49,7 +49,7 @@ func TestColdRenditionIsNotListedBehindAWatch(t *testing.T) {
 	}
 }
 
-func TestColdRenditionOfAnUnreadyParentWaitsForTheFallback(t *testing.T) {
+func TestColdRenditionWaitsForTheFallback(t *testing.T) {
 	catalog := peer.Catalog{streamName: {renditionName: {First: 1, Last: 3, Newest: 3}}}
 	newState := func(isReady bool, streams peer.Catalog) peer.LinkState {
 		return peer.LinkState{Conn: &peer.Conn{}, Announcement: peer.Announcement{Ready: isReady, Streams: streams}}
@@ -58,18 +58,23 @@ func TestColdRenditionOfAnUnreadyParentWaitsForTheFallback(t *testing.T) {
 		fallback                      peer.LinkState
 		isParentReady, isListedAtOnce bool
 	}{
-		"fallback connects":     {},
-		"fallback loads":        {fallback: newState(true, peer.Catalog{streamName: {}})},
-		"fallback has the head": {fallback: newState(true, catalog), isListedAtOnce: true},
-		"fallback is unready":   {fallback: newState(false, nil), isListedAtOnce: true},
-		"fallback has failed":   {fallback: peer.LinkState{Err: io.EOF}, isListedAtOnce: true},
-		"parent is ready":       {isParentReady: true, isListedAtOnce: true},
+		"fallback connects":               {},
+		"fallback loads":                  {fallback: newState(true, peer.Catalog{streamName: {}})},
+		"fallback has the head":           {fallback: newState(true, catalog), isListedAtOnce: true},
+		"fallback is unready":             {fallback: newState(false, nil), isListedAtOnce: true},
+		"fallback has failed":             {fallback: peer.LinkState{Err: io.EOF}, isListedAtOnce: true},
+		"parent is ready":                 {isParentReady: true},
+		"fallback has heard of a segment": {isParentReady: true, fallback: newState(true, peer.Catalog{streamName: {renditionName: {First: 1, Last: 3, Newest: 4}}})},
+		"fallback has a part":             {isParentReady: true, fallback: newState(true, peer.Catalog{streamName: {renditionName: {First: 1, Last: 3, Newest: 3, PartCount: 1, NewestPartCount: 1}}})},
 	} {
 		t.Run(name, func(t *testing.T) {
 			u, followedStream := newColdStream(t, 3)
 			u.decision = failover.Decision{Parent: "parent", Healthy: []string{"parent"}}
-			u.links["parent"], u.links["fallback"] = &link{state: newState(testCase.isParentReady, catalog)}, &link{state: testCase.fallback}
+			if testCase.fallback.Conn != nil {
+				u.decision.Healthy = append(u.decision.Healthy, "fallback")
+			}
 			now := time.Unix(1, 0)
+			u.links["parent"], u.links["fallback"] = &link{state: newState(testCase.isParentReady, catalog)}, &link{state: testCase.fallback, openedAt: now}
 			u.planStream(t.Context(), followedStream, now)
 			testutil.Must(t, compareValues("result of isListed", followedStream.isListed(), testCase.isListedAtOnce))
 			u.planStream(t.Context(), followedStream, now.Add(liveEdgeTimeout))

@@ -21,6 +21,24 @@ func TestPlaylistRestartsAfterAHole(t *testing.T) {
 		compareValues("fetch count", f.fetches.count.Load(), 8)))
 }
 
+func TestColdNodeFetchesAndOffersTheRecordsBelowAHole(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 5)
+	f.insertMedia(8, 10)
+	testutil.Must(t, compareValues("first listed MSN", f.followUntilListed(10).First().MSN, 8))
+	f.runUntil(func() error {
+		if !f.upstream.Fetch(streamName, renditionName, 2) {
+			t.Fatal("MSN 2, which the parents hold, is denied")
+		}
+		return compareValues("MSN 2 is held", f.store.Rendition(streamName, renditionName).Get(2) != nil, true)
+	})
+	f.runUntil(func() error {
+		return compareValues("result of Fetch for the hole", f.upstream.Fetch(streamName, renditionName, 6), false)
+	})
+	announced := f.upstream.BuildCatalog()[streamName][renditionName]
+	testutil.Must(t, errors.Join(compareValues("first announced MSN", announced.First, 8), compareValues("oldest announced MSN", announced.GetOldest(), 1)))
+}
+
 func TestStalledFallbackDoesNotHideAHole(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 5)

@@ -62,7 +62,7 @@ func (u *Upstream) Fetch(stream, renditionName string, msn uint64) bool {
 	// Until a parent is ready to say what exists, or the node gives up on all of them, the request waits.
 	_, isKept := current.kept[key.Key]
 	isWithdrawn := !isOffered && !isKept && (current.hasReadyParent || current.isDisconnected)
-	if _, isAbsent := current.absent[key]; isAbsent || isWithdrawn || msn < u.getFirstFetchable(rendition, offer) {
+	if _, isAbsent := current.absent[key]; isAbsent || isWithdrawn || msn < u.getFirstFetchable(rendition, offer.GetOldest()) {
 		return false
 	}
 	u.post(func() { u.requested[key] = struct{}{} })
@@ -125,7 +125,9 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 	for key, offer := range current.offers {
 		announced, isHeld := catalog[key.Stream][key.Rendition]
 		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
-			announced.First = min(announced.First, u.getFirstFetchable(rendition, offer))
+			oldest := min(announced.GetOldest(), u.getFirstFetchable(rendition, offer.GetOldest()))
+			announced.First = min(announced.First, u.getFirstFetchable(rendition, offer.First))
+			announced.SetOldest(oldest)
 			announced.MergeNews(offer)
 			catalog[key.Stream][key.Rendition] = announced
 		}
@@ -142,10 +144,10 @@ func (u *Upstream) Watches() []string { return u.view.Load().watches }
 // IsWarm reports whether the node lists every rendition of the prewarmed streams that exist.
 func (u *Upstream) IsWarm() bool { return u.view.Load().isWarm }
 
-// getFirstFetchable returns the lowest MSN that offer contains and rendition would retain.
-func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, offer peer.Range) uint64 {
+// getFirstFetchable returns the lowest MSN, from firstOffered on, that rendition would retain.
+func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, firstOffered uint64) uint64 {
 	retained := uint64(u.options.Store.Limits().RetainedSegments)
-	return max(offer.First, rendition.Floor(), subtractSaturating(rendition.Head().MSN+1, retained))
+	return max(firstOffered, rendition.Floor(), subtractSaturating(rendition.Head().MSN+1, retained))
 }
 
 // publishView replaces the view, and wakes whoever depends on a part that changed.

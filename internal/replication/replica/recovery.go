@@ -246,13 +246,15 @@ func (r *Replica) ExtendCatalog(catalog peer.Catalog) {
 		}
 		offered, isOffered := catalog[key[0]][key[1]]
 		cached := r.options.Cache.Rendition(key[0], key[1])
-		// A held record directly below the range is on the other side of a fork.
-		if !isOffered || cached == nil || !slices.Contains(msns, offered.First-1) {
+		if !isOffered || cached == nil {
 			continue
 		}
-		for offered.First > cached.Floor() && (slices.Contains(msns, offered.First-1) || cached.Get(offered.First-1) != nil) {
+		oldest := min(offered.GetOldest(), slices.Min(msns))
+		// A held record directly below the range is on the other side of a fork.
+		for isContiguous := slices.Contains(msns, offered.First-1); isContiguous && offered.First > cached.Floor() && (slices.Contains(msns, offered.First-1) || cached.Get(offered.First-1) != nil); {
 			offered.First--
 		}
+		offered.SetOldest(oldest)
 		catalog[key[0]][key[1]] = offered
 	}
 }

@@ -2,6 +2,7 @@ package networktest
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"testing"
 
@@ -17,6 +18,8 @@ const peerQueueLength = 64
 type PeerLinks struct {
 	mu                 sync.Mutex
 	outgoing, incoming map[string]Condition
+	// cutLinks holds pairs of a sender and a receiver.
+	cutLinks [][2]string
 }
 
 // AttachProcess routes the peer connections that process, called name, opens through proxies, from its next start.
@@ -47,12 +50,19 @@ func (l *PeerLinks) SetConditions(name string, outgoing, incoming Condition) {
 	l.outgoing[name], l.incoming[name] = outgoing, incoming
 }
 
+// CutLink blocks the bytes between the processes called first and second, in both directions.
+func (l *PeerLinks) CutLink(first, second string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cutLinks = append(l.cutLinks, [2]string{first, second}, [2]string{second, first})
+}
+
 func (l *PeerLinks) getCondition(sender, receiver string) Condition {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	outgoing, incoming := l.outgoing[sender], l.incoming[receiver]
 	return Condition{
-		IsBlocked:      outgoing.IsBlocked || incoming.IsBlocked,
+		IsBlocked:      outgoing.IsBlocked || incoming.IsBlocked || slices.Contains(l.cutLinks, [2]string{sender, receiver}),
 		Delay:          outgoing.Delay + incoming.Delay,
 		BytesPerSecond: max(outgoing.BytesPerSecond, incoming.BytesPerSecond),
 		Limiter:        cmp.Or(outgoing.Limiter, incoming.Limiter),

@@ -77,20 +77,19 @@ func (o *originRole) buildReport(withSummaries bool) peer.Report {
 	return peer.Report{Summaries: o.node.collectSummaries()}
 }
 
-// listOriginNeighbors returns the other enabled origins and the enabled nodes of the tier below.
+// listOriginNeighbors returns all other enabled nodes.
 func (n *Node) listOriginNeighbors(cluster *config.Cluster) []origin.Neighbor {
-	nodes := cluster.ListEnabledNodes(config.TierOrigin)
-	if tier, found := topology.FindChildTier(cluster, config.TierOrigin); found {
-		nodes = append(nodes, cluster.ListEnabledNodes(tier)...)
-	}
 	var neighbors []origin.Neighbor
-	for _, node := range nodes {
-		if node.Name != n.self.Name {
-			neighbors = append(neighbors, origin.Neighbor{
-				Neighbor: replica.Neighbor{Name: node.Name, IsOrigin: node.Tier == config.TierOrigin},
-				Address:  node.PeerAddress, TLS: n.bundle.ClientTLS(node.Name),
-			})
+	for depth, tier, isFound := 0, config.TierOrigin, true; isFound; depth++ {
+		for _, node := range cluster.ListEnabledNodes(tier) {
+			if node.Name != n.self.Name {
+				neighbors = append(neighbors, origin.Neighbor{
+					Neighbor: replica.Neighbor{Name: node.Name, IsOrigin: tier == config.TierOrigin}, IntermediateTierCount: max(depth-1, 0),
+					Address: node.PeerAddress, TLS: n.bundle.ClientTLS(node.Name),
+				})
+			}
 		}
+		tier, isFound = topology.FindChildTier(cluster, tier)
 	}
 	return neighbors
 }

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-func TestPublisherThatLosesTheRaceForTheBudgetReportsAndRefuses(t *testing.T) {
+func TestPublisherThatLosesTheRaceForTheBudgetPublishesOneSegmentAndThenRefuses(t *testing.T) {
 	f, body := newFixture(t), strings.Repeat("x", 1000)
 	f.windowBytes = 40 * int64(len(body)) // One stream reserves 31 segments.
 	target, losses := f.openOrigin("origin-1"), make(chan string, 10)
@@ -30,18 +29,18 @@ func TestPublisherThatLosesTheRaceForTheBudgetReportsAndRefuses(t *testing.T) {
 	})
 	record := f.sealSegment(grant.Epoch, grant.MinimumMSN, "").Record
 	record.Stream = "other"
-	refused, err := segment.Seal(record, []byte(body))
-	testutil.Must(t, errors.Join(err, loser.ReserveBytes(budget.Describe(refused))))
+	excess, err := segment.Seal(record, []byte(body))
+	testutil.Must(t, errors.Join(err, loser.ReserveBytes(budget.Describe(excess))))
 
 	winnerGrant := f.waitForGrant(winner)
 	stored := f.sealSegment(winnerGrant.Epoch, winnerGrant.MinimumMSN, body)
 	testutil.Must(t, winner.Publish(stored))
 	f.waitUntil("the first stream is published", func() bool { return winner.Status()["final"].Renditions["720p"].PublishedMSN != nil })
-	testutil.Must(t, loser.Publish(refused))
+	testutil.Must(t, loser.Publish(excess))
 
-	f.waitUntil("the loss is reported", func() bool { return len(losses) > 0 })
-	if actual := <-losses; !strings.Contains(actual, fmt.Sprint("MSN ", refused.MSN, " of rendition 720p")) || !strings.Contains(actual, "window.max_bytes") {
-		t.Errorf("expected a report with MSN %d and window.max_bytes, got %q", refused.MSN, actual)
+	f.waitUntil("the second stream is published", func() bool { return loser.Status()["other"].Renditions["720p"].PublishedMSN != nil })
+	if len(losses) > 0 {
+		t.Errorf("expected no loss, got %q", <-losses)
 	}
-	f.waitUntil("the next segment is refused", func() bool { return errors.Is(loser.CheckBytes(budget.Describe(refused)), budget.ErrExceeded) })
+	f.waitUntil("the next segment is refused", func() bool { return errors.Is(loser.CheckBytes(budget.Describe(excess)), budget.ErrExceeded) })
 }

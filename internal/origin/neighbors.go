@@ -15,9 +15,11 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
-// Neighbor locates another origin or a node of the tier below.
+// Neighbor locates another origin or a relay.
 type Neighbor struct {
 	replica.Neighbor
+	// IntermediateTierCount is the number of tiers between the origins and the node. If there are any, only surveyTree asks it.
+	IntermediateTierCount int
 	// Address is the host:port of the node's peer server.
 	Address string
 	TLS     *tls.Config
@@ -38,7 +40,9 @@ func (o *Origin) SetNeighbors(configured []Neighbor) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for name, present := range o.neighbors {
-		if !slices.ContainsFunc(configured, func(n Neighbor) bool { return n.Neighbor == present.Neighbor.Neighbor && n.Address == present.Address }) {
+		if !slices.ContainsFunc(configured, func(other Neighbor) bool {
+			return other.Neighbor == present.Neighbor.Neighbor && other.Address == present.Address && other.IntermediateTierCount == present.IntermediateTierCount
+		}) {
 			present.cancel()
 			delete(o.neighbors, name)
 			o.replica.RemoveNeighbor(name)
@@ -58,12 +62,16 @@ func (o *Origin) SetNeighbors(configured []Neighbor) {
 	}
 }
 
-// surveyNeighbors calls ask for every neighbor in parallel, and returns the names of those for which it
-// failed or did not finish within timeout.
-func (o *Origin) surveyNeighbors(ctx context.Context, timeout time.Duration, ask func(context.Context, *neighbor) error) (unreachable []string) {
+// listNeighbors returns the nodes with the given Neighbor.IntermediateTierCount. For 0, these are the other origins and the tier below.
+func (o *Origin) listNeighbors(intermediateTierCount int) []*neighbor {
 	o.mu.Lock()
-	neighbors := slices.Collect(maps.Values(o.neighbors))
-	o.mu.Unlock()
+	defer o.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(o.neighbors)), func(other *neighbor) bool { return other.IntermediateTierCount != intermediateTierCount })
+}
+
+// surveyNeighbors calls ask for each of neighbors in parallel, and returns the names of those for which it
+// failed or did not finish within timeout.
+func (o *Origin) surveyNeighbors(ctx context.Context, neighbors []*neighbor, timeout time.Duration, ask func(context.Context, *neighbor) error) (unreachable []string) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -94,6 +102,10 @@ func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream strin
 	entries, err := conn.GetInventory(ctx, stream)
 	inventories := map[string]replication.Inventory{}
 	for _, entry := range entries {
+		// A node further down, which may face the public, can only extend what this origin holds, and supersedes nothing.
+		if held := o.options.Store.Rendition(entry.Stream, entry.Rendition); asked.IntermediateTierCount > 0 && (entry.Stream != stream || held != nil && entry.MSN <= held.Head().MSN) {
+			continue
+		}
 		inventory := inventories[entry.Stream]
 		inventory.AddEntry(entry.Rendition, replication.Entry{MSN: entry.MSN, Epoch: entry.Epoch, FileName: entry.FileName, DiscontinuitySequence: entry.DiscontinuitySequence})
 		inventories[entry.Stream] = inventory

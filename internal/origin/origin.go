@@ -40,7 +40,7 @@ type Options struct {
 	Store     *cache.Store
 	// Server receives the origin's routes. The caller starts it with the Origin as its source.
 	Server *peer.Server
-	// Neighbors are the other origins and every node of the tier below.
+	// Neighbors are all other nodes.
 	Neighbors []Neighbor
 	// IdleTimeout is the time after a rendition's last segment at which it is deleted. The default is DefaultIdleTimeout.
 	IdleTimeout time.Duration
@@ -252,7 +252,7 @@ func (o *Origin) runTimers() {
 			for _, stream := range streamsWithHoles {
 				o.options.Logger.Warn("a segment is missing; asking the neighbors for it", "stream", stream)
 				o.group.Go(func() {
-					o.surveyNeighbors(o.ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+					o.surveyNeighbors(o.ctx, o.listNeighbors(0), replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 						return o.askInventory(ctx, asked, stream)
 					})
 				})

@@ -80,7 +80,7 @@ func (f *fixture) openOrigin(name string, neighbors ...Neighbor) testOrigin {
 
 func (f *fixture) connectOrigins(a, b testOrigin) {
 	for self, other := range map[testOrigin]testOrigin{a: b, b: a} {
-		self.SetNeighbors([]Neighbor{{replica.Neighbor{Name: other.name, IsOrigin: true}, other.address, f.bundles[self.name].ClientTLS(other.name)}})
+		self.SetNeighbors([]Neighbor{{Neighbor: replica.Neighbor{Name: other.name, IsOrigin: true}, Address: other.address, TLS: f.bundles[self.name].ClientTLS(other.name)}})
 	}
 }
 
@@ -164,6 +164,7 @@ func TestEachRouteRequiresItsRole(t *testing.T) {
 		"GET " + peerInventoriesPath:               "origin-2",
 		"POST " + peerConsentPath + "final":        "origin-2",
 		"GET " + peerSegmentsPath + "final/720p/1": "origin-2",
+		"GET /v1/heads/final":                      "origin-2 shield edge",
 		"GET /v1/inventory":                        "origin-2 shield edge",
 		"GET /v1/held/final/720p/1":                "origin-2 shield edge",
 		"GET /v1/segments/final/720p/1":            "origin-2 shield edge",

@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
@@ -33,16 +32,13 @@ func (o *Origin) readUpload(r *http.Request) (*segment.Segment, error) {
 	return segment.ReadRemainder(r.Body, o.replica.GetOpenSegment(query.Get("stream"), query.Get("rendition")))
 }
 
-// recoverOpenSegments copies the parts of stream that the neighbors hold and this origin lacks, except from those in unreachable.
-func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, unreachable []string) {
+// recoverOpenSegments copies the parts of stream that holders have and this origin lacks.
+func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders []*neighbor) {
 	cachedStream := o.options.Store.Stream(stream)
 	if cachedStream == nil || !o.replica.HasParts(stream) {
 		return
 	}
-	o.surveyNeighbors(ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
-		if slices.Contains(unreachable, asked.Name) {
-			return nil
-		}
+	o.surveyNeighbors(ctx, holders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		conn, err := asked.connection.Connect(ctx)
 		if err != nil {
 			return err

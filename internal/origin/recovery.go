@@ -28,13 +28,15 @@ func (o *Origin) startRecovery() {
 	o.update(func(now time.Time) {
 		var neighbors []replica.Neighbor
 		for _, configured := range o.neighbors {
-			neighbors = append(neighbors, configured.Neighbor.Neighbor)
+			if configured.IntermediateTierCount == 0 {
+				neighbors = append(neighbors, configured.Neighbor.Neighbor)
+			}
 		}
 		o.replica.StartSurvey(neighbors, now)
 	})
 	close(o.loaded)
 	o.group.Go(func() {
-		o.surveyNeighbors(o.ctx, replica.PeerLoadTimeout, func(ctx context.Context, asked *neighbor) error {
+		o.surveyNeighbors(o.ctx, o.listNeighbors(0), replica.PeerLoadTimeout, func(ctx context.Context, asked *neighbor) error {
 			if !asked.IsOrigin {
 				o.observeContact(asked, classifyResult(o.askInventory(ctx, asked, ""), replica.ContactAnswered))
 			}

@@ -17,7 +17,7 @@ import (
 )
 
 func (f *fixture) describePeer(server *httptest.Server) Neighbor {
-	return Neighbor{replica.Neighbor{Name: "origin-2", IsOrigin: true}, server.Listener.Addr().String(), f.bundles["origin-1"].ClientTLS("origin-2")}
+	return Neighbor{Neighbor: replica.Neighbor{Name: "origin-2", IsOrigin: true}, Address: server.Listener.Addr().String(), TLS: f.bundles["origin-1"].ClientTLS("origin-2")}
 }
 
 // startPeer serves handler as origin-2, and returns it as a neighbor of origin-1.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -86,11 +87,11 @@ func (o *Origin) serveUpload(w http.ResponseWriter, r *http.Request) {
 	o.update(func(now time.Time) {
 		response = o.replica.AcceptUpload(header, uploaded, now)
 	})
-	o.metrics.uploads.WithLabelValues(string(response.Outcome)).Inc()
+	o.metrics.uploads.WithLabelValues(response.GetLabel()).Inc()
 	if held := o.options.Store.Rendition(uploaded.Stream, uploaded.Rendition); held != nil && held.Head() == uploaded && !uploaded.IngestedAt.IsZero() {
 		o.options.IngestDelay.Observe(time.Since(uploaded.IngestedAt).Seconds())
 	}
-	if response.Outcome == replication.OutcomeConflict || response.Outcome == replication.OutcomeOverBudget {
+	if response.Outcome == replication.OutcomeConflict {
 		o.rejectedCount.Add(1)
 		o.options.Logger.Error("rejected an upload", "outcome", response.Outcome, "stream", uploaded.Stream, "rendition", uploaded.Rendition, "msn", uploaded.MSN, "epoch", uploaded.Epoch)
 	}
@@ -121,7 +122,8 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		return response
 	}
 	var peerResponses []replication.ClaimResponse // guarded by o.mu
-	unreachable := o.surveyNeighbors(ctx, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	neighbors := o.listNeighbors(0)
+	unreachable := o.surveyNeighbors(ctx, neighbors, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
 			return o.askInventory(ctx, asked, stream)
 		}
@@ -145,9 +147,11 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	if response.Refusal != "" {
 		return response
 	}
+	holders := slices.DeleteFunc(neighbors, func(asked *neighbor) bool { return slices.Contains(unreachable, asked.Name) })
+	holders = append(holders, o.surveyTree(ctx, stream, peerResponses, unreachable)...)
 	o.disk.WaitForState(statePersistenceTimeout)
 	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
-	o.recoverOpenSegments(ctx, stream, unreachable)
+	o.recoverOpenSegments(ctx, stream, holders)
 	o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) })
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()

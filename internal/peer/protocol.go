@@ -5,6 +5,7 @@
 //	                                               With ?after_part=, each part too, and then the segment's remainder.
 //	GET  /v1/parts/{stream}                        The parts of the open segments. Never blocks or forwards.
 //	GET  /v1/held/{stream}/{rendition}/{file}      One frame by public file name. Never blocks or forwards.
+//	GET  /v1/heads/{stream}                        How far the node holds a stream, and its uptime.
 //	GET  /v1/inventory?stream=NAME                 What the node holds.
 package peer
 

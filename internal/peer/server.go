@@ -50,6 +50,7 @@ type Server struct {
 	// Arrivals receives the frames that the node is fetching, to forward them as they arrive.
 	Arrivals Arrivals
 
+	startedAt   time.Time
 	store       *cache.Store
 	source      Source
 	mux         *http.ServeMux
@@ -89,7 +90,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
-		store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
+		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
 		stop: func() {}, onReported: options.OnReported, onChildLost: options.OnChildLost,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
@@ -108,6 +109,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
 	s.Handle("GET /v1/parts/{stream}", NodeRoles, s.serveOpenParts)
+	s.Handle("GET /v1/heads/{stream}", NodeRoles, s.serveHeads)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	s.Handle("GET /v1/ping", NodeRoles, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	return s, nil

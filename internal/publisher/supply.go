@@ -23,7 +23,7 @@ func (s *stream) admitMedia(media *sequencer.Media, supply sequencer.Supply) err
 // completeSegment counts the segment that ends with last in the budget and the lease. The caller holds s.mu.
 func (s *stream) completeSegment(last *sequencer.Media, supply sequencer.Supply) {
 	if last.HasMoreParts {
-		_ = s.publisher.replicator.ReserveBytes(s.describeSupply(last, supply)) // admitMedia checked this size, and the origins check again.
+		_ = s.publisher.replicator.ReserveBytes(s.describeSupply(last, supply)) // admitMedia checked this size.
 	}
 	s.publisher.replicator.ObserveSupply(s.name, last.Rendition, supply.Duration, s.timeline.ListAudioVideoRenditions())
 }

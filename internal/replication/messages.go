@@ -157,6 +157,9 @@ type ClaimResponse struct {
 	Heads map[string]segment.Record `json:"heads,omitempty"`
 	// OpenSegments holds the parts that follow Heads. The new writer closes those segments.
 	OpenSegments map[string]segment.OpenSegment `json:"open_segments,omitempty"`
+	// HasSeenLiveWriter is true if the origin has run since a writer was live, and so holds everything that it has relayed
+	// of the newest records. Only a consent has it.
+	HasSeenLiveWriter bool `json:"seen_live_writer,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
@@ -180,8 +183,6 @@ const (
 	OutcomeObsolete Outcome = "obsolete"
 	// OutcomeConflict means that the origin holds other bytes under the same MSN and epoch.
 	OutcomeConflict Outcome = "conflict"
-	// OutcomeOverBudget means that the window of such segments does not fit beside the other reservations.
-	OutcomeOverBudget Outcome = "over_budget"
 	// OutcomeMissingParts means that the upload continues parts or a segment that the origin does not hold.
 	OutcomeMissingParts Outcome = "missing_parts"
 	// OutcomeFenced means that the origin knows a higher epoch than the request's.
@@ -190,6 +191,11 @@ const (
 	OutcomeUnavailable Outcome = "unavailable"
 )
 
+// IsFinal reports whether repeating the upload would change nothing.
+func (o Outcome) IsFinal() bool {
+	return o == OutcomeStored || o == OutcomeObsolete || o == OutcomeConflict
+}
+
 // UploadResponse answers an upload.
 type UploadResponse struct {
 	Outcome Outcome `json:"outcome"`
@@ -197,6 +203,20 @@ type UploadResponse struct {
 	Incarnation string `json:"incarnation"`
 	// Epoch is the highest that the origin knows.
 	Epoch segment.Epoch `json:"epoch"`
+	// Reservations is set if the origin has stored a segment whose window does not fit in window.max_bytes. It holds
+	// the bytes that each stream has reserved, by which the publisher refuses the encoder's next segment of that size.
+	Reservations map[string]int64 `json:"reservations,omitzero"`
+}
+
+// IsOverBudget reports whether the origin has stored the segment without a reservation for it.
+func (r UploadResponse) IsOverBudget() bool { return r.Reservations != nil }
+
+// GetLabel returns the value of the label "outcome" in the metrics of uploads.
+func (r UploadResponse) GetLabel() string {
+	if r.IsOverBudget() {
+		return "over_budget"
+	}
+	return string(r.Outcome)
 }
 
 // compareSegments orders by ascending MSN, then by descending epoch.

@@ -21,19 +21,14 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 	huge := *small
 	huge.publisher = cluster.StartPublisher(t, small.cluster)
 	huge.ingestURL = huge.publisher.GetIngestURL("huge")
-	pushSegment := func(f *fixture, index, size int) int {
-		status := f.put(fmt.Sprintf("%d.ts", index), fmt.Sprint(index, strings.Repeat("x", size)))
-		f.put("main.m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:1,\n%d.ts\n", index, index))
-		return status
-	}
 	for index := range 40 {
-		smallStatus := pushSegment(small, index, 50<<10)
+		smallStatus := small.pushSegment(index, 50<<10)
 		if index == 0 { // If the huge stream reached an origin first, it would reserve its BANDWIDTH, and the small one would not fit.
 			for _, node := range small.cluster.ListNodes(config.TierOrigin) {
 				cluster.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual > 0 })
 			}
 		}
-		if statuses := [2]int{smallStatus, pushSegment(&huge, index, 200<<10)}; statuses != [2]int{200, 200} {
+		if statuses := [2]int{smallStatus, huge.pushSegment(index, 200<<10)}; statuses != [2]int{200, 200} {
 			t.Fatalf("segment %d: expected both streams to fit, got statuses %v", index, statuses)
 		}
 	}
@@ -44,7 +39,7 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 		return nil
 	})
 	for index := 40; index < 70; index++ {
-		if statuses := [2]int{pushSegment(small, index, 50<<10), pushSegment(&huge, index, 2<<20)}; statuses != [2]int{200, 507} {
+		if statuses := [2]int{small.pushSegment(index, 50<<10), huge.pushSegment(index, 2<<20)}; statuses != [2]int{200, 507} {
 			t.Fatalf("segment %d: expected statuses 200 and 507, got %v", index, statuses)
 		}
 	}
@@ -71,4 +66,62 @@ func TestHugeStreamIsRefusedAndEvictsNothingListed(t *testing.T) {
 		})
 		cluster.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual <= float64(8*config.MiB) })
 	}
+}
+
+// The first publisher judges by a report that precedes the second publisher's upload.
+func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
+	const largeIndex, lastIndex = 11, 14
+	first := startFixture(t, func(settings *config.Cluster) {
+		settings.Window.ListedSegments, settings.Window.MaxBytes = 30, 64*config.MiB
+	})
+	second := *first
+	second.publisher = cluster.StartPublisher(t, first.cluster)
+	second.ingestURL = second.publisher.GetIngestURL("other")
+	origins := first.cluster.ListNodes(config.TierOrigin)
+	waitForCachedBytes := func(minByteCount float64) {
+		for _, node := range origins {
+			cluster.WaitForMetric(t, waitTimeout, node, "segrelay_cache_bytes", func(actual float64) bool { return actual >= minByteCount })
+		}
+	}
+	for index := range largeIndex {
+		first.pushSegment(index, 10<<10)
+	}
+	waitForCachedBytes(largeIndex * 10 << 10)
+	second.pushSegment(0, 1900<<10)
+	waitForCachedBytes(1900 << 10)
+	isAccepted := first.pushSegment(largeIndex, 1<<20) == http.StatusOK
+	for index := largeIndex + 1; index <= lastIndex; index++ {
+		first.pushSegment(index, 10<<10)
+	}
+
+	for _, node := range append(origins, first.cluster.GetNode("edge-1")) {
+		testutil.WaitUntil(t, waitTimeout, func() error {
+			uris, err := viewerClient.FetchURIs(node.GetJoinURL(streamName))
+			if err == nil {
+				uris, err = viewerClient.FetchURIs(uris[0])
+			}
+			if len(uris) != lastIndex+1 {
+				return fmt.Errorf("%s: expected %d entries, got %d: %v", node.Name, lastIndex+1, len(uris), err)
+			}
+			for index, uri := range uris {
+				if body, err := viewerClient.FetchBody(uri); (isAccepted || index != largeIndex) && !strings.HasPrefix(string(body), fmt.Sprint(index, "x")) {
+					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", uri, index, body, err)
+				}
+			}
+			return nil
+		})
+	}
+	testutil.WaitUntil(t, waitTimeout, func() error {
+		if status := first.put("probe.ts", strings.Repeat("x", 1<<20)); status != http.StatusInsufficientStorage {
+			return fmt.Errorf("expected 507 for another segment of that size, got %d", status)
+		}
+		return nil
+	})
+}
+
+// pushSegment uploads a segment of about size bytes and its playlist, and returns the status code of the segment.
+func (f *fixture) pushSegment(index, size int) int {
+	status := f.put(fmt.Sprintf("%d.ts", index), fmt.Sprint(index, strings.Repeat("x", size)))
+	f.put("main.m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:1,\n%d.ts\n", index, index))
+	return status
 }

@@ -29,13 +29,19 @@ type broadcast struct {
 	segmentNames sync.Map
 }
 
-func startBroadcast(t *testing.T, sizes config.TierSizes, latency config.Latency) *broadcast {
+// startTree starts a broadcast without viewers.
+func startTree(t *testing.T, sizes config.TierSizes, latency config.Latency) *broadcast {
 	b := &broadcast{t: t, Cluster: cluster.Start(t, localcluster.Options{Sizes: sizes, Configure: func(settings *config.Cluster) {
 		settings.Streams = []config.Stream{{Name: streamName, Prewarm: true, Latency: latency}}
 		settings.CDN.TokenSHA256 = []string{config.HashIngestToken(cdnToken)}
 	}})}
 	b.publisher = cluster.StartPublisher(t, b.Cluster)
 	startEncoder(t, "primary", b.publisher.GetIngestURL(streamName))
+	return b
+}
+
+func startBroadcast(t *testing.T, sizes config.TierSizes, latency config.Latency) *broadcast {
+	b := startTree(t, sizes, latency)
 	for _, edge := range b.ListNodes(config.TierEdge) {
 		b.addViewer(joinStream(t, edge.GetJoinURL(streamName)+"?latency=low")[0])
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // ReserveBytes reserves the window of candidate's rendition, or returns an error that wraps budget.ErrExceeded.
-// It judges by the origins' last reports, so that the encoder gets the refusal. The origins check again.
+// It judges by the origins' last reports, so that the encoder gets the refusal before the segment has an MSN.
 func (c *Client) ReserveBytes(candidate budget.Segment) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

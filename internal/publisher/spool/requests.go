@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -116,19 +117,23 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 	frame := net.Buffers(upload.Segment.EncodeRemainder(upload.HeldPartName))
 	response := new(replication.UploadResponse)
 	err := origin.Call(ctx, http.MethodPut, protocol.UploadPath+"?"+query.Encode(), &frame, response)
-	outcome := string(response.Outcome)
+	outcome := response.GetLabel()
 	if err != nil {
 		response, outcome = nil, "error"
 	}
 	c.uploads.WithLabelValues(upload.Origin, outcome).Inc()
-	if origin.ctx.Err() == nil && (err != nil || response.Outcome == replication.OutcomeConflict || response.Outcome == replication.OutcomeOverBudget) {
+	if origin.ctx.Err() == nil && (err != nil || response.Outcome == replication.OutcomeConflict) {
 		c.options.Logger.Warn("upload failed", "origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition,
 			"msn", upload.Segment.MSN, "outcome", outcome, "error", err)
 	}
 	c.applyResult(s, origin, func() {
-		if response != nil && response.Outcome == replication.OutcomeOverBudget {
+		if response != nil && response.IsOverBudget() {
+			c.options.Logger.Warn("a segment exceeded window.max_bytes and was published; the next one of its size will be refused",
+				"origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition, "msn", upload.Segment.MSN)
 			// The reservation came from an outdated report. Without it, the encoder's next segment is judged by the origins' figures.
 			c.ledger.ReleaseRendition(s.name, upload.Segment.Rendition)
+			origin.reservations = response.Reservations
+			c.refreshLedger()
 		}
 		s.writer.FinishUpload(upload, response, time.Now())
 	})
@@ -183,7 +188,12 @@ func (c *Client) sendReports(origin *originLink) {
 			return
 		}
 		c.mu.Lock()
-		origin.reservations = response.Reservations
+		// The last figures stay while no origin answers. Every publisher would otherwise take the whole budget for free.
+		if err == nil {
+			origin.reservations = response.Reservations
+		} else if slices.ContainsFunc(c.origins, func(other *originLink) bool { return other != origin && other.status.Reachable }) {
+			origin.reservations = nil
+		}
 		c.refreshLedger()
 		previous := origin.status
 		origin.status.Reachable, origin.status.LastError = err == nil, ""

@@ -14,16 +14,19 @@ import (
 //  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
 //     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
-//  4. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
-//  5. BuildGrant.
+//  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most ClaimSurveyTimeout, until
+//     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
+//  5. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
+//  6. Pass the parts of the neighbors and holders to StorePart.
+//  7. BuildGrant.
 const (
 	// ClaimSurveyTimeout is the time after which a neighbor counts as unreachable during a claim.
 	ClaimSurveyTimeout = 600 * time.Millisecond
 	// ClaimRepairTimeout bounds the wait for newer records that neighbors hold.
 	ClaimRepairTimeout = 600 * time.Millisecond
 
-	// maxLateCopyWait bounds the wait for a late writer's newest records. That writer is fenced meanwhile.
-	maxLateCopyWait = 3 * time.Second
+	// maxCopyWait bounds the wait for the previous writer's newest records. That writer is fenced meanwhile.
+	maxCopyWait = 3 * time.Second
 	// maxUnconsentedWait bounds the wait for a live writer's copies of the records on a failed peer. It is one window of
 	// 1 s segments, after which no viewer needs them.
 	maxUnconsentedWait = 30 * time.Second
@@ -97,8 +100,9 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 	if response.Refusal != "" {
 		return response
 	}
-	r.mergeProgress(streamName, r.streams[streamName], replication.Progress{Epoch: claim.Epoch}, now)
-	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: r.streams[streamName].lateEpoch}
+	stream := r.streams[streamName]
+	r.mergeProgress(streamName, stream, replication.Progress{Epoch: claim.Epoch}, now)
+	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: stream.lateEpoch, HasSeenLiveWriter: !stream.liveAt.IsZero()}
 }
 
 // ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
@@ -157,15 +161,15 @@ func (s *replicaStream) lacksRecordOf(knownProgress replication.Progress) bool {
 }
 
 // BuildGrant returns the final answer to a concluded claim, or a refusal if a higher epoch has appeared since.
-// It also refuses to replace a late writer before HasNewestRecords: the new writer would supersede those records.
+// It also refuses before HasNewestRecords, for at most maxCopyWait: the new writer would supersede those records.
 func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	response := r.AcceptClaim(streamName, claim, now)
 	if response.Refusal != "" {
 		return response
 	}
 	stream := r.streams[streamName]
-	if stream.lateEpoch != (segment.Epoch{}) && now.Sub(stream.activeAt) < maxLateCopyWait && !r.HasNewestRecords(streamName) {
-		return replication.ClaimResponse{Refusal: "the origin is copying the late writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
+	if now.Sub(stream.activeAt) < maxCopyWait && !r.HasNewestRecords(streamName) {
+		return replication.ClaimResponse{Refusal: "the origin is copying the previous writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
 	response.IsUnconfirmed = !stream.isConfirmed
 	response.Heads, response.OpenSegments = map[string]segment.Record{}, r.listOpenSegments(streamName)

@@ -73,7 +73,7 @@ func TestGrantWaitsForALateWritersNewestRecords(t *testing.T) {
 			r.FinishRepair(r.StartRepairs(r.now)[0], newest, r.now)
 			expectedMSN = 103
 		} else {
-			r.advanceTime(maxLateCopyWait)
+			r.advanceTime(maxCopyWait)
 		}
 		if response := r.BuildGrant("final", claim, r.now); response.Heads["720p"].MSN != expectedMSN {
 			t.Errorf("expected a grant with the head at MSN %d, got %+v", expectedMSN, response)

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -19,12 +18,9 @@ func (r *Replica) AcceptPart(part *segment.Part, now time.Time) replication.Uplo
 		return response
 	}
 	r.mergeProgress(part.Stream, stream, replication.Progress{Epoch: part.Epoch}, now)
-	size := int64(r.GetOpenSegment(part.Stream, part.Rendition).CountBodyBytes() + len(part.Body))
 	switch response.Epoch = stream.progress.Epoch; {
 	case part.Epoch != stream.progress.Epoch:
 		response.Outcome = replication.OutcomeFenced
-	case r.ledger.Check(budget.Segment{Stream: part.Stream, Rendition: part.Rendition, Size: size}) != nil:
-		response.Outcome = replication.OutcomeOverBudget
 	case r.StorePart(part, now):
 		response.Outcome = replication.OutcomeStored
 	default:

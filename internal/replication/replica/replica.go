@@ -71,6 +71,11 @@ type replicaStream struct {
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
 	// reportedAt is when the writer's process was last heard.
 	uploadedAt, reportedAt time.Time
+	// uploader is the segment.Epoch.Publisher of that upload's request.
+	uploader string
+	// liveAt is the last uploadedAt after which the process named uploader was heard, or zero. A restarted
+	// publisher that flushes its spool is not that process.
+	liveAt time.Time
 	// writerEncoder is the replication.ClaimResponse.WriterEncoder.
 	writerEncoder lease.Condition
 	// lacksParts is true if the writer last reported that it has sent the peer parts that this origin lacks.
@@ -137,7 +142,8 @@ func (r *Replica) RestoreSegment(restored *segment.Segment, now time.Time) {
 }
 
 // AcceptUpload stores a publisher's segment unless header.Epoch is fenced. The record itself may be of a
-// lower epoch, because a restarted publisher flushes its spool.
+// lower epoch, because a restarted publisher flushes its spool. The budget is no reason for a refusal: the segment
+// has its MSN, and the other origin may have listed it, so neither a hole nor a gap may replace it.
 func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segment.Segment, now time.Time) replication.UploadResponse {
 	response := replication.UploadResponse{Outcome: replication.OutcomeUnavailable, Incarnation: r.options.Incarnation}
 	stream := r.ensureStream(uploaded.Stream, now)
@@ -152,14 +158,15 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 		response.Outcome = replication.OutcomeFenced
 	case rendition != nil && rendition.segments.Supersedes(replication.DescribeSegment(uploaded)):
 		response.Outcome = replication.OutcomeObsolete
-	case rendition.needs(replication.DescribeSegment(uploaded)) && r.ledger.Check(budget.Describe(uploaded)) != nil:
-		response.Outcome = replication.OutcomeOverBudget
 	default:
 		stream.isConfirmed, stream.isSoleOrigin = true, header.IsSoleOrigin
 		if rendition.needs(replication.DescribeSegment(uploaded)) {
-			stream.uploadedAt = now
+			stream.uploadedAt, stream.uploader = now, header.Epoch.Publisher
 		}
 		response.Outcome = r.storeSegment(uploaded, now)
+		if response.Outcome == replication.OutcomeStored && r.ledger.Check(budget.Describe(uploaded)) != nil {
+			response.Reservations = r.ledger.ListReservations()
+		}
 	}
 	return response
 }
@@ -169,6 +176,9 @@ func (r *Replica) AcceptUpload(header replication.UploadHeader, uploaded *segmen
 func (r *Replica) ObservePublisher(publisher string, encoders map[string]lease.Condition, lackingStreams []string, now time.Time) {
 	r.detectIsolation(now)
 	for name, stream := range r.streams {
+		if stream.uploader == publisher {
+			stream.liveAt = stream.uploadedAt
+		}
 		if stream.progress.Epoch.Publisher == publisher {
 			stream.reportedAt, stream.writerEncoder, stream.lacksParts = now, encoders[name], slices.Contains(lackingStreams, name)
 		}
@@ -220,7 +230,8 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 	stream.renewLease(added, now)
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: replication.DescribeSegment(added).GetPosition(added.Rendition)}, now)
 	isReserved := rendition.segments[len(rendition.segments)-1].MSN-added.MSN <= uint64(r.options.Cache.Limits().ListedSegments)
-	if added.Kind == segment.KindMedia && isReserved {
+	// The streams of the previous process keep their reservations, even if window.max_bytes was lowered.
+	if added.Kind == segment.KindMedia && isReserved && (!r.IsRecovered() || r.ledger.Check(budget.Describe(added)) == nil) {
 		r.ledger.Record(budget.Describe(added))
 	}
 	r.options.Disk.Put(added)

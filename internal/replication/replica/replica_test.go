@@ -244,22 +244,22 @@ func TestOldDiskGrantsNothingBeforeItHasTheNewestSavedRecord(t *testing.T) {
 	}
 }
 
-func TestStreamThatDoesNotFitIsRefused(t *testing.T) {
+func TestSegmentThatDoesNotFitIsStoredWithoutAReservation(t *testing.T) {
 	first := replicationtest.SealSegment(epochA, 100)
 	r := newTestReplica(11*1500, nil)
 	for _, test := range []struct {
-		stream   string
-		size     int
-		expected replication.Outcome
+		stream       string
+		size         int
+		isOverBudget bool
 	}{
-		{"final", 1000, replication.OutcomeStored}, {"other", 501, replication.OutcomeOverBudget}, {"other", 500, replication.OutcomeStored},
-		{"other", 501, replication.OutcomeOverBudget}, {"final", 1000, replication.OutcomeStored},
+		{"final", 1000, false}, {"other", 501, true}, {"other", 500, false}, {"other", 501, true}, {"final", 1000, false},
 	} {
 		first.Stream = test.stream
 		first.MSN++
 		sealed, _ := segment.Seal(first.Record, make([]byte, test.size))
-		if actual := r.uploadSegment(sealed); actual != test.expected {
-			t.Errorf("%d bytes in stream %s: expected %s, got %s", test.size, test.stream, test.expected, actual)
+		actual := r.AcceptUpload(replication.UploadHeader{Epoch: epochA}, sealed, r.now)
+		if actual.Outcome != replication.OutcomeStored || actual.IsOverBudget() != test.isOverBudget || r.ListReservations()["other"] > 11*500 {
+			t.Errorf("%+v: got %+v and the reservations %v", test, actual, r.ListReservations())
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -170,12 +169,12 @@ func (w *Writer) FinishUpload(upload Upload, response *replication.UploadRespons
 	if rendition == nil {
 		return
 	}
-	if response == nil || response.Outcome == replication.OutcomeUnavailable || response.Outcome == replication.OutcomeFenced {
-		queue.retryAt = now.Add(replication.RetryDelay)
+	if response != nil && response.Outcome == replication.OutcomeMissingParts {
+		queue.heldPartName = ""
 		return
 	}
-	if response.Outcome == replication.OutcomeMissingParts {
-		queue.heldPartName = ""
+	if response == nil || !response.Outcome.IsFinal() {
+		queue.retryAt = now.Add(replication.RetryDelay)
 		return
 	}
 	if response.Incarnation != origin.incarnation {
@@ -189,11 +188,6 @@ func (w *Writer) FinishUpload(upload Upload, response *replication.UploadRespons
 	if response.Outcome == replication.OutcomeStored {
 		queue.storedMSN = upload.Segment.MSN
 		rendition.markPublished(upload.Segment.MSN)
-	}
-	if response.Outcome == replication.OutcomeOverBudget && !rendition.isPublished(upload.Segment) && w.options.ReportLoss != nil {
-		w.options.ReportLoss(fmt.Sprintf("%s refused MSN %d of rendition %s, which is lost unless another origin stores it: the stream does not fit in window.max_bytes",
-			origin.name, upload.Segment.MSN, upload.Segment.Rendition))
-		rendition.nextLossMSN = max(rendition.nextLossMSN, upload.Segment.MSN+1)
 	}
 }
 

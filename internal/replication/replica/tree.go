@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/replication"
+)
+
+// Nodes list records before any disk has them, so the only copy of a listed record can be anywhere in the tree. A new
+// writer would give its MSN to another record. But every record came through each tier above its holder. A tier
+// therefore covers the tiers below it if all its nodes answer, and none has restarted since the previous writer was
+// last live. A claim descends the tree to the first such tier, and copies what it finds. See journal/listed-numbers.md.
+
+// holdersPerRendition bounds the nodes from which a claim copies one rendition. A tier may have thousands.
+const holdersPerRendition = 2
+
+// NeedsTreeSurvey reports whether a node below the origins may hold records that neither origin has. consents holds the
+// answers to AcceptClaim of those among peerCount other origins that gave one.
+func (r *Replica) NeedsTreeSurvey(streamName string, consents []replication.ClaimResponse, peerCount int) bool {
+	stream := r.streams[streamName]
+	// Without a head to continue, numbering starts above the nodes' summaries or from the clock.
+	if stream == nil || !stream.hasSegments() && r.HasNewestRecords(streamName) {
+		return false
+	}
+	return stream.liveAt.IsZero() || len(consents) < peerCount ||
+		slices.ContainsFunc(consents, func(consent replication.ClaimResponse) bool { return !consent.HasSeenLiveWriter })
+}
+
+// EvaluateTier returns the names of the nodes to copy from, and whether their tier covers the tiers below it. answers
+// holds, by name, the heads of those among the tier's nodeCount nodes that answered.
+func (r *Replica) EvaluateTier(streamName string, answers map[string]peer.Heads, nodeCount int, now time.Time) (holders []string, isCovering bool) {
+	stream := r.ensureStream(streamName, now)
+	if stream == nil {
+		return nil, true
+	}
+	isCovering = len(answers) == nodeCount && !stream.liveAt.IsZero()
+	ownRanges, candidates := peer.DescribeStream(r.options.Cache.Stream(streamName)), map[string][]string{}
+	for name, heads := range replication.IterateSorted(answers) {
+		isCovering = isCovering && heads.Uptime > now.Sub(stream.liveAt)
+		for renditionName, held := range heads.Renditions {
+			if compareHeads(held, ownRanges[renditionName]) > 0 {
+				candidates[renditionName] = append(candidates[renditionName], name)
+			}
+		}
+	}
+	for renditionName, names := range candidates {
+		slices.SortStableFunc(names, func(a, b string) int {
+			return compareHeads(answers[b].Renditions[renditionName], answers[a].Renditions[renditionName])
+		})
+		holders = append(holders, names[:min(len(names), holdersPerRendition)]...)
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders), isCovering
+}
+
+func compareHeads(a, b peer.Range) int {
+	return cmp.Or(a.Epoch.Compare(b.Epoch), cmp.Compare(a.Last, b.Last), cmp.Compare(a.PartCount, b.PartCount))
+}

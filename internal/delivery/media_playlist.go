@@ -137,6 +137,7 @@ type reload struct {
 	isBlocked bool
 	// changed closes when the rendition changes.
 	changed <-chan struct{}
+	end     listedEnd
 }
 
 // findReload returns the reload that request asks for. If its prepared is nil, the result is the answer to the request.
@@ -170,12 +171,14 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		return reload{}, h.refuse(request, reasonInvalidReload, now)
 	}
 	isBlocked := directives.msn > prepared.media.MSN // Without parts, a part's index is satisfied by its whole segment.
+	end := listedEnd{msn: prepared.media.MSN}
 	if partWindow != nil {
+		end.partCount = len(partWindow.Open)
 		if prepared = h.preparePartWindow(rendition, partWindow, now); directives.hasPart {
 			isBlocked = !partWindow.HasPart(directives.msn, directives.partIndex)
 		}
 	}
-	return reload{directives, prepared, window.Ended, isBlocked, changed}, transport.Result{}
+	return reload{directives, prepared, window.Ended, isBlocked, changed, end}, transport.Result{}
 }
 
 // listsAwaitedSegment reports whether request is a blocking reload for a segment that rendition lists and a parent confirms.
@@ -225,6 +228,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {
 			return result
 		}
+	}
+	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
+		return result
 	}
 	if reload.isBlocked {
 		if request.WaitCount > 0 { // The encoder is late, and the viewer is still connected.

@@ -96,5 +96,5 @@ func (h *Handler) moveSession(request *transport.Request, t *target, hop routing
 	t.session.Release(now)
 	t.session.Record.Load().ObserveMove(hop.Edge.Name)
 	h.metrics.redirects.Inc()
-	return newHopRedirect(request, formatSessionURL(hop.Edge, t.stream, t.token)+t.rendition+"/"+t.fileName, hop.Via)
+	return newHopRedirect(h.addListedEnd(request, t), formatSessionURL(hop.Edge, t.stream, t.token)+t.rendition+"/"+t.fileName, hop.Via)
 }

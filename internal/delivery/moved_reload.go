@@ -1,0 +1,73 @@
+package delivery
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// Edges receive a segment at different times, so the target of a redirect may list less than the player has seen. A blocking
+// reload names what it awaits. For any other, the redirecting edge names the end of its own playlist, and the target waits for it.
+
+// listedParameter is the query parameter that carries a listedEnd, as "MSN.PARTS".
+const listedParameter = "segrelay-listed"
+
+// listedEnd is the end of a media playlist: its last segment, and the number of parts after that.
+type listedEnd struct {
+	msn       uint64
+	partCount int
+}
+
+func (e listedEnd) precedes(other listedEnd) bool {
+	return e.msn < other.msn || e.msn == other.msn && e.partCount < other.partCount
+}
+
+// readListedEnd returns the zero value if query has no valid listedParameter.
+func readListedEnd(query string) listedEnd {
+	text, _ := findQueryValue(query, listedParameter)
+	msnText, partText, _ := strings.Cut(text, ".")
+	msn, _ := parsePosition(msnText, segment.MaxMSN)
+	partCount, _ := parsePosition(partText, segment.MaxPartCount)
+	return listedEnd{uint64(msn), partCount}
+}
+
+// getListedEnd returns the end of t's playlist on this node, or the zero value if it has none.
+func (h *Handler) getListedEnd(t *target) listedEnd {
+	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
+		if listed := rendition.PartWindow(); listed != nil && t.fileName == playlist.PartPlaylistName {
+			return listedEnd{listed.Window.Last().MSN, len(listed.Open)}
+		} else if listed != nil {
+			return listedEnd{msn: listed.Window.Last().MSN}
+		}
+	}
+	return listedEnd{}
+}
+
+// addListedEnd returns a copy of request, which is for t's playlist, whose query tells another edge what to wait for.
+func (h *Handler) addListedEnd(request *transport.Request, t *target) *transport.Request {
+	directives, _ := parseReloadDirectives(request.Query) // The target refuses an invalid query.
+	end := h.getListedEnd(t)
+	if directives.msn > end.msn || !readListedEnd(request.Query).precedes(end) {
+		return request
+	}
+	pairs := slices.DeleteFunc(strings.Split(request.Query, "&"), func(pair string) bool { return strings.HasPrefix(pair, listedParameter+"=") })
+	extended := *request
+	extended.Query = strings.Join(append(pairs, listedParameter+"="+strconv.FormatUint(end.msn, 10)+"."+strconv.Itoa(end.partCount)), "&")
+	return &extended
+}
+
+// waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did.
+// A node that lags is isolated before the timeout, which therefore applies only to numbers from the other side of a split network.
+func (h *Handler) waitForListedEnd(request *transport.Request, reload *reload, now time.Time) (transport.Result, bool) {
+	awaited := readListedEnd(request.Query)
+	deadline := request.ReceivedAt.Add(standardReloadTimeout * reload.prepared.targetDuration)
+	if awaited.msn == 0 || reload.hasEnded || awaited.msn > reload.end.msn+maxReloadAdvance || !now.Before(deadline) {
+		return transport.Result{}, false
+	}
+	return transport.Result{Wait: reload.changed, Deadline: deadline}, reload.end.precedes(awaited)
+}

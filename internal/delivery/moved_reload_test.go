@@ -1,0 +1,40 @@
+package delivery
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func TestRedirectedPollGetsNoOlderPlaylist(t *testing.T) {
+	source, target := newFixture(t), newColdFixture(t, "edge-2")
+	for msn := uint64(100); msn < 109; msn++ {
+		target.publish("low", msn)
+	}
+	path, newestName := source.join("")+"low/index.m3u8", source.seal("low", 109, segment.KindMedia).FileName()
+	requireContains(t, source.get(path, 200), newestName)
+	source.reportOtherEdges(loadWithRoom)
+	source.handler.isDraining.Store(true)
+	location := parseLocation(t, source.get(path+"?a=b", 302)).RequestURI()
+
+	held := target.start(location, transport.Request{}).requireHeld()
+	target.publish("low", 109)
+	requireContains(t, held.finishAfter(0, 200), newestName)
+	target.start(location, transport.Request{}).finishAfter(0, 200) // Some players keep the location.
+
+	source.publish("low", 110)
+	if next := parseLocation(t, source.get(location, 302)).Query(); strings.Join(next[listedParameter], " ") != "110.0" || next.Get("a") != "b" {
+		t.Errorf("expected %s=110.0 once, and the player's query, got %v", listedParameter, next)
+	}
+}
+
+func TestUnreachableListedEndDelaysAPollAtMostByTheReloadTimeout(t *testing.T) {
+	f := newFixture(t)
+	path := f.join("") + "low/index.m3u8?" + listedParameter + "="
+	for value, expected := range map[string]time.Duration{"110.0": 3 * time.Second, "118.0": 0, "x": 0, "": 0} {
+		f.start(path+value, transport.Request{}).finishAfter(expected, 200)
+	}
+}

@@ -212,6 +212,17 @@ func TestLimitEndsOnlyTheOldestConcurrentSessions(t *testing.T) {
 	}
 }
 
+func TestJoinsWithoutRequestsAreNotSampled(t *testing.T) {
+	tracker := newTestTracker()
+	for index := range 5000 {
+		tracker.Start(Identity{fmt.Sprint(index), "final", "pirate", startTime}, Arrival{IsJoin: true}, startTime)
+	}
+	requestSegment(tracker, Identity{"0", "final", "pirate", startTime}, startTime.Add(time.Second))
+	if tracker.Tick(startTime.Add(time.Second)); len(tracker.GetReport().Streams["final"].Samples) != sampleSize {
+		t.Errorf("expected one sample, got %d bytes", len(tracker.GetReport().Streams["final"].Samples))
+	}
+}
+
 func TestLogHasOneLinePerEventAndNoToken(t *testing.T) {
 	var log bytes.Buffer
 	tracker, now := NewTracker("edge-1", slog.New(slog.NewTextHandler(&log, nil))), startTime

@@ -36,9 +36,10 @@ type sessionSampler struct {
 	subjects []string
 }
 
-// add ignores a record without a subject. The caller holds record.mu.
+// add ignores a record without a subject, and a join that no request has followed: a flood of those would fill
+// the report, and evict the subject's playing sessions from a SubjectTable. The caller holds record.mu.
 func (s *sessionSampler) add(record *Record) {
-	if record.Subject != "" {
+	if record.Subject != "" && (!record.arrival.IsJoin || record.lastRequestAt.After(record.startedAt)) {
 		s.samples = append(s.samples, sessionSample{record.Keys, uint32(record.lastRequestAt.Unix())})
 		s.subjects = append(s.subjects, record.Subject)
 	}

@@ -2,11 +2,15 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -170,4 +174,46 @@ func TestPageFitsNineHundredSeventyFourNodes(t *testing.T) {
 	} {
 		requireScript(t, tab, "(search.value = %q, search.dispatchEvent(new Event('input')), details.innerText.startsWith(%q))", query, expected)
 	}
+}
+
+func TestClickAndFocusSurviveAChangeOfTheProblems(t *testing.T) {
+	const link = `document.querySelector('#problems [data-name=edge-3]')`
+	settings := &config.Cluster{Nodes: config.NewLocalNodes(config.TierSizes{Origins: 2, Edges: 3}, 1)}
+	rankings := topology.RankParents(settings)
+	var revision, pollCount atomic.Int64
+	handler := treepage.NewHandler(t.Context(), treepage.Options{Collect: func(context.Context) (*status.Tree, error) {
+		tree := status.BuildTree(settings, rankings, nil)
+		tree.Problems = nil
+		for index := range revision.Load() {
+			tree.Problems = append(tree.Problems, status.Problem{Severity: "critical", Message: fmt.Sprint("problem ", index)})
+		}
+		tree.Problems = append(tree.Problems, status.Problem{Severity: "critical", Message: "edge-3: not ready", Nodes: []string{"edge-3"}})
+		return tree, nil
+	}})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		response := httptest.NewRecorder()
+		if handler.ServeHTTP(response, request); strings.Contains(response.Body.String(), "problem 1") {
+			pollCount.Add(1)
+		}
+		maps.Copy(writer.Header(), response.Header())
+		writer.Write(response.Body.Bytes())
+	}))
+	defer server.Close()
+	tab := openPage(t, server.URL)
+	waitForScript(t, tab, "(%s?.focus(), %[1]s)", link)
+	revision.Store(1)
+	waitForScript(t, tab, "document.getElementById('problems').children.length === 2")
+	requireScript(t, tab, "document.activeElement === %s", link)
+
+	center := browsertest.Evaluate[[2]float64](t, tab, "(box => [box.x + box.width / 2, box.y + box.height / 2])("+link+".getBoundingClientRect())")
+	testutil.Must(t, chromedp.Do(tab, chromedp.MouseEvent("mousePressed", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(1))))
+	revision.Store(2)
+	testutil.WaitUntil(t, waitTimeout, func() error {
+		if pollCount.Load() < 2 { // The second poll shows that the page has handled the first.
+			return errors.New("expected two polls with the added problem")
+		}
+		return nil
+	})
+	testutil.Must(t, chromedp.Do(tab, chromedp.MouseEvent("mouseReleased", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(1))))
+	waitForScript(t, tab, "search.value === 'edge-3' && document.getElementById('problems').children.length === 3")
 }

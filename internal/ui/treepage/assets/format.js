@@ -34,14 +34,25 @@ export function createElement(tagName, className, ...children) {
 }
 
 /**
- * Replaces the children of parent only if they differ, so that a click or a text selection survives a refresh.
- * @param {Element} parent
+ * Makes the children of parent equal to children. It keeps each present node that is still needed, so that
+ * the focus and a text selection survive a refresh.
+ * @param {Node} parent
  * @param {Node[]} children
  */
 export function updateChildren(parent, children) {
-  if (children.length !== parent.childNodes.length || children.some((child, index) => !child.isEqualNode(parent.childNodes[index]))) {
-    parent.replaceChildren(...children);
-  }
+  children.forEach((child, index) => {
+    const remaining = [...parent.childNodes].slice(index);
+    const equalIndex = remaining.findIndex((node) => node.isEqualNode(child));
+    const [present] = remaining;
+    if (equalIndex >= 0) {
+      remaining.slice(0, equalIndex).forEach((node) => node.remove());
+    } else if (present?.cloneNode().isEqualNode(child.cloneNode()) && !children.slice(index).some((node) => node.isEqualNode(present))) {
+      updateChildren(present, [...child.childNodes]);
+    } else {
+      parent.insertBefore(child, present ?? null);
+    }
+  });
+  [...parent.childNodes].slice(children.length).forEach((node) => node.remove());
 }
 
 /**

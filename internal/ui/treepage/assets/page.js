@@ -19,6 +19,8 @@ let state;
 let watchedEdge = '';
 let pollError = '';
 let actionError = { message: '', expiryTime: 0 };
+// A poll renders nothing during a click, because a row that appears above the pointer would move its target.
+let isPointerDown = false;
 
 function render() {
   renderProblems(state, [pollError, performance.now() < actionError.expiryTime ? actionError.message : '']);
@@ -152,7 +154,9 @@ async function refreshState() {
   } catch (error) {
     pollError = `This page is out of date because its server does not answer: ${error}`;
   }
-  render();
+  if (!isPointerDown) {
+    render();
+  }
 }
 
 /**
@@ -181,6 +185,12 @@ document.addEventListener('click', (event) => {
   }
   render();
 });
+// The page gets no pointerup after a context menu, or over the player's frame, so later events correct the state.
+for (const type of /** @type {const} */ (['pointerdown', 'pointermove', 'pointerup', 'pointercancel', 'pointerout'])) {
+  document.addEventListener(type, (event) => {
+    isPointerDown = event.buttons === 1 && type !== 'pointercancel' && type !== 'pointerout';
+  });
+}
 window.addEventListener('resize', () => state && render());
 search.addEventListener('input', render);
 window.addEventListener('message', (event) => {

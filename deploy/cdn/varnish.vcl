@@ -1,7 +1,8 @@
-# Varnish in front of an edge's /cdn/. Replace the edge's address and CDN_TOKEN.
+# Varnish in front of an edge's /cdn/. Replace CDN_TOKEN.
 vcl 4.1;
 
-backend edge { .host = "edge-1.example.com:8080"; }
+# Varnish Cache speaks no TLS to a backend, so HAProxy does, with varnish-tls.cfg.
+backend edge { .host = "127.0.0.1:8082"; }
 
 sub vcl_recv {
     if (req.url !~ "^/cdn/") { return (synth(404)); }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
@@ -38,24 +39,30 @@ http {
 }`
 
 // startCache runs Varnish or nginx on address, with the file called configName in deploy/cdn and the given upstream.
-func startCache(t *testing.T, configName, address, upstreamAddress string) {
+func startCache(t *testing.T, configName, address string, upstream *httptest.Server) {
 	t.Helper()
 	sourceDirectory, err := filepath.Abs("../../deploy/cdn")
 	testutil.Must(t, err)
-	documented, err := os.ReadFile(filepath.Join(sourceDirectory, configName))
-	testutil.Must(t, err)
-	directory := t.TempDir()
+	directory, tunnelAddress := t.TempDir(), reserveAddress(t)
 	writeFile := func(name, content string) string {
 		testutil.Must(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 		return filepath.Join(directory, name)
 	}
-	configPath := writeFile(configName, strings.NewReplacer(
-		"edge-1.example.com:8080", upstreamAddress, "listen 8081", "listen "+address, "CDN_TOKEN", cdnToken, "JWT_SECRET", jwtSecret,
-		"/var/cache", directory, "/etc/nginx", sourceDirectory,
-	).Replace(string(documented)))
+	replacer := strings.NewReplacer(
+		"edge-1.example.com:443", upstream.Listener.Addr().String(), "listen 8081", "listen "+address, "127.0.0.1:8082", tunnelAddress,
+		"CDN_TOKEN", cdnToken, "JWT_SECRET", jwtSecret, "/var/cache", directory, "/etc/nginx", sourceDirectory,
+		"/etc/ssl/certs/ca-certificates.crt", writeFile("ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: upstream.Certificate().Raw}))),
+	)
+	installConfig := func(name string) string {
+		documented, err := os.ReadFile(filepath.Join(sourceDirectory, name))
+		testutil.Must(t, err)
+		return writeFile(name, replacer.Replace(string(documented)))
+	}
+	configPath := installConfig(configName)
 
 	var command *exec.Cmd
 	if filepath.Ext(configName) == ".vcl" {
+		startListener(t, exec.Command(testutil.RequireProgram(t, "/usr/sbin/haproxy"), "-db", "-f", installConfig("varnish-tls.cfg")), tunnelAddress)
 		command = exec.Command(testutil.RequireProgram(t, "/usr/sbin/varnishd"), "-F", "-j", "none", "-T", "none", "-n", filepath.Join(directory, "state"),
 			"-f", configPath, "-a", address, "-s", "malloc,256m", "-l", "2m", "-p", "thread_pool_min="+testutil.SelectByMode("100", "600"))
 	} else {
@@ -64,6 +71,19 @@ func startCache(t *testing.T, configName, address, upstreamAddress string) {
 		mainPath := writeFile("main.conf", fmt.Sprintf(nginxTemplate, account.Username, configPath))
 		command = exec.Command(testutil.RequireProgram(t, "/usr/sbin/nginx"), "-p", directory, "-e", "stderr", "-c", mainPath)
 	}
+	startListener(t, command, address)
+}
+
+func reserveAddress(t *testing.T) string {
+	port, releasePort, err := localcluster.ReservePorts(1)
+	testutil.Must(t, err)
+	t.Cleanup(releasePort)
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
+
+// startListener runs command until the test ends, and returns once address accepts connections.
+func startListener(t *testing.T, command *exec.Cmd, address string) {
+	t.Helper()
 	var output bytes.Buffer
 	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, localcluster.NewChildAttributes()
 	testutil.Must(t, command.Start())
@@ -82,11 +102,11 @@ func startCache(t *testing.T, configName, address, upstreamAddress string) {
 	})
 }
 
-// responseRecorder is a proxy that counts an edge's responses by URL and body.
+// responseRecorder is an HTTPS proxy that counts an edge's responses by URL and body.
 type responseRecorder struct {
-	address string
-	mu      sync.Mutex
-	counts  map[recordedResponse]int
+	server *httptest.Server
+	mu     sync.Mutex
+	counts map[recordedResponse]int
 }
 
 type recordedResponse struct{ target, playlist string }
@@ -105,9 +125,8 @@ func startRecorder(t *testing.T, edge *localcluster.Node) *responseRecorder {
 		recorder.counts[recordedResponse{response.Request.URL.RequestURI(), string(playlist)}]++
 		return err
 	}
-	server := httptest.NewServer(proxy)
-	t.Cleanup(server.Close)
-	recorder.address = server.Listener.Addr().String()
+	recorder.server = httptest.NewTLSServer(proxy)
+	t.Cleanup(recorder.server.Close)
 	return recorder
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
-	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
@@ -39,10 +38,7 @@ func TestFullNetworkOverflowsToACache(t *testing.T) {
 	testutil.RunInParallel(t)
 	for _, configName := range []string{"varnish.vcl", "nginx.conf", "nginx-jwt.conf"} {
 		t.Run(configName, func(t *testing.T) {
-			port, releasePort, err := localcluster.ReservePorts(1)
-			testutil.Must(t, err)
-			t.Cleanup(releasePort)
-			cacheAddress, verifiesViewers := fmt.Sprintf("127.0.0.1:%d", port), strings.Contains(configName, "jwt")
+			cacheAddress, verifiesViewers := reserveAddress(t), strings.Contains(configName, "jwt")
 			n := startNetwork(t, networkOptions{zones: []string{""}, edgesPerZone: 1, maxViewers: 10, configure: func(settings *config.Cluster) {
 				settings.CDN.TokenSHA256, settings.CDN.URL = []string{config.HashIngestToken(cdnToken)}, "http://"+cacheAddress
 				if verifiesViewers {
@@ -52,7 +48,7 @@ func TestFullNetworkOverflowsToACache(t *testing.T) {
 				}
 			}})
 			recorder := startRecorder(t, n.edges[0])
-			startCache(t, configName, cacheAddress, recorder.address)
+			startCache(t, configName, cacheAddress, recorder.server)
 
 			var entryURLs []string
 			for index := range 10 {

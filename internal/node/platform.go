@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"runtime"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -25,7 +26,7 @@ func (n *Node) getCipherName() string {
 // listMissingKernelSettings returns status.Report.MissingKernelSettings. Loopback needs none of them.
 func (n *Node) listMissingKernelSettings() []string {
 	address, err := url.Parse(n.self.URL)
-	if err != nil || n.self.Tier != config.TierEdge {
+	if runtime.GOOS != "linux" || err != nil || n.self.Tier != config.TierEdge {
 		return nil
 	}
 	hasLoopbackURL := address.Hostname() == "localhost" || net.ParseIP(address.Hostname()).IsLoopback()

@@ -17,11 +17,13 @@ var kernelSettings = []struct{ key, value string }{
 }
 
 // ListMissingKernelSettings returns the keys of the packaged kernel settings that are not in force.
-// sysctl is /proc/sys. A key that the kernel lacks cannot be set, and is not listed.
+// sysctl is /proc/sys. A key that the kernel lacks is listed with a remark, because no file can set it.
 func ListMissingKernelSettings(sysctl fs.FS) (keys []string) {
 	for _, setting := range kernelSettings {
 		actual, err := fs.ReadFile(sysctl, strings.ReplaceAll(setting.key, ".", "/"))
-		if err == nil && !isSufficient(strings.TrimSpace(string(actual)), setting.value) {
+		if err != nil {
+			keys = append(keys, setting.key+" (not in this kernel)")
+		} else if !isSufficient(strings.TrimSpace(string(actual)), setting.value) {
 			keys = append(keys, setting.key)
 		}
 	}

@@ -17,8 +17,15 @@ func TestEachPackagedKernelSettingIsReportedWhenMissing(t *testing.T) {
 		t.Errorf("expected %d settings, got %v", len(kernelSettings), settings)
 	}
 	for _, setting := range settings {
-		for value, expected := range map[string][]string{setting[2]: nil, "1": {setting[1]}} {
-			sysctl := fstest.MapFS{strings.ReplaceAll(setting[1], ".", "/"): {Data: []byte(value + "\n")}}
+		for value, expected := range map[string][]string{setting[2]: nil, "1": {setting[1]}, "": {setting[1] + " (not in this kernel)"}} {
+			sysctl := fstest.MapFS{}
+			for _, other := range settings {
+				if path := strings.ReplaceAll(other[1], ".", "/"); other[1] != setting[1] {
+					sysctl[path] = &fstest.MapFile{Data: []byte(other[2] + "\n")}
+				} else if value != "" {
+					sysctl[path] = &fstest.MapFile{Data: []byte(value + "\n")}
+				}
+			}
 			if actual := ListMissingKernelSettings(sysctl); !slices.Equal(actual, expected) {
 				t.Errorf("%s = %s: expected %v to be missing, got %v", setting[1], value, expected, actual)
 			}

@@ -18,6 +18,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [frame-losses](frame-losses.md) | Count every dropped frame; cut holes at the shared boundaries | Frames written = published + reported |
 | [late-variants](late-variants.md) | Align by the encoder's listed durations and numbers | From 31 failures in 12,000 generated cases to none in 26,500 |
 | [hls-pull](hls-pull.md) | The puller feeds the push adapter | 6 to 8 ms more on loopback |
+| [stale-pull](stale-pull.md) | The bytes tell a cached playlist from a restart | No repeat at any age of the copy that we tried; one extra fetch |
 | [many-streams-ingest](many-streams-ingest.md) | Remove two scans under locks | 200 streams pass on 8 cores, with little slack |
 
 ## Storage and takeover
@@ -82,6 +83,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout |
 | [cdn](cdn.md) | URLs without a session, with reserved bandwidth | 1,000 viewers through a cache, without a stall |
 | [audience](audience.md) | Rising counters; admit first and end the oldest session later | Under 0.5% of an edge's CPU time |
+| [audience-retention](audience-retention.md) | Fold old counters into a sum, and subtract the expired curve | A daily stream shows 30 days of sessions instead of 120 |
+| [authorization](authorization.md) | Parse the route, authorize, then dispatch | Revocation holds on five routes instead of three; a token has one spelling |
 
 ## An edge's transport
 

@@ -8,6 +8,7 @@ type commandLine struct {
 	Edge    edgeCommand    `cmd:"" help:"CPU per viewer and delay of one pinned edge behind all tiers."`
 	Cluster clusterCommand `cmd:"" help:"2 + 2 + 3 + 6 nodes under load, with and without killing a regional."`
 	Compare compareCommand `cmd:"" help:"segrelay against nginx, Varnish and Traffic Server, alternately."`
+	Players playersCommand `cmd:"" help:"Time to first frame, frozen seconds and latency of browser players with default settings, per fault."`
 }
 
 func main() { cli.Run("bench", &commandLine{}) }

@@ -2,9 +2,6 @@ package players
 
 import (
 	"fmt"
-	"net"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -79,22 +76,6 @@ func startRTMPPublisher(t *testing.T, testCluster *localcluster.Cluster) (publis
 	publisher = testCluster.AddPublisher("--rtmp-listen", address)
 	cluster.Restart(t, publisher.Process)
 	return publisher, "rtmp://" + address + "/live/" + streamName
-}
-
-// startMediaMTX starts a server with only RTMP and low-latency HLS, on loopback.
-func startMediaMTX(t *testing.T, testCluster *localcluster.Cluster) (rtmpURL, joinURL string) {
-	rtmpAddress, hlsAddress, path := testCluster.AllocateAddress(), testCluster.AllocateAddress(), filepath.Join(t.TempDir(), "mediamtx.yml")
-	testutil.Must(t, os.WriteFile(path, fmt.Appendf(nil, "logLevel: warn\nrtsp: false\nwebrtc: false\nsrt: false\nrtmpAddress: %s\nhlsAddress: %s\n"+
-		"hlsAlwaysRemux: true\nhlsPartDuration: %s\npaths:\n  all_others:\n", rtmpAddress, hlsAddress, config.DefaultPartDuration), 0o600))
-	startProcess(t, func(line string) { t.Log("MediaMTX:", line) }, "mediamtx", path)
-	testutil.WaitUntil(t, startTimeout, func() error {
-		connection, err := net.Dial("tcp", rtmpAddress)
-		if err != nil {
-			return err
-		}
-		return connection.Close()
-	})
-	return "rtmp://" + rtmpAddress + "/live/" + streamName, "http://" + hlsAddress + "/live/" + streamName + "/index.m3u8"
 }
 
 // waitUntilListed returns the join URL of edge-1 once an origin lists enough segments for every player.

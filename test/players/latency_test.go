@@ -39,7 +39,7 @@ func TestLatencyThroughFourTiersMatchesMediaMTX(t *testing.T) {
 	testutil.RequireLongMode(t)
 	cluster := startLowLatencyCluster(t, twoPerTier, 0)
 	_, rtmpURL := startRTMPPublisher(t, cluster)
-	peerRTMPURL, peerJoinURL := startMediaMTX(t, cluster)
+	peerRTMPURL, peerJoinURL := startMediaMTX(t, cluster, cluster.AllocateAddress(), true)
 	startCamera(t, smallLadder, rtmpURL, peerRTMPURL)
 	viewers := startClockViewers(t, waitUntilListed(t, cluster), lowLatencyPlayers...)
 	peerPlayers := slices.Clone(lowLatencyPlayers[:3])

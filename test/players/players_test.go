@@ -94,24 +94,30 @@ type viewer struct {
 func startViewers(t *testing.T, joinURL string, players ...player) []viewer {
 	t.Helper()
 	var browser context.Context
-	_, joinQuery, _ := strings.Cut(joinURL, "?")
 	var viewers []viewer
 	for _, kind := range players {
-		started := viewer{recording: &recording{player: kind}}
-		saveLogOnCleanup(t, started.recording)
-		if kind.startCommand != nil {
-			kind.startCommand(t, joinURL, started.recording)
-		} else {
-			if browser == nil {
-				browser = browsertest.Start(t)
-			}
-			server := httptest.NewServer(newPageHandler(t, kind, joinURL))
-			t.Cleanup(server.Close)
-			started.tab = openTab(t, browser, server.URL+"/?"+joinQuery, started.recording)
+		if browser == nil && kind.startCommand == nil {
+			browser = browsertest.Start(t)
 		}
-		viewers = append(viewers, started)
+		viewers = append(viewers, startViewer(t, browser, joinURL, kind))
 	}
 	return viewers
+}
+
+// startViewer starts kind on joinURL: in a new tab of browser, unless it has a startCommand.
+func startViewer(t *testing.T, browser context.Context, joinURL string, kind player) viewer {
+	t.Helper()
+	started := viewer{recording: &recording{player: kind}}
+	saveLogOnCleanup(t, started.recording)
+	if kind.startCommand != nil {
+		kind.startCommand(t, joinURL, started.recording)
+		return started
+	}
+	server := httptest.NewServer(newPageHandler(t, kind, joinURL))
+	t.Cleanup(server.Close)
+	_, joinQuery, _ := strings.Cut(joinURL, "?")
+	started.tab = openTab(t, browser, server.URL+"/?"+joinQuery, started.recording)
+	return started
 }
 
 // newPageHandler serves a page that plays joinURL with kind.

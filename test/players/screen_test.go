@@ -46,6 +46,8 @@ type displayedFrame struct {
 type screenSummary struct {
 	medianLatency, p99Latency, longestGap time.Duration
 	freezeCount, switchCount              int
+	// frozenDuration is the sum of the freezes.
+	frozenDuration time.Duration
 }
 
 func (s screenSummary) String() string {
@@ -82,6 +84,7 @@ func summarizeFrames(frames []displayedFrame, from, to time.Time, logf func(stri
 		gap := displayTime.Sub(from)
 		if gap >= minFreeze {
 			summary.freezeCount++
+			summary.frozenDuration += gap
 			logf("freeze of %v from %s at a latency of %v", gap, from.Format(logTimeFormat), latencies[max(len(latencies)-1, 0):])
 		}
 		summary.longestGap, from = max(summary.longestGap, gap), displayTime
@@ -106,10 +109,10 @@ func TestScreenSummaryDetectsFreezesAndSwitches(t *testing.T) {
 		frames   []displayedFrame
 		expected screenSummary
 	}{
-		"steady":   {[]displayedFrame{{100, 700, 180}, {250, 900, 72}, {400, 800, 72}}, screenSummary{800 * ms, 900 * ms, 150 * ms, 0, 1}},
-		"freeze":   {[]displayedFrame{{100, 700, 180}, {400, 700, 180}}, screenSummary{700 * ms, 700 * ms, 300 * ms, 1, 0}},
-		"stopped":  {[]displayedFrame{{100, 700, 180}}, screenSummary{700 * ms, 700 * ms, 400 * ms, 1, 0}},
-		"no frame": {nil, screenSummary{neverDelivered, neverDelivered, 500 * ms, 1, 0}},
+		"steady":   {[]displayedFrame{{100, 700, 180}, {250, 900, 72}, {400, 800, 72}}, screenSummary{800 * ms, 900 * ms, 150 * ms, 0, 1, 0}},
+		"freeze":   {[]displayedFrame{{100, 700, 180}, {400, 700, 180}}, screenSummary{700 * ms, 700 * ms, 300 * ms, 1, 0, 300 * ms}},
+		"stopped":  {[]displayedFrame{{100, 700, 180}}, screenSummary{700 * ms, 700 * ms, 400 * ms, 1, 0, 400 * ms}},
+		"no frame": {nil, screenSummary{neverDelivered, neverDelivered, 500 * ms, 1, 0, 500 * ms}},
 	} {
 		if actual := summarizeFrames(testCase.frames, time.UnixMilli(0), time.UnixMilli(500), t.Logf); actual != testCase.expected {
 			t.Errorf("%s: expected %v, got %v", name, testCase.expected, actual)

@@ -4,16 +4,20 @@ package browsertest
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // Start runs Chromium, which reaches only loopback, until the test ends, and returns its first tab.
-func Start(t testing.TB) context.Context {
+func Start(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption) context.Context {
 	t.Helper()
 	resolverRules := "MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE ::1, EXCLUDE localhost"
 	if network.IsIsolated() {
@@ -31,7 +35,7 @@ func Start(t testing.TB) context.Context {
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", resolverRules),
 	)
-	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(cancelAllocator)
 	browser, cancelBrowser := chromedp.NewContext(allocator)
 	t.Cleanup(cancelBrowser)
@@ -39,6 +43,20 @@ func Start(t testing.TB) context.Context {
 		t.Fatalf("start Chromium: %v", err)
 	}
 	return browser
+}
+
+// StartAsUser is Start with the user ID userID, by which network.Path.SetUserLine selects a line. It needs root.
+func StartAsUser(t testing.TB, userID int) context.Context {
+	t.Helper()
+	// The parent of t.TempDir is accessible to root alone.
+	directory, err := os.MkdirTemp("", "chromium")
+	testutil.Must(t, err)
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	testutil.Must(t, os.Chown(directory, userID, userID))
+	return Start(t, chromedp.UserDataDir(directory), chromedp.Env("HOME="+directory), chromedp.ModifyCmdFunc(func(command *exec.Cmd) {
+		command.Dir, command.SysProcAttr = directory, localcluster.NewChildAttributes()
+		command.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(userID), Gid: uint32(userID)}
+	}))
 }
 
 // Evaluate returns the value of the JavaScript expression script in tab.

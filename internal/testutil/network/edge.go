@@ -73,6 +73,11 @@ func (e *Edge) SetLinkRate(bitsPerSecond float64) error {
 		e.device, bitsPerSecond, max(bitsPerSecond/8*linkBurstDuration.Seconds(), minLinkBurstSize), linkQueueLimit.Milliseconds())
 }
 
+// DropPackets discards everything that the edge sends to viewers, until the next SetLinkRate.
+func (e *Edge) DropPackets() error {
+	return runScript("tc qdisc replace dev %s root handle 3: pfifo limit 0", e.device)
+}
+
 // SetCPUShare leaves the edge share of the time of each of its CPUs, as a competing process would.
 func (e *Edge) SetCPUShare(share float64) error {
 	const minShare = 0.05 // The kernel reserves this much for processes that are not real-time.

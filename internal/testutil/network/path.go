@@ -123,8 +123,6 @@ func (p *Path) buildSubprocessPrefix() []string {
 // routeViewers sends locally generated ("iif lo") packets for the edges to viewerDevice. Their
 // destination is local too, so the rule for local addresses moves behind rulePriority.
 func routeViewers() error {
-	medianAddress := ViewerAddresses.Addr().As4()
-	medianAddress[2], medianAddress[3] = emulator.MedianLineIndex>>8, emulator.MedianLineIndex&0xff
 	return runScript(`ip rule add priority $((%[1]d + 1)) table local
 		ip rule delete priority 0 table local
 		ip link set %[2]s txqueuelen %[3]d up
@@ -132,7 +130,7 @@ func routeViewers() error {
 		ip address add %[5]s dev %[2]s
 		ip route add default dev %[2]s src %[5]s table %[6]d
 		ip rule add priority %[1]d iif lo to %[7]s0/24 table %[6]d`,
-		rulePriority, viewerDevice, deviceQueueLength, ViewerAddresses, netip.AddrFrom4(medianAddress), viewerTableID, edgeSubnet)
+		rulePriority, viewerDevice, deviceQueueLength, ViewerAddresses, getLineAddress(emulator.MedianLineIndex), viewerTableID, edgeSubnet)
 }
 
 // ReadCounters returns the emulator's totals. Their CheckTiming tells whether a measurement is valid.

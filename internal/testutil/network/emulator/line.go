@@ -29,6 +29,8 @@ type Profile struct {
 	// LossProbability applies to each downstream packet.
 	LossProbability float64
 	Seed            uint64
+	// IsUniform gives every line the median values.
+	IsUniform bool
 }
 
 // Line is the access link of one viewer. Only the downstream direction has a rate, a buffer and loss.
@@ -43,7 +45,7 @@ type Line struct {
 func (p Profile) DrawLine(index int) Line {
 	random := rand.New(rand.NewPCG(p.Seed, uint64(index)))
 	drawFactor := func(sigma float64) float64 {
-		if index == MedianLineIndex {
+		if p.IsUniform || index == MedianLineIndex {
 			return 1
 		}
 		return math.Exp(sigma * random.NormFloat64())

@@ -35,6 +35,8 @@ type commandLine struct {
 
 	Validate validateCommand `cmd:"" help:"Check a cluster file."`
 
+	Keepalived keepalivedCommand `cmd:"" help:"Print keepalived.conf for an edge that has a neighbor."`
+
 	PlayerScript playerScriptCommand `cmd:"" help:"Print the watch page's player as one script for your own pages."`
 
 	Load   loadCommand   `cmd:"" help:"Play verified viewers against any HLS server and report."`

@@ -23,6 +23,7 @@ contents:
   - {dst: /etc/segrelay/credentials, type: dir}
 # procps has the /bin/kill of the units' ExecReload.
 depends: [passwd, procps]
+suggests: [keepalived]
 scripts:
   postinstall: deploy/debian/postinstall.sh
   preremove: deploy/debian/preremove.sh

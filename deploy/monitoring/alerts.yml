@@ -42,6 +42,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes of tier {{ $labels.tier }} failed over more than 3 times in 5 minutes."
+      - alert: SegrelayNeighborUnreachable
+        expr: sum(segrelay_neighbor_unreachable) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} edges cannot follow their neighbor's connections, and so cannot reset them."
+      - alert: SegrelayFloatingAddressesFlapping
+        expr: count(increase(segrelay_floating_address_moves_total[5m]) > 6)
+        labels: {severity: warning}
+        annotations:
+          summary: "Floating addresses moved more than 6 times in 5 minutes on {{ $value }} edges."
       - alert: SegrelayHeadroomLow
         expr: sum(segrelay_join_headroom{tier="edge"}) < 0.1 * sum(segrelay_viewers{tier="edge"})
         for: 1m

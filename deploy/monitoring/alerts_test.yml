@@ -15,6 +15,8 @@ tests:
       - {series: 'segrelay_ingest_delay_seconds_bucket{tier="edge", le="2"}', values: 0+20x120}
       - {series: 'segrelay_ingest_delay_seconds_bucket{tier="edge", le="+Inf"}', values: 0+20x120}
       - {series: 'segrelay_failovers_total{tier="edge"}', values: 0x20 1x38 1+1x60}
+      - {series: 'segrelay_neighbor_unreachable{tier="edge"}', values: 0x59 1x60}
+      - {series: 'segrelay_floating_address_moves_total{tier="edge"}', values: 0x20 4x38 4+1x60}
       - {series: 'segrelay_join_headroom{tier="edge"}', values: 500x59 50x60}
       - {series: 'segrelay_viewers{tier="edge"}', values: 1000x120}
       - {series: 'segrelay_joins_refused_total{tier="edge"}', values: 0x59 0+50x60}
@@ -59,6 +61,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, tier: edge}
             exp_annotations: {summary: "1 nodes of tier edge failed over more than 3 times in 5 minutes."}
+      - alertname: SegrelayNeighborUnreachable
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "1 edges cannot follow their neighbor's connections, and so cannot reset them."}
+      - alertname: SegrelayFloatingAddressesFlapping
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Floating addresses moved more than 6 times in 5 minutes on 1 edges."}
       - alertname: SegrelayHeadroomLow
         eval_time: 9m
         exp_alerts:

@@ -109,6 +109,10 @@ type Node struct {
 	// SharedURL, if set, is a base URL whose host name has the addresses of this edge and of others. Players
 	// that use no backup variant play from it, and so connect to another edge when this one stops.
 	SharedURL string `yaml:"shared_url"`
+	// FloatingAddresses are the IP addresses of an edge's URL that move to the machine of the edge called
+	// Neighbor when this one is lost. Two edges name each other.
+	FloatingAddresses []string `yaml:"floating_addresses"`
+	Neighbor          string   `yaml:"neighbor"`
 	// PeerListen is the mutual TLS listener's address, and PeerAddress the host:port that peers dial.
 	PeerListen  string `yaml:"peer_listen"`
 	PeerAddress string `yaml:"peer_address"`

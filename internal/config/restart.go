@@ -15,6 +15,7 @@ func ListRestartKeys(started, current *Cluster, name string) (keys []string) {
 		"viewer.max_pacing_rate":    started.Viewer.MaxPacingRate == current.Viewer.MaxPacingRate,
 		"viewer.max_unsent_bytes":   started.Viewer.MaxUnsentBytes == current.Viewer.MaxUnsentBytes,
 		"viewer.max_connections":    started.Viewer.MaxConnections == current.Viewer.MaxConnections,
+		"neighbor":                  slices.Equal(started.describePair(name), current.describePair(name)),
 		"listen":                    startedNode.Listen == currentNode.Listen,
 		"peer_listen":               startedNode.PeerListen == currentNode.PeerListen,
 		"admin_listen":              startedNode.AdminListen == currentNode.AdminListen,

@@ -51,6 +51,9 @@ func (c *Cluster) validateNodes(report *errorReport) {
 		requireUnique(index, "peer_listen", "port "+host, node.PeerListen)
 		requireUnique(index, "admin_listen", "port "+host, node.AdminListen)
 	}
+	if report.errorCount == 0 {
+		c.validateNeighbors(report)
+	}
 	if count := len(c.ListEnabledNodes(TierOrigin)); report.errorCount == 0 && (count < 1 || count > MaxOrigins) {
 		report.add(keyPath{"nodes"}, "expected 1 or %d enabled nodes with tier origin, got %d", MaxOrigins, count)
 	}

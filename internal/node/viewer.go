@@ -59,6 +59,9 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 		}}
 		tlsrecord.ShareSessionTickets(options.TLS, n.bundle.SessionKeys)
 	}
+	if options.TrackConnection, err = n.startNeighborRole(cluster); err != nil {
+		return nil, err
+	}
 	if v.server, err = server.Listen(options); err != nil {
 		return nil, fmt.Errorf("viewer port: %w", err)
 	}

@@ -26,16 +26,18 @@ type Inventory struct {
 type inventoryRow struct {
 	line int
 	host string
-	node config.Node
+	// floatingAddresses are separated by spaces.
+	floatingAddresses string
+	node              config.Node
 }
 
-const inventoryColumns = "tier, host, zone, name, url, shared_url, listen, peer_listen, peer_address, admin_listen"
+const inventoryColumns = "tier, host, zone, name, url, shared_url, floating_addresses, neighbor, listen, peer_listen, peer_address, admin_listen"
 
 func (r *inventoryRow) findCell(column string) *string {
 	return map[string]*string{
 		"tier": (*string)(&r.node.Tier), "host": &r.host, "zone": &r.node.Zone, "name": &r.node.Name,
 		"url": &r.node.URL, "shared_url": &r.node.SharedURL, "listen": &r.node.Listen, "peer_listen": &r.node.PeerListen,
-		"peer_address": &r.node.PeerAddress, "admin_listen": &r.node.AdminListen,
+		"peer_address": &r.node.PeerAddress, "admin_listen": &r.node.AdminListen, "floating_addresses": &r.floatingAddresses, "neighbor": &r.node.Neighbor,
 	}[column]
 }
 
@@ -137,6 +139,7 @@ func (i *Inventory) addRow(line int, header, cells []string) error {
 	if row.host == "" || !config.IsValidHost(row.host) {
 		return fmt.Errorf("host: expected a DNS name or an IP address without a port, got %q", row.host)
 	}
+	row.node.FloatingAddresses = slices.Collect(strings.FieldsSeq(row.floatingAddresses))
 	i.rows = append(i.rows, row)
 	return nil
 }

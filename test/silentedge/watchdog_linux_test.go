@@ -20,36 +20,13 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
-const waitTimeout = 30 * time.Second
-
-// maxSilence is the target in the long mode. The default mode allows more for a busy machine, but less than
-// any player's timeout.
-var maxSilence = testutil.SelectByMode(3*time.Second, time.Second)
-
-// openIdleConnection returns a connection that the edge at address has answered, and that then carries no packet.
+// openIdleConnection returns a connection that the edge at address has answered.
 func openIdleConnection(t *testing.T, address string) net.Conn {
 	t.Helper()
-	connection, err := (&net.Dialer{KeepAlive: -1, Timeout: waitTimeout}).Dial("tcp", address)
-	testutil.Must(t, err)
-	t.Cleanup(func() { connection.Close() })
-	testutil.Must(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
-	_, err = io.WriteString(connection, "HEAD /livez HTTP/1.1\r\nHost: edge\r\n\r\n")
-	testutil.Must(t, err)
-	_, err = connection.Read(make([]byte, 4096))
+	connection := dialEdge(t, address)
+	_, err := requestEdgeName(connection)
 	testutil.Must(t, err)
 	return connection
-}
-
-// requireClosed fails the test unless each of connections is closed or reset within maxSilence of faultTime.
-func requireClosed(t *testing.T, faultTime time.Time, connections ...net.Conn) {
-	t.Helper()
-	for index, connection := range connections {
-		testutil.Must(t, connection.SetDeadline(faultTime.Add(maxSilence)))
-		if _, err := connection.Read(make([]byte, 1)); err != io.EOF && !errors.Is(err, syscall.ECONNRESET) {
-			t.Fatalf("connection %d of %d: expected a close within %v, got %v", index, len(connections), maxSilence, err)
-		}
-	}
-	t.Logf("result: %d connections closed after %v", len(connections), time.Since(faultTime).Round(time.Millisecond))
 }
 
 func startSupervisedEdge(t *testing.T) *localcluster.Node {
@@ -64,7 +41,11 @@ func TestHungEdgeClosesItsConnectionsAndRestarts(t *testing.T) {
 		time.Sleep(rand.N(250 * time.Millisecond))
 		hangTime := time.Now()
 		testutil.Must(t, syscall.Kill(edge.GetPID(), syscall.SIGSTOP))
-		requireClosed(t, hangTime, connection)
+		time.Sleep(100 * time.Millisecond) // SIGSTOP is asynchronous.
+		join := dialEdge(t, edge.Listen)   // The kernel accepts it, and the edge never does.
+		_, err := io.WriteString(join, "GET /join/final.m3u8 HTTP/1.1\r\nHost: edge\r\n\r\n")
+		testutil.Must(t, err)
+		requireClosed(t, hangTime, connection, join)
 		if _, err := net.Dial("tcp", edge.Listen); !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Fatalf("expected a new connection to be refused, got %v", err)
 		}
@@ -126,10 +107,8 @@ func TestEdgeThatWaitsForACPUIsNotKilled(t *testing.T) {
 	var maxDelay time.Duration
 	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); {
 		requestTime := time.Now()
-		testutil.Must(t, connection.SetDeadline(requestTime.Add(waitTimeout)))
-		_, writeError := io.WriteString(connection, "HEAD /livez HTTP/1.1\r\nHost: edge\r\n\r\n")
-		if _, err := connection.Read(make([]byte, 4096)); err != nil || writeError != nil {
-			t.Fatalf("expected the edge to survive, got %v\n%s", errors.Join(writeError, err), edge.ReadLog())
+		if _, err := requestEdgeName(connection); err != nil {
+			t.Fatalf("expected the edge to survive, got %v\n%s", err, edge.ReadLog())
 		}
 		maxDelay = max(maxDelay, time.Since(requestTime))
 	}

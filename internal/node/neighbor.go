@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/neighbor"
+)
+
+// startNeighborRole exchanges lists of connections with the node's neighbor, and resets connections when a floating
+// address moves. It returns transport.Options.TrackConnection, which is nil for a node without a neighbor.
+func (n *Node) startNeighborRole(cluster *config.Cluster) (func(local, remote netip.AddrPort) func(), error) {
+	metrics := promauto.With(n.registry)
+	moves := metrics.NewCounter(prometheus.CounterOpts{
+		Name: "segrelay_floating_address_moves_total", Help: "Arrivals and departures of floating addresses on this machine."})
+	var replica *neighbor.Replica
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "segrelay_neighbor_unreachable", Help: "1 while this edge has a neighbor and no current list of its connections.",
+	}, func() float64 {
+		if replica != nil && !replica.IsConnected() {
+			return 1
+		}
+		return 0
+	})
+	other, found := cluster.FindNeighbor(n.self)
+	if !found {
+		return nil, nil
+	}
+	if err := neighbor.CheckPrivilege(); err != nil {
+		return nil, err
+	}
+	logger := n.logger.With("neighbor", other.Name)
+	own := neighbor.NewTable(slices.Concat(n.self.ListFloatingAddresses(), other.ListFloatingAddresses()))
+	n.peers.Handle("GET "+neighbor.ConnectionsPath, []credentials.Role{credentials.RoleEdge}, own.ServeHTTP)
+	replica = neighbor.NewReplica(other.PeerAddress, n.bundle.ClientTLS(other.Name))
+
+	n.runUntilClose(func(ctx context.Context) { replica.Follow(ctx, logger) })
+	n.runUntilClose(func(ctx context.Context) { neighbor.ResetMovedConnections(ctx, own, replica, moves.Inc, logger) })
+	return own.Track, nil
+}

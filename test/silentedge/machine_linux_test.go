@@ -1,0 +1,163 @@
+package silentedge
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+const (
+	streamName  = "final"
+	movesMetric = "segrelay_floating_address_moves_total"
+)
+
+// pair is two edges that are neighbors. The faults hit the owner.
+type pair struct {
+	networktest.Rack
+	t               *testing.T
+	cluster         *localcluster.Cluster
+	owner, neighbor *network.Machine
+}
+
+func runWithPair(t *testing.T, body func(p pair)) {
+	networktest.RunWithRack(t, 2, func(rack networktest.Rack) {
+		testCluster := rack.StartCluster(t, localcluster.Options{Sizes: config.TierSizes{Origins: 1}, Configure: func(settings *config.Cluster) {
+			settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
+		}})
+		body(pair{rack, t, testCluster, rack.Machines[0], rack.Machines[1]})
+	})
+}
+
+// openConnections opens an idle connection to each floating address of machine, and requires that expectedEdge answers.
+func (p pair) openConnections(machine *network.Machine, expectedEdge string) (connections []net.Conn) {
+	p.t.Helper()
+	for _, address := range machine.FloatingAddresses {
+		connection := dialEdge(p.t, net.JoinHostPort(address, network.RackViewerPort))
+		if actual, err := requestEdgeName(connection); actual != expectedEdge {
+			p.t.Fatalf("expected %s to answer at %s, got %q and error %v", expectedEdge, address, actual, err)
+		}
+		connections = append(connections, connection)
+	}
+	time.Sleep(250*time.Millisecond + rand.N(200*time.Millisecond)) // After the delayed ACKs, at any phase of VRRP.
+	return connections
+}
+
+// requireReset runs fault, and requires that it closes connections.
+func (p pair) requireReset(connections []net.Conn, fault func() error) {
+	p.t.Helper()
+	faultTime := time.Now()
+	testutil.Must(p.t, fault())
+	requireClosed(p.t, faultTime, connections...)
+}
+
+func (p pair) waitForOwners() {
+	p.t.Helper()
+	testutil.Must(p.t, errors.Join(p.owner.WaitForAddresses(p.owner), p.neighbor.WaitForAddresses(p.neighbor)))
+	for _, edge := range p.cluster.ListNodes(config.TierEdge) {
+		cluster.WaitForMetric(p.t, waitTimeout, edge, "segrelay_neighbor_unreachable", func(value float64) bool { return value == 0 })
+	}
+}
+
+func TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses(t *testing.T) {
+	testutil.RunInParallel(t)
+	runWithPair(t, func(p pair) {
+		for range testutil.SelectByMode(1, 10) {
+			unaffected := p.openConnections(p.neighbor, "edge-2")
+			p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SetCut(true) })
+			p.requireReset(p.openConnections(p.owner, "edge-2"), func() error { return p.owner.SetCut(false) })
+			for _, connection := range unaffected {
+				if _, err := requestEdgeName(connection); err != nil {
+					t.Errorf("expected the neighbor's own connection to %s to stay open, got %v", connection.RemoteAddr(), err)
+				}
+			}
+			time.Sleep(testutil.SelectByMode(0, 3*time.Second))
+			p.waitForOwners()
+		}
+	})
+}
+
+func TestRestartedMachineTakesItsAddressesBack(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runWithPair(t, func(p pair) {
+		edge := p.cluster.GetNode("edge-1")
+		p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SetCut(true) })
+		edge.Kill()
+		p.owner.StopKeepalived()
+		testutil.Must(t, errors.Join(p.owner.SetCut(false), p.owner.StartKeepalived()))
+		cluster.Restart(t, edge.Process)
+		time.Sleep(20 * time.Second)
+		connections := p.openConnections(p.owner, "edge-2")
+		testutil.Must(t, p.owner.WaitForAddresses(p.owner))
+		requireClosed(t, time.Now(), connections...)
+		p.openConnections(p.owner, "edge-1")
+	})
+}
+
+// Each fault moves an address away from a healthy edge and back.
+func TestFalseAlarmCostsViewersOnlyAReconnect(t *testing.T) {
+	testutil.RunInParallel(t)
+	runWithPair(t, func(p pair) {
+		ingestURL := cluster.StartPublisher(t, p.cluster).URL + "/ingest"
+		loadtest.StartEncoder(t, encoder.Options{URL: ingestURL, Streams: []string{streamName}, BitrateScale: 0.02, InitialSegments: 4})
+		var joinURLs []string
+		for _, edge := range p.cluster.ListNodes(config.TierEdge) {
+			cluster.WaitForMetric(t, waitTimeout, edge, "segrelay_segments_stored_total", func(count float64) bool { return count >= 16 })
+			joinURLs = append(joinURLs, edge.GetJoinURL(streamName))
+		}
+		viewerCount := testutil.SelectByMode(20, 1000)
+		load := loadtest.StartPlaying(t, waitTimeout, viewer.Options{URLs: joinURLs, Viewers: viewerCount, SourceAddresses: network.ViewerAddresses})
+		pauseKeepalived := func(isPaused bool) error {
+			return p.owner.SignalKeepalived(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[isPaused])
+		}
+		const moveCount = 4
+		for _, setFault := range []func(bool) error{p.SetSplit, pauseKeepalived} {
+			testutil.Must(t, errors.Join(setFault(true), p.neighbor.WaitForAddresses(p.owner, p.neighbor)))
+			time.Sleep(testutil.SelectByMode(3*time.Second, 15*time.Second))
+			testutil.Must(t, setFault(false))
+			p.waitForOwners()
+			time.Sleep(3 * time.Second)
+		}
+		report := load.Stop()
+		t.Logf("result: %d viewers, %d errors, %d stalls, delay %v", viewerCount, report.Errors, report.Stalls, report.Delay)
+		if report.Err() != nil || report.Stalls > 0 || report.Delay.Max() > 2*time.Second || report.Errors > int64(2*moveCount*viewerCount) {
+			t.Errorf("expected no stall, a delay of at most 2 s, and at most one error per move at each of a viewer's two edges, got\n%v", report)
+		}
+	})
+}
+
+func TestBusyMachinesMoveNoAddress(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runWithPair(t, func(p pair) {
+		cpus, err := network.ListAllowedCPUs()
+		testutil.Must(t, err)
+		connections := p.openConnections(p.owner, "edge-1")
+		for range 100 * len(cpus) {
+			cluster.StartProgram(t, io.Discard, "sh", "-c", "sleep 2; exec timeout 30 sh -c 'while :; do :; done'")
+		}
+		time.Sleep(35 * time.Second)
+		for _, edge := range p.cluster.ListNodes(config.TierEdge) {
+			if moves := cluster.ReadMetric(t, edge, movesMetric); moves > 0 {
+				t.Errorf("%s: expected no move, got %v", edge.Name, moves)
+			}
+		}
+		for _, connection := range connections {
+			if _, err := requestEdgeName(connection); err != nil {
+				t.Errorf("expected the connection to %s to stay open, got %v", connection.RemoteAddr(), err)
+			}
+		}
+	})
+}

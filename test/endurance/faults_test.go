@@ -19,12 +19,12 @@ type fault struct {
 	isTransient bool
 }
 
-// mayStallViewers reports whether f hangs an edge or cuts it off, which may stall that edge's viewers of whole segments.
-func (f fault) mayStallViewers() bool { return f.isTransient && strings.Contains(f.name, "edge") }
+// isSilentEdge reports whether f hangs an edge or cuts it off, which may stall each of its viewers of parts once.
+func (f fault) isSilentEdge() bool { return f.isTransient && strings.Contains(f.name, "edge") }
 
-// outlastsPartHoldBack reports whether f costs a takeover or a player's timeout, both of which exceed PART-HOLD-BACK.
-func (f fault) outlastsPartHoldBack() bool {
-	return f.mayStallViewers() || strings.Contains(f.name, "publisher")
+// isSilentPublisher reports whether f hangs a publisher or cuts it off. The lease that must then expire exceeds PART-HOLD-BACK.
+func (f fault) isSilentPublisher() bool {
+	return f.isTransient && strings.Contains(f.name, "publisher")
 }
 
 // isRestartable selects one node of each tier. A restart would hide a leak, so the other processes run throughout.

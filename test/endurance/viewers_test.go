@@ -15,11 +15,10 @@ import (
 // viewerCount is the size of each viewerGroup.
 const viewerCount = 24
 
-// maxStallDuration is the target for the viewers of an edge that hangs or is cut off.
+// maxStallDuration is the target for the viewers of parts on an edge that hangs or is cut off.
 const maxStallDuration = time.Second
 
-// viewerGroup is simulated viewers that join through every edge, switch renditions, leave and are replaced. None polls: that
-// adds a stall to a takeover, which the load generator cannot recognize in ffmpeg's media.
+// viewerGroup is simulated viewers that join through every edge, switch renditions, leave and are replaced. A tenth of them poll.
 type viewerGroup struct {
 	*viewer.Load
 	name      string
@@ -28,7 +27,7 @@ type viewerGroup struct {
 
 func (b *broadcast) startViewers(latency config.Latency, streams ...string) viewerGroup {
 	options := viewer.Options{
-		Viewers: viewerCount, Seed: *seed, SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second,
+		Viewers: viewerCount, Seed: *seed, SessionDuration: 15 * time.Second, SwitchInterval: 10 * time.Second, PollingFraction: 0.1,
 		TLS: &tls.Config{RootCAs: b.certificate.Roots}, HTTP2: true,
 	}
 	for _, edge := range b.ListNodes(config.TierEdge) {
@@ -53,8 +52,8 @@ func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, cycles []cycle
 	t.Logf("%s:\n%s", g.name, result)
 	for _, current := range cycles {
 		description := fmt.Sprintf("%s: %s: %s", current.startTime.Format(time.TimeOnly), current.name, g.name)
-		isExempt := g.usesParts && current.outlastsPartHoldBack()
-		if err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), current.fault); err != nil && isExempt {
+		err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), g.usesParts && current.isSilentEdge())
+		if err != nil && g.usesParts && current.isSilentPublisher() {
 			t.Logf("%s: only P5 applies: %v", description, err)
 		} else if err != nil {
 			t.Errorf("%s: %v", description, err)
@@ -79,10 +78,10 @@ func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, cycles []cycle
 	}
 }
 
-// checkStalls applies the stall targets to the cycle of injected.
-func checkStalls(measured *report.Measurements, injected fault) error {
+// checkStalls applies the stall targets to one cycle.
+func checkStalls(measured *report.Measurements, allowsOneStall bool) error {
 	switch durations := measured.StallDuration; {
-	case durations.Count() > 0 && !injected.mayStallViewers():
+	case durations.Count() > 0 && !allowsOneStall:
 		return fmt.Errorf("expected no stall, got %v", durations)
 	case durations.Max() > maxStallDuration || measured.RepeatedStalls > 0:
 		return fmt.Errorf("expected one stall of at most %v per viewer, got %v and %d repeated stalls", maxStallDuration, durations, measured.RepeatedStalls)

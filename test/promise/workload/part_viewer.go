@@ -25,16 +25,14 @@ func (c *client) fetchPart(ctx context.Context, playlistURL *url.URL, track hist
 func (w *Workload) probeParts(ctx context.Context, node history.Node, track history.Track) {
 	c := w.newClient(history.RoleProbe)
 	defer c.close()
-	var playlistURL *url.URL
-	for playlistURL == nil {
-		if !sleep(ctx, retryDelay) {
-			return
-		}
-		playlistURL = w.catalog.getProbeURL(probeKey{node.Name, track})
-	}
-	playlistURL = playlistURL.JoinPath("..", "parts.m3u8")
 	var end hls.Position
 	for query := ""; ctx.Err() == nil; {
+		playlistURL := w.catalog.getProbeURL(probeKey{node.Name, track})
+		if playlistURL == nil {
+			sleep(ctx, retryDelay)
+			continue
+		}
+		playlistURL = playlistURL.JoinPath("..", "parts.m3u8")
 		media := c.loadPlaylist(ctx, playlistURL, track, query).media
 		if media == nil || media.GetEnd() == end {
 			query = ""

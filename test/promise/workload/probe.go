@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,26 +28,24 @@ func (w *Workload) probeTrack(ctx context.Context, role history.Role, node histo
 		joinURL = buildURL(node, "/cdn/"+track.Stream+"/master.m3u8")
 	}
 	stream := w.streams[slices.IndexFunc(w.streams, func(s stream) bool { return s.name == track.Stream })]
-	var found variants
-	for found[track.Rendition] == nil {
-		delay := 2 * retryDelay
-		if found != nil {
-			delay = history.SegmentDuration // Each join that precedes the first subtitles leaves an idle session.
-		}
-		if !sleep(ctx, delay) {
-			return
-		}
-		found, _ = c.join(ctx, joinURL, stream, history.Exchange{Resource: history.ResourceJoin})
-	}
-	playlistURL := found[track.Rendition][0]
-	if role == history.RoleProbe {
-		w.catalog.setProbeURL(probeKey{node.Name, track}, playlistURL)
-	}
-
+	var playlistURL *url.URL
 	var lastMSN uint64
 	var query, initializationURI string
 	for reloadCount := 0; ctx.Err() == nil; reloadCount++ {
-		media := c.loadPlaylist(ctx, playlistURL, track, query).media
+		if playlistURL == nil {
+			if playlistURL = c.joinAsProbe(ctx, joinURL, stream, track); playlistURL == nil {
+				return
+			}
+			if role == history.RoleProbe {
+				w.catalog.setProbeURL(probeKey{node.Name, track}, playlistURL)
+			}
+		}
+		result := c.loadPlaylist(ctx, playlistURL, track, query)
+		if result.Status == http.StatusFound {
+			playlistURL = nil // The edge has moved the session, so only a new one can observe that edge.
+			sleep(ctx, history.SegmentDuration)
+		}
+		media := result.media
 		if media == nil {
 			// A plain reload shows the first playlist that a restarted node serves.
 			query = ""
@@ -65,6 +64,20 @@ func (w *Workload) probeTrack(ctx context.Context, role history.Role, node histo
 		lastMSN = media.LastMSN()
 		query = fmt.Sprint("_HLS_msn=", lastMSN+1)
 	}
+}
+
+// joinAsProbe repeats a join at joinURL until it lists track, and returns its playlist's URL, or nil if ctx ends.
+func (c *client) joinAsProbe(ctx context.Context, joinURL *url.URL, stream stream, track history.Track) *url.URL {
+	for delay := 2 * retryDelay; sleep(ctx, delay); {
+		found, _ := c.join(ctx, joinURL, stream, history.Exchange{Resource: history.ResourceJoin})
+		if found[track.Rendition] != nil {
+			return found[track.Rendition][0]
+		}
+		if found != nil {
+			delay = history.SegmentDuration // Each join that precedes the first subtitles leaves an idle session.
+		}
+	}
+	return nil
 }
 
 // readSlowly keeps one slow download of track open on edge, beside the fast ones.

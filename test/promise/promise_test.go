@@ -51,6 +51,7 @@ func TestMain(m *testing.M) {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	options := harness.Options{ShieldCount: 2, RegionalCount: 2, EdgeCount: 3, ZoneCount: 3, JoinLimit: 40, UsesTLS: true, Seed: readNumber(t, "SEGRELAY_SEED", 1)}
+	options.FallbackRoundTrip, options.WindowMaxBytes = 40*time.Millisecond, referenceWindowMaxBytes/4
 	report := runCheck(t, options, workload.Options{SecondStream: "studio", ViewerCount: 30, BitrateScale: 0.25}, func(injector *harness.Injector) {
 		for _, episode := range harness.ListShortEpisodes() {
 			injector.RunEpisode(episode, 2*time.Second)
@@ -58,6 +59,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		for range 2 {
 			time.Sleep(3 * time.Second) // Random episodes are 5 s apart, as in the long mode.
 			injector.RunEpisode(injector.DrawShortEpisode(), 2*time.Second)
+		}
+		for _, episode := range harness.ListShortCompoundEpisodes() {
+			time.Sleep(2 * time.Second)
+			injector.RunEpisode(episode, time.Second)
 		}
 	})
 	if count := report.CountViolations(false); count > 0 {

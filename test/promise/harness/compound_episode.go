@@ -14,6 +14,18 @@ import (
 // compoundFaultDuration exceeds the 9 s in which a standby must take over, and its start's delay.
 const compoundFaultDuration = 12 * time.Second
 
+// ListShortCompoundEpisodes returns episodes with fixed timing for the default mode. ExhaustBudget is the last.
+func ListShortCompoundEpisodes() []Episode {
+	return []Episode{
+		func(i *Injector) { i.restartBelowCutOffParent(i.drawPath()[1:], 1500*time.Millisecond) },
+		func(i *Injector) {
+			pauses := i.pauseRepeatedly(i.cluster.listTier(history.TierOrigin)[1], 1200*time.Millisecond, time.Second, 7*time.Second)
+			runTogether(pauses, i.interruptEncoder(i.findActivePublisher(), workload.EncoderWithoutVariants, 9*history.TickDuration))
+		},
+		(*Injector).ExhaustBudget,
+	}
+}
+
 // drawRepeatedPauses returns pauses of name that are too short for most timeouts to expire.
 func (i *Injector) drawRepeatedPauses(name string) step {
 	paused := choose(i.random, 1200*time.Millisecond, i.drawDuration(200*time.Millisecond, 1800*time.Millisecond))
@@ -57,13 +69,17 @@ func (i *Injector) FailBesideSlowDisks() {
 // when it has failed over but that parent may still report ready.
 func (i *Injector) RestartBelowCutOffParent() {
 	path := i.drawPath()
-	childIndex := i.random.IntN(len(path) - 1)
-	child, parent := path[childIndex], path[childIndex+1]
+	i.restartBelowCutOffParent(path[i.random.IntN(len(path)-1):], choose(i.random, 1500*time.Millisecond, i.drawDuration(300*time.Millisecond, 4*time.Second)))
+}
+
+// restartBelowCutOffParent cuts off path[1], and restarts path[0] after delay.
+func (i *Injector) restartBelowCutOffParent(path []string, delay time.Duration) {
+	child, parent := path[0], path[1]
 	sources := i.listSources(parent)
 	condition := Condition{BlocksInbound: true, BlocksOutbound: true, AppliesTo: func(process string) bool { return slices.Contains(sources, process) }}
 	runTogether(
 		i.impairLinks(history.FaultPartition, parent, fmt.Sprint("both ways with ", sources), condition, 6*time.Second),
-		delayStep(choose(i.random, 1500*time.Millisecond, i.drawDuration(300*time.Millisecond, 4*time.Second)), i.killProcess(child, diskIntact, 0)))
+		delayStep(delay, i.killProcess(child, diskIntact, 0)))
 }
 
 // RestartWriterPath kills the active publisher, one origin and one shield between two parts of a segment.

@@ -54,7 +54,7 @@ func ListPartEpisodes() []Episode {
 		func(i *Injector) {
 			i.interruptEncoder(i.findActivePublisher(), workload.EncoderKilled, history.TickDuration)()
 		},
-		killPublisher(0), killPublisher(4 * time.Second),
+		killPublisher(0), killPublisher(4 * time.Second), (*Injector).RestartUpperTiers,
 	}
 }
 

@@ -281,6 +281,11 @@ func (e *Exchange) IsRenditionRefused() bool {
 	return e.Reason == ReasonSwitchHeld || e.Reason == ReasonStepDown
 }
 
+// IsAdmission reports whether e received a multivariant playlist. /join may answer with one instead of a redirect.
+func (e *Exchange) IsAdmission() bool {
+	return (e.Resource == ResourceJoin || e.Resource == ResourceRedirect) && e.Succeeded()
+}
+
 // IsRouted reports whether e is a request for /join, or a join to which a redirect led.
 func (e *Exchange) IsRouted() bool { return e.Resource == ResourceRedirect || e.RedirectCount > 0 }
 

@@ -48,7 +48,7 @@ func validateSubtitlesListed(x *index, result *Result) {
 	}
 	for i := range x.Exchanges {
 		exchange := &x.Exchanges[i]
-		if due, found := dueAt[exchange.Stream]; found && exchange.Start > due && exchange.Resource == history.ResourceJoin && exchange.Succeeded() {
+		if due, found := dueAt[exchange.Stream]; found && exchange.Start > due && exchange.IsAdmission() {
 			result.require("subtitles-listed", exchange.ListsSubtitles, exchange.End, "%v: the multivariant playlist lacks the subtitles", exchange)
 		}
 	}

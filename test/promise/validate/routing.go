@@ -30,7 +30,7 @@ func validateRouting(x *index, result *Result) {
 			result.require("redirect-form", exchange.Status == http.StatusFound && isValid, exchange.End,
 				"%v: redirected to node %q after %d redirects", exchange, exchange.RedirectNode, exchange.RedirectCount)
 		}
-		if exchange.Resource == history.ResourceJoin && exchange.Succeeded() && exchange.Node != history.CDNNode {
+		if exchange.IsAdmission() && exchange.Node != history.CDNNode {
 			validateBackup(x, result, exchange)
 		}
 	}

@@ -196,6 +196,11 @@ func TestRoutingRules(t *testing.T) {
 	runRuleCases(t, "join-stays-in-zone", addZones, []ruleCase{
 		{"the same zone", false, addResponse(history.ResourceRedirect, http.StatusFound, "edge-2", 0)},
 		{"another zone", true, addResponse(history.ResourceRedirect, http.StatusFound, "edge-3", 0)},
+		{"admitted by the edge that was asked", false, addResponse(history.ResourceRedirect, http.StatusOK, "", 0)},
+		{"admitted outside the named zone", true, func(h testHistory) {
+			addResponse(history.ResourceRedirect, http.StatusOK, "", 0)(h)
+			h.Exchanges[len(h.Exchanges)-1].Zone = h.Nodes[len(h.Nodes)-1].Zone
+		}},
 		{"refused", true, addResponse(history.ResourceRedirect, http.StatusServiceUnavailable, "", 0)},
 	})
 }

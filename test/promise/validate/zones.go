@@ -3,7 +3,6 @@ package validate
 import (
 	"cmp"
 	"maps"
-	"net/http"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -83,8 +82,11 @@ func validateZones(x *index, result *Result) {
 			continue
 		}
 		if zone := cmp.Or(exchange.Zone, x.nodes[exchange.Node].Zone); demand.hasRoom(zone, exchange.Start, exchange.End) && x.hasStarted(exchange.Stream, exchange.Start) {
-			result.require("join-stays-in-zone", exchange.Status == http.StatusFound && x.nodes[exchange.RedirectNode].Zone == zone, exchange.End,
-				"%v: redirected to node %q, but zone %q has room", exchange, exchange.RedirectNode, zone)
+			chosen := exchange.RedirectNode
+			if exchange.IsAdmission() {
+				chosen = exchange.Node
+			}
+			result.require("join-stays-in-zone", x.nodes[chosen].Zone == zone, exchange.End, "%v: it chose node %q, but zone %q has room", exchange, chosen, zone)
 		}
 	}
 	for _, session := range x.Sessions {

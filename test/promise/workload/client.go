@@ -112,7 +112,7 @@ func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exch
 	if next := result.findRedirectURL(target); next != nil && result.Resource == history.ResourceJoin {
 		result.IsRepeated = next.Host == target.Host && next.Path == target.Path
 	}
-	if result.Resource == history.ResourceJoin && result.Succeeded() {
+	if result.IsAdmission() {
 		c.parseJoin(target, &result)
 	}
 	if ctx.Err() == nil {

@@ -57,6 +57,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [player-failover](player-failover.md) | Backup variants and content steering | Default hls.js and video.js leave a hung edge; Shaka Player needs settings |
 | [stalled-request](stalled-request.md) | One 410 ends a hung request; pathways are cloned | Default hls.js is 2.1 to 2.8 s late, and survives a second crash |
 | [single-host-players](single-host-players.md) | A shared host name and a watchdog | Players without failover survive a crash and a frozen process |
+| [player-identification](player-identification.md) | Identify a player only by a header field that its own code sends | Safari and televisions get the standard playlists, and no client bypasses admission |
 | [exoplayer](exoplayer.md) | Test against a model of ExoPlayer's source | Six rules are checked; ExoPlayer itself was not run |
 | [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
 | [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |

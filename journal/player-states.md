@@ -13,7 +13,11 @@ The watch page said "live" whenever the video element had data. It looped the en
 | The playlist has grown since the join | Chosen. Video plays at once, and is called live at most one segment later. |
 
 The same observation assigns a fault. An edge that answers without new media means the broadcast. New media with an empty buffer means the
-viewer's line. If no edge answers, a `HEAD` request to the page's own server separates the line from the edges.
+viewer's line. If no edge answers, the browser's `navigator.onLine` separates the line from the edges.
+
+At first a `HEAD` request to the page's own server did that. It blamed the viewer whenever the page's server failed together with the edges, which
+it does under `segrelay up` and in the loss of a site, and it sent the whole audience to that server during an outage. A failed request cannot show which end failed.
+The request is gone. A viewer whose router has lost its uplink is now told that the servers do not respond, which is true, and no longer that the connection works.
 
 ## What failed
 

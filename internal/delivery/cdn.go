@@ -28,10 +28,10 @@ func appendPlayerForm(location string, request *transport.Request) string {
 	if strings.Contains(location, "?") {
 		separator = "&"
 	}
-	switch {
-	case isChromiumNative(request):
+	switch identifyPlayer(request) {
+	case chromiumPlayer:
 		return location + separator + formParameter + "=" + chromiumFormName
-	case isGStreamer(request):
+	case gstreamerPlayer:
 		return location + separator + formParameter + "=" + gstreamerFormName
 	}
 	return location

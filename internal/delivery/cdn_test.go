@@ -83,7 +83,7 @@ func TestViewersOverflowOnlyWhenNoEdgeHasRoom(t *testing.T) {
 }
 
 func TestPlayerGetsTheSamePlaylistFormThroughTheCDN(t *testing.T) {
-	for name, player := range map[string]transport.Request{"chromium": {UserAgent: chromeUserAgent, Range: "bytes=0-"}, "gstreamer": {UserAgent: "GStreamer"}} {
+	for name, player := range map[string]transport.Request{"chromium": chromiumRequest, "gstreamer": {UserAgent: "GStreamer"}} {
 		f := newCDNFixture(t)
 		irregular := f.seal("low", 110, segment.KindMedia).Record
 		irregular.Duration, irregular.ProgramDateTime = 3*time.Second, f.now

@@ -70,7 +70,7 @@ func (h *Handler) adaptDrainRedirect(request *transport.Request, redirect *trans
 	if requiredUntil := now.Add(maxReloadIntervalMultiple * targetDuration); !h.drain.isRequired(requiredUntil) {
 		h.drain.requiredUntil.Store(&requiredUntil)
 	}
-	if isGStreamer(request) { // It remembers only a permanent redirect.
+	if identifyPlayer(request) == gstreamerPlayer { // It remembers only a permanent redirect.
 		return newResponse(http.StatusMovedPermanently, "", "no-store", nil, transport.HeaderField{Name: "Location", Value: redirect.HeaderValue("Location")})
 	}
 	return redirect

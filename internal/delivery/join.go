@@ -81,7 +81,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 			options.SteeringURI = options.Pathways[0].Prefix + steeringName
 		}
 	}
-	if settings.SharedURL != "" && !isBrowserScript(request) && !mayBeAVPlayer(request) {
+	if settings.SharedURL != "" && !isBrowserScript(request) {
 		options.Pathways[0].Prefix = formatSessionURL(routing.Edge{URL: settings.SharedURL}, stream.Name, token)
 	}
 	body := playlist.RenderMultivariant(offer.multivariant, options)

@@ -212,10 +212,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), directives.msn, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
-		} else if verdict == admission.RefuseSwitch && canFailOver(request) { // The other players end playback on any error.
-			return h.refuse(request, reasonSwitchHeld, now)
-		} else if verdict == admission.StepDown && canFailOver(request) {
-			return h.refuse(request, reasonStepDown, now)
+		} else if verdict == admission.RefuseSwitch {
+			return h.refuseVariant(request, t, reasonSwitchHeld, now)
+		} else if verdict == admission.StepDown {
+			return h.refuseVariant(request, t, reasonStepDown, now)
 		}
 		request.State = admittedReload{}
 	}
@@ -256,7 +256,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 // of the present playlist. Shaka Player and video.js take that 503 for a failed edge and rendition.
 func (p *preparedWindow) getReloadTimeout(request *transport.Request, settings *Settings) (timeout time.Duration, failsOnTimeout bool) {
 	targetDurationCount, failsOnTimeout := settings.ReloadTimeout, settings.FailsReloadOnTimeout
-	if !failsOnTimeout && !isBrowserWithoutAVPlayer(request) {
+	if !failsOnTimeout && !isBrowserScript(request) {
 		targetDurationCount, failsOnTimeout = max(targetDurationCount, standardReloadTimeout), true
 	}
 	return p.computeHoldTime(request, targetDurationCount), failsOnTimeout
@@ -277,9 +277,10 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	if acceptsGzip(request.AcceptEncoding) {
 		index |= formGzip
 	}
-	if isChromiumNative(request) {
+	switch identifyPlayer(request) {
+	case chromiumPlayer:
 		index |= formUndated
-	} else if isGStreamer(request) {
+	case gstreamerPlayer:
 		index |= formGStreamer
 	}
 	return p.forms[index]().selectResponse(request)

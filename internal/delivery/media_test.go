@@ -28,13 +28,13 @@ func TestBlockingReload(t *testing.T) {
 	}
 	requireContains(t, f.get(path+"?_HLS_skip=YES", 200), "#EXT-X-SKIP:")
 
-	next, ahead := f.start(path+"?_HLS_msn=110", transport.Request{}).requireHeld(), f.start(path+"?_HLS_msn=114", transport.Request{UserAgent: chromeUserAgent}).requireHeld()
+	next, ahead := f.start(path+"?_HLS_msn=110", transport.Request{}).requireHeld(), f.start(path+"?_HLS_msn=114", uncompressedScriptRequest).requireHeld()
 	f.publish("low", 110)
 	requireContains(t, next.finishAfter(0, 200), "\n110-")
 	requireContains(t, ahead.finishAfter(1500*time.Millisecond, 200), "\n110-")
 
 	f.configure(func(s *Settings) { s.FailsReloadOnTimeout, s.ReloadTimeout = true, 3 })
-	f.start(path+"?_HLS_msn=111", transport.Request{UserAgent: chromeUserAgent}).finishAfter(3*time.Second, 503)
+	f.start(path+"?_HLS_msn=111", uncompressedScriptRequest).finishAfter(3*time.Second, 503)
 
 	last := f.start(path+"?_HLS_msn=111", transport.Request{}).requireHeld()
 	f.store.Insert(f.seal("low", 111, segment.KindEnd))
@@ -45,7 +45,7 @@ func TestBlockingReload(t *testing.T) {
 func TestBlockingReloadWaitsForLaterMSNWhileWindowAdvances(t *testing.T) {
 	f := newFixture(t)
 	path := f.join("") + "low/index.m3u8"
-	satisfied, unsatisfied := f.start(path+"?_HLS_msn=112", transport.Request{}), f.start(path+"?_HLS_msn=113", transport.Request{UserAgent: chromeUserAgent})
+	satisfied, unsatisfied := f.start(path+"?_HLS_msn=112", transport.Request{}), f.start(path+"?_HLS_msn=113", uncompressedScriptRequest)
 	for msn := uint64(110); msn <= 112; msn++ {
 		satisfied.requireHeld()
 		f.now = f.now.Add(time.Second)

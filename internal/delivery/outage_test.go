@@ -10,17 +10,11 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-const chromeUserAgent = "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
-
 func TestBlockingReloadTimesOutAsTheSpecificationRecommends(t *testing.T) {
 	f := newFixture(t)
 	path := f.join("") + "low/index.m3u8?_HLS_msn=110"
-	for _, userAgent := range []string{
-		"", "AppleCoreMedia/1.0.0.21E236 (iPhone; U; CPU OS 17_4 like Mac OS X; en_us)", "Dalvik/2.1.0 (Linux; U; Android 14)",
-		"Mozilla/5.0 (Macintosh; Intel Mac OS X 10_15_7) AppleWebKit/605.1.15 (KHTML, like Gecko) Version/17.4 Safari/605.1.15",
-	} {
-		response := f.start(path, transport.Request{UserAgent: userAgent}).finishAfter(3*time.Second, 503)
-		requireHeader(t, response, "Segrelay-Reason", "reload-timeout")
+	for _, request := range unidentifiedRequests {
+		requireHeader(t, f.start(path, request).finishAfter(3*time.Second, 503), "Segrelay-Reason", "reload-timeout")
 	}
 }
 
@@ -36,7 +30,7 @@ func TestLongSegmentKeepsTheTargetDuration(t *testing.T) {
 	path := f.join("") + "low/index.m3u8"
 	requireContains(t, f.get(path, 200), "#EXT-X-TARGETDURATION:1\n", "#EXTINF:1.499,\n110-", "#EXT-X-PROGRAM-DATE-TIME:", "#EXT-X-DATERANGE:")
 	requireContains(t, f.start(path, transport.Request{UserAgent: "GStreamer souphttpsrc"}).finish(200), "#EXT-X-TARGETDURATION:1\n", "#EXTINF:1.520,\n110-")
-	if body := f.start(path, transport.Request{UserAgent: chromeUserAgent, Range: "bytes=0-"}).finish(200).Body(); strings.Contains(string(body), "DATE") {
+	if body := f.start(path, chromiumRequest).finish(200).Body(); strings.Contains(string(body), "DATE") {
 		t.Errorf("expected no date for Chromium's player, got\n%s", body)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-var scriptRequest = transport.Request{UserAgent: "Mozilla/5.0 Chrome/156", AcceptEncoding: "gzip", RoundTripTime: 30 * time.Millisecond}
+var scriptRequest = transport.Request{FetchDestination: "empty", AcceptEncoding: "gzip", RoundTripTime: 30 * time.Millisecond}
 
 func requireCompressedText(t *testing.T, response *transport.Response, expected string) {
 	t.Helper()

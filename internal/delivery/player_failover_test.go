@@ -17,13 +17,13 @@ func TestEachPlayerGetsItsJoinAndDrainAnswers(t *testing.T) {
 		hasBackup, hasSharedURL bool
 		finalStatus             int
 	}{
-		"script":    {transport.Request{UserAgent: chromeUserAgent}, true, false, 302},
-		"Chromium":  {transport.Request{UserAgent: chromeUserAgent, Range: "bytes=0-"}, false, true, 302},
+		"script":    {uncompressedScriptRequest, true, false, 302},
+		"Chromium":  {chromiumRequest, false, true, 302},
 		"mpv":       {transport.Request{UserAgent: "libmpv"}, false, true, 302},
-		"Kodi":      {transport.Request{UserAgent: "Kodi/20", Range: "bytes=0-"}, false, true, 302},
+		"Kodi":      {transport.Request{UserAgent: "Kodi/20", Range: "bytes=0-"}, true, true, 503},
 		"GStreamer": {transport.Request{UserAgent: "GStreamer souphttpsrc"}, false, true, 301},
 		"ExoPlayer": {transport.Request{UserAgent: "Dalvik/2.1.0"}, true, true, 503},
-		"AVPlayer":  {transport.Request{UserAgent: "AppleCoreMedia/1.0.0", Range: "bytes=0-1"}, true, false, 503},
+		"AVPlayer":  {transport.Request{UserAgent: "AppleCoreMedia/1.0.0", Range: "bytes=0-1"}, true, true, 503},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -63,7 +63,7 @@ func TestOnlyAStalledSteeredPlayerIsInterrupted(t *testing.T) {
 			f.handler.steered.add(strings.Split(directory, "/")[4])
 			f.get(directory+"high/index.m3u8", 200)
 			f.now = f.now.Add(testCase.reloadDelay)
-			reloadPath, request := directory+"high/index.m3u8?_HLS_msn=110", transport.Request{UserAgent: chromeUserAgent}
+			reloadPath, request := directory+"high/index.m3u8?_HLS_msn=110", uncompressedScriptRequest
 			reload := f.start(reloadPath, request).requireHeld()
 			if testCase.requestsSegment {
 				f.get(f.getSegmentPath(directory, "high", 109), 200)

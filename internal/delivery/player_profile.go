@@ -8,38 +8,45 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// These functions recognize the players for which the standard answer causes a measured failure. A client
-// that none of them recognizes gets the standard answer. docs/http.md lists the differences.
+// player is a kind of client for which the standard answer causes a measured failure. docs/http.md lists the differences.
+type player int
 
-// isChromiumNative recognizes Chromium's built-in player, which unlike a script sends Range for playlists.
-func isChromiumNative(request *transport.Request) bool {
-	return request.Range != "" && strings.Contains(request.UserAgent, "Chrome/")
+const (
+	// standardPlayer is every client that identifyPlayer does not recognize, such as Safari, ExoPlayer or a television.
+	standardPlayer player = iota
+	// scriptPlayer is a script in any browser, such as hls.js, Shaka Player or video.js.
+	scriptPlayer
+	chromiumPlayer
+	gstreamerPlayer
+	// libavformatPlayer is ffmpeg or mpv.
+	libavformatPlayer
+)
+
+// chromiumAcceptEncoding ends the Accept-Encoding of Chromium's media loader. A browser's User-Agent identifies no
+// player, because televisions and Safari send it from their native players too.
+const chromiumAcceptEncoding = "identity;q=1, *;q=0"
+
+// identifyPlayer recognizes a client only by a header field that the player's own HTTP code sends.
+func identifyPlayer(request *transport.Request) player {
+	switch agent := request.UserAgent; {
+	case request.FetchDestination == "empty": // fetch or XMLHttpRequest, to HTTPS or loopback
+		return scriptPlayer
+	case strings.HasSuffix(request.AcceptEncoding, chromiumAcceptEncoding):
+		return chromiumPlayer
+	case strings.HasPrefix(agent, "GStreamer"):
+		return gstreamerPlayer
+	case strings.HasPrefix(agent, "Lavf/"), strings.HasPrefix(strings.TrimPrefix(agent, "lib"), "mpv"):
+		return libavformatPlayer
+	}
+	return standardPlayer
 }
 
-func isBrowserScript(request *transport.Request) bool {
-	return request.Range == "" && strings.HasPrefix(request.UserAgent, "Mozilla/")
-}
+func isBrowserScript(request *transport.Request) bool { return identifyPlayer(request) == scriptPlayer }
 
-func isGStreamer(request *transport.Request) bool {
-	return strings.HasPrefix(request.UserAgent, "GStreamer")
-}
-
-// isBrowserWithoutAVPlayer recognizes the browsers in which only a script can send a blocking reload.
-func isBrowserWithoutAVPlayer(request *transport.Request) bool {
-	return strings.Contains(request.UserAgent, "Chrome/") || strings.Contains(request.UserAgent, "Firefox/")
-}
-
-// canFailOver is false for the players that never use a backup variant and are hurt by a dead one. Chromium's
-// player and those built on libavformat, such as mpv, send Range with the join under any User-Agent.
+// canFailOver is false for the players that never use a backup variant and are hurt by a dead one.
 func canFailOver(request *transport.Request) bool {
-	agent := request.UserAgent
-	usesLibavformat := strings.HasPrefix(agent, "Lavf/") || strings.HasPrefix(strings.TrimPrefix(agent, "lib"), "mpv")
-	joinsWithRange := request.Range != "" && !mayBeAVPlayer(request)
-	return !usesLibavformat && !joinsWithRange && !isGStreamer(request)
-}
-
-func mayBeAVPlayer(request *transport.Request) bool {
-	return strings.Contains(request.UserAgent, "Apple") && !isBrowserWithoutAVPlayer(request)
+	kind := identifyPlayer(request)
+	return kind == standardPlayer || kind == scriptPlayer
 }
 
 // canSteer is false if Shaka Player could not tell the two pathways apart: it bans a failed one by a

@@ -24,14 +24,13 @@ import (
 
 func TestJoinListsBackupsForPlayersThatUseThem(t *testing.T) {
 	f := newFixture(t)
-	const browser = "Mozilla/5.0 Chrome/156"
 	for _, test := range []struct {
 		request                transport.Request
 		hasBackup, hasSteering bool
 	}{
-		{transport.Request{UserAgent: browser}, true, true},
-		{transport.Request{UserAgent: browser, Host: "invalid:8080"}, true, false},
-		{transport.Request{UserAgent: browser, Range: "bytes=0-"}, false, false},
+		{uncompressedScriptRequest, true, true},
+		{transport.Request{FetchDestination: "empty", Host: "invalid:8080"}, true, false},
+		{chromiumRequest, false, false},
 		{transport.Request{UserAgent: "Lavf/59.27.100"}, false, false},
 		{transport.Request{UserAgent: "GStreamer souphttpsrc"}, false, false},
 	} {

@@ -33,6 +33,8 @@ type Request struct {
 	UserAgent      string
 	CMCDRequest    string
 	CMCDStatus     string
+	// FetchDestination is Sec-Fetch-Dest.
+	FetchDestination string
 	// ForwardedFor (X-Forwarded-For) holds all of its values, joined with ", ". Only
 	// the last elements, which trusted proxies appended, are reliable.
 	ForwardedFor string

@@ -45,7 +45,7 @@ type Field uint8
 // NoField stands for every other header field.
 const NoField Field = 0
 
-var fieldNames = [...]string{1: "accept-encoding", "authorization", "if-none-match", "if-range", "range", "user-agent", "x-forwarded-for", "cmcd-request", "cmcd-status"}
+var fieldNames = [...]string{1: "accept-encoding", "authorization", "if-none-match", "if-range", "range", "user-agent", "x-forwarded-for", "cmcd-request", "cmcd-status", "sec-fetch-dest"}
 
 // FindField returns the Field that has name, or NoField.
 func FindField(name string) Field {
@@ -60,7 +60,7 @@ func (r *Request) SetField(field Field, value string, seen *FieldSet) {
 	if field == NoField {
 		return
 	}
-	stored := [len(fieldNames)]*string{1: &r.AcceptEncoding, &r.Authorization, &r.IfNoneMatch, &r.IfRange, &r.Range, &r.UserAgent, &r.ForwardedFor, &r.CMCDRequest, &r.CMCDStatus}[field]
+	stored := [len(fieldNames)]*string{1: &r.AcceptEncoding, &r.Authorization, &r.IfNoneMatch, &r.IfRange, &r.Range, &r.UserAgent, &r.ForwardedFor, &r.CMCDRequest, &r.CMCDStatus, &r.FetchDestination}[field]
 	if *seen&(1<<field) == 0 {
 		*stored = value
 	} else if stored == &r.ForwardedFor {

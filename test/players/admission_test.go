@@ -55,3 +55,36 @@ func TestPlayersSurviveStepDownAndHeldBackSwitch(t *testing.T) {
 		t.Error("expected the edge to hold back a switch")
 	}
 }
+
+// TestPlayersThatEndOnAnErrorFollowARedirectToALowerVariant lets a proxy answer as an edge does that refuses a variant, and then admits it again.
+func TestPlayersThatEndOnAnErrorFollowARedirectToALowerVariant(t *testing.T) {
+	testutil.RequireLongMode(t)
+	t.Parallel()
+	for name, format := range map[string]streamFormat{"MPEG-TS": {}, "fMP4": {isFragmentedMP4: true}} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			var isSteppingDown atomic.Bool
+			live := startBroadcast(t, broadcastOptions{format: format, sizes: config.TierSizes{Origins: 1, Edges: 1}, configure: func(settings *config.Cluster) {
+				insertProxy(t, &settings.Nodes[1], func(writer http.ResponseWriter, request *http.Request, edge http.Handler) {
+					if path := request.URL.Path; isSteppingDown.Load() && strings.HasSuffix(path, "/index.m3u8") && !strings.Contains(path, "/72p/") {
+						writer.Header().Set("Cache-Control", "no-store")
+						writer.Header().Set("Location", "../72p/index.m3u8?"+request.URL.RawQuery)
+						writer.WriteHeader(http.StatusFound)
+						return
+					}
+					edge.ServeHTTP(writer, request)
+				})
+			}})
+			viewers := startViewers(t, live.getJoinURL(), chromiumNative, gstreamer)
+			waitUntilPlaying(t, viewers)
+			start := markEvent(viewers, "step down")
+			for _, isRefused := range []bool{true, false} {
+				isSteppingDown.Store(isRefused)
+				time.Sleep(observationDuration)
+			}
+			for _, observed := range viewers {
+				requirePlayback(t, observed, start, maxSteadyFreeze)
+			}
+		})
+	}
+}

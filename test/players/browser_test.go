@@ -86,8 +86,18 @@ func saveScreenshot(t *testing.T, tab context.Context, name string) {
 	saveArtifact(t, name+".png", image)
 }
 
-// setConnection limits all requests of tab to bytesPerSecond. 0 disconnects it, and -1 removes the limit.
+// setConnection limits all requests of tab to bytesPerSecond. 0 takes the browser offline, and -1 removes the limit.
 func setConnection(t *testing.T, tab context.Context, bytesPerSecond float64) {
+	t.Helper()
+	limitRequests(t, tab, bytesPerSecond)
+	state := network.OverrideNetworkStateParams{DownloadThroughput: -1, UploadThroughput: -1, Offline: bytesPerSecond == 0}
+	if _, err := chromedp.Call(tab, network.OverrideNetworkState, state); err != nil {
+		t.Fatalf("set navigator.onLine: %v", err)
+	}
+}
+
+// limitRequests is setConnection without a change of navigator.onLine.
+func limitRequests(t *testing.T, tab context.Context, bytesPerSecond float64) {
 	t.Helper()
 	_, err := chromedp.Call(tab, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
 		MatchedNetworkConditions: []*network.Conditions{{DownloadThroughput: bytesPerSecond, UploadThroughput: -1, Offline: bytesPerSecond == 0}},

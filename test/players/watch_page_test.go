@@ -159,6 +159,8 @@ func TestWatchPageNamesConnectionFaultsAndReturnsToTheLiveEdge(t *testing.T) {
 
 	setConnection(t, page.tab, 8000) // a third of the lowest rendition's rate
 	waitForPageText(t, page, "message", "Your connection is too slow")
+	limitRequests(t, page.tab, 0) // The edges and the page's own server fail together, as under segrelay up.
+	waitForPageText(t, page, "message", "servers are not responding")
 	setConnection(t, page.tab, 0)
 	waitForPageText(t, page, "message", "Your connection is down")
 	setConnection(t, page.tab, -1)

@@ -120,6 +120,7 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		ForwardedFor:   strings.Join(source.Header.Values("X-Forwarded-For"), ", "),
 		ReceivedAt:     now,
 	}
+	request.FetchDestination = source.Header.Get("Sec-Fetch-Dest")
 	if peer, err := netip.ParseAddrPort(source.RemoteAddr); err == nil {
 		request.PeerAddress = peer.Addr().Unmap().WithZone("")
 	}

@@ -33,7 +33,7 @@ func TestRequestReachesHandler(t *testing.T) {
 		request.Header = http.Header{
 			"Range": {"bytes=1-2", "bytes=3-4"}, "If-Range": {"a"}, "If-None-Match": {"b"},
 			"Accept-Encoding": {"gzip"}, "Authorization": {"Bearer " + strings.Repeat("t", 8000)}, "User-Agent": {"player"},
-			"X-Forwarded-For": {"192.0.2.1", "192.0.2.2"},
+			"X-Forwarded-For": {"192.0.2.1", "192.0.2.2"}, "Sec-Fetch-Dest": {"empty"},
 		}
 		response, err := f.client.Do(request)
 		requireNoError(t, err)
@@ -41,7 +41,7 @@ func TestRequestReachesHandler(t *testing.T) {
 		actual := <-requests
 		expected := transport.Request{
 			Method: "OPTIONS", Path: "/a%20b//../c", Query: "d=%2F&e", Host: "edge.example", Range: "bytes=1-2",
-			IfRange: "a", IfNoneMatch: "b", AcceptEncoding: "gzip", UserAgent: "player",
+			IfRange: "a", IfNoneMatch: "b", AcceptEncoding: "gzip", UserAgent: "player", FetchDestination: "empty",
 			Authorization: request.Header.Get("Authorization"), ReceivedAt: actual.ReceivedAt,
 			ForwardedFor: "192.0.2.1, 192.0.2.2",
 			PeerAddress:  netip.MustParseAddr("127.0.0.1"), RoundTripTime: actual.RoundTripTime,

@@ -14,7 +14,6 @@ const STATUS_INTERVAL_MS = 200;
 // An edge may hold a join for 3 s.
 const JOIN_TIMEOUT_MS = 5000;
 const JOIN_RETRY_MS = 1000;
-const CONNECTION_CHECK_TIMEOUT_MS = 2000;
 const ENDED_POLL_INTERVAL_MS = 5000;
 // A stall is attributed to the connection once new media has been listed this long after its start.
 const SLOW_CONNECTION_STALL_MS = 1000;
@@ -32,7 +31,7 @@ const STATE_MESSAGES = {
   'slow-connection': 'Your connection is too slow. The broadcast is running.',
   'offline': 'Your connection is down. Playback resumes when it returns.',
   'interrupted': 'The broadcast is interrupted. Your connection is working.',
-  'unavailable': 'The broadcast\'s servers are not responding. Your connection is working.',
+  'unavailable': 'The broadcast\'s servers are not responding. Playback resumes when they do.',
   'not-started': 'The broadcast has not started.',
   'ended': 'The broadcast has ended.',
   'unsupported': 'This browser lacks Media Source Extensions with H.264.',
@@ -46,10 +45,6 @@ const createCondition = (state, message = STATE_MESSAGES[state] ?? '') => ({ sta
 
 /** @param {number} durationMs */
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
-
-/** @returns {Promise<boolean>} Whether the server of the embedding page answers, with any status. */
-const checkConnection = () => fetch(location.href, { method: 'HEAD', cache: 'no-store', redirect: 'manual', signal: AbortSignal.timeout(CONNECTION_CHECK_TIMEOUT_MS) })
-  .then(() => true, () => false);
 
 class SegrelayPlayer {
   #video;
@@ -214,7 +209,8 @@ class SegrelayPlayer {
       playlist = await response.text();
     } catch {
       if (isLastUrl) {
-        this.#joinCondition = createCondition(await checkConnection() ? 'unavailable' : 'offline');
+        // A failed request does not show which end failed, so only the browser's own report blames the viewer's connection.
+        this.#joinCondition = createCondition(navigator.onLine ? 'unavailable' : 'offline');
       }
       return isLastUrl ? retryMs : 0;
     }

@@ -1,0 +1,55 @@
+package delivery
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// refuseVariant answers the request for a variant's playlist that admission has refused for cause. Chromium's player
+// and GStreamer end playback on any error, so they are redirected to the next lower variant, where admission decides again.
+func (h *Handler) refuseVariant(request *transport.Request, t *target, cause reason, now time.Time) transport.Result {
+	if kind := identifyPlayer(request); kind == chromiumPlayer || kind == gstreamerPlayer {
+		if lower := findLowerVariant(findMultivariant(h.options.Store.Stream(t.stream)), t.rendition); lower != "" {
+			h.metrics.refusals[cause].Inc()
+			return respond(newRedirect(appendQuery("../"+lower+"/"+t.fileName, request, nil)))
+		}
+	}
+	return h.refuse(request, cause, now)
+}
+
+// findLowerVariant returns the rendition of multivariant, which may be nil, with the highest BANDWIDTH below that of
+// rendition and the same kinds of tracks, or "".
+func findLowerVariant(multivariant *segment.Multivariant, rendition string) (lower string) {
+	if multivariant == nil {
+		return ""
+	}
+	type variant struct {
+		rendition               string
+		bandwidth               int
+		hasVideo, hasAudioGroup bool
+	}
+	var variants []variant
+	var refused variant
+	for _, entry := range multivariant.Entries {
+		if attributes, err := playlist.ParseAttributes(entry.Attributes); err == nil && entry.Tag == playlist.TagStreamInf {
+			bandwidth, _ := strconv.Atoi(attributes.Get("BANDWIDTH")) // A variant without one is never chosen.
+			variants = append(variants, variant{entry.Rendition, bandwidth, attributes.Has("RESOLUTION"), attributes.Has("AUDIO")})
+			// A rendition may be listed once for each audio group. Its lowest entry keeps redirects from forming a cycle.
+			if entry.Rendition == rendition && (refused.rendition == "" || bandwidth < refused.bandwidth) {
+				refused = variants[len(variants)-1]
+			}
+		}
+	}
+	highestBandwidth := 0
+	for _, candidate := range variants {
+		hasSameTracks := candidate.hasVideo == refused.hasVideo && candidate.hasAudioGroup == refused.hasAudioGroup
+		if hasSameTracks && candidate.bandwidth < refused.bandwidth && candidate.bandwidth > highestBandwidth {
+			lower, highestBandwidth = candidate.rendition, candidate.bandwidth
+		}
+	}
+	return lower
+}

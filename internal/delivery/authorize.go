@@ -45,7 +45,7 @@ func parseViewerRoute(path string) (viewerRoute, bool) {
 		}
 		return viewerRoute{kind: joinRoute, stream: stream}, rest == multivariantName
 	}
-	if rest, isEntry := strings.CutPrefix(path, "/join/"); isEntry {
+	if rest, isEntry := strings.CutPrefix(path, entryDirectory); isEntry {
 		stream, isPlaylist := strings.CutSuffix(rest, ".m3u8")
 		return viewerRoute{kind: entryRoute, stream: stream}, isPlaylist
 	}

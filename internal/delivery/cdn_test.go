@@ -76,7 +76,7 @@ func TestLaggingEdgeSendsACacheToAnotherEdge(t *testing.T) {
 
 func TestViewersOverflowOnlyWhenNoEdgeHasRoom(t *testing.T) {
 	f := newCDNFixture(t)
-	f.get(parseLocation(t, f.get("/join/final.m3u8", 302)).RequestURI(), 200)
+	f.get("/join/final.m3u8", 200)
 	requireHeader(t, f.get("/join/final.m3u8?a=b", 302), "Location", "http://cdn.invalid"+cdnJoinPath)
 	f.get(newFixture(t).join("")+"low/index.m3u8", 200)
 	requireHeader(t, f.get(newFixture(t).join("")+"low/index.m3u8?_HLS_msn=109", 302), "Location", "http://cdn.invalid/cdn/final/low/index.m3u8?_HLS_msn=109")

@@ -57,71 +57,35 @@ func (e *exchange) finishCalls(expectedStatus int) *transport.Response {
 
 // fillReserve adds sessions of issuer until f has room for only remainingCount more.
 func (f *fixture) fillReserve(issuer *fixture, remainingCount int) {
-	for f.handler.refreshLoad(f.now).SessionRoom > remainingCount {
+	for f.handler.getLoad().SessionRoom > remainingCount {
 		f.get(issuer.join("")+"low/index.m3u8", 200)
 	}
 }
 
-var lastHopQuery = "?" + viaParameter + "=" + routing.Via{1, 2, 3}.String()
-
-func TestFinalRedirectOfAJoinLeadsToAHeldSlot(t *testing.T) {
-	network := newEdgeNetwork(t)
-	network["edge-1"].join("")
-	network["edge-2"].join("")
-	path := joinPath + lastHopQuery + "&zone=edge-2"
-	location := parseLocation(t, network["edge-1"].start(path, transport.Request{}).finishCalls(302))
-	if location.Host != "edge-3.invalid" {
-		t.Fatalf("expected the only edge with room, got %s", location)
+func TestEdgeCallNeedsItsOwnToken(t *testing.T) {
+	f := newFixture(t)
+	for token, expectedStatus := range map[string]int{
+		strings.Split(f.join(""), "/")[4]: 404,
+		signToken(tokenClaims{issuedAt: f.now}, "", edgeCallDirectory+"forward/1/3", f.keys[0]): 404,
+		signToken(tokenClaims{issuedAt: f.now}, "", edgeCallDirectory+"forward/1/2", f.keys[0]): 200,
+	} {
+		f.get(edgeCallDirectory+token+"/forward/1/2", expectedStatus)
 	}
-	network["edge-3"].get(joinPath, 503)
-	network["edge-2"].start(path, transport.Request{}).finishCalls(503)
-	network["edge-3"].get(location.RequestURI(), 200)
-}
-
-func TestHoldNeedsItsOwnTokenAndExpires(t *testing.T) {
-	network := newEdgeNetwork(t)
-	caller, target := network["edge-1"], network["edge-2"]
-	target.get(edgeCallDirectory+strings.Split(caller.join(""), "/")[4]+"/hold/join", 404)
-	for _, expected := range []int{200, 503} {
-		if actual := caller.handler.callEdge(target.settings.Self, "hold/join", caller.now); actual != expected {
-			t.Fatalf("expected status %d, got %d", expected, actual)
-		}
-	}
-	target.now = target.now.Add(3 * time.Second)
-	target.reportOtherEdges(routing.Load{IsHealthy: true})
-	target.join("")
-}
-
-func TestFinalRedirectOfASessionLeadsToAHeldSlot(t *testing.T) {
-	network, issuer := newEdgeNetwork(t), newFixture(t)
-	for name, remainingCount := range map[string]int{"edge-1": 0, "edge-2": 0, "edge-3": 1} {
-		network[name].fillReserve(issuer, remainingCount)
-	}
-	location := parseLocation(t, network["edge-1"].start(issuer.join("")+"low/index.m3u8"+lastHopQuery, transport.Request{}).finishCalls(302))
-	if location.Host != "edge-3.invalid" {
-		t.Fatalf("expected the only edge with room, got %s", location)
-	}
-	network["edge-3"].get(issuer.join("")+"low/index.m3u8", 302)
-	network["edge-3"].get(location.RequestURI(), 200)
 }
 
 func TestSteeringMovesAForwardedSessionOffAFailedThirdEdge(t *testing.T) {
 	network := newEdgeNetwork(t)
 	home, backup := network["edge-1"], network["edge-2"]
-	claims := tokenClaims{issuedAt: home.now, home: routing.ComputeEdgeID("edge-1"), backup: routing.ComputeEdgeID("edge-2"), zone: routing.ComputeZoneID("edge-1")}
+	claims := tokenClaims{issuedAt: home.now, home: home.handler.router.GetSelf().ID, backup: backup.handler.router.GetSelf().ID, zone: home.handler.router.GetSelf().ZoneID}
 	directory := "/live/final/s/" + signToken(claims, "", "final", home.keys[0]) + "/"
 	home.fillReserve(newFixture(t), 0)
 	if location := parseLocation(t, home.get(directory+"low/index.m3u8", 302)); location.Host != "edge-3.invalid" {
 		t.Fatalf("expected the third edge, got %s", location)
 	}
 	delete(network, "edge-3")
-	var table routing.Table
-	table.SetEdges(append(home.settings.OtherEdges, home.settings.Self))
-	for _, name := range []string{"edge-1", "edge-2", "edge-3"} {
-		table.SetOwnLoad(routing.ComputeEdgeID(name), routing.Load{IsHealthy: network[name] != nil}, home.now)
-	}
-	backup.handler.ExchangeLoads(&table, backup.now)
+	getLoad := func(name string) routing.Load { return routing.Load{IsHealthy: network[name] != nil} }
+	backup.reportLoads(getLoad)
 	steering := backup.start(directory+steeringName+"?_HLS_pathway=home", transport.Request{}).requireHeld()
-	home.handler.ExchangeLoads(&table, home.now)
+	home.reportLoads(getLoad)
 	requireContains(t, steering.finishCalls(200), `"PATHWAY-PRIORITY":["backup"`)
 }

@@ -3,7 +3,6 @@ package delivery
 import (
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -58,34 +57,27 @@ func (h *Handler) serveOptions(request *transport.Request, now time.Time) transp
 
 func isHealthPath(path string) bool { return path == "/healthz" || path == "/livez" }
 
-// refreshLoad passes this node's present load to the router, and returns the report for the other edges.
-func (h *Handler) refreshLoad(now time.Time) routing.Load {
+// getLoad returns this node's present load.
+func (h *Handler) getLoad() routing.Load {
 	status := h.controller.GetStatus()
-	load := routing.Load{
-		// Of two edges that know of no limit, the one with fewer viewers has more room.
-		JoinRoom:    min(status.JoinRoom, admission.MaxHeadroom-status.Viewers),
-		SessionRoom: status.SessionRoom, IsHealthy: h.findUnhealthyReason() == 0,
-	}
-	if status.JoinRoom < admission.MaxHeadroom || !h.settings.Load().Limits.IsMeasured {
-		load.JoinLimit = max(load.JoinRoom+status.Viewers, 1)
-	}
+	load := routing.Load{Viewers: status.Viewers, JoinRoom: status.JoinRoom, SessionRoom: status.SessionRoom, IsHealthy: h.findUnhealthyReason() == 0}
 	if h.options.Source.GetLiveStatus().HasLaggingStream {
 		load.SessionRoom = 0 // Edges behind one slow link would otherwise forward their sessions to each other.
 	}
-	return h.router.SetOwnLoad(load)
+	return load
 }
 
 // ExchangeLoads writes this edge's load to table, and reads those of the others. Call it at least every routing.ExchangeInterval.
 func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
-	table.SetOwnLoad(routing.ComputeEdgeID(h.settings.Load().Self.Name), h.refreshLoad(now), now)
-	h.router.SetLiveMedia(h.options.Source.GetLiveStatus().HasTimelyStream)
-	if hasLostEdge := h.router.Update(table, now); hasLostEdge {
+	table.SetOwnLoad(h.settings.Load().Self.Name, h.router.GetOwnLoad(), now)
+	contact := routing.Contact{
+		HasLiveMedia:  h.options.Source.GetLiveStatus().HasTimelyStream,
+		IsUnreachable: func(edge routing.Edge) bool { return h.prober.extendProbe(edge.URL, earlyProbeRetention).isDown },
+	}
+	if hasLostEdge := h.router.Update(table, contact, now); hasLostEdge {
 		h.prober.changed.Notify()
 		h.checkSteeredEdges(now)
 		h.reportLostForwards(now)
-	}
-	if edge, isDue := h.router.StartAdmissionCheck(now); isDue {
-		go h.checkAdmission(edge, now)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -122,12 +121,12 @@ type Handler struct {
 func NewHandler(ctx context.Context, options Options, settings Settings, now time.Time) *Handler {
 	h := &Handler{
 		options:      options,
-		router:       routing.NewRouter(rand.Uint64()),
 		prober:       newProber(ctx, options),
 		responses:    newFixedResponses(),
 		floodLimiter: rate.NewLimiter(floodErrorRate, floodErrorBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}
+	h.router = routing.NewRouter(h.getLoad)
 	h.sessions, h.metrics = session.NewTable(&h.controller), newMetrics(h)
 	h.Configure(settings, now)
 	return h
@@ -136,7 +135,7 @@ func NewHandler(ctx context.Context, options Options, settings Settings, now tim
 // Configure replaces the settings. No session is affected.
 func (h *Handler) Configure(settings Settings, now time.Time) {
 	h.controller.SetLimits(settings.Limits)
-	h.router.SetEdges(settings.Self, settings.OtherEdges)
+	h.router.SetNetwork(routing.NewNetwork(append([]routing.Edge{settings.Self}, settings.OtherEdges...)), settings.Self.Name)
 	h.settings.Store(&settings)
 }
 
@@ -161,11 +160,6 @@ func (h *Handler) Handle(request *transport.Request, now time.Time) transport.Re
 	if delayed, isDelayed := request.State.(*transport.Response); isDelayed {
 		return respond(delayed)
 	}
-	if pending, isPending := request.State.(*pendingHold); isPending {
-		if result, isDecided := pending.resumeRequest(request, now); isDecided {
-			return result
-		}
-	}
 	switch request.Method {
 	case http.MethodGet, http.MethodHead:
 	case http.MethodOptions:
@@ -188,10 +182,8 @@ func (h *Handler) serveViewer(request *transport.Request, route *viewerRoute, no
 		return refusal
 	}
 	switch route.kind {
-	case entryRoute:
-		return h.redirectJoin(request, route.stream, now)
-	case joinRoute:
-		return h.serveJoin(request, route.stream, route.subject, now)
+	case entryRoute, joinRoute:
+		return h.routeJoin(request, route, now)
 	case cdnRoute:
 		return h.serveCDN(request, route.stream, route.path, now)
 	}

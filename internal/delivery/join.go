@@ -13,40 +13,28 @@ import (
 
 // serveJoin admits a viewer and returns the multivariant playlist with its session token. subject is that of its JWT, or empty.
 func (h *Handler) serveJoin(request *transport.Request, streamName, subject string, now time.Time) transport.Result {
-	if _, isValid := findLatency(request); !isValid {
-		return h.refuse(request, reasonInvalidLatency, now)
-	}
 	settings := h.settings.Load()
-	if h.isDraining.Load() || readVia(request) != nil && h.findUnhealthyReason() != 0 {
-		return h.forwardJoin(request, streamName, reasonNoEdge, now)
-	}
 	offer, result := h.findStreamOffer(request, streamName, now)
 	if offer == nil {
 		return result
 	}
 	stream := offer.stream
-	if h.refreshLoad(now); h.router.IsRoomTaken(routing.JoinSlot, readVia(request)) {
+	if h.router.IsRestoringReserve() {
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
 	var token string
 	var backup routing.Edge
-	claims := tokenClaims{issuedAt: now, home: routing.ComputeEdgeID(settings.Self.Name), zone: h.findHomeZone(request), isAuthenticated: subject != ""}
+	claims := tokenClaims{issuedAt: now, home: h.router.GetSelf().ID, zone: h.findHomeZone(request), isAuthenticated: subject != ""}
 	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: getRoundTripTime(request)}
 	verdict := h.sessions.Join(join, now, func() string {
 		if canFailOver(request) {
 			if chosen, exists := h.router.ChooseBackup(claims.zone); exists && settings.canSendViewersTo(chosen) {
-				backup, claims.backup = chosen, routing.ComputeEdgeID(chosen.Name)
+				backup, claims.backup = chosen, chosen.ID
 			}
 		}
 		token = signToken(claims, subject, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
-	if verdict == admission.Defer || verdict == admission.DeferLonger || verdict == admission.Repeat {
-		h.router.RecordDeferredJoin(now)
-		if redirect := h.redirectDeferredJoin(request, streamName, now); redirect != nil {
-			return respond(redirect)
-		}
-	}
 	switch verdict {
 	case admission.DeferLonger:
 		waitTime := now.Sub(request.ReceivedAt)
@@ -61,14 +49,11 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	if verdict != admission.Admit {
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
-	h.router.RecordAdmittedJoin()
-	h.router.ReleaseHold(readVia(request))
 	h.metrics.joins.Inc()
 	h.startRecord(request, stream.Name, token, true, now)
 
 	options := playlist.MultivariantOptions{
-		// Shaka Player sorts redundant URIs as strings, and "./" precedes "http".
-		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: "./" + sessionDirectory + token + "/"}},
+		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: getSessionPrefix(request, stream.Name) + token + "/"}},
 		IsAvailable: offer.listsRendition,
 		ListsParts:  join.Highest != offer.highest,
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -31,9 +30,8 @@ const (
 // prober checks other edges' /livez before an optional move. The reports travel through the tree, so they
 // prove neither that an edge has failed nor that its public URL is reachable.
 type prober struct {
-	ctx context.Context
-	// client reuses connections. handshakeClient opens one for each request, as a new viewer does.
-	client, handshakeClient *http.Client
+	ctx    context.Context
+	client *http.Client
 	// changed signals that an edge may have failed.
 	changed cache.Notifier
 	// steeredAt maps the routing.EdgeID of each edge whose players this one steers to the time.Time of their last request.
@@ -71,9 +69,7 @@ func newProber(ctx context.Context, options Options) *prober {
 	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, DialTLSContext: dialTLS}}
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	context.AfterFunc(ctx, client.CloseIdleConnections)
-	handshakeClient := *client
-	handshakeClient.Transport = &http.Transport{DisableKeepAlives: true, DialTLSContext: dialTLS}
-	return &prober{ctx: ctx, client: client, handshakeClient: &handshakeClient, probes: map[string]*probe{}}
+	return &prober{ctx: ctx, client: client, probes: map[string]*probe{}}
 }
 
 // getResult returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
@@ -98,7 +94,7 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 		p.mu.Lock()
 		state.startedAt = time.Now()
 		p.mu.Unlock()
-		isDown := p.fetchStatus(p.client, baseURL+"/livez") != http.StatusOK
+		isDown := !p.isAnswered(baseURL + "/livez")
 		p.mu.Lock()
 		if isDown && !state.isDown {
 			p.changed.Notify()
@@ -120,19 +116,17 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 	}
 }
 
-// fetchStatus returns the status of the response to url, http.StatusGatewayTimeout after probeTimeout, or 0 after another error.
-func (p *prober) fetchStatus(client *http.Client, url string) int {
+// isAnswered reports whether a request for url gets 200 within probeTimeout.
+func (p *prober) isAnswered(url string) bool {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0
+		return false
 	}
-	response, err := client.Do(request)
-	if os.IsTimeout(err) {
-		return http.StatusGatewayTimeout
-	} else if err != nil {
-		return 0
+	response, err := p.client.Do(request)
+	if err != nil {
+		return false
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
-	return response.StatusCode
+	return response.StatusCode == http.StatusOK
 }

@@ -9,8 +9,11 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// viaParameter is the query parameter that carries a routing.Via.
-const viaParameter = "segrelay-via"
+const (
+	entryDirectory = "/join/"
+	// viaParameter is the query parameter that carries a routing.Via.
+	viaParameter = "segrelay-via"
+)
 
 func readVia(request *transport.Request) routing.Via {
 	text, _ := findQueryValue(request.Query, viaParameter)
@@ -60,65 +63,73 @@ func (h *Handler) findViewerZone(request *transport.Request) string {
 
 // findHomeZone returns the zone to which a new session returns. A viewer who chose this edge belongs to its zone.
 func (h *Handler) findHomeZone(request *transport.Request) routing.ZoneID {
-	if readVia(request) == nil {
-		return routing.ComputeZoneID(h.settings.Load().Self.Zone)
+	if !isRouted(request) {
+		return h.router.GetSelf().ZoneID
 	}
 	zone, _ := h.router.FindHomeZone(h.findViewerZone(request))
 	return zone
 }
 
-// redirectJoin answers /join: it sends a new viewer to an edge with room.
-func (h *Handler) redirectJoin(request *transport.Request, stream string, now time.Time) transport.Result {
-	return h.routeJoin(request, stream, nil, reasonNoEdge, now)
+// isRouted reports whether request is for /join, or for a join URL to which an edge has redirected it.
+func isRouted(request *transport.Request) bool {
+	return strings.HasPrefix(request.Path, entryDirectory) || readVia(request) != nil
 }
 
-// forwardJoin answers a join that this edge cannot admit. A viewer who chose this edge is refused, unless it drains.
-func (h *Handler) forwardJoin(request *transport.Request, stream string, cause reason, now time.Time) transport.Result {
-	via := readVia(request)
-	if isRouted := via != nil && h.hasOverflow(); !isRouted && !(h.isDraining.Load() && h.canRedirect()) {
-		return h.refuseJoin(request, cause, now)
+// routeJoin answers /join and the join URL. A viewer who chose this edge is admitted or refused, unless it drains.
+func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now time.Time) transport.Result {
+	if _, isValid := findLatency(request); !isValid {
+		return h.refuse(request, reasonInvalidLatency, now)
 	}
-	return h.routeJoin(request, stream, via, cause, now)
+	if !isRouted(request) && !h.isDraining.Load() {
+		return h.serveJoin(request, route.stream, route.subject, now)
+	}
+	chosen := h.chooseJoinRoute(request, false, now)
+	if chosen.IsLocal {
+		return h.serveJoin(request, route.stream, route.subject, now)
+	}
+	return h.followJoinRoute(request, route.stream, chosen, reasonNoEdge, now)
 }
 
-// hasOverflow reports whether there is another zone or a CDN. Without either, a join is redirected only once,
-// with an unchanged query, and a full edge always refuses it.
-func (h *Handler) hasOverflow() bool {
-	return h.router.CountZones() > 1 || h.settings.Load().CDN.URL != ""
+// getSessionPrefix returns the start of the URIs with which the answer to request, a join, lists this edge.
+// Shaka Player sorts redundant URIs as strings, and both forms precede "http".
+func getSessionPrefix(request *transport.Request, stream string) string {
+	if strings.HasPrefix(request.Path, entryDirectory) {
+		return "/live/" + stream + "/" + sessionDirectory
+	}
+	return "./" + sessionDirectory
+}
+
+// forwardJoin answers a join that this edge has not admitted. cause is the reason for a refusal.
+func (h *Handler) forwardJoin(request *transport.Request, stream string, cause reason, now time.Time) transport.Result {
+	return h.followJoinRoute(request, stream, h.chooseJoinRoute(request, true, now), cause, now)
+}
+
+func (h *Handler) chooseJoinRoute(request *transport.Request, isRefusedHere bool, now time.Time) routing.JoinRoute {
+	if !isRouted(request) && !(h.isDraining.Load() && h.canRedirect()) {
+		return routing.JoinRoute{}
+	}
+	join := routing.Join{ViewerZone: h.findViewerZone(request), Via: readVia(request), WaitTime: now.Sub(request.ReceivedAt), IsRefusedHere: isRefusedHere}
+	// Under a name that several edges share, the playlist's relative URIs could lead to any of them.
+	join.NeedsRedirect = strings.HasPrefix(request.Path, entryDirectory) && !strings.HasSuffix(h.settings.Load().Self.URL, "://"+request.Host)
+	return h.router.RouteJoin(join)
+}
+
+func (h *Handler) followJoinRoute(request *transport.Request, stream string, route routing.JoinRoute, cause reason, now time.Time) transport.Result {
+	switch {
+	case route.Hop.Via != nil:
+		return respond(newHopRedirect(request, route.Hop.Edge.URL+"/live/"+stream+"/"+multivariantName, route.Hop.Via))
+	case route.RetryDelay > 0:
+		return transport.Result{Deadline: now.Add(route.RetryDelay)}
+	case !isRouted(request):
+		return h.refuseJoin(request, cause, now)
+	case h.findUnhealthyReason() == reasonCatchingUp && now.Sub(request.ReceivedAt) < missTimeout:
+		return transport.Result{Deadline: now.Add(routing.ExchangeInterval / 2)} // An edge that has just started knows of no room yet.
+	}
+	return h.overflowJoin(request, stream, cause, now)
 }
 
 // canRedirect reports whether viewers may be sent to another healthy edge.
 func (h *Handler) canRedirect() bool {
 	_, hasOwnURL := h.router.HasHealthyEdge()
 	return hasOwnURL && h.settings.Load().HasBackupVariants
-}
-
-// routeJoin redirects a join that came through via. cause is the reason for a refusal.
-func (h *Handler) routeJoin(request *transport.Request, stream string, via routing.Via, cause reason, now time.Time) transport.Result {
-	h.refreshLoad(now)
-	route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt))
-	if route.RetryDelay > 0 {
-		return transport.Result{Deadline: now.Add(route.RetryDelay)}
-	}
-	if route.Hop == nil {
-		return h.overflowJoin(request, stream, cause, now)
-	}
-	if !h.hasOverflow() && !h.isDraining.Load() {
-		route.Hop.Via = nil
-	}
-	return h.confirmRedirect(request, newJoinRedirect(request, stream, route.Hop), *route.Hop, routing.JoinSlot, now)
-}
-
-// redirectDeferredJoin returns a redirect for a routed join that waits at an edge that is starved or probably full, or nil.
-func (h *Handler) redirectDeferredJoin(request *transport.Request, stream string, now time.Time) *transport.Response {
-	if via := readVia(request); via != nil && h.hasOverflow() && (h.refreshLoad(now).JoinRoom <= 1 || h.router.IsStarved(now)) {
-		if route := h.router.ChooseForJoin(h.findViewerZone(request), via, now.Sub(request.ReceivedAt)); route.Hop != nil && !route.Hop.Via.IsFinal() {
-			return newJoinRedirect(request, stream, route.Hop)
-		}
-	}
-	return nil
-}
-
-func newJoinRedirect(request *transport.Request, stream string, hop *routing.Hop) *transport.Response {
-	return newHopRedirect(request, hop.Edge.URL+"/live/"+stream+"/"+multivariantName, hop.Via)
 }

@@ -40,9 +40,9 @@ func (h *Handler) describeReload(request *transport.Request, t *target, now time
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
 	isLagging := h.options.Source.StreamState(t.stream) == cache.StateLagging
-	mustMove := h.isDraining.Load() || isLagging || t.session.ShouldMove(now) || h.isRoomHeldForOthers(request, t, now)
+	mustMove := h.isDraining.Load() || isLagging || t.session.ShouldMove(now)
 	// A player without a backup would depend on two edges after a return, so it stays.
-	isDisplaced := claims.zone != routing.ComputeZoneID(settings.Self.Zone) || strings.Contains(request.Query, viaParameter)
+	isDisplaced := claims.zone != h.router.GetSelf().ZoneID || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0
 	mayMove := request.WaitCount == 0 && (mayReturn || h.router.HasPlacement(computeSessionKey(t.token)))
 	if !settings.HasBackupVariants || !mustMove && !mayMove {
@@ -50,7 +50,6 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	}
 	session, reload := describeSession(request, t), h.describeReload(request, t, now)
 	hop, exists := h.router.FindForward(session, reload, now)
-	isRemembered := exists
 	if !exists && mustMove {
 		hop, exists = h.router.Forward(session, t.session.IsActive(), now)
 	} else if !exists && mayReturn {
@@ -63,30 +62,18 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	if h.isDraining.Load() {
 		redirect = h.adaptDrainRedirect(request, redirect, claims.backup != 0, reload.SegmentDuration, now)
 	}
-	if isRemembered {
-		return respond(redirect), true
-	}
-	return h.confirmRedirect(request, redirect, hop, routing.SessionSlot, now), true
-}
-
-func (h *Handler) isRoomHeldForOthers(request *transport.Request, t *target, now time.Time) bool {
-	if !h.router.HasHolds() || t.session.IsActive() {
-		return false
-	}
-	h.refreshLoad(now)
-	defer h.router.ReleaseHold(readVia(request))
-	return h.router.IsRoomTaken(routing.SessionSlot, readVia(request))
+	return respond(redirect), true
 }
 
 // forwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.
 func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now time.Time) transport.Result {
 	if h.settings.Load().HasBackupVariants {
 		session := describeSession(request, t)
-		if deadline := request.ReceivedAt.Add(routing.ComputeForwardDelay(session.Via)); now.Before(deadline) {
+		if deadline := request.ReceivedAt.Add(session.Via.GetForwardDelay()); now.Before(deadline) {
 			return transport.Result{Deadline: deadline}
 		}
 		if hop, exists := h.router.Forward(session, false, now); exists {
-			return h.confirmRedirect(request, h.moveSession(request, t, hop, now), hop, routing.SessionSlot, now)
+			return respond(h.moveSession(request, t, hop, now))
 		}
 	}
 	return h.overflowSession(request, t, now)

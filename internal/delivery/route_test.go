@@ -7,19 +7,28 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
+var loadWithRoom = routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true}
+
 // reportOtherEdges tells the handler that every other edge has the given load.
-func (f *fixture) reportOtherEdges(load routing.Load) {
+func (f *fixture) reportOtherEdges(load routing.Load) *routing.Table {
+	return f.reportLoads(func(string) routing.Load { return load })
+}
+
+// reportLoads tells the handler the load of each other edge.
+func (f *fixture) reportLoads(getLoad func(name string) routing.Load) *routing.Table {
 	var table routing.Table
-	table.SetEdges(f.settings.OtherEdges)
+	table.SetNetwork(routing.NewNetwork(append([]routing.Edge{f.settings.Self}, f.settings.OtherEdges...)))
 	for _, edge := range f.settings.OtherEdges {
-		table.SetOwnLoad(routing.ComputeEdgeID(edge.Name), load, f.now)
+		table.SetOwnLoad(edge.Name, getLoad(edge.Name), f.now)
 	}
 	f.handler.ExchangeLoads(&table, f.now)
+	return &table
 }
 
 func parseLocation(t *testing.T, response *transport.Response) *url.URL {
@@ -41,6 +50,9 @@ func TestOptionsOnAHealthPathIsAHealthCheck(t *testing.T) {
 	f.start(joinPath, options).finish(204)
 }
 
+// sharedHost is a name that leads to any edge.
+const sharedHost = "live.invalid"
+
 func TestJoinFindsTheViewersZone(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) {
@@ -60,9 +72,66 @@ func TestJoinFindsTheViewersZone(t *testing.T) {
 		{"", "10.0.0.1", "192.0.2.1, 198.51.100.1", "edge-1"},
 		{"", "198.51.100.1", "192.0.2.1", "edge-1"},
 	} {
-		request := transport.Request{PeerAddress: netip.MustParseAddr(test.peer), ForwardedFor: test.forwardedFor}
+		request := transport.Request{Host: sharedHost, PeerAddress: netip.MustParseAddr(test.peer), ForwardedFor: test.forwardedFor}
 		if location := parseLocation(t, f.start("/join/final.m3u8"+test.query, request).finish(302)); location.Host != test.expectedEdge+".invalid" || location.Path != joinPath {
 			t.Errorf("expected %+v, got %s", test, location)
+		}
+	}
+}
+
+func TestEntryEdgeAnswersWithoutARedirectUnderItsOwnName(t *testing.T) {
+	f := newFixture(t)
+	f.reportOtherEdges(loadWithRoom)
+	joined := f.get("/join/final.m3u8", 200)
+	path := "/live/final/s/" + joined.HeaderValue("Segrelay-Session") + "/low/index.m3u8"
+	requireContains(t, joined, "\n"+path+"\n")
+	f.get(path, 200)
+	f.start("/join/final.m3u8", transport.Request{Host: sharedHost}).finish(302)
+}
+
+func TestZonesWhoseNamesShareAHashAreDistinct(t *testing.T) {
+	var zones []routing.ZoneID
+	for _, names := range [][2]string{{"zone-246", "zone-428"}, {"zone-428", "zone-246"}} {
+		f := newFixture(t)
+		f.configure(func(s *Settings) { s.Self.Zone, s.OtherEdges[0].Zone = names[0], names[1] })
+		zones = append(zones, readClaims(strings.Split(f.join(""), "/")[4]).zone)
+	}
+	if zones[0] == zones[1] {
+		t.Errorf("expected two zone IDs in the session tokens, got %v", zones)
+	}
+}
+
+func TestFullNetworkAdmitsJoinsAfterBothOriginsFail(t *testing.T) {
+	f := newFixture(t)
+	f.configure(func(s *Settings) { s.Self.Zone, s.Limits.MaxViewers = "a", 1 })
+	f.join("")
+	f.source.hasTimelyStream = true
+	table := f.reportOtherEdges(routing.Load{IsHealthy: true})
+	f.get(joinPath, 503)
+	for _, edge := range f.settings.OtherEdges {
+		f.handler.prober.probes[edge.URL] = &probe{isUp: true}
+	}
+	f.source.hasTimelyStream = false
+	for range time.Minute / admission.TickInterval { // The viewer's session expires.
+		f.now = f.now.Add(admission.TickInterval)
+		f.handler.Tick(f.now, admission.Usage{})
+		f.handler.ExchangeLoads(table, f.now)
+	}
+	f.join("")
+}
+
+// An edge of an older version may still ask this one to hold a slot.
+func TestEditedViaNeverAdmitsAJoin(t *testing.T) {
+	for _, otherJoinRoom := range []int{0, -1} {
+		for length := 1; length <= 4; length++ {
+			f := newFixture(t)
+			f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
+			f.reportOtherEdges(routing.Load{JoinRoom: otherJoinRoom, IsHealthy: true})
+			f.get(edgeCallDirectory+signToken(tokenClaims{issuedAt: f.now}, "", edgeCallDirectory+"hold/join", f.keys[0])+"/hold/join", 0)
+			if f.get(joinPath, 0).Status() == 200 {
+				f.get(joinPath, 503)
+			}
+			f.get(joinPath+"?"+viaParameter+"="+routing.Via{1, 2, 3, 4}[:length].String(), 503)
 		}
 	}
 }
@@ -70,9 +139,7 @@ func TestJoinFindsTheViewersZone(t *testing.T) {
 func TestFullEdgeForwardsOnlyJoinsThatWereRoutedToIt(t *testing.T) {
 	f := newFixture(t)
 	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
-	requireHeader(t, f.get("/join/final.m3u8?a=b", 302), "Location", f.settings.Self.URL+joinPath+"?a=b")
-	f.configure(func(s *Settings) { s.Self.Zone = "a" })
-	routed := parseLocation(t, f.get("/join/final.m3u8?a=b", 302))
+	routed := parseLocation(t, f.start("/join/final.m3u8?a=b", transport.Request{Host: sharedHost}).finish(302))
 	f.join("")
 	f.get(routed.RequestURI(), 503)
 	f.reportOtherEdges(routing.Load{JoinRoom: 10, SessionRoom: 20, IsHealthy: true})
@@ -101,7 +168,7 @@ func TestLaggingEdgeForwardsSessionsIfAnotherEdgeHasRoom(t *testing.T) {
 	f.source.laggingStream = "final"
 	f.reportOtherEdges(routing.Load{IsHealthy: true})
 	f.get(path, 200)
-	if room := f.handler.refreshLoad(f.now).SessionRoom; room != 0 {
+	if room := f.handler.getLoad().SessionRoom; room != 0 {
 		t.Errorf("expected a lagging edge to report SessionRoom 0, got %d", room)
 	}
 
@@ -130,7 +197,9 @@ func TestEdgeThatWasCutOffSteersNoPlayerToItself(t *testing.T) {
 	for hadLiveMedia, expected := range map[bool]string{false: `"PATHWAY-PRIORITY":["backup"`, true: `"PATHWAY-PRIORITY":["home"`} {
 		path, backup := newFixture(t).join("")+steeringName, newColdFixture(t, "edge-2")
 		backup.configure(func(s *Settings) { s.Self.Zone = "a" })
-		backup.handler.prober.probes["http://edge-1.invalid"] = &probe{isDown: true}
+		for _, edge := range backup.settings.OtherEdges {
+			backup.handler.prober.probes[edge.URL] = &probe{isDown: true}
+		}
 		backup.source.hasTimelyStream = hadLiveMedia
 		backup.reportOtherEdges(loadWithRoom)
 		backup.now, backup.source.hasTimelyStream = backup.now.Add(5*time.Second), false

@@ -35,7 +35,7 @@ type steeringManifest struct {
 // from, which can still answer when the other one fails. A player moves when its edge fails, and back when its zone has room again.
 func (h *Handler) serveSteering(request *transport.Request, stream, token string, now time.Time) transport.Result {
 	claims := readClaims(token)
-	isHome := claims.home == routing.ComputeEdgeID(h.settings.Load().Self.Name)
+	isHome := claims.home == h.router.GetSelf().ID
 	otherID := claims.home
 	if isHome {
 		otherID = claims.backup
@@ -43,25 +43,24 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	pathwayID, _ := findQueryValue(request.Query, "_HLS_pathway")
 	current := parsePathway(pathwayID)
 	playsFromHere := isHome != current.isBackup
-	h.router.RecordSteering(computeSessionKey(token), now)
 	changed := h.prober.changed.Changed()
 	isHealthy := h.findUnhealthyReason() == 0
-	servingID := h.router.FindServingEdge(computeSessionKey(token), otherID, now)
+	servingID := h.router.RecordSteering(computeSessionKey(token), otherID, now)
 	hasCurrentReports := !h.router.WasCutOff()
 	isOtherDown := func() bool { return hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID)) }
 	prefersSelf := isHealthy && (playsFromHere || isOtherDown())
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
-	other, load, exists := h.router.Find(otherID)
+	other, isOtherHealthy, exists := h.router.Find(otherID)
 	holdTime := steeringHoldTime
-	serving, servingLoad, isKnown := h.router.Find(servingID)
-	if !load.IsHealthy || !servingLoad.IsHealthy {
+	serving, isServingHealthy, isKnown := h.router.Find(servingID)
+	if !isOtherHealthy || !isServingHealthy {
 		holdTime = extendedHoldTime
 	}
 	if deadline := request.ReceivedAt.Add(holdTime); isHealthy && !prefersSelf && now.Before(deadline) {
 		return transport.Result{Wait: changed, Deadline: deadline}
 	}
 	// Waiting for the check's result would cost the player another TTL.
-	if isReportedDown := hasCurrentReports && isKnown && !servingLoad.IsHealthy; isHealthy && !prefersSelf && isReportedDown {
+	if isReportedDown := hasCurrentReports && isKnown && !isServingHealthy; isHealthy && !prefersSelf && isReportedDown {
 		prefersSelf = h.prober.getResult(serving.URL).isOverdue()
 	}
 	h.prober.steeredAt.Store(otherID, now)
@@ -83,7 +82,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	nextServer := h.settings.Load().Self
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
-		if load.IsHealthy || exists && isHome && !h.isEdgeDown(otherID) {
+		if isOtherHealthy || exists && isHome && !h.isEdgeDown(otherID) {
 			nextServer = other
 		} else {
 			manifest.TTL = singleEdgeTTL
@@ -97,8 +96,8 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 // checkSteeredEdges starts the direct checks that the next steering requests will need.
 func (h *Handler) checkSteeredEdges(now time.Time) {
 	for id, steeredAt := range h.prober.steeredAt.Range {
-		edge, load, exists := h.router.Find(id.(routing.EdgeID))
-		if exists && !load.IsHealthy && now.Sub(steeredAt.(time.Time)) < singleEdgeTTL*time.Second {
+		edge, isHealthy, exists := h.router.Find(id.(routing.EdgeID))
+		if exists && !isHealthy && now.Sub(steeredAt.(time.Time)) < singleEdgeTTL*time.Second {
 			h.prober.extendProbe(edge.URL, earlyProbeRetention)
 		}
 	}
@@ -106,6 +105,6 @@ func (h *Handler) checkSteeredEdges(now time.Time) {
 
 // isEdgeDown reports whether an edge is not healthy in the reports and has failed a direct check too.
 func (h *Handler) isEdgeDown(id routing.EdgeID) bool {
-	edge, load, exists := h.router.Find(id)
-	return exists && !load.IsHealthy && h.prober.getResult(edge.URL).isDown
+	edge, isHealthy, exists := h.router.Find(id)
+	return exists && !isHealthy && h.prober.getResult(edge.URL).isDown
 }

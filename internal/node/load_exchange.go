@@ -4,17 +4,20 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
 const (
-	// loadTopic is the watch topic that carries routing.Table's messages in both directions.
-	loadTopic = "loads"
+	// The watch topic loadTopic carries a report. Followed by a slash and a zone, it carries routing.Digest.Records, and
+	// summaryTopic carries routing.Digest.Summary.
+	loadTopic, summaryTopic = "loads", "zones"
 	// minExchangeInterval lets the edges of one failed zone share a message.
 	minExchangeInterval = 25 * time.Millisecond
 )
@@ -28,21 +31,25 @@ type loadExchange struct {
 
 func newLoadExchange(cluster *config.Cluster) *loadExchange {
 	exchange := &loadExchange{reportDue: make(chan struct{}, 1), digestDue: make(chan struct{}, 1)}
-	exchange.table.SetEdges(listEdges(cluster))
+	exchange.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 	return exchange
 }
 
 func (e *loadExchange) receiveReport(topic string, value json.RawMessage) {
-	e.receiveMessage(topic, value, e.table.MergeReport)
+	e.sendEarlyIf(topic == loadTopic && e.table.MergeReport(decodeBytes(value), time.Now()))
 }
 
 func (e *loadExchange) receiveDigest(topic string, value json.RawMessage) {
-	e.receiveMessage(topic, value, e.table.MergeDigest)
+	switch name, zone, _ := strings.Cut(topic, "/"); name {
+	case loadTopic:
+		e.sendEarlyIf(e.table.MergeDigest(decodeBytes(value), time.Now()))
+	case summaryTopic:
+		e.sendEarlyIf(e.table.MergeSummary(zone, decodeBytes(value), time.Now()))
+	}
 }
 
-func (e *loadExchange) receiveMessage(topic string, value json.RawMessage, merge func([]byte, time.Time) bool) {
-	var message []byte
-	if topic == loadTopic && json.Unmarshal(value, &message) == nil && merge(message, time.Now()) {
+func (e *loadExchange) sendEarlyIf(hasChangedHealth bool) {
+	if hasChangedHealth {
 		wakeup.Send(e.reportDue)
 		wakeup.Send(e.digestDue)
 	}
@@ -50,17 +57,16 @@ func (e *loadExchange) receiveMessage(topic string, value json.RawMessage, merge
 
 // expireChild reports an edge's crash at once. A draining node closes its children's connections itself.
 func (n *Node) expireChild(name string) {
-	if !n.isDraining.Load() && n.loads.table.ExpireEdge(routing.ComputeEdgeID(name), time.Now()) {
-		wakeup.Send(n.loads.reportDue)
-		wakeup.Send(n.loads.digestDue)
-	}
+	n.loads.sendEarlyIf(!n.isDraining.Load() && n.loads.table.ExpireEdge(name, time.Now()))
 }
 
-func encodeLoads(message []byte) json.RawMessage {
-	if len(message) == 0 {
-		return nil
-	}
-	value, _ := json.Marshal(message) // A byte slice always encodes.
+func decodeBytes(value json.RawMessage) (message []byte) {
+	_ = json.Unmarshal(value, &message) // An invalid value is an empty message.
+	return message
+}
+
+func encodeTopic[Element byte | string](elements []Element) json.RawMessage {
+	value, _ := json.Marshal(elements) // Bytes and strings always encode. A nil slice removes the topic.
 	return value
 }
 
@@ -70,7 +76,7 @@ func (n *Node) startLoadExchange() {
 	reportPhase, digestPhase := routing.ComputePhases(len(tiers) - 1 - slices.Index(tiers, n.self.Tier))
 	n.runUntilClose(func(ctx context.Context) { runAtPhase(ctx, reportPhase, n.loads.reportDue, n.sendLoadReport) })
 	if n.self.Tier != config.TierEdge {
-		n.runUntilClose(func(ctx context.Context) { runAtPhase(ctx, digestPhase, n.loads.digestDue, n.sendLoadDigest) })
+		n.runUntilClose(func(ctx context.Context) { runAtPhase(ctx, digestPhase, n.loads.digestDue, n.sendLoadDigests) })
 	}
 }
 
@@ -87,9 +93,11 @@ func runAtPhase(ctx context.Context, phase time.Duration, due <-chan struct{}, s
 	}
 }
 
-func (n *Node) sendLoadDigest() {
-	if digest := n.loads.table.BuildDigest(); digest != nil {
-		n.peers.Publish(loadTopic, encodeLoads(digest))
+func (n *Node) sendLoadDigests() {
+	for _, digest := range n.loads.table.BuildDigests(time.Now()) {
+		if n.peers.Publish(summaryTopic+"/"+digest.Zone, encodeTopic(digest.Summary)); digest.Records != nil {
+			n.peers.PublishToSubscribers(loadTopic+"/"+digest.Zone, encodeTopic(digest.Records))
+		}
 	}
 }
 
@@ -101,6 +109,12 @@ func (n *Node) sendLoadReport() {
 		table.ExpireSilentEdges(now)
 	}
 	if n.upstream != nil {
-		n.upstream.Report(loadTopic, encodeLoads(table.BuildReport(now)))
+		report, zones := table.BuildReport(now)
+		subscriptions := []string{}
+		for _, zone := range zones {
+			subscriptions = append(subscriptions, loadTopic+"/"+zone)
+		}
+		n.upstream.Report(peer.SubscriptionTopic, encodeTopic(subscriptions))
+		n.upstream.Report(loadTopic, encodeTopic(report))
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/upstream"
 )
@@ -141,7 +142,7 @@ func (n *Node) Reload() error {
 	if err := n.viewer.reload(cluster, self); err != nil {
 		return err
 	}
-	n.loads.table.SetEdges(listEdges(cluster))
+	n.loads.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 	n.cluster.Store(cluster)
 	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {
 		n.logger.Warn("some changes apply only after a restart", "keys", keys)

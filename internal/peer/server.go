@@ -76,7 +76,8 @@ type Server struct {
 	mu             sync.Mutex
 	watchers       map[*watcher]struct{}
 	newestWatchers map[string]*watcher // by name
-	topics         Topics
+	// All watchers receive topics, and only those that subscribe receive subscriberTopics.
+	topics, subscriberTopics Topics
 }
 
 // Listen binds the address. Connections wait until Start.

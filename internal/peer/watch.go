@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -25,6 +26,9 @@ type watcher struct {
 	reportedAt  time.Time
 	summaries   []Summary
 	summariesAt time.Time
+	// subscriptions is the value of SubscriptionTopic, and sentTopics holds what the watcher has received of those topics.
+	subscriptions []string
+	sentTopics    Topics
 }
 
 // Refresh announces a change that did not come through the store.
@@ -120,7 +124,7 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		}
 		changed = s.feedChanged.Changed()
 		current := s.feed.Load()
-		count, err := fmt.Fprintf(w, "%s%s", formatTimestamp(time.Since(startedAt)), current.getLines(sent))
+		count, err := fmt.Fprintf(w, "%s%s%s", formatTimestamp(time.Since(startedAt)), current.getLines(sent), s.encodeSubscribedTopics(self))
 		sent = current
 		if err != nil || controller.Flush() != nil {
 			return
@@ -137,6 +141,9 @@ func (s *Server) recordReport(w *watcher, report Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w.report, w.reportedAt = report, time.Now()
+	if value := report.Topics[SubscriptionTopic]; value != nil && json.Unmarshal(value, &w.subscriptions) == nil {
+		s.Refresh()
+	}
 	if len(report.Summaries) > 0 {
 		w.summaries, w.summariesAt = report.Summaries, w.reportedAt
 	}

@@ -1,54 +1,66 @@
 package routing
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// selectBackups keeps the other edges with the best rank. The caller holds r.mu.
-func (r *Router) selectBackups() {
-	var bestRank []int
-	r.backups = nil
-	for _, edge := range r.edges[1:] {
-		switch rank := r.rankBackup(edge); slices.Compare(rank, bestRank) {
-		case 1:
-			bestRank, r.backups = rank, []*edgeState{edge}
-		case 0:
-			r.backups = append(r.backups, edge)
+// rankBackups groups the edges that have a URL other than that of self, the best backups first: the nearest other zones, then
+// other machines of its own zone. A reserve for a whole zone lies in all other zones, so backups in all of them save the redirects.
+func rankBackups(network *Network, self *Edge) (groups [][]*Edge) {
+	byRank := map[int][]*Edge{}
+	for _, z := range network.zones {
+		for _, edge := range z.edges {
+			rank := 0
+			if edge.Host != self.Host {
+				rank += 1 << 16
+			}
+			if z != self.zone {
+				rank += 1 << 17
+			}
+			if !edge.HasZoneReserve {
+				rank += measureProximity(self.Zone, edge.Zone)
+			}
+			if edge.URL != self.URL {
+				byRank[rank] = append(byRank[rank], edge)
+			}
 		}
 	}
-	r.backupIndex = r.random.IntN(len(r.edges))
+	for _, rank := range slices.Backward(slices.Sorted(maps.Keys(byRank))) {
+		groups = append(groups, byRank[rank])
+	}
+	return groups
 }
 
-// rankBackup returns the criteria for a backup, the most important first. Higher is better. An edge that is
-// reported down still beats none, because the reports may be what has failed.
-func (r *Router) rankBackup(edge *edgeState) []int {
-	var rank []int
-	for _, isMet := range []bool{edge.URL != r.self.URL, edge.load.IsHealthy, !edge.isReported, edge.zone != r.self.zone, edge.Host != r.self.Host} {
-		if rank = append(rank, 0); isMet {
-			rank[len(rank)-1] = 1
-		}
-	}
-	if edge.HasZoneReserve {
-		return rank // The reserve lies in all other zones, so backups in all of them save the redirects.
-	}
-	return append(rank, measureProximity(r.self.Zone, edge.Zone))
-}
-
-// ChooseBackup returns an edge outside this one's failure domain: in another zone, or else on another
-// machine. It takes them in turn, so that the viewers spread evenly. A viewer from another homeZone gets an
-// edge there, to which steering can return it. It returns false only if there is no other edge.
+// ChooseBackup returns an edge outside this one's failure domain. It takes them in turn, so that the viewers spread evenly.
+// A viewer from another homeZone gets an edge there, to which steering can return it. An edge that is reported
+// down still beats none, because the reports may be what has failed.
 func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, zone := range r.zones {
-		if zone.id != homeZone || zone == r.self.zone {
-			continue
-		}
-		if healthy := listEdges([]*zoneState{zone}, func(edge *edgeState) bool { return edge.load.IsHealthy && edge.URL != r.self.URL }); len(healthy) > 0 {
-			return healthy[r.random.IntN(len(healthy))].Edge, true
-		}
-	}
-	if len(r.backups) == 0 {
+	s := r.current.Load()
+	groups := s.listBackups()
+	if len(groups) == 0 {
 		return Edge{}, false
 	}
-	r.backupIndex++
-	return r.backups[r.backupIndex%len(r.backups)].Edge, true
+	best := groups[0]
+	if home := s.findZone(homeZone); home != nil && home.zone != s.self.zone {
+		groups = append([][]*Edge{home.edges}, groups...)
+	}
+	for _, edges := range groups {
+		turn := int(r.backupTurn.Load())
+		for offset := range edges {
+			if edge := edges[(turn+offset)%len(edges)]; edge.URL != s.self.URL && s.getLoad(edge).IsHealthy {
+				r.backupTurn.Add(uint32(offset) + 1)
+				return *edge, true
+			}
+		}
+	}
+	return *best[int(r.backupTurn.Add(1))%len(best)], true
+}
+
+// findZone returns the zone with the given ID, or nil.
+func (s *snapshot) findZone(id ZoneID) *zoneView {
+	if index := slices.IndexFunc(s.zones, func(z *zone) bool { return z.edges[0].ZoneID == id }); index >= 0 {
+		return &s.views[index]
+	}
+	return nil
 }

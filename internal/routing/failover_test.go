@@ -77,7 +77,7 @@ func TestEveryHangCostsAtMostOneTimeout(t *testing.T) {
 			}
 			p.hung, p.draining = nil, nil
 			p.setLoad(healthy, failed...)
-			if p.play(60); p.keepsRedirects && p.routers[p.servingEdge].self.Zone != "eu/a" {
+			if p.play(60); p.keepsRedirects && p.routers[p.servingEdge].GetSelf().Zone != "eu/a" {
 				t.Fatalf("expected the player to return to its zone, got edge %s", p.servingEdge)
 			}
 		}

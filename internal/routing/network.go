@@ -1,29 +1,25 @@
 // Package routing decides which edge a viewer uses. It does no I/O and reads no clock: callers pass
 // events and the time.
 //
-// Every edge reports its Load. A Table on every node carries the reports up the tree and down again, so
-// each edge's Router knows all edges, whichever parents it has. The figures are up to a few seconds old,
-// so a choice is only a proposal: the chosen edge admits the viewer or forwards it again (see Via).
-// docs/routing.md states the model, and journal/routing-*.md compare the alternatives.
+// A Table on every node carries each edge's Load to the other edges of its zone, and one summary of each zone
+// to all edges. A Router chooses from a snapshot of them. The figures are about half a second old, so a choice
+// is only a proposal: the chosen edge admits the viewer or forwards it (see Via).
+// docs/routing.md states the model, and journal/routing-by-zone.md compares the alternatives.
 package routing
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// EdgeID is a node's name in a session token and in a Table. Zero is no node.
+// EdgeID identifies an edge in a session token and in a Table. Zero is no edge.
 type EdgeID uint32
 
-// ComputeEdgeID returns the ID of the node called name.
-func ComputeEdgeID(name string) EdgeID { return max(EdgeID(xxhash.Sum64String(name)), 1) }
-
-// ZoneID is a zone's name in a session token.
+// ZoneID identifies a zone in a session token.
 type ZoneID uint16
-
-// ComputeZoneID returns the ID of the zone called name.
-func ComputeZoneID(name string) ZoneID { return ZoneID(xxhash.Sum64String(name)) }
 
 // Edge is a node that viewers can be sent to.
 type Edge struct {
@@ -36,20 +32,69 @@ type Edge struct {
 	Zone string
 	// HasZoneReserve is true if the edge's reserve is its share of the largest zone.
 	HasZoneReserve bool
+
+	// NewNetwork sets the remaining fields. index is the edge's index in zone.edges.
+	ID     EdgeID
+	ZoneID ZoneID
+	zone   *zone
+	index  int
 }
 
-// Load is an edge's report of itself.
-type Load struct {
-	// JoinRoom is the join limit minus the viewers. It is negative while the edge uses its reserve.
-	JoinRoom int
-	// JoinLimit is zero while the edge has too few viewers to measure it.
-	JoinLimit int
-	// SessionRoom is the number of further sessions from other edges that fit, the reserve included.
-	SessionRoom int
-	// IsHealthy is true if the edge serves playlists and is not draining.
-	IsHealthy bool
-	// JoinRate is the number of joins a second for which the edge chooses a target. Router.SetOwnLoad sets it.
-	JoinRate int
+// zone is a zone that has edges. index is its index in Network.zones.
+type zone struct {
+	name  string
+	index int
+	// edges are sorted by ID.
+	edges []*Edge
+}
+
+// Network is the immutable list of a cluster's edges.
+type Network struct {
+	zones       []*zone
+	zonesByName map[string]*zone
+	edgesByName map[string]*Edge
+	edgesByID   map[EdgeID]*Edge
+}
+
+// NewNetwork gives each of edges, and each of their zones, a distinct ID that does not depend on their order.
+func NewNetwork(edges []Edge) *Network {
+	n := &Network{zonesByName: map[string]*zone{}, edgesByName: map[string]*Edge{}, edgesByID: map[EdgeID]*Edge{}}
+	edgeIDs := assignIDs[EdgeID](edges, func(edge Edge) string { return edge.Name })
+	zoneIDs := assignIDs[ZoneID](edges, func(edge Edge) string { return edge.Zone })
+	for _, edge := range slices.SortedFunc(slices.Values(edges), func(a, b Edge) int { return cmp.Compare(edgeIDs[a.Name], edgeIDs[b.Name]) }) {
+		if n.zonesByName[edge.Zone] == nil {
+			n.zonesByName[edge.Zone] = &zone{name: edge.Zone, index: len(n.zones)}
+			n.zones = append(n.zones, n.zonesByName[edge.Zone])
+		}
+		edge.ID, edge.ZoneID, edge.zone = edgeIDs[edge.Name], zoneIDs[edge.Zone], n.zonesByName[edge.Zone]
+		edge.index, edge.zone.edges = len(edge.zone.edges), append(edge.zone.edges, &edge)
+		n.edgesByName[edge.Name], n.edgesByID[edge.ID] = &edge, &edge
+	}
+	return n
+}
+
+// assignIDs maps each name to its hash. Of several names with one hash, the first in sorted order keeps
+// it, and the others take the next free values. Zero is never assigned.
+func assignIDs[ID ~uint16 | ~uint32](edges []Edge, getName func(Edge) string) map[string]ID {
+	ids, isTaken := map[string]ID{}, map[ID]bool{0: true}
+	var names, colliding []string
+	for _, edge := range edges {
+		names = append(names, getName(edge))
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if ids[name] = ID(xxhash.Sum64String(name)); isTaken[ids[name]] {
+			colliding = append(colliding, name)
+		}
+		isTaken[ids[name]] = true
+	}
+	for _, name := range colliding {
+		for isTaken[ids[name]] {
+			ids[name]++
+		}
+		isTaken[ids[name]] = true
+	}
+	return ids
 }
 
 // measureProximity returns a number that is greater for nearer zones, and greatest for equal ones.

@@ -1,8 +1,7 @@
 package routing
 
 import (
-	"cmp"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,290 +9,229 @@ import (
 	"time"
 )
 
-// reportDelay is the usual time until an edge's Load, as other edges see it, includes a viewer that was sent to it.
-const reportDelay = time.Second
+const (
+	// reportDelay is the usual time until an edge's Load, as other edges see it, includes a viewer that it has admitted.
+	reportDelay = ExchangeInterval * 5 / 2
+	// minAssumedRoom is the least join room of an edge that has not measured its limit.
+	minAssumedRoom = 100
+)
 
-// failoverTime is how long a failed edge's viewers above its join limit still count against its zone. They are
-// in no other report until their players time out.
-const failoverTime = 3 * time.Second
-
-// minAssumedJoinRoom keeps the small limits of other edges from delaying the joins of an edge that has not measured its own.
-const minAssumedJoinRoom = 100
-
-// edgeState is what a Router knows about one edge.
-type edgeState struct {
-	Edge
-	id   EdgeID
-	zone *zoneState
-	// load has no room unless the edge is healthy.
-	load                 Load
-	isReported           bool
-	healthyAt, updatedAt time.Time
-	acceptsReturnsAt     time.Time
-	// refusedKind is the last slot that the edge has refused to hold.
-	refusedKind SlotKind
-	// isClosedToSearch is true if no further waiting join may ask the edge for a hold in the present reportDelay.
-	isClosedToSearch bool
-	refusedUntil     time.Time
-	// expectedJoinRoom holds two overlapping estimates: an earlier JoinRoom, less the viewers sent to the edge since.
-	expectedJoinRoom [2]estimate
-	// nextTargetIndex rotates the forwarded sessions whose multivariant playlist lists this edge over the other edges.
-	nextTargetIndex int
-	admission       admissionState
+// zoneView is a zone in a snapshot.
+type zoneView struct {
+	*zone
+	// summary has only the totals for the router's own zone, and those exclude the router's own edge.
+	summary
+	// returnBudget is the number of sessions that may still return to the zone before the next snapshot.
+	returnBudget atomic.Int32
 }
 
-type estimate struct {
-	room  int
-	isSet bool
+// snapshot is what a Router knows at one time. Only its atomic counters change.
+type snapshot struct {
+	*Network
+	self *Edge
+	// listBackups returns the result of rankBackups.
+	listBackups func() [][]*Edge
+	views       []zoneView // in the order of zones
+	// loads has the order of self.zone.edges, and never marks self as healthy. sentCounts, in the same order, estimates the viewers that this router has
+	// sent to each edge and that its load does not include yet. A client need not follow a redirect, so sentCounts
+	// only ranks the edges that have room.
+	loads      []Load
+	sentCounts []atomic.Int32
+	// otherJoinRoom is the sum over all other edges, and meanJoinLimit the mean over the other healthy ones of this zone.
+	otherJoinRoom, meanJoinLimit int
+	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
+	loadingUntil time.Time
+	isolation    isolation
 }
 
-// estimateJoinRoom returns JoinRoom less the viewers that this node sent and the report does not include yet.
-func (e *edgeState) estimateJoinRoom() int {
-	room := e.load.JoinRoom
-	for _, expected := range e.expectedJoinRoom {
-		if expected.isSet {
-			room = min(room, expected.room)
-		}
-	}
-	return room
-}
-
-func (e *edgeState) estimateSessionRoom() int {
-	return e.load.SessionRoom - (e.load.JoinRoom - e.estimateJoinRoom())
-}
-
-func (e *edgeState) countSentViewer() {
-	for index, expected := range e.expectedJoinRoom {
-		if !expected.isSet {
-			expected.room = e.load.JoinRoom
-		}
-		e.expectedJoinRoom[index] = estimate{min(expected.room, e.load.JoinRoom) - 1, true}
-	}
-}
-
-// zoneState is a zone that has edges.
-type zoneState struct {
-	name  string
-	id    ZoneID
-	edges []*edgeState
-	// joinRoom is the sum over edges. The reserve belongs to the zone, so one edge's deficit cancels another's room.
-	joinRoom int
-	// joinDemand counts the joins for which this router has considered the zone.
-	joinDemand recentCount
-}
-
-// recentCount holds the events of the previous reportDelay and those of the present one.
-type recentCount struct{ previous, present int }
-
-func (c *recentCount) startPeriod() { *c = recentCount{previous: c.present} }
-
-// getRate returns the events per reportDelay.
-func (c recentCount) getRate() int { return max(c.previous, c.present) }
-
-// Router chooses edges for joins, backups and sessions that must move. It is safe for concurrent use.
+// Router chooses edges for joins, backups and sessions that must move. It is safe for concurrent use, and a choice takes no shared lock.
 type Router struct {
-	// placements maps a Session.Key to its *placement. Writers hold mu.
-	placements sync.Map
-	hasHolds   atomic.Bool
+	getRawLoad func() Load
+	drawUint64 func() uint64
+	current    atomic.Pointer[snapshot]
+	backupTurn atomic.Uint32
+	placements placementMap
+	// departureCounts holds the sessions that have left this edge in the present and the previous silenceTimeout.
+	departureCounts [2]atomic.Int32
 
-	mu                              sync.Mutex
-	random                          *rand.Rand
-	self                            *edgeState
-	edges                           []*edgeState
-	byID                            map[EdgeID]*edgeState
-	zones                           []*zoneState
-	joinRoom, joinRate              int // the sums over edges
-	meanJoinLimit                   int // over the other edges that know theirs
-	backups                         []*edgeState
-	backupIndex                     int
-	failedCallCount, placementCount int
-	holds                           []hold // the oldest first
-	// departures counts the sessions that left this edge, and joins the calls of ChooseForJoin.
-	departures, joins recentCount
-	// returnBudgets holds the number of sessions that may still return to each zone in the present reportDelay.
-	returnBudgets   map[*zoneState]int
-	periodStartedAt time.Time
-	// hasOldReports is true if an edge has not reported since unhealthyAt, when this one last started or was cut off.
-	hasOldReports bool
-	unhealthyAt   time.Time
-	confirmed     confirmedRoom
-	hasLiveMedia  bool
-	deferrals     deferralSeries
-	// updatedAt is the time of the last Update, and checkStartedAt that of the last admission check.
-	updatedAt, checkStartedAt time.Time
+	// updateMu orders the writers of current, and guards the remaining fields.
+	updateMu                     sync.Mutex
+	periodStartedAt, unhealthyAt time.Time
 }
 
-// NewRouter returns a router whose random choices follow from seed. Call SetEdges before any other method.
-func NewRouter(seed uint64) *Router {
-	return &Router{random: rand.New(rand.NewPCG(seed, 0)), returnBudgets: map[*zoneState]int{}}
+// NewRouter returns a router for the edge whose present load getLoad returns. A limit above 65,535 viewers
+// means that the edge knows of none. Call SetNetwork before any other method.
+func NewRouter(getLoad func() Load) *Router {
+	r := &Router{getRawLoad: getLoad, drawUint64: rand.Uint64}
+	r.backupTurn.Store(rand.Uint32())
+	return r
 }
 
-// SetEdges names this node and the other edges.
-func (r *Router) SetEdges(self Edge, others []Edge) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	previous, zones := r.byID, map[string]*zoneState{}
-	r.edges, r.zones, r.byID, r.joinRoom, r.joinRate = nil, nil, make(map[EdgeID]*edgeState, len(others)+1), 0, 0
-	for _, edge := range append([]Edge{self}, others...) {
-		if zones[edge.Zone] == nil {
-			zones[edge.Zone] = &zoneState{name: edge.Zone, id: ComputeZoneID(edge.Zone)}
-			r.zones = append(r.zones, zones[edge.Zone])
+func (r *Router) drawIndex(count int) int { return int(r.drawUint64() % uint64(count)) }
+
+// drawFraction returns a number above 0 and up to 1.
+func (r *Router) drawFraction() float64 { return float64(r.drawUint64()>>11+1) / (1 << 53) }
+
+// SetNetwork names the edges, of which this one is called selfName. It keeps the figures of those that remain.
+func (r *Router) SetNetwork(network *Network, selfName string) {
+	r.updateMu.Lock()
+	defer r.updateMu.Unlock()
+	s := newSnapshot(network, network.edgesByName[selfName])
+	s.loads[s.self.index].JoinRoom = math.MaxUint16 // A node that is no edge never calls Update.
+	s.listBackups = sync.OnceValue(func() [][]*Edge { return rankBackups(network, s.self) })
+	if previous := r.current.Load(); previous != nil {
+		s.isolation = previous.isolation
+		s.copyFigures(previous.findLoad, func(name string) *summary {
+			if z := previous.zonesByName[name]; z != nil {
+				return &previous.views[z.index].summary
+			}
+			return nil
+		})
+	}
+	r.current.Store(s)
+}
+
+func newSnapshot(network *Network, self *Edge) *snapshot {
+	edgeCount := len(self.zone.edges)
+	s := &snapshot{Network: network, self: self, views: make([]zoneView, len(network.zones)), loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount)}
+	for index, z := range network.zones {
+		s.views[index].zone = z
+	}
+	return s
+}
+
+// copyFigures fills s with the loads of the other edges of its zone, and the summaries of the other zones, which may be nil.
+func (s *snapshot) copyFigures(findLoad func(*Edge) Load, findSummary func(zoneName string) *summary) {
+	own, limitSum := &s.views[s.self.zone.index], 0
+	for index, edge := range own.edges {
+		if edge != s.self {
+			s.loads[index] = findLoad(edge)
+			if own.addLoad(s.loads[index]); s.loads[index].IsHealthy {
+				limitSum += s.loads[index].getJoinLimit()
+			}
 		}
-		id := ComputeEdgeID(edge.Name)
-		state := cmp.Or(previous[id], &edgeState{id: id, nextTargetIndex: r.random.IntN(len(others) + 1)})
-		state.Edge, state.zone = edge, zones[edge.Zone]
-		state.zone.edges, r.edges, r.byID[id] = append(state.zone.edges, state), append(r.edges, state), state
-		r.addToSums(state, 1)
 	}
-	r.self = r.edges[0]
-	r.selectBackups()
-}
-
-// setLoad keeps the sums current. The caller holds r.mu.
-func (r *Router) setLoad(edge *edgeState, load Load) {
-	if !load.IsHealthy {
-		load = Load{JoinRoom: min(load.JoinRoom, 0)}
+	s.meanJoinLimit, s.otherJoinRoom = limitSum/max(own.healthyCount, 1), own.joinRoom
+	for index := range s.views {
+		if view := &s.views[index]; view != own {
+			if found := findSummary(view.name); found != nil {
+				view.summary, s.otherJoinRoom = *found, s.otherJoinRoom+found.joinRoom
+			}
+		}
 	}
-	r.addToSums(edge, -1)
-	edge.load, edge.isReported = load, true
-	r.addToSums(edge, 1)
 }
 
-func (r *Router) addToSums(edge *edgeState, sign int) {
-	edge.zone.joinRoom += sign * edge.load.JoinRoom
-	r.joinRoom += sign * edge.load.JoinRoom
-	r.joinRate += sign * edge.load.JoinRate
+// getLoad returns the reported load of another edge.
+func (s *snapshot) getLoad(edge *Edge) Load {
+	if edge.zone == s.self.zone {
+		return s.loads[edge.index]
+	}
+	return s.views[edge.zone.index].getLoad(edge.ID)
 }
 
-// SetOwnLoad records this edge's present load, and returns the load to report. A session that has just left
-// still counts against JoinRoom. Otherwise it would be in no report for a moment, and a join would take its room.
-func (r *Router) SetOwnLoad(load Load) Load {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if load.JoinLimit == 0 && r.meanJoinLimit > 0 {
+// findLoad is getLoad for an edge of any Network.
+func (s *snapshot) findLoad(edge *Edge) Load {
+	if known := s.edgesByName[edge.Name]; known != nil {
+		return s.getLoad(known)
+	}
+	return Load{}
+}
+
+// GetOwnLoad returns the load that this edge reports. A session that has just left still counts against JoinRoom.
+// Otherwise it would be in no report for a moment, and a join would take its room.
+func (r *Router) GetOwnLoad() Load {
+	load := r.getRawLoad()
+	if load.getJoinLimit() > math.MaxUint16 {
 		// An unlimited room would draw every join of the zone, and cancel any deficit of its reserve.
-		load.JoinRoom = min(load.JoinRoom, max(r.meanJoinLimit, minAssumedJoinRoom))
+		load.JoinRoom = max(r.current.Load().meanJoinLimit-load.Viewers, minAssumedRoom)
+		load.SessionRoom = min(load.SessionRoom, load.JoinRoom)
 	}
-	load = load.subtractSlots(len(r.holds))
-	load.JoinRoom -= r.departures.previous + r.departures.present
-	load.JoinRate = r.joins.getRate()
-	r.setLoad(r.self, load)
-	return load
+	departureCount := int(r.departureCounts[0].Load() + r.departureCounts[1].Load())
+	load.Viewers, load.JoinRoom = load.Viewers+departureCount, load.JoinRoom-departureCount
+	return load.getUsableLoad()
 }
 
-// Update copies the other edges' loads from table, and reports whether an edge ceased to be healthy.
+// Update takes a new snapshot of table, and reports whether the number of healthy edges has fallen in any zone.
 // Call it at least every ExchangeInterval.
-func (r *Router) Update(table *Table, now time.Time) (hasLostEdge bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	hasChangedHealth, limitSum, limitCount := false, 0, 0
-	var contactAt time.Time
-	table.mu.Lock()
-	for _, entry := range table.entries {
-		if edge := r.byID[entry.id]; edge != nil && edge != r.self && entry.version > 0 {
-			hasChangedHealth = hasChangedHealth || !edge.isReported || edge.load.IsHealthy != entry.load.IsHealthy
-			hasLostEdge = hasLostEdge || edge.load.IsHealthy && !entry.load.IsHealthy
-			if edge.updatedAt = entry.updatedAt; entry.load.IsHealthy {
-				if !edge.load.IsHealthy && !edge.healthyAt.IsZero() {
-					edge.delayReturns(now)
-				}
-				edge.healthyAt = now
-				if edge.zone != r.self.zone && entry.updatedAt.After(contactAt) {
-					contactAt = entry.updatedAt
-				}
-			}
-			edge.admission.observeReport(entry.load)
-			if now.Sub(edge.healthyAt) < failoverTime {
-				r.setLoad(edge, edge.applyRefusal(entry.load, now))
-			} else {
-				r.setLoad(edge, Load{})
-			}
-			limitSum, limitCount = limitSum+edge.load.JoinLimit, limitCount+min(edge.load.JoinLimit, 1)
-		}
+func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEdge bool) {
+	r.updateMu.Lock()
+	defer r.updateMu.Unlock()
+	previous, own := r.current.Load(), r.GetOwnLoad()
+	s := newSnapshot(previous.Network, previous.self)
+	s.listBackups, s.isolation = previous.listBackups, previous.isolation
+	digestAt, foreignReportAt := table.fillSnapshot(s, now)
+	s.loads[s.self.index] = Load{Viewers: own.Viewers, JoinRoom: own.JoinRoom}
+	for index, load := range s.loads {
+		unreportedCount := int(previous.sentCounts[index].Load()) - max(load.Viewers-previous.loads[index].Viewers, 0)
+		s.sentCounts[index].Store(int32(max(unreportedCount, 0) * 3 / 4))
 	}
-	table.mu.Unlock()
-	r.meanJoinLimit = limitSum / max(limitCount, 1)
-	if !r.self.load.IsHealthy {
+	for index := range s.views {
+		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
+		s.views[index].returnBudget.Store(r.computeReturnBudget(s, &s.views[index], own))
+	}
+	if !own.IsHealthy {
 		r.unhealthyAt = now
 	}
-	r.hasOldReports = slices.ContainsFunc(r.edges[1:], func(edge *edgeState) bool { return edge.updatedAt.Before(r.unhealthyAt) })
-	r.updatedAt = now
-	if r.hasLiveMedia || len(r.zones) == 1 {
-		contactAt = now
+	if len(s.edgesByID) > 1 && !digestAt.After(r.unhealthyAt) {
+		s.loadingUntil = r.unhealthyAt.Add(silenceTimeout)
 	}
-	r.confirmed.update(contactAt, r.hasLiveMedia, r.self.zone.joinRoom, now)
-	r.expireHolds(now)
-	if hasChangedHealth {
-		r.selectBackups()
-	}
-	if now.Sub(r.periodStartedAt) > reportDelay-ExchangeInterval/2 {
-		r.startPeriod(now)
+	s.isolation.update(s, own, contact, foreignReportAt, now)
+	r.current.Store(s)
+	if now.Sub(r.periodStartedAt) > silenceTimeout-ExchangeInterval/2 {
+		r.periodStartedAt = now
+		r.departureCounts[1].Store(r.departureCounts[0].Swap(0))
+		r.placements.removeExpired(now)
 	}
 	return hasLostEdge
 }
 
-// startPeriod forgets what the reports include by now. The caller holds r.mu.
-func (r *Router) startPeriod(now time.Time) {
-	r.periodStartedAt = now
-	r.departures.startPeriod()
-	r.joins.startPeriod()
-	for _, zone := range r.zones {
-		zone.joinDemand.startPeriod()
-	}
-	callerCount := max(len(listEdges(r.zones, func(edge *edgeState) bool { return edge.load.JoinRate > 0 })), 1)
-	for _, edge := range r.edges {
-		edge.expectedJoinRoom, edge.isClosedToSearch = [2]estimate{edge.expectedJoinRoom[1]}, r.random.IntN(callerCount) >= maxCallerCount
-	}
-	r.failedCallCount = max(r.failedCallCount-1, 0)
-	clear(r.returnBudgets)
-	r.expirePlacements(now)
-}
-
-// Find returns the edge with the given ID and its last reported load.
-func (r *Router) Find(id EdgeID) (edge Edge, load Load, exists bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	state := r.byID[id]
-	if state == nil {
-		return Edge{}, Load{}, false
-	}
-	return state.Edge, state.load, true
-}
-
-// CountZones returns the number of zones that have edges.
-func (r *Router) CountZones() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.zones)
-}
-
-// groupZones returns the zones in groups of equal rank, the highest first. The caller holds r.mu.
-func (r *Router) groupZones(rankZone func(*zoneState) int) (groups [][]*zoneState) {
-	byRank := map[int][]*zoneState{}
-	for _, zone := range r.zones {
-		rank := rankZone(zone)
-		byRank[rank] = append(byRank[rank], zone)
-	}
-	for _, rank := range slices.Backward(slices.Sorted(maps.Keys(byRank))) {
-		groups = append(groups, byRank[rank])
-	}
-	return groups
-}
-
-// listEdges returns the edges of zones that isEligible accepts.
-func listEdges(zones []*zoneState, isEligible func(*edgeState) bool) (edges []*edgeState) {
-	for _, zone := range zones {
-		edges = slices.Grow(edges, len(zone.edges))
-		for _, edge := range zone.edges {
-			if isEligible(edge) {
-				edges = append(edges, edge)
-			}
+// fillSnapshot copies the table's figures to s. It returns the time of the last digest, and of the last summary of another zone with healthy edges.
+func (t *Table) fillSnapshot(s *snapshot, now time.Time) (digestAt, foreignReportAt time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.copyFigures(func(edge *Edge) Load {
+		if t.network != s.Network { // The two may differ during a reload.
+			edge = t.network.edgesByName[edge.Name]
 		}
-	}
-	return edges
+		if edge == nil {
+			return Load{}
+		}
+		return t.getEntry(edge).getLoad(now)
+	}, func(zoneName string) *summary {
+		z := t.network.zonesByName[zoneName]
+		if z == nil || t.refreshSummary(z, now).summary == nil {
+			return nil
+		}
+		entry := &t.zones[z.index]
+		found := *entry.summary
+		if found.healthyCount > 0 && entry.summarizedAt.After(foreignReportAt) {
+			foreignReportAt = entry.summarizedAt
+		}
+		found.joinRoom = expireDeficit(found.joinRoom, entry.summarizedAt, now)
+		return &found
+	})
+	return t.digestAt, foreignReportAt
 }
 
-// buildHop returns the redirect to target of a request that came through via. The caller holds r.mu.
-func (r *Router) buildHop(target *edgeState, via Via) Hop {
-	return Hop{Edge: target.Edge, Via: append(slices.Clip(via), r.self.id)}
+// GetSelf returns this edge with its IDs.
+func (r *Router) GetSelf() Edge { return *r.current.Load().self }
+
+// Find returns the edge with the given ID, and whether it is reported healthy.
+func (r *Router) Find(id EdgeID) (edge Edge, isHealthy, exists bool) {
+	s := r.current.Load()
+	if found := s.edgesByID[id]; found != nil {
+		return *found, s.getLoad(found).IsHealthy, true
+	}
+	return Edge{}, false, false
+}
+
+// HasHealthyEdge reports whether another edge is healthy, and whether such an edge has a URL of its own.
+func (r *Router) HasHealthyEdge() (exists, canRedirect bool) {
+	s := r.current.Load()
+	for index := range s.views {
+		exists = exists || s.views[index].healthyCount > 0
+	}
+	return exists, exists && slices.ContainsFunc(s.listBackups(), func(edges []*Edge) bool {
+		return slices.ContainsFunc(edges, func(edge *Edge) bool { return s.getLoad(edge).IsHealthy })
+	})
 }

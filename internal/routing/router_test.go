@@ -1,13 +1,14 @@
 package routing
 
 import (
-	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"pgregory.net/rapid"
 )
 
@@ -18,34 +19,48 @@ type testNetwork struct {
 	now     time.Time
 	table   Table
 	edges   []Edge
+	loads   map[string]Load
 	routers map[string]*Router
+	contact Contact
+}
+
+func newSeededRouter(seed uint64, getLoad func() Load) *Router {
+	router := NewRouter(getLoad)
+	router.drawUint64 = rand.NewPCG(seed, 0).Uint64
+	router.backupTurn.Store(uint32(router.drawUint64()))
+	return router
 }
 
 // newTestNetwork returns edges named 0, 1 and so on in the given zones, each with the given load.
 func newTestNetwork(load Load, zones ...string) *testNetwork {
-	n := &testNetwork{now: testStart, routers: map[string]*Router{}}
+	n := &testNetwork{now: testStart, loads: map[string]Load{}, routers: map[string]*Router{}, contact: Contact{HasLiveMedia: true}}
 	for index, zone := range zones {
 		name := fmt.Sprint(index)
 		n.edges = append(n.edges, Edge{Name: name, URL: name, Host: name, Zone: zone})
+		n.routers[name] = newSeededRouter(uint64(index), func() Load { return n.loads[name] })
 	}
-	n.table.SetEdges(n.edges)
-	for index, edge := range n.edges {
-		n.routers[edge.Name] = NewRouter(uint64(index))
-		n.routers[edge.Name].SetEdges(edge, slices.Delete(slices.Clone(n.edges), index, index+1))
-	}
+	n.applyEdges()
 	for _, edge := range n.edges {
 		n.setLoad(load, edge.Name)
 	}
 	return n
 }
 
+func (n *testNetwork) applyEdges() {
+	n.table.SetNetwork(NewNetwork(n.edges))
+	for name, router := range n.routers {
+		router.SetNetwork(NewNetwork(n.edges), name)
+	}
+}
+
 func newHealthyLoad(joinRoom, sessionRoom int) Load {
-	return Load{JoinRoom: joinRoom, SessionRoom: sessionRoom, IsHealthy: true}
+	return Load{Viewers: 100 - joinRoom, JoinRoom: joinRoom, SessionRoom: sessionRoom, IsHealthy: true}
 }
 
 func (n *testNetwork) setLoad(load Load, names ...string) {
 	for _, name := range names {
-		n.table.SetOwnLoad(ComputeEdgeID(name), n.routers[name].SetOwnLoad(load), n.now)
+		n.loads[name] = load
+		n.table.SetOwnLoad(name, n.routers[name].GetOwnLoad(), n.now)
 	}
 	n.advanceTime(0)
 }
@@ -53,12 +68,21 @@ func (n *testNetwork) setLoad(load Load, names ...string) {
 func (n *testNetwork) advanceTime(duration time.Duration) {
 	n.now = n.now.Add(duration)
 	for _, router := range n.routers {
-		router.Update(&n.table, n.now)
+		router.Update(&n.table, n.contact, n.now)
 	}
 }
 
+// routeJoin returns the edge that the one called name chooses for a viewer from zone, or the zero Edge.
+func (n *testNetwork) routeJoin(name, zone string) Edge {
+	return n.routers[name].RouteJoin(Join{ViewerZone: zone, NeedsRedirect: true, WaitTime: reportDelay}).Hop.Edge
+}
+
+func hashEdgeName(name string) EdgeID { return EdgeID(xxhash.Sum64String(name)) }
+
+func hashZoneName(name string) ZoneID { return ZoneID(xxhash.Sum64String(name)) }
+
 func newTestSession(key int, primary, backup, zone string) Session {
-	return Session{Key: uint64(key), Primary: ComputeEdgeID(primary), Backup: ComputeEdgeID(backup), HomeZone: ComputeZoneID(zone)}
+	return Session{Key: uint64(key), Primary: hashEdgeName(primary), Backup: hashEdgeName(backup), HomeZone: hashZoneName(zone)}
 }
 
 func requireEdge(t *testing.T, actual Edge, expectedNames ...string) {
@@ -72,8 +96,7 @@ func TestJoinUsesTheNearestZoneWithRoom(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(5, 10), "us/east", "eu/paris", "eu/rome", "eu/paris")
 	for _, expectedNames := range [][]string{{"1", "3"}, {"2"}, {"0"}, {""}} {
 		for range 5 {
-			route := n.routers["0"].ChooseForJoin("eu/paris", nil, 0)
-			requireEdge(t, cmp.Or(route.Hop, &Hop{}).Edge, expectedNames...)
+			requireEdge(t, n.routeJoin("0", "eu/paris"), expectedNames...)
 		}
 		if expectedNames[0] != "" {
 			n.setLoad(newHealthyLoad(0, 5), expectedNames...)
@@ -81,17 +104,71 @@ func TestJoinUsesTheNearestZoneWithRoom(t *testing.T) {
 	}
 }
 
+func TestEdgeAdmitsAJoinUnlessAnotherIsClearlyBetter(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "b")
+	for _, test := range []struct {
+		ownRoom         int
+		join            Join
+		expectedIsLocal bool
+	}{
+		{49, Join{ViewerZone: "a"}, true},
+		{40, Join{ViewerZone: "a"}, false},
+		{90, Join{ViewerZone: "b"}, false},
+		{90, Join{ViewerZone: "a", IsRefusedHere: true}, false},
+		{40, Join{ViewerZone: "a", Via: Via{hashEdgeName("1")}}, true},
+		{40, Join{ViewerZone: "a", Via: Via{hashEdgeName("3")}}, false},
+		{50, Join{ViewerZone: "b", Via: Via{hashEdgeName("3")}}, true},
+	} {
+		n.setLoad(newHealthyLoad(test.ownRoom, 60), "0")
+		if route := n.routers["0"].RouteJoin(test.join); route.IsLocal != test.expectedIsLocal || route.IsLocal == (route.Hop.Via != nil) {
+			t.Errorf("expected %+v, got %+v", test, route)
+		}
+	}
+}
+
+func TestBurstUnderASharedNameIsSpreadEvenly(t *testing.T) {
+	n, counts := newTestNetwork(newHealthyLoad(100, 100), "a", "a", "a"), map[string]int{}
+	for range 150 {
+		counts[n.routeJoin("0", "a").Name]++
+	}
+	if counts["0"] > 55 || counts["1"] > 55 || counts["2"] > 55 {
+		t.Errorf("expected about 50 redirects to each edge, got %v", counts)
+	}
+}
+
+func TestCollidingNamesGetDistinctIDs(t *testing.T) {
+	edges := []Edge{{Name: "first", Zone: "zone-246"}, {Name: "second", Zone: "zone-428"}}
+	for names := map[EdgeID]string{}; len(edges) == 2; {
+		name := fmt.Sprint("edge-", len(names))
+		if other, exists := names[hashEdgeName(name)]; exists {
+			edges = append(edges, Edge{Name: name}, Edge{Name: other})
+		}
+		names[hashEdgeName(name)] = name
+	}
+	network := NewNetwork(edges)
+	slices.Reverse(edges)
+	reversed, zoneIDs := NewNetwork(edges), map[ZoneID]bool{}
+	for name, edge := range network.edgesByName {
+		if zoneIDs[edge.ZoneID] = true; edge.ID != reversed.edgesByName[name].ID || edge.ZoneID != reversed.edgesByName[name].ZoneID {
+			t.Errorf("%s: expected IDs that do not depend on the order of the edges", name)
+		}
+	}
+	if len(network.edgesByID) != 4 || len(zoneIDs) != 3 || network.edgesByName["first"].ID != hashEdgeName("first") {
+		t.Errorf("expected 4 edge IDs and 3 zone IDs, and the hash for a name without a collision; got %d and %d", len(network.edgesByID), len(zoneIDs))
+	}
+}
+
 func TestJoinsLeaveRoomForViewersDisplacedToAnotherZone(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(-15, 5), "a", "b", "b")
 	n.setLoad(newHealthyLoad(30, 50), "0")
-	if route := n.routers["0"].ChooseForJoin("a", nil, 0); route != (JoinRoute{}) || !n.routers["0"].IsRestoringReserve() {
+	if n.routeJoin("0", "a").Name != "" || !n.routers["0"].IsRestoringReserve() {
 		t.Error("expected the restarted zone to refuse joins")
 	}
 }
 
 func TestRestartedEdgeAssumesTheLimitOfTheOthers(t *testing.T) {
-	n := newTestNetwork(Load{JoinRoom: -500, JoinLimit: 1000, IsHealthy: true}, "a", "a", "a")
-	if n.setLoad(newHealthyLoad(100_000, 100_000), "0"); !n.routers["0"].IsRestoringReserve() {
+	n := newTestNetwork(Load{Viewers: 1500, JoinRoom: -500, IsHealthy: true}, "a", "a", "a")
+	if n.setLoad(Load{JoinRoom: 100_000, SessionRoom: 100_000, IsHealthy: true}, "0"); !n.routers["0"].IsRestoringReserve() {
 		t.Error("expected the edge without a measurement to refuse joins")
 	}
 }
@@ -103,6 +180,7 @@ func TestEdgeThatWasCutOffWaitsForNewReports(t *testing.T) {
 	if n.setLoad(newHealthyLoad(10, 20), "0"); !n.routers["0"].IsLoadingReports(n.now) {
 		t.Error("expected joins to wait, because the edge's viewers may be in the other zone")
 	}
+	n.table.MergeDigest(nil, n.now.Add(time.Millisecond))
 	if n.setLoad(newHealthyLoad(-10, 0), "1"); n.routers["0"].IsLoadingReports(n.now) {
 		t.Error("expected the new report to end the wait")
 	}
@@ -111,9 +189,9 @@ func TestEdgeThatWasCutOffWaitsForNewReports(t *testing.T) {
 func TestBackupIsOutsideTheFailureDomain(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(5, 10), "eu/paris", "eu/paris", "eu/paris", "eu/rome", "us/east")
 	n.edges[1].Host = n.edges[0].Host
-	n.routers["0"].SetEdges(n.edges[0], n.edges[1:])
+	n.applyEdges()
 	for _, expectedName := range []string{"3", "4", "2", "1", "3"} {
-		backup, _ := n.routers["0"].ChooseBackup(ComputeZoneID("eu/paris"))
+		backup, _ := n.routers["0"].ChooseBackup(hashZoneName("eu/paris"))
 		requireEdge(t, backup, expectedName)
 		n.setLoad(Load{}, expectedName)
 	}
@@ -194,7 +272,7 @@ func TestSessionReturnsWhenItsZoneHasRoomAndStaysIfItComesBack(t *testing.T) {
 func TestViewerFromAnotherZoneGetsItsBackupThere(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(0, 10), "eu/paris", "eu/rome", "us/east")
 	for _, expectedName := range []string{"2", "1"} {
-		backup, _ := n.routers["0"].ChooseBackup(ComputeZoneID("us/east"))
+		backup, _ := n.routers["0"].ChooseBackup(hashZoneName("us/east"))
 		requireEdge(t, backup, expectedName)
 		n.setLoad(Load{}, expectedName)
 	}
@@ -202,7 +280,7 @@ func TestViewerFromAnotherZoneGetsItsBackupThere(t *testing.T) {
 
 func TestSteeredSessionReturnsOnlyBySteering(t *testing.T) {
 	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
-	n.routers["2"].RecordSteering(session.Key, n.now)
+	n.routers["2"].RecordSteering(session.Key, session.Primary, n.now)
 	for range 60 {
 		requireEdge(t, n.reloadAway(session, 1, true), "")
 	}

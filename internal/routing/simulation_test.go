@@ -2,8 +2,9 @@ package routing
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,10 +14,8 @@ import (
 )
 
 const (
-	simulatedZoneCount = 10
 	simulatedJoinLimit = 1300
 	simulationStep     = 10 * time.Millisecond
-	callTimeout        = 600 * time.Millisecond
 	// linkDelay is the time from one node's message to its merging by another.
 	linkDelay, viewerRoundTrip = 30 * time.Millisecond, 50 * time.Millisecond
 )
@@ -24,57 +23,102 @@ const (
 // simulatedNode runs a Table, and on an edge a Router, in the way that package node does.
 type simulatedNode struct {
 	Edge
-	table                    Table
+	table                    *Table
 	router                   *Router
 	parents, children        []*simulatedNode
 	reportPhase, digestPhase time.Duration
-	isDown                   bool
-	// isStarved is true for an edge that reports room, but admits nobody and answers no call in time.
-	isStarved     bool
-	isExchangeDue bool
-	viewerCount   int
-	// joinRequestCount and receivedBytes cover the present second.
+	// subscriptions and published stand for the topics of the node's watches.
+	subscriptions []string
+	published     map[string]Digest
+	// inbox holds the messages that are in transit to the node, and outbox those that it has sent in the present step.
+	inbox, outbox []simulatedMessage
+	// earlyExchangeAt follows a change of health.
+	earlyExchangeAt time.Time
+	// isLate is true for an edge that reports no room, whatever its viewerCount.
+	isDown, isLate         bool
+	viewerCount, joinLimit int
+	// joinRequestCount and receivedBytes count since the test last reset them.
 	joinRequestCount, receivedBytes int
+}
+
+// simulatedMessage is a report if digests is nil.
+type simulatedMessage struct {
+	dueAt   time.Time
+	report  []byte
+	digests []Digest
 }
 
 // simulation is a tree on virtual time, in which each node watches its parent and its first fallback.
 type simulation struct {
-	now              time.Time
-	events           map[time.Time][]func()
-	nodes, edges     []*simulatedNode
-	byName           map[string]*simulatedNode
-	zoneEdges        map[string][]*simulatedNode
-	holdRequestCount int
+	now          time.Time
+	network      *Network
+	events       map[time.Time][]func()
+	nodes, edges []*simulatedNode
+	byName       map[string]*simulatedNode
+	zoneEdges    map[string][]*simulatedNode
+}
+
+// simulationSize describes a network. Every zone has one shield, and two or more regionals for about 15 edges each.
+type simulationSize struct {
+	zoneCount, edgesPerZone int
+	hasZoneReserve          bool
+}
+
+// selectSimulationSize returns the size of the reference network in long mode.
+func selectSimulationSize() simulationSize {
+	return simulationSize{zoneCount: 10, edgesPerZone: testutil.SelectByMode(6, 90)}
 }
 
 func formatZone(index int) string { return fmt.Sprintf("continent-%d/city-%d", index%3, index) }
 
-func newSimulation(sizes config.TierSizes) *simulation {
+func newSimulation(size simulationSize) *simulation {
 	s := &simulation{now: testStart, events: map[time.Time][]func(){}, byName: map[string]*simulatedNode{}, zoneEdges: map[string][]*simulatedNode{}}
-	cluster := &config.Cluster{Nodes: config.NewLocalNodes(sizes, 1)}
+	cluster := &config.Cluster{Nodes: config.NewLocalNodes(config.TierSizes{
+		Origins: 2, Shields: size.zoneCount, Regionals: size.zoneCount * max(size.edgesPerZone/15, 2), Edges: size.zoneCount * size.edgesPerZone,
+	}, 1)}
 	var edges []Edge
 	for index := range cluster.Nodes {
 		entry := &cluster.Nodes[index]
-		entry.Zone = formatZone(index % simulatedZoneCount)
-		node := &simulatedNode{Edge: Edge{Name: entry.Name, URL: entry.Name, Host: entry.Name, Zone: entry.Zone}}
+		entry.Zone = formatZone(index % size.zoneCount)
+		node := &simulatedNode{Edge: Edge{Name: entry.Name, URL: entry.Name, Host: entry.Name, Zone: entry.Zone, HasZoneReserve: size.hasZoneReserve}}
 		node.reportPhase, node.digestPhase = ComputePhases(3 - slices.Index(config.ListTiers(), entry.Tier))
 		if s.nodes, s.byName[node.Name] = append(s.nodes, node), node; entry.Tier == config.TierEdge {
+			node.joinLimit = simulatedJoinLimit
 			edges, s.edges, s.zoneEdges[node.Zone] = append(edges, node.Edge), append(s.edges, node), append(s.zoneEdges[node.Zone], node)
 		}
 	}
+	s.network = NewNetwork(edges)
 	rankings := topology.RankParents(cluster)
 	for _, node := range s.nodes {
-		node.table.SetEdges(edges)
 		for _, name := range rankings[node.Name][:min(len(rankings[node.Name]), 2)] {
 			node.parents, s.byName[name].children = append(node.parents, s.byName[name]), append(s.byName[name].children, node)
 		}
+		s.startNode(node)
 	}
-	for index, node := range s.edges {
-		node.router = NewRouter(uint64(index))
-		node.router.SetEdges(node.Edge, append(edges[:index:index], edges[index+1:]...))
-	}
-	s.run(6*time.Second, func() {})
+	s.run(2*time.Second, func() {})
 	return s
+}
+
+// startNode gives node an empty state. Its parents send their present topics, as on every new watch.
+func (s *simulation) startNode(node *simulatedNode) {
+	node.table, node.published, node.isDown, node.viewerCount = &Table{}, map[string]Digest{}, false, 0
+	if node.table.SetNetwork(s.network); node.joinLimit > 0 {
+		node.router = newSeededRouter(uint64(hashEdgeName(node.Name)), node.getLoad)
+		node.router.SetNetwork(s.network, node.Name)
+	}
+	for _, parent := range node.parents {
+		for _, digest := range parent.published {
+			node.inbox = append(node.inbox, simulatedMessage{dueAt: s.now.Add(3 * linkDelay), digests: []Digest{digest}})
+		}
+	}
+}
+
+func (n *simulatedNode) getLoad() Load {
+	load := Load{Viewers: n.viewerCount, JoinRoom: n.joinLimit - n.viewerCount, SessionRoom: n.joinLimit*10/9 - n.viewerCount, IsHealthy: true}
+	if n.isLate {
+		load.JoinRoom, load.SessionRoom = min(load.JoinRoom, 0), 0
+	}
+	return load
 }
 
 func (s *simulation) schedule(delay time.Duration, event func()) {
@@ -86,14 +130,26 @@ func (s *simulation) schedule(delay time.Duration, event func()) {
 func (s *simulation) run(duration time.Duration, onStep func()) {
 	for range duration / simulationStep {
 		s.now = s.now.Add(simulationStep)
-		phase := s.now.Sub(testStart) % ExchangeInterval
+		var group sync.WaitGroup
+		for nodes := range slices.Chunk(s.nodes, max(len(s.nodes)/runtime.GOMAXPROCS(0), 500)) {
+			group.Go(func() {
+				for _, node := range nodes {
+					node.exchangeMessages(s.now)
+				}
+			})
+		}
+		group.Wait()
 		for _, node := range s.nodes {
-			if node.reportPhase == phase {
-				s.sendReport(node)
+			for _, message := range node.outbox {
+				receivers := node.parents
+				if message.digests != nil {
+					receivers = node.children
+				}
+				for _, receiver := range receivers {
+					receiver.inbox = append(receiver.inbox, message)
+				}
 			}
-			if node.digestPhase == phase {
-				s.sendDigest(node)
-			}
+			node.outbox = nil
 		}
 		for _, event := range s.events[s.now] {
 			event()
@@ -103,183 +159,52 @@ func (s *simulation) run(duration time.Duration, onStep func()) {
 	}
 }
 
-func (n *simulatedNode) refreshLoad() Load {
-	return n.router.SetOwnLoad(Load{JoinRoom: simulatedJoinLimit - n.viewerCount, SessionRoom: simulatedJoinLimit*simulatedZoneCount/(simulatedZoneCount-1) - n.viewerCount, IsHealthy: true})
-}
-
-func (s *simulation) sendReport(node *simulatedNode) {
-	if node.isDown {
-		return
-	}
-	if node.router != nil {
-		node.table.SetOwnLoad(ComputeEdgeID(node.Name), node.refreshLoad(), s.now)
-		node.router.Update(&node.table, s.now)
-	} else {
-		node.table.ExpireSilentEdges(s.now)
-	}
-	s.sendMessage(node.parents, node.table.BuildReport(s.now), (*Table).MergeReport)
-}
-
-func (s *simulation) sendDigest(node *simulatedNode) {
-	if !node.isDown && node.router == nil {
-		s.sendMessage(node.children, node.table.BuildDigest(), (*Table).MergeDigest)
-	}
-}
-
-func (s *simulation) sendMessage(receivers []*simulatedNode, message []byte, merge func(*Table, []byte, time.Time) bool) {
-	s.schedule(linkDelay, func() {
-		for _, receiver := range receivers {
-			if receiver.receivedBytes += len(message); !receiver.isDown && merge(&receiver.table, message, s.now) && !receiver.isExchangeDue {
-				receiver.isExchangeDue = true
-				s.schedule(linkDelay, func() {
-					receiver.isExchangeDue = false
-					s.sendReport(receiver)
-					s.sendDigest(receiver)
-				})
-			}
+// exchangeMessages merges the messages that are due, and sends the node's own. It changes no other node.
+func (n *simulatedNode) exchangeMessages(now time.Time) {
+	n.inbox = slices.DeleteFunc(n.inbox, func(message simulatedMessage) bool {
+		if !n.isDown && !message.dueAt.After(now) && n.mergeMessage(message, now) && !n.earlyExchangeAt.After(now) {
+			n.earlyExchangeAt = now.Add(linkDelay)
 		}
+		return !message.dueAt.After(now)
 	})
-}
-
-// followHop calls arrive when a viewer that node redirects reaches the target of hop, or retry if that refuses to hold a slot.
-func (s *simulation) followHop(node *simulatedNode, hop Hop, kind SlotKind, arrive func(target *simulatedNode), retry func()) {
-	target := s.byName[hop.Edge.Name]
-	if !hop.Via.IsFinal() {
-		s.schedule(viewerRoundTrip, func() { arrive(target) })
-		return
-	}
-	s.schedule(linkDelay, func() {
-		target.joinRequestCount++
-		s.holdRequestCount++
-		refusalDelay := linkDelay
-		if target.refreshLoad(); target.isStarved {
-			refusalDelay = callTimeout
-		} else if target.isDown || target.router.HoldSlot(kind, uint64(s.holdRequestCount), s.now) {
-			s.schedule(linkDelay+viewerRoundTrip, func() { arrive(target) })
-			return
+	phase, isEarly := now.Sub(testStart)%ExchangeInterval, now.Equal(n.earlyExchangeAt)
+	if !n.isDown && (phase == n.reportPhase || isEarly) {
+		if n.router != nil {
+			n.table.SetOwnLoad(n.Name, n.router.GetOwnLoad(), now)
+			n.router.Update(n.table, Contact{HasLiveMedia: true}, now)
+		} else {
+			n.table.ExpireSilentEdges(now)
 		}
-		s.schedule(refusalDelay, func() {
-			node.router.RecordRefusedHold(hop, kind, target.isStarved, s.now)
-			retry()
-		})
-	})
-}
-
-// joinSurge offers joins to a simulation and classifies their outcomes by the true state at that moment.
-type joinSurge struct {
-	*simulation
-	zoneViewerCounts                          map[string]int
-	offeredCount, admittedCount, refusedCount int
-	refusedWithRoomCount, leftWithRoomCount   int
-	totalWaitTime                             time.Duration
-	redirectCounts                            [maxHopCount + 1]int
-	maxJoinRequestCount, maxEdgeReceivedBytes int
-}
-
-func (s *joinSurge) routeJoin(node *simulatedNode, zone string, via Via, waitTime time.Duration) {
-	node.refreshLoad()
-	if route := node.router.ChooseForJoin(zone, via, waitTime); route.Hop != nil {
-		receivedAt := s.now.Add(-waitTime)
-		s.followHop(node, *route.Hop, JoinSlot, func(target *simulatedNode) { s.requestJoin(target, zone, route.Hop.Via) },
-			func() { s.routeJoin(node, zone, via, s.now.Sub(receivedAt)) })
-	} else if route.RetryDelay > 0 {
-		s.totalWaitTime += route.RetryDelay
-		s.schedule(route.RetryDelay, func() { s.routeJoin(node, zone, via, waitTime+route.RetryDelay) })
-	} else if s.refusedCount++; s.offeredCount-s.refusedCount < len(s.edges)*simulatedJoinLimit {
-		// Room for which other joins are still waiting does not count.
-		s.refusedWithRoomCount++
+		message := simulatedMessage{dueAt: now.Add(linkDelay)}
+		message.report, n.subscriptions = n.table.BuildReport(now)
+		n.outbox = append(n.outbox, message)
 	}
-}
-
-func (s *joinSurge) requestJoin(node *simulatedNode, zone string, via Via) {
-	node.joinRequestCount++
-	if node.refreshLoad(); node.isStarved || node.viewerCount >= simulatedJoinLimit || node.router.IsRoomTaken(JoinSlot, via) {
-		s.routeJoin(node, zone, via, 0)
-		return
-	}
-	if node.Zone != zone && s.zoneViewerCounts[zone] < len(s.zoneEdges[zone])*simulatedJoinLimit {
-		s.leftWithRoomCount++
-	}
-	node.viewerCount++
-	node.router.ReleaseHold(via)
-	s.zoneViewerCounts[node.Zone]++
-	s.admittedCount++
-	s.redirectCounts[len(via)]++
-}
-
-// runJoinSurge offers 20,000 joins a second per 900 edges, 70% of them for one zone, until offeredPercent
-// of what the network holds have arrived. Each asks a random edge among the first entryCount.
-func runJoinSurge(network *simulation, entryCount, offeredPercent int) *joinSurge {
-	s, random := &joinSurge{simulation: network, zoneViewerCounts: map[string]int{}}, rand.New(rand.NewPCG(1, 2))
-	joinsPerStep := 20_000 * len(s.edges) / 900 / int(time.Second/simulationStep)
-	totalCount := len(s.edges) * simulatedJoinLimit * offeredPercent / 100
-	s.run(time.Duration(totalCount/joinsPerStep)*simulationStep+15*time.Second, func() {
-		for range min(joinsPerStep, totalCount-s.offeredCount) {
-			zoneIndex := 0
-			if random.Float64() > 0.7 {
-				zoneIndex = 1 + random.IntN(simulatedZoneCount-1)
+	if !n.isDown && n.router == nil && (phase == n.digestPhase || isEarly) {
+		changes := []Digest{}
+		for _, digest := range n.table.BuildDigests(now) {
+			previous := n.published[digest.Zone]
+			if n.published[digest.Zone] = digest; digest.Records == nil {
+				n.published[digest.Zone] = Digest{digest.Zone, digest.Summary, previous.Records}
 			}
-			s.offeredCount++
-			s.routeJoin(s.edges[random.IntN(entryCount)], formatZone(zoneIndex), nil, 0)
+			if slices.Equal(digest.Summary, previous.Summary) {
+				digest.Summary = nil
+			}
+			changes = append(changes, digest)
 		}
-		if s.now.Sub(testStart)%time.Second == 0 {
-			s.recordPeaks()
+		n.outbox = append(n.outbox, simulatedMessage{dueAt: now.Add(linkDelay), digests: changes})
+	}
+}
+
+func (n *simulatedNode) mergeMessage(message simulatedMessage, now time.Time) (hasChangedHealth bool) {
+	n.receivedBytes += len(message.report)
+	for _, digest := range message.digests {
+		n.receivedBytes += len(digest.Summary)
+		if hasChangedHealth = n.table.MergeSummary(digest.Zone, digest.Summary, now) || hasChangedHealth; digest.Records != nil && slices.Contains(n.subscriptions, digest.Zone) {
+			n.receivedBytes += len(digest.Records)
+			hasChangedHealth = n.table.MergeDigest(digest.Records, now) || hasChangedHealth
 		}
-	})
-	return s
-}
-
-func (s *joinSurge) recordPeaks() {
-	for _, node := range s.edges {
-		s.maxJoinRequestCount, s.maxEdgeReceivedBytes = max(s.maxJoinRequestCount, node.joinRequestCount), max(s.maxEdgeReceivedBytes, node.receivedBytes)
-		node.joinRequestCount, node.receivedBytes = 0, 0
 	}
-}
-
-func selectSimulationSizes() config.TierSizes {
-	return testutil.SelectByMode(config.TierSizes{Origins: 2, Shields: 4, Regionals: 20, Edges: 60}, config.TierSizes{Origins: 2, Shields: 12, Regionals: 60, Edges: 900})
-}
-
-func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
-	sizes := selectSimulationSizes()
-	for name, surge := range map[string]struct{ entryCount, offeredPercent int }{
-		"EveryEdgeIsAsked": {sizes.Edges, 105}, "FourEdgesAreAsked": {4, 105}, "ExactFit": {sizes.Edges, 100}, "ExactFitThroughFourEdges": {4, 100},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			idle := &joinSurge{simulation: newSimulation(sizes)}
-			idle.recordPeaks()
-			idle.maxEdgeReceivedBytes = 0
-			idle.run(time.Second, func() {})
-			idle.recordPeaks()
-
-			s := runJoinSurge(idle.simulation, surge.entryCount, surge.offeredPercent)
-			t.Logf("result: %d admitted, by redirects %v, mean wait %v; %d refused; at most %d joins and %d bytes a second at an edge",
-				s.admittedCount, s.redirectCounts[1:], s.totalWaitTime/time.Duration(s.admittedCount+s.refusedCount), s.refusedCount, s.maxJoinRequestCount, s.maxEdgeReceivedBytes)
-			t.Logf("result: %d requests to hold a slot", s.holdRequestCount)
-			if s.refusedWithRoomCount != 0 || s.leftWithRoomCount != 0 || s.admittedCount != len(s.edges)*simulatedJoinLimit {
-				t.Errorf("expected a full network; %d joins were refused and %d left their zone while there was room", s.refusedWithRoomCount, s.leftWithRoomCount)
-			}
-			const maxBytes = 2 * int(time.Second/ExchangeInterval) * maxDigestRecords * recordSize
-			if s.maxJoinRequestCount > 1000 || s.maxEdgeReceivedBytes > maxBytes || idle.maxEdgeReceivedBytes > maxBytes/10 {
-				t.Errorf("expected at most 1000 joins and %d bytes a second at an edge, and a tenth of that when idle, got %d", maxBytes, idle.maxEdgeReceivedBytes)
-			}
-		})
-	}
-}
-
-func TestSimulatedSurgePassesEdgesThatCannotUseTheirRoom(t *testing.T) {
-	t.Parallel()
-	network := newSimulation(selectSimulationSizes())
-	for _, edge := range network.zoneEdges[formatZone(0)][:4] {
-		edge.isStarved, edge.viewerCount = true, simulatedJoinLimit-10
-	}
-	network.run(3*time.Second, func() {})
-	s := runJoinSurge(network, len(network.edges), 40)
-	t.Logf("result: %d admitted, %d refused; at most %d joins a second at an edge", s.admittedCount, s.refusedCount, s.maxJoinRequestCount)
-	if s.admittedCount != s.offeredCount || s.maxJoinRequestCount > 1000 {
-		t.Error("expected no refusal, and at most 1000 joins a second at an edge")
-	}
+	return n.table.MergeReport(message.report, now) || hasChangedHealth
 }
 
 func (s *simulation) failZone(zone string) {
@@ -288,11 +213,12 @@ func (s *simulation) failZone(zone string) {
 	}
 }
 
-// countWrongViews returns the number of pairs of a running edge and another edge whose health it misjudges.
-func (s *simulation) countWrongViews() (count int) {
-	for _, observer := range s.edges {
-		for _, edge := range observer.router.edges {
-			if !observer.isDown && edge.load.IsHealthy == s.byName[edge.Name].isDown {
+// countWrongViews returns the number of pairs of a running observer and another edge whose health it misjudges.
+func (s *simulation) countWrongViews(observers ...*simulatedNode) (count int) {
+	for _, observer := range observers {
+		for _, edge := range s.edges {
+			_, isHealthy, _ := observer.router.Find(s.network.edgesByName[edge.Name].ID)
+			if !observer.isDown && edge != observer && isHealthy == edge.isDown {
 				count++
 			}
 		}
@@ -300,16 +226,21 @@ func (s *simulation) countWrongViews() (count int) {
 	return count
 }
 
-func TestSimulatedSilentZoneIsKnownEverywhereBeforeAPlayerTimesOut(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(selectSimulationSizes())
-	s.failZone(formatZone(2))
-	failedAt := s.now
-	for s.countWrongViews() > 0 && s.now.Sub(failedAt) < 10*time.Second {
+// measureTimeToKnow returns the time until observers judge every edge's health correctly, at most 10 s.
+func (s *simulation) measureTimeToKnow(observers ...*simulatedNode) time.Duration {
+	startedAt := s.now
+	for s.countWrongViews(observers...) > 0 && s.now.Sub(startedAt) < 10*time.Second {
 		s.run(viewerRoundTrip, func() {})
 	}
-	t.Logf("result: every edge knew after %v", s.now.Sub(failedAt))
-	if elapsed := s.now.Sub(failedAt); elapsed == 0 || elapsed > 1500*time.Millisecond {
+	return s.now.Sub(startedAt)
+}
+
+func TestSimulatedSilentZoneIsKnownEverywhereBeforeAPlayerTimesOut(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(selectSimulationSize())
+	s.failZone(formatZone(2))
+	elapsed := s.measureTimeToKnow(s.edges...)
+	if t.Logf("result: every edge knew after %v", elapsed); elapsed == 0 || elapsed > 1500*time.Millisecond {
 		t.Errorf("expected every edge to learn of the failure within 1.5 s, got %v", elapsed)
 	}
 }
@@ -318,18 +249,67 @@ func TestSimulatedSilentZoneIsKnownEverywhereBeforeAPlayerTimesOut(t *testing.T)
 func TestSimulatedParentFailuresLeaveNoEdgeMarkedDown(t *testing.T) {
 	t.Parallel()
 	for _, names := range [][]string{{"origin-1", "shield-1", "regional-1"}, {"origin-1", "origin-2"}} {
-		s := newSimulation(selectSimulationSizes())
+		s := newSimulation(selectSimulationSize())
 		for _, name := range names {
 			s.byName[name].isDown = true
 		}
 		var wrongTime time.Duration
 		for range 16 {
-			if s.run(ExchangeInterval, func() {}); s.countWrongViews() > 0 {
+			if s.run(ExchangeInterval, func() {}); s.countWrongViews(s.edges...) > 0 {
 				wrongTime += ExchangeInterval
 			}
 		}
-		if wrongTime > silenceTimeout || s.countWrongViews() > 0 {
+		if wrongTime > silenceTimeout || s.countWrongViews(s.edges...) > 0 {
 			t.Errorf("%v down: expected wrong views for at most %v, got %v", names, silenceTimeout, wrongTime)
 		}
+	}
+}
+
+func TestSimulatedRestartedEdgeRoutesWithinTwoSeconds(t *testing.T) {
+	s := newSimulation(selectSurgeSize())
+	for _, restartsParents := range []bool{false, true} {
+		edge := s.edges[0]
+		restarted := []*simulatedNode{edge}
+		if restartsParents {
+			restarted = append(slices.Clone(edge.parents), edge)
+		}
+		for _, node := range restarted {
+			node.isDown = true
+		}
+		s.run(3*time.Second, func() {})
+		for _, node := range restarted {
+			s.startNode(node)
+		}
+		elapsed := s.measureTimeToKnow(edge)
+		route := edge.router.RouteJoin(Join{ViewerZone: s.edges[1].Zone})
+		if t.Logf("result: with restartsParents %t, the edge knew all %d edges after %v", restartsParents, len(s.edges), elapsed); elapsed == 0 || elapsed > 2*time.Second || route.Hop.Edge.Zone != s.edges[1].Zone {
+			t.Errorf("expected a route to %s within 2 s, got %+v", s.edges[1].Zone, route)
+		}
+	}
+}
+
+// The bytes that an edge and its regional receive for other zones are compared while every load changes.
+func TestSimulatedTrafficDoesNotGrowWithOtherZonesEdges(t *testing.T) {
+	var foreignBytes [][2]int
+	for _, edgesPerZone := range []int{30, testutil.SelectByMode(60, 1000)} {
+		s := newSimulation(simulationSize{zoneCount: 10, edgesPerZone: edgesPerZone})
+		changeLoads := func() {
+			for _, edge := range s.edges {
+				edge.viewerCount++
+			}
+		}
+		edge := s.edges[0]
+		s.run(time.Second, changeLoads)
+		regional, shield, origin := edge.parents[0], edge.parents[0].parents[0], s.nodes[0]
+		edge.receivedBytes, regional.receivedBytes, shield.receivedBytes, origin.receivedBytes = 0, 0, 0, 0
+		s.run(time.Second, changeLoads)
+		const messageRate = int(time.Second / ExchangeInterval)
+		ownZoneBytes := 2 * messageRate * edgesPerZone * recordSize
+		foreignBytes = append(foreignBytes, [2]int{edge.receivedBytes - ownZoneBytes, regional.receivedBytes - ownZoneBytes - messageRate*len(regional.children)*recordSize})
+		t.Logf("result: with %d edges, bytes a second at an edge %d, a regional %d, a shield %d and an origin %d; for other zones %v",
+			len(s.edges), edge.receivedBytes, regional.receivedBytes, shield.receivedBytes, origin.receivedBytes, foreignBytes[len(foreignBytes)-1])
+	}
+	if foreignBytes[0] != foreignBytes[1] || foreignBytes[0][0] <= 0 {
+		t.Errorf("expected equal bytes for other zones at both sizes, got %v", foreignBytes)
 	}
 }

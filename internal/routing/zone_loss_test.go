@@ -17,18 +17,16 @@ type zoneLoss struct {
 func (s *zoneLoss) requestPlaylist(node *simulatedNode, session Session, waitTime time.Duration, startedAt time.Time) {
 	if node.isDown {
 		s.refusedCount++
-	} else if node.refreshLoad().SessionRoom+len(node.router.holds) > 0 && !node.router.IsRoomTaken(SessionSlot, session.Via) {
+	} else if node.getLoad().SessionRoom > 0 {
 		node.viewerCount++
-		node.router.ReleaseHold(session.Via)
 		s.redirectCounts[len(session.Via)]++
 		s.maxMoveTime = max(s.maxMoveTime, s.now.Sub(startedAt))
-	} else if delay := ComputeForwardDelay(session.Via); waitTime < delay {
+	} else if delay := session.Via.GetForwardDelay(); waitTime < delay {
 		s.schedule(delay, func() { s.requestPlaylist(node, session, delay, startedAt) })
 	} else if hop, exists := node.router.Forward(session, false, s.now); exists {
 		moved := session
 		moved.Via = hop.Via
-		s.followHop(node, hop, SessionSlot, func(target *simulatedNode) { s.requestPlaylist(target, moved, 0, startedAt) },
-			func() { s.requestPlaylist(node, session, waitTime, startedAt) })
+		s.schedule(viewerRoundTrip, func() { s.requestPlaylist(s.byName[hop.Edge.Name], moved, 0, startedAt) })
 	} else {
 		s.refusedCount++
 	}
@@ -40,13 +38,11 @@ func TestSimulatedZoneLossFitsInTheReserve(t *testing.T) {
 	for _, spreadsBackups := range []bool{true, false} {
 		t.Run(fmt.Sprint("SpreadsBackups=", spreadsBackups), func(t *testing.T) {
 			t.Parallel()
-			s := &zoneLoss{simulation: newSimulation(selectSimulationSizes())}
+			size := selectSimulationSize()
+			size.hasZoneReserve = spreadsBackups
+			s := &zoneLoss{simulation: newSimulation(size)}
 			for _, edge := range s.edges {
 				edge.viewerCount = simulatedJoinLimit * 99 / 100
-				for _, other := range edge.router.edges {
-					other.HasZoneReserve = spreadsBackups
-				}
-				edge.router.selectBackups()
 			}
 			s.run(3*time.Second, func() {})
 			s.failZone(formatZone(2))
@@ -54,8 +50,8 @@ func TestSimulatedZoneLossFitsInTheReserve(t *testing.T) {
 			for _, edge := range s.zoneEdges[formatZone(2)] {
 				for index := range edge.viewerCount {
 					key++
-					backup, _ := edge.router.ChooseBackup(ComputeZoneID(edge.Zone))
-					session := Session{Key: key, Primary: ComputeEdgeID(edge.Name), Backup: ComputeEdgeID(backup.Name)}
+					backup, _ := edge.router.ChooseBackup(edge.router.GetSelf().ZoneID)
+					session := Session{Key: key, Primary: edge.router.GetSelf().ID, Backup: backup.ID}
 					s.schedule(viewerRoundTrip+time.Duration(index%25)*simulationStep, func() { s.requestPlaylist(s.byName[backup.Name], session, 0, s.now) })
 				}
 			}

@@ -29,7 +29,9 @@ func waitForSiblings(t *testing.T, edges []*localcluster.Node) {
 	locations := map[string]bool{}
 	testutil.WaitUntil(t, 30*time.Second, func() error {
 		for range edges {
-			if location := fetchURL(t, edges[0].URL+"/join/"+streamName+".m3u8").Header.Get("Location"); location != "" {
+			// Under another name, the edge redirects to itself too instead of admitting the request.
+			entryURL := strings.Replace(edges[0].URL, "127.0.0.1", "localhost", 1) + "/join/" + streamName + ".m3u8"
+			if location := fetchURL(t, entryURL).Header.Get("Location"); location != "" {
 				locations[location] = true
 			}
 		}
@@ -124,8 +126,7 @@ func TestJoinEvensOutTheAudienceAndAvoidsDeadAndFullEdges(t *testing.T) {
 	skewed := loadtest.StartPlaying(t, playbackTimeout, viewer.Options{
 		URLs: []string{full.GetJoinURL(streamName), halfFull.GetJoinURL(streamName)}, Weights: []float64{2, 1}, Viewers: maxViewers * 3 / 2,
 	})
-	// Nobody follows this redirect, but it reserves a slot for a little over 2 s. It must expire before the edges are filled exactly.
-	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.HasSuffix(location, "/master.m3u8?token=abc") {
+	if location := requireStatus(t, entryURL+"?token=abc", http.StatusFound).Header.Get("Location"); !strings.Contains(location, "/master.m3u8?token=abc&segrelay-via=") {
 		t.Errorf("expected the redirect to keep the query, got %q", location)
 	}
 	testutil.Must(t, paused.Pause())

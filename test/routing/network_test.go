@@ -107,9 +107,12 @@ func fetchURL(t *testing.T, address, bearerToken string) (*hlsclient.Response, s
 	return response, string(response.Body)
 }
 
-// findJoinZone returns the zone to which entryURL redirects, or "" for any other answer.
+// findJoinZone returns the zone of the edge that admits a request for entryURL or to which it is redirected, or "" for any other answer.
 func (n *network) findJoinZone(entryURL string) string {
 	response, _ := fetchURL(n.t, entryURL, "")
+	if response.StatusCode == http.StatusOK {
+		return n.GetNode(response.Header.Get("Segrelay-Edge")).Zone
+	}
 	location, err := url.Parse(response.Header.Get("Location"))
 	testutil.Must(n.t, err)
 	return n.findZone(location.Host)

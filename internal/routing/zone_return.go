@@ -6,7 +6,7 @@ const (
 	// returnDelay is how long a session plays on an edge before it may return. By then the
 	// failure that displaced it is in the reports.
 	returnDelay = 3 * time.Second
-	// maxRecoveryDelay limits delayReturns. After a longer outage, clients have closed their old connections.
+	// maxRecoveryDelay limits the wait for an edge that was down. After a longer outage, clients have closed their old connections.
 	maxRecoveryDelay = 15 * time.Second
 	// returnReserveShare of the home zone's reserve is open to sessions that occupy the reserve here. Otherwise
 	// the last of them would compete with joins for the last room.
@@ -36,8 +36,8 @@ type returnRedirect struct {
 type returnState struct {
 	// isDisabled is true if the player follows content steering, or has come back after a redirect.
 	isDisabled bool
-	// playingSince is the start of the present series of reloads, which ends at lastReloadAt.
-	playingSince, lastReloadAt time.Time
+	// playingSince is the start of the present series of reloads, which ends at lastReloadAt. returnAt is its earliest return.
+	playingSince, lastReloadAt, returnAt time.Time
 	// redirects holds the redirect of each Reload.PlaylistHash. It is nil without a return.
 	redirects map[uint64]returnRedirect
 	// shortestDuration is the least Reload.SegmentDuration among them. A player reloads that playlist most often.
@@ -72,94 +72,62 @@ func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
 	return true
 }
 
-// delayReturns sets acceptsReturnsAt for an edge that was down from healthyAt until now. A player reuses its
-// old connection, on which TCP doubles the time between retransmissions. That may stay silent for as long again as the outage.
-func (e *edgeState) delayReturns(now time.Time) {
-	outageDuration := now.Sub(e.healthyAt) + silenceTimeout
-	e.acceptsReturnsAt = now.Add(max(min(outageDuration, maxRecoveryDelay), e.acceptsReturnsAt.Sub(now)))
-}
-
 // ReturnHome chooses a better edge for a session that plays here, and remembers it for FindForward: one in its
 // home zone, or one that is independent of its alternate. isReachable confirms the choice, and must not block.
 func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edge) bool, now time.Time) (Hop, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	state := &r.touchPlacement(session.Key, now).homeward
+	s, placed := r.current.Load(), r.placements.lockPlacement(session.Key, now)
+	defer placed.mu.Unlock()
+	state, alternate := &placed.zoneReturn, s.findAlternate(session)
 	if !isContinuous(state.lastReloadAt, now, reload.SegmentDuration) {
-		state.playingSince = now
+		// The delay doubles, because a player that comes back late may have waited for a long timeout.
+		state.playingSince, state.returnAt = now, now.Add(returnDelay<<state.attemptCount)
 	}
-	// The delay doubles, because a player that comes back late may have waited for a long timeout.
-	if state.lastReloadAt = now; state.isDisabled || reload.IsOverdue || now.Sub(state.playingSince) < returnDelay<<state.attemptCount {
+	// A player reuses its old connection, on which TCP doubles the time between retransmissions. That may stay silent
+	// for as long again as the outage, which began a player's timeout before the session came here.
+	if recoveredAt := now.Add(min(now.Sub(state.playingSince)+returnDelay, maxRecoveryDelay)); alternate != s.self && !s.getLoad(alternate).IsHealthy && recoveredAt.After(state.returnAt) {
+		state.returnAt = recoveredAt
+	}
+	if state.lastReloadAt = now; state.isDisabled || reload.IsOverdue || now.Before(state.returnAt) {
 		return Hop{}, false
 	}
-	target := r.chooseReturnTarget(session)
-	if target == nil || !isReachable(target.Edge) {
+	target := r.chooseReturnTarget(s, session)
+	if target == nil || !isReachable(*target) || s.views[target.zone.index].returnBudget.Add(-1) < 0 {
 		return Hop{}, false
 	}
-	r.returnBudgets[target.zone]--
 	*state = returnState{
 		redirects:        map[uint64]returnRedirect{reload.PlaylistHash: {now, reload.LastMSN}},
 		shortestDuration: reload.SegmentDuration, attemptCount: state.attemptCount + 1,
 	}
-	session.Via = r.truncateVia(session.Via)
-	return r.recordForward(session, target, true, now), true
+	return r.recordForward(s, placed, session, target, true), true
 }
 
 // chooseReturnTarget returns the edge to which session should move, or nil. In the zone of its alternate that
-// is only the alternate itself: after the failure of any other edge there, the player would try the
-// same zone again. The caller holds r.mu.
-func (r *Router) chooseReturnTarget(session Session) *edgeState {
-	alternate := r.findAlternate(session)
-	isBesideAlternate := len(r.zones) > 1 && alternate != r.self && alternate.zone == r.self.zone
-	hasEnteredElsewhere := r.findEntry(session).zone != r.self.zone
-	for _, zone := range r.zones {
-		isHome := zone.id == session.HomeZone && zone != r.self.zone
-		sharesZone := zone == r.self.zone && isBesideAlternate && hasEnteredElsewhere
-		if !isHome && !sharesZone || !r.hasReturnBudget(zone) {
-			continue
-		}
-		candidates := listEdges([]*zoneState{zone}, func(edge *edgeState) bool {
-			isAvailable := edge.estimateSessionRoom() > 0 && !r.updatedAt.Before(edge.acceptsReturnsAt)
-			return isAvailable && (zone != alternate.zone || edge == alternate)
-		})
-		if len(candidates) > 0 {
-			return chooseInTurn(candidates, alternate)
-		}
+// is only the alternate itself: after the failure of any other edge there, the player would try the same zone again.
+func (r *Router) chooseReturnTarget(s *snapshot, session Session) *Edge {
+	alternate, z := s.findAlternate(session), s.findZone(session.HomeZone)
+	isAway := z != nil && z.zone != s.self.zone && z.returnBudget.Load() > 0
+	isBesideAlternate := alternate.zone == s.self.zone && s.findEntry(session).zone != s.self.zone
+	if isAway && z.zone != alternate.zone {
+		return r.chooseEdge(s, z.zone, func(_ *Edge, load Load) bool { return load.SessionRoom > 0 })
+	} else if (isAway || isBesideAlternate) && s.getLoad(alternate).SessionRoom > 0 {
+		return alternate
 	}
 	return nil
 }
 
-// hasReturnBudget reports whether this edge may send one more session to zone. Every edge outside a zone sees the
-// same room in it, so each takes an equal share per reportDelay, rounded at random. The caller holds r.mu.
-func (r *Router) hasReturnBudget(zone *zoneState) bool {
-	if _, exists := r.returnBudgets[zone]; !exists {
-		outsideCount, sessionRoom := len(r.edges)-len(zone.edges), 0
-		for _, edge := range zone.edges {
-			if r.self.load.JoinRoom < 0 {
-				sessionRoom += edge.load.SessionRoom
-			}
-		}
-		r.returnBudgets[zone] = (zone.joinRoom + int(returnReserveShare*float64(sessionRoom)) + r.random.IntN(outsideCount)) / outsideCount
+// computeReturnBudget returns how many sessions this edge may send to z. Every edge outside a zone sees the
+// same room in it, so each takes an equal share, rounded at random.
+func (r *Router) computeReturnBudget(s *snapshot, z *zoneView, own Load) int32 {
+	room, outsideCount := z.joinRoom, max(len(s.edgesByID)-len(z.edges), 1)
+	if own.JoinRoom < 0 {
+		room += int(returnReserveShare * float64(z.sessionRoom))
 	}
-	return r.returnBudgets[zone] > 0
-}
-
-// RecordSteering notes that the player of the session with key follows content steering.
-func (r *Router) RecordSteering(key uint64, now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.zones) > 1 {
-		r.touchPlacement(key, now).homeward.isDisabled = true
-	}
+	return int32((room + r.drawIndex(outsideCount)) / outsideCount)
 }
 
 // ShouldSteerHere reports whether a player that plays from the other listed edge should return to this one:
 // only this one is in homeZone, and it has room for joins.
 func (r *Router) ShouldSteerHere(homeZone ZoneID, other EdgeID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	edge := r.byID[other]
-	isOtherInAnotherZone := edge != nil && edge.zone != r.self.zone
-	hasJoinRoom := r.self.load.JoinRoom > 0 && r.self.zone.joinRoom > 0
-	return r.self.zone.id == homeZone && isOtherInAnotherZone && hasJoinRoom
+	s, own := r.current.Load(), r.GetOwnLoad()
+	return s.self.ZoneID == homeZone && s.findEdge(other).zone != s.self.zone && own.JoinRoom > 0 && s.getZoneRoom(own) > 0
 }

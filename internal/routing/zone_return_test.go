@@ -48,7 +48,9 @@ func TestSessionsReturnOnlyAfterAnEdgeWasUpAsLongAsItWasDown(t *testing.T) {
 	for outageDuration, expectedDelay := range map[time.Duration]time.Duration{7 * time.Second: 8 * time.Second, time.Hour: maxRecoveryDelay} {
 		n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
 		n.setLoad(Load{}, "0")
-		n.advanceTime(outageDuration)
+		for range outageDuration/time.Second - 1 { // The player needs 2 s to notice the outage.
+			requireEdge(t, n.reloadAway(session, 1, true), "")
+		}
 		n.setLoad(newHealthyLoad(5, 10), "0")
 		for range expectedDelay/time.Second - 1 {
 			requireEdge(t, n.reloadAway(session, 1, true), "")

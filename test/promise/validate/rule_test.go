@@ -193,6 +193,14 @@ func TestRoutingRules(t *testing.T) {
 		{"soon after a fault", false, func(h testHistory) { h.addFault(history.FaultKill, "edge-1", 20*time.Second, 30*time.Second) }},
 		{"long after a fault", true, func(h testHistory) { h.addFault(history.FaultKill, "edge-1", 12*time.Second, 15*time.Second) }},
 	})
+	runRuleCases(t, "refusal-has-cause", func(h testHistory) {
+		addZones(h)
+		addResponse(history.ResourceJoin, http.StatusServiceUnavailable, "", 0)(h)
+	}, []ruleCase{
+		{"an empty edge refuses", true, func(testHistory) {}},
+		{"it is full", false, func(h testHistory) { h.JoinLimit = 1 }},
+		{"another edge has just failed", false, func(h testHistory) { h.addFault(history.FaultKill, "edge-2", 15*time.Second, 18*time.Second) }},
+	})
 	runRuleCases(t, "join-stays-in-zone", addZones, []ruleCase{
 		{"the same zone", false, addResponse(history.ResourceRedirect, http.StatusFound, "edge-2", 0)},
 		{"another zone", true, addResponse(history.ResourceRedirect, http.StatusFound, "edge-3", 0)},

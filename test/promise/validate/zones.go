@@ -3,6 +3,7 @@ package validate
 import (
 	"cmp"
 	"maps"
+	"net/http"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -24,6 +25,7 @@ type zoneSecond struct {
 }
 
 // zoneDemand holds the sessions that used a zone's edges, or that belong to the zone and may return to it.
+// Each edge also counts as a zone of its own, under its name.
 type zoneDemand struct {
 	*index
 	clients map[zoneSecond]map[string]bool
@@ -42,7 +44,7 @@ func (x *index) measureZoneDemand() zoneDemand {
 		if !isEdgeProbe && !isVideoRequest {
 			continue
 		}
-		for _, zone := range []string{node.Zone, homeZone} {
+		for _, zone := range []string{node.Zone, homeZone, node.Name} {
 			key := zoneSecond{zone, exchange.Start.Truncate(time.Second)}
 			if demand.clients[key] == nil {
 				demand.clients[key] = map[string]bool{}
@@ -65,19 +67,23 @@ func (d zoneDemand) hasRoom(zone string, start, end time.Duration) bool {
 		maps.Copy(clients, d.clients[zoneSecond{zone, second}])
 	}
 	for _, node := range d.Nodes {
-		if node.Tier == history.TierEdge && node.Zone == zone {
+		if node.Tier == history.TierEdge && (node.Zone == zone || node.Name == zone) {
 			limit += d.JoinLimit
 		}
 	}
 	return len(clients) < limit*minimumFillPercent/100
 }
 
-// validateZones checks that a zone with room gets its joins and regains its sessions. These
-// are targets, because an edge that lacks CPU time has less room than its configured limit.
+// validateZones checks that an edge with room refuses nobody, and that a zone with room gets its joins and regains
+// its sessions. These are targets, because an edge that lacks CPU time has less room than its configured limit.
 func validateZones(x *index, result *Result) {
 	demand := x.measureZoneDemand()
 	for i := range x.Exchanges {
 		exchange := &x.Exchanges[i]
+		if exchange.Role == history.RoleViewer && exchange.Resource == history.ResourceJoin && exchange.Error == "" &&
+			demand.hasRoom(exchange.Node, exchange.Start, exchange.End) && x.hasStarted(exchange.Stream, exchange.Start-recoveryAllowance) {
+			result.require("refusal-has-cause", exchange.Status != http.StatusServiceUnavailable, exchange.End, "%v: refused as %s, but the edge has room", exchange, exchange.Reason)
+		}
 		if exchange.Resource != history.ResourceRedirect || exchange.Error != "" {
 			continue
 		}

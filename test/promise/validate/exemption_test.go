@@ -196,3 +196,27 @@ func TestRestartedNodeCatchesUpInAnOutage(t *testing.T) {
 		{"the node is cut off", false, func(h testHistory) { h.addFault(history.FaultPartition, "shield-1", 13*second, 15*second) }},
 	})
 }
+
+// edge-1 holds a part. One node lists a segment under its MSN, and the restarted origin-1 a gap.
+func TestHeldPartLimitsAFork(t *testing.T) {
+	const second = time.Second
+	addFork := func(node string, at time.Duration) func(testHistory) {
+		return func(h testHistory) {
+			const partLine = "first.ts\n#EXT-X-PART:DURATION=0.3,URI=\"part.ts\""
+			h.addListing("edge-1", testTrack, partLine, 11*second)
+			for _, target := range []string{"publisher-1", "origin-1", "origin-2"} {
+				h.addFault(history.FaultKill, target, 12*second, 14*second)
+			}
+			h.addListing(node, testTrack, partLine+"\n#EXTINF:0.3,\nclosed.ts", at)
+			h.addListing("origin-1", testTrack, "first.ts\n#EXTINF:1,\n#EXT-X-GAP\ngap.ts", 15*second)
+		}
+	}
+	cases := []ruleCase{
+		{"the edge works", true, func(testHistory) {}},
+		{"the edge is cut off", false, func(h testHistory) { h.addFault(history.FaultPartition, "edge-1", 12*second, 14*second) }},
+	}
+	runRuleCases(t, "stable-entry", addFork("edge-1", 15*second), cases)
+	// A segment that only a killed origin held may be superseded, but not the part.
+	runRuleCases(t, "stable-entry", addFork("origin-2", 12*second), []ruleCase{{"only a killed origin held the segment", false, func(testHistory) {}}})
+	runRuleCases(t, "part-never-withdrawn", addFork("origin-2", 12*second), cases)
+}

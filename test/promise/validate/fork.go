@@ -2,6 +2,8 @@ package validate
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/test/promise/history"
@@ -30,16 +32,14 @@ func (x *index) mayFork(found *publication, conflict *history.Exchange) bool {
 	partListedAt := cmp.Or(x.partListedAt[numberKey{conflict.Track, found.entry.MSN}], at)
 	hasCause := x.hasFaultDuringOriginFault(at, isPublisherFault) || x.hasFaultDuringOriginFault(partListedAt, isPublisherFault) ||
 		x.hasFaultDuringOriginFault(at, x.isOriginFault) && !x.isWriterActive(found, conflict.End)
-	return x.hasSplit(at, at) || hasCause && !x.hasReachableHolder(found.entry.URI, conflict)
+	return x.hasSplit(at, at) || hasCause && !x.hasReachableHolder(found, conflict)
 }
 
-// hasReachableHolder reports whether the node of conflict, or its origin, could have learned of uri from a
-// node that had listed it before the epoch of conflict was granted, and has had no fault since.
-func (x *index) hasReachableHolder(uri string, conflict *history.Exchange) bool {
-	isCutOff := x.hasFault(conflict.End-recoveryAllowance, conflict.End, func(fault history.Fault) bool {
-		return fault.Target == conflict.Node && !fault.IsRestart()
-	})
-	if isCutOff {
+// hasReachableHolder reports whether the node of conflict, or its origin, could have learned of found from a
+// node that had listed it before the epoch of conflict was granted, and has had no fault since. If found was
+// itself listed only after that grant, a part of its MSN suffices: both entries then continue known media.
+func (x *index) hasReachableHolder(found *publication, conflict *history.Exchange) bool {
+	if x.isCutOff(conflict) {
 		return false
 	}
 	// A grant is at most maximumGrantAge old, and follows the kill of the previous writer.
@@ -49,15 +49,47 @@ func (x *index) hasReachableHolder(uri string, conflict *history.Exchange) bool 
 			earliestGrant = max(earliestGrant, fault.Start)
 		}
 	}
+	followsGrant := found.listing.End > earliestGrant && !x.isCutOff(found.listing)
 	for i := range x.Exchanges {
 		exchange := &x.Exchanges[i]
 		media := x.getMedia(exchange)
-		if media != nil && exchange.Track == conflict.Track && exchange.End <= earliestGrant && media.ListsURI(uri) &&
-			exchange.Node != history.CDNNode && !x.mayHaveFailed(exchange.Node, exchange.End, conflict.End) {
+		if media == nil || exchange.Track != conflict.Track || exchange.End > earliestGrant || exchange.Node == history.CDNNode {
+			continue
+		}
+		isHolder := media.ListsURI(found.entry.URI) || followsGrant && len(media.ListParts(found.entry.MSN)) > 0
+		if isHolder && !x.mayHaveFailed(exchange.Node, exchange.End, conflict.End) {
 			return true
 		}
 	}
 	return false
+}
+
+// isCutOff reports whether the node of listing was paused, slow or partitioned at or shortly before it.
+func (x *index) isCutOff(listing *history.Exchange) bool {
+	return x.hasFault(listing.End-recoveryAllowance, listing.End, func(fault history.Fault) bool {
+		return fault.Target == listing.Node && !fault.IsRestart()
+	})
+}
+
+// listBranches returns the publication of msn or, if it is forked, one for each of its entries.
+func (x *index) listBranches(track history.Track, msn uint64) []*publication {
+	if found := x.published[track][msn]; !found.isForked {
+		return []*publication{found}
+	}
+	branches := map[string]*publication{}
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if exchange.Track != track {
+			continue
+		}
+		if media := x.getMedia(exchange); media != nil && media.Entries[0].MSN <= msn && msn <= media.LastMSN() {
+			entry := media.Entries[msn-media.Entries[0].MSN]
+			branches[entry.URI] = cmp.Or(branches[entry.URI], &publication{entry: entry, listing: exchange})
+		} else if branch := branches[exchange.URI]; branch != nil && branch.upload == nil {
+			branch.upload = x.getSegmentUpload(exchange)
+		}
+	}
+	return slices.Collect(maps.Values(branches))
 }
 
 func (x *index) isOriginFault(fault history.Fault) bool {

@@ -51,10 +51,11 @@ func (x *index) getMediaUpload(exchange *history.Exchange) *history.Upload {
 
 // maySupersede applies the exemption for forks to part and conflict, a later playlist that contradicts it.
 func (x *index) maySupersede(part *listedPart, conflict *history.Exchange) bool {
+	superseded := &publication{entry: hls.Entry{MSN: part.MSN, URI: part.URI}, listing: part.listing, upload: part.upload}
 	if found := x.published[conflict.Track][part.MSN]; found != nil && found.isForked {
-		return x.hasSplit(part.listing.End, conflict.End) || !x.hasReachableHolder(part.URI, conflict)
+		return x.hasSplit(part.listing.End, conflict.End) || !x.hasReachableHolder(superseded, conflict)
 	}
-	return x.mayFork(&publication{entry: hls.Entry{MSN: part.MSN, URI: part.URI}, listing: part.listing, upload: part.upload}, conflict)
+	return x.mayFork(superseded, conflict)
 }
 
 // validateParts checks the rules that only parts have. The other validators cover
@@ -80,19 +81,20 @@ func validateParts(x *index, result *Result) {
 	}
 }
 
-// validatePartIsKept checks that the segment under the MSN of part contains part.
+// validatePartIsKept checks that each segment under the MSN of part contains part.
 func validatePartIsKept(x *index, result *Result, track history.Track, part *listedPart) {
 	for _, msn := range sortKeys(x.published[track]) {
 		if msn < part.MSN {
 			continue
 		}
-		found := x.published[track][msn]
-		isKept := msn == part.MSN && !found.entry.Gap
-		if whole := found.upload; isKept && whole != nil {
-			isKept = x.containsPart(whole, part)
+		for _, found := range x.listBranches(track, msn) {
+			isKept := msn == part.MSN && !found.entry.Gap
+			if whole := found.upload; isKept && whole != nil {
+				isKept = x.containsPart(whole, part)
+			}
+			result.require("part-never-withdrawn", isKept || x.maySupersede(part, found.listing), found.listing.End,
+				"%s listed %s %+v at %.3fs, but the next segment is %+v: %v", part.listing.Node, track, part.Part, part.listing.End.Seconds(), found.entry, uploadName{found.upload})
 		}
-		result.require("part-never-withdrawn", isKept || x.maySupersede(part, found.listing), found.listing.End,
-			"%s listed %s %+v at %.3fs, but the next segment is %+v: %v", part.listing.Node, track, part.Part, part.listing.End.Seconds(), found.entry, uploadName{found.upload})
 		return
 	}
 }

@@ -123,7 +123,10 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	}
 	var peerResponses []replication.ClaimResponse // guarded by o.mu
 	neighbors := o.listNeighbors(0)
-	unreachable := o.surveyNeighbors(ctx, neighbors, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	peers := slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return !other.IsOrigin })
+	surveyContext, endSurvey := context.WithCancel(ctx)
+	defer endSurvey()
+	unreachable := o.surveyNeighbors(surveyContext, neighbors, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
 			return o.askInventory(ctx, asked, stream)
 		}
@@ -133,7 +136,9 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		}
 		o.update(func(now time.Time) {
 			o.replica.ObserveInventory(asked.Neighbor.Neighbor, stream, consent.Inventory, 0, now)
-			peerResponses = append(peerResponses, consent)
+			if peerResponses = append(peerResponses, consent); o.replica.AreConsentsSufficient(stream, peerResponses, len(peers)) {
+				endSurvey()
+			}
 		})
 		return nil
 	})
@@ -146,6 +151,9 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	})
 	if response.Refusal != "" {
 		return response
+	}
+	if surveyContext.Err() != nil {
+		neighbors, unreachable = peers, nil
 	}
 	holders := slices.DeleteFunc(neighbors, func(asked *neighbor) bool { return slices.Contains(unreachable, asked.Name) })
 	holders = append(holders, o.surveyTree(ctx, stream, peerResponses, unreachable)...)

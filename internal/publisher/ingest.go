@@ -111,6 +111,7 @@ func (p *Publisher) completeUpload(input *Input, upload hlspush.Upload, path str
 			return err
 		}
 		if input.stream.hasInput.Store(true); isPlaylist {
+			input.stream.beginUploadPresence()
 			return adapter.CompletePlaylist(upload, parsed, now)
 		}
 		return adapter.CompleteFile(upload, data, now)

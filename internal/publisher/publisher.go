@@ -34,6 +34,7 @@ const (
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
+	ObservePartSupply(stream string, target time.Duration)
 	BeginPresence(stream string) (endPresence func())
 	ReserveBytes(budget.Segment) error
 	CheckBytes(budget.Segment) error

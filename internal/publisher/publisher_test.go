@@ -68,6 +68,7 @@ func (o *memoryOrigins) IsSpooled(string, time.Time) bool      { return false }
 func (o *memoryOrigins) CheckSize(string, int64) error         { return nil }
 func (o *memoryOrigins) BeginPresence(string) func()           { return func() {} }
 
+func (o *memoryOrigins) ObservePartSupply(string, time.Duration)               {}
 func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}
 
 func (o *memoryOrigins) Changed() <-chan struct{}               { return nil }

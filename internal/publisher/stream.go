@@ -61,6 +61,8 @@ type stream struct {
 	nextReceiptWrite *receiptWrite
 	// presenceEnds holds the endPresence of each connection that has closed since the last sealAndPublish.
 	presenceEnds []func()
+	// endUploadPresence is nil unless the stream has had a playlist within activeTimeout.
+	endUploadPresence func()
 
 	// Only run uses the remaining fields.
 	publications    sync.WaitGroup
@@ -123,6 +125,7 @@ func (s *stream) run() {
 		if timer.Reset(tickInterval); time.Since(changedAt) > activeTimeout {
 			timer.Reset(idleTickInterval)
 			s.requestReceipts() // The file must not name a segment after its spool has expired.
+			s.finishUploadPresence()
 		} else if !s.hasPendingMedia {
 			timer.Reset(settledTickInterval)
 		}
@@ -140,6 +143,22 @@ func (s *stream) run() {
 			s.drain()
 			return
 		}
+	}
+}
+
+// beginUploadPresence lets the origins notice the end of this process at once, although uploads have no connection that
+// lasts. The caller holds s.mu.
+func (s *stream) beginUploadPresence() {
+	if s.endUploadPresence == nil {
+		s.endUploadPresence = s.publisher.replicator.BeginPresence(s.name)
+	}
+}
+
+func (s *stream) finishUploadPresence() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.endUploadPresence != nil {
+		s.presenceEnds, s.endUploadPresence = append(s.presenceEnds, s.endUploadPresence), nil
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // admitMedia sees all media that an adapter appends, also on the standby. The caller holds s.mu.
 func (s *stream) admitMedia(media *sequencer.Media, supply sequencer.Supply) error {
 	s.hasInput.Store(true)
+	if media.PartTarget > 0 {
+		s.publisher.replicator.ObservePartSupply(s.name, media.PartTarget)
+	}
 	if maxSize := s.publisher.cluster.Load().Ingest.MaxSegmentSize; media.Part > 0 && int64(supply.Size) > int64(maxSize) {
 		return fmt.Errorf("its segment has %d bytes, more than ingest.max_segment_size (%s)", supply.Size, maxSize)
 	}

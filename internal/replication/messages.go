@@ -160,6 +160,8 @@ type ClaimResponse struct {
 	// HasSeenLiveWriter is true if the origin has run since a writer was live, and so holds everything that it has relayed
 	// of the newest records. Only a consent has it.
 	HasSeenLiveWriter bool `json:"seen_live_writer,omitempty"`
+	// Silence is the time since the previous writer's last delivery, as far as the origin knows. Only a grant has it.
+	Silence time.Duration `json:"silence,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }

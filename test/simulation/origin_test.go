@@ -329,6 +329,8 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 	}
 	claim = o.replica.BuildConsentRequest(streamName, claim, o.now())
 	var peerResponses []replication.ClaimResponse
+	var isSufficient bool
+	var conclude func()
 	askConsent := func(timeout time.Duration, done func()) {
 		sendRequest(o.process, o.peer, timeout, func(reply func(*replication.ClaimResponse)) {
 			o.cluster.origins[o.peer].serveConsent(claim, reply)
@@ -337,10 +339,14 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 				o.observePeer(consent.Inventory)
 				peerResponses = append(peerResponses, *consent)
 			}
-			done()
+			if isSufficient = o.replica.AreConsentsSufficient(streamName, peerResponses, 1); isSufficient {
+				conclude()
+			} else {
+				done()
+			}
 		})
 	}
-	o.surveyNeighbors(replica.ClaimSurveyTimeout, askConsent, func() {
+	conclude = func() {
 		o.update(func() { response = o.replica.ConcludeClaim(streamName, claim, peerResponses, o.now()) })
 		if response.Refusal != "" {
 			reply(&response)
@@ -348,10 +354,11 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		}
 		o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
 			o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
-				o.recoverOpenSegments(func() { reply(o.buildGrant(claim)) })
+				o.recoverOpenSegments(!isSufficient, func() { reply(o.buildGrant(claim)) })
 			})
 		})
-	})
+	}
+	o.surveyNeighbors(replica.ClaimSurveyTimeout, askConsent, conclude)
 }
 
 func (o *originProcess) buildGrant(claim replication.Claim) *replication.ClaimResponse {

@@ -42,6 +42,7 @@ type streamedSegment struct {
 
 // receivePart reports whether it published the part. A segment that has none published is sealed whole at its end.
 func (p *publisherProcess) receivePart(group *renditionGroup, encoded encodedSegment, index int) bool {
+	p.writer.ObservePartSupply(encoded.duration/partsPerSegment, p.now())
 	grant, isActive := p.writer.GetGrant()
 	if _, hasBacklog := p.unsealed[group]; !isActive || hasBacklog || p.spoolingCounts[group] > 0 {
 		return false
@@ -124,7 +125,7 @@ func (o *originProcess) serveParts(parts []*segment.Part) *replication.UploadRes
 }
 
 // recoverOpenSegments copies the parts that the connected neighbors hold, and then calls finish.
-func (o *originProcess) recoverOpenSegments(finish func()) {
+func (o *originProcess) recoverOpenSegments(asksShields bool, finish func()) {
 	remaining := 1
 	done := func() {
 		if remaining--; remaining == 0 {
@@ -132,7 +133,7 @@ func (o *originProcess) recoverOpenSegments(finish func()) {
 		}
 	}
 	for _, neighbor := range append([]*host{o.peer}, o.cluster.shieldHosts...) {
-		if !o.replica.HasParts(streamName) || !o.isConnected(neighbor) || o.cluster.plantedFault == plantPartsNotRecovered {
+		if !o.replica.HasParts(streamName) || neighbor != o.peer && !asksShields || !o.isConnected(neighbor) || o.cluster.plantedFault == plantPartsNotRecovered {
 			continue
 		}
 		remaining++

@@ -295,11 +295,12 @@ func TestStandbyPublishesOnlyWhatArrivedDuringTheSilence(t *testing.T) {
 	standby.expect("x%0 | y%520 y%521", "a", "b")
 }
 
-func TestForcedTakeoverStartsAtTheNewestSegment(t *testing.T) {
+func TestForcedTakeoverStartsAfterWhatTheWriterHasShown(t *testing.T) {
 	_, standby := startStandby(t)
 	standby.grantEpoch("standby")
 	standby.step()
-	standby.expect("x%0 | y%519", "a", "b")
+	standby.run(1)
+	standby.expect("x%0 | y%520", "a", "b")
 }
 
 func TestStandbyWithAStoppedEncoderDoesNotClaim(t *testing.T) {
@@ -323,10 +324,10 @@ func TestEndListOfAReplacedEncoderDoesNotEndTheStream(t *testing.T) {
 	primary, standby := startStandby(t)
 	primary.putEndList()
 	standby.grantEpoch("standby")
-	standby.step()
+	standby.run(1)
 	primary.grantEpoch("primary")
 	primary.advance(70 * time.Second)
-	primary.expect("x%0 | y%519", "a", "b")
+	primary.expect("x%0 | y%520", "a", "b")
 }
 
 func TestHealedSplitContinuesAboveBothSides(t *testing.T) {

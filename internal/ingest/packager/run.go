@@ -39,6 +39,7 @@ type run struct {
 // newRun returns the run for sources, which are measured. The first has video if any has.
 func newRun(output *sequencer.Run, sources []*Source, partDuration time.Duration, now time.Time) *run {
 	created := &run{output: output, timestampOrigin: time.Duration(max(now.Unix(), 0)) * time.Second, boundaries: []time.Duration{firstKeyframeTime}}
+	output.JoinParts = created.joinParts
 	hasVideo := sources[0].tracks[0].isVideo()
 	for _, source := range sources {
 		for _, current := range source.tracks {

@@ -3,8 +3,6 @@ package sequencer
 import (
 	"slices"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // The backlog is the queued media of a publisher that has no epoch: it is the standby, or reaches no origin.
@@ -75,75 +73,4 @@ func (s *Sequencer) reportExpiredMedia() {
 			s.expiredCount, backlogTimeout, MaxBacklogBytes)
 		s.expiredCount = 0
 	}
-}
-
-// prepareTakeover drops the media that the previous writer, whose last record is previous, has already shown. It
-// cuts all tracks at one media time. What arrived during that writer's silence stays, and refills the viewers'
-// buffers. Clock skew between the publishers only decides between one and three segments.
-func (s *Sequencer) prepareTakeover(previous *segment.Record, isReleased bool, now time.Time) {
-	run, interval := s.newestRun, s.getSegmentInterval()
-	s.expiredCount = 0
-	if run == nil {
-		return
-	}
-	if previous.Kind == segment.KindEnd && run.startedAt.Before(previous.IngestedAt) && now.Sub(run.startedAt) > interval {
-		s.suppressRun() // An operator's end applies to the standby's encoder too.
-		return
-	}
-	cutoff := getLaterTime(now.Add(-interval*5/2), previous.IngestedAt.Add(getLastDuration(previous)/2))
-	first := s.findTakeoverMedia(cutoff)
-	if first == nil {
-		return
-	}
-	first.Run.takeoverTime = new(first.Start)
-	// The previous writer has shown the start of first, and a repetition adds to the latency of a player of parts for good.
-	skipsFirst := first.isPart() && first.appendedAt.Before(cutoff) && isReleased
-	if skipsFirst {
-		first.Run.takeoverTime = new(first.getEnd())
-	}
-	for _, current := range s.tracks {
-		current.skipsLeadingParts = skipsFirst
-		for len(current.queue) > 0 && current.queue[0].precedesTakeover(first) {
-			s.reportDemotion(current.queue[0])
-			current.dequeue()
-		}
-	}
-}
-
-// findTakeoverMedia returns the first video segment that arrived since cutoff, or else the newest one. It uses the
-// track that is furthest ahead, and returns nil if nothing in it is older.
-func (s *Sequencer) findTakeoverMedia(cutoff time.Time) (found *queuedMedia) {
-	var leading []*queuedMedia
-	for _, current := range s.listQueuedTracks() {
-		if queue := current.queue; current.mediaType == typeVideo && (leading == nil || compareMedia(queue[len(queue)-1], leading[len(leading)-1]) > 0) {
-			leading = queue
-		}
-	}
-	if leading == nil || !leading[0].appendedAt.Before(cutoff) {
-		return nil
-	}
-	for _, queued := range leading {
-		if queued.Part == 0 && !queued.IsAbsent && (found == nil || found.appendedAt.Before(cutoff)) {
-			found = queued
-		}
-	}
-	return found
-}
-
-// precedesTakeover reports whether m, the first of its queue, is older than the takeoverTime of the run of first. A leading part belongs to a dropped segment.
-func (m *queuedMedia) precedesTakeover(first *queuedMedia) bool {
-	return m.Part > 0 || m.Run.index < first.Run.index || m.Run == first.Run && m.getMidpoint() < *first.Run.takeoverTime
-}
-
-// dropSkippedPart removes the first queued media of owner if prepareTakeover has skipped its segment, and reports whether it did.
-func (s *Sequencer) dropSkippedPart(owner *track) bool {
-	if !owner.skipsLeadingParts {
-		return false
-	}
-	isSkipped := owner.queue[0].Part > 0
-	if !isSkipped || !owner.dequeue().HasMoreParts {
-		owner.skipsLeadingParts = false
-		s.ReportProblem("one segment of rendition %s was not published: this publisher took over within it, and resumed at the next keyframe", owner.name)
-	}
-	return isSkipped
 }

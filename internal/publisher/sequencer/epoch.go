@@ -57,7 +57,7 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 		}
 		s.removeUnusedTracks()
 		if newest := FindNewestHead(grant); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
-			s.prepareTakeover(newest, grant.IsReleased, now)
+			s.prepareTakeover(newest, grant.SilentSince, now)
 		}
 	} else if s.hasRaisedMinimum(grant) {
 		s.periods = nil // A split network has healed.

@@ -28,6 +28,10 @@ import (
 
 // Run is one encoder process or connection. All of its renditions share one media time.
 type Run struct {
+	// JoinParts, if the adapter sets it, returns the body of one independent part that plays from the media time start
+	// to the end of parts, which are the first of a segment. A takeover can then begin between two keyframes.
+	JoinParts func(parts []*Media, start time.Duration) ([]byte, error)
+
 	index     int
 	startedAt time.Time
 	isResumed bool
@@ -95,6 +99,9 @@ type Media struct {
 	InitKeys, Keys     []segment.Key
 	Tags, PlaylistTags []string
 	HoldBack           time.Duration
+
+	// isJoined is true for the result of joinLeadingParts.
+	isJoined bool
 }
 
 func (m *Media) getMidpoint() time.Duration { return m.Start + m.Duration/2 }

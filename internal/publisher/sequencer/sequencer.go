@@ -98,6 +98,10 @@ func (s *Sequencer) Append(media Media, now time.Time) (err error) {
 	if media.IsAbsent && media.Part == 0 && media.HasMoreParts { // Without its first part, the whole segment is absent.
 		media.Duration, media.HasMoreParts = max(media.Duration, owner.getMedianDuration()), false
 	}
+	if media.Part == 0 {
+		owner.joinedPartCount = 0
+	}
+	media.Part -= owner.joinedPartCount
 	owner.enqueue(&queuedMedia{Media: media, appendedAt: now, needsReport: s.isWriter || media.IngestedAt.Add(-media.HeldDuration).Before(s.demotedAt)})
 	if !media.IsAbsent {
 		owner.recordLateness(s.measureLateness(owner, &media))
@@ -165,7 +169,7 @@ func (s *Sequencer) reportLoss(lost *Media, reason string) {
 // sealNextMedia seals or rejects the earliest media that needs no decision about other tracks, and reports whether there was any.
 func (s *Sequencer) sealNextMedia(now time.Time) bool {
 	for _, current := range s.listQueuedTracks() {
-		if s.dropRepetition(current) || s.dropSkippedPart(current) {
+		if s.dropRepetition(current) {
 			return true
 		}
 		s.resumeLateTrack(current)
@@ -194,7 +198,7 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
 		return reasonMissingPart
-	case media.Part == 0 && media.Run.takeoverTime != nil && media.getMidpoint() < *media.Run.takeoverTime:
+	case media.Part == 0 && media.precedesTakeoverTime():
 		return "it precedes the takeover by this publisher"
 	case target != owner.period && s.precedesHealing(owner, media):
 		return "the other side of a split network had used its number"

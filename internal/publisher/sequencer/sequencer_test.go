@@ -88,7 +88,7 @@ func TestTakeoverStartsAtASegmentAndInheritsTheTargetDuration(t *testing.T) {
 		Kind: segment.KindMedia, MSN: 9, Epoch: segment.Epoch{Counter: 1, Publisher: "other"}, IngestedAt: f.now, Duration: time.Second, TargetDuration: 2,
 	}}
 	f.appendParts(3, 4, 5)
-	f.expectSealed("| 10.0=4 10.1=5", "")
+	f.expectSealed("| 10.0=2 10.1=3 11.0=4 11.1=5", "")
 	if actual := f.sealed[0].Record.TargetDuration; actual != 2 {
 		t.Fatalf("expected the target duration 2, got %d", actual)
 	}
@@ -136,19 +136,6 @@ func TestUploadThatIsListedOnlyAfterTheDemotionIsReported(t *testing.T) {
 	const expected = "[segment 1" + suffix + " held" + suffix + "]"
 	if actual := fmt.Sprint(f.TakeProblems()); actual != expected {
 		t.Fatalf("expected %s, got %s", expected, actual)
-	}
-}
-
-func TestTakeoverWithinASegmentSkipsAndReportsItOnlyAfterARelease(t *testing.T) {
-	for isReleased, expected := range map[bool][3]string{true: {"", "| 10.0=4", "rendition a was not published"}, false: {"| 10.0=2", "10.1=3 11.0=4", ""}} {
-		f := newFixture(t)
-		f.appendParts(0, 1, 2)
-		f.offer.IsReleased, f.offer.Heads = isReleased, map[string]segment.Record{"a": {
-			Kind: segment.KindMedia, MSN: 9, Epoch: segment.Epoch{Counter: 1, Publisher: "other"}, IngestedAt: f.now, Duration: time.Second, TargetDuration: 1,
-		}}
-		f.expectSealed(expected[0], "")
-		f.appendParts(3, 4)
-		f.expectSealed(expected[1], expected[2])
 	}
 }
 

@@ -92,13 +92,13 @@ type track struct {
 	// openSupply covers the admitted parts of a segment that has not ended. lastAdmitted is the newest of them, or nil.
 	openSupply   Supply
 	lastAdmitted *Media
+	// joinedPartCount is subtracted from the indexes of the open segment's later parts, after a takeover within it.
+	joinedPartCount int
 	trackOutput
 }
 
 // trackOutput is what a track has sealed. It belongs to one epoch.
 type trackOutput struct {
-	// skipsLeadingParts is true from a takeover within a segment until the next segment begins.
-	skipsLeadingParts bool
 	// head is the newest record, or nil. next is the position that follows it.
 	head *segment.Record
 	next Position

@@ -26,6 +26,13 @@ func (c *Client) PublishPart(part *segment.Part, isLast bool) error {
 	return nil
 }
 
+// ObservePartSupply is ObserveSupply for a part, whose rendition has the PART-TARGET target.
+func (c *Client) ObservePartSupply(streamName string, target time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ensureStream(streamName).writer.ObservePartSupply(target, time.Now())
+}
+
 func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.PartUpload) {
 	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
 	defer cancel()

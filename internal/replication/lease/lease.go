@@ -3,7 +3,7 @@
 //
 // Each audio or video segment renews the lease by its duration. A period is a rendition's median segment duration.
 // The lease expires when no rendition is renewed for silencePeriods, or one rendition's deficit reaches
-// maxDeficitPeriods. A source that disconnects releases it.
+// maxDeficitPeriods. A source that disconnects releases it, and one with parts must also deliver each in time.
 package lease
 
 import (
@@ -59,6 +59,7 @@ func (c Condition) IsBehind() bool { return len(c.Stopped)+len(c.Slow) > 0 }
 // Lease measures one source. The zero value has expired.
 type Lease struct {
 	meters map[string]*meter
+	parts  partMeter
 	// required holds the renditions that count. If it is empty, all do.
 	required []string
 	// startedAt and initialPeriod apply until there is a meter.
@@ -87,14 +88,14 @@ func (l *Lease) Restart(unobservedSince, now time.Time) {
 			rendition.updatedAt = rendition.updatedAt.Add(min(unobserved, now.Sub(rendition.updatedAt)))
 		}
 	}
-	l.startedAt, l.restartedAt, l.releasedUntil = now, now, time.Time{}
+	l.startedAt, l.restartedAt, l.releasedUntil, l.parts = now, now, time.Time{}, partMeter{}
 }
 
 // CanRefute reports whether this lease has evidence against another observer's finding that the source is late or, if
-// isLate is false, silent. After a Restart, one segment refutes silence, and only a whole history in real time
+// isLate is false, silent. After a Restart, one segment or part refutes silence, and only a whole history in real time
 // refutes a deficit, because that cancels the other observer's too.
 func (l *Lease) CanRefute(isLate bool) bool {
-	hasArrival, isOnTime := false, true
+	hasArrival, isOnTime := l.parts.target > 0, len(l.meters) > 0
 	for _, rendition := range l.meters {
 		hasArrival, isOnTime = hasArrival || rendition.hasArrivalSince(l.restartedAt), isOnTime && rendition.onTimeSince.After(l.restartedAt)
 	}
@@ -229,12 +230,17 @@ type Deficit struct {
 	// Overdue is how long the claimant's own next segment is, or has just been, overdue in every rendition. That
 	// part of a silence is common to both sources, as it is during one long segment.
 	Overdue time.Duration `json:"overdue,omitempty"`
+	// PartInterval is the longest that the claimant has recently waited for its own next part. It is zero without parts.
+	PartInterval time.Duration `json:"part_interval,omitempty"`
 }
 
 // GetDeficit returns the deficit with which this source claims another one's lease.
 func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 	if len(l.meters) == 0 {
 		return deficit
+	}
+	if interval := l.parts.getInterval(); interval > 0 {
+		deficit.PartInterval = max(interval, now.Sub(l.parts.arrivedAt))
 	}
 	deficit.Overdue = historyLength * l.getLongestPeriod()
 	for _, rendition := range l.meters {
@@ -270,7 +276,11 @@ func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 			remaining = min(remaining, rendition.getDeadline().Sub(now))
 		}
 	}
-	return max(remaining+claimant.Overdue, 0)
+	remaining += claimant.Overdue
+	if deadline, isKnown := l.getPartDeadline(claimant.PartInterval); isKnown && !claimant.IsBehind {
+		remaining = min(remaining, deadline.Sub(now))
+	}
+	return max(remaining, 0)
 }
 
 // GetCondition returns the renditions that do not keep up.

@@ -12,7 +12,7 @@ import (
 //
 //  1. BeginClaim and BuildConsentRequest.
 //  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
-//     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition.
+//     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
 //  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most ClaimSurveyTimeout, until
 //     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
@@ -172,6 +172,9 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 		return replication.ClaimResponse{Refusal: "the origin is copying the previous writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
 	response.IsUnconfirmed = !stream.isConfirmed
+	if !stream.deliveredAt.IsZero() {
+		response.Silence = now.Sub(stream.deliveredAt)
+	}
 	response.Heads, response.OpenSegments = map[string]segment.Record{}, r.listOpenSegments(streamName)
 	for name, rendition := range stream.renditions {
 		if newest := rendition.segments.GetNewest(); newest != nil {

@@ -20,12 +20,15 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 		renewal.Duration = added.Duration
 	}
 	s.lease.Renew(renewal, listAudioVideoRenditions(added.Multivariant), now)
+	if added.PartTarget > 0 { // The segment's upload carries its last part.
+		s.lease.ObservePart(added.PartTarget, now)
+	}
 }
 
 // transferLease starts the lease of the epoch that has replaced previous.
 func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
 	s.lateEpoch, s.isSoleOrigin, s.lacksParts, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, false, time.Time{}, lease.Condition{}
-	if s.isWriterLate(now) {
+	if s.isWriterLate(now) || !s.lease.IsSilent(now) && s.lease.IsPartOverdue(now) {
 		s.lateEpoch = previous
 	}
 	s.lease.Transfer(now)

@@ -7,7 +7,7 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// Parts are held only in the cache. They are not saved, are in no inventory and renew no lease: their segment does all that.
+// Parts are held only in the cache. They are not saved and are in no inventory: their segment is.
 
 // AcceptPart lists a publisher's part unless its epoch is fenced. The outcome is replication.OutcomeMissingParts
 // if the part does not follow what the origin lists.
@@ -25,6 +25,10 @@ func (r *Replica) AcceptPart(part *segment.Part, now time.Time) replication.Uplo
 		response.Outcome = replication.OutcomeStored
 	default:
 		response.Outcome = replication.OutcomeMissingParts
+	}
+	if response.Outcome == replication.OutcomeStored {
+		stream.deliveredAt = now
+		stream.lease.ObservePart(part.PartTarget, now)
 	}
 	return response
 }

@@ -68,6 +68,8 @@ type replicaStream struct {
 	peerInventories map[string]replication.Inventory
 	// activeAt is when this origin last learned of a new epoch or of a new record of the highest epoch.
 	activeAt time.Time
+	// deliveredAt is when this origin last learned of a new part or segment of the writer of that time.
+	deliveredAt time.Time
 	// uploadedAt is when a writer last uploaded a segment that this origin lacked, whatever its MSN.
 	// reportedAt is when the writer's process was last heard.
 	uploadedAt, reportedAt time.Time
@@ -263,6 +265,7 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed rep
 		r.saveState()
 	}
 	if current := stream.progress.Current; current != nil && current != previous.Current {
+		stream.deliveredAt = now
 		for renditionName, msn := range replication.IterateSorted(current.MSNs) {
 			stream.lease.ObserveNumber(renditionName, msn, now)
 		}

@@ -29,6 +29,14 @@ func (r *Replica) NeedsTreeSurvey(streamName string, consents []replication.Clai
 		slices.ContainsFunc(consents, func(consent replication.ClaimResponse) bool { return !consent.HasSeenLiveWriter })
 }
 
+// AreConsentsSufficient reports whether a claim need not wait for the tier below, because one of consents refuses it or
+// the origins hold everything. A hung node of that tier would delay a takeover by ClaimSurveyTimeout.
+func (r *Replica) AreConsentsSufficient(streamName string, consents []replication.ClaimResponse, peerCount int) bool {
+	stream := r.streams[streamName]
+	return slices.ContainsFunc(consents, func(consent replication.ClaimResponse) bool { return consent.Refusal != "" }) ||
+		r.stage == StageCaughtUp && stream != nil && stream.hasSegments() && !r.NeedsTreeSurvey(streamName, consents, peerCount)
+}
+
 // EvaluateTier returns the names of the nodes to copy from, and whether their tier covers the tiers below it. answers
 // holds, by name, the heads of those among the tier's nodeCount nodes that answered.
 func (r *Replica) EvaluateTier(streamName string, answers map[string]peer.Heads, nodeCount int, now time.Time) (holders []string, isCovering bool) {

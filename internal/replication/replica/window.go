@@ -74,6 +74,10 @@ func (r *Replica) Tick(now time.Time) (surveyStreams []string) {
 func (r *Replica) detectPause(now time.Time) {
 	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
 		r.restartLeases(r.tickedAt, now)
+	} else if pause := now.Sub(r.tickedAt); pause > 2*replication.TickInterval {
+		for _, stream := range r.streams {
+			stream.lease.DiscountPause(pause, now)
+		}
 	}
 	r.tickedAt = now
 }

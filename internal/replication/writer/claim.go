@@ -2,7 +2,6 @@ package writer
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
@@ -21,9 +20,6 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 	}
 	if w.proposal.Counter == 0 || w.proposal.Compare(w.progress.Epoch) < 0 {
 		w.raiseProposal(now)
-	}
-	if w.proposal != w.progress.Epoch {
-		w.isReleased = slices.ContainsFunc(w.origins, func(other *originView) bool { return other.isReachable && other.inventory.IsReleased })
 	}
 	origin.isClaiming = true
 	claim := replication.Claim{

@@ -15,6 +15,8 @@ type pendingGrant struct {
 	// receivedAt is the time of the first grant, and latest is the last one.
 	receivedAt time.Time
 	latest     *replication.ClaimResponse
+	// silentSince is the latest Grant.SilentSince among the grants.
+	silentSince time.Time
 	// heads holds each rendition's newest head among the grants.
 	heads map[string]segment.Record
 	// openSegments holds those of all the grants.
@@ -26,6 +28,9 @@ func (w *Writer) addGrant(epoch segment.Epoch, response *replication.ClaimRespon
 		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}}
 	}
 	w.pending.latest = response
+	if silentSince := now.Add(-response.Silence); silentSince.After(w.pending.silentSince) {
+		w.pending.silentSince = silentSince
+	}
 	for _, open := range replication.IterateSorted(response.OpenSegments) {
 		if len(open) > 0 && !slices.ContainsFunc(w.pending.openSegments, func(known segment.OpenSegment) bool {
 			return known[0].Digest == open[0].Digest && len(known) >= len(open)
@@ -79,7 +84,7 @@ func (w *Writer) hasNewerRecord(inventory replication.Inventory) bool {
 
 func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	response := granted.latest
-	w.heads, w.spooledSources = granted.heads, map[string][]segment.Source{}
+	w.heads, w.spooledSources, w.silentSince = granted.heads, map[string][]segment.Source{}, granted.silentSince
 	// An epoch above the spool's continued from the origins' heads in every rendition, even if it delivered only some.
 	hasSuccessor, spoolEpoch := false, w.getSpoolEpoch()
 	for _, head := range w.heads {

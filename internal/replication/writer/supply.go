@@ -35,6 +35,11 @@ func (w *Writer) ObserveSupply(rendition string, duration time.Duration, require
 	w.RecordDemand(now)
 }
 
+// ObservePartSupply records a part from the encoder, whose rendition has the PART-TARGET target.
+func (w *Writer) ObservePartSupply(target time.Duration, now time.Time) {
+	w.encoder.ObservePart(target, now)
+}
+
 // GetEncoderCondition returns the renditions in which the encoder does not keep up, and whether it has supplied
 // a segment within two silence timeouts.
 func (w *Writer) GetEncoderCondition(now time.Time) (condition lease.Condition, isSupplying bool) {

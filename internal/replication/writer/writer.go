@@ -43,8 +43,8 @@ type Grant struct {
 	MinimumDiscontinuitySequence uint64
 	// MinimumMSN applies to the renditions that MinimumMSNs lacks. It is at least as high as any of those.
 	MinimumMSN uint64
-	// IsReleased is true if the previous writer disconnected, so that its media reaches the present.
-	IsReleased bool
+	// SilentSince is when the previous writer last delivered, on this publisher's clock.
+	SilentSince time.Time
 }
 
 // GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
@@ -98,8 +98,8 @@ type Writer struct {
 	forcedUntil   time.Time
 	standbyReason string
 	pending       pendingGrant
-	// isReleased is the Grant.IsReleased of proposal.
-	isReleased bool
+	// silentSince is Grant.SilentSince.
+	silentSince time.Time
 	supply
 	linkState
 }
@@ -174,7 +174,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
-		IsReleased:                   w.isReleased,
+		SilentSince:                  w.silentSince,
 	}, true
 }
 

@@ -1,0 +1,98 @@
+package packager
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+)
+
+// prerollDuration is the time into which joinParts compresses the video before its start. Players decode those
+// frames, and skip their display. It gives each frame of a 4 s keyframe interval at 60 frames a second its own timestamp.
+const prerollDuration = 3 * time.Millisecond
+
+// joinParts implements sequencer.Run.JoinParts. It drops the audio before start. The video before start is needed to
+// decode what follows, and only its timestamps change.
+func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) ([]byte, error) {
+	var section fmp4.Init
+	if err := section.Unmarshal(bytes.NewReader(parts[0].Init.Data)); err != nil {
+		return nil, fmt.Errorf("join parts: parse the initialization section: %w", err)
+	}
+	var fragments fmp4.Parts
+	for _, current := range parts {
+		var parsed fmp4.Parts
+		if err := parsed.Unmarshal(current.Body); err != nil {
+			return nil, fmt.Errorf("join parts: parse %s: %w", current.Label, err)
+		}
+		fragments = append(fragments, parsed...)
+	}
+	last := parts[len(parts)-1]
+	joined := fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
+	for _, declared := range section.Tracks {
+		countTicks := func(mediaTime time.Duration) int64 {
+			return convertToTicks(r.timestampOrigin+mediaTime, int64(declared.TimeScale))
+		}
+		merged := mergeTrack(fragments, declared.ID)
+		if declared.Codec.IsVideo() {
+			compressSamples(merged, countTicks(start), countTicks(min(start+prerollDuration, last.Start+last.Duration)))
+		} else {
+			dropSamples(merged, countTicks(start))
+		}
+		if len(merged.Samples) > 0 {
+			joined.Tracks = append(joined.Tracks, merged)
+		}
+	}
+	var buffer seekablebuffer.Buffer
+	err := joined.Marshal(&buffer)
+	return buffer.Bytes(), err
+}
+
+// mergeTrack returns the samples of the track trackID in all fragments. The sample before a hole lasts until its end.
+func mergeTrack(fragments fmp4.Parts, trackID int) *fmp4.PartTrack {
+	merged, lastDTS := &fmp4.PartTrack{ID: trackID}, uint64(0)
+	for _, fragment := range fragments {
+		index := slices.IndexFunc(fragment.Tracks, func(candidate *fmp4.PartTrack) bool { return candidate.ID == trackID })
+		if index < 0 {
+			continue
+		}
+		dts := fragment.Tracks[index].BaseTime
+		for _, next := range fragment.Tracks[index].Samples {
+			if len(merged.Samples) == 0 {
+				merged.BaseTime = dts
+			} else {
+				merged.Samples[len(merged.Samples)-1].Duration = uint32(dts - lastDTS)
+			}
+			merged.Samples, lastDTS, dts = append(merged.Samples, next), dts, dts+uint64(next.Duration)
+		}
+	}
+	return merged
+}
+
+// dropSamples removes the samples that begin before the timestamp start.
+func dropSamples(merged *fmp4.PartTrack, start int64) {
+	for len(merged.Samples) > 0 && int64(merged.BaseTime) < start {
+		merged.BaseTime, merged.Samples = merged.BaseTime+uint64(merged.Samples[0].Duration), merged.Samples[1:]
+	}
+}
+
+// compressSamples maps the timestamps from the first sample's up to end linearly to those from start to end. The same
+// increasing function applies to DTS and PTS, so the order of decoding and of display stays.
+func compressSamples(merged *fmp4.PartTrack, start, end int64) {
+	first := int64(merged.BaseTime)
+	if first >= start {
+		return
+	}
+	mapTimestamp := func(timestamp int64) int64 { return max(timestamp, start+(timestamp-first)*(end-start)/(end-first)) }
+	dts := first
+	for _, next := range merged.Samples {
+		pts, nextDTS := dts+int64(next.PTSOffset), dts+int64(next.Duration)
+		next.PTSOffset, next.Duration = int32(mapTimestamp(pts)-mapTimestamp(dts)), uint32(mapTimestamp(nextDTS)-mapTimestamp(dts))
+		dts = nextDTS
+	}
+	merged.BaseTime = uint64(start)
+}

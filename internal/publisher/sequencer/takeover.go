@@ -1,0 +1,196 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// A new writer continues from its backlog at the media time up to which the previous one has shown the event. A later
+// start would empty the viewers' buffers, and an earlier one adds to their latency. Media that cannot start there
+// starts at the beginning of that segment. See journal/takeover.md.
+
+const (
+	// maxTakeoverIntervals bounds the age of the media with which a takeover starts, in segment intervals.
+	maxTakeoverIntervals = 2.5
+	// maxTakeoverHole covers the jitter between two encoders that cut their segments at the same times.
+	maxTakeoverHole = 100 * time.Millisecond
+	// minJoinedDuration keeps a joined part longer than a few frames, because hls.js can skip a shorter one.
+	minJoinedDuration = 100 * time.Millisecond
+)
+
+// prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks. previous
+// is that writer's last record. silentSince is Grant.SilentSince, which bounds the effect of the publishers' clock skew.
+func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now time.Time) {
+	interval := s.getSegmentInterval()
+	s.expiredCount = 0
+	if s.newestRun == nil {
+		return
+	}
+	if run := s.newestRun; previous.Kind == segment.KindEnd && run.startedAt.Before(previous.IngestedAt) && now.Sub(run.startedAt) > interval {
+		s.suppressRun() // An operator's end applies to the standby's encoder too.
+		return
+	}
+	shownUntil := s.findLastVideoTime(previous)
+	if !silentSince.IsZero() && shownUntil.After(silentSince) {
+		shownUntil = silentSince
+	}
+	shownUntil = getLaterTime(shownUntil, now.Add(-time.Duration(maxTakeoverIntervals*float64(interval))))
+	leading := s.listLeadingMedia()
+	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
+		return
+	}
+	run, start := locateArrivalTime(leading, shownUntil)
+	if run.JoinParts == nil {
+		start = s.skipEarlierDates(leading, run, findSegmentStart(leading, run, start))
+	} else {
+		start = s.limitToQueuedParts(run, start)
+	}
+	run.takeoverTime = &start
+	for _, current := range s.listTracks() {
+		s.joinLeadingParts(current, run)
+		for len(current.queue) > 0 && current.queue[0].precedesTakeover(run) {
+			s.reportDemotion(current.queue[0])
+			current.dequeue()
+		}
+	}
+}
+
+// findLastVideoTime returns when the newest video of the previous writer was ingested, or else its last record previous.
+func (s *Sequencer) findLastVideoTime(previous *segment.Record) (latest time.Time) {
+	for _, current := range s.tracks {
+		if head := current.head; head != nil && current.mediaType == typeVideo && head.Kind == segment.KindMedia && head.Epoch == previous.Epoch {
+			latest = getLaterTime(latest, head.IngestedAt)
+		}
+	}
+	if latest.IsZero() {
+		return previous.IngestedAt
+	}
+	return latest
+}
+
+// listLeadingMedia returns the queued media, without the absent, of the video track that is furthest ahead.
+func (s *Sequencer) listLeadingMedia() (leading []*queuedMedia) {
+	for _, current := range s.listQueuedTracks() {
+		present := slices.DeleteFunc(slices.Clone(current.queue), func(queued *queuedMedia) bool { return queued.IsAbsent })
+		if len(present) > 0 && current.mediaType == typeVideo && (leading == nil || compareMedia(present[len(present)-1], leading[len(leading)-1]) > 0) {
+			leading = present
+		}
+	}
+	return leading
+}
+
+// locateArrivalTime returns the media time that the encoder of queue had reached at arrivalTime, at most the end of queue.
+func locateArrivalTime(queue []*queuedMedia, arrivalTime time.Time) (*Run, time.Duration) {
+	for _, queued := range queue {
+		if delay := queued.IngestedAt.Sub(arrivalTime); delay >= 0 {
+			return queued.Run, max(queued.getEnd()-delay, queued.Start)
+		}
+	}
+	last := queue[len(queue)-1]
+	return last.Run, last.getEnd()
+}
+
+// findSegmentStart returns the start of the segment of run that contains mediaTime. That segment may follow queue.
+func findSegmentStart(queue []*queuedMedia, run *Run, mediaTime time.Duration) time.Duration {
+	start := mediaTime
+	for _, queued := range queue {
+		latestStart := mediaTime + min(maxTakeoverHole, queued.Duration/4)
+		if queued.Run == run && queued.Part == 0 && queued.Start <= latestStart {
+			start = queued.Start
+		}
+		if queued.Run == run && !queued.HasMoreParts && queued.getEnd() <= latestStart {
+			start = queued.getEnd()
+		}
+	}
+	return start
+}
+
+// skipEarlierDates returns start, or the end of that segment of leading if a track's next whole segment would otherwise
+// not have a later date from the encoder than its head. Audio in shorter segments than the video needs that.
+func (s *Sequencer) skipEarlierDates(leading []*queuedMedia, run *Run, start time.Duration) time.Duration {
+	hasEarlierDate := func(current *track) bool {
+		return current.mediaType.isAudioOrVideo() && current.head != nil && slices.ContainsFunc(current.queue, func(queued *queuedMedia) bool {
+			isKept := queued.Run == run && !queued.isPart() && queued.getMidpoint() >= start
+			return isKept && !queued.ProgramDateTime.IsZero() && !queued.ProgramDateTime.After(current.head.ProgramDateTime)
+		})
+	}
+	for _, queued := range leading {
+		if queued.Run == run && queued.Start == start && slices.ContainsFunc(s.listTracks(), hasEarlierDate) {
+			return queued.getEnd()
+		}
+	}
+	return start
+}
+
+// limitToQueuedParts returns the latest media time up to start at which every running track of run can join its parts.
+func (s *Sequencer) limitToQueuedParts(run *Run, start time.Duration) time.Duration {
+	limited := start
+	for _, current := range s.listQueuedTracks() {
+		if last := current.queue[len(current.queue)-1]; last.Run == run && current.mediaType.isAudioOrVideo() && start-last.getEnd() < s.getSegmentInterval()/2 {
+			limited = min(limited, last.getEnd()-minJoinedDuration)
+		}
+	}
+	return limited
+}
+
+// joinLeadingParts replaces the queued parts of owner, from the start of their segment through the takeoverTime of
+// run, with one that starts that segment. Without Run.JoinParts, it can only drop the parts of audio before the nearest.
+func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
+	start := *run.takeoverTime
+	lastIndex := slices.IndexFunc(owner.queue, func(queued *queuedMedia) bool {
+		return queued.Run == run && queued.getEnd() >= start+minJoinedDuration/2
+	})
+	if lastIndex < 0 {
+		return
+	}
+	last := owner.queue[lastIndex]
+	firstIndex := lastIndex - last.Part
+	if firstIndex < 0 || !last.isPart() || owner.queue[firstIndex].Start >= start {
+		return
+	}
+	var parts []*Media
+	for index, queued := range owner.queue[firstIndex : lastIndex+1] {
+		if parts = append(parts, &queued.Media); queued.IsAbsent || queued.Part != index {
+			return
+		}
+	}
+	joined := *owner.queue[firstIndex]
+	switch {
+	case run.JoinParts != nil:
+		var err error
+		joined.Start = max(start, last.Start)
+		if joined.Body, err = run.JoinParts(parts, joined.Start); err != nil {
+			s.reportLoss(&joined.Media, err.Error())
+			return
+		}
+	case owner.mediaType == typeAudio && last.IsIndependent:
+		joined.Start, joined.Body = last.Start, last.Body
+	default:
+		return
+	}
+	if !joined.ProgramDateTime.IsZero() {
+		joined.ProgramDateTime = joined.ProgramDateTime.Add(joined.Start - parts[0].Start)
+	}
+	joined.Duration, joined.HasMoreParts, joined.IngestedAt, joined.isJoined = last.getEnd()-joined.Start, last.HasMoreParts, last.IngestedAt, true
+	owner.queue = slices.Replace(owner.queue, firstIndex, lastIndex+1, &joined)
+	for _, following := range owner.queue[firstIndex+1:] {
+		if following.Part == 0 {
+			return
+		}
+		following.Part -= last.Part
+	}
+	owner.joinedPartCount += last.Part
+}
+
+// precedesTakeover reports whether m, the first of its queue, is older than the takeoverTime of run. A leading part
+// belongs to a dropped segment.
+func (m *queuedMedia) precedesTakeover(run *Run) bool {
+	return m.Part > 0 || m.Run.index < run.index || m.Run == run && m.precedesTakeoverTime()
+}
+
+// precedesTakeoverTime reports whether most of m, which starts a segment, precedes the takeoverTime of its run, if any.
+func (m *Media) precedesTakeoverTime() bool {
+	return m.Run.takeoverTime != nil && !m.isJoined && m.getMidpoint() < *m.Run.takeoverTime
+}

@@ -1,0 +1,73 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// offerTakeover grants the stream after another publisher, whose last media was ingested age ago.
+func (f *fixture) offerTakeover(age time.Duration) {
+	f.offer.Heads = map[string]segment.Record{"a": {
+		Kind: segment.KindMedia, MSN: 9, Epoch: segment.Epoch{Counter: 1, Publisher: "other"}, IngestedAt: f.now.Add(-age), Duration: time.Second, TargetDuration: 1,
+	}}
+}
+
+func joinBodies(parts []*Media, start time.Duration) (body []byte, err error) {
+	for _, part := range parts {
+		body = append(body, part.Body...)
+	}
+	return fmt.Append(body, "@", start), nil
+}
+
+func TestTakeoverLeavesNoHole(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		age, silence           time.Duration
+		canJoin                bool
+		expected, expectedNext string
+	}{
+		"within the open segment":                {age: 0, expected: "| 10.0=4", expectedNext: "10.1=5"},
+		"within the previous segment":            {age: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
+		"within the jitter of a segment's start": {age: 550 * ms, expected: "| 10.0=4", expectedNext: "10.1=5"},
+		"the writer's clock is ahead":            {age: -time.Hour, silence: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
+		"joined at the present":                  {age: 0, canJoin: true, expected: "| 10.0=4@2.4s", expectedNext: "10.1=5"},
+		"joined in a first part":                 {age: 1200 * ms, canJoin: true, expected: "| 10.0=2@1.3s 10.1=3 11.0=4", expectedNext: "11.1=5"},
+		"joined in a last part":                  {age: 700 * ms, canJoin: true, expected: "| 10.0=23@1.8s 11.0=4", expectedNext: "11.1=5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			if f.appendParts(0, 1, 2, 3, 4); test.canJoin {
+				f.run.JoinParts = joinBodies
+			}
+			f.offerTakeover(test.age)
+			f.offer.SilentSince = f.now.Add(-test.silence)
+			f.expectSealed(test.expected, "")
+			f.appendParts(5)
+			f.expectSealed(test.expectedNext, "")
+		})
+	}
+}
+
+func TestTakeoverStartsAudioAtThePartNearestToTheVideo(t *testing.T) {
+	const partDuration = 250 * time.Millisecond
+	f := newFixture(t)
+	f.Describe(&segment.Multivariant{Entries: append(f.multivariant.Entries, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: "TYPE=AUDIO", Rendition: "audio"})})
+	appendAudio := func(indexes ...int) { // Its segments start half a second before those of the video.
+		for _, index := range indexes {
+			_ = f.Append(Media{ // The fixture refuses nothing.
+				Run: f.run, Rendition: "audio", Start: time.Duration(index+2) * partDuration, Duration: partDuration, Part: index % 4, HasMoreParts: index%4 < 3,
+				IsIndependent: true, Body: fmt.Append(nil, "audio", index), IngestedAt: f.now,
+			}, f.now)
+		}
+	}
+	f.appendParts(0, 1, 2)
+	appendAudio(0, 1, 2)
+	f.offerTakeover(0)
+	f.expectSealed("| 10.0=2 10.0=audio2", "")
+	appendAudio(3, 4, 5)
+	f.expectSealed("10.1=audio3 11.0=audio4 11.1=audio5", "")
+}

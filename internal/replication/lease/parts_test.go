@@ -1,0 +1,56 @@
+package lease
+
+import (
+	"testing"
+	"time"
+)
+
+// supplyParts returns the lease of a source that sends 200 ms parts in batches of batchLength, from start until end.
+func supplyParts(start, end time.Time, batchLength int) *Lease {
+	const target = 200 * time.Millisecond
+	supplied := new(Lease)
+	for index, now := batchLength, start; !now.After(end); index, now = index+batchLength, now.Add(time.Duration(batchLength)*target) {
+		if supplied.ObservePart(target, now); index%5 == 0 {
+			supplied.Renew(Segment{Rendition: "a", Number: uint64(index / 5), Duration: time.Second}, nil, now)
+		}
+	}
+	return supplied
+}
+
+func TestLeaseOfPartsExpiresOnePartAfterTheLongestInterval(t *testing.T) {
+	const ms = time.Millisecond
+	stoppedAt := time.Unix(1_800_000_000, 0)
+	for name, test := range map[string]struct {
+		writerAge                              time.Duration
+		writerBatchLength, claimantBatchLength int
+		// claimantStopsAfter is relative to the writer's last part.
+		claimantStopsAfter, expected time.Duration
+	}{
+		"both are punctual":                  {9800 * ms, 1, 1, time.Minute, 400 * ms},
+		"the writer sends batches":           {10 * time.Second, 5, 1, time.Minute, 1200 * ms},
+		"the claimant sends batches":         {9800 * ms, 1, 5, time.Minute, 1200 * ms},
+		"the writer's interval is not known": {1800 * ms, 1, 1, time.Minute, 2 * time.Second},
+		"both stop, and no part decides":     {9800 * ms, 1, 1, 0, 5 * time.Second},
+	} {
+		writer, actual := supplyParts(stoppedAt.Add(-test.writerAge), stoppedAt, test.writerBatchLength), time.Duration(0)
+		for ; actual < 5*time.Second; actual += 10 * ms {
+			now := stoppedAt.Add(actual)
+			claimant := supplyParts(stoppedAt.Add(-9650*ms), stoppedAt.Add(min(actual, test.claimantStopsAfter+150*ms)), test.claimantBatchLength)
+			if writer.GetRemaining(claimant.GetDeficit(now), now) == 0 {
+				break
+			}
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the lease expired after %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestOwnersPauseIsNotTheSourcesSilence(t *testing.T) {
+	stoppedAt := time.Unix(1_800_000_000, 0)
+	writer, now := supplyParts(stoppedAt.Add(-9800*time.Millisecond), stoppedAt, 1), stoppedAt.Add(800*time.Millisecond)
+	wasOverdue := writer.IsPartOverdue(now)
+	if writer.DiscountPause(700*time.Millisecond, now); !wasOverdue || writer.IsPartOverdue(now) {
+		t.Errorf("expected a part that is overdue only before the pause is discounted, got %t and %t", wasOverdue, writer.IsPartOverdue(now))
+	}
+}

@@ -1,0 +1,58 @@
+package parts
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	loadencoder "github.com/segrelay/segrelay/internal/loadgen/encoder"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	loadviewer "github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+)
+
+func TestNoViewerStallsAtATakeover(t *testing.T) {
+	for name, injectFault := range map[string]func(*testing.T, *localcluster.Publisher, *loadencoder.Encoder){
+		"encoder stops":     func(_ *testing.T, _ *localcluster.Publisher, active *loadencoder.Encoder) { active.Stop() },
+		"publisher crashes": func(_ *testing.T, active *localcluster.Publisher, _ *loadencoder.Encoder) { active.Kill() },
+		"publisher hangs": func(t *testing.T, active *localcluster.Publisher, _ *loadencoder.Encoder) {
+			testutil.Must(t, active.Pause())
+		},
+		"publisher drains": func(t *testing.T, active *localcluster.Publisher, _ *loadencoder.Encoder) {
+			testutil.Must(t, active.Terminate(t.Context()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Shields: 2, Edges: 2}, Configure: func(settings *config.Cluster) {
+				settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
+			}})
+			startPair := func() (*localcluster.Publisher, *loadencoder.Encoder) {
+				publisher := cluster.StartPublisher(t, testCluster)
+				return publisher, loadtest.StartEncoder(t, loadencoder.Options{
+					URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.02, PartDuration: 200 * time.Millisecond, InitialSegments: 4,
+				})
+			}
+			publisher, active := startPair()
+			testutil.Must(t, testCluster.GetNode("shield-2").Pause()) // A claim must not wait for it.
+			time.Sleep(rand.N(time.Second))                           // The keyframes of the two encoders are not aligned.
+			startPair()
+			time.Sleep(3 * time.Second) // The standby's parts have shown their interval, and the viewers start among parts.
+			load := loadtest.StartPlaying(t, timeout, loadviewer.Options{
+				URLs: []string{testCluster.GetNode("edge-1").GetJoinURL(streamName)}, Viewers: 40, JoinRate: 40, LowLatencyFraction: 0.75,
+			})
+			time.Sleep(time.Second + rand.N(time.Second))
+			injectFault(t, publisher, active)
+			time.Sleep(4 * time.Second) // longer than any viewer's buffer
+			report := load.Stop()
+			t.Logf("result: %d stalls of %d viewers of parts, %d of %d others; worst delay %v", report.PartStalls, report.PartJoins,
+				report.Stalls-report.PartStalls, report.Joins-report.PartJoins, report.Delay.Max())
+			if report.Err() != nil || report.Stalls > 0 || report.Failovers > 0 || report.Discontinuities != report.Joins || report.PartJoins == 0 {
+				t.Errorf("expected one discontinuity for each viewer, and no stall, failover or broken promise, got:\n%v", report)
+			}
+		})
+	}
+}

@@ -32,7 +32,8 @@ type isolation struct {
 	isCutOff                bool
 }
 
-func (i *isolation) update(s *snapshot, own Load, contact Contact, foreignReportAt, now time.Time) {
+func (i *isolation) update(s *snapshot, own Load, contact Contact, now time.Time) {
+	foreignReportAt := s.foreignReportAt
 	if contact.HasLiveMedia || len(s.zones) == 1 {
 		foreignReportAt = now
 	}

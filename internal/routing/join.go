@@ -92,7 +92,7 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 		switch {
 		case target == s.self && !join.NeedsRedirect:
 			return JoinRoute{IsLocal: true}
-		case target != nil && s.estimateFill(target) > 1 && join.WaitTime < reportDelay:
+		case target != nil && target != s.self && s.estimateFill(target) > 1 && join.WaitTime < reportDelay:
 			return JoinRoute{RetryDelay: reportDelay - join.WaitTime} // Earlier redirects may have filled it.
 		case target != nil:
 			return JoinRoute{Hop: s.sendViewer(target, join.Via)}

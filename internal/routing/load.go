@@ -103,16 +103,18 @@ type exception struct {
 	status edgeStatus
 }
 
-// summarizeZone describes the edges of z, which have the given usable loads. If there are too many exceptions, an edge
-// that is down never gets the default status of one that is not. A wrong status of a healthy edge costs one redirect.
+// summarizeZone describes the edges of z, which have the given usable loads. If the exceptions to the most common status
+// do not fit, it lists the edges that are down and those with the most room, and understates the others.
 func summarizeZone(z *zone, loads []Load, version uint64) *summary {
 	s, statusCounts := &summary{version: version}, make([]int, 2*statusJoinRoom)
 	for _, load := range loads {
 		s.addLoad(load)
 		statusCounts[load.getStatus()]++
 	}
-	if statusCounts[0] <= maxExceptionCount {
-		s.defaultStatus = edgeStatus(slices.Index(statusCounts, slices.Max(statusCounts)))
+	if commonCount := slices.Max(statusCounts); len(loads)-commonCount <= maxExceptionCount {
+		s.defaultStatus = edgeStatus(slices.Index(statusCounts, commonCount))
+	} else if statusCounts[0] <= maxExceptionCount/2 {
+		s.defaultStatus = statusHealthy
 	}
 	var listed []*Edge
 	for index, load := range loads {

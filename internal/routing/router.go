@@ -39,6 +39,8 @@ type snapshot struct {
 	sentCounts []atomic.Int32
 	// otherJoinRoom is the sum over all other edges, and meanJoinLimit the mean over the other healthy ones of this zone.
 	otherJoinRoom, meanJoinLimit int
+	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
+	digestAt, foreignReportAt time.Time
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
 	loadingUntil time.Time
 	isolation    isolation
@@ -55,14 +57,16 @@ type Router struct {
 	departureCounts [2]atomic.Int32
 
 	// updateMu orders the writers of current, and guards the remaining fields.
-	updateMu                     sync.Mutex
-	periodStartedAt, unhealthyAt time.Time
+	updateMu sync.Mutex
+	// table is that of the last Update, at updatedAt.
+	table                                   *Table
+	updatedAt, periodStartedAt, unhealthyAt time.Time
 }
 
 // NewRouter returns a router for the edge whose present load getLoad returns. A limit above 65,535 viewers
 // means that the edge knows of none. Call SetNetwork before any other method.
 func NewRouter(getLoad func() Load) *Router {
-	r := &Router{getRawLoad: getLoad, drawUint64: rand.Uint64}
+	r := &Router{getRawLoad: getLoad, drawUint64: rand.Uint64, table: &Table{network: &Network{}}}
 	r.backupTurn.Store(rand.Uint32())
 	return r
 }
@@ -76,49 +80,42 @@ func (r *Router) drawFraction() float64 { return float64(r.drawUint64()>>11+1) /
 func (r *Router) SetNetwork(network *Network, selfName string) {
 	r.updateMu.Lock()
 	defer r.updateMu.Unlock()
-	s := newSnapshot(network, network.edgesByName[selfName])
-	s.loads[s.self.index].JoinRoom = math.MaxUint16 // A node that is no edge never calls Update.
+	s := r.table.buildSnapshot(network, network.edgesByName[selfName], r.updatedAt)
 	s.listBackups = sync.OnceValue(func() [][]*Edge { return rankBackups(network, s.self) })
 	if previous := r.current.Load(); previous != nil {
 		s.isolation = previous.isolation
-		s.copyFigures(previous.findLoad, func(name string) *summary {
-			if z := previous.zonesByName[name]; z != nil {
-				return &previous.views[z.index].summary
-			}
-			return nil
-		})
 	}
 	r.current.Store(s)
 }
 
-func newSnapshot(network *Network, self *Edge) *snapshot {
-	edgeCount := len(self.zone.edges)
+// buildSnapshot returns the table's figures for the edges of network, which differ from its own during a reload.
+func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snapshot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	edgeCount, limitSum := len(self.zone.edges), 0
 	s := &snapshot{Network: network, self: self, views: make([]zoneView, len(network.zones)), loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount)}
-	for index, z := range network.zones {
-		s.views[index].zone = z
-	}
-	return s
-}
-
-// copyFigures fills s with the loads of the other edges of its zone, and the summaries of the other zones, which may be nil.
-func (s *snapshot) copyFigures(findLoad func(*Edge) Load, findSummary func(zoneName string) *summary) {
-	own, limitSum := &s.views[s.self.zone.index], 0
-	for index, edge := range own.edges {
-		if edge != s.self {
-			s.loads[index] = findLoad(edge)
+	own := &s.views[self.zone.index]
+	for index, edge := range self.zone.edges {
+		if known := t.network.edgesByID[edge.ID]; known != nil && edge != self {
+			s.loads[index] = t.getEntry(known).getLoad(now)
 			if own.addLoad(s.loads[index]); s.loads[index].IsHealthy {
 				limitSum += s.loads[index].getJoinLimit()
 			}
 		}
 	}
-	s.meanJoinLimit, s.otherJoinRoom = limitSum/max(own.healthyCount, 1), own.joinRoom
-	for index := range s.views {
-		if view := &s.views[index]; view != own {
-			if found := findSummary(view.name); found != nil {
-				view.summary, s.otherJoinRoom = *found, s.otherJoinRoom+found.joinRoom
+	for index, z := range network.zones {
+		view, known := &s.views[index], t.network.zonesByName[z.name]
+		if view.zone = z; view != own && known != nil && t.refreshSummary(known, now).summary != nil {
+			entry := &t.zones[known.index]
+			view.summary = *entry.summary
+			if view.joinRoom = expireDeficit(view.joinRoom, entry.summarizedAt, now); view.healthyCount > 0 && entry.summarizedAt.After(s.foreignReportAt) {
+				s.foreignReportAt = entry.summarizedAt
 			}
 		}
+		s.otherJoinRoom += view.joinRoom
 	}
+	s.meanJoinLimit, s.digestAt = limitSum/max(own.healthyCount, 1), t.digestAt
+	return s
 }
 
 // getLoad returns the reported load of another edge.
@@ -127,14 +124,6 @@ func (s *snapshot) getLoad(edge *Edge) Load {
 		return s.loads[edge.index]
 	}
 	return s.views[edge.zone.index].getLoad(edge.ID)
-}
-
-// findLoad is getLoad for an edge of any Network.
-func (s *snapshot) findLoad(edge *Edge) Load {
-	if known := s.edgesByName[edge.Name]; known != nil {
-		return s.getLoad(known)
-	}
-	return Load{}
 }
 
 // GetOwnLoad returns the load that this edge reports. A session that has just left still counts against JoinRoom.
@@ -157,9 +146,8 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	r.updateMu.Lock()
 	defer r.updateMu.Unlock()
 	previous, own := r.current.Load(), r.GetOwnLoad()
-	s := newSnapshot(previous.Network, previous.self)
-	s.listBackups, s.isolation = previous.listBackups, previous.isolation
-	digestAt, foreignReportAt := table.fillSnapshot(s, now)
+	s := table.buildSnapshot(previous.Network, previous.self, now)
+	r.table, r.updatedAt, s.listBackups = table, now, previous.listBackups
 	s.loads[s.self.index] = Load{Viewers: own.Viewers, JoinRoom: own.JoinRoom}
 	for index, load := range s.loads {
 		unreportedCount := int(previous.sentCounts[index].Load()) - max(load.Viewers-previous.loads[index].Viewers, 0)
@@ -172,10 +160,11 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	if !own.IsHealthy {
 		r.unhealthyAt = now
 	}
-	if len(s.edgesByID) > 1 && !digestAt.After(r.unhealthyAt) {
+	if len(s.edgesByID) > 1 && !s.digestAt.After(r.unhealthyAt) {
 		s.loadingUntil = r.unhealthyAt.Add(silenceTimeout)
 	}
-	s.isolation.update(s, own, contact, foreignReportAt, now)
+	s.isolation = previous.isolation
+	s.isolation.update(s, own, contact, now)
 	r.current.Store(s)
 	if now.Sub(r.periodStartedAt) > silenceTimeout-ExchangeInterval/2 {
 		r.periodStartedAt = now
@@ -183,34 +172,6 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 		r.placements.removeExpired(now)
 	}
 	return hasLostEdge
-}
-
-// fillSnapshot copies the table's figures to s. It returns the time of the last digest, and of the last summary of another zone with healthy edges.
-func (t *Table) fillSnapshot(s *snapshot, now time.Time) (digestAt, foreignReportAt time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s.copyFigures(func(edge *Edge) Load {
-		if t.network != s.Network { // The two may differ during a reload.
-			edge = t.network.edgesByName[edge.Name]
-		}
-		if edge == nil {
-			return Load{}
-		}
-		return t.getEntry(edge).getLoad(now)
-	}, func(zoneName string) *summary {
-		z := t.network.zonesByName[zoneName]
-		if z == nil || t.refreshSummary(z, now).summary == nil {
-			return nil
-		}
-		entry := &t.zones[z.index]
-		found := *entry.summary
-		if found.healthyCount > 0 && entry.summarizedAt.After(foreignReportAt) {
-			foreignReportAt = entry.summarizedAt
-		}
-		found.joinRoom = expireDeficit(found.joinRoom, entry.summarizedAt, now)
-		return &found
-	})
-	return t.digestAt, foreignReportAt
 }
 
 // GetSelf returns this edge with its IDs.

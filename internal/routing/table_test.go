@@ -47,7 +47,7 @@ func TestRecordKeepsItsReleasedFormat(t *testing.T) {
 	}
 }
 
-func TestSummaryIsBoundedAndNeverHidesAnEdgeThatIsDown(t *testing.T) {
+func TestSummaryIsBoundedAndNeverOverstatesAnEdge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var loads []Load
 		for _, load := range []Load{{}, newHealthyLoad(0, 0), newHealthyLoad(-1, 5), newHealthyLoad(5, 9)} {
@@ -64,12 +64,12 @@ func TestSummaryIsBoundedAndNeverHidesAnEdgeThatIsDown(t *testing.T) {
 		}
 		for index, edge := range z.edges {
 			status := actual.getLoad(edge.ID).getStatus()
-			if status != loads[index].getStatus() && (!loads[index].IsHealthy || len(actual.exceptions) < maxExceptionCount) {
+			if status&^loads[index].getStatus() != 0 || status != loads[index].getStatus() && len(actual.exceptions) < maxExceptionCount {
 				t.Fatalf("edge %d has the load %+v, but the status %d", index, loads[index], status)
 			}
 			openCount += status.countIf(statusJoinRoom)
 		}
-		if openCount == 0 && actual.getLoad(z.edges[0].ID).IsHealthy {
+		if openCount == 0 {
 			t.Fatal("expected the summary to name an edge with join room")
 		}
 	})

@@ -4,12 +4,16 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/segrelay/segrelay/internal/logqueue"
 )
 
 // Exit statuses other than 0.
@@ -17,6 +21,9 @@ const (
 	exitFailure = 1
 	exitUsage   = 2
 )
+
+// logFlushTimeout bounds how long a blocked standard error delays the exit.
+const logFlushTimeout = 2 * time.Second
 
 func main() {
 	var commands commandLine
@@ -39,7 +46,13 @@ func main() {
 	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, restoreSignals)
 	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(commands.newLogger()); err != nil {
+	var logger *slog.Logger
+	logOutput := logqueue.NewWriter(os.Stderr, func(lineCount int) {
+		logger.Error("standard error was blocked; log lines were dropped", "line_count", lineCount)
+	})
+	logger = commands.newLogger(logOutput)
+	err = command.Run(logger)
+	if logOutput.Flush(logFlushTimeout); err != nil {
 		fmt.Fprintf(os.Stderr, "segrelay: %v\n", err)
 		os.Exit(exitFailure)
 	}
@@ -51,12 +64,12 @@ type logFlags struct {
 	LogFormat string     `default:"text" enum:"text,json" env:"SEGRELAY_LOG_FORMAT" help:"Log format: text or json."`
 }
 
-func (f logFlags) newLogger() *slog.Logger {
+func (f logFlags) newLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // notifyReload returns a channel that receives every later SIGHUP.

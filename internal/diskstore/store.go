@@ -71,7 +71,9 @@ type Store struct {
 
 	isLoaded bool
 	// busySince is when the writer last finished a batch or became busy. It is zero while nothing is pending.
-	busySince    time.Time
+	busySince time.Time
+	// writeLatency is the longest time from Put to the fsync among the files of the last batch that had any.
+	writeLatency time.Duration
 	writeError   error
 	damagedCount int
 }
@@ -80,6 +82,7 @@ type Store struct {
 type file struct {
 	segment   *segment.Segment
 	name      string
+	queuedAt  time.Time
 	mayExist  bool // a write has begun
 	isWritten bool // the content is in the file, but perhaps only in the page cache
 }
@@ -144,6 +147,7 @@ func (s *Store) Put(added *segment.Segment) {
 
 // addFile adds a member that is not durable. The caller holds s.mu.
 func (s *Store) addFile(added *file) {
+	added.queuedAt = time.Now()
 	s.files[added.segment.Digest], s.pending[added.segment.Digest] = added, added
 }
 
@@ -181,11 +185,11 @@ func (s *Store) SaveState(value any) {
 }
 
 // WaitForSegment waits until target is durable, for at most timeout. It does not wait for a device that
-// is failing, or that has completed no batch for timeout already.
+// is failing, that has completed no batch for timeout already, or whose last batch had a file that took longer than timeout.
 func (s *Store) WaitForSegment(target *segment.Segment, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	s.waitUntil(ctx, timeout, func() bool { return s.pending[target.Digest] == nil })
+	s.waitUntil(ctx, timeout, func() bool { return s.pending[target.Digest] == nil || s.writeLatency > timeout })
 }
 
 // Flush waits until the present segments are durable, however long a working device needs. It does not wait

@@ -258,6 +258,27 @@ func TestHungDeviceBlocksNobodyAndQueuesNothing(t *testing.T) {
 	}
 }
 
+func TestSlowDeviceDelaysOnlyTheFirstSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 200 * time.Millisecond
+		var syncDuration atomic.Int64
+		store, _ := openStore(t, t.TempDir(), func(*os.File) error { time.Sleep(time.Duration(syncDuration.Load())); return nil })
+		// A batch has two fsyncs, and the first one three more.
+		for msn, step := range []struct{ syncDuration, expectedWait time.Duration }{
+			{time.Millisecond, 5 * time.Millisecond}, {150 * time.Millisecond, timeout}, {150 * time.Millisecond, 0},
+			{time.Millisecond, 0}, {time.Millisecond, 2 * time.Millisecond},
+		} {
+			syncDuration.Store(int64(step.syncDuration))
+			added, startedAt := sealSegment(t, uint64(msn)), time.Now()
+			store.Put(added)
+			if store.WaitForSegment(added, timeout); time.Since(startedAt) != step.expectedWait {
+				t.Errorf("segment %d: expected a wait of %v, got %v", msn, step.expectedWait, time.Since(startedAt))
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestSecondOpenOfDirectoryFails(t *testing.T) {
 	directory := t.TempDir()
 	openStore(t, directory, nil)

@@ -146,6 +146,9 @@ func (s *Store) renameDeferred(files []batchFile, fileErrors []error) {
 func (s *Store) finishBatch(written batch, fileErrors []error, stateError error) error {
 	err := cmp.Or(cmp.Or(fileErrors...), stateError)
 	s.mu.Lock()
+	if len(written.files) > 0 {
+		s.writeLatency = time.Since(slices.MinFunc(written.files, func(a, b batchFile) int { return a.queuedAt.Compare(b.queuedAt) }).queuedAt)
+	}
 	for index, result := range written.files {
 		if member := s.files[result.segment.Digest]; member != nil {
 			if member.isWritten = fileErrors[index] == nil; member.isWritten {

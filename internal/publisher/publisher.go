@@ -122,6 +122,13 @@ func (p *Publisher) close() {
 func (p *Publisher) acquireStream(name string) (*stream, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var loaded *stream
+	if p.streams[name] == nil {
+		// newStream reads the disk, for which the requests of other streams must not wait.
+		p.mu.Unlock()
+		loaded = newStream(name, p)
+		p.mu.Lock()
+	}
 	acquired := p.streams[name]
 	switch {
 	case p.isClosed:
@@ -129,7 +136,7 @@ func (p *Publisher) acquireStream(name string) (*stream, error) {
 	case acquired == nil && len(p.streams) >= maxStreamCount && !p.evictUnusedStream():
 		return nil, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("the publisher already has the maximum of %d streams", maxStreamCount)}
 	case acquired == nil:
-		acquired = newStream(name, p)
+		acquired = loaded
 		p.streams[name] = acquired
 		p.workers.Go(acquired.run)
 	case acquired.requestCount >= maxRequestCountPerStream:

@@ -11,6 +11,9 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
+// partCopyTimeout is how long a slow holder of open parts keeps the others from being asked.
+const partCopyTimeout = replica.ClaimSurveyTimeout / 2
+
 // servePartUpload lists each part as soon as it is verified, and answers with the outcome of the last one.
 func (o *Origin) servePartUpload(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
@@ -32,16 +35,30 @@ func (o *Origin) readUpload(r *http.Request) (*segment.Segment, error) {
 	return segment.ReadRemainder(r.Body, o.replica.GetOpenSegment(query.Get("stream"), query.Get("rendition")))
 }
 
-// recoverOpenSegments copies the parts of stream that holders have and this origin lacks.
+// recoverOpenSegments copies the parts of stream that holders have and this origin lacks. Most holders have the same
+// parts, so one copies at a time, and the next is asked only for the rest.
 func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders []*neighbor) {
 	cachedStream := o.options.Store.Stream(stream)
 	if cachedStream == nil || !o.replica.HasParts(stream) {
 		return
 	}
+	copyLock := make(chan struct{}, 1)
 	o.surveyNeighbors(ctx, holders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		conn, err := asked.connection.Connect(ctx)
 		if err != nil {
 			return err
+		}
+		heads, err := conn.GetHeads(ctx, stream)
+		if err == nil && !o.replica.LacksPartsOf(stream, heads) {
+			return nil
+		}
+		select {
+		case copyLock <- struct{}{}:
+			defer func() { <-copyLock }()
+		case <-time.After(partCopyTimeout):
+		}
+		if err == nil && !o.replica.LacksPartsOf(stream, heads) {
+			return nil
 		}
 		return conn.FetchOpenParts(ctx, cachedStream, func(part *segment.Part) {
 			o.update(func(now time.Time) { o.replica.StorePart(part, now) })

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -64,6 +65,16 @@ func (r *Replica) HasParts(streamName string) bool {
 			if cached.Head().PartTarget > 0 || len(cached.OpenSegment()) > 0 {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// LacksPartsOf reports whether a node with the given heads holds parts beyond this origin's. It is safe for concurrent use.
+func (r *Replica) LacksPartsOf(streamName string, heads peer.Heads) bool {
+	for name, own := range peer.DescribeStream(r.options.Cache.Stream(streamName)) {
+		if held := heads.Renditions[name]; held.Last == own.Last && held.PartCount > own.PartCount {
+			return true
 		}
 	}
 	return false

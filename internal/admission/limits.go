@@ -3,9 +3,11 @@ package admission
 import "math"
 
 const (
-	// Joins may fill joinShare of the measured capacity, switches switchShare, and viewers from other edges watchingShare, to
-	// which an overloaded node also sheds. The rest absorbs errors of measurement, and lets viewers catch up after an interruption.
-	joinShare, switchShare, watchingShare = 0.84, 0.85, 0.9
+	// Joins may fill joinShare of the measured capacity, and viewers from other edges watchingShare. Switches may fill
+	// switchShare, to which a late node also reduces its load. The rest is slack: a shared CPU's speed varies by a fifth
+	// within seconds, and viewers must catch up after an interruption. What needs more slack still, because the
+	// player's buffer is short, may fill shortBufferShare: a join for parts, and a switch during the startup.
+	shortBufferShare, joinShare, switchShare, watchingShare = 0.6, 0.73, 0.8, 0.9
 
 	// minReserveRatio is the least reserve above a configured limit. It holds sessions that return after a pause.
 	minReserveRatio = 0.25
@@ -16,7 +18,7 @@ type Limits struct {
 	// MaxViewers and MaxBitsPerSecond limit joins. Zero is no limit.
 	MaxViewers       int
 	MaxBitsPerSecond int64
-	// InterfaceBitsPerSecond is an upper bound of the link's capacity. Zero is unknown.
+	// InterfaceBitsPerSecond is the speed that the network adapters report. Zero is unknown.
 	InterfaceBitsPerSecond int64
 	// IsMeasured makes the measured capacities limit the reservations.
 	IsMeasured bool
@@ -25,18 +27,36 @@ type Limits struct {
 	ReserveRatio float64
 }
 
-// priority holds the multiples of the configured limits and of the measured capacity that one class of requests may fill.
+// priority holds the multiples of MaxViewers, MaxBitsPerSecond and the measured capacity that one class of requests may fill.
 type priority struct {
-	configuredFactor, measuredShare float64
+	countFactor, rateFactor, measuredShare float64
+	// countsJoins is false if the class may take the measured capacity of joins that have requested nothing,
+	// so that a flood of joins displaces nobody who is watching.
+	countsJoins bool
 }
 
 func (l *Limits) getJoinPriority() priority {
-	return priority{1, min(joinShare, watchingShare/(1+l.ReserveRatio))}
+	return priority{1, 1, min(joinShare, watchingShare/(1+l.ReserveRatio)), true}
 }
 
 // getWatchingPriority doubles a small configured reserve, because some of a failed edge's backups may be down.
 func (l *Limits) getWatchingPriority() priority {
-	return priority{1 + max(l.ReserveRatio, min(2*l.ReserveRatio, 1), minReserveRatio), watchingShare}
+	factor := 1 + max(l.ReserveRatio, min(2*l.ReserveRatio, 1), minReserveRatio)
+	return priority{factor, factor, watchingShare, false}
+}
+
+// getChangePriority is for the change of a claim, which adds no viewer.
+func (l *Limits) getChangePriority(measuredShare float64) priority {
+	return priority{math.Inf(1), l.getWatchingPriority().rateFactor, measuredShare, false}
+}
+
+// countRoom returns how many more sessions with demand the configured limits allow beside reserved.
+func (l *Limits) countRoom(reserved totals, demand Demand, priority priority) float64 {
+	room := (convertBitRate(l.MaxBitsPerSecond)*priority.rateFactor - reserved.sumDemand().ByteRate) / max(demand.ByteRate, 1)
+	if l.MaxViewers > 0 {
+		room = min(room, math.Ceil(float64(l.MaxViewers)*priority.countFactor)-float64(reserved.count))
+	}
+	return room
 }
 
 // convertBitRate returns a limit in bytes a second. Zero gives infinity.

@@ -1,147 +1,170 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// MinPauseDuration is the time between two ticks from which the process counts as having been paused.
-const MinPauseDuration = 4 * TickInterval
-
-// NearbyRoundTripTime separates peers on the node's own network from others. See Audience.NearbyShare.
-const NearbyRoundTripTime = time.Millisecond
+const (
+	// TickInterval is how often the caller must call Tick while the node has connections.
+	TickInterval = time.Second / 16
+	// maxTickInterval is the time between two ticks above which the node has failed, and has not merely been slow.
+	maxTickInterval = 2 * time.Second
+	// lateBacklogAge lets a node act before the next segment's reloads, which are its opportunity to move viewers.
+	lateBacklogAge = 700 * time.Millisecond
+	// A late node is on time again at onTimeShare of its capacity.
+	onTimeShare = 0.85
+	// A late node tries only to move viewers for stepDownDelay, within which the end of an interruption shows. That applies
+	// at severeOverload above onTimeShare. Below it the viewers' buffers last longer, and the delay grows in proportion.
+	stepDownDelay, severeOverload = time.Second, 0.5
+	// minBusyTime is the shortest measurement of the CPU that a few preemptions do not dominate.
+	minBusyTime = 20 * time.Millisecond
+	// A handshake that has waited maxHandshakeDelay shows that clients connect faster than the CPU can answer.
+	maxHandshakeDelay = 250 * time.Millisecond
+)
 
 // Usage holds the transport's measurements.
 type Usage struct {
-	// These fields are totals since the start. RequestCount covers only the requests of sessions.
+	// These fields are totals since the start. BusyTime and RequestCount cover only sessions, so that no other
+	// client changes the capacity. BusyTime is the sum over the workers.
 	BytesSent, BytesAcknowledged, RequestCount int64
-	// BusyTime grows by one second per second when every worker is busy. SessionlessTime is its part for
-	// clients that have not been admitted, which the transport serves last.
-	BusyTime, SessionlessTime time.Duration
+	BusyTime                                   time.Duration
+	// Of the samples of connections, some found a queue in the machine's interface, or a later one that the
+	// viewer's own line does not explain.
+	PathSamples, LocalQueueSamples, RemoteQueueSamples int64
 
-	// HandshakeDelay is the present wait of the oldest queued TLS handshake.
+	// The remaining fields describe the present. StartedWorkerCount of the WorkerCount workers are in use.
+	WorkerCount, StartedWorkerCount int
+	// BacklogAge is how long a worker has had work for sessions without a break.
+	BacklogAge time.Duration
+	// HasLinkWaiters is true while responses wait for the send rate.
+	HasLinkWaiters bool
+	// HandshakeDelay is the wait of the oldest queued TLS handshake.
 	HandshakeDelay time.Duration
 }
 
+// subtractTotals returns u with the increase of its totals since earlier.
 func (u Usage) subtractTotals(earlier Usage) Usage {
-	return Usage{
-		BytesSent: u.BytesSent - earlier.BytesSent, BytesAcknowledged: u.BytesAcknowledged - earlier.BytesAcknowledged,
-		RequestCount: u.RequestCount - earlier.RequestCount,
-		BusyTime:     u.BusyTime - earlier.BusyTime, SessionlessTime: u.SessionlessTime - earlier.SessionlessTime,
-	}
+	u.BytesSent, u.BytesAcknowledged = u.BytesSent-earlier.BytesSent, u.BytesAcknowledged-earlier.BytesAcknowledged
+	u.RequestCount, u.BusyTime = u.RequestCount-earlier.RequestCount, u.BusyTime-earlier.BusyTime
+	u.PathSamples, u.LocalQueueSamples = u.PathSamples-earlier.PathSamples, u.LocalQueueSamples-earlier.LocalQueueSamples
+	u.RemoteQueueSamples -= earlier.RemoteQueueSamples
+	return u
 }
 
-// isCPUBound reports whether sessions kept the workers busy during elapsed, for an increase of the totals.
-func (u Usage) isCPUBound(elapsed time.Duration) bool {
-	return u.BusyTime-u.SessionlessTime > elapsed*85/100
-}
-
-// Audience describes a sample of the sessions at one tick.
+// Audience describes the sessions at one tick.
 type Audience struct {
-	// ResumedAt is the first tick after the latest pause of the process, or zero.
-	ResumedAt time.Time
-	// BufferShare is the mean of the players' buffers, as a share of the three segments that they hold back.
-	BufferShare float64
-	// LaterPartShare is the fraction of each second's demand that is in parts after the first, and so in later bursts.
-	LaterPartShare float64
-	// HasRequestedSegments is true if any session has requested a segment recently, and IsPlaying if most have.
-	HasRequestedSegments, IsPlaying bool
-	// NearbyShare is the share of the demand of peers on the node's own network. Such a peer may be a
-	// proxy that acknowledges what it has not delivered, so only its later requests prove a transfer.
-	NearbyShare float64
-	// FetchedShare is the ratio of the fetched to the reserved bytes, among the sessions that have
-	// received a segment or have fallen silent. UnprovenShare is the share of all demand of those among
-	// them that have never been fast.
-	FetchedShare, UnprovenShare float64
-	// FastCount and FastRate are the number and the demand of the sessions that have once received a
-	// segment in half of its duration. Of that demand, DownloadingRate has a response in progress,
-	// SlowRate now takes longer than half, and LateRate is falling behind playback.
-	FastCount                                     int
-	FastRate, DownloadingRate, SlowRate, LateRate float64
-	// TransferShare is the mean share of real time that their transfers would take at the reserved
-	// rates, without the round trips.
-	TransferShare float64
-	// TransferRate is the mean bytes a second of the recently completed transfers.
-	TransferRate float64
+	// IsPlaying is true if most of the demand has requested a segment recently. The requests during an
+	// encoder outage tell nothing about the cost of bytes.
+	IsPlaying bool
+	// IsDistant is true if most of the demand is outside the node's own network.
+	IsDistant bool
+	// IsSlowed is true if most of the demand is falling behind on lines that have carried twice as much. That shows
+	// a shared bottleneck which TCP does not see, such as one behind a proxy.
+	IsSlowed bool
+	// SlowReaderShare of the demand cannot be fetched, because the viewers' own lines are slower than their renditions.
+	SlowReaderShare float64
+	// StartupBytes were requested since the previous tick by sessions that fill their buffers. A new connection's
+	// bytes leave in small bursts and cost twice the CPU, which says nothing about its later cost.
+	StartupBytes int64
 }
 
-func (a *Audience) isDistant() bool { return a.NearbyShare < 0.5 }
-
-// ConfirmTransfer records that a nearby peer has proven the receipt of byteCount bytes that it requested at requestedAt.
-func (c *Controller) ConfirmTransfer(byteCount int, requestedAt, now time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.link.meter.addBytes(float64(byteCount), requestedAt, now)
+// estimator is the state of the measurements.
+type estimator struct {
+	cpu  resourceMeter
+	link linkMeter
+	// usage is that of the tick at tickedAt.
+	usage    Usage
+	tickedAt time.Time
+	// overloadTime is how long the node has been late, weighted by the severity.
+	overloadTime time.Duration
 }
 
-// AddQueueingDelay records by how much a peer's round-trip time exceeded minRoundTripTime at the end of a transfer.
-func (c *Controller) AddQueueingDelay(delay, minRoundTripTime time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.link.addDelay(delay, minRoundTripTime, c.tickedAt)
+// addCPUSample takes the increase of the transport's totals during a tick of length elapsed. Busy time is elapsed time,
+// so it includes what a hypervisor or another process takes away.
+func (e *estimator) addCPUSample(increase Usage, audience Audience, demand Demand, elapsed time.Duration) {
+	byteCount := float64(increase.BytesSent + audience.StartupBytes)
+	work := Demand{byteCount, float64(increase.RequestCount)}.computeWork()
+	if busyTime := increase.BusyTime / time.Duration(max(increase.StartedWorkerCount, 1)); increase.BacklogAge >= elapsed || busyTime.Seconds() >= watchingShare*elapsed.Seconds() {
+		// Viewers who are behind reload less often. A CPU that sends them all their bytes is not late.
+		e.cpu.extendBacklog(max(work, byteCount/max(demand.ByteRate, 1)*demand.computeWork()), busyTime, elapsed)
+	} else {
+		e.cpu.endBacklog()
+		work /= 1 - min(audience.SlowReaderShare, watchingShare) // A slow reader has its whole cost already.
+	}
+	if audience.IsPlaying {
+		e.cpu.usual.addSample(work, increase.BusyTime/time.Duration(max(increase.WorkerCount, 1)), elapsed, averagingTime)
+	}
 }
 
-// Tick updates the capacities, and sheds the newest sessions if the node has lost capacity that it
-// had reserved. It returns the bytes a second at which the transport should start responses, or 0 for no limit.
-func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	increase, previousTick := usage.subtractTotals(c.usage), c.tickedAt
-	c.usage, c.tickedAt, c.deferredDemand = usage, now, Demand{}
-	if previousTick.IsZero() {
-		return 0
+// buildCapacity ignores the interface's speed for peers that may be on this machine, and prefers
+// evidence to it, because an emulated adapter may be faster than it reports.
+func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
+	measured := &capacity{workRate: e.cpu.usual.getRate(), linkRate: e.link.usual.getRate(), hasHandshakeQueue: e.usage.HandshakeDelay > maxHandshakeDelay}
+	if e.usage.BusyTime < minBusyTime {
+		measured.workRate = math.Inf(1)
 	}
-	if c.resumedAt = audience.ResumedAt; c.resumedAt.Equal(now) {
-		c.overload, c.link.busyStreak = overloadDetector{}, 0
+	if measured.isLinkMeasured = !math.IsInf(measured.linkRate, 1); !measured.isLinkMeasured && audience.IsDistant {
+		measured.linkRate = convertBitRate(limits.InterfaceBitsPerSecond)
 	}
-	hasResumed := now.Sub(c.resumedAt) >= resumptionTime
-	if c.link.hasQueuedRecently() {
-		audience.NearbyShare = 0 // TCP sees the bottleneck, so no proxy hides it.
-	}
-	isSettled := c.reservations.isSettled()
-	if c.reservations.Len() == 0 || isSettled && !c.wasSettled { // A connection's first bytes cost twice the CPU.
-		c.cpu.reduceWeight()
-	}
-	c.wasSettled = isSettled
-	// The first ticks after a pause include what peers acknowledged during it.
-	if audience.HasRequestedSegments && now.Sub(c.resumedAt) >= MinPauseDuration {
-		c.isAudienceDistant = audience.isDistant()
-		if hasResumed && audience.IsPlaying { // The requests during an encoder outage tell nothing about the cost of bytes.
-			c.cpu.addSample(increase, audience, now.Sub(previousTick))
-		}
-		c.link.addSample(increase, c.reservations.sumDemand().ByteRate, audience, previousTick, now)
-	}
-	if hasResumed {
-		c.shedLostCapacity(audience, now)
-	}
-
-	reserved := c.reservations.sumDemand()
-	c.link.updateSaturation(reserved.ByteRate, audience, c.cpu.wasBoundRecently() && c.isAudienceDistant)
-	c.slowStart.updateLimit(&c.reservations, &c.link, audience)
-	c.surge.addSample(increase.SessionlessTime, usage.HandshakeDelay, now.Sub(previousTick))
-	if c.fullTime += TickInterval; c.countMeasuredRoom(reserved, c.joinDemand, c.getJoinPriority().measuredShare) >= meanJoinShare || !isSettled {
-		c.fullTime = 0
-	}
-	c.isConstrained.Store(c.countMeasuredRoom(reserved, Demand{}, 0.5) < 0 || reserved.ByteRate > convertBitRate(c.limits.MaxBitsPerSecond)/2)
-	return int64(c.computeSendRate(audience))
+	return measured
 }
 
-// computeSendRate returns the bytes a second at which responses should start, or 0 for no limit.
-func (c *Controller) computeSendRate(audience Audience) float64 {
-	link := &c.link
-	if !c.limits.IsMeasured || !link.hasQueuedRecently() {
-		return 0
+// Tick updates the capacities. It returns the bytes a second at which the transport should send media, or 0 for
+// no limit, and the load that a late node must lose. Calls must not overlap.
+func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64, excess Excess) {
+	e, limits, reserved := &c.estimator, c.limits.Load(), c.reserved.load()
+	increase, elapsed := usage.subtractTotals(e.usage), now.Sub(e.tickedAt)
+	if e.usage, e.tickedAt = usage, now; elapsed <= 0 || max(elapsed, increase.BusyTime/time.Duration(max(usage.StartedWorkerCount, 1))) > maxTickInterval {
+		e.cpu.endBacklog()
+		e.link.endBacklog()
+	} else {
+		e.addCPUSample(increase, audience, reserved.watching, elapsed)
+		audience.IsSlowed = audience.IsSlowed && e.cpu.backlogAge == 0 && reserved.count >= minViewerCount
+		e.link.addSample(increase, audience, elapsed)
 	}
-	if !link.isSaturated() && !link.hasHadLongQueue && link.sharedDelay == 0 {
-		return 0
+
+	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
+	exceedsLink := e.link.backlogAge > 2*TickInterval && reserved.watching.ByteRate > e.link.usual.getRate()
+	wasLate := c.capacity.Load().isLate
+	isCPULate, isLinkLate := e.cpu.detectLateness(reserved.watching.computeWork(), wasLate), e.link.detectLateness(reserved.watching.ByteRate, wasLate)
+	measured := e.buildCapacity(limits, audience)
+	remainsLate := wasLate && measured.computeUtilization(reserved.watching) > onTimeShare
+	measured.isLate = limits.IsMeasured && reserved.count >= minViewerCount && (exceedsLink || isCPULate || isLinkLate || remainsLate)
+	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true}) < 0
+	measured.isOverbooked = limits.IsMeasured && reserved.count >= minViewerCount && measured.computeUtilization(reserved.sumExpectedDemand()) > watchingShare
+	c.capacity.Store(measured)
+
+	switch {
+	case !measured.isLate:
+		e.overloadTime = 0
+	case exceedsLink && !wasLate:
+		e.overloadTime = stepDownDelay
+	default:
+		severity := min((measured.computeUtilization(reserved.watching)-onTimeShare)/severeOverload, 1)
+		e.overloadTime += time.Duration(severity * float64(min(elapsed, TickInterval)))
 	}
-	rate := link.computeSendRate(link.getPacedCapacity())
-	// A viewer with one segment of buffer cannot wait for a gradual drain. The queue of nearby peers drains within a tick.
-	if link.hasLongQueue() && !c.reservations.isSettled() && link.nearbyDelay == 0 {
-		rate = min(rate, drainGain*link.provenRate)
+	if measured.isLate {
+		excess = Excess{capacity: measured, remaining: reserved.watching, MayStepDown: e.overloadTime >= stepDownDelay}
 	}
-	// Only a long queue justifies sending less than the viewers play. Even then, a lower bound lets the
-	// measurement recover quickly from a link that delivered nothing.
-	minRate := c.reservations.sumDemand().ByteRate * audience.FetchedShare / watchingShare
-	if link.hasLongQueue() {
-		minRate *= drainGain
+	if !limits.IsMeasured {
+		return 0, excess
 	}
-	return max(rate, minRate)
+	return e.link.getSendRate(), excess
 }
+
+// Excess is the load that a late node must lose. The zero value is none.
+type Excess struct {
+	// MayStepDown is true if moving viewers has not been enough.
+	MayStepDown bool
+	capacity    *capacity
+	remaining   Demand
+}
+
+// Exists reports whether the node must lose more load.
+func (e *Excess) Exists() bool {
+	return e.capacity != nil && e.capacity.computeUtilization(e.remaining) > switchShare
+}
+
+// Remove records that demand will leave the node.
+func (e *Excess) Remove(demand Demand) { e.remaining = e.remaining.Subtract(demand) }

@@ -1,131 +1,103 @@
 package admission
 
 import (
-	"container/list"
+	"math"
 	"sync/atomic"
-	"time"
 )
 
-// moveTimeout is how long a shed session is expected to leave. One that stays counts again afterwards.
-const moveTimeout = 3 * time.Second
-
-const maxSettledStartingShare = 0.25
+// requestCostBytes is the number of bytes whose sending costs as much CPU as one request. Its error matters only until
+// the mix of bytes and requests has been measured. Too high a value would overfill an edge under a still picture.
+const requestCostBytes = 40 << 10
 
 // Demand is what one viewer needs each second.
 type Demand struct {
 	ByteRate, RequestRate float64
 }
 
-func (d Demand) add(other Demand, factor float64) Demand {
-	return Demand{d.ByteRate + factor*other.ByteRate, d.RequestRate + factor*other.RequestRate}
+func (d Demand) add(other Demand) Demand {
+	return Demand{d.ByteRate + other.ByteRate, d.RequestRate + other.RequestRate}
 }
 
-// Phase is the progress of a session.
-type Phase int
-
-const (
-	// PhaseJoined lasts until the session requests a rendition.
-	PhaseJoined Phase = iota
-	// PhaseStarting lasts while the session fills its buffer, which takes more than its demand.
-	PhaseStarting
-	// PhasePlaying is the rest of the session.
-	PhasePlaying
-	phaseCount
-)
-
-// Reservation is one session's share of a node's capacity. The zero value reserves nothing.
-type Reservation struct {
-	// shedAt is set when the controller has reduced Demand to MinDemand, until AdmitSwitch succeeds.
-	shedAt atomic.Pointer[time.Time]
-	// hasReloaded is true if the session has requested a playlist since shedAt.
-	hasReloaded atomic.Bool
-
-	// Controller.mu guards the remaining fields.
-	Claim
-	element *list.Element
+// Subtract returns d less other.
+func (d Demand) Subtract(other Demand) Demand {
+	return Demand{d.ByteRate - other.ByteRate, d.RequestRate - other.RequestRate}
 }
 
-// Claim is the content of a Reservation.
+// computeWork returns the CPU's work for d, in bytes.
+func (d Demand) computeWork() float64 { return d.ByteRate + requestCostBytes*d.RequestRate }
+
+// Claim is one session's share of a node's capacity.
 type Claim struct {
-	Phase Phase
-	// MinDemand is that of the lowest rendition to which the session can switch.
-	Demand, MinDemand Demand
+	Demand Demand
+	// IsJoining is true until the session requests a rendition. Demand is then that of the stream's highest one.
+	IsJoining bool
 }
 
-// IsShed reports whether the node has lost capacity and reduced the reservation to its MinDemand.
-func (r *Reservation) IsShed() bool { return r.shedAt.Load() != nil }
-
-// ShouldMove reports whether the session has just been shed, and should use another edge if one has room.
-func (r *Reservation) ShouldMove(now time.Time) bool {
-	shedAt := r.shedAt.Load()
-	return shedAt != nil && now.Sub(*shedAt) < moveTimeout
+// totals is the sum of the claims. watching includes the fixed demand.
+type totals struct {
+	count             int
+	joining, watching Demand
 }
 
-// RecordReload records a playlist request that was not redirected.
-func (r *Reservation) RecordReload() { r.hasReloaded.Store(true) }
+func (t totals) sumDemand() Demand { return t.joining.add(t.watching) }
 
-// IsAwaitingReload reports whether the session is shed and has had no opportunity to move or step down.
-// A player that is behind fetches all listed media first, which can take longer than moveTimeout.
-func (r *Reservation) IsAwaitingReload() bool { return r.IsShed() && !r.hasReloaded.Load() }
-
-// reservationList holds a node's reservations, the oldest first, and their totals.
-type reservationList struct {
-	list.List
-	totals [phaseCount]Demand
-	// fixedDemand is reserved for clients without a session.
-	fixedDemand Demand
+// sumExpectedDemand is the likely sum once the joins have chosen their renditions.
+func (t totals) sumExpectedDemand() Demand {
+	return t.watching.add(Demand{meanJoinShare * t.joining.ByteRate, t.joining.RequestRate})
 }
 
-func (l *reservationList) sumDemand() Demand {
-	return l.sumSessionDemand().add(l.fixedDemand, 1)
+// reservations holds the totals for concurrent use.
+type reservations struct {
+	count                    atomic.Int64
+	joining, watching, fixed atomicDemand
 }
 
-func (l *reservationList) sumSessionDemand() Demand {
-	return l.totals[PhasePlaying].add(l.sumStartingDemand(), 1)
-}
-
-func (l *reservationList) sumStartingDemand() Demand {
-	return l.totals[PhaseJoined].add(l.totals[PhaseStarting], 1)
-}
-
-// isSettled reports whether starting sessions have at most maxSettledStartingShare of the demand.
-func (l *reservationList) isSettled() bool {
-	return l.totals[PhaseStarting].ByteRate <= maxSettledStartingShare*l.sumSessionDemand().ByteRate
-}
-
-// setClaim adds reservation to the list if necessary.
-func (l *reservationList) setClaim(reservation *Reservation, claim Claim) {
-	if reservation.element == nil {
-		reservation.element = l.PushBack(reservation)
-	}
-	l.totals[reservation.Phase] = l.totals[reservation.Phase].add(reservation.Demand, -1)
-	l.totals[claim.Phase] = l.totals[claim.Phase].add(claim.Demand, 1)
-	reservation.Claim = claim
-}
-
-func (l *reservationList) removeReservation(reservation *Reservation) {
-	l.setClaim(reservation, Claim{})
-	l.Remove(reservation.element)
-	reservation.element = nil
-	reservation.shedAt.Store(nil)
-	if l.Len() == 0 {
-		clear(l.totals[:]) // Discards the rounding errors.
-	}
-}
-
-// shedNewest reduces the newest reservations to their MinDemand, until computeLoad of all is at most maxLoad.
-// With canMove, it expects those sessions to leave.
-func (l *reservationList) shedNewest(maxLoad float64, computeLoad func(Demand) float64, canMove bool, now time.Time) {
-	var leaving Demand
-	for element := l.Back(); element != nil && computeLoad(l.sumDemand().add(leaving, -1)) > maxLoad; element = element.Prev() {
-		reservation := element.Value.(*Reservation)
-		if !reservation.IsShed() {
-			reservation.hasReloaded.Store(false)
-			reservation.shedAt.Store(&now)
-			l.setClaim(reservation, Claim{reservation.Phase, reservation.MinDemand, reservation.MinDemand})
+// replaceClaim removes previous and adds claim, either of which may be nil, and returns totals that include the change.
+func (r *reservations) replaceClaim(previous, claim *Claim) totals {
+	var countChange int64
+	var joining, watching demandUnits
+	addClaim := func(changed *Claim, sign int64) {
+		switch {
+		case changed == nil:
+			return
+		case changed.IsJoining:
+			joining.addDemand(changed.Demand, sign)
+		default:
+			watching.addDemand(changed.Demand, sign)
 		}
-		if canMove && reservation.ShouldMove(now) {
-			leaving = leaving.add(reservation.Demand, 1)
-		}
+		countChange += sign
 	}
+	addClaim(previous, -1)
+	addClaim(claim, 1)
+	return totals{int(r.count.Add(countChange)), r.joining.add(joining), r.watching.add(watching).add(r.fixed.load())}
+}
+
+func (r *reservations) load() totals {
+	return totals{int(r.count.Load()), r.joining.load(), r.watching.load().add(r.fixed.load())}
+}
+
+// unitsPerOne is the resolution of the totals. They are integers, so that a removal cancels its addition exactly.
+const unitsPerOne = 1024
+
+type demandUnits struct{ byteRate, requestRate int64 }
+
+func (u *demandUnits) addDemand(demand Demand, sign int64) {
+	u.byteRate += sign * int64(math.Round(demand.ByteRate*unitsPerOne))
+	u.requestRate += sign * int64(math.Round(demand.RequestRate*unitsPerOne))
+}
+
+type atomicDemand struct{ byteRate, requestRate atomic.Int64 }
+
+// add returns the sum after the change.
+func (d *atomicDemand) add(change demandUnits) Demand {
+	return Demand{float64(d.byteRate.Add(change.byteRate)) / unitsPerOne, float64(d.requestRate.Add(change.requestRate)) / unitsPerOne}
+}
+
+func (d *atomicDemand) load() Demand {
+	return Demand{float64(d.byteRate.Load()) / unitsPerOne, float64(d.requestRate.Load()) / unitsPerOne}
+}
+
+func (d *atomicDemand) store(demand Demand) {
+	d.byteRate.Store(int64(demand.ByteRate * unitsPerOne))
+	d.requestRate.Store(int64(demand.RequestRate * unitsPerOne))
 }

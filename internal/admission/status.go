@@ -2,6 +2,17 @@ package admission
 
 import "math"
 
+const (
+	// MaxHeadroom is the headroom of a node that knows of no limit.
+	MaxHeadroom = 100_000
+
+	// joinCostBytes is the number of bytes whose sending costs as much CPU as a TLS handshake and a refusal.
+	joinCostBytes = 1 << 20
+	// Retries may take retryShare of the CPU, or come at unmeasuredRetryRate.
+	retryShare          = 0.05
+	unmeasuredRetryRate = 30
+)
+
 // Status is a snapshot of a controller.
 type Status struct {
 	Viewers int `json:"viewers"`
@@ -11,8 +22,10 @@ type Status struct {
 	// further sessions from other edges that are expected to fit.
 	JoinRoom    int `json:"-"`
 	SessionRoom int `json:"-"`
-	// IsFull is true if joins are refused without delay.
+	// IsFull is true if joins are refused.
 	IsFull bool `json:"full"`
+	// IsLate is true while the node cannot keep up with its sessions. It then has no room of either kind.
+	IsLate bool `json:"late"`
 	// Utilization is the reserved share of the CPU's or the link's capacity, whichever is greater.
 	Utilization         float64 `json:"utilization"`
 	DemandBitsPerSecond int64   `json:"demand_bits_per_second"`
@@ -22,33 +35,43 @@ type Status struct {
 	LinkBitsPerSecond int64 `json:"-"`
 }
 
-// GetStatus returns the present state.
+// GetStatus returns the present state. It takes no lock.
 func (c *Controller) GetStatus() Status {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	priority, reserved := c.getJoinPriority(), c.reservations.sumDemand()
-	meanDemand := c.joinDemand
-	if viewerCount := c.reservations.Len(); viewerCount >= minViewerCount {
-		meanDemand = Demand{}.add(reserved, 1/float64(viewerCount))
+	limits, capacity, reserved, joinDemand := c.limits.Load(), c.capacity.Load(), c.reserved.load(), *c.joinDemand.Load()
+	demand, meanDemand := reserved.sumDemand(), joinDemand
+	if count := float64(reserved.count); count >= minViewerCount {
+		meanDemand = Demand{demand.ByteRate / count, demand.RequestRate / count}
 	}
-	roundRoom := func(room float64) int { return int(math.Floor(min(room, MaxHeadroom))) }
+	countRoom := func(demand Demand, priority priority) int {
+		return int(math.Floor(min(c.countRoom(reserved, demand, priority), MaxHeadroom)))
+	}
 	status := Status{
-		Viewers:             c.reservations.Len(),
-		JoinRoom:            roundRoom(c.countRoom(meanDemand, priority)),
-		SessionRoom:         max(roundRoom(c.countRoom(meanDemand, c.limits.getWatchingPriority())), 0),
-		IsFull:              c.countConfiguredRoom(c.joinDemand, priority) < 1 || c.fullTime >= minFullTime || c.isRecovering(),
-		HasHandshakeQueue:   c.surge.queueTime > 0,
-		Utilization:         c.computeUtilization(reserved),
-		DemandBitsPerSecond: int64(math.Round(8 * reserved.ByteRate)),
+		Viewers:             reserved.count,
+		JoinRoom:            countRoom(meanDemand, limits.getJoinPriority()),
+		SessionRoom:         max(countRoom(meanDemand, limits.getWatchingPriority()), 0),
+		IsFull:              countRoom(joinDemand, limits.getJoinPriority()) < 1,
+		IsLate:              capacity.isLate,
+		HasHandshakeQueue:   capacity.hasHandshakeQueue,
+		Utilization:         capacity.computeUtilization(demand),
+		DemandBitsPerSecond: int64(math.Round(8 * demand.ByteRate)),
 	}
-	if c.link.isSaturated() {
-		status.LinkBitsPerSecond = int64(8 * c.link.provenRate)
+	if capacity.isLinkMeasured {
+		status.LinkBitsPerSecond = int64(8 * capacity.linkRate)
 	}
 	if status.IsFull {
 		status.JoinRoom = min(status.JoinRoom, 0)
 	} else {
-		status.JoinRoom = max(status.JoinRoom, 1) // The lack of room has not lasted long enough to be certain.
+		status.JoinRoom = max(status.JoinRoom, 1)
 		status.Headroom = status.JoinRoom
 	}
 	return status
+}
+
+// GetRetryRate returns how many retries of refused joins a second the CPU can answer beside its sessions.
+func (c *Controller) GetRetryRate() float64 {
+	capacity := c.capacity.Load()
+	if math.IsInf(capacity.workRate, 1) || c.reserved.count.Load() < minViewerCount {
+		return unmeasuredRetryRate
+	}
+	return max(retryShare*capacity.workRate/joinCostBytes, 1)
 }

@@ -135,18 +135,15 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 	if t.session == nil || request.Method == http.MethodHead || len(response.Body()) == 0 {
 		return respond(response)
 	}
-	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), getRoundTripTime(request), request.ReceivedAt, now)
+	schedule := t.session.RequestSegment(t.session.SelectMedia(&prepared.media), len(response.Body()), getRoundTripTime(request), now)
 	if schedule.RetryDelay == 0 {
-		result := transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, DeliveryObserver: (*deliveryObserver)(t.session)}
+		result := transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, IsFirstSegment: schedule.IsFirstSegment, DeliveryObserver: (*deliveryObserver)(t.session)}
 		if prepared.media.IsVariant {
 			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration)
-			if prepared.media.PartDuration == 0 {
-				result.CompletionPlanner = t.session
-			}
 		}
 		return result
 	}
-	// The minimum keeps the requests of a crowd from being examined at every byte that becomes available.
+	// The minimum keeps the requests of many clients with one token from being examined at every byte that becomes available.
 	if retryAt := now.Add(max(schedule.RetryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= maxPacingDelay {
 		return transport.Result{Deadline: retryAt}
 	}
@@ -169,9 +166,8 @@ func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
 		o.Record.Load().ObserveDelivery(delivery.BodyBytes, delivery.ReadyAt, delivery.EndedAt)
 	}
 	(*session.Session)(o).RecordDelivery(session.Delivery{
-		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes, PacketBytes: delivery.Path.PacketBytes,
+		IsComplete: delivery.IsComplete, ByteCount: delivery.BodyBytes,
 		ReadyAt: delivery.ReadyAt, StartedAt: delivery.StartedAt, WrittenAt: delivery.WrittenAt, EndedAt: delivery.EndedAt,
-		QueueingDelay: delivery.Path.RoundTripTime - delivery.Path.MinRoundTripTime,
 	})
 }
 

@@ -96,9 +96,9 @@ type Options struct {
 type Handler struct {
 	options    Options
 	settings   atomic.Pointer[Settings]
-	controller admission.Controller
+	controller *admission.Controller
 	sessions   *session.Table
-	// ticked wakes the deferred joins.
+	// ticked wakes the requests that wait for a rate limit.
 	ticked     cache.Notifier
 	router     *routing.Router
 	prober     *prober
@@ -121,13 +121,14 @@ type Handler struct {
 func NewHandler(ctx context.Context, options Options, settings Settings, now time.Time) *Handler {
 	h := &Handler{
 		options:      options,
+		controller:   admission.NewController(settings.Limits),
 		prober:       newProber(ctx, options),
 		responses:    newFixedResponses(),
 		floodLimiter: rate.NewLimiter(floodErrorRate, floodErrorBurst),
 		errorLimiter: rate.NewLimiter(immediateErrorRate, immediateErrorBurst),
 	}
 	h.router = routing.NewRouter(h.getLoad)
-	h.sessions, h.metrics = session.NewTable(&h.controller), newMetrics(h)
+	h.sessions, h.metrics = session.NewTable(h.controller), newMetrics(h)
 	h.Configure(settings, now)
 	return h
 }

@@ -3,11 +3,9 @@ package delivery
 import (
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
-	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -25,8 +23,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	var token string
 	var backup routing.Edge
 	claims := tokenClaims{issuedAt: now, home: h.router.GetSelf().ID, zone: h.findHomeZone(request), isAuthenticated: subject != ""}
-	join := session.Join{Stream: stream.Name, Highest: h.chooseJoinMedia(request, offer, now), ReceivedAt: request.ReceivedAt, RoundTripTime: getRoundTripTime(request)}
-	verdict := h.sessions.Join(join, now, func() string {
+	media := h.chooseJoinMedia(request, offer)
+	isAdmitted := h.sessions.Join(stream.Name, media, now, func() string {
 		if canFailOver(request) {
 			if chosen, exists := h.router.ChooseBackup(claims.zone); exists && settings.canSendViewersTo(chosen) {
 				backup, claims.backup = chosen, chosen.ID
@@ -35,18 +33,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 		token = signToken(claims, subject, stream.Name, h.options.GetSessionKeys()[0])
 		return token
 	})
-	switch verdict {
-	case admission.DeferLonger:
-		waitTime := now.Sub(request.ReceivedAt)
-		return transport.Result{Deadline: now.Add(min(max(admission.LongDeferral, waitTime), admission.MaxJoinDelay-waitTime))}
-	case admission.Defer:
-		return transport.Result{Wait: h.ticked.Changed(), Deadline: request.ReceivedAt.Add(admission.MaxJoinDelay)}
-	case admission.Repeat:
-		if redirect := newRepeatRedirect(request); redirect != nil {
-			return respond(redirect)
-		}
-	}
-	if verdict != admission.Admit {
+	if !isAdmitted {
 		return h.forwardJoin(request, streamName, reasonFull, now)
 	}
 	h.metrics.joins.Inc()
@@ -55,7 +42,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	options := playlist.MultivariantOptions{
 		Pathways:    []playlist.Pathway{{ID: homePathway, Prefix: getSessionPrefix(request, stream.Name) + token + "/"}},
 		IsAvailable: offer.listsRendition,
-		ListsParts:  join.Highest != offer.highest,
+		ListsParts:  media != offer.highest,
 	}
 	if !options.ListsParts && h.requestsParts(request, offer) {
 		h.metrics.latencyFallbacks.Inc()

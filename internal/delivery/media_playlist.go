@@ -210,7 +210,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
 		}
-		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), directives.msn, now); verdict == admission.RefuseFull {
+		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
 		} else if verdict == admission.RefuseSwitch {
 			return h.refuseVariant(request, t, reasonSwitchHeld, now)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/playlist"
@@ -41,11 +40,9 @@ func (h *Handler) requestsParts(request *transport.Request, offer *streamOffer) 
 	return latency == config.LatencyLow || latency == "" && slices.Contains(h.settings.Load().LowLatencyStreams, offer.stream.Name)
 }
 
-// chooseJoinMedia returns what a join reserves: offer.highest, or its WithParts if the join asks for parts, the CPU
-// has room, and this is not the join's last attempt at admission.
-func (h *Handler) chooseJoinMedia(request *transport.Request, offer *streamOffer, now time.Time) *session.Media {
-	isLastAttempt := now.Sub(request.ReceivedAt) >= admission.MaxJoinDelay && h.controller.IsConstrained()
-	if h.requestsParts(request, offer) && !isLastAttempt && h.controller.HasRoomForParts(offer.highest.WithParts.Demand) {
+// chooseJoinMedia returns what a join reserves: offer.highest, or its WithParts if the join asks for parts and the CPU has room.
+func (h *Handler) chooseJoinMedia(request *transport.Request, offer *streamOffer) *session.Media {
+	if h.requestsParts(request, offer) && h.controller.HasRoomForParts(offer.highest.WithParts.Demand) {
 		return offer.highest.WithParts
 	}
 	return offer.highest

@@ -113,23 +113,19 @@ func TestEdgeShortOfCPUGivesWholeSegmentsBeforeItRefuses(t *testing.T) {
 	var directories []string
 	partName := f.sealPart("high", 110, 1).FileName()
 	for len(outcomes) == 0 || outcomes[len(outcomes)-1] != "refused" {
-		// The transport sends 10 MB in a second of busy time, and the link proves more.
+		// The transport sends 20 MB in a second of busy time.
 		f.now = f.now.Add(admission.TickInterval)
-		usage.BusyTime, usage.BytesSent, usage.BytesAcknowledged = usage.BusyTime+100*time.Millisecond, usage.BytesSent+1e6, usage.BytesAcknowledged+2e7
+		usage.BusyTime, usage.BytesSent = usage.BusyTime+50*time.Millisecond, usage.BytesSent+1e6
 		f.handler.Tick(f.now, usage)
 		for _, directory := range directories {
 			f.get(directory+partName, 200)
 		}
-		outcome := "deferred"
-		if response := f.start(joinPath+"?latency=low", transport.Request{}).result.Response; response != nil && response.Status() == 200 {
+		outcome := "refused"
+		if response := f.start(joinPath+"?latency=low", transport.Request{}).result.Response; response.Status() == 200 {
 			outcome = map[bool]string{true: "parts.m3u8", false: "index.m3u8"}[strings.Contains(string(response.Body()), "parts.m3u8")]
 			directories = append(directories, "/live/final/s/"+response.HeaderValue("Segrelay-Session")+"/high/")
-		} else if response != nil {
-			outcome = "refused"
 		}
-		if outcome != "deferred" {
-			outcomes = slices.Compact(append(outcomes, outcome))
-		}
+		outcomes = slices.Compact(append(outcomes, outcome))
 		if usage.BusyTime > time.Minute {
 			t.Fatalf("the edge did not fill with %d viewers: %v", len(directories), outcomes)
 		}

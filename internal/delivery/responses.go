@@ -79,7 +79,7 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonRevoked:          {"revoked", http.StatusForbidden, "the operator has revoked this viewer's access", 0, 0, nil},
 		reasonSessionLimit:     {"session-limit", http.StatusForbidden, "newer sessions of the same viewer have replaced this one", 0, 0, nil},
 		reasonFull:             {"full", unavailable, "there is no room for a new viewer", 3, 12, nil},
-		reasonRetryBacklog:     {"crowded", unavailable, "there is no room for a new viewer, and many are waiting", minBacklogSeconds, maxBacklogSeconds, nil},
+		reasonRetryBacklog:     {"retry-backlog", unavailable, "there is no room for a new viewer, and many are waiting", minBacklogSeconds, maxBacklogSeconds, nil},
 		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
 		// On 410 every player changes the variant at once. hls.js would retry a 5xx, and ExoPlayer a 429.

@@ -153,7 +153,7 @@ func TestFrequentErrorsAreDelayedAndRetriesSpread(t *testing.T) {
 	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
 	session := f.join("")
 	for index := range immediateErrorBurst {
-		expected := map[bool]string{true: "full", false: "crowded"}[index < minBacklogSeconds*int(f.handler.controller.GetRetryRate())]
+		expected := map[bool]string{true: "full", false: "retry-backlog"}[index < minBacklogSeconds*int(f.handler.controller.GetRetryRate())]
 		requireHeader(t, f.start(joinPath, transport.Request{}).finishAfter(0, 503), "Segrelay-Reason", expected)
 	}
 	f.start(session+"low/index.m3u8", transport.Request{}).finishAfter(0, 200)

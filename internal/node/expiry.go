@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// expiryTickInterval equals admission's interval, so that both share one wake-up.
+// expiryTickInterval is a multiple of admission's interval, so that both share a wake-up.
 const expiryTickInterval = 125 * time.Millisecond
 
 // startExpiry passes the time to n.store until the node closes.

@@ -14,13 +14,18 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
+	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/transport"
 	"github.com/segrelay/segrelay/internal/transport/server"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
-// shutdownTimeout lets the responses in progress finish at the end of a drain.
-const shutdownTimeout = 2 * time.Second
+const (
+	// shutdownTimeout lets the responses in progress finish at the end of a drain.
+	shutdownTimeout = 2 * time.Second
+	// idleAdmissionInterval replaces admission.TickInterval while the viewer port has no connection.
+	idleAdmissionInterval = 250 * time.Millisecond
+)
 
 // viewerRole serves the viewer port.
 type viewerRole struct {
@@ -68,9 +73,17 @@ func (n *Node) startViewerRole(cluster *config.Cluster) (*viewerRole, error) {
 	n.onClose(v.server.Close)
 	n.registry.MustRegister(v.handler.ListCollectors()...)
 	n.registry.MustRegister(v.newTransportCollectors()...)
-	n.repeatForViewers(admission.TickInterval, func(now time.Time) {
-		v.updateAdmission(now)
-		n.isIdleEdge.Store(n.self.Tier == config.TierEdge && v.server.Stats().Connections == 0)
+	getInterval := func() time.Duration {
+		if v.server.Stats().Connections == 0 {
+			return idleAdmissionInterval
+		}
+		return admission.TickInterval
+	}
+	n.runUntilClose(func(ctx context.Context) {
+		tick.RepeatWithInterval(ctx, getInterval, func(now time.Time) {
+			v.updateAdmission(now)
+			n.isIdleEdge.Store(n.self.Tier == config.TierEdge && v.server.Stats().Connections == 0)
+		})
 	})
 	return v, nil
 }
@@ -84,11 +97,12 @@ func (n *Node) IsEdge() bool { return n.self.Tier == config.TierEdge }
 // updateAdmission passes the server's usage to admission control, and applies the resulting send rate.
 func (v *viewerRole) updateAdmission(time.Time) {
 	stats := v.server.Stats()
-	workerCount := time.Duration(stats.WorkerCount)
 	usage := admission.Usage{
-		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged,
-		BusyTime:        stats.BusyTime / workerCount,
-		SessionlessTime: stats.SessionlessTime / workerCount, HandshakeDelay: stats.HandshakeDelay,
+		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, RequestCount: stats.SessionResponses,
+		BusyTime:    stats.BusyTime - stats.SessionlessTime,
+		PathSamples: stats.PathSamples, LocalQueueSamples: stats.LocalQueueSamples, RemoteQueueSamples: stats.RemoteQueueSamples,
+		WorkerCount: stats.WorkerCount, StartedWorkerCount: stats.StartedWorkerCount,
+		BacklogAge: stats.BacklogAge, HasLinkWaiters: stats.HasLinkWaiters, HandshakeDelay: stats.HandshakeDelay,
 	}
 	v.server.SetSendRate(v.handler.Tick(time.Now(), usage))
 }

@@ -21,14 +21,6 @@ func (b *playbackBuffer) recordPathTime(pathTime time.Duration) {
 	b.pathTime = max(pathTime, b.pathTime-b.pathTime/8)
 }
 
-// getBufferedTime counts the newest request unless isDownloading.
-func (b *playbackBuffer) getBufferedTime(isDownloading bool, now time.Time) time.Duration {
-	if isDownloading {
-		return max(b.playsAt.Sub(now), 0)
-	}
-	return max(b.playsAt.Add(b.playingTime).Sub(now), 0)
-}
-
 // addRequest takes a request for a segment or part of a variant.
 func (b *playbackBuffer) addRequest(media *Media, resumedAt, receivedAt, now time.Time) {
 	isPart, endOffset := media.PartDuration > 0, cmp.Or(time.Duration(media.PartIndex+1)*media.PartDuration, media.Duration)

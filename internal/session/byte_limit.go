@@ -2,22 +2,22 @@ package session
 
 import "time"
 
-// byteLimit is the token bucket that keeps one session token from carrying a crowd.
+// byteLimit is the token bucket that keeps many clients from sharing one session token.
 type byteLimit struct {
 	rate  float64 // bytes a second
 	burst float64 // bytes
 }
 
-// computeByteLimit is generous while the node has room: a recorder may download every rendition and
-// the whole window. On a constrained node it allows one window of one rendition, and catching up.
+// computeByteLimit lets a recorder download every rendition and the whole window while the node has room.
+// On a constrained node it allows one window of one rendition, and catching up.
 func computeByteLimit(session *Session, media *Media) byteLimit {
-	const minRate, minGenerousBurst = 64 << 10, 64 << 20
+	const minRate, minUnconstrainedBurst = 64 << 10, 64 << 20
 	if session.table.controller.IsConstrained() {
 		rate := max(2.5*session.reserved.Demand.ByteRate, minRate)
 		return byteLimit{rate: rate, burst: 14 * rate * media.Duration.Seconds()}
 	}
 	rate := max(3*media.StreamRate, minRate)
-	return byteLimit{rate: rate, burst: max(20*rate*media.Duration.Seconds(), minGenerousBurst)}
+	return byteLimit{rate: rate, burst: max(20*rate*media.Duration.Seconds(), minUnconstrainedBurst)}
 }
 
 // byteCounter holds the number of bytes that a token has taken ahead of its rate.
@@ -29,7 +29,7 @@ type byteCounter struct {
 // chargeBytes adds byteCount and returns 0, or returns the time after which that will be possible.
 func (c *byteCounter) chargeBytes(byteCount int, limit byteLimit, now time.Time) time.Duration {
 	if elapsed := now.Sub(c.updatedAt); elapsed > 0 {
-		// The cap discards the excess under an earlier, more generous limit.
+		// The cap discards the excess under an earlier, higher limit.
 		c.byteCount = min(max(c.byteCount-limit.rate*elapsed.Seconds(), 0), 2*limit.burst)
 		c.updatedAt = now
 	}

@@ -12,7 +12,7 @@ const (
 	// maxSessionCount bounds the index, inactive sessions included.
 	maxSessionCount = 500_000
 	// A tick visits at least minVisitCount sessions, and every session within maxStride ticks.
-	minVisitCount, maxStride = 128, 8
+	minVisitCount, maxStride = 64, 16
 )
 
 // sessionIndex finds sessions by token and lets Tick visit them in turn.

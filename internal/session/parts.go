@@ -1,11 +1,6 @@
 package session
 
-import (
-	"cmp"
-	"time"
-
-	"github.com/segrelay/segrelay/internal/admission"
-)
+import "time"
 
 // UseParts makes the session reserve the requests of a viewer of parts from now on.
 func (s *Session) UseParts() { s.usesParts.Store(true) }
@@ -14,15 +9,7 @@ func (s *Session) UseParts() { s.usesParts.Store(true) }
 func (s *Session) IsJoining() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.isActive && s.claim.Phase == admission.PhaseJoined
-}
-
-// GetThroughput returns the bytes a second of the latest timed transfer, less its round trip, or 0 without one.
-func (s *Session) GetThroughput() float64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	latest := &s.transfers.latest
-	return float64(latest.ByteCount) / max(latest.ReceivedAt.Sub(latest.RequestedAt)-s.transfers.roundTripTime, timingError).Seconds()
+	return s.isActive && s.claim.IsJoining
 }
 
 // SelectMedia returns media, or media.WithParts for a viewer of parts.
@@ -52,9 +39,4 @@ func (m Media) DescribeOlderPart() Media {
 // follows reports whether m is a later part of the segment of previous, or belongs to the next segment.
 func (m *Media) follows(previous *Media) bool {
 	return m.MSN == previous.MSN+1 || m.MSN == previous.MSN && m.PartIndex > previous.PartIndex
-}
-
-// getPlayingTime returns the duration of the latest transfer's media, in a rendition like that of reserved.
-func (t *transferTimer) getPlayingTime(reserved *Media) time.Duration {
-	return cmp.Or(t.partDuration, reserved.Duration)
 }

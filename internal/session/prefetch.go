@@ -6,7 +6,6 @@ import "github.com/segrelay/segrelay/internal/transport/prefetch"
 func (s *Session) ListState(state *prefetch.List) {
 	prefetch.AddValue(state, s)
 	prefetch.AddValue(state, s.table.sessions.getSlot(s.token))
-	prefetch.AddValue(state, s.reservation)
 	prefetch.AddValue(state, s.Record.Load())
 	state.AddString(s.token)
 }

@@ -17,8 +17,10 @@ const (
 	// waitingTimeoutFactor multiplies that timeout for a session that waits for a download, for the
 	// encoder or for a paused node. Players lengthen the intervals between their retries.
 	waitingTimeoutFactor = 4
-	// inactiveRetention keeps an inactive session, and with it the byte count of its token.
+	// inactiveRetention keeps an inactive session that has fetched media, and with it the byte count of its token.
 	inactiveRetention = 30 * time.Second
+	// initialWindowBytes is what TCP sends in its first round trip.
+	initialWindowBytes = 14_600
 )
 
 // Session is one token's state on this node. Only the token's own requests and Table.Tick take its lock.
@@ -28,17 +30,21 @@ type Session struct {
 
 	table         *Table
 	token, stream string
-	reservation   *admission.Reservation
-	usesParts     atomic.Bool
-	isRemoved     atomic.Bool // no longer in the table
+	// action holds an excessAction.
+	action    atomic.Int32
+	usesParts atomic.Bool
+	isRemoved atomic.Bool // no longer in the table
 
 	mu sync.Mutex
 	// isActive means that the session has a reservation and counts as a viewer.
 	// hasMoved means that Release ended it, and hasExpired that its idle timeout did.
 	isActive, hasMoved, hasExpired bool
 	isWaitingForEncoder            bool
+	// wasToldToStepDown is true if a playlist was refused for that reason since the latest reserved segment.
+	wasToldToStepDown bool
 	// isArriving lasts from the activation of a session that was admitted earlier until its first segment of a variant.
-	isArriving              bool
+	// isStarting lasts from a join until the session has filled its buffer.
+	isArriving, isStarting  bool
 	startedAt, lastActiveAt time.Time
 	startMSN                uint64
 	renditionState
@@ -57,11 +63,6 @@ func (s *Session) IsActive() bool {
 	return s.isActive
 }
 
-// ShouldMove reports whether the node has lost capacity, so that the session should use another edge if one has room.
-func (s *Session) ShouldMove(now time.Time) bool {
-	return s.reservation.ShouldMove(now) || s.reservation.IsAwaitingReload()
-}
-
 // Release ends the reservation of a session that was sent to another edge. Its segments are still served.
 func (s *Session) Release(now time.Time) {
 	s.mu.Lock()
@@ -72,10 +73,8 @@ func (s *Session) Release(now time.Time) {
 	}
 }
 
-// RequestPlaylist decides on a request for the media playlist whose newest segment is media. Call it
-// once per request. awaitedMSN is the MSN that a blocking reload asks for, or 0.
-func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time) admission.Verdict {
-	s.table.requestCount.Add(1)
+// RequestPlaylist decides on a request for the media playlist whose newest segment is media. Call it once per request.
+func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.isActive && s.hasExpired && s.table.controller.GetStatus().SessionRoom > 0 {
@@ -88,12 +87,14 @@ func (s *Session) RequestPlaylist(media *Media, awaitedMSN uint64, now time.Time
 	if !s.isActive && !s.resume(media, now) {
 		return admission.RefuseFull
 	}
-	s.reservation.RecordReload()
-	s.transfers.recordReload(s.table.controller, media, awaitedMSN, now)
 	switch {
 	case s.selectRendition(media, now):
 		return admission.Admit
-	case s.reservation.IsShed():
+	case s.claim.IsJoining && media.Demand.ByteRate <= media.MinDemand.ByteRate:
+		s.deactivate()
+		return admission.RefuseFull
+	case s.action.Load() == actionStepDown:
+		s.wasToldToStepDown = true
 		return admission.StepDown
 	}
 	return admission.RefuseSwitch
@@ -121,11 +122,13 @@ type Schedule struct {
 	DueAt time.Time
 	// IsLowPriority is true for a viewer who fetches a rendition although its playlist was refused.
 	IsLowPriority bool
+	// IsFirstSegment is true for a new viewer, whose playback has not begun.
+	IsFirstSegment bool
 }
 
 // RequestSegment schedules byteCount bytes of media. It refuses nothing, because the node has listed
 // the segment. Unless the result has a RetryDelay, the caller must call RecordDelivery once.
-func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time.Duration, receivedAt, now time.Time) Schedule {
+func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time.Duration, now time.Time) Schedule {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isRemoved.Load() {
@@ -140,30 +143,34 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
 	if isReserved && media.IsVariant {
-		s.isArriving, s.playedRendition = false, media.Rendition
+		s.isArriving, s.wasToldToStepDown, s.playedRendition = false, false, media.Rendition
 	}
-	s.transfers.recordSegmentRequest(s.table.controller, media, receivedAt, now)
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}
 	}
-	s.table.requestCount.Add(1)
-	isStarting := s.isActive && s.claim.Phase != admission.PhasePlaying
+	isStarting := s.isActive && s.isStarting
 	dueAt := s.buffer.addSegment(media, isStarting, s.table.findResumeTime(now), s.transfers.estimateReceipt(now), now)
 	if byteCount <= initialWindowBytes && media.PartDuration == 0 {
 		dueAt = dueAt.Add(-media.Duration / 2) // A longer buffer costs the others less than one lost packet would cost this viewer.
 	}
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
-	if isStarting && media.IsVariant && media.MSN >= s.transfers.listedMSN {
-		s.finishStartup()
+	if isStarting {
+		s.table.startupBytes.Add(int64(byteCount))
+		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}
-	return Schedule{DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !s.ShouldMove(now)}
+	// A player that is behind fetches all listed media before the reload that could move it or step it down.
+	isAwaitingReload := s.action.Load() != actionNone && !s.wasToldToStepDown
+	return Schedule{
+		DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !isAwaitingReload,
+		IsFirstSegment: isStarting && s.buffer.segmentCount <= 1 && media.PartDuration == 0,
+	}
 }
 
 // resume activates a session that was admitted earlier or elsewhere, if media fits.
 func (s *Session) resume(media *Media, now time.Time) bool {
 	s.lastActiveAt = now
-	claim := admission.Claim{Phase: admission.PhasePlaying, Demand: media.Demand, MinDemand: media.MinDemand}
-	fits := !s.isRemoved.Load() && s.table.controller.AdmitWatching(s.reservation, claim)
+	claim := admission.Claim{Demand: media.Demand}
+	fits := !s.isRemoved.Load() && s.table.controller.AdmitWatching(claim)
 	if fits {
 		s.activate(media, claim, now)
 	}
@@ -173,25 +180,26 @@ func (s *Session) resume(media *Media, now time.Time) bool {
 // activate records that the controller has reserved claim for media.
 func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
-	s.startMSN, s.isArriving = media.MSN, claim.Phase == admission.PhasePlaying
-	s.renditionState = renditionState{claim: claim, reserved: media, highestRate: media.Demand.ByteRate}
+	s.startMSN, s.isArriving, s.isStarting = media.MSN, !claim.IsJoining, claim.IsJoining
+	s.renditionState = renditionState{claim: claim, reserved: media}
 }
 
 func (s *Session) deactivate() {
 	s.isActive, s.isWaitingForEncoder = false, false
-	s.table.controller.Release(s.reservation)
+	s.action.Store(actionNone)
+	s.table.controller.Release(s.claim)
 }
 
 // applyTimeouts does not count a pause of the process as idle time.
 func (s *Session) applyTimeouts(now time.Time) {
 	idleTime := min(now.Sub(s.lastActiveAt), now.Sub(*s.table.resumedAt.Load()))
 	if !s.isActive {
-		s.isRemoved.Store(idleTime > inactiveRetention)
+		s.isRemoved.Store(idleTime > inactiveRetention || idleTime > minIdleTimeout*3/2 && s.sentBytes.updatedAt.IsZero())
 		return
 	}
 	timeout := max(minIdleTimeout, holdBackCount*s.reserved.Duration)
-	if s.claim.Phase == admission.PhaseStarting && now.Sub(s.startedAt) > timeout {
-		s.finishStartup() // The viewer's own line is too slow to fill a buffer.
+	if !s.claim.IsJoining && now.Sub(s.startedAt) > timeout {
+		s.isStarting = false // The viewer's own line is too slow to fill a buffer.
 	}
 	if s.isWaitingForEncoder || s.transfers.openCount > 0 || s.lastActiveAt.Before(s.table.interruptedUntil) {
 		timeout *= waitingTimeoutFactor

@@ -1,9 +1,12 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +17,7 @@ import (
 
 // driver calls a table on virtual time. The encoder makes a segment each second, unless stoppedMSN is set.
 type driver struct {
-	admission.Controller
+	*admission.Controller
 	table      *Table
 	now        time.Time
 	usage      admission.Usage
@@ -23,9 +26,8 @@ type driver struct {
 }
 
 func newDriver(limits admission.Limits) *driver {
-	d := &driver{now: time.Unix(1e9, 0)}
-	d.SetLimits(limits)
-	d.table = NewTable(&d.Controller)
+	d := &driver{Controller: admission.NewController(limits), now: time.Unix(1e9, 0)}
+	d.table = NewTable(d.Controller)
 	d.advance(time.Second)
 	return d
 }
@@ -48,7 +50,7 @@ func (d *driver) issueToken() string {
 
 // joinStream returns nil unless the viewer is admitted.
 func (d *driver) joinStream(highest *Media) *Session {
-	if d.table.Join(Join{Stream: "final", Highest: highest, ReceivedAt: d.now}, d.now, d.issueToken) != admission.Admit {
+	if !d.table.Join("final", highest, d.now, d.issueToken) {
 		return nil
 	}
 	return d.table.Find(strconv.Itoa(d.tokenCount))
@@ -59,7 +61,7 @@ func (d *driver) join(rate float64) *Session { return d.joinStream(d.describeMed
 func (d *driver) adopt() *Session { return d.table.Adopt(d.issueToken(), "final", d.now) }
 
 func (d *driver) reload(session *Session, rate float64) admission.Verdict {
-	verdict := session.RequestPlaylist(d.describeMedia(rate), 0, d.now)
+	verdict := session.RequestPlaylist(d.describeMedia(rate), d.now)
 	if verdict == admission.Admit {
 		session.RecordPlaylist(d.describeMedia(rate), false, d.now)
 	}
@@ -67,9 +69,10 @@ func (d *driver) reload(session *Session, rate float64) admission.Verdict {
 }
 
 func (d *driver) fetchSegment(session *Session, media *Media, byteCount int) Schedule {
-	schedule := session.RequestSegment(media, byteCount, 30*time.Millisecond, d.now, d.now)
+	schedule := session.RequestSegment(media, byteCount, 30*time.Millisecond, d.now)
 	if schedule.RetryDelay == 0 {
 		session.RecordDelivery(Delivery{IsComplete: true, ByteCount: byteCount, ReadyAt: d.now, StartedAt: d.now, WrittenAt: d.now, EndedAt: d.now})
+		d.usage.RequestCount += 2
 		d.usage.BytesSent += int64(byteCount)
 		d.usage.BytesAcknowledged += int64(byteCount)
 	}
@@ -188,7 +191,7 @@ func TestArrivingViewerIsNeverTakenForASwitch(t *testing.T) {
 	audio.IsVariant = false
 	for _, expected := range []admission.Verdict{admission.Admit, admission.RefuseFull} {
 		session := d.adopt()
-		session.RequestPlaylist(audio, 0, d.now)
+		session.RequestPlaylist(audio, d.now)
 		if actual := d.play(session, 1e6); actual != expected {
 			t.Errorf("expected verdict %d for the video after the audio, got %d", expected, actual)
 		}
@@ -228,31 +231,6 @@ func TestSegmentsAreDueWhenTheBufferEmpties(t *testing.T) {
 	}
 	if expected := []time.Duration{time.Second, 0, time.Second}; !slices.Equal(dueTimes, expected) {
 		t.Errorf("expected the first three segments to be due at %v, got %v", expected, dueTimes)
-	}
-}
-
-func TestOnlyAFullNodeDelaysTheRestartOfAStalledViewer(t *testing.T) {
-	for _, test := range []struct {
-		viewerCount                                int
-		pause, timeSinceResume, minDelay, maxDelay time.Duration
-	}{
-		{900, 5 * time.Second, 0, 300 * time.Millisecond, time.Second},
-		{900, 5 * time.Second, 1500 * time.Millisecond, 260 * time.Millisecond, 260 * time.Millisecond},
-		{900, 5 * time.Second, 2 * time.Second, 0, 0},
-		{900, 0, time.Second, 0, 0},
-		{200, 5 * time.Second, 0, 0, 0},
-	} {
-		d := newDriver(admission.Limits{IsMeasured: true})
-		session := d.measureCPU(200)[0]
-		for range test.viewerCount - 200 {
-			d.play(d.adopt(), 1e5)
-		}
-		d.now = d.now.Add(test.pause)
-		d.advance(admission.TickInterval + test.timeSinceResume)
-		d.fetchSegment(session, d.describeMedia(1e5), 1e5)
-		if actual := max(session.PlanCompletion(d.now, d.now).Sub(d.now), 0); actual < test.minDelay || actual > test.maxDelay {
-			t.Errorf("%+v: got a completion delay of %v with %+v", test, actual, d.GetStatus())
-		}
 	}
 }
 
@@ -324,7 +302,7 @@ func TestRequestsCountAgainstTheCPU(t *testing.T) {
 		d.advance(time.Minute)
 		media := d.describeMedia(1e5)
 		media.Demand.RequestRate = requestRate
-		counts[requestRate] = countAdmissions(func() bool { return d.adopt().RequestPlaylist(media, 0, d.now) == admission.Admit })
+		counts[requestRate] = countAdmissions(func() bool { return d.adopt().RequestPlaylist(media, d.now) == admission.Admit })
 	}
 	if counts[2] < 900 || counts[2] > 950 || counts[10] > counts[2]*6/10 {
 		t.Errorf("expected an idle edge to remember room for 900 to 950 viewers, and for far fewer viewers of parts, got %v", counts)
@@ -336,41 +314,11 @@ func TestJoinFloodDoesNotHoldBackSwitches(t *testing.T) {
 	sessions := d.measureCPU(200)
 	for range 24 {
 		countAdmissions(func() bool { return d.join(3e5) != nil })
-		d.usage.BusyTime += 100 * time.Millisecond
-		d.usage.SessionlessTime += 100 * time.Millisecond
 		d.advance(admission.TickInterval)
 	}
 	for index, session := range sessions {
 		if d.play(session, 5e5) != admission.Admit {
 			t.Fatalf("expected every switch to be admitted, got %d with %+v", index, d.GetStatus())
-		}
-	}
-}
-
-// The first viewers may be silent only because their machine paused, so the limit must not vanish at once.
-func TestClientsThatFetchLittleAreAdmittedInSteps(t *testing.T) {
-	for segmentCount := range uint64(3) {
-		d := newDriver(admission.Limits{IsMeasured: true})
-		var totals [17]int
-		for tick := range totals {
-			countAdmissions(func() bool {
-				session := d.join(1e5)
-				for index := uint64(0); session != nil && index < segmentCount; index++ {
-					d.reload(session, 1e5)
-					media := d.describeMedia(1e5)
-					media.MSN += index - 2
-					at := d.now.Add(time.Duration(index))
-					session.RequestSegment(media, 1e5, 0, at, at)
-					session.RecordDelivery(Delivery{IsComplete: true, ByteCount: 1e5, ReadyAt: at, EndedAt: at})
-					d.usage.BytesAcknowledged += 1e5
-				}
-				return session != nil
-			})
-			totals[tick] = d.tokenCount
-			d.advance(admission.TickInterval)
-		}
-		if totals[0] != 10 || segmentCount < 2 && totals[3] > 40 || totals[16] < 2000 {
-			t.Errorf("%d segments: expected 10 joins at once, at most 40 without evidence after 375 ms, and 2000 after 2 s, got %v", segmentCount, totals)
 		}
 	}
 }
@@ -412,4 +360,81 @@ func TestTotalsReturnToZero(t *testing.T) {
 			t.Fatalf("expected no session, got %+v", status)
 		}
 	})
+}
+
+func TestJoinsThatFetchNothingLeaveNoStateAndDisplaceNobody(t *testing.T) {
+	d := newDriver(admission.Limits{IsMeasured: true})
+	d.measureCPU(200)
+	joinCount := countAdmissions(func() bool { return d.join(3e5) != nil })
+	if verdict := d.play(d.adopt(), 3e5); verdict != admission.Admit || d.GetStatus().IsLate {
+		t.Errorf("expected room for a viewer from another edge beside %d joins, got verdict %d with %+v", joinCount, verdict, d.GetStatus())
+	}
+	if d.advance(2 * minIdleTimeout); d.table.sessions.count.Load() != 201 || d.join(3e5) == nil {
+		t.Errorf("expected room, and only the 201 sessions that have fetched media, got %d with %+v", d.table.sessions.count.Load(), d.GetStatus())
+	}
+}
+
+func TestConcurrentJoinsFillALimitExactly(t *testing.T) {
+	d := newDriver(admission.Limits{MaxViewers: 500})
+	var group sync.WaitGroup
+	var tokenCount atomic.Int64
+	for range 8 {
+		group.Go(func() {
+			for range 200 {
+				d.table.Join("final", d.describeMedia(1e5), d.now, func() string { return fmt.Sprint(tokenCount.Add(1)) })
+			}
+		})
+	}
+	if group.Wait(); tokenCount.Load() != 500 || d.GetStatus().Viewers != 500 {
+		t.Errorf("expected 500 sessions, got %d with %+v", tokenCount.Load(), d.GetStatus())
+	}
+}
+
+// playBehindProxy plays 100 kB a second for 10 s, over lines that take getInterval for each segment. TCP sees no queue.
+func (d *driver) playBehindProxy(sessions []*Session, getInterval func(index int, elapsed time.Duration) time.Duration) (wasLate bool) {
+	start, nextMSNs, requestTimes := d.now, make([]uint64, len(sessions)), make([]time.Time, len(sessions))
+	for d.now.Sub(start) < 10*time.Second {
+		for index, session := range sessions {
+			media := d.describeMedia(1e5)
+			if nextMSNs[index] = cmp.Or(nextMSNs[index], media.MSN-2); d.now.Before(requestTimes[index]) || nextMSNs[index] > media.MSN {
+				continue
+			}
+			d.reload(session, 1e5)
+			media.MSN, requestTimes[index] = nextMSNs[index], d.now.Add(getInterval(index, d.now.Sub(start)))
+			d.fetchSegment(session, media, 1e5)
+			nextMSNs[index]++
+		}
+		d.advance(admission.TickInterval)
+		wasLate = wasLate || d.GetStatus().IsLate
+	}
+	return wasLate
+}
+
+func TestOnlyASharedSlowdownBehindAProxyMakesTheNodeLate(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// The first slowCount of 40 viewers need 1.5 s for a segment from slowFrom on.
+		slowCount int
+		slowFrom  time.Duration
+		expected  bool
+	}{
+		{"all lines are slow from the start", 40, 0, false},
+		{"a third of the lines slow down", 13, 3 * time.Second, false},
+		{"all lines slow down", 40, 3 * time.Second, true},
+	} {
+		d := newDriver(admission.Limits{IsMeasured: true})
+		var sessions []*Session
+		for range 40 {
+			sessions = append(sessions, d.join(1e5))
+		}
+		actual := d.playBehindProxy(sessions, func(index int, elapsed time.Duration) time.Duration {
+			if index < test.slowCount && elapsed >= test.slowFrom {
+				return 1500 * time.Millisecond
+			}
+			return 100 * time.Millisecond
+		})
+		if actual != test.expected || sessions[0].ShouldMove() {
+			t.Errorf("%s: expected lateness %t that spares the oldest session, got %t", test.name, test.expected, actual)
+		}
+	}
 }

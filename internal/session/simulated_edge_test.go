@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
 
 const (
-	simulationStep = 5 * time.Millisecond
+	simulationStep = admission.TickInterval / 10
 	// referenceRate is the mean bytes a second of a viewer at the reference load.
 	referenceRate = 3.7e6 / 8
 	// The simulated CPU spends as much on a request, and on a join, as on sending this many bytes.
@@ -23,7 +24,7 @@ const (
 // simulatedEdge is a fluid model of a transport, a CPU and a link around the real Table and Controller.
 // Responses start in order of their deadlines, as the CPU and the send rate allow, and then share the link equally.
 type simulatedEdge struct {
-	controller admission.Controller
+	controller *admission.Controller
 	table      *Table
 	random     *rand.Rand
 	start, now time.Time
@@ -31,8 +32,8 @@ type simulatedEdge struct {
 	// linkRate and cpuRate are in bytes a second. With hasProxy, a nearby proxy acknowledges everything at once.
 	linkRate, cpuRate float64
 	hasProxy          bool
-	// The link's queue holds queueSeconds of at most maxQueueSeconds. TCP reports smoothedQueueSeconds.
-	maxQueueSeconds, queueSeconds, smoothedQueueSeconds float64
+	// The link's queue holds queueSeconds of at most maxQueueSeconds.
+	maxQueueSeconds, queueSeconds float64
 	// Segments have bitrateFraction of their declared size. The encoder's newest has newestMSN.
 	bitrateFraction float64
 	newestMSN       uint64
@@ -54,9 +55,9 @@ func newSimulatedEdge(seed uint64, limits admission.Limits) *simulatedEdge {
 		random: rand.New(rand.NewPCG(seed, 0)), start: time.Unix(1e9, 0), linkRate: 1e12, cpuRate: 1e12,
 		maxQueueSeconds: 0.03, bitrateFraction: 1, newestMSN: 100, sizeFactors: map[uint64]float64{},
 	}
-	e.now, e.table = e.start, NewTable(&e.controller)
+	e.controller = admission.NewController(limits)
+	e.now, e.table = e.start, NewTable(e.controller)
 	e.nextSegmentAt = e.now.Add(time.Duration(e.random.Float64() * float64(time.Second)))
-	e.controller.SetLimits(limits)
 	e.runFor(time.Second)
 	return e
 }
@@ -66,10 +67,10 @@ func (e *simulatedEdge) limitCPU(viewerCount float64) {
 	e.cpuRate = viewerCount * (referenceRate + requestsPerSegment*simulatedRequestCost)
 }
 
+// spendCPU returns the time that cost takes.
 func (e *simulatedEdge) spendCPU(cost float64) time.Duration {
 	busyTime := time.Duration(cost / e.cpuRate * float64(time.Second))
 	e.cpuBudget -= cost
-	e.usage.BusyTime += busyTime
 	return busyTime
 }
 
@@ -107,7 +108,11 @@ func (e *simulatedEdge) runFor(duration time.Duration) {
 			}
 		}
 		e.startResponses()
+		if e.usage.BacklogAge += simulationStep; len(e.queued) == 0 || e.cpuBudget > 0 {
+			e.usage.BacklogAge = 0
+		}
 		if e.now.Sub(e.start)%admission.TickInterval == 0 {
+			e.samplePaths()
 			// TCP reports the bytes after a lost packet late.
 			usage := e.usage
 			usage.BytesAcknowledged -= int64(e.random.Float64() * e.queueSeconds * e.linkRate)
@@ -116,10 +121,21 @@ func (e *simulatedEdge) runFor(duration time.Duration) {
 	}
 }
 
+// samplePaths finds a third of the transfers in a queue of more than 10 ms, as the event loops do.
+func (e *simulatedEdge) samplePaths() {
+	e.usage.HasLinkWaiters = len(e.queued) > 0 && e.sendBudget <= 0
+	if e.usage.PathSamples += int64(len(e.transferring)); e.queueSeconds > 0.01 && !e.hasProxy {
+		e.usage.LocalQueueSamples += int64(len(e.transferring) / 3)
+	}
+}
+
 func (e *simulatedEdge) startResponses() {
 	rank := func(v *simulatedViewer) time.Time {
 		if v.schedule.IsLowPriority {
 			return v.schedule.DueAt.Add(time.Hour)
+		}
+		if v.schedule.IsFirstSegment && e.sendRate > 0 {
+			return v.schedule.DueAt.Add(scheduler.FirstSegmentDelay)
 		}
 		return v.sentAt.Add(min(v.schedule.DueAt.Sub(v.sentAt), time.Second))
 	}
@@ -128,7 +144,11 @@ func (e *simulatedEdge) startResponses() {
 	for ; len(e.queued) > 0 && e.cpuBudget > 0 && e.sendBudget > 0; e.queued = e.queued[1:] {
 		viewer := e.queued[0]
 		viewer.startedAt = e.now
-		e.spendCPU((1-simulatedInterruptShare)*viewer.remainingBytes + requestsPerSegment*simulatedRequestCost)
+		if viewer.session.isStarting { // A new connection's bytes cost twice the CPU.
+			e.usage.BusyTime += e.spendCPU(viewer.remainingBytes)
+		}
+		e.usage.RequestCount += requestsPerSegment
+		e.usage.BusyTime += e.spendCPU((1-simulatedInterruptShare)*viewer.remainingBytes + requestsPerSegment*simulatedRequestCost)
 		e.sendBudget -= viewer.remainingBytes
 		e.usage.BytesSent += int64(viewer.remainingBytes)
 		e.transferring = append(e.transferring, viewer)
@@ -155,10 +175,9 @@ func (e *simulatedEdge) transferBytes() {
 	sentBytes := e.linkRate * min(e.queueSeconds, simulationStep.Seconds())
 	if e.queueSeconds -= sentBytes / e.linkRate; !e.hasProxy {
 		e.usage.BytesAcknowledged += int64(sentBytes)
-		if interruptTime := e.spendCPU(simulatedInterruptShare * sentBytes); len(e.queued) == 0 {
-			e.usage.BusyTime -= interruptTime // An idle worker does not notice interrupts.
+		if interruptTime := e.spendCPU(simulatedInterruptShare * sentBytes); len(e.queued) > 0 {
+			e.usage.BusyTime += interruptTime // An idle worker does not notice interrupts.
 		}
 	}
-	e.smoothedQueueSeconds += (e.queueSeconds - e.smoothedQueueSeconds) * simulationStep.Seconds() / 0.25
 	e.transferring = slices.DeleteFunc(e.transferring, func(v *simulatedViewer) bool { return v.remainingBytes <= 0 })
 }

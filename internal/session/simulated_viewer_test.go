@@ -22,8 +22,6 @@ type viewerGroup struct {
 	joinRate float64
 	lines    emulator.Profile
 	ladder   []float64
-	// ownDelay is the queueing delay of the viewers' own networks.
-	ownDelay time.Duration
 	// areDisplaced viewers come from another edge. canMove viewers leave when they are shed.
 	arePolling, retryWithoutPause, areDisplaced, canMove bool
 }
@@ -42,14 +40,13 @@ type simulatedViewer struct {
 	level, targetLevel            int
 	nextMSN, listedMSN            uint64
 	schedule                      Schedule
-	segmentBytes, repeatCount     int
+	segmentBytes                  int
 	remainingBytes                float64
 	windowBytes                   float64
 	lossFactor                    float64
 	joinedAt, polledAt, bufferEnd time.Time
 
-	// minBuffer is the shortest buffer at the arrival of a segment, outside the exempt time.
-	startupTime, minBuffer             time.Duration
+	startupTime                        time.Duration
 	hasStalled, wasRefused, wasReduced bool
 }
 
@@ -94,56 +91,40 @@ func (v *simulatedViewer) scheduleRequest(request func(*simulatedViewer), delay 
 
 func (v *simulatedViewer) requestJoin() {
 	e := v.edge
-	if v.sentAt == v.requestAt && v.repeatCount == 0 && !(v.wasRefused && v.retryWithoutPause) { // The handshake takes what the sessions leave.
+	if v.sentAt == v.requestAt && !(v.wasRefused && v.retryWithoutPause) { // The handshake takes what the sessions leave.
 		if len(e.queued) > 0 || e.cpuBudget <= 0 {
 			return
 		}
-		e.usage.SessionlessTime += e.spendCPU(simulatedJoinCost)
+		e.spendCPU(simulatedJoinCost)
 		v.sentAt = e.now
 	}
-	join := Join{Stream: "final", Highest: describeVariant(v.ladder, len(v.ladder)-1, e.newestMSN), ReceivedAt: v.sentAt, RoundTripTime: v.getVisibleRoundTrip()}
-	verdict := e.table.Join(join, e.now, func() string { return v.token })
-	if verdict == admission.Repeat && v.repeatCount == 3 {
-		verdict = admission.RefuseFull
-	}
-	switch verdict {
-	case admission.Repeat:
-		v.repeatCount++
-		v.scheduleRequest((*simulatedViewer).requestJoin, 0)
-	case admission.Admit:
+	if e.table.Join("final", describeVariant(v.ladder, len(v.ladder)-1, e.newestMSN), e.now, func() string { return v.token }) {
 		v.session, v.joinedAt, v.startupTime = e.table.Find(v.token), e.now, e.now.Sub(v.sentAt)+3*v.line.RoundTrip
 		v.scheduleRequest((*simulatedViewer).requestPlaylist, 0)
-	case admission.DeferLonger:
-		v.requestAt = e.now.Add(min(admission.LongDeferral, admission.MaxJoinDelay-e.now.Sub(v.sentAt)))
-	case admission.Defer:
-		v.requestAt = e.now.Truncate(admission.TickInterval).Add(admission.TickInterval + simulationStep)
-	default:
-		retryDelay := time.Duration(3+e.random.IntN(10)) * time.Second
-		if v.wasRefused, v.repeatCount = true, 0; v.retryWithoutPause {
-			retryDelay = 500 * time.Millisecond // The handler delays frequent errors.
-		}
-		v.scheduleRequest((*simulatedViewer).requestJoin, retryDelay)
+		return
 	}
+	retryDelay := time.Duration(3+e.random.IntN(10)) * time.Second
+	if v.wasRefused = true; v.retryWithoutPause {
+		retryDelay = 500 * time.Millisecond // The handler delays frequent errors.
+	}
+	v.scheduleRequest((*simulatedViewer).requestJoin, retryDelay)
 }
 
 func (v *simulatedViewer) requestPlaylist() {
-	e, awaitedMSN := v.edge, v.nextMSN
-	if v.arePolling {
-		awaitedMSN = 0
-	}
-	if v.canMove && v.session.ShouldMove(e.now) {
+	e := v.edge
+	if v.canMove && v.session.ShouldMove() {
 		v.session.Release(e.now)
 		v.nextRequest, v.bufferEnd, v.wasReduced = nil, time.Time{}, true
 		return
 	}
-	switch verdict := v.session.RequestPlaylist(describeVariant(v.ladder, v.targetLevel, e.newestMSN), awaitedMSN, e.now); {
+	switch verdict := v.session.RequestPlaylist(describeVariant(v.ladder, v.targetLevel, e.newestMSN), e.now); {
 	case verdict == admission.Admit:
 		v.level, v.nextRequest = v.targetLevel, (*simulatedViewer).receivePlaylist
 	case verdict == admission.RefuseFull: // Another edge takes the viewer.
 		v.nextRequest, v.bufferEnd, v.wasRefused = nil, time.Time{}, true
 	default:
 		v.wasReduced = v.wasReduced || v.targetLevel <= v.level
-		v.targetLevel = min(v.level, v.targetLevel-1)
+		v.targetLevel = max(min(v.level, v.targetLevel-1), 0)
 		v.scheduleRequest((*simulatedViewer).requestPlaylist, 0)
 	}
 }
@@ -173,7 +154,7 @@ func (v *simulatedViewer) continuePlayback() {
 func (v *simulatedViewer) requestSegment() {
 	e, media := v.edge, describeVariant(v.ladder, v.level, v.nextMSN)
 	v.segmentBytes = int(e.computeSegmentSize(media))
-	if v.schedule = v.session.RequestSegment(media, v.segmentBytes, v.getVisibleRoundTrip(), e.now, e.now); v.schedule.RetryDelay == 0 {
+	if v.schedule = v.session.RequestSegment(media, v.segmentBytes, v.getVisibleRoundTrip(), e.now); v.schedule.RetryDelay == 0 {
 		// Each percent of packet loss costs a transfer a random part of its rate.
 		v.lossFactor = math.Exp(-50 * v.lines.LossProbability * math.Abs(e.random.NormFloat64()))
 		v.nextRequest, v.sentAt, v.remainingBytes = nil, e.now, float64(v.segmentBytes)
@@ -184,25 +165,15 @@ func (v *simulatedViewer) requestSegment() {
 func (v *simulatedViewer) recordDelivery() {
 	now := v.edge.now
 	v.session.RecordDelivery(Delivery{
-		QueueingDelay: v.ownDelay + time.Duration((v.edge.smoothedQueueSeconds+0.02*v.edge.random.Float64())*float64(time.Second)),
-		IsComplete:    true, ByteCount: v.segmentBytes, ReadyAt: v.sentAt, StartedAt: v.startedAt, WrittenAt: now, EndedAt: now.Add(v.getVisibleRoundTrip() + v.ownDelay),
+		IsComplete: true, ByteCount: v.segmentBytes, ReadyAt: v.sentAt, StartedAt: v.startedAt, WrittenAt: now, EndedAt: now.Add(v.getVisibleRoundTrip()),
 	})
 }
 
-// finishTransfer delivers the last byte at the time that the session plans.
 func (v *simulatedViewer) finishTransfer() {
-	e := v.edge
-	var completeAt time.Time
-	if !e.hasProxy {
-		if v.recordDelivery(); !e.now.Before(e.edgeResumesAt) {
-			completeAt = v.session.PlanCompletion(v.startedAt, e.now)
-		}
+	if !v.edge.hasProxy {
+		v.recordDelivery()
 	}
-	if completeAt.IsZero() {
-		v.receiveSegment()
-	} else {
-		v.nextRequest, v.requestAt = (*simulatedViewer).receiveSegment, completeAt
-	}
+	v.receiveSegment()
 }
 
 func (v *simulatedViewer) receiveSegment() {
@@ -214,9 +185,6 @@ func (v *simulatedViewer) receiveSegment() {
 	resumesAt := e.now.Add(max(0, report.RecoveryDuration-v.getTimeSinceInterruption()))
 	if e.now.Before(e.encoderResumesAt) || e.now.Before(e.edgeResumesAt) || v.bufferEnd.After(e.encoderResumesAt.Add(time.Second+report.RecoveryDuration)) {
 		resumesAt = e.now
-	}
-	if v.getTimeSinceInterruption() > report.RecoveryDuration {
-		v.minBuffer = min(v.minBuffer, v.bufferEnd.Sub(e.now))
 	}
 	if v.checkBuffer(); resumesAt.After(v.bufferEnd) {
 		v.bufferEnd = resumesAt

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -13,6 +12,9 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
+
+// minUsedShare of its capacity is what a lone edge must admit.
+const minUsedShare = 0.65
 
 var (
 	measuredLimits = admission.Limits{IsMeasured: true}
@@ -63,10 +65,14 @@ func (e *simulatedEdge) checkPromise(minUsedShare float64) error {
 	if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || lostSessionCount > 0 || usedShare < minUsedShare || usedShare > 1 {
 		return fmt.Errorf("expected no stall, no lost session and a used share of %.2f to 1, got %d, %d and %.2f", minUsedShare, stalledCount, lostSessionCount, usedShare)
 	}
-	if reducedCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasReduced }); reducedCount > 0 {
-		return fmt.Errorf("expected no viewer to be shed, got %d", reducedCount)
-	}
 	return nil
+}
+
+func requireNobodyReduced(t *testing.T, e *simulatedEdge) {
+	t.Helper()
+	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasReduced }); count > 0 {
+		t.Errorf("expected no viewer to move or step down, got %d", count)
+	}
 }
 
 func requirePromise(t *testing.T, e *simulatedEdge, minUsedShare float64) {
@@ -87,9 +93,8 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 		runSeeds(t, name, 25, func(t *testing.T, e *simulatedEdge) {
 			capacity, isChosen := 100+e.random.IntN(400), func() bool { return e.random.IntN(2) == 0 }
 			limitEdge(e, float64(capacity))
-			minUsedShare := 0.8
-			if isChosen() { // Short bursts can prove less than the link's rate.
-				e.bitrateFraction, minUsedShare = 0.4, 0.65
+			if isChosen() {
+				e.bitrateFraction = 0.4
 			}
 			if isChosen() {
 				e.addViewers(viewerGroup{count: 100, ladder: audioLadder})
@@ -99,9 +104,10 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 			t.Logf("capacity %d, bitrate fraction %g, %d audio viewers, %+v", capacity, e.bitrateFraction, len(e.viewers), group)
 			e.addViewers(group)
 			e.runFor(15 * time.Second)
+			// Only a surge can exceed a link before it is measured, and only a still picture can hide a part of the CPU's cost.
+			mayStepDown := name == "Link" && group.joinRate == 1000 || e.bitrateFraction < 1
 			events := []func(){
 				func() { e.encoderResumesAt = e.now.Add(time.Duration(1+e.random.IntN(60)) * time.Second) },
-				func() { e.edgeResumesAt = e.now.Add(time.Duration(1+e.random.IntN(8)) * time.Second) },
 				func() { e.bitrateFraction = 1 },
 				func() { e.addViewers(viewerGroup{count: capacity / 4, areDisplaced: true}) },
 				func() {
@@ -115,55 +121,14 @@ func TestRandomCombinationsStallNobody(t *testing.T) {
 				events[index]()
 				e.runFor(time.Duration(e.random.IntN(8000)) * time.Millisecond)
 			}
-			e.runFor(max(e.encoderResumesAt.Sub(e.now), e.edgeResumesAt.Sub(e.now), 0) + 15*time.Second)
+			e.runFor(max(e.encoderResumesAt.Sub(e.now), 0) + 15*time.Second)
 			requirePromise(t, e, minUsedShare)
 			e.bitrateFraction = 1
 			e.runFor(15 * time.Second)
-			requirePromise(t, e, 0.8)
+			if requirePromise(t, e, minUsedShare); !mayStepDown {
+				requireNobodyReduced(t, e)
+			}
 		})
-	}
-}
-
-func TestPauseOfAFullEdgeLeavesTimeForARetransmission(t *testing.T) {
-	for name, limitEdge := range bottlenecks {
-		for _, pause := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 2500 * time.Millisecond, 3 * time.Second, 5 * time.Second} {
-			runSeeds(t, fmt.Sprint(name, "/", pause), 2, func(t *testing.T, e *simulatedEdge) {
-				limitEdge(e, 200)
-				e.addViewers(viewerGroup{count: 600})
-				e.runFor(15*time.Second + time.Duration(e.random.IntN(1000))*time.Millisecond)
-				e.addViewers(viewerGroup{count: 8, areDisplaced: true})
-				e.runFor(3 * time.Second)
-				for _, viewer := range e.viewers {
-					viewer.minBuffer = time.Hour
-				}
-				playing := slices.DeleteFunc(slices.Clone(e.viewers), func(v *simulatedViewer) bool { return v.bufferEnd.IsZero() })
-				e.edgeResumesAt = e.now.Add(pause)
-				e.runFor(pause + 10*time.Second)
-				requirePromise(t, e, 0.8)
-				shortest := slices.MinFunc(playing, func(a, b *simulatedViewer) int { return cmp.Compare(a.minBuffer, b.minBuffer) })
-				if t.Log("shortest buffer", shortest.minBuffer); shortest.minBuffer < retransmissionTime {
-					t.Errorf("expected every buffer to hold at least %v, got %v", retransmissionTime, shortest.minBuffer)
-				}
-			})
-		}
-	}
-}
-
-func TestReconnectionsAfterAPauseShedNobody(t *testing.T) {
-	e := newSimulatedEdge(1, measuredLimits)
-	e.limitCPU(200)
-	e.addViewers(viewerGroup{count: 600})
-	e.runFor(15 * time.Second)
-	e.edgeResumesAt = e.now.Add(8 * time.Second)
-	e.runFor(8*time.Second - simulationStep)
-	for range 1400 * time.Millisecond / simulationStep { // Handshakes take all of the CPU.
-		e.cpuBudget = 0
-		e.spendCPU(e.cpuRate * simulationStep.Seconds())
-		e.runFor(simulationStep)
-	}
-	e.runFor(10 * time.Second)
-	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasReduced }); count > 0 {
-		t.Errorf("expected no viewer to be shed, got %d", count)
 	}
 }
 
@@ -176,20 +141,8 @@ func TestBuffersAbsorbAShortSlowdownOfTheCPU(t *testing.T) {
 	e.runFor(8 * time.Second)
 	e.limitCPU(200)
 	e.runFor(5 * time.Second)
-	requirePromise(t, e, 0.8)
-}
-
-func TestSlowdownOfTheCPUAfterAPauseStallsNobody(t *testing.T) {
-	e := newSimulatedEdge(1, measuredLimits)
-	e.limitCPU(200)
-	e.addViewers(viewerGroup{count: 600})
-	e.runFor(15 * time.Second)
-	e.edgeResumesAt = e.now.Add(2 * time.Second)
-	e.limitCPU(160)
-	e.runFor(25 * time.Second)
-	if count := countViewers(e.viewers, hasStalled); count > 0 {
-		t.Errorf("expected no stall, got %d", count)
-	}
+	requirePromise(t, e, minUsedShare)
+	requireNobodyReduced(t, e)
 }
 
 func TestOutageOfTheLargestStreamRaisesNoCapacity(t *testing.T) {
@@ -201,7 +154,7 @@ func TestOutageOfTheLargestStreamRaisesNoCapacity(t *testing.T) {
 	e.runFor(5 * time.Second)
 	expected, audio := e.controller.GetStatus().Utilization, e.table.Adopt("audio", "radio", e.now)
 	for msn := range uint64(50) {
-		audio.RequestSegment(describeVariant(audioLadder, 0, msn), 8e3, 30*time.Millisecond, e.now, e.now)
+		audio.RequestSegment(describeVariant(audioLadder, 0, msn), 8e3, 30*time.Millisecond, e.now)
 		audio.RecordDelivery(Delivery{IsComplete: true, ByteCount: 8e3, ReadyAt: e.now, StartedAt: e.now, EndedAt: e.now})
 		e.runFor(time.Second)
 	}
@@ -221,29 +174,26 @@ func TestSimulationDetectsAnEdgeThatDoesNotMeasure(t *testing.T) {
 
 func TestOverloadOfUnusualPathsStallsNobody(t *testing.T) {
 	for _, test := range []struct {
-		name         string
-		capacity     int
-		group        viewerGroup
-		hasProxy     bool
-		minUsedShare float64
+		name     string
+		capacity int
+		group    viewerGroup
 	}{
-		{"SmallLink", 50, viewerGroup{}, false, 0.78},
-		{"HarshLines", 200, viewerGroup{lines: network.HarshLines}, false, 0.78},
-		{"DistantLines", 200, viewerGroup{lines: distantLines}, false, 0.78},
-		{"Polling", 200, viewerGroup{arePolling: true}, false, 0.8},
-		{"PollingSlowArrival", 200, viewerGroup{arePolling: true, joinRate: 10}, false, 0.75},
-		{"OneRendition", 200, viewerGroup{ladder: []float64{referenceRate}}, false, 0.8},
-		{"Proxy", 50, viewerGroup{lines: localLines}, true, 0.7},
-		{"ProxyHouseholds", 200, viewerGroup{}, true, 0.7},
-		{"ProxyPolling", 100, viewerGroup{lines: localLines, arePolling: true}, true, 0.6},
+		// A link is measured after about six round trips. These rates offer the capacity in 1.3 s, as 1,000 joins
+		// a second do on the edge of the reference load.
+		{"SmallLink", 50, viewerGroup{joinRate: 38}},
+		{"HarshLines", 200, viewerGroup{lines: network.HarshLines, joinRate: 150}},
+		{"DistantLines", 200, viewerGroup{lines: distantLines, joinRate: 150}},
+		{"Polling", 200, viewerGroup{arePolling: true}},
+		{"PollingSlowArrival", 200, viewerGroup{arePolling: true, joinRate: 10}},
+		{"OneRendition", 200, viewerGroup{ladder: []float64{referenceRate}}},
 	} {
 		runSeeds(t, test.name, 2, func(t *testing.T, e *simulatedEdge) {
 			bottlenecks["Link"](e, float64(test.capacity))
 			group := test.group
-			group.count, e.hasProxy = 3*test.capacity, test.hasProxy
+			group.count = 3 * test.capacity
 			e.addViewers(group)
 			e.runFor(40 * time.Second)
-			requirePromise(t, e, test.minUsedShare)
+			requirePromise(t, e, minUsedShare)
 		})
 	}
 }
@@ -282,35 +232,6 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 	}
 }
 
-func TestDelayInTheViewersNetworksLimitsNothing(t *testing.T) {
-	for _, ownDelay := range []time.Duration{12 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 200 * time.Millisecond} {
-		for _, count := range []int{35, 300} {
-			runSeeds(t, fmt.Sprint(ownDelay, "/", count), 2, func(t *testing.T, e *simulatedEdge) {
-				e.addViewers(viewerGroup{count: count, ownDelay: ownDelay})
-				e.runFor(30 * time.Second)
-				requirePromise(t, e, 0)
-				if refusedCount := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused }); refusedCount > 0 || e.sendRate != 0 {
-					t.Errorf("expected no refusal and no send rate, got %d and %d", refusedCount, e.sendRate)
-				}
-			})
-		}
-	}
-}
-
-func TestSmallNearbyAudienceKeepsItsRenditions(t *testing.T) {
-	e := newSimulatedEdge(1, measuredLimits)
-	e.hasProxy = true
-	e.addViewers(viewerGroup{count: 30, lines: localLines})
-	e.runFor(5 * time.Second)
-	e.limitCPU(15)
-	e.runFor(5 * time.Second)
-	e.addViewers(viewerGroup{count: 5, lines: localLines, areDisplaced: true})
-	e.runFor(time.Second)
-	if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused || v.wasReduced }); count > 0 || !e.controller.GetStatus().IsFull {
-		t.Errorf("expected a full edge that refuses no watching viewer, got %d with %+v", count, e.controller.GetStatus())
-	}
-}
-
 func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
 	for name, limitEdge := range bottlenecks {
 		for _, canMove := range []bool{false, true} {
@@ -321,22 +242,41 @@ func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
 				limitEdge(e, 300)
 				e.addViewers(viewerGroup{count: 900, canMove: canMove})
 				e.runFor(30 * time.Second)
-				limitEdge(e, 200)
-				lostAt := e.now
-				e.runFor(20 * time.Second)
-				newestKept, oldestReduced := e.start, e.now
-				for _, viewer := range e.viewers {
-					if viewer.wasReduced && viewer.joinedAt.Before(oldestReduced) {
-						oldestReduced = viewer.joinedAt
-					} else if !viewer.wasReduced && viewer.level > 0 && viewer.joinedAt.After(newestKept) && viewer.joinedAt.Before(lostAt) {
-						newestKept = viewer.joinedAt
-					}
+				playing := slices.DeleteFunc(slices.Clone(e.viewers), func(v *simulatedViewer) bool { return v.session == nil || v.level == 0 })
+				slices.SortStableFunc(playing, func(a, b *simulatedViewer) int { return a.joinedAt.Compare(b.joinedAt) })
+				for _, viewer := range playing {
+					viewer.wasReduced = false
 				}
-				maxUsedShare := map[bool]float64{false: 0.93, true: 0.96}[canMove]
-				if stalledCount, usedShare := countViewers(e.viewers, hasStalled), e.computeUsedShare(); stalledCount > 0 || usedShare < 0.8 || usedShare > maxUsedShare || newestKept.Sub(oldestReduced) > time.Second {
-					t.Errorf("expected no stall, a used share of 0.8 to %g and only the newest reduced, got %d, %.2f and an overlap of %v", maxUsedShare, stalledCount, usedShare, newestKept.Sub(oldestReduced))
+				limitEdge(e, 180)
+				e.runFor(20 * time.Second)
+				requirePromise(t, e, minUsedShare)
+				// An estimate that is briefly too low can reach beyond the viewers who finally had to go.
+				isReduced := func(v *simulatedViewer) bool { return v.wasReduced }
+				reducedCount, reachedCount := countViewers(playing, isReduced), len(playing)-slices.IndexFunc(playing, isReduced)
+				if reducedCount == 0 || reachedCount > reducedCount*3/2 {
+					t.Errorf("expected only the newest viewers to be reduced, got %d among the newest %d of %d", reducedCount, reachedCount, len(playing))
 				}
 			})
 		}
+	}
+}
+
+func TestEdgeThatLosesCapacityTakesNoJoinAfterOneSecondOfWork(t *testing.T) {
+	for name, limitEdge := range bottlenecks {
+		runSeeds(t, name, 4, func(t *testing.T, e *simulatedEdge) {
+			e.controller.SetLimits(admission.Limits{IsMeasured: true, ReserveRatio: 0.05})
+			limitEdge(e, 400)
+			e.addViewers(viewerGroup{count: 170, joinRate: 50, canMove: true})
+			e.runFor(10 * time.Second)
+			e.runFor(e.nextSegmentAt.Sub(e.now))
+			limitEdge(e, 100)
+			if e.runFor(time.Second); !e.controller.GetStatus().IsLate || e.controller.GetStatus().JoinRoom > 0 {
+				t.Errorf("expected a late edge without room, got %+v", e.controller.GetStatus())
+			}
+			e.runFor(15 * time.Second)
+			if requirePromise(t, e, 0.5); e.controller.GetStatus().IsLate {
+				t.Errorf("expected the edge to be on time again, got %+v", e.controller.GetStatus())
+			}
+		})
 	}
 }

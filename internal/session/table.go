@@ -10,18 +10,23 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
+// minPauseDuration is the time between two ticks from which the process counts as having been paused.
+const minPauseDuration = 500 * time.Millisecond
+
 // Table holds the sessions of one node. It is safe for concurrent use.
 type Table struct {
 	controller *admission.Controller
 	sessions   sessionIndex
-	// requestCount counts the sessions' requests.
-	requestCount atomic.Int64
+	// startupBytes accumulates admission.Audience.StartupBytes.
+	startupBytes atomic.Int64
 	// tickedAt is the time of the latest Tick, and resumedAt the end of the latest pause of the process before it. Both start as nil.
 	tickedAt, resumedAt atomic.Pointer[time.Time]
 	// pauseDuration is the length of that pause, in nanoseconds.
 	pauseDuration atomic.Int64
 	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge. Only Tick uses it.
 	interruptedUntil time.Time
+	// hasExcess is true if the previous Tick marked sessions.
+	hasExcess bool
 }
 
 // NewTable returns a table whose sessions reserve their demand with controller.
@@ -32,31 +37,17 @@ func NewTable(controller *admission.Controller) *Table {
 // Find returns the session of token, or nil. It does not allocate or lock.
 func (t *Table) Find(token string) *Session { return t.sessions.find(token) }
 
-// Join describes the request of a new viewer.
-type Join struct {
-	Stream string
-	// Highest is the stream's variant with the highest demand.
-	Highest    *Media
-	ReceivedAt time.Time
-	// RoundTripTime is 0 if it is unknown.
-	RoundTripTime time.Duration
-}
-
-// Join decides on a new viewer. If it fits, Join creates an active session under the token that issueToken returns.
-func (t *Table) Join(join Join, now time.Time, issueToken func() string) admission.Verdict {
-	if t.sessions.isFull() {
-		return admission.RefuseFull
+// Join decides on a new viewer of stream, whose variant with the highest demand is highest. If the viewer fits, Join
+// creates an active session under the token that issueToken returns.
+func (t *Table) Join(stream string, highest *Media, now time.Time, issueToken func() string) (isAdmitted bool) {
+	claim := admission.Claim{Demand: highest.Demand, IsJoining: true}
+	if t.sessions.isFull() || !t.controller.AdmitJoin(claim) {
+		return false
 	}
-	claim := admission.Claim{Phase: admission.PhaseJoined, Demand: join.Highest.Demand, MinDemand: join.Highest.MinDemand}
-	reservation := &admission.Reservation{}
-	verdict := t.controller.AdmitJoin(reservation, admission.Join{Claim: claim, WaitTime: now.Sub(join.ReceivedAt), RoundTripTime: join.RoundTripTime})
-	if verdict == admission.Admit {
-		session := &Session{table: t, token: issueToken(), stream: join.Stream, reservation: reservation}
-		session.transfers.roundTripTime = join.RoundTripTime
-		session.activate(join.Highest, claim, now)
-		t.sessions.add(session)
-	}
-	return verdict
+	session := &Session{table: t, token: issueToken(), stream: stream}
+	session.activate(highest, claim, now)
+	t.sessions.add(session)
+	return true
 }
 
 // Adopt returns the session of a verified token that Find does not know, or nil if the table is
@@ -65,7 +56,7 @@ func (t *Table) Adopt(token, stream string, now time.Time) *Session {
 	if t.sessions.isFull() {
 		return nil
 	}
-	return t.sessions.add(&Session{table: t, token: token, stream: stream, reservation: &admission.Reservation{}, lastActiveAt: now})
+	return t.sessions.add(&Session{table: t, token: token, stream: stream, lastActiveAt: now})
 }
 
 // findResumeTime returns the end of the latest pause of the process, also before Tick has noticed it, or zero.
@@ -73,7 +64,7 @@ func (t *Table) findResumeTime(now time.Time) time.Time {
 	switch tickedAt := t.tickedAt.Load(); {
 	case tickedAt == nil:
 		return time.Time{}
-	case now.Sub(*tickedAt) >= admission.MinPauseDuration:
+	case now.Sub(*tickedAt) >= minPauseDuration:
 		return now
 	}
 	return *t.resumedAt.Load()
@@ -89,9 +80,9 @@ func (t *Table) GetPauseBacklog(now time.Time) time.Duration {
 	return max(pauseDuration-now.Sub(resumedAt)/catchUpDivisor, 0)
 }
 
-// Tick ends idle sessions and passes the measurements to admission.Controller.Tick, whose result it
-// returns. It sets usage.RequestCount. It calls observeDelay about once per viewer and second, with the
-// time from the ingest of a segment at the live edge to its last byte. Calls must not overlap.
+// Tick ends idle sessions, passes usage to admission.Controller.Tick, whose send rate it returns, and marks the sessions
+// that a late node must lose. It calls observeDelay about once per viewer and second, with the time from the ingest
+// of a segment at the live edge to its last byte. It holds one session's lock at a time, and no other. Calls must not overlap.
 func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(time.Duration)) (sendRate int64) {
 	resumedAt := t.findResumeTime(now)
 	if resumedAt.Equal(now) {
@@ -102,17 +93,22 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	}
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)
-	sample := audienceSample{Audience: admission.Audience{ResumedAt: resumedAt}, now: now, handshakeDelay: usage.HandshakeDelay}
+	var sample audienceSample
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()
 		// A viewer who reconnects may be waiting for its handshake.
-		session.applyTimeouts(now.Add(-usage.HandshakeDelay))
-		if session.isActive {
-			sample.addSession(session)
+		if session.applyTimeouts(now.Add(-usage.HandshakeDelay)); session.isActive {
+			sample.addSession(session, now)
 			session.transfers.reportDelay(observeDelay)
 		}
 	})
-	usage.RequestCount = t.requestCount.Load()
-	return t.controller.Tick(now, usage, sample.getAudience())
+	audience := sample.getAudience()
+	audience.StartupBytes = t.startupBytes.Swap(0)
+	sendRate, excess := t.controller.Tick(now, usage, audience)
+	if excess.Exists() || t.hasExcess {
+		markExcess(t.sessions.visited, excess)
+	}
+	t.hasExcess = excess.Exists()
+	return sendRate
 }

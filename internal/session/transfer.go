@@ -1,70 +1,48 @@
 package session
 
 import (
+	"cmp"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/admission"
 )
 
-const (
-	// A transfer is fast up to fastShare of its segment's duration. A session is late when its
-	// transfers have fallen lateShare of a duration behind playback. One large segment does not cause that.
-	fastShare, lateShare = 0.5, 0.35
-	// minPromptReloadCount fast confirmations in a row show that a player does not reload on a timer.
-	minPromptReloadCount = 2
-)
+// timingError is the part of a transfer's time that scheduling and delayed acknowledgements can explain.
+const timingError = 20 * time.Millisecond
 
-// transfer is one segment that a viewer has received.
-type transfer struct {
-	ByteCount               int
-	RequestedAt, ReceivedAt time.Time
-	// IsTimed is false if the viewer may have been idle for a while before ReceivedAt.
-	IsTimed bool
-}
-
-// transferTimer finds out when a session has received its segments.
-//
-// TCP tells that for a distant peer. A nearby peer proves it by requesting the next segment, or by a
-// blocking reload for it, unless it reloads in parallel with its downloads. Such a confirmation is
-// never early. It is also not late if the peer had no reason to wait.
+// transferTimer follows the responses of one session.
 type transferTimer struct {
+	// roundTripTime is 0 if it is unknown.
 	roundTripTime time.Duration
-	// openCount counts the responses that are not acknowledged. None has ended since progressedAt.
+	// openCount counts the responses that are not acknowledged. None has begun or ended since progressedAt.
 	openCount    int
 	progressedAt time.Time
-	// listedMSN is the newest that the session knows, and awaitedMSN that of its latest blocking reload.
-	listedMSN, awaitedMSN uint64
+	// listedMSN is the newest that the session knows.
+	listedMSN uint64
+	// latest is the latest delivery that shows what the line can carry.
+	latest Delivery
 
-	// unconfirmed is the latest transfer to a nearby peer. Its media is nil after the confirmation.
-	unconfirmed       transfer
-	unconfirmedMedia  *Media
-	reloadsInParallel bool
-	promptReloadCount int
-
-	// latest is the latest timed transfer. wasFast is true if any was fast.
-	latest  transfer
-	wasFast bool
-	// lateness is the time by which the recent transfers have together exceeded their segments' durations.
-	lateness time.Duration
-	// receivedCount counts the segments that are known to have arrived. segmentBytes is the size of the latest request for a variant.
-	receivedCount, segmentBytes int
-	// partDuration is the Media.PartDuration of that request.
-	partDuration time.Duration
+	// requested is the latest request for a variant, of requestedBytes at requestedAt. peakRate is the highest rate, in
+	// bytes a second, that the time between two such requests has proven. That works behind a proxy too.
+	requested      *Media
+	requestedBytes int
+	requestedAt    time.Time
+	wasBehind      bool
+	peakRate       float64
+	// isSlowed is true if the viewer is falling behind, although its own line has carried twice as much.
+	isSlowed bool
 
 	// ingestedAt belongs to the latest segment if that was at the live edge. delay is its unreported delivery delay, or 0.
 	ingestedAt time.Time
 	delay      time.Duration
 }
 
-func (t *transferTimer) isNearby() bool { return t.roundTripTime < admission.NearbyRoundTripTime }
+// isDistant reports whether the peer is outside the node's own network. A nearby one may be a proxy, which
+// acknowledges what it has not delivered.
+func (t *transferTimer) isDistant() bool { return t.roundTripTime >= time.Millisecond }
 
 // estimateReceipt returns when the latest segment arrived, for a session that requests another one now.
 func (t *transferTimer) estimateReceipt(now time.Time) time.Time {
-	switch {
-	case t.openCount > 0: // The transport reports an acknowledgement a little later.
+	if t.openCount > 0 { // The transport reports an acknowledgement a little later.
 		return now
-	case t.latest.ReceivedAt.After(t.progressedAt):
-		return t.latest.ReceivedAt
 	}
 	return t.progressedAt
 }
@@ -77,69 +55,22 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if !media.IsVariant {
 		return
 	}
-	t.segmentBytes, t.partDuration = byteCount, media.PartDuration
-	isAtLiveEdge := media.MSN >= t.listedMSN
-	if t.ingestedAt = (time.Time{}); isAtLiveEdge && !isStarting {
+	if t.isSlowed = false; t.requested != nil && media.follows(t.requested) {
+		interval := max(now.Sub(t.requestedAt), timingError)
+		rate := float64(t.requestedBytes) / interval.Seconds()
+		t.peakRate = max(t.peakRate, rate)
+		// A viewer who is behind, or was at its previous request, has not waited for the encoder.
+		t.isSlowed = (t.isBehind(media) || t.wasBehind) && interval > cmp.Or(media.PartDuration, media.Duration) && rate < t.peakRate/2
+	}
+	t.requested, t.requestedBytes, t.requestedAt, t.wasBehind = media, byteCount, now, t.isBehind(media)
+	if t.ingestedAt = (time.Time{}); media.MSN >= t.listedMSN && !isStarting {
 		t.ingestedAt = media.IngestedAt
 	}
-	if t.isNearby() {
-		t.unconfirmed, t.unconfirmedMedia = transfer{ByteCount: byteCount, RequestedAt: now, IsTimed: !isAtLiveEdge}, media
-	}
 }
 
-func (t *transferTimer) recordSegmentRequest(controller *admission.Controller, media *Media, receivedAt, now time.Time) {
-	if !media.IsVariant {
-		return
-	}
-	t.reloadsInParallel = t.reloadsInParallel || t.awaitedMSN > media.MSN
-	if t.unconfirmedMedia != nil && media.follows(t.unconfirmedMedia) && receivedAt.After(t.unconfirmed.RequestedAt) {
-		// A player that requests a part before it exists has not waited for a playlist.
-		t.unconfirmed.IsTimed = t.unconfirmed.IsTimed || media.PartDuration > 0 && now.Sub(receivedAt) > timingError
-		t.confirmTransfer(controller, receivedAt)
-	}
-}
-
-func (t *transferTimer) recordReload(controller *admission.Controller, media *Media, awaitedMSN uint64, now time.Time) {
-	if !media.IsVariant {
-		return
-	}
-	if t.awaitedMSN = awaitedMSN; t.unconfirmedMedia == nil || t.partDuration > 0 { // Players of parts reload in parallel.
-		return
-	}
-	nextMSN := t.unconfirmedMedia.MSN + 1
-	if t.reloadsInParallel = t.reloadsInParallel || awaitedMSN > nextMSN; t.reloadsInParallel || awaitedMSN != nextMSN {
-		return
-	}
-	if isFast(now.Sub(t.unconfirmed.RequestedAt), media.Duration) {
-		t.promptReloadCount++
-	} else if t.promptReloadCount < minPromptReloadCount {
-		t.promptReloadCount = 0
-	}
-	t.unconfirmed.IsTimed = t.promptReloadCount >= minPromptReloadCount
-	t.confirmTransfer(controller, now)
-}
-
-func (t *transferTimer) confirmTransfer(controller *admission.Controller, now time.Time) {
-	t.unconfirmed.ReceivedAt = now
-	controller.ConfirmTransfer(t.unconfirmed.ByteCount, t.unconfirmed.RequestedAt, now)
-	t.addTransfer(t.unconfirmed, t.getPlayingTime(t.unconfirmedMedia))
-	t.unconfirmedMedia = nil
-}
-
-func (t *transferTimer) addTransfer(transfer transfer, duration time.Duration) {
-	t.receivedCount++
-	// The small segments of audio and subtitles do not show what the line can carry.
-	if transfer.IsTimed && (2*transfer.ByteCount >= t.latest.ByteCount || transfer.RequestedAt.Sub(t.latest.ReceivedAt) > duration) {
-		transferTime := transfer.ReceivedAt.Sub(transfer.RequestedAt)
-		if t.lateness += transferTime - duration; transferTime < duration {
-			t.lateness = 0
-		}
-		t.latest, t.wasFast = transfer, t.wasFast || isFast(transferTime, duration)
-	}
-}
-
-func isFast(transferTime, duration time.Duration) bool {
-	return transferTime.Seconds() <= fastShare*duration.Seconds()
+// isBehind reports whether the session knows of newer media.
+func (t *transferTimer) isBehind(media *Media) bool {
+	return media.IsOlderPart || media.PartDuration == 0 && media.MSN < t.listedMSN
 }
 
 func (t *transferTimer) reportDelay(observeDelay func(time.Duration)) {
@@ -152,12 +83,10 @@ func (t *transferTimer) reportDelay(observeDelay func(time.Duration)) {
 // Delivery is the transport's measurement of a response.
 type Delivery struct {
 	// IsComplete is false if the response was aborted.
-	IsComplete             bool
-	ByteCount, PacketBytes int
+	IsComplete bool
+	ByteCount  int
 	// The response was scheduled at ReadyAt and began at StartedAt. Its last byte was written at WrittenAt and acknowledged at EndedAt.
 	ReadyAt, StartedAt, WrittenAt, EndedAt time.Time
-	// QueueingDelay is the connection's smoothed round-trip time less its lowest.
-	QueueingDelay time.Duration
 }
 
 // RecordDelivery records the end of a response that RequestSegment scheduled.
@@ -175,12 +104,19 @@ func (s *Session) RecordDelivery(delivery Delivery) {
 	if t.openCount == 0 && !t.ingestedAt.IsZero() {
 		t.delay = max(delivery.WrittenAt.Sub(t.ingestedAt), 1)
 	}
-	// A single round trip hardly moves TCP's average, and a peer delays the acknowledgement of a single packet.
-	if t.roundTripTime > 0 && delivery.ByteCount > max(initialWindowBytes, 2*delivery.PacketBytes) {
-		s.table.controller.AddQueueingDelay(min(delivery.QueueingDelay, delivery.EndedAt.Sub(delivery.StartedAt)), t.roundTripTime)
-	}
-	if !t.isNearby() {
+	if t.isDistant() {
 		s.buffer.recordPathTime(delivery.EndedAt.Sub(delivery.StartedAt))
-		t.addTransfer(transfer{ByteCount: delivery.ByteCount, RequestedAt: delivery.ReadyAt, ReceivedAt: delivery.EndedAt, IsTimed: true}, t.getPlayingTime(s.reserved))
 	}
+	// The small segments of audio and subtitles do not show what the line can carry.
+	if 2*delivery.ByteCount >= t.latest.ByteCount || delivery.ReadyAt.Sub(t.latest.EndedAt) > s.reserved.Duration {
+		t.latest = delivery
+	}
+}
+
+// GetThroughput returns the bytes a second of the latest transfer, less its round trip, or 0 without one.
+func (s *Session) GetThroughput() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	latest := &s.transfers.latest
+	return float64(latest.ByteCount) / max(latest.EndedAt.Sub(latest.ReadyAt)-s.transfers.roundTripTime, timingError).Seconds()
 }

@@ -25,10 +25,10 @@ type Delivery struct {
 	BodyBytes  int
 	// DueAt is Result.DueAt. The response was late if EndedAt is after it.
 	DueAt time.Time
-	// ReadyAt is when the handler returned the response, and ReleasedAt when the server's send rate let it start.
-	ReadyAt, ReleasedAt time.Time
+	// ReadyAt is when the handler returned the response.
+	ReadyAt time.Time
 	// StartedAt and WrittenAt are when its first and last bytes were written to the socket. The time from
-	// ReleasedAt to StartedAt is the wait for the CPU.
+	// ReadyAt to StartedAt is the wait for the CPU and the send rate.
 	StartedAt, WrittenAt time.Time
 	// EndedAt is the time of the last acknowledgement or of the abort. The portable engine reports WrittenAt.
 	EndedAt time.Time
@@ -42,11 +42,4 @@ type DeliveryObserver interface {
 	// ObserveDelivery must not block. It is called about PathSampleInterval after delivery.EndedAt at
 	// the latest, so the viewer's next request may reach the handler first.
 	ObserveDelivery(delivery Delivery)
-}
-
-// CompletionPlanner decides when a response may end.
-type CompletionPlanner interface {
-	// PlanCompletion returns the earliest time for the last byte of a body that began at startedAt, or zero.
-	// It must not block. It is called until it returns a time or the response has ended.
-	PlanCompletion(startedAt, now time.Time) time.Time
 }

@@ -71,12 +71,12 @@ type Result struct {
 	// IsStartup marks a response to a session that is not playing yet. Whatever its DueAt, it uses
 	// the time that playing viewers leave. See package scheduler.
 	IsStartup bool
+	// IsFirstSegment marks media for a player that has none, and so cannot stall. It yields on a full link.
+	IsFirstSegment bool
 	// IsCatchUp marks a segment that is not the newest. While DueAt is far, it shares the CPU with joins.
 	IsCatchUp bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.
 	DeliveryObserver DeliveryObserver
-	// CompletionPlanner, if not nil, may delay the last byte of the body. Only the event loops ask it.
-	CompletionPlanner CompletionPlanner
 
 	// Wait must only ever be closed, never sent on. Requests that wait for the same event should
 	// share one channel. A nil Wait waits for Deadline alone.

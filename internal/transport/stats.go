@@ -22,16 +22,23 @@ type Stats struct {
 	// HandshakeDelay is how long the oldest queued TLS handshake or join has waited.
 	// The portable engine reports 0.
 	HandshakeDelay time.Duration
+	// BacklogAge is the longest time for which a worker has had work for sessions without a break.
+	// HasLinkWaiters is true while bodies wait for the send rate. The portable engine reports neither.
+	BacklogAge     time.Duration
+	HasLinkWaiters bool
 
 	// The remaining counters are totals since Listen.
 
-	// Responses counts the responses that were started.
-	Responses int64
+	// Responses counts the responses that were started, and SessionResponses those with Result.HasSession.
+	Responses, SessionResponses int64
 	// BytesSent counts the response bytes that the kernel accepted.
 	BytesSent int64
 	// BytesAcknowledged and BytesRetransmitted are TCP's counts. Each connection that has unacknowledged
 	// bytes is sampled every PathSampleInterval. The portable engine reports BytesSent and 0.
 	BytesAcknowledged, BytesRetransmitted int64
+	// PathSamples counts those samples. LocalQueueSamples of them found packets waiting in the machine's interface, and
+	// RemoteQueueSamples in a later queue that the viewer's own line does not explain. The portable engine reports 0.
+	PathSamples, LocalQueueSamples, RemoteQueueSamples int64
 	// SlowConsumers counts the responses that were aborted by their write deadline.
 	SlowConsumers int64
 	// EvictedConnections counts the connections that were closed because of MaxConnections.
@@ -44,7 +51,8 @@ type Stats struct {
 	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession.
 	// The portable engine reports 0.
 	SessionlessTime time.Duration
-	WorkerCount     int
+	// StartedWorkerCount of the WorkerCount workers have connections. A small audience does not need all.
+	WorkerCount, StartedWorkerCount int
 }
 
 // Counters holds an engine's live values of Stats.
@@ -54,6 +62,10 @@ type Counters struct {
 	ResponsesInFlight   atomic.Int64
 	UnsentBytes         atomic.Int64
 	Responses           atomic.Int64
+	SessionResponses    atomic.Int64
+	PathSamples         atomic.Int64
+	LocalQueueSamples   atomic.Int64
+	RemoteQueueSamples  atomic.Int64
 	BytesSent           atomic.Int64
 	BytesAcknowledged   atomic.Int64
 	BytesRetransmitted  atomic.Int64
@@ -69,6 +81,10 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.ResponsesInFlight += c.ResponsesInFlight.Load()
 	stats.UnsentBytes += c.UnsentBytes.Load()
 	stats.Responses += c.Responses.Load()
+	stats.SessionResponses += c.SessionResponses.Load()
+	stats.PathSamples += c.PathSamples.Load()
+	stats.LocalQueueSamples += c.LocalQueueSamples.Load()
+	stats.RemoteQueueSamples += c.RemoteQueueSamples.Load()
 	stats.BytesSent += c.BytesSent.Load()
 	stats.BytesAcknowledged += c.BytesAcknowledged.Load()
 	stats.BytesRetransmitted += c.BytesRetransmitted.Load()

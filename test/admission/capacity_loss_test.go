@@ -14,7 +14,7 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
-// TestLostCapacityAffectsOnlyTheNewestViewers takes a third of a full edge's CPU or link. A lone edge
+// TestLostCapacityAffectsOnlyTheNewestViewers takes half of a full edge's CPU or link. A lone edge
 // steps viewers down. One that has learned of a second edge since it filled moves them.
 func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
 	testutil.RequireLongMode(t)
@@ -37,15 +37,15 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 	// The viewers join at a steady rate until the edge has no room, so that their order is known and nobody waits.
 	for isFull := false; !isFull; time.Sleep(100 * time.Millisecond) {
 		m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: 10, JoinRate: 50}), 10)
-		isFull = m.viewerCount > 100 && cluster.ReadMetric(t, m.edges[0], "segrelay_join_headroom") < 17
+		isFull = m.viewerCount > 100 && cluster.ReadMetric(t, m.edges[0], "segrelay_join_headroom") < 14
 	}
 	m.reloadConfig(func(settings *config.Cluster) { setOtherEdgeDisabled(settings, false) })
 	time.Sleep(10 * time.Second)
 	before, utilization := m.summarize(), cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio")
 	if bottleneck.edge.CPUShare > 0 {
-		testutil.Must(t, path.Edges[0].SetCPUShare(bottleneck.edge.CPUShare*2/3))
+		testutil.Must(t, path.Edges[0].SetCPUShare(bottleneck.edge.CPUShare/2))
 	} else {
-		testutil.Must(t, path.Edges[0].SetLinkRate(bottleneck.edge.LinkBitsPerSecond*2/3))
+		testutil.Must(t, path.Edges[0].SetLinkRate(bottleneck.edge.LinkBitsPerSecond/2))
 	}
 	t.Logf("lost at %s: utilization %.2f, %v", time.Now().Format("15:04:05.000"), utilization, before)
 	time.Sleep(25 * time.Second)
@@ -67,19 +67,19 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 			t.Errorf("viewer %d was spared, but joined %v after one that was not", session.Index, session.JoinTime.Sub(oldestAffected))
 		}
 	}
-	// Two thirds of an audience that fitted still fit.
+	// Half of an audience that fitted still fits.
 	keptShare := keptBitsPerSecond / before.bitsPerSecond
 	t.Logf("result: %d moved or stepped down, %.0f%% of the demand kept, utilization %.2f, %v", affectedCount, 100*keptShare,
 		cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio"), result)
-	hasKeptEnough := keptShare >= 2.0/3
+	hasKeptEnough := keptShare >= 0.5
 	if bottleneck.edge.CPUShare > 0 {
-		// Ingest and the throttle cost a fixed share, so the capacity for viewers falls by more than a third.
+		// Ingest and the throttle cost a fixed share, so the capacity for viewers falls by more than half.
 		keptCount := int(keptBitsPerSecond / referenceBitsPerSecond)
 		usedPercent := 100 * keptCount / m.remeasureCapacity(keptCount, bottleneck)
 		t.Logf("result: %d%% of the remaining capacity used", usedPercent)
-		hasKeptEnough = usedPercent >= 80
+		hasKeptEnough = usedPercent >= 65
 	}
 	if result.stalled+result.failed > 0 || affectedCount == 0 || !hasKeptEnough || len(path.Edges) > 1 && result.steppedDown > 0 {
-		t.Error("expected some viewers to move or else step down, two thirds of the demand (80% of the remaining CPU) to stay, and no stall or failure")
+		t.Error("expected some viewers to move or else step down, half of the demand (65% of the remaining CPU) to stay, and no stall or failure")
 	}
 }

@@ -37,7 +37,9 @@ type environmentOptions struct {
 	path                          *network.Path
 	bitrateScale, bitrateFraction float64
 	partDuration                  time.Duration
-	isConstantBitrate             bool
+	// sizeVariation defaults to 0.2, or to 0 with isConstantBitrate.
+	sizeVariation     float64
+	isConstantBitrate bool
 	// isUnsupervised runs edge-1 without its watchdog, so that it survives a pause.
 	isUnsupervised bool
 	configure      func(*config.Cluster)
@@ -80,10 +82,10 @@ func startEnvironment(t *testing.T, options environmentOptions) *environment {
 	e := &environment{Cluster: testCluster, edges: testCluster.ListNodes(config.TierEdge), ingestURL: cluster.StartPublisher(t, testCluster).URL + "/ingest"}
 	encoderOptions := encoder.Options{
 		URL: e.ingestURL, Streams: []string{streamName}, BitrateScale: options.bitrateScale, BitrateFraction: options.bitrateFraction, InitialSegments: 4,
-		PartDuration: options.partDuration,
+		PartDuration: options.partDuration, SizeVariation: options.sizeVariation,
 	}
 	if !options.isConstantBitrate {
-		encoderOptions.SizeVariation = 0.2
+		encoderOptions.SizeVariation = cmp.Or(options.sizeVariation, 0.2)
 	}
 	e.encoder = loadtest.StartEncoder(t, encoderOptions)
 	for _, enabled := range testCluster.Config().ListEnabledNodes(config.TierEdge) {

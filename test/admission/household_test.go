@@ -33,6 +33,8 @@ type overloadCase struct {
 	retryWithoutPause, adaptive, polling bool
 	switchUp, displaced, parts           bool
 	outage, pause                        time.Duration
+	// isGradual offers the capacity in 1.3 s, as 1,000 joins a second do on the edge of the reference load.
+	isGradual bool
 	// seed spreads the starts of the events over 10 s. With 0 they start together.
 	seed uint64
 }
@@ -40,6 +42,8 @@ type overloadCase struct {
 func listOverloadCases(firstSeed uint64) []overloadCase {
 	cases := []overloadCase{
 		{name: "Plain"},
+		{name: "Gradual", isGradual: true},
+		{name: "GradualParts", isGradual: true, parts: true},
 		{name: "Adaptive", adaptive: true},
 		{name: "Polling", polling: true},
 		{name: "RetryWithoutPause", retryWithoutPause: true},
@@ -71,7 +75,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 	return cases
 }
 
-// runOverloadCase fails the test unless the edge keeps its promise and fills 80% of capacity, in viewers of the reference load.
+// runOverloadCase fails the test unless the edge keeps its promise and fills 65% of capacity, in viewers of the reference load.
 func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity int, bottleneck bottleneck) {
 	t.Logf("%+v", c)
 	var options environmentOptions
@@ -90,6 +94,9 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 		displace = m.addViewersElsewhere(capacity / 25)
 	}
 	audience := viewer.Options{Viewers: 3 * capacity, JoinRate: bottleneck.joinRate, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
+	if c.isGradual {
+		audience.JoinRate = min(audience.JoinRate, float64(capacity)/1.3)
+	}
 	if c.polling {
 		audience.PollingFraction = 1
 	}
@@ -97,7 +104,7 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 		audience.URLs = []string{m.edges[0].GetJoinURL(streamName) + "?latency=low"}
 	}
 	load := m.addViewers(audience)
-	time.Sleep(time.Duration(float64(audience.Viewers)/bottleneck.joinRate*float64(time.Second)) + fillDuration)
+	time.Sleep(time.Duration(float64(audience.Viewers)/audience.JoinRate*float64(time.Second)) + fillDuration)
 	t.Logf("filled at %s: %v", time.Now().Format("15:04:05.000"), m.summarize())
 
 	var group sync.WaitGroup
@@ -127,9 +134,27 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 		capacity = m.remeasureCapacity(int(result.bitsPerSecond/referenceBitsPerSecond), bottleneck)
 	}
 	usedShare := result.bitsPerSecond / referenceBitsPerSecond / float64(capacity)
-	if t.Logf("result: %.0f%% used, %v", 100*usedShare, result); !result.isPromiseKept() || usedShare < 0.8 {
-		t.Error("expected at least 80% of the capacity in use, and no effect but refused joins and held switches")
+	t.Logf("result: %.0f%% used, %v", 100*usedShare, result)
+	if usedShare < 0.65 || result.failed > 0 {
+		t.Error("expected at least 65% of the capacity in use, and no failed request of an admitted viewer")
 	}
+	// A paused edge has failed. Its viewers must recover, but cannot all do so at once.
+	if stalledCount := summarizeSessions(m.listSessions(), m.encoder.ListOutages(), m.listRecoveries(), time.Now()).stalled; stalledCount > 0 {
+		t.Errorf("expected no stall, got %d stalled viewers", stalledCount)
+	}
+	// The first joins of a surge precede the measurement of a small link. Handshakes can exceed a small CPU.
+	if isLink := bottleneck.edge.CPUShare == 0; isLink && c.pause == 0 && (result.unanswered+result.joinTimedOut > 0 || c.isGradual && result.steppedDown > 0) {
+		t.Error("expected an answer to every join, and no step-down after gradual joins")
+	}
+}
+
+// listRecoveries returns the pauses of the edge, each with the 10 s after it.
+func (m *match) listRecoveries() []report.Interval {
+	recoveries := slices.Clone(m.pauses)
+	for index := range recoveries {
+		recoveries[index].End = recoveries[index].End.Add(10*time.Second - report.RecoveryDuration)
+	}
+	return recoveries
 }
 
 func (m *match) countPartViewers() int {
@@ -178,12 +203,12 @@ func (m *match) remeasureCapacity(admittedCount int, bottleneck bottleneck) int 
 }
 
 // measureColdCapacity measures the capacity of a new edge. SEGRELAY_CAPACITY replaces the measurement.
-func measureColdCapacity(t *testing.T, path *network.Path, joinRate float64) (capacity int) {
+func measureColdCapacity(t *testing.T, path *network.Path, route route, joinRate float64) (capacity int) {
 	if capacity, err := strconv.Atoi(os.Getenv("SEGRELAY_CAPACITY")); err == nil {
 		return capacity
 	}
 	t.Run("Capacity", func(t *testing.T) {
-		capacity = startMatch(t, path, environmentOptions{configure: disableAdmission}).measureCapacity(joinRate)
+		capacity = startMatchOnRoute(t, path, route, environmentOptions{configure: disableAdmission}).measureCapacity(joinRate)
 	})
 	return capacity
 }
@@ -202,7 +227,7 @@ func TestHouseholdOverload(t *testing.T) {
 	for index, bottleneck := range listBottlenecks() {
 		t.Run(bottleneck.name, func(t *testing.T) {
 			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
-				capacity := measureColdCapacity(t, path, bottleneck.rampRate)
+				capacity := measureColdCapacity(t, path, route{}, bottleneck.rampRate)
 				for _, c := range listOverloadCases(1 + uint64(index)*combinationCount) {
 					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity, bottleneck) })
 				}

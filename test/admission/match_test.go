@@ -30,6 +30,8 @@ type match struct {
 	t     *testing.T
 	path  *network.Path
 	loads []*viewer.Load
+	// startLoad starts viewers, by default on household lines.
+	startLoad func(viewer.Options) *viewer.Load
 	// viewerCount is the number of lines in use.
 	viewerCount int
 	pauses      []report.Interval
@@ -38,7 +40,10 @@ type match struct {
 // startMatch starts an encoder that runs at its declared peak rates, or at options.bitrateFraction of them.
 func startMatch(t *testing.T, path *network.Path, options environmentOptions) *match {
 	options.path, options.isConstantBitrate = path, true
-	return &match{environment: startEnvironment(t, options), t: t, path: path}
+	startLoad := func(audience viewer.Options) *viewer.Load {
+		return loadtest.StartLoad(t, networktest.ConfigureViewers(audience))
+	}
+	return &match{environment: startEnvironment(t, options), t: t, path: path, startLoad: startLoad}
 }
 
 // addViewers starts a load, by default on the first edge.
@@ -47,7 +52,7 @@ func (m *match) addViewers(options viewer.Options) *viewer.Load {
 		options.URLs = []string{m.edges[0].GetJoinURL(streamName)}
 	}
 	options.FirstIndex, m.viewerCount = m.viewerCount, m.viewerCount+options.Viewers
-	load := loadtest.StartLoad(m.t, networktest.ConfigureViewers(options))
+	load := m.startLoad(options)
 	m.loads = append(m.loads, load)
 	return load
 }
@@ -124,23 +129,33 @@ type outcome struct {
 	admitted, refused, unanswered      int
 	stalled, steppedDown, failed, held int
 	longestStall                       time.Duration
-	example                            string
+	// stallCount and stallTime include the exempt stalls.
+	stallCount int
+	stallTime  time.Duration
+	// joinTimedOut counts the viewers whose join got no answer at least once.
+	joinTimedOut int
+	example      string
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%d admitted (%.0f Mbps), %d refused, %d unanswered, %d stalled, %d stepped down, %d with a failed request, %d with a held switch %s",
-		o.admitted, o.bitsPerSecond/1e6, o.refused, o.unanswered, o.stalled, o.steppedDown, o.failed, o.held, o.example)
+	return fmt.Sprintf("%d admitted (%.0f Mbps), %d refused, %d unanswered, %d timed out, %d stalled, %d stepped down, %d with a failed request, %d with a held switch, %d stalls of %.1f s with the exempt ones %s",
+		o.admitted, o.bitsPerSecond/1e6, o.refused, o.unanswered, o.joinTimedOut, o.stalled, o.steppedDown, o.failed, o.held, o.stallCount, o.stallTime.Seconds(), o.example)
+}
+
+func isJoinTimeout(failure report.Failure) bool {
+	return failure.Status == 0 && strings.Contains(failure.Message, "master.m3u8") && timeoutPattern.MatchString(failure.Message)
 }
 
 // summarizeSessions exempts stalls in an outage or a pause and 2 s after it, and timeouts in a pause.
-// A join may also time out later, because the edge first serves the viewers who must catch up.
 func summarizeSessions(sessions []report.Session, outages, pauses []report.Interval, now time.Time) outcome {
 	var o outcome
 	for _, session := range sessions {
 		failures := slices.DeleteFunc(slices.Clone(session.Failures), func(failure report.Failure) bool {
-			isJoinAfterPause := len(pauses) > 0 && failure.Time.After(pauses[0].Start) && strings.Contains(failure.Message, "master.m3u8")
-			return failure.Status == 0 && (isJoinAfterPause || report.Interval{Start: failure.Time, End: failure.Time.Add(1)}.ExcludeOutages(pauses...) == nil)
+			return failure.Status == 0 && (isJoinTimeout(failure) || report.Interval{Start: failure.Time, End: failure.Time.Add(1)}.ExcludeOutages(pauses...) == nil)
 		})
+		if slices.ContainsFunc(session.Failures, isJoinTimeout) {
+			o.joinTimedOut++
+		}
 		if len(failures) > 0 {
 			o.failed, o.example = o.failed+1, fmt.Sprintf("(at %s, %s)", failures[0].Time.Format("15:04:05.000"), failures[0].Message)
 		}
@@ -154,6 +169,11 @@ func summarizeSessions(sessions []report.Session, outages, pauses []report.Inter
 		}
 		o.admitted, o.bitsPerSecond = o.admitted+1, o.bitsPerSecond+float64(session.Bandwidth)
 		session.Stalls = append(slices.Clone(session.Stalls), report.Interval{Start: session.BufferEnd, End: now})
+		for _, stall := range session.Stalls {
+			if stall.Duration() > 0 {
+				o.stallCount, o.stallTime = o.stallCount+1, o.stallTime+stall.Duration()
+			}
+		}
 		if stalls := session.ListStallsOutside(slices.Concat(outages, pauses)...); len(stalls) > 0 {
 			o.stalled++
 			if stall := slices.MaxFunc(stalls, func(a, b report.Interval) int { return cmp.Compare(a.Duration(), b.Duration()) }); stall.Duration() > o.longestStall {
@@ -177,7 +197,9 @@ func (m *match) summarize() outcome {
 }
 
 // isPromiseKept reports whether joins alone were affected, and each of them got an answer.
-func (o outcome) isPromiseKept() bool { return o.unanswered+o.stalled+o.steppedDown+o.failed == 0 }
+func (o outcome) isPromiseKept() bool {
+	return o.unanswered+o.joinTimedOut+o.stalled+o.steppedDown+o.failed == 0
+}
 
 func TestSummaryDetectsPlantedFaults(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -68,8 +67,7 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 	requireOnlyJoinsRefused(t, report, scenario)
 	for _, session := range load.ListSessions() {
 		for _, failure := range session.Failures {
-			isJoinTimeout := failure.Status == 0 && strings.Contains(failure.Message, "master.m3u8") && timeoutPattern.MatchString(failure.Message)
-			if !isJoinTimeout {
+			if !isJoinTimeout(failure) {
 				t.Errorf("viewer %d: expected no failure but the timeout of a join, got %s", session.Index, failure.Message)
 			}
 		}
@@ -88,6 +86,8 @@ func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overl
 	}
 }
 
+// TestOverloadOfProxyBandwidth configures the proxy's rate as the edge's limit. Without it, a surge that
+// is slow from its start cannot be told from TestViewersOnSlowLinksAreNotRefused.
 func TestOverloadOfProxyBandwidth(t *testing.T) {
 	testutil.RunInParallel(t)
 	for _, scenario := range listOverloadScenarios() {
@@ -98,12 +98,31 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 			testutil.RunInParallel(t)
 			scale, viewerCapacity := testutil.SelectByMode(0.1, 1), testutil.SelectByMode(50, 100)
 			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
-			edge := startEnvironment(t, environmentOptions{bitrateScale: scale}).edges[0]
+			edge := startEnvironment(t, environmentOptions{bitrateScale: scale, configure: func(settings *config.Cluster) {
+				settings.Viewer.MaxBandwidth = config.BitRate(0.73 * linkRate)
+			}}).edges[0]
 			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
 			scenario.options.URLs = []string{proxyURL + "/live/" + streamName + "/master.m3u8"}
 			scenario.options.Viewers = 3 * viewerCapacity
 			requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
 		})
+	}
+}
+
+// TestEdgeFindsTheLimitOfAProxyThatFillsGradually has no configured limit. The edge learns of it when viewers fall behind.
+func TestEdgeFindsTheLimitOfAProxyThatFillsGradually(t *testing.T) {
+	testutil.RequireLongMode(t)
+	const viewerCapacity, linkRate = 100, 100 * referenceBitsPerSecond
+	edge := startEnvironment(t, environmentOptions{}).edges[0]
+	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
+	load := loadtest.StartLoad(t, viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity, JoinRate: 5})
+	time.Sleep(40 * time.Second)
+	before := load.Progress()
+	time.Sleep(20 * time.Second)
+	after := load.Progress()
+	t.Logf("result: %+v", after)
+	if requireUsedShare(t, 8*float64(after.Bytes-before.Bytes)/20/linkRate); after.Refusals == 0 || after.Stalls > before.Stalls {
+		t.Errorf("expected refusals, and no stall after %+v, got %+v", before, after)
 	}
 }
 

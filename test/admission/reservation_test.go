@@ -29,7 +29,7 @@ func TestBandwidthLimitHoldsThroughAStillPictureAnOutageAndAPause(t *testing.T) 
 		time.Sleep(3 * time.Second)
 		m.pauseEdge(5 * time.Second)
 		time.Sleep(5 * time.Second)
-		if result := m.summarize(); !result.isPromiseKept() || result.bitsPerSecond > maxBandwidth || result.bitsPerSecond < 0.9*maxBandwidth {
+		if result := m.summarize(); result.unanswered+result.stalled+result.steppedDown+result.failed > 0 || result.bitsPerSecond > maxBandwidth || result.bitsPerSecond < 0.9*maxBandwidth {
 			t.Errorf("expected a demand of 9 to 10 Mbps and no effect but refused joins, got %v", result)
 		}
 	})

@@ -55,7 +55,7 @@ func (c *connection) waitForNextWrite(nextAt time.Time) error {
 }
 
 func (c *connection) sendsWithoutCopy(e *exchange.Exchange) bool {
-	return c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts() && !c.isCompletionDelayed(e)
+	return c.tls == nil && e.BodyBytes >= largeBodyBytes && c.allowsLargestBursts()
 }
 
 func (c *connection) allowsLargestBursts() bool {

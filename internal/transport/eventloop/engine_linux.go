@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -28,7 +29,7 @@ type Engine struct {
 	tlsConfig          *tlsrecord.Config
 	maxLoopCount       int
 	connectionsPerLoop int64
-	link               *linkQueue
+	pacer              scheduler.Pacer
 	returning, refused *addressSet
 
 	connectionCount  atomic.Int64
@@ -43,7 +44,7 @@ type Engine struct {
 
 // Start serves a duplicate of listener's socket. The caller still owns listener.
 func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
-	e := &Engine{options: options, link: newLinkQueue(), maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
+	e := &Engine{options: options, maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
 	e.returning, e.refused = newAddressSet(), newAddressSet()
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
@@ -150,6 +151,9 @@ func (e *Engine) ReadStats() transport.Stats {
 	stats := transport.Stats{WorkerCount: e.maxLoopCount, ZeroCopyBytes: e.loadedBytes.Load()}
 	for _, loop := range e.listLoops() {
 		loop.counters.AddTo(&stats)
+		stats.StartedWorkerCount++
+		stats.BacklogAge = max(stats.BacklogAge, time.Duration(loop.backlogAge.Load()))
+		stats.HasLinkWaiters = stats.HasLinkWaiters || loop.hasLinkWaiters.Load()
 		stats.BusyTime += time.Duration(loop.busyNanoseconds.Load())
 		stats.SessionlessTime += time.Duration(loop.sessionlessNanoseconds.Load())
 		stats.HandshakeDelay = max(stats.HandshakeDelay, time.Duration(loop.handshakeDelay.Load()))

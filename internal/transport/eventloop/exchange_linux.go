@@ -105,7 +105,7 @@ func (c *connection) updateClass(result *transport.Result) {
 
 func (c *connection) startResponse(e *exchange.Exchange, result transport.Result) {
 	loop := c.loop
-	e.Result, e.ReadyAt, e.ReleasedAt = result, loop.now, loop.now
+	e.Result, e.ReadyAt = result, loop.now
 	if e.Request.Method != http.MethodHead {
 		e.UnsentBody = e.Response.Body()
 	}
@@ -114,11 +114,14 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 	e.Priority = scheduler.PrioritizeResponse(c.class, loop.now, result.DueAt, e.BodyBytes, c.path.Path)
 	penalty := c.meter.GetPenalty(loop.now)
 	e.Priority.StartBy = e.Priority.StartBy.Add(penalty)
-	if !result.DueAt.IsZero() {
-		loop.engine.link.add(c, e)
+	if e.LinkPriority = e.Priority; result.IsFirstSegment {
+		e.LinkPriority.StartBy = e.LinkPriority.StartBy.Add(scheduler.FirstSegmentDelay)
 	}
 	if result.IsCatchUp && c.class == scheduler.ClassPlaying && penalty == 0 { // Only the CPU is shared with joins, so the link has the priority above.
 		e.Priority = scheduler.PrioritizeCatchUp(loop.now, result.DueAt, e.BodyBytes, c.path.Path)
+	}
+	if result.HasSession {
+		loop.counters.SessionResponses.Add(1)
 	}
 	loop.counters.Responses.Add(1)
 	loop.counters.ResponsesInFlight.Add(1)
@@ -129,10 +132,6 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 func (c *connection) FinishExchange(e *exchange.Exchange) {
 	loop := c.loop
 	loop.waiters.Remove(e)
-	if e.LinkTask != nil {
-		loop.engine.link.remove(e.LinkTask)
-		e.ReleasedAt = loop.now
-	}
 	if e.Response != nil {
 		loop.counters.ResponsesInFlight.Add(-1)
 		loop.counters.UnsentBytes.Add(-int64(len(e.UnsentBody)))

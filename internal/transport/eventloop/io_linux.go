@@ -137,11 +137,8 @@ func (c *connection) markBlocked() {
 // system call gives a wrong result, which only leaves output pending.
 func (c *connection) measureSendRoom() int {
 	var unsentBytes int32
-	var memory [unix.SK_MEMINFO_VARS]uint32
-	size := uint32(unsafe.Sizeof(memory))
 	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(c.fd), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&unsentBytes)))
-	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
-		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	memory := c.readSocketMemory()
 	return min(c.loop.options.MaxUnsentBytes-int(unsentBytes), int(memory[unix.SK_MEMINFO_SNDBUF])-int(memory[unix.SK_MEMINFO_WMEM_QUEUED]))
 }
 

@@ -1,88 +1,79 @@
 package eventloop
 
 import (
-	"sync"
-	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport/exchange"
-	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
 
-// linkQueue holds the responses of all loops that wait for the edge's link.
-type linkQueue struct {
-	mu    sync.Mutex
-	pacer scheduler.Pacer
-	// queue is never charged, so its classes are served in strict order.
-	queue scheduler.Queue
-	// timer calls releaseDue while queue is not empty.
-	timer *time.Timer
-	// isLimited is true while pacer has a rate, which means that the link has queued recently.
-	isLimited atomic.Bool
-}
+const (
+	// minRemoteQueueDelay is the least increase of the round-trip time that is no jitter.
+	minRemoteQueueDelay = 10 * time.Millisecond
+	// kernelTickInterval is the usual resolution of the times in TCP_INFO.
+	kernelTickInterval = 4 * time.Millisecond
+)
 
-func newLinkQueue() *linkQueue {
-	q := new(linkQueue)
-	q.timer = time.AfterFunc(time.Hour, q.releaseDue)
-	q.timer.Stop()
-	return q
-}
+// SetSendRate limits the rate at which the bodies that have a DueAt are written. 0 is no limit.
+func (e *Engine) SetSendRate(bytesPerSecond int64) { e.pacer.SetRate(time.Now(), bytesPerSecond) }
 
-// SetSendRate limits the rate at which responses with a DueAt start. 0 is no limit.
-func (e *Engine) SetSendRate(bytesPerSecond int64) {
-	e.link.isLimited.Store(bytesPerSecond > 0)
-	e.link.mu.Lock()
-	e.link.pacer.SetRate(time.Now(), bytesPerSecond)
-	e.link.mu.Unlock()
-	e.link.releaseDue()
-}
-
-// add sets e.LinkTask unless e may start now. The loop of c clears it later and schedules c.
-func (q *linkQueue) add(c *connection, e *exchange.Exchange) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	delay, byteCount := q.pacer.GetDelay(c.loop.now), e.BodyBytes
-	if q.queue.IsEmpty() {
-		if delay == 0 {
-			q.pacer.CountResponse(c.loop.now, byteCount)
-			return
-		}
-		q.timer.Reset(delay)
+// waitForLink reports whether the next write of e must wait for the edge's link, and then queues the connection for it.
+func (c *connection) waitForLink(e *exchange.Exchange) bool {
+	loop := c.loop
+	if c.linkCreditBytes > 0 || !e.IsPaced() {
+		return false
 	}
-	task := new(scheduler.Task)
-	task.Runner = scheduler.RunnerFunc(func() {
-		q.pacer.CountResponse(time.Now(), byteCount)
-		c.postRelease(e, task)
-	})
-	e.LinkTask = task
-	q.queue.Push(task, e.Priority)
-}
-
-// postRelease lets e continue, if it still waits for task. It may be called from any goroutine.
-func (c *connection) postRelease(e *exchange.Exchange, task *scheduler.Task) {
-	c.loop.post(func() {
-		if e.LinkTask == task { // Otherwise e has finished.
-			e.LinkTask, e.ReleasedAt = nil, c.loop.now
-			c.schedule()
-		}
-	})
-}
-
-func (q *linkQueue) remove(task *scheduler.Task) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.queue.Remove(task)
-}
-
-// releaseDue starts the responses for which the link has room.
-func (q *linkQueue) releaseDue() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for !q.queue.IsEmpty() {
-		if delay := q.pacer.GetDelay(time.Now()); delay > 0 {
-			q.timer.Reset(delay)
-			return
-		}
-		q.queue.Pop().RunTask()
+	if loop.linkQueue.IsEmpty() && loop.engine.pacer.MayWrite(e.LinkPriority.Class, loop.now) {
+		return false
 	}
+	loop.linkQueue.Push(&c.linkTask, e.LinkPriority)
+	return true
+}
+
+// releaseLinkWaiters grants one burst each to the most urgent connections, while the link has room.
+func (l *eventLoop) releaseLinkWaiters() {
+	for !l.linkQueue.IsEmpty() && l.engine.pacer.MayWrite(l.linkQueue.GetFirstClass(), l.now) {
+		c := l.linkQueue.Pop().Runner.(*connection)
+		c.linkCreditBytes = c.burstBytes
+		l.engine.pacer.CountBytes(l.now, c.linkCreditBytes)
+		c.schedule()
+	}
+	l.hasLinkWaiters.Store(!l.linkQueue.IsEmpty())
+}
+
+// chargeLink takes a write of byteCount bytes, and ends the grant of releaseLinkWaiters.
+func (c *connection) chargeLink(byteCount int) {
+	c.loop.engine.pacer.CountBytes(c.loop.now, byteCount-c.linkCreditBytes)
+	c.linkCreditBytes = 0
+}
+
+// countQueueSample records where the packets in flight of the socket that info describes are waiting.
+func (c *connection) countQueueSample(info *unix.TCPInfo) {
+	path, counters := &c.path, &c.loop.counters
+	if info.Unacked == 0 || path.RoundTripTime == 0 || c.peerAddress.IsLoopback() {
+		return
+	}
+	counters.PathSamples.Add(1)
+	// A queueing discipline that paces holds packets too, but no longer than the pacing rate explains.
+	queuedBytes, waitTime := c.readSocketMemory()[unix.SK_MEMINFO_WMEM_ALLOC], time.Duration(info.Last_data_sent)*time.Millisecond-kernelTickInterval
+	if queuedBytes > 0 && waitTime.Seconds() > float64(queuedBytes)/float64(info.Pacing_rate) {
+		counters.LocalQueueSamples.Add(1)
+		return
+	}
+	// A viewer's own full line delivers at the connection's peak rate, and a slow reader closes its window.
+	rate := int64(info.Unacked) * int64(info.Snd_mss) * int64(time.Second) / int64(path.RoundTripTime)
+	isSlowReader := info.Rwnd_limited > info.Busy_time/4
+	if !isSlowReader && rate < path.PeakDeliveryRate/2 && info.Notsent_bytes > 0 && path.RoundTripTime-path.MinRoundTripTime > minRemoteQueueDelay {
+		counters.RemoteQueueSamples.Add(1)
+	}
+}
+
+// readSocketMemory returns SO_MEMINFO, or zeros if the system call fails.
+func (c *connection) readSocketMemory() (memory [unix.SK_MEMINFO_VARS]uint32) {
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	return memory
 }

@@ -47,6 +47,8 @@ type eventLoop struct {
 	idle list.List
 	// paced holds the connections that wait for the time of their next burst.
 	paced scheduler.Queue
+	// linkQueue holds those that wait for the edge's link. It is never charged, so its classes are served in strict order.
+	linkQueue scheduler.Queue
 	// queue holds every connection that has work.
 	queue   scheduler.Queue
 	waiters *exchange.WaiterSet
@@ -63,10 +65,16 @@ type eventLoop struct {
 	yieldedAt  time.Time
 	migratedAt time.Time
 	sweepAt    time.Time
+	// sessionTime and sessionlessTime are the times of the present iteration's turns.
+	sessionTime, sessionlessTime time.Duration
+	// caughtUpAt is the latest time at which queue had no work for a session.
+	caughtUpAt time.Time
 	isDraining bool
 
 	counters                                                transport.Counters
 	busyNanoseconds, sessionlessNanoseconds, handshakeDelay atomic.Int64
+	backlogAge                                              atomic.Int64
+	hasLinkWaiters                                          atomic.Bool
 	core                                                    atomic.Int32
 	stopped                                                 chan struct{}
 
@@ -125,6 +133,7 @@ func (l *eventLoop) run() {
 	defer l.engine.runningLoopCount.Add(-1)
 
 	l.now = time.Now()
+	l.caughtUpAt = l.now
 	wasInBurst := false
 	for !l.isDraining || l.counters.Connections.Load() > 0 {
 		busySince := l.now
@@ -140,14 +149,24 @@ func (l *eventLoop) run() {
 				events = l.poller.Poll(0)
 			}
 			l.now = time.Now()
-			busySince = l.now
+			busySince, l.caughtUpAt = l.now, l.now
 		}
 		l.collectWork(events)
 		wasInBurst = !l.queue.IsEmpty()
 		l.runQueue()
 		l.now = time.Now()
-		l.busyNanoseconds.Add(int64(l.now.Sub(busySince)))
+		l.countBusyTime(l.now.Sub(busySince))
 	}
+}
+
+// countBusyTime takes an iteration that lasted busyTime. Its time between turns, which includes the node's other
+// goroutines, is divided like that of the turns, so that the cost of sessions does not depend on other clients.
+func (l *eventLoop) countBusyTime(busyTime time.Duration) {
+	l.busyNanoseconds.Add(int64(busyTime))
+	if l.sessionlessTime > 0 {
+		l.sessionlessNanoseconds.Add(int64(float64(busyTime) * float64(l.sessionlessTime) / float64(l.sessionlessTime+l.sessionTime)))
+	}
+	l.sessionTime, l.sessionlessTime = 0, 0
 }
 
 // park waits for an event or for the next deadline.
@@ -161,7 +180,7 @@ func (l *eventLoop) park() {
 	if l.counters.Connections.Load() > 0 || len(l.bodies.bodies) > 0 {
 		considerDeadline(l.sweepAt)
 	}
-	if !l.paced.IsEmpty() {
+	if !l.paced.IsEmpty() || !l.linkQueue.IsEmpty() {
 		considerDeadline(l.now.Add(shaper.PacingResolution))
 	}
 	if len(l.unacknowledged) > 0 {
@@ -229,6 +248,7 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 		c.prefetchState(false)
 		c.schedule()
 	}
+	l.releaseLinkWaiters()
 	l.samplePaths()
 	if !l.now.Before(l.sweepAt) {
 		l.sweepConnections()
@@ -243,11 +263,17 @@ func (l *eventLoop) runQueue() {
 		priority := task.Priority()
 		task.RunTask()
 		l.now = time.Now()
-		if !priority.Class.HasSession() {
-			l.sessionlessNanoseconds.Add(int64(l.now.Sub(startedAt)))
+		if priority.Class.HasSession() {
+			l.sessionTime += l.now.Sub(startedAt)
+		} else {
+			l.sessionlessTime += l.now.Sub(startedAt)
 		}
 		l.queue.Charge(priority, startedAt, l.now.Sub(startedAt))
 	}
+	if l.queue.IsEmpty() || !l.queue.GetFirstClass().HasSession() {
+		l.caughtUpAt = l.now
+	}
+	l.backlogAge.Store(int64(l.now.Sub(l.caughtUpAt)))
 	l.handshakeDelay.Store(int64(max(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now), l.queue.MeasureDelay(scheduler.ClassJoining, l.now))))
 }
 
@@ -268,6 +294,7 @@ func (l *eventLoop) sweepConnections() {
 
 // addConnection takes over the socket fd, which assignConnection has already counted.
 func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
+	defer func(startedAt time.Time) { l.sessionlessTime += time.Since(startedAt) }(time.Now())
 	if len(l.freeIDs) == 0 {
 		l.freeIDs = append(l.freeIDs, int32(len(l.connections)))
 		l.connections = append(l.connections, nil)

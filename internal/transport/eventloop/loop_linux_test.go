@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport"
-	"github.com/segrelay/segrelay/internal/transport/exchange"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -105,27 +104,10 @@ func TestMigrationKeepsAffinity(t *testing.T) {
 	}
 }
 
-func TestOldestHeldJoinResumesFirst(t *testing.T) {
-	loop := &eventLoop{now: time.Unix(1e9, 0), options: &transport.Options{}}
-	var connections []*connection
-	for id := range int32(3) {
-		connections, loop.now = append(connections, newConnection(loop, -1, id)), loop.now.Add(time.Millisecond)
-		connections[id].StartRequest(new(exchange.Exchange))
-	}
-	for _, id := range []int{1, 2, 0} {
-		connections[id].requestTurn()
-	}
-	for _, expected := range connections {
-		if actual := loop.queue.Pop().Runner.(*connection); actual != expected {
-			t.Fatalf("expected connection %d next, got %d", expected.id, actual.id)
-		}
-	}
-}
-
 func TestRetryingClientsHandshakesDoNotDelayANewClient(t *testing.T) {
 	const retryCount = 20
 	options := &transport.Options{HeaderTimeout: 10 * time.Second, TLS: &tls.Config{}}
-	loop, err := newEventLoop(&Engine{options: options, link: newLinkQueue(), returning: newAddressSet(), refused: newAddressSet()})
+	loop, err := newEventLoop(&Engine{options: options, returning: newAddressSet(), refused: newAddressSet()})
 	requireNoError(t, err)
 	defer loop.poller.Close()
 	loop.now = time.Unix(1e9, 0)

@@ -54,6 +54,7 @@ type pendingDelivery struct {
 // countWrittenBytes records that the socket accepted count bytes.
 func (c *connection) countWrittenBytes(count int) {
 	c.path.writtenBytes += int64(count)
+	c.chargeLink(count)
 	c.shaper.RecordWrite(count, c.burstBytes)
 	c.loop.counters.UnacknowledgedBytes.Add(int64(count))
 	if !c.path.isListed {
@@ -70,7 +71,7 @@ func (c *connection) trackDelivery(e *exchange.Exchange, isWritten bool) {
 	now := time.Now()
 	delivery := pendingDelivery{observer: e.DeliveryObserver, Delivery: transport.Delivery{
 		BodyBytes: e.BodyBytes, DueAt: e.DueAt,
-		ReadyAt: e.ReadyAt, ReleasedAt: e.ReleasedAt, StartedAt: cmp.Or(e.StartedAt, now), WrittenAt: now,
+		ReadyAt: e.ReadyAt, StartedAt: cmp.Or(e.StartedAt, now), WrittenAt: now,
 	}}
 	if !isWritten {
 		c.reportDelivery(delivery, delivery.WrittenAt, false)
@@ -103,7 +104,8 @@ func (l *eventLoop) samplePaths() {
 		}
 		c := listed.connection
 		if c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes {
-			if c.samplePath(); c.path.needsProbe {
+			info := c.samplePath()
+			if c.countQueueSample(&info); c.path.needsProbe {
 				c.requestTurn()
 			}
 		}
@@ -112,13 +114,12 @@ func (l *eventLoop) samplePaths() {
 	})
 }
 
-// samplePath reads TCP_INFO and reports the responses that have been acknowledged.
-func (c *connection) samplePath() {
-	var info unix.TCPInfo
+// samplePath returns TCP_INFO, and reports the responses that have been acknowledged.
+func (c *connection) samplePath() (info unix.TCPInfo) {
 	size := uint32(unsafe.Sizeof(info))
 	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
-		return
+		return info
 	}
 	path, counters := &c.path, &c.loop.counters
 	if info.Rtt > 0 {
@@ -134,7 +135,7 @@ func (c *connection) samplePath() {
 		PacingRate: int64(min(info.Pacing_rate, math.MaxInt64)), DeliveryRate: path.DeliveryRate,
 		AcknowledgedBytes: acknowledgedBytes, RetransmittedBytes: int64(info.Bytes_retrans),
 		UnacknowledgedBytes: int(path.writtenBytes - acknowledgedBytes), UnsentBytes: int(info.Notsent_bytes), PacketBytes: int(info.Snd_mss),
-		QueueingDelay: path.RoundTripTime - path.MinRoundTripTime, HasInterfaceQueue: c.loop.engine.link.isLimited.Load(),
+		QueueingDelay: path.RoundTripTime - path.MinRoundTripTime, HasInterfaceQueue: c.loop.engine.pacer.IsLimited(),
 	})
 	if info.Ca_state == congestionStateCWR && info.Unacked == 0 && info.Notsent_bytes > 0 {
 		// The interface's queue has refused a packet, and no acknowledgement will follow. TCP would wait for its
@@ -156,6 +157,7 @@ func (c *connection) samplePath() {
 		path.deliveries = slices.Delete(path.deliveries, 0, 1)
 	}
 	path.needsProbe = len(path.deliveries) > 0 && path.MinRoundTripTime >= nearbyRoundTripTime && isLastPacketOverdue(&info)
+	return info
 }
 
 // isLastPacketOverdue reports whether packets are unacknowledged 1.25 round trips after the last transmission. Linux waits for

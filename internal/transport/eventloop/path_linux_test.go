@@ -30,7 +30,7 @@ func TestProbeIsOnePing(t *testing.T) {
 	requireNoError(t, err)
 	client := os.NewFile(uintptr(sockets[1]), "client")
 	defer client.Close()
-	loop := &eventLoop{options: &transport.Options{}}
+	loop := &eventLoop{engine: &Engine{}, options: &transport.Options{}}
 	c := newConnection(loop, sockets[0], 0)
 	c.protocol, c.path.needsProbe = http2.New(c, &loop.output), true
 	c.RunTask()

@@ -33,16 +33,14 @@ func (c *connection) schedule() {
 	}
 	if c.isTurnRequested || c.isWritable && (len(c.pendingOutput) > 0 || c.canReceive()) {
 		priority, penalty := scheduler.Priority{Class: c.class, StartBy: c.loop.now}, c.meter.GetPenalty(c.loop.now)
-		if !c.class.HasSession() && len(c.exchanges) > 0 && c.exchanges[0].NeedsHandler() {
-			priority = scheduler.PrioritizeHeld(c.exchanges[0].Request.ReceivedAt)
-		} else if c.class == scheduler.ClassPlaying && penalty == 0 {
+		if c.class == scheduler.ClassPlaying && penalty == 0 {
 			priority = c.loop.queue.PrioritizeRequest(c.loop.now)
 		}
 		priority.StartBy = priority.StartBy.Add(penalty)
 		c.loop.queue.Push(&c.task, priority)
 	}
 	if c.isWritable && c.protocol != nil && !c.pacingTask.IsQueued() {
-		if e := c.protocol.FindSendable(); e != nil {
+		if e := c.protocol.FindSendable(); e != nil && !c.waitForLink(e) {
 			c.loop.queue.Push(&c.task, e.Priority)
 		}
 	}
@@ -146,6 +144,9 @@ func (c *connection) sendResponses() error {
 		if turn := c.task.Priority(); !e.IsSmall() && (turn.Class != e.Priority.Class || turn.Before(e.Priority)) {
 			break
 		}
+		if !isPlanned && c.waitForLink(e) {
+			break
+		}
 		if !isPlanned && len(output.Wire)+len(e.UnsentBody) > limit {
 			isPlanned = true
 			limit, nextAt = c.planWrite(e)
@@ -156,7 +157,7 @@ func (c *connection) sendResponses() error {
 		if len(output.Wire) >= limit {
 			return c.waitForNextWrite(nextAt)
 		}
-		c.sendOrDelayCompletion(e, limit-len(output.Wire))
+		c.sendRecords(e, limit-len(output.Wire))
 	}
 	return nil
 }

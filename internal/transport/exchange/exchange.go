@@ -48,19 +48,16 @@ type Exchange struct {
 	Request    transport.Request
 	// Result is zero until the handler has returned a Response.
 	transport.Result
-	Priority scheduler.Priority
-	// LinkTask is set while the response waits for the edge's link, or for CompleteAt.
-	LinkTask *scheduler.Task
-	// CompleteAt is the result of the CompletionPlanner, or zero.
-	CompleteAt time.Time
+	// Priority orders the response's use of the CPU, and LinkPriority its use of a full link.
+	Priority, LinkPriority scheduler.Priority
 	// UnsentBody is the suffix of the body that remains to be sent.
 	UnsentBody   []byte
 	IsHeaderSent bool
 	// ClosesConnection makes this the connection's last exchange.
 	ClosesConnection bool
 	// BodyBytes and the times are those of transport.Delivery.
-	BodyBytes                      int
-	ReadyAt, ReleasedAt, StartedAt time.Time
+	BodyBytes          int
+	ReadyAt, StartedAt time.Time
 
 	waiter waiter
 }
@@ -75,8 +72,8 @@ func (e *Exchange) TakeBody(count int) []byte {
 // NeedsHandler reports whether the request neither has a response nor waits in a WaiterSet.
 func (e *Exchange) NeedsHandler() bool { return e.Response == nil && !e.waiter.isWaiting }
 
-// IsReleased reports whether there is a response that may be sent.
-func (e *Exchange) IsReleased() bool { return e.Response != nil && e.LinkTask == nil }
+// IsPaced reports whether the next write of the body waits for the server's send rate.
+func (e *Exchange) IsPaced() bool { return !e.DueAt.IsZero() && !e.IsSmall() }
 
 // IsSmall reports whether the rest of the body fits one record. Sending that delays nothing noticeably.
 func (e *Exchange) IsSmall() bool { return len(e.UnsentBody) <= tlsrecord.MaxPlaintextBytes }

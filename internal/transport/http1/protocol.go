@@ -51,7 +51,7 @@ func (p *Protocol) Receive(input []byte) int {
 
 // FindSendable returns the exchange if it has a response, or nil.
 func (p *Protocol) FindSendable() *exchange.Exchange {
-	if !p.exchange.IsReleased() {
+	if p.exchange.Response == nil {
 		return nil
 	}
 	return &p.exchange

@@ -39,8 +39,8 @@ type Protocol struct {
 	// hasFailed is set by a connection error, and isDiscardingHeaders by refuseHeaderBlock.
 	hasFailed, isDiscardingHeaders bool
 
-	// overheadPaidAt is the time at which the token bucket will be full again.
-	overheadPaidAt        time.Time
+	// overheadBucketFullAt is the time at which the token bucket will be full again.
+	overheadBucketFullAt  time.Time
 	freeWindowUpdateCount int
 
 	// The first streams are next to the other fields, which saves allocations and cache misses. An unused one has the ID 0.

@@ -214,11 +214,11 @@ func (p *Protocol) applySetting(setting http2.Setting) error {
 // chargeOverhead takes one token for a frame that does no useful work.
 func (p *Protocol) chargeOverhead() error {
 	now := p.connection.Now()
-	if p.overheadPaidAt.Before(now) {
-		p.overheadPaidAt = now
+	if p.overheadBucketFullAt.Before(now) {
+		p.overheadBucketFullAt = now
 	}
-	p.overheadPaidAt = p.overheadPaidAt.Add(overheadFrameInterval)
-	if p.overheadPaidAt.Sub(now) > overheadFrameBurst*overheadFrameInterval {
+	p.overheadBucketFullAt = p.overheadBucketFullAt.Add(overheadFrameInterval)
+	if p.overheadBucketFullAt.Sub(now) > overheadFrameBurst*overheadFrameInterval {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	return nil

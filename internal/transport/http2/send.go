@@ -18,7 +18,7 @@ import (
 func (p *Protocol) FindSendable() *exchange.Exchange {
 	var first *exchange.Exchange
 	for _, stream := range p.streams {
-		if stream.IsReleased() && (!stream.IsHeaderSent || p.getWindow(stream) > 0) && (first == nil || stream.Precedes(first)) {
+		if stream.Response != nil && (!stream.IsHeaderSent || p.getWindow(stream) > 0) && (first == nil || stream.Precedes(first)) {
 			first = &stream.Exchange
 		}
 	}

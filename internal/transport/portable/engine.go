@@ -93,7 +93,7 @@ func (*Engine) WaitForProgress() {}
 
 // ReadStats returns the current measurements.
 func (e *Engine) ReadStats() transport.Stats {
-	stats := transport.Stats{WorkerCount: runtime.GOMAXPROCS(0)}
+	stats := transport.Stats{WorkerCount: runtime.GOMAXPROCS(0), StartedWorkerCount: runtime.GOMAXPROCS(0)}
 	e.counters.AddTo(&stats)
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
@@ -149,10 +149,13 @@ func (e *Engine) ServeHTTP(writer http.ResponseWriter, source *http.Request) {
 		writer.Header().Set("Connection", "close")
 		_ = http.NewResponseController(writer).SetReadDeadline(now.Add(e.options.HeaderTimeout))
 	}
+	if result.HasSession {
+		e.counters.SessionResponses.Add(1)
+	}
 	err := e.sendResponse(writer, result.Response, source.Method == http.MethodHead, now)
 	if result.DeliveryObserver != nil {
 		end := time.Now()
-		delivery := transport.Delivery{IsComplete: err == nil, DueAt: result.DueAt, ReadyAt: now, ReleasedAt: now, StartedAt: now, WrittenAt: end, EndedAt: end}
+		delivery := transport.Delivery{IsComplete: err == nil, DueAt: result.DueAt, ReadyAt: now, StartedAt: now, WrittenAt: end, EndedAt: end}
 		if source.Method != http.MethodHead {
 			delivery.BodyBytes = len(result.Response.Body())
 		}

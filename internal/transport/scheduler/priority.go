@@ -10,10 +10,11 @@ const (
 	// deliveryHorizon is the latest that a response is due, however full the viewer's buffer is. Among
 	// viewers who are in no danger the longest path then starts first, which minimizes the worst delay.
 	deliveryHorizon = time.Second
+	// FirstSegmentDelay postpones a new viewer's first segment on a full link. Its playback begins with that segment, so
+	// the viewers who have begun fill their buffers first. Without a bound, it would wait until the player times out.
+	FirstSegmentDelay = 1500 * time.Millisecond
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
 	initialWindowBytes = 14600
-	// urgentHoldTime is the age from which a request must be answered before its client times out.
-	urgentHoldTime = 3900 * time.Millisecond
 	// reconnectionRoundTripCount is what a new connection needs for its handshake and the slow start of a segment.
 	reconnectionRoundTripCount = 8
 )
@@ -61,11 +62,6 @@ func (q *Queue) PrioritizeHandshake(class Class, now time.Time, roundTripTime, m
 		return q.prioritizeFirst(class, now)
 	}
 	return Priority{class, now}
-}
-
-// PrioritizeHeld returns the priority of a request without a session that has waited since receivedAt. The oldest is first.
-func PrioritizeHeld(receivedAt time.Time) Priority {
-	return Priority{ClassHeld, receivedAt.Add(urgentHoldTime)}
 }
 
 // PrioritizeRequest returns the priority for reading a playing viewer's request at now. Its deadline is unknown, so

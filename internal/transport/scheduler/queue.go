@@ -21,9 +21,6 @@ const (
 	// ClassCatchingUp is a response to a playing session that is behind the live edge, and has buffer to spare. It shares
 	// the time with joins until its StartBy, and then has the weight of ClassPlaying.
 	ClassCatchingUp
-	// ClassHeld is a request without a session that the handler has made wait. It has the weight of ClassPlaying from
-	// its StartBy, unless playing viewers are twice maxPlayingDelay late.
-	ClassHeld
 	// ClassJoining is a connection without a session, apart from the next two classes.
 	ClassJoining
 	// ClassHandshake is the key exchange of a TLS handshake.
@@ -41,7 +38,7 @@ func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 // classWeights divides the time among the classes that have work. Connections without a session get under
 // 8% while a playing viewer waits, and the listener 6%. They need more than nothing, because a health check or a viewer from
 // another edge is indistinguishable from a join until its request is read.
-var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassHeld: 2, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1, ClassAccepting: 12}
+var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1, ClassAccepting: 12}
 
 // A request without a session that is unread after LongWaitTime has longWaitWeight, unless playing viewers are
 // maxPlayingDelay late. Its client would soon time out and reconnect, which costs several times as much as the answer.
@@ -106,6 +103,11 @@ type Queue struct {
 // IsEmpty reports whether no task is queued.
 func (q *Queue) IsEmpty() bool { return q.taskCount == 0 }
 
+// GetFirstClass returns the most urgent class that has a task, in a queue that is not empty.
+func (q *Queue) GetFirstClass() Class {
+	return Class(slices.IndexFunc(q.tasks[:], func(tasks taskHeap) bool { return len(tasks) > 0 }))
+}
+
 // Push queues task. A task that is already queued keeps the more urgent of its two priorities.
 func (q *Queue) Push(task *Task, priority Priority) {
 	if task.isQueued && !priority.Before(task.priority) {
@@ -159,9 +161,7 @@ func (q *Queue) precedesCatchUp() bool {
 // Charge records that a task with priority ran for elapsed from startedAt.
 func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Duration) {
 	class, weight := priority.Class, classWeights[priority.Class]
-	// The viewers who start in a surge are somewhat late too, so held joins yield only to short buffers.
-	mayPrecede := class == ClassCatchingUp || class == ClassHeld && q.MeasureDelay(ClassPlaying, startedAt) < 2*maxPlayingDelay
-	if mayPrecede && !startedAt.Before(priority.StartBy) {
+	if class == ClassCatchingUp && !startedAt.Before(priority.StartBy) {
 		weight = classWeights[ClassPlaying]
 	} else if (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime && !q.areViewersLate(startedAt) {
 		weight = longWaitWeight

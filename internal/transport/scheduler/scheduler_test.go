@@ -74,7 +74,7 @@ func TestFloodsGetLittleTimeWhileViewersWaitAndAllOfTheRest(t *testing.T) {
 	var queue Queue
 	measureShares(&queue, start, ClassPlaying)                         // The other classes must save no credit meanwhile.
 	queue.Charge(Priority{ClassPlaying, start}, start, 10*time.Second) // Nor during a pause of the process.
-	if shares := measureShares(&queue, start.Add(-1), ClassPlaying, ClassHeld, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.92 || shares[ClassHandshake] < 0.03 {
+	if shares := measureShares(&queue, start.Add(-1), ClassPlaying, ClassJoining, ClassHandshake, ClassRefused); shares[ClassPlaying] < 0.92 || shares[ClassHandshake] < 0.03 {
 		t.Errorf("expected 92%% for playing viewers and 3%% for handshakes, got %v", shares)
 	}
 	if shares := measureShares(&queue, start, ClassHandshake, ClassRefused); shares[ClassHandshake] < 0.87 || shares[ClassRefused] < 0.12 {
@@ -95,12 +95,6 @@ func TestCatchUpYieldsToJoinsOnlyWhileItHasSpareTime(t *testing.T) {
 		if actual := PrioritizeCatchUp(start, start.Add(bufferedTime), 750e3, transport.Path{}); actual != expected {
 			t.Errorf("with %v buffered: expected %v, got %v", bufferedTime, expected, actual)
 		}
-	}
-}
-
-func TestHeldRequestNearItsTimeoutDoesNotWaitForIdleTime(t *testing.T) {
-	if shares := measureShares(new(Queue), start, ClassPlaying, ClassHeld); shares[ClassHeld] < 0.49 || shares[ClassPlaying] < 0.49 {
-		t.Errorf("expected equal shares, got %v", shares)
 	}
 }
 
@@ -187,21 +181,24 @@ func TestLongUnreadRequestsGetAFifthUnlessViewersAreLate(t *testing.T) {
 	}
 }
 
-func TestHeldRequestsGetHalfUnlessViewersAreLate(t *testing.T) {
-	for lateness, expectedCount := range map[time.Duration]int{0: 500, maxPlayingDelay: 500, 2 * maxPlayingDelay: 12} {
-		var queue Queue
-		var playing, held Task
-		actualCount := 0
-		for range 1000 {
-			queue.Push(&playing, Priority{ClassPlaying, start.Add(-lateness)})
-			queue.Push(&held, PrioritizeHeld(start.Add(-urgentHoldTime)))
-			task := queue.Pop()
-			if queue.Charge(task.Priority(), start, time.Millisecond); task == &held {
-				actualCount++
+func TestPacerSharesTheRateAndPrefersPlayingViewers(t *testing.T) {
+	var pacer Pacer
+	now := time.Now()
+	pacer.SetRate(now, 1e6)
+	byteCounts := map[Class]int{}
+	for range 1000 {
+		now = now.Add(time.Millisecond)
+		for _, class := range []Class{ClassStarting, ClassPlaying} { // Two loops.
+			for pacer.MayWrite(class, now) {
+				pacer.CountBytes(now, 500)
+				byteCounts[class] += 500
 			}
 		}
-		if actualCount < expectedCount-1 || actualCount > expectedCount+1 {
-			t.Errorf("viewers %v late: expected %d of 1000 turns for held requests, got %d", lateness, expectedCount, actualCount)
-		}
+	}
+	if total := byteCounts[ClassPlaying] + byteCounts[ClassStarting]; total < 1e6 || total > 1.01e6 || byteCounts[ClassStarting] > 0.01e6 {
+		t.Errorf("expected 1 MB in 1 s, nearly all for ClassPlaying, got %v", byteCounts)
+	}
+	if pacer.SetRate(now, 0); !pacer.MayWrite(ClassStarting, now) {
+		t.Error("expected no wait without a rate")
 	}
 }

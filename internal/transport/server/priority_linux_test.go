@@ -317,35 +317,36 @@ func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
 		}
 		return result
 	})})
-	var clients [6]*http2Client
+	var clients [5]*http2Client
 	for index := range clients {
 		clients[index] = dialHTTP2(f, 1<<20)
 	}
-	f.SetSendRate(1) // The first response occupies the link until the rate changes.
-	for index, path := range []string{"/?6000", "/startup?5000", "/?1000", "/?3000", "/?2000", "/?4000"} {
+	f.SetSendRate(1)
+	f.checkBody("/playlist", nil) // It occupies the link until the rate changes.
+	for index, path := range []string{"/startup?50000", "/?20000", "/?30000", "/?25000", "/?40000"} {
 		clients[index].sendRequest(1, path)
-		f.waitForStats("the response to "+path, func(s transport.Stats) bool { return s.Responses == int64(index+1) })
+		f.waitForStats("the response to "+path, func(s transport.Stats) bool { return s.Responses == int64(index+2) && s.HasLinkWaiters })
 	}
-	<-deliveries
 	f.checkBody("/playlist", nil)
-	requireNoError(t, clients[5].WriteRSTStream(1, http2.ErrCodeCancel))
-	if canceled := <-deliveries; canceled.IsComplete || canceled.BodyBytes != 4000 {
+	requireNoError(t, clients[4].WriteRSTStream(1, http2.ErrCodeCancel))
+	if canceled := <-deliveries; canceled.IsComplete || canceled.BodyBytes != 40000 {
 		t.Fatalf("expected the canceled response, got %+v", canceled)
 	}
+	const sendRate = 1e6
 	raisedAt := time.Now()
-	f.SetSendRate(20_000)
+	f.SetSendRate(sendRate)
 	var released []transport.Delivery
 	for range 4 {
 		released = append(released, <-deliveries)
 	}
-	// A late timer releases several responses together, so only lower bounds hold.
-	earliest, previous := raisedAt, start
-	for _, length := range []int{3000, 2000, 1000, 5000} {
+	// A late timer releases several responses together, so only lower bounds hold. The pacer saves less than 10 ms.
+	earliest, previous := raisedAt.Add(-10*time.Millisecond), start
+	for _, length := range []int{30000, 25000, 20000, 50000} {
 		actual := released[slices.IndexFunc(released, func(d transport.Delivery) bool { return d.BodyBytes == length })]
-		if actual.StartedAt.Before(earliest) || actual.ReleasedAt.Before(previous) {
+		if actual.StartedAt.Before(earliest) || actual.StartedAt.Before(previous) {
 			t.Errorf("%d bytes: expected a start after %v and after the previous response, got %v", length, earliest.Sub(raisedAt), actual.StartedAt.Sub(raisedAt))
 		}
-		earliest, previous = earliest.Add(time.Duration(length)*time.Second/20_000), actual.ReleasedAt
+		earliest, previous = earliest.Add(time.Duration(length)*time.Second/sendRate), actual.StartedAt
 	}
 }
 

@@ -72,8 +72,8 @@ func (s *Server) Addr() net.Addr { return s.address }
 // Stats returns the current measurements. It is cheap enough to call many times a second.
 func (s *Server) Stats() transport.Stats { return s.engine.ReadStats() }
 
-// SetSendRate makes the responses that have a DueAt start in order of slack, at bytesPerSecond of their
-// bodies. 0 is no limit, and the default. The portable engine ignores it.
+// SetSendRate makes the bodies that have a DueAt leave in order of slack, so that all output stays
+// within bytesPerSecond. 0 is no limit, and the default. The portable engine ignores it.
 func (s *Server) SetSendRate(bytesPerSecond int64) { s.engine.SetSendRate(bytesPerSecond) }
 
 // WaitForProgress returns when every event loop has begun another iteration, and never if one is stuck.

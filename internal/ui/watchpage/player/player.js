@@ -224,7 +224,7 @@ class SegrelayPlayer {
     } else if (DENIAL_MESSAGES.has(reason)) {
       this.#closeSession(createCondition('denied', DENIAL_MESSAGES.get(reason)));
     } else if (response.status !== 404) {
-      const cause = ['full', 'no-edge', 'crowded'].includes(reason) ? 'full' : `unavailable (status ${response.status})`;
+      const cause = ['full', 'no-edge', 'retry-backlog'].includes(reason) ? 'full' : `unavailable (status ${response.status})`;
       this.#joinCondition = createCondition('unavailable', `The broadcast is ${cause}. Retrying.`);
     } else if (this.#joinCondition.state !== 'ended') {
       this.#joinCondition = createCondition(this.#session ? 'interrupted' : 'not-started');

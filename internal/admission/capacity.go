@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// A capacity is averaged over about averagingTime. A backlog measures it anew, over about backlogAveragingTime.
+const averagingTime, backlogAveragingTime = 4 * time.Second, time.Second
+
+// capacity is an immutable snapshot of the measurements.
+type capacity struct {
+	// workRate is the CPU's Demand.computeWork a second, and linkRate the link's bytes a second. Each is infinite without evidence.
+	workRate, linkRate float64
+	// isLinkMeasured is false if linkRate is only the interface's speed.
+	isLinkMeasured                                         bool
+	isLate, isOverbooked, isConstrained, hasHandshakeQueue bool
+}
+
+// computeUtilization returns the greater of the shares of the two capacities that demand takes.
+func (c *capacity) computeUtilization(demand Demand) float64 {
+	return max(demand.ByteRate/c.linkRate, demand.computeWork()/c.workRate)
+}
+
+// rateAverage is the work per second of busy time, with exponential weights.
+type rateAverage struct {
+	work, busySeconds float64
+}
+
+func (a *rateAverage) addSample(work float64, busyTime, elapsed, averagingTime time.Duration) {
+	weight := math.Exp(-elapsed.Seconds() / averagingTime.Seconds())
+	a.work, a.busySeconds = weight*a.work+work, weight*a.busySeconds+busyTime.Seconds()
+}
+
+// getRate returns infinity before the first sample.
+func (a *rateAverage) getRate() float64 {
+	if a.busySeconds == 0 {
+		return math.Inf(1)
+	}
+	return max(a.work/a.busySeconds, 1)
+}
+
+// resourceMeter measures the capacity of the CPU or the link.
+type resourceMeter struct {
+	// usual covers all busy time, and inBacklog only the present backlog.
+	usual, inBacklog rateAverage
+	// backlogAge is how long work has waited for the resource without a break.
+	backlogAge time.Duration
+}
+
+// extendBacklog takes a tick of length elapsed, throughout which work has waited.
+func (m *resourceMeter) extendBacklog(work float64, busyTime, elapsed time.Duration) {
+	m.backlogAge += elapsed
+	m.inBacklog.addSample(work, busyTime, elapsed, backlogAveragingTime)
+}
+
+func (m *resourceMeter) endBacklog() { m.backlogAge, m.inBacklog = 0, rateAverage{} }
+
+// detectLateness reports whether the backlog has lasted lateBacklogAge, and will grow because it is served more slowly
+// than loadRate. Unless wasLate, what the resource has delivered meanwhile then replaces its earlier capacity. Later
+// it would not be a fair measure, because moving viewers is work too.
+func (m *resourceMeter) detectLateness(loadRate float64, wasLate bool) bool {
+	isLate := m.backlogAge >= lateBacklogAge && loadRate > m.inBacklog.getRate()
+	if isLate && !wasLate {
+		m.usual = m.inBacklog
+	}
+	return isLate
+}

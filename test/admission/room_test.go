@@ -1,0 +1,113 @@
+package admission
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/viewer"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
+)
+
+// audienceMix is an audience and an encoder that could mislead a measurement of the capacity.
+type audienceMix struct {
+	name        string
+	audience    viewer.Options
+	environment environmentOptions
+}
+
+func listAudienceMixes() []audienceMix {
+	const partDuration = 200 * time.Millisecond
+	return []audienceMix{
+		{name: "Plain", environment: environmentOptions{sizeVariation: 0.2}},
+		{"SlowPollingSwitching", viewer.Options{SlowFraction: 0.3, PollingFraction: 0.3, SwitchInterval: 8 * time.Second}, environmentOptions{sizeVariation: 0.5}},
+		{"AllSlow", viewer.Options{SlowFraction: 1, SlowBitsPerSecond: 2_000_000, SwitchInterval: 8 * time.Second}, environmentOptions{sizeVariation: 0.5}},
+		{"StillPicturePolling", viewer.Options{PollingFraction: 0.7, SlowFraction: 0.1}, environmentOptions{bitrateFraction: 0.1, sizeVariation: 0.5}},
+		{
+			"Everything", viewer.Options{SlowFraction: 0.2, PollingFraction: 0.2, LowLatencyFraction: 0.25, SwitchInterval: 10 * time.Second, SessionDuration: time.Minute},
+			environmentOptions{partDuration: partDuration, sizeVariation: 0.5},
+		},
+	}
+}
+
+// route is a way from the viewers to the edge.
+type route struct {
+	name string
+	// isLoopback routes bypass the household lines. With hasProxy, they lead through a proxy that adds a round trip of 30 ms.
+	isLoopback, hasProxy bool
+}
+
+// startMatchOnRoute returns a match whose viewers take route.
+func startMatchOnRoute(t *testing.T, path *network.Path, route route, options environmentOptions) *match {
+	if !route.isLoopback {
+		return startMatch(t, path, options)
+	}
+	configure := options.configure
+	options.configure = func(settings *config.Cluster) {
+		node := &settings.Nodes[len(settings.Nodes)-1]
+		_, port, _ := net.SplitHostPort(node.Listen) // The address was generated.
+		node.Listen = net.JoinHostPort("127.0.0.1", port)
+		if node.URL = "https://" + node.Listen; configure != nil {
+			configure(settings)
+		}
+	}
+	m := startMatch(t, path, options)
+	joinURL := m.edges[0].GetJoinURL(streamName)
+	if route.hasProxy {
+		joinURL = "https" + startDelayingProxy(t, m.edges[0].Listen, 30*time.Millisecond)[len("http"):] + "/live/" + streamName + "/master.m3u8"
+	}
+	m.startLoad = func(audience viewer.Options) *viewer.Load {
+		audience.URLs, audience.HTTP2, audience.TLS = []string{joinURL}, true, &tls.Config{InsecureSkipVerify: true}
+		return loadtest.StartLoad(t, audience)
+	}
+	return m
+}
+
+// TestEdgeBelowHalfOfItsCapacityLimitsNobody offers 48% of the capacity, with no limit configured. A competing process takes
+// most of the CPU, or a fifth of it beside the link. It needs 6 idle cores and takes 5 minutes for each subtest.
+func TestEdgeBelowHalfOfItsCapacityLimitsNobody(t *testing.T) {
+	testutil.RequireLongMode(t)
+	link, cpu := listBottlenecks()[0], listBottlenecks()[1]
+	link.edge.CPUShare = 0.8
+	for _, test := range []struct {
+		bottleneck bottleneck
+		route      route
+	}{{link, route{name: "Household"}}, {cpu, route{name: "Household"}}, {cpu, route{"Loopback", true, false}}, {cpu, route{"Proxy", true, true}}} {
+		t.Run(test.bottleneck.name+test.route.name, func(t *testing.T) {
+			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{test.bottleneck.edge}}, func(path *network.Path) {
+				capacity := measureColdCapacity(t, path, test.route, test.bottleneck.rampRate)
+				for _, mix := range listAudienceMixes() {
+					runSelected(t, mix.name, func(t *testing.T) {
+						mix.audience.Viewers, mix.audience.JoinRate = capacity*48/100, test.bottleneck.joinRate
+						requireNobodyLimited(t, startMatchOnRoute(t, path, test.route, mix.environment), mix.audience)
+					})
+				}
+			})
+		})
+	}
+}
+
+// requireNobodyLimited plays audience for 25 s.
+func requireNobodyLimited(t *testing.T, m *match, audience viewer.Options) {
+	load := m.addViewers(audience)
+	var peakUtilization float64
+	for range 25 {
+		time.Sleep(time.Second)
+		peakUtilization = max(peakUtilization, cluster.ReadMetric(t, m.edges[0], "segrelay_viewer_utilization_ratio"))
+	}
+	fallbackCount := cluster.ReadMetric(t, m.edges[0], "segrelay_latency_fallbacks_total")
+	final := load.Stop()
+	t.Logf("result: %d viewers, %d refusals, %d held switches, %d step-downs, %g without parts, %d stalls, peak utilization %.2f, startup p50 %v, delay p99 %v",
+		audience.Viewers, final.Refusals, final.SwitchesRefused, final.StepDowns, fallbackCount, final.Stalls, peakUtilization,
+		final.Startup.Quantile(0.5), final.Delay.Quantile(0.99))
+	if err := final.Err(); err != nil || cmp.Or(final.Refusals, final.SwitchesRefused, final.StepDowns, int64(fallbackCount)) != 0 {
+		t.Errorf("expected every join, rendition and request for parts to be admitted, and no violation, got %v", err)
+	}
+}

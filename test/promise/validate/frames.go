@@ -78,11 +78,12 @@ func (f *packagedFrames) buildUpload(content history.Content) *history.Upload {
 		frames = f.audio
 	}
 	first, last := frames[0], frames[len(frames)-1]
+	_, skipped := f.findPreroll()
 	return &history.Upload{
 		Track: first.Track, Content: content, Publisher: first.Publisher, Run: first.Run, Index: int(first.GetTimestamp() / history.TickDuration),
 		PartCount: 1, IsPrefix: (last.Number+1)%history.FramesPerSegment != 0, Start: last.SentAt, End: last.SentAt,
-		Captured:  history.Interval{Start: first.Captured.Start, End: last.Captured.End},
-		MediaTime: history.Interval{Start: first.GetTimestamp(), End: first.GetTimestamp() + last.played.End - first.played.Start},
+		Captured:  history.Interval{Start: first.Captured.Start + skipped, End: last.Captured.End},
+		MediaTime: history.Interval{Start: first.GetTimestamp() + skipped, End: first.GetTimestamp() + skipped + last.played.End - first.played.Start},
 	}
 }
 
@@ -145,7 +146,11 @@ func validateFrames(x *index, result *Result) {
 			if frames == nil {
 				continue
 			}
-			for _, frame := range slices.Concat(frames.video, frames.audio) {
+			prerollCount := 0
+			if previous == nil || previous.entry.DiscontinuitySequence != found.entry.DiscontinuitySequence {
+				prerollCount, _ = frames.findPreroll()
+			}
+			for _, frame := range slices.Concat(frames.video[prerollCount:], frames.audio) {
 				key := sequenceKey{track.Stream, found.entry.DiscontinuitySequence}
 				if _, isKnown := references[key]; !isKnown {
 					references[key] = frame

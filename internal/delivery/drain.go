@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -57,8 +58,47 @@ func (d *drainState) isRequired(now time.Time) bool {
 	return requiredUntil != nil && now.Before(*requiredUntil)
 }
 
+func (d *drainState) requireUntil(requiredUntil time.Time) {
+	if !d.isRequired(requiredUntil) {
+		d.requiredUntil.Store(&requiredUntil)
+	}
+}
+
+// awaitedMSN is the Request.State of a steering request that waitForSegmentStart holds.
+type awaitedMSN uint64
+
+// waitForSegmentStart holds the steering request that moves a player off a draining edge until the first part of a
+// segment is listed, if stream has parts. hls.js and video.js freeze until the next keyframe if they change their
+// pathway within a segment. See journal/takeover.md.
+func (h *Handler) waitForSegmentStart(request *transport.Request, stream string, now time.Time) (result transport.Result, isHeld bool) {
+	deadline, multivariant := request.ReceivedAt.Add(extendedHoldTime), findMultivariant(h.options.Store.Stream(stream))
+	if multivariant == nil || !now.Before(deadline) {
+		return transport.Result{}, false
+	}
+	for _, entry := range multivariant.Entries {
+		variant := h.options.Store.Rendition(stream, entry.Rendition)
+		if entry.Tag != playlist.TagStreamInf || variant == nil {
+			continue
+		}
+		changed, listed := variant.PartsChanged(), variant.PartWindow()
+		if listed == nil || listed.Window.Last().PartTarget == 0 {
+			continue
+		}
+		awaited, wasHeld := request.State.(awaitedMSN)
+		if !wasHeld {
+			awaited = awaitedMSN(listed.Window.Last().MSN + 1 + uint64(min(len(listed.Open), 1)))
+			request.State = awaited
+		}
+		return transport.Result{Wait: changed, Deadline: deadline}, !listed.HasPart(uint64(awaited), 0)
+	}
+	return transport.Result{}, false
+}
+
 // adaptDrainRedirect returns what a draining edge sends in place of redirect, the 302 of a media playlist.
 func (h *Handler) adaptDrainRedirect(request *transport.Request, redirect *transport.Response, hasBackup bool, targetDuration time.Duration, now time.Time) *transport.Response {
+	if isBrowserScript(request) && strings.HasSuffix(request.Path, "/"+playlist.PartPlaylistName) && !h.drain.hasRedirectPeriodEnded.Load() {
+		h.drain.requireUntil(now.Add(targetDuration)) // A closed listener would move the player within a segment.
+	}
 	if isBrowserScript(request) || strings.Contains(h.settings.Load().SharedURL+"/", "://"+request.Host+"/") {
 		return redirect // The player reacts to the closed listener.
 	}
@@ -67,9 +107,7 @@ func (h *Handler) adaptDrainRedirect(request *transport.Request, redirect *trans
 		h.metrics.refusals[reasonDraining].Inc()
 		return h.responses.errors[reasonDraining].choose()
 	}
-	if requiredUntil := now.Add(maxReloadIntervalMultiple * targetDuration); !h.drain.isRequired(requiredUntil) {
-		h.drain.requiredUntil.Store(&requiredUntil)
-	}
+	h.drain.requireUntil(now.Add(maxReloadIntervalMultiple * targetDuration))
 	if identifyPlayer(request) == gstreamerPlayer { // It remembers only a permanent redirect.
 		return newResponse(http.StatusMovedPermanently, "", "no-store", nil, transport.HeaderField{Name: "Location", Value: redirect.HeaderValue("Location")})
 	}

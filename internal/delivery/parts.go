@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -107,6 +108,8 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	switch {
 	case part == nil && mayArrive:
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
+	case part == nil && isBrowserScript(request): // After any error, Shaka Player avoids this edge for 60 s.
+		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))
 	case part == nil:
 		return h.refuse(request, reasonHintWithdrawn, now)
 	}

@@ -69,6 +69,7 @@ func TestListedPartOutlivesItsWriterAndTheHintDoesNot(t *testing.T) {
 		directory, part := f.join("?latency=low")+"low/", f.sealPart("low", 111, 0)
 		f.store.InsertPart(part)
 		hint := f.start(directory+f.sealPart("low", 111, 1).FileName(), transport.Request{}).requireHeld()
+		scriptHint := f.start(directory+f.sealPart("low", 111, 1).FileName(), scriptRequest).requireHeld()
 		for msn := uint64(111); msn <= 112; msn++ {
 			record := f.seal("low", msn, kind).Record
 			record.Epoch.Counter, record.DiscontinuitySequence = 1, 1
@@ -76,6 +77,7 @@ func TestListedPartOutlivesItsWriterAndTheHintDoesNot(t *testing.T) {
 			f.store.Insert(successor)
 		}
 		requireHeader(t, hint.finishAfter(0, 404), "Segrelay-Reason", "hint-withdrawn")
+		scriptHint.finishAfter(0, 204)
 		requireContains(t, f.get(directory+"parts.m3u8", 200), part.FileName()+"\",INDEPENDENT=YES\n#EXTINF:0.250,\n111-", "#EXT-X-DISCONTINUITY\n", "\n112-")
 		requireContains(t, f.get(directory+part.FileName(), 200), "part 111 0")
 	}

@@ -47,6 +47,8 @@ type probe struct {
 	startedAt time.Time
 	// Both are false until the first check ends.
 	isDown, isUp bool
+	// isDraining is true if the edge is down only because it drains, and so still serves its viewers.
+	isDraining bool
 }
 
 // isOverdue reports whether the check in progress has used half of its timeout.
@@ -94,12 +96,12 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 		p.mu.Lock()
 		state.startedAt = time.Now()
 		p.mu.Unlock()
-		isDown := !p.isAnswered(baseURL + "/livez")
+		isUp, isDraining := p.fetchHealth(baseURL + "/livez")
 		p.mu.Lock()
-		if isDown && !state.isDown {
+		if !isUp && !state.isDown {
 			p.changed.Notify()
 		}
-		state.isDown, state.isUp, state.startedAt = isDown, !isDown, time.Time{}
+		state.isDown, state.isUp, state.isDraining, state.startedAt = !isUp, isUp, isDraining, time.Time{}
 		isExpired := time.Now().After(state.expiresAt)
 		if isExpired {
 			delete(p.probes, baseURL)
@@ -116,17 +118,17 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 	}
 }
 
-// isAnswered reports whether a request for url gets 200 within probeTimeout.
-func (p *prober) isAnswered(url string) bool {
+// fetchHealth reports whether a request for url gets 200 within probeTimeout, or else the refusal of a draining edge.
+func (p *prober) fetchHealth(url string) (isUp, isDraining bool) {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false
+		return false, false
 	}
 	response, err := p.client.Do(request)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
-	return response.StatusCode == http.StatusOK
+	return response.StatusCode == http.StatusOK, response.Header.Get("Segrelay-Reason") == describeReasons()[reasonDraining].name
 }

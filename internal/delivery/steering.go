@@ -64,6 +64,11 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		prefersSelf = h.prober.getResult(serving.URL).isOverdue()
 	}
 	h.prober.steeredAt.Store(otherID, now)
+	if prefersSelf && !playsFromHere && exists && h.prober.getResult(other.URL).isDraining {
+		if result, isHeld := h.waitForSegmentStart(request, stream, now); isHeld {
+			return result
+		}
+	}
 
 	if prefersSelf && !playsFromHere && isBrowserScript(request) {
 		h.steered.add(token)

@@ -150,7 +150,7 @@ func (v *viewer) fetchHint(t *track) error {
 	switch {
 	case isReloadTimeout(err):
 		t.mode, t.nextPoll = reloadProbing, time.Time{}
-	case getStatus(err) != http.StatusNotFound:
+	case getStatus(err) != http.StatusNotFound && getStatus(err) != http.StatusNoContent:
 		return err
 	}
 	return nil

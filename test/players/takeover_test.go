@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -130,10 +131,17 @@ func checkScreensAcross(t *testing.T, viewers []viewer, fault string, maxFreeze,
 		t.Logf("result: %-17s %-16s latency %.2f to %.2f s, %d freezes, longest gap %.2f s, picture steps from %d to %d ms", fault, observed.player.name,
 			baselines[index].medianLatency.Seconds(), final.medianLatency.Seconds(), whole.freezeCount, whole.longestGap.Seconds(), slices.Min(steps), slices.Max(steps))
 		if whole.longestGap >= maxFreeze {
-			t.Errorf("%s, %s: expected no freeze of %v, got %v", fault, observed.player.name, maxFreeze, whole.longestGap)
+			t.Errorf("%s, %s: expected no freeze of %v, got %v; its log continues:\n%s", fault, observed.player.name, maxFreeze, whole.longestGap, formatLogAfter(observed, "EVENT: "+fault))
 		}
 	}
 }
 
 // getCaptureTime returns the clock in the picture, in Unix milliseconds.
 func (f displayedFrame) getCaptureTime() int64 { return f.UnixMilliseconds - f.LatencyMilliseconds }
+
+// formatLogAfter returns the first lines of the log of observed that follow event.
+func formatLogAfter(observed viewer, event string) string {
+	_, rest, _ := strings.Cut(observed.formatLog(math.MaxInt), event)
+	lines := strings.Split(rest, "\n")
+	return strings.Join(lines[:min(len(lines), 3*failureLogLineCount)], "\n")
+}

@@ -23,7 +23,7 @@ const playersDirectory = "test/players"
 
 type playersCommand struct {
 	Players       []string          `default:"hls.js,shaka,video.js" enum:"hls.js,shaka,video.js,chromium,segrelay" help:"Players to run. \"chromium\" is the browser's native player."`
-	Scenarios     []string          `default:"startup,none,edge-crash,edge-hang,edge-drop,edge-drain,encoder-crash,publisher-crash,publisher-hang" enum:"startup,none,edge-crash,edge-hang,edge-drop,edge-drain,encoder-crash,publisher-crash,publisher-hang" help:"Joins beside nginx or MediaMTX, and the faults."`
+	Scenarios     []string          `default:"startup,none,edge-crash,edge-hang,edge-restart,edge-drop,neighbor-drop,neighbor-split,edge-drain,encoder-crash,publisher-crash,publisher-hang" enum:"startup,none,edge-crash,edge-hang,edge-restart,edge-drop,neighbor-drop,neighbor-split,edge-drain,encoder-crash,publisher-crash,publisher-hang" help:"Joins beside nginx or MediaMTX, and the faults."`
 	Streams       []string          `default:"segments,parts" enum:"pushed,segments,parts" help:"HLS that ffmpeg pushes, and RTMP played in whole segments or in parts."`
 	Rounds        int               `default:"1" help:"Runs of each scenario, each on a new cluster."`
 	Joins         int               `default:"5" help:"Joins of each player on each server in a run of startup."`

@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -46,9 +47,13 @@ var benchmarkPlayers = map[string]player{
 
 // benchmarkFaults strike the edge that every player has joined, or the active publisher or its encoder.
 var benchmarkFaults = map[string]func(*benchmarkRun) error{
-	"none":            func(*benchmarkRun) error { return nil },
-	"edge-crash":      func(r *benchmarkRun) error { return r.home.Signal(syscall.SIGKILL) },
-	"edge-hang":       func(r *benchmarkRun) error { return r.home.Pause() },
+	"none":       func(*benchmarkRun) error { return nil },
+	"edge-crash": func(r *benchmarkRun) error { return r.home.Signal(syscall.SIGKILL) },
+	"edge-hang":  func(r *benchmarkRun) error { return r.home.Pause() },
+	// Unlike Pause, a bare SIGSTOP lets the supervisor start the edge again.
+	"edge-restart":    func(r *benchmarkRun) error { return syscall.Kill(r.home.GetPID(), syscall.SIGSTOP) },
+	"neighbor-drop":   func(r *benchmarkRun) error { return r.rack.Machines[0].SetCut(true) },
+	"neighbor-split":  func(r *benchmarkRun) error { return r.rack.SetSplit(true) },
 	"edge-drain":      func(r *benchmarkRun) error { return r.home.Signal(syscall.SIGTERM) },
 	"encoder-crash":   func(r *benchmarkRun) error { r.stopEncoder(syscall.SIGKILL); return nil },
 	"publisher-crash": func(r *benchmarkRun) error { return r.publisher.Signal(syscall.SIGKILL) },
@@ -65,8 +70,10 @@ var benchmarkFaults = map[string]func(*benchmarkRun) error{
 // benchmarkRun is the running cluster of a Trial, with one browser for each of its players.
 type benchmarkRun struct {
 	Trial
-	t            *testing.T
-	path         *network.Path
+	t    *testing.T
+	path *network.Path
+	// rack is the zero value unless the edges are neighbors.
+	rack         networktest.Rack
 	cluster      *localcluster.Cluster
 	home, backup *localcluster.Node
 	publisher    *localcluster.Publisher
@@ -95,6 +102,9 @@ func TestBenchmarkTrial(t *testing.T) {
 }
 
 func (r *benchmarkRun) startCluster() {
+	if strings.HasPrefix(r.Scenario, "neighbor-") {
+		r.rack = networktest.StartRack(r.t, r.path)
+	}
 	r.cluster = networktest.CreateCluster(r.t, r.path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
 		configureLowLatency(settings, 0)
 		if r.Stream != Parts {
@@ -103,10 +113,15 @@ func (r *benchmarkRun) startCluster() {
 		single := settings.Streams[0]
 		single.Name = singleStreamName
 		settings.Streams = append(settings.Streams, single)
-		if r.TierRoundTrip > 0 {
+		if r.rack.Rack != nil {
+			r.rack.ConfigureNodes(settings)
+		} else if r.TierRoundTrip > 0 {
 			delayPeerLinks(r.t, settings, r.TierRoundTrip/2)
 		}
 	}})
+	if r.rack.Rack != nil {
+		r.rack.Install(r.t, r.cluster)
+	}
 	cluster.StartNodes(r.t, r.cluster)
 	r.home, r.backup = r.cluster.GetNode("edge-1"), r.cluster.GetNode("edge-2")
 	for index := range r.Players {

@@ -41,6 +41,8 @@ type broadcastOptions struct {
 	joinQuery string
 	// zoneLink, if not nil, leads to the nodes of one zone.
 	zoneLink *networktest.ZoneLink
+	// rack, if not nil, has the edges' machines.
+	rack *networktest.Rack
 	// configure, if not nil, edits the cluster file.
 	configure func(*config.Cluster)
 	// startSource, if not nil, replaces the test encoder.
@@ -69,7 +71,11 @@ func startBroadcast(t *testing.T, options broadcastOptions) *broadcast {
 		options.sizes = config.TierSizes{Origins: 1, Edges: 2}
 	}
 	certificate := testutil.WriteCertificate(t)
-	testCluster := options.zoneLink.StartCluster(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
+	startCluster := options.zoneLink.StartCluster
+	if options.rack != nil {
+		startCluster = options.rack.StartCluster
+	}
+	testCluster := startCluster(t, localcluster.Options{Sizes: options.sizes, Configure: func(settings *config.Cluster) {
 		// The edges share their cores with the browsers and would measure that load as their own.
 		settings.Viewer.MeasureSaturation = false
 		scheme := "http://"

@@ -73,6 +73,7 @@ var (
 	watchPage      = player{name: "watch page", isWatchPage: true}
 	chromiumNative = player{name: "Chromium native", script: `video.src = url;`}
 	ffmpeg         = player{name: "ffmpeg", startCommand: startFFmpegPlayer, isUnclocked: true}
+	realTimeFFmpeg = player{name: "ffmpeg -re", startCommand: startFFmpegPlayer}
 	gstreamer      = player{name: "GStreamer", startCommand: startGStreamerPlayer, baselineFreeze: 1250 * time.Millisecond}
 	mpv            = player{name: "mpv", startCommand: startMPVPlayer}
 	exoPlayer      = player{name: "ExoPlayer model", startCommand: startExoPlayerModel, isUnclocked: true}
@@ -167,6 +168,9 @@ func startPlayerProcess(t *testing.T, observed *recording, handleLine func(strin
 func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 	frameCount, frameRate := 0, 0.0
 	arguments := strings.Fields("-hide_banner -nostdin -nostats -threads 1 -i " + joinURL + " -vsync passthrough -max_interleave_delta 1 -flush_packets 1 -f framecrc -")
+	if !observed.player.isUnclocked {
+		arguments = append([]string{"-re"}, arguments...)
+	}
 	startPlayerProcess(t, observed, func(line string) {
 		switch {
 		case strings.HasPrefix(line, "#tb 0: 1/"):

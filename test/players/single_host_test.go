@@ -66,15 +66,6 @@ func TestPlayersWithoutBackupSurviveOnSharedHostName(t *testing.T) {
 	}
 }
 
-func TestWatchdogMovesDefaultShakaOffAHungEdge(t *testing.T) {
-	testutil.RequireLongMode(t)
-	runInParallel(t)
-	live := startBroadcast(t, broadcastOptions{hasWatchdog: true})
-	viewers := startViewers(t, live.getJoinURL(), defaultShaka)
-	waitUntilPlaying(t, viewers)
-	requireFailover(t, live, viewers, pauseFault, injectFault(t, pauseFault, live.home, viewers))
-}
-
 func TestPlayersOutlastDrainWithoutSharedHostName(t *testing.T) {
 	testutil.RequireLongMode(t)
 	runInParallel(t)

@@ -113,21 +113,26 @@ func (r *hostRun) recordVictim(phaseIndex int, name string) {
 }
 
 func (r *hostRun) injectFault(ctx context.Context, fault phase, node *monitoredNode) error {
+	inject, repair := func() error { node.Kill(); return nil }, node.Start
 	if fault.Name == phaseHang {
-		r.waitUntil(ctx, fault.FaultStart)
-		err := node.Pause()
-		r.waitUntil(ctx, fault.FaultEnd)
-		return errors.Join(err, node.Resume())
+		inject, repair = node.Pause, node.Resume
 	}
-	// A crash loses the counters, so they are read just before the burst that it hits.
+	// A kill loses the counters, so they are read just before the burst that it hits.
 	r.waitUntil(ctx, fault.FaultStart-scrapeLead)
 	finalCounters, err := node.readCounters(ctx)
 	r.waitUntil(ctx, fault.FaultStart)
-	node.Kill()
-	node.carryCounters(finalCounters, fault.FaultEnd == 0)
+	err = errors.Join(err, inject())
+	if fault.killsProcess(node.Tier) {
+		node.carryCounters(finalCounters, fault.FaultEnd == 0)
+	}
 	if fault.FaultEnd == 0 {
 		return err
 	}
 	r.waitUntil(ctx, fault.FaultEnd)
-	return errors.Join(err, node.Start())
+	return errors.Join(err, repair())
+}
+
+// killsProcess reports whether the fault of p ends a victim's process in tier. A hung edge is killed by its watchdog.
+func (p phase) killsProcess(tier config.Tier) bool {
+	return p.Name != phaseHang || tier == config.TierEdge
 }

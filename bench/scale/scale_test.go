@@ -150,7 +150,7 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		plant    func()
 	}{
 		{"", func() {}},
-		{"", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(time.Second, 1) }},
+		{"", func() { getSecond(displacedParts, phaseHang).StallDuration.Record(time.Second, 1) }},
 		{"no problem", func() { result.Problems = []string{"edge-1 exited"} }},
 		{"no viewer who never played;peak, parts: delivery;crash, parts: worst;hang, parts: worst;zone, parts: worst", func() { result.Reports[kindParts].Completions-- }},
 		{"no refused join", func() { result.Reports[kindSegments].Refusals++ }},
@@ -170,8 +170,8 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		{"crash, segments: worst delay", func() { getSecond(segments, phaseCrash).Delay.Record(2100*time.Millisecond, 1) }},
 		{"hang, displaced parts: worst delay", func() { getSecond(displacedParts, phaseHang).PartDelay.Record(report.Infinite, 1) }},
 		{"hang, segments: no stall", func() { getSecond(segments, phaseHang).StallDuration.Record(1, 1) }},
-		{"hang, displaced segments: one stall", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(1100*time.Millisecond, 1) }},
-		{"hang, displaced segments: one stall", func() { getSecond(displacedSegments, phaseHang).RepeatedStalls++ }},
+		{"hang, displaced segments: no stall", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(1, 1) }},
+		{"hang, displaced parts: one stall", func() { getSecond(displacedParts, phaseHang).RepeatedStalls++ }},
 		{"hang, displaced parts: one stall", func() { getSecond(displacedParts, phaseHang).StallDuration.Record(1100*time.Millisecond, 1) }},
 		{"crash, displaced parts: no stall", func() { getSecond(displacedParts, phaseCrash).StallDuration.Record(1, 1) }},
 		{"zone, displaced segments: no stall", func() { getSecond(displacedSegments, phaseZone).StallDuration.Record(1, 1) }},

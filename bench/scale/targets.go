@@ -120,7 +120,7 @@ func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
 		} else if name != phaseEncoder {
 			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxFaultDelay))
 		}
-		if isOnHungEdge {
+		if isOnHungEdge && group.kind == kindParts {
 			targets = append(targets, checkedTarget{
 				fmt.Sprintf("%sone stall each at most, of %v", prefix, maxHungEdgeStall), fmt.Sprintf("%s, %d repeated", formatStalls(measured.StallDuration), measured.RepeatedStalls),
 				measured.RepeatedStalls == 0 && measured.StallDuration.Max() <= maxHungEdgeStall,
@@ -152,16 +152,17 @@ func (m *mergedRun) countExpectedVictims(phaseIndex int) (count int) {
 // network. A killed process had one segment of each rendition in progress.
 func (m *mergedRun) checkFetches() []checkedTarget {
 	var excessCount int64
-	var killed []string
-	for index, fault := range m.faults {
-		if m.plan.Phases[index].Name != phaseHang {
-			killed = append(killed, fault.Victims...)
-		}
-	}
+	var totalKillCount int
 	total, renditionCount := counters{}, float64(len(encoder.ReferenceRenditions()))
 	for _, tier := range config.ListTiers() {
 		for _, node := range m.listNodes(tier) {
-			killCount := len(killed) - len(slices.DeleteFunc(slices.Clone(killed), func(name string) bool { return name == node.Name }))
+			killCount := 0
+			for index, fault := range m.faults {
+				if m.plan.Phases[index].killsProcess(tier) && slices.Contains(fault.Victims, node.Name) {
+					killCount++
+				}
+			}
+			totalKillCount += killCount
 			if node.Totals[fetchesMetric] > node.Totals[storedMetric]+node.Totals[retriesMetric]+float64(killCount)*renditionCount {
 				excessCount++
 			}
@@ -172,6 +173,6 @@ func (m *mergedRun) checkFetches() []checkedTarget {
 	return []checkedTarget{
 		checkNone("node with more fetches than segments and retries", excessCount),
 		{"no more bodies sent than received and retried", fmt.Sprintf("%.0f sent, %.0f received, %.0f retries", sent, received, retries),
-			received > 0 && sent <= received+retries+float64(len(killed))*renditionCount},
+			received > 0 && sent <= received+retries+float64(totalKillCount)*renditionCount},
 	}
 }

@@ -46,8 +46,8 @@ type loadCommand struct {
 	FollowSteering   bool          `group:"Player" help:"Follow content steering."`
 	TLS12            bool          `group:"Player" name:"tls12" help:"Use TLS 1.2."`
 	HTTP2            bool          `group:"Player" name:"http2" help:"Use HTTP/2, which needs https URLs."`
-	PlaylistTimeout  time.Duration `group:"Player" placeholder:"TIME" help:"Silence before a failover (default: 2 target durations)."`
-	SegmentTimeout   time.Duration `group:"Player" placeholder:"TIME" help:"The same for a segment (default: 1.5 target durations)."`
+	PlaylistTimeout  time.Duration `group:"Player" placeholder:"TIME" help:"Silence before a failover (default: 10s, as in players)."`
+	SegmentTimeout   time.Duration `group:"Player" placeholder:"TIME" help:"The same for a segment (default: 10s)."`
 
 	MaxDelay    time.Duration `placeholder:"TIME" help:"Delivery delay that breaks P5 (default: 6 target durations)."`
 	ClockOffset time.Duration `placeholder:"TIME" help:"This machine's clock minus the encoder's; subtracted from each delay."`

@@ -52,7 +52,7 @@ func TestViewersOfALostEdgeSpreadOverFullEdges(t *testing.T) {
 		maxErrors int64
 	}{
 		{"Killed", func(edge *localcluster.Node) error { edge.Kill(); return nil }, 2 * time.Second, 1},
-		{"Paused", func(edge *localcluster.Node) error { return edge.Pause() }, 4 * time.Second, 1},
+		{"Paused", func(edge *localcluster.Node) error { return edge.Pause() }, 3 * time.Second, 1},
 		{"Drained", func(edge *localcluster.Node) error {
 			ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
 			defer cancel()

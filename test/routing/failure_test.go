@@ -28,9 +28,9 @@ type fault struct {
 
 var (
 	crash = fault{"Crash", func(process *localcluster.Process) error { process.Kill(); return nil }, 2 * time.Second, 0}
-	hang  = fault{"Hang", (*localcluster.Process).Pause, 3 * time.Second, time.Second}
+	hang  = fault{"Hang", (*localcluster.Process).Pause, 3 * time.Second, 0}
 	drain = fault{"Drain", func(process *localcluster.Process) error { return process.Terminate(context.Background()) }, 2 * time.Second, 0}
-	// partition cuts networkOptions.zoneLink. The nodes behind it keep running.
+	// partition cuts networkOptions.zoneLink. The nodes behind it keep running, and no neighbor takes their addresses.
 	partition = fault{"Partition", nil, hang.maxDelay, hang.maxStall}
 )
 

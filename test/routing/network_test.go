@@ -128,9 +128,16 @@ func (n *network) fillEdges() (viewers audience) {
 	for _, edge := range n.edges {
 		joinURLs = append(joinURLs, edge.GetJoinURL(streamName))
 	}
+	// Nothing can close the connections to a zone that is cut off, so its viewers need the timeouts of the segrelay player.
+	// test/silentedge cuts off a zone whose edges have neighbors, with default timeouts.
+	var playlistTimeout, segmentTimeout time.Duration
+	if n.options.zoneLink != nil {
+		playlistTimeout, segmentTimeout = 2*time.Second, 1500*time.Millisecond
+	}
 	for _, forgetsRedirects := range []bool{false, true} {
 		viewers = append(viewers, loadtest.StartPlaying(n.t, waitTimeout, viewer.Options{
 			URLs: joinURLs, Viewers: len(n.edges) * n.options.maxViewers / 2, ForgetRedirects: forgetsRedirects, FollowSteering: forgetsRedirects,
+			PlaylistTimeout: playlistTimeout, SegmentTimeout: segmentTimeout,
 		}))
 	}
 	time.Sleep(2 * time.Second)

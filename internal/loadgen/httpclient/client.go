@@ -91,8 +91,6 @@ type Client struct {
 	tls      *tlsStream
 	protocol protocol
 	response Response
-	// roundTripTime is the duration of the latest TCP handshake.
-	roundTripTime time.Duration
 	// tlsSessions lets a new connection resume the TLS session, as in a browser.
 	tlsSessions tls.ClientSessionCache
 }
@@ -157,12 +155,11 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 			port = "443"
 		}
 	}
-	dialTime := time.Now()
 	c.socket, err = dialSocket(c.ctx, net.JoinHostPort(hostname, port), timeouts.Idle, c.options)
 	if err != nil {
 		return err
 	}
-	c.server, c.roundTripTime = server, time.Since(dialTime)
+	c.server = server
 	if !server.TLS {
 		c.protocol = newHTTP1(c.socket, server.Host, c.options.Gzip)
 		return nil

@@ -1,9 +1,6 @@
 package httpclient
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // Pool holds a connection to each of the two servers that were used last, since a redirected
 // viewer alternates between two. It is not safe for concurrent use.
@@ -21,9 +18,6 @@ func (p *Pool) Get(server Server, target string, timeouts Timeouts, sink Sink) (
 	}
 	return p.latest.Get(server, target, timeouts, sink)
 }
-
-// GetRoundTripTime returns the round-trip time to the server of the latest Get.
-func (p *Pool) GetRoundTripTime() time.Duration { return p.latest.roundTripTime }
 
 // Close closes the connections. The next Get opens a new one.
 func (p *Pool) Close() {

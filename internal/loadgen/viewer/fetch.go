@@ -123,7 +123,7 @@ func (v *viewer) fetchVerified(t *track, msn int64, listed *entry, availability 
 	}
 	v.verifier = verifier{rendition: t.rendition, key: referenceKey{msn, getFileName(uri)}}
 	defer func() { v.verifier = verifier{} }()
-	_, _, err = v.fetchURL(url, v.computeTimeouts(v.computeMediaTimeout(t, listed)), sink)
+	_, _, err = v.fetchURL(url, v.options.getMediaTimeouts(), sink)
 	if err != nil {
 		if _, isStatus := errors.AsType[*statusError](err); isStatus && findRefusal(err) == nil && !listed.isHint {
 			v.recorder.AddViolation(availability, v.edge, "%v", err)

@@ -162,7 +162,7 @@ func TestRefusedSwitchKeepsTheCurrentRendition(t *testing.T) {
 	})
 }
 
-func TestViewersFailOverToTheBackupVariant(t *testing.T) {
+func TestViewersWithShortTimeoutsFailOverToTheBackupVariant(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*http.Request){
 		"crash": func(*http.Request) { panic(http.ErrAbortHandler) },
@@ -180,7 +180,7 @@ func TestViewersFailOverToTheBackupVariant(t *testing.T) {
 					}
 					withBackup(writer, request)
 				})
-				load := f.startLoad(primary, Options{})
+				load := f.startLoad(primary, Options{PlaylistTimeout: 2 * time.Second, SegmentTimeout: 1500 * time.Millisecond})
 				waitUntil(t, "40 segments", func() bool { return load.Progress().Segments >= 40 })
 				failed.Store(true)
 				result := f.stopWhen(load, hasSegments(110))
@@ -190,6 +190,26 @@ func TestViewersFailOverToTheBackupVariant(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestViewersWaitTenSecondsForASilentServerByDefault(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		withBackup := f.listBackup(f.startServer(f.origin.ServeHTTP))
+		var isSilent atomic.Bool
+		load := f.startLoad(f.startServer(func(writer http.ResponseWriter, request *http.Request) {
+			if isSilent.Load() {
+				<-request.Context().Done()
+			}
+			withBackup(writer, request)
+		}), Options{})
+		waitUntil(t, "40 segments", func() bool { return load.Progress().Segments >= 40 })
+		isSilent.Store(true)
+		result := f.stopWhen(load, hasSegments(110))
+		if result.Failovers != 10 || result.Stalls != 10 || (result.Delay.Max()-10*time.Second).Abs() > testSegmentDuration || result.Violations[report.BoundedDelay].Count == 0 {
+			t.Errorf("expected 10 failovers and stalls, and a delay of 10 s that breaks P5, got:\n%v", result)
+		}
+	})
 }
 
 func TestDelayIsMeasuredFromTheUploadAndCorrectedForTheClockOffset(t *testing.T) {

@@ -63,10 +63,8 @@ type Options struct {
 	// FollowSteering moves to the pathway that content steering prefers, as hls.js, Shaka Player and video.js do.
 	FollowSteering bool
 
-	// PlaylistTimeout and SegmentTimeout bound the silence of a server when the
-	// viewer has a backup. The defaults, 2 and 1.5 target durations, are those
-	// of a tuned player. With parts they are those of the segrelay player.
-	// Without a backup both are three times as long.
+	// PlaylistTimeout and SegmentTimeout are the silence after which a request fails. Both default to 10 s, as
+	// in players with default settings. PlaylistTimeout should exceed the time for which the server holds a reload.
 	PlaylistTimeout time.Duration
 	SegmentTimeout  time.Duration
 	// MaxDelay is the delivery delay above which P5 is broken. The default is

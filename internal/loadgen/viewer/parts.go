@@ -1,12 +1,10 @@
 package viewer
 
 import (
-	"errors"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen/httpclient"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
@@ -131,7 +129,7 @@ func (v *viewer) finishPlayedSegment(t *track) {
 
 // needsPreload reports whether the next request of t is for the preload hint.
 func (t *track) needsPreload() bool {
-	followsParts := t.usesParts && t.positioned && t.mode == reloadBlocking
+	followsParts := t.usesParts && t.positioned && !t.isPolling
 	if !followsParts || t.playlist == nil || t.findNext() != nil {
 		return false
 	}
@@ -144,12 +142,10 @@ func (t *track) needsPreload() bool {
 func (v *viewer) fetchHint(t *track) error {
 	hinted := &entry{uri: t.playlist.hintURI, isPart: true, isHint: true, duration: t.playlist.partTarget}
 	verified, err := v.fetchSegment(t, hinted)
-	if !errors.Is(err, httpclient.ErrResponseTimeout) {
-		t.preload = preload{hinted.uri, verified, time.Now()}
-	}
+	t.preload = preload{hinted.uri, verified, time.Now()}
 	switch {
 	case isReloadTimeout(err):
-		t.mode, t.nextPoll = reloadProbing, time.Time{}
+		t.isPolling, t.nextPoll = true, time.Time{}
 	case getStatus(err) != http.StatusNotFound && getStatus(err) != http.StatusNoContent:
 		return err
 	}

@@ -117,7 +117,7 @@ func TestListedPartsAreRequestedInPairsOverHTTP2(t *testing.T) {
 	})
 }
 
-func TestViewerOfPartsLeavesAHungServerButNotAPausedEncoder(t *testing.T) {
+func TestViewerOfPartsWaitsTenSecondsForASilentServer(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := startFixtureWithParts(t, testPartDuration)
 		var isHung atomic.Bool
@@ -133,14 +133,14 @@ func TestViewerOfPartsLeavesAHungServerButNotAPausedEncoder(t *testing.T) {
 			load := f.startLoad(server, Options{Viewers: 1, HTTP2: true})
 			time.Sleep(2 * time.Second)
 			injectFault()
-			time.Sleep(4 * time.Second)
+			time.Sleep(14 * time.Second)
 			return load.Stop()
 		}
 		if result := playThrough(func() { f.encoder.Pause(); time.Sleep(3 * time.Second); f.encoder.Resume() }); result.Errors > 0 || result.PartDelay.Max() > time.Millisecond {
 			t.Errorf("paused encoder: expected no failed request and no late part, got:\n%v", result)
 		}
-		if result := playThrough(func() { isHung.Store(true) }); result.Failovers != 1 || result.Stalls > 1 || result.StallDuration.Max() > time.Second {
-			t.Errorf("hung server: expected one failover and one stall of at most 1s, got %v and:\n%v", result.StallDuration.Max(), result)
+		if result := playThrough(func() { isHung.Store(true) }); result.Failovers != 1 || result.Stalls != 1 || (result.StallDuration.Max()-defaultIdleTimeout).Abs() > time.Second {
+			t.Errorf("hung server: expected one failover and one stall of about 10s, got %v and:\n%v", result.StallDuration.Max(), result)
 		}
 	})
 }

@@ -1,13 +1,11 @@
 package viewer
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/loadgen/httpclient"
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
@@ -32,11 +30,12 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	if time.Now().Before(waitTime) && !tick.SleepUntil(v.ctx, waitTime) {
 		return v.ctx.Err()
 	}
-	requestTime, timeout := time.Now(), v.computeReloadTimeout(t)
-	finalURL, media, err := v.fetchPlaylist(url.addQuery(directives), v.computeTimeouts(timeout))
+	requestTime := time.Now()
+	finalURL, media, err := v.fetchPlaylist(url.addQuery(directives), v.options.getPlaylistTimeouts())
 	switch {
-	case directives != "" && isReloadTimeout(err) && time.Since(requestTime) >= min(timeout, v.targetDuration):
-		t.mode, t.nextPoll = reloadProbing, time.Time{}
+	// A reload of parts may have been sent earlier, with the preload hint.
+	case directives != "" && isReloadTimeout(err) && (t.usesParts || time.Since(requestTime) >= v.targetDuration):
+		t.isPolling, t.nextPoll = true, time.Time{}
 		return nil
 	case err != nil:
 		return err
@@ -49,9 +48,9 @@ func (v *viewer) reloadPlaylist(t *track) error {
 	return nil
 }
 
-// isReloadTimeout reports whether err can be the client's or the server's timeout of a blocking reload.
+// isReloadTimeout reports whether err can be the server's timeout of a blocking reload.
 func isReloadTimeout(err error) bool {
-	return errors.Is(err, httpclient.ErrResponseTimeout) || getStatus(err) == http.StatusServiceUnavailable && findRefusal(err) == nil
+	return getStatus(err) == http.StatusServiceUnavailable && findRefusal(err) == nil
 }
 
 // planReload returns the delivery directives of t's next reload and the time to request it.
@@ -60,7 +59,7 @@ func (v *viewer) planReload(t *track) (directives string, waitTime time.Time) {
 		return "", time.Time{}
 	}
 	knowsNextMSN := t.playlist != nil || t.positioned && !t.needsAlignment
-	if !t.canBlock || v.profile.polling || t.mode != reloadBlocking || !knowsNextMSN {
+	if !t.canBlock || v.profile.polling || t.isPolling || !knowsNextMSN {
 		return "", t.nextPoll
 	}
 	msn := t.nextMSN
@@ -112,9 +111,7 @@ func (v *viewer) acceptPlaylist(t *track, media *playlist, requestTime time.Time
 	t.nextPoll = requestTime.Add(interval)
 	v.finishPlayedSegment(t)
 	if v.updatePosition(t); t.hasSegment() || t.usesParts {
-		t.mode = reloadBlocking
-	} else if t.mode == reloadProbing {
-		t.mode = reloadPolling
+		t.isPolling = false
 	}
 }
 

@@ -106,22 +106,17 @@ func TestReloadTimeoutsInAnOutageAreNoFailures(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t)
 		server := f.startServer(f.origin.ServeHTTP)
-		// The first load meets the server's timeout of 3 s, and the second its own of 1.5 s.
-		loads := []*Load{f.startLoad(server, Options{}), f.startLoad(server, Options{PlaylistTimeout: 500 * time.Millisecond})}
-		for _, load := range loads {
-			f.waitForSessions(load, "playback", report.Session.HasStarted)
-		}
+		load := f.startLoad(server, Options{}) // It meets the server's timeout of 3 s.
+		f.waitForSessions(load, "playback", report.Session.HasStarted)
 		f.encoder.Pause()
-		f.waitForSessions(loads[0], "a stall in progress", func(s report.Session) bool {
+		f.waitForSessions(load, "a stall in progress", func(s report.Session) bool {
 			return len(s.Stalls) == 1 && s.Stalls[0].Duration() > 2500*time.Millisecond
 		})
 		f.encoder.Resume()
-		for _, load := range loads {
-			f.waitForSessions(load, "a full buffer", func(s report.Session) bool { return time.Until(s.BufferEnd) > testSegmentDuration })
-			for _, s := range load.ListSessions() {
-				if len(s.Stalls) != 1 || len(s.ListStallsOutside(f.encoder.ListOutages()...)) > 0 || len(s.Failures) > 0 {
-					t.Errorf("expected one exempt stall and no failure, got %+v", s)
-				}
+		f.waitForSessions(load, "a full buffer", func(s report.Session) bool { return time.Until(s.BufferEnd) > testSegmentDuration })
+		for _, s := range load.ListSessions() {
+			if len(s.Stalls) != 1 || len(s.ListStallsOutside(f.encoder.ListOutages()...)) > 0 || len(s.Failures) > 0 {
+				t.Errorf("expected one exempt stall and no failure, got %+v", s)
 			}
 		}
 	})

@@ -11,9 +11,6 @@ import (
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
-// steeringTimeout is that of a tuned player.
-const steeringTimeout = 2 * time.Second
-
 // steering follows a content steering server (HLS section 7) on connections of its own. It ignores pathway clones.
 type steering struct {
 	url location
@@ -56,7 +53,7 @@ func (s *steering) reloadManifests(ctx context.Context, options httpclient.Optio
 		}
 		fromIndex := int(s.sourceIndex.Load())
 		target := s.url.addQuery("_HLS_pathway=" + s.pathways[fromIndex]).target
-		response, err := client.Get(s.url.server, target, httpclient.Timeouts{Idle: steeringTimeout, Total: steeringTimeout}, &sink)
+		response, err := client.Get(s.url.server, target, joinTimeouts, &sink)
 		if err == nil && response.Status == 200 && json.Unmarshal(sink.body, &manifest) == nil {
 			for _, id := range manifest.PathwayPriority {
 				if toIndex := slices.Index(s.pathways, id); toIndex >= 0 {

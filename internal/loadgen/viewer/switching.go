@@ -27,7 +27,6 @@ func (v *viewer) chooseLevel() int {
 	isInsideSegment := v.video.nextPart > 0 || v.video.preload.verified != nil
 	switch highestOnly := v.load.highestOnly.Load(); {
 	case !isSteady || isInsideSegment:
-	case v.video.mode == reloadProbing: // A switch would restart the playlist timeout on a server that may hang.
 	case v.options.Adaptive && !highestOnly:
 		return v.adaptation.chooseLevel(v.levels, v.levelIndex, now)
 	case v.video.hasSegment():

@@ -14,17 +14,6 @@ const (
 	maxBoundaryTolerance = 250 * time.Millisecond
 )
 
-// reloadMode is the way in which a track requests a playlist that supports blocking reloads.
-type reloadMode int
-
-const (
-	reloadBlocking reloadMode = iota
-	// reloadProbing follows a blocking reload that timed out. It tells an outage from a hung server.
-	reloadProbing
-	// reloadPolling lasts from the probe until the playlist advances. A viewer of parts blocks again instead.
-	reloadPolling
-)
-
 // track is a viewer's position in one media playlist.
 type track struct {
 	trackSource
@@ -38,7 +27,8 @@ type track struct {
 	nextPoll time.Time
 	// canBlock is kept across sources, so that a new one is asked for nextMSN at once.
 	canBlock bool
-	mode     reloadMode
+	// isPolling is set from the 503 that ends a blocking reload until the playlist advances. A viewer of parts polls once.
+	isPolling bool
 	// requestedMSN is the _HLS_msn of the last blocking reload.
 	requestedMSN int64
 
@@ -64,7 +54,7 @@ type track struct {
 }
 
 func (t *track) setSource(selected trackSource) {
-	t.trackSource, t.playlist, t.nextPoll, t.mode = selected, nil, time.Time{}, reloadBlocking
+	t.trackSource, t.playlist, t.nextPoll, t.isPolling = selected, nil, time.Time{}, false
 	t.preload = preload{}
 }
 

@@ -15,11 +15,8 @@ import (
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
-const (
-	// retryDelay separates attempts after every server has failed.
-	retryDelay  = 250 * time.Millisecond
-	joinTimeout = 5 * time.Second
-)
+// retryDelay separates attempts after every server has failed.
+const retryDelay = 250 * time.Millisecond
 
 var errStreamEnded = errors.New("stream ended")
 
@@ -189,7 +186,7 @@ func (v *viewer) join() bool {
 }
 
 func (v *viewer) requestJoin() error {
-	base, parsed, err := v.fetchPlaylist(v.profile.joinURL, httpclient.Timeouts{Idle: joinTimeout, Total: 2 * joinTimeout})
+	base, parsed, err := v.fetchPlaylist(v.profile.joinURL, joinTimeouts)
 	if err != nil {
 		return err
 	}

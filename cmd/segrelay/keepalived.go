@@ -1,15 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"os"
+	"path"
 
+	"github.com/segrelay/segrelay/internal/neighbor"
 	"github.com/segrelay/segrelay/internal/provision"
 )
 
 type keepalivedCommand struct {
 	configFlag
-	Name      string `required:"" help:"The edge on whose machine keepalived runs."`
-	Interface string `required:"" help:"That machine's network interface for its peer address and the floating addresses, such as eth0."`
+	Name          string `required:"" help:"The edge on whose machine keepalived runs."`
+	Interface     string `required:"" help:"That machine's network interface for its peer address and the floating addresses, such as eth0."`
+	DataDirectory string `name:"data-dir" placeholder:"DIR" help:"The edge's data directory. Default: /var/lib/segrelay/NAME, as in the packaged unit."`
 }
 
 func (c keepalivedCommand) Run() error {
@@ -17,5 +21,6 @@ func (c keepalivedCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return provision.WriteKeepalivedConfig(os.Stdout, cluster, c.Name, c.Interface)
+	trackFile := path.Join(cmp.Or(c.DataDirectory, "/var/lib/segrelay/"+c.Name), neighbor.TrackFileName)
+	return provision.WriteKeepalivedConfig(os.Stdout, cluster, c.Name, c.Interface, trackFile)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/neighbor"
@@ -42,5 +43,8 @@ func (n *Node) startNeighborRole(cluster *config.Cluster) (func(local, remote ne
 
 	n.runUntilClose(func(ctx context.Context) { replica.Follow(ctx, logger) })
 	n.runUntilClose(func(ctx context.Context) { neighbor.ResetMovedConnections(ctx, own, replica, moves.Inc, logger) })
+	n.runUntilClose(func(ctx context.Context) {
+		neighbor.UpdateTrackFile(ctx, n.options.DataDirectory, func() bool { return n.source.State() == cache.StateServing }, logger)
+	})
 	return own.Track, nil
 }

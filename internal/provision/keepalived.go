@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"path"
 	"regexp"
 	"text/template"
 
@@ -14,7 +15,11 @@ import (
 //go:embed keepalived.conf.tmpl
 var keepalivedTemplate string
 
-var interfaceNamePattern = regexp.MustCompile(`^[\w.@-]{1,15}$`)
+// These patterns exclude the characters that have a meaning in keepalived.conf.
+var (
+	interfaceNamePattern = regexp.MustCompile(`^[\w.@-]{1,15}$`)
+	trackFilePattern     = regexp.MustCompile(`^/[\w .@/-]*$`)
+)
 
 // firstRouterID and the next number identify a pair's two instances. Pairs use unicast, so all can use the same.
 const firstRouterID = 201
@@ -28,14 +33,17 @@ type vrrpInstance struct {
 }
 
 // WriteKeepalivedConfig writes keepalived.conf for the machine of the edge called name, whose peer address and
-// floating addresses are on the network interface interfaceName.
-func WriteKeepalivedConfig(writer io.Writer, cluster *config.Cluster, name, interfaceName string) error {
+// floating addresses are on the network interface interfaceName. trackFile is the absolute path of
+// neighbor.TrackFileName on that machine.
+func WriteKeepalivedConfig(writer io.Writer, cluster *config.Cluster, name, interfaceName, trackFile string) error {
 	self, _ := cluster.FindNode(name)
 	neighbor, found := cluster.FindNeighbor(self)
 	if !found {
 		return fmt.Errorf("expected the name of an edge that has a neighbor in the cluster file, got %q", name)
 	} else if !interfaceNamePattern.MatchString(interfaceName) {
 		return fmt.Errorf("expected the name of a network interface, such as eth0, got %q", interfaceName)
+	} else if !trackFilePattern.MatchString(trackFile) {
+		return fmt.Errorf("expected an absolute data directory of letters, digits, spaces and the characters ._@/-, got %q", path.Dir(trackFile))
 	}
 	source, sourceError := netip.ParseAddrPort(self.PeerAddress)
 	peer, peerError := netip.ParseAddrPort(neighbor.PeerAddress)
@@ -61,6 +69,6 @@ func WriteKeepalivedConfig(writer io.Writer, cluster *config.Cluster, name, inte
 		instances = append(instances, instance)
 	}
 	return template.Must(template.New("keepalived").Parse(keepalivedTemplate)).Execute(writer, map[string]any{
-		"Self": name, "Interface": interfaceName, "SourceAddress": source.Addr(), "PeerAddress": peer.Addr(), "Instances": instances,
+		"Self": name, "Interface": interfaceName, "SourceAddress": source.Addr(), "PeerAddress": peer.Addr(), "TrackFile": trackFile, "Instances": instances,
 	})
 }

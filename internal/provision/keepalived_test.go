@@ -20,7 +20,7 @@ func renderKeepalivedConfig(t *testing.T, inventoryText, name, interfaceName str
 	cluster, err := CreateFromInventory(t.TempDir(), config.NewDefaultCluster(), inventory, 8400)
 	testutil.Must(t, err)
 	var content strings.Builder
-	err = WriteKeepalivedConfig(&content, cluster, name, interfaceName)
+	err = WriteKeepalivedConfig(&content, cluster, name, interfaceName, "/var/lib/segrelay/edge/unavailable")
 	return content.String(), err
 }
 

@@ -2,9 +2,12 @@ package silentedge
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/neighbor"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
@@ -75,16 +79,34 @@ func (p pair) waitForOwners() {
 func TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses(t *testing.T) {
 	testutil.RunInParallel(t)
 	runWithPair(t, func(p pair) {
-		for range testutil.SelectByMode(1, 10) {
-			unaffected := p.openConnections(p.neighbor, "edge-2")
-			p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SetCut(true) })
-			p.requireReset(p.openConnections(p.owner, "edge-2"), func() error { return p.owner.SetCut(false) })
-			for _, connection := range unaffected {
-				if _, err := requestEdgeName(connection); err != nil {
-					t.Errorf("expected the neighbor's own connection to %s to stay open, got %v", connection.RemoteAddr(), err)
-				}
+		unaffected := p.openConnections(p.neighbor, "edge-2")
+		p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SetCut(true) })
+		unaffected = append(unaffected, p.openConnections(p.owner, "edge-2")...)
+
+		// When the machine returns, it claims every address, but its edge has no media yet.
+		testutil.WaitUntil(t, waitTimeout, func() error {
+			if content, err := os.ReadFile(filepath.Join(p.cluster.GetNode("edge-1").DataDirectory, neighbor.TrackFileName)); string(content) != "1\n" {
+				return fmt.Errorf("expected the edge to report that it is unavailable, got %q and error %v", content, err)
 			}
-			time.Sleep(testutil.SelectByMode(0, 3*time.Second))
+			return nil
+		})
+		testutil.Must(t, errors.Join(p.owner.SetCut(false), p.owner.WaitForAddresses()))
+		time.Sleep(2 * time.Second) // The probes of the returned machine end.
+		for _, connection := range unaffected {
+			if _, err := requestEdgeName(connection); err != nil {
+				t.Errorf("expected the neighbor's connection on %s to stay open, got %v", connection.RemoteAddr(), err)
+			}
+		}
+	})
+}
+
+func TestConnectionsAreResetWhenAnAddressLeavesAHealthyMachineAndReturns(t *testing.T) {
+	testutil.RunInParallel(t)
+	runWithPair(t, func(p pair) {
+		for range testutil.SelectByMode(1, 10) {
+			p.requireReset(p.openConnections(p.owner, "edge-1"), func() error { return p.owner.SignalKeepalived(syscall.SIGSTOP) })
+			// The owner never loses the address, so only the neighbor sees this move.
+			p.requireReset(p.openConnections(p.owner, "edge-2"), func() error { return p.owner.SignalKeepalived(syscall.SIGCONT) })
 			p.waitForOwners()
 		}
 	})

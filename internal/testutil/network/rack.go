@@ -140,7 +140,8 @@ func (r *Rack) Install(cluster *localcluster.Cluster, kernelSettingsPath string)
 		edge.CommandPrefix = append(machine.buildPrefix(), edge.CommandPrefix...)
 		err = errors.Join(err,
 			machine.runScript("grep -v allowed_congestion_control %s | sysctl --quiet --load -", kernelSettingsPath),
-			runScript("%s keepalived --config %s --name %s --interface eth0 >%s.conf", edge.Binary, edge.ConfigPath, edge.Name, machine.namespace),
+			runScript("mkdir -p %[4]s; %[1]s keepalived --config %[2]s --name %[3]s --data-dir %[4]s --interface eth0 >%[5]s.conf",
+				edge.Binary, edge.ConfigPath, edge.Name, edge.DataDirectory, machine.namespace),
 			machine.StartKeepalived())
 	}
 	for index, machine := range r.Machines {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -15,7 +16,7 @@ import (
 type fault struct {
 	name           string
 	inject, repair func()
-	// isTransient is set if the process survives.
+	// isTransient is set unless the fault itself ends the process.
 	isTransient bool
 }
 
@@ -58,12 +59,19 @@ func (b *broadcast) listFaults() []fault {
 
 func (b *broadcast) listRestartFaults(node *localcluster.Node) []fault {
 	restart := func() { cluster.Restart(b.t, node.Process) }
-	return []fault{
+	faults := []fault{
 		{"kill " + node.Name, node.Kill, restart, false},
 		{"erase " + node.Name, func() { testutil.Must(b.t, node.EraseData()) }, restart, false},
 		{"drain " + node.Name, func() { testutil.Must(b.t, node.Terminate(b.t.Context())) }, restart, false},
 	}
+	if node.IsSupervised {
+		faults = append(faults, fault{"hang " + node.Name, func() { testutil.Must(b.t, node.Pause()) }, restart, true})
+	}
+	return faults
 }
+
+// survivablePause is too short for an edge's watchdog, whose kill would hide a leak.
+const survivablePause = 300 * time.Millisecond
 
 // listTransientFaults returns the faults that process survives.
 func (b *broadcast) listTransientFaults(name string, process *localcluster.Process) []fault {
@@ -71,8 +79,13 @@ func (b *broadcast) listTransientFaults(name string, process *localcluster.Proce
 		return func() { b.links.SetConditions(name, condition, condition) }
 	}
 	restoreLinks := impairLinks(networktest.Condition{})
+	pause, resume := func() { testutil.Must(b.t, process.Pause()) }, func() { testutil.Must(b.t, process.Resume()) }
+	paused := fault{"pause " + name, pause, resume, true}
+	if process.IsSupervised {
+		paused.inject = func() { pause(); time.Sleep(survivablePause); resume() }
+	}
 	return []fault{
-		{"pause " + name, func() { testutil.Must(b.t, process.Pause()) }, func() { testutil.Must(b.t, process.Resume()) }, true},
+		paused,
 		{"partition " + name, impairLinks(networktest.Condition{IsBlocked: true}), restoreLinks, true},
 		{"throttle " + name, impairLinks(networktest.Condition{BytesPerSecond: 20_000}), restoreLinks, true},
 	}

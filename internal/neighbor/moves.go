@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/tick"
@@ -24,38 +23,57 @@ const (
 // ResetMovedConnections watches the addresses of own until ctx ends. When one arrives on this machine, it probes
 // the neighbor's connections to it, and when one leaves, this edge's own. onMove is called for each move.
 func ResetMovedConnections(ctx context.Context, own *Table, replica *Replica, onMove func(), logger *slog.Logger) {
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	wasLocal := map[netip.Addr]bool{}
-	tick.Repeat(ctx, pollInterval, func(time.Time) {
+	states := map[netip.Addr]*addressState{}
+	tick.Repeat(ctx, pollInterval, func(now time.Time) {
 		localAddresses, err := listLocalAddresses()
 		if err != nil {
 			return // The next poll sees the same change.
 		}
 		for _, address := range own.addresses {
-			previous, isKnown := wasLocal[address]
 			isLocal := slices.Contains(localAddresses, address)
-			if wasLocal[address] = isLocal; !isKnown || isLocal == previous {
-				continue
-			}
 			listConnections := own.listConnections
 			if isLocal {
 				listConnections = replica.listConnections
 			}
-			onMove()
-			logger.Warn("a floating address has moved", "address", address, "is_local", isLocal, "connections", len(listConnections(address)))
-			probes.Go(func() {
-				for range probeCount {
-					if err := sendProbes(address, listConnections(address)); err != nil {
-						logger.Error("cannot probe the connections of a floating address", "address", address, "error", err)
-					}
-					if !tick.SleepUntil(ctx, time.Now().Add(probeInterval)) {
-						return
-					}
+			if states[address] == nil {
+				states[address] = &addressState{isLocal: isLocal}
+			}
+			if states[address].observe(isLocal, now) {
+				onMove()
+				logger.Warn("a floating address has moved", "address", address, "is_local", isLocal, "connections", len(listConnections(address)))
+			}
+			if states[address].takeDueProbe(now) {
+				if err := sendProbes(address, listConnections(address)); err != nil {
+					logger.Error("cannot probe the connections of a floating address", "address", address, "error", err)
 				}
-			})
+			}
 		}
 	})
+}
+
+// addressState schedules the probes that follow the latest move of one address.
+type addressState struct {
+	isLocal             bool
+	remainingProbeCount int
+	nextProbeTime       time.Time
+}
+
+// observe reports whether the address has moved. A move replaces the probes of the previous one, whose answers
+// would use up the viewers' rate limit.
+func (s *addressState) observe(isLocal bool, now time.Time) (hasMoved bool) {
+	if hasMoved = isLocal != s.isLocal; hasMoved {
+		*s = addressState{isLocal, probeCount, now}
+	}
+	return hasMoved
+}
+
+// takeDueProbe reports whether a probe is due, and then schedules the next.
+func (s *addressState) takeDueProbe(now time.Time) bool {
+	if s.remainingProbeCount == 0 || now.Before(s.nextProbeTime) {
+		return false
+	}
+	s.remainingProbeCount, s.nextProbeTime = s.remainingProbeCount-1, now.Add(probeInterval)
+	return true
 }
 
 func listLocalAddresses() (addresses []netip.Addr, err error) {

@@ -56,7 +56,7 @@ func TestDefaultPlayersDoNotFreezeWhenTheirEdgesAddressMoves(t *testing.T) {
 			}
 			runInParallel(t)
 			networktest.RunWithRack(t, 2, func(rack networktest.Rack) {
-				live := startBroadcast(t, broadcastOptions{rack: &rack, hasWatchdog: true})
+				live := startBroadcast(t, broadcastOptions{rack: &rack, hasWatchdog: true, usesTLS: true})
 				viewers := startViewers(t, live.getJoinURL(), playersWithoutSettings...)
 				waitUntilPlaying(t, viewers)
 				requireNoFreeze(t, live, viewers, "the fault begins", func() error { return setFault(rack, true) })

@@ -73,7 +73,7 @@ var (
 	watchPage      = player{name: "watch page", isWatchPage: true}
 	chromiumNative = player{name: "Chromium native", script: `video.src = url;`}
 	ffmpeg         = player{name: "ffmpeg", startCommand: startFFmpegPlayer, isUnclocked: true}
-	realTimeFFmpeg = player{name: "ffmpeg -re", startCommand: startFFmpegPlayer}
+	ffplay         = player{name: "ffplay", startCommand: startFFplayPlayer}
 	gstreamer      = player{name: "GStreamer", startCommand: startGStreamerPlayer, baselineFreeze: 1250 * time.Millisecond}
 	mpv            = player{name: "mpv", startCommand: startMPVPlayer}
 	exoPlayer      = player{name: "ExoPlayer model", startCommand: startExoPlayerModel, isUnclocked: true}
@@ -168,9 +168,6 @@ func startPlayerProcess(t *testing.T, observed *recording, handleLine func(strin
 func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 	frameCount, frameRate := 0, 0.0
 	arguments := strings.Fields("-hide_banner -nostdin -nostats -threads 1 -i " + joinURL + " -vsync passthrough -max_interleave_delta 1 -flush_packets 1 -f framecrc -")
-	if !observed.player.isUnclocked {
-		arguments = append([]string{"-re"}, arguments...)
-	}
 	startPlayerProcess(t, observed, func(line string) {
 		switch {
 		case strings.HasPrefix(line, "#tb 0: 1/"):
@@ -182,6 +179,21 @@ func startFFmpegPlayer(t *testing.T, joinURL string, observed *recording) {
 			observed.logf("%s", line)
 		}
 	}, "ffmpeg", arguments...)
+}
+
+var ffplayFramePattern = regexp.MustCompile(`showinfo.* pts_time:([\d.]+)`)
+
+// startFFplayPlayer takes the position from the frames that enter ffplay's display queue, which holds three.
+func startFFplayPlayer(t *testing.T, joinURL string, observed *recording) {
+	observed.player.environment = append(observed.player.environment, "SDL_VIDEODRIVER=dummy", "SDL_AUDIODRIVER=dummy")
+	startPlayerProcess(t, observed, func(line string) {
+		if match := ffplayFramePattern.FindStringSubmatch(line); match != nil {
+			seconds, _ := strconv.ParseFloat(match[1], 64)
+			observed.addSample(positionSample{time.Now(), seconds})
+		} else if !strings.Contains(line, "showinfo") && !strings.Contains(line, "Skip (") {
+			observed.logf("%s", line)
+		}
+	}, "ffplay", "-hide_banner", "-nostats", "-threads", "1", "-vf", "showinfo", joinURL)
 }
 
 // startMPVPlayer takes the position from mpv's status line.

@@ -13,7 +13,7 @@ import (
 )
 
 // playersWithoutSettings are the players of whole segments that must not freeze when their edge goes silent.
-var playersWithoutSettings = slices.Concat(defaultPlayers, []player{chromiumNative, realTimeFFmpeg, mpv})
+var playersWithoutSettings = slices.Concat(defaultPlayers, []player{chromiumNative, ffmpeg, ffplay, mpv})
 
 // requireNoFreeze injects a fault at a random phase of the segment cycle, and requires that every viewer plays on.
 func requireNoFreeze(t *testing.T, live *broadcast, viewers []viewer, event string, inject func() error) {

@@ -64,15 +64,18 @@ func (d *drainState) requireUntil(requiredUntil time.Time) {
 	}
 }
 
-// awaitedMSN is the Request.State of a steering request that waitForSegmentStart holds.
-type awaitedMSN uint64
+// awaitedMSN and then segmentStarted are the Request.State of a steering request that waitForSegmentStart holds.
+type (
+	awaitedMSN     uint64
+	segmentStarted struct{}
+)
 
-// waitForSegmentStart holds the steering request that moves a player off a draining edge until the first part of a
-// segment is listed, if stream has parts. hls.js and video.js freeze until the next keyframe if they change their
-// pathway within a segment. See journal/takeover.md.
+// waitForSegmentStart holds the steering request that moves a player off a draining edge until half a part after the
+// first part of a segment is listed, if stream has parts. hls.js and video.js freeze if they change their pathway
+// later in a segment, or while they append a part. See journal/takeover.md.
 func (h *Handler) waitForSegmentStart(request *transport.Request, stream string, now time.Time) (result transport.Result, isHeld bool) {
 	deadline, multivariant := request.ReceivedAt.Add(extendedHoldTime), findMultivariant(h.options.Store.Stream(stream))
-	if multivariant == nil || !now.Before(deadline) {
+	if multivariant == nil || !now.Before(deadline) || request.State == (segmentStarted{}) {
 		return transport.Result{}, false
 	}
 	for _, entry := range multivariant.Entries {
@@ -89,7 +92,11 @@ func (h *Handler) waitForSegmentStart(request *transport.Request, stream string,
 			awaited = awaitedMSN(listed.Window.Last().MSN + 1 + uint64(min(len(listed.Open), 1)))
 			request.State = awaited
 		}
-		return transport.Result{Wait: changed, Deadline: deadline}, !listed.HasPart(uint64(awaited), 0)
+		if !listed.HasPart(uint64(awaited), 0) {
+			return transport.Result{Wait: changed, Deadline: deadline}, true
+		}
+		request.State = segmentStarted{}
+		return transport.Result{Deadline: now.Add(min(listed.Window.Last().PartTarget/2, deadline.Sub(now)))}, true
 	}
 	return transport.Result{}, false
 }

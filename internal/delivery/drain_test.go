@@ -9,7 +9,7 @@ import (
 )
 
 func TestPlayerIsSteeredOffADrainingEdgeAtTheStartOfASegment(t *testing.T) {
-	for _, isDraining := range []bool{false, true} {
+	for isDraining, expectedDelay := range map[bool]time.Duration{false: 0, true: 125 * time.Millisecond} {
 		path, backup := newFixture(t).join("")+steeringName, newColdFixture(t, "edge-2")
 		backup.publish("low", 109)
 		backup.store.InsertPart(backup.sealPart("low", 110, 0))
@@ -33,7 +33,7 @@ func TestPlayerIsSteeredOffADrainingEdgeAtTheStartOfASegment(t *testing.T) {
 			steering.requireHeld()
 			backup.store.InsertPart(backup.sealPart("low", 112, 0))
 		}
-		requireContains(t, steering.finishAfter(0, 200), `"PATHWAY-PRIORITY":["backup"`)
+		requireContains(t, steering.finishAfter(expectedDelay, 200), `"PATHWAY-PRIORITY":["backup"`)
 	}
 }
 

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -24,7 +25,9 @@ type PartWindow struct {
 	Window *Window
 	// Open follows Window.Last.
 	Open segment.OpenSegment
-	Memo Memo
+	// ListedAt is when this version replaced the previous one.
+	ListedAt time.Time
+	Memo     Memo
 }
 
 // partState is the part of a snapshot that concerns parts.
@@ -168,7 +171,7 @@ func (s *snapshot) updatePartWindow() {
 	if s.window == nil {
 		s.partWindow = nil
 	} else if previous := s.partWindow; previous == nil || previous.Window != s.window || len(previous.Open) != len(s.open) {
-		s.partWindow = &PartWindow{Window: s.window, Open: s.open}
+		s.partWindow = &PartWindow{Window: s.window, Open: s.open, ListedAt: time.Now()}
 	}
 }
 

@@ -54,6 +54,9 @@ type Cluster struct {
 	Digest string `yaml:"-"`
 }
 
+// DefaultListedSegments is the default of Window.ListedSegments.
+const DefaultListedSegments = 30
+
 // Window limits what each node lists and keeps.
 type Window struct {
 	// ListedSegments is the length of a media playlist.
@@ -139,7 +142,7 @@ func NewDefaultCluster() *Cluster {
 		Version:              FormatVersion,
 		CredentialsDirectory: "credentials",
 		DrainTimeout:         30 * time.Second,
-		Window:               Window{ListedSegments: 30, RetainedSegments: 61, MaxBytes: 2 * GiB},
+		Window:               Window{ListedSegments: DefaultListedSegments, RetainedSegments: 61, MaxBytes: 2 * GiB},
 		Ingest:               Ingest{MaxSegmentSize: 64 * MiB, EndGracePeriod: time.Minute},
 		Viewer:               newDefaultViewer(),
 		Routing:              Routing{Reserve: ReserveEdge, TrustedProxies: []Network{}},

@@ -79,7 +79,7 @@ func TestViewersOverflowOnlyWhenNoEdgeHasRoom(t *testing.T) {
 	f.get("/join/final.m3u8", 200)
 	requireHeader(t, f.get("/join/final.m3u8?a=b", 302), "Location", "http://cdn.invalid"+cdnJoinPath)
 	f.get(newFixture(t).join("")+"low/index.m3u8", 200)
-	requireHeader(t, f.get(newFixture(t).join("")+"low/index.m3u8?_HLS_msn=109", 302), "Location", "http://cdn.invalid/cdn/final/low/index.m3u8?_HLS_msn=109")
+	requireHeader(t, f.get(newFixture(t).join("")+"low/index.m3u8?from=107&_HLS_msn=109", 302), "Location", "http://cdn.invalid/cdn/final/low/index.m3u8?_HLS_msn=109")
 }
 
 func TestPlayerGetsTheSamePlaylistFormThroughTheCDN(t *testing.T) {

@@ -56,7 +56,11 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	if settings.SharedURL != "" && !isBrowserScript(request) {
 		options.Pathways[0].Prefix = formatSessionURL(routing.Edge{URL: settings.SharedURL}, stream.Name, token)
 	}
-	body := playlist.RenderMultivariant(offer.multivariant, options)
+	source := offer.multivariant
+	if isBrowserScript(request) {
+		source, options.VariantQuery = h.prepareScriptStart(offer, options.ListsParts, now)
+	}
+	body := playlist.RenderMultivariant(source, options)
 	if body == nil {
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
 	}

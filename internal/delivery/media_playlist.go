@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -35,6 +36,8 @@ type reloadDirectives struct {
 	// partIndex applies if hasPart.
 	partIndex int
 	hasPart   bool
+	// fromMSN is the value of fromParameter, or 0.
+	fromMSN uint64
 }
 
 func parseReloadDirectives(query string) (directives reloadDirectives, isValid bool) {
@@ -43,6 +46,9 @@ func parseReloadDirectives(query string) (directives reloadDirectives, isValid b
 	}
 	skip, _ := findQueryValue(query, "_HLS_skip")
 	directives.isDelta = skip == "YES" || skip == "v2"
+	fromText, _ := findQueryValue(query, fromParameter)
+	fromMSN, _ := parsePosition(fromText, segment.MaxMSN) // An invalid value is 0, which selects the whole playlist.
+	directives.fromMSN = uint64(fromMSN)
 	msnText, hasMSN := findQueryValue(query, "_HLS_msn")
 	partText, hasPart := findQueryValue(query, "_HLS_part")
 	if !hasMSN {
@@ -62,8 +68,11 @@ type preparedWindow struct {
 	targetDuration time.Duration
 	// listedAt is the time of the first request that saw the window's last segment.
 	listedAt time.Time
-	// forms holds the responses by the bits of their form.
-	forms [formCount]func() playlistForm
+	forms    *playlistForms
+	// startMSN, mayHaveCaptions and findSuffix serve the start of a script.
+	startMSN        uint64
+	mayHaveCaptions func() bool
+	findSuffix      func(fromMSN uint64) *playlistForms
 	// parts is nil unless the window is that of a playlist with parts.
 	parts *scriptWindow
 }
@@ -79,6 +88,9 @@ const (
 	formCount
 )
 
+// playlistForms holds the responses of a window by the bits of their form.
+type playlistForms [formCount]func() playlistForm
+
 // playlistForm is one representation of a window.
 type playlistForm struct {
 	etag               string
@@ -87,20 +99,25 @@ type playlistForm struct {
 
 func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window, now time.Time) *preparedWindow {
 	return window.Memo.Load(func() any {
-		prepared := &preparedWindow{
+		return &preparedWindow{
 			media:          h.describeMedia(&window.Last().Record),
 			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
 			listedAt:       window.LiveEdgeMemo.Load(func() any { return now }).(time.Time),
+			forms:          h.prepareForms(window, playlist.PartOptions{}),
+
+			startMSN:        findStartMSN(window.Segments),
+			mayHaveCaptions: sync.OnceValue(func() bool { return mayHaveCaptions(window.Last()) }),
+			findSuffix:      h.prepareSuffixes(window),
 		}
-		h.prepareForms(prepared, window, playlist.PartOptions{})
-		return prepared
 	}).(*preparedWindow)
 }
 
-func (h *Handler) prepareForms(prepared *preparedWindow, window *cache.Window, parts playlist.PartOptions) {
+func (h *Handler) prepareForms(window *cache.Window, parts playlist.PartOptions) *playlistForms {
+	var forms playlistForms
 	for form := range formCount {
-		prepared.forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, parts, form) })
+		forms[form] = sync.OnceValue(func() playlistForm { return h.renderForm(window, parts, form) })
 	}
+	return &forms
 }
 
 func (h *Handler) renderForm(window *cache.Window, parts playlist.PartOptions, form int) playlistForm {
@@ -166,7 +183,7 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	prepared := h.prepareWindow(rendition, window, now)
 	directives, isValid := parseReloadDirectives(request.Query)
 	if window.Ended {
-		directives = reloadDirectives{}
+		directives = reloadDirectives{fromMSN: directives.fromMSN}
 	} else if !isValid || directives.msn > prepared.media.MSN+maxReloadAdvance {
 		return reload{}, h.refuse(request, reasonInvalidReload, now)
 	}
@@ -193,7 +210,10 @@ func (h *Handler) listsAwaitedSegment(request *transport.Request, t *target, ren
 }
 
 // admittedReload is the Request.State of a playlist request that admission has accepted.
-type admittedReload struct{}
+type admittedReload struct {
+	// isScriptStart marks the first request of a script for a playlist with parts.
+	isScriptStart bool
+}
 
 func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now time.Time) transport.Result {
 	if result, isMoved := h.redirectSession(request, t, now); isMoved {
@@ -205,8 +225,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	}
 	prepared, directives := reload.prepared, reload.reloadDirectives
 	isScriptOfParts := prepared.parts != nil && isBrowserScript(request) && acceptsGzip(request.AcceptEncoding)
-	isFirstRequest := isScriptOfParts && directives.msn == 0 && request.WaitCount == 0 && t.session.IsJoining()
-	if request.State != (admittedReload{}) {
+	admitted, isAdmitted := request.State.(admittedReload)
+	if !isAdmitted {
+		admitted.isScriptStart = isScriptOfParts && directives.msn == 0 && t.session.IsJoining()
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
 		}
@@ -217,12 +238,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		} else if verdict == admission.StepDown {
 			return h.refuseVariant(request, t, reasonStepDown, now)
 		}
-		request.State = admittedReload{}
+		request.State = admitted
 	}
-	isUnsafeStart := isScriptOfParts && directives.msn == 0 && request.WaitCount > 0 && request.WaitCount < maxStartWaitCount && !prepared.parts.isSafeStart
-	if (isFirstRequest || isUnsafeStart) && !reload.hasEnded && prepared.parts.target > 0 {
-		// A player takes the end of its first playlist for the present, so the age of the last part would add to its latency.
-		return transport.Result{Wait: reload.changed, Deadline: now.Add(prepared.parts.target)}
+	if admitted.isScriptStart && !reload.hasEnded && prepared.parts.shouldDelayStart(request.WaitCount, directives.fromMSN) {
+		return transport.Result{Wait: reload.changed, Deadline: now.Add(prepared.parts.options.Target)}
 	}
 	if prepared.media.IsVariant {
 		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {
@@ -244,7 +263,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	result = transport.Result{Close: h.isDraining.Load()}
-	if isScriptOfParts {
+	if admitted.isScriptStart && directives.fromMSN != 0 {
+		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, now)
+	} else if isScriptOfParts {
 		result.Response = prepared.parts.selectResponse(request, directives, t.session)
 	} else {
 		result.Response = prepared.selectResponse(request, directives)
@@ -283,7 +304,11 @@ func (p *preparedWindow) selectResponse(request *transport.Request, directives r
 	case gstreamerPlayer:
 		index |= formGStreamer
 	}
-	return p.forms[index]().selectResponse(request)
+	forms := p.forms
+	if p.parts == nil {
+		forms = cmp.Or(p.findSuffix(directives.fromMSN), forms)
+	}
+	return forms[index]().selectResponse(request)
 }
 
 func (f playlistForm) selectResponse(request *transport.Request) *transport.Response {

@@ -56,8 +56,8 @@ func (h *Handler) preparePartWindow(rendition *cache.Rendition, listed *cache.Pa
 		options := h.buildPartOptions(listed)
 		// A player that finds its next part unlisted fetches the whole segment again.
 		options.ExtraListingCount = int(h.sessions.GetPauseBacklog(now) / prepared.media.Duration)
-		h.prepareForms(&prepared, listed.Window, options)
-		prepared.parts = h.prepareScriptWindow(listed.Window, options)
+		prepared.forms = h.prepareForms(listed.Window, options)
+		prepared.parts = h.prepareScriptWindow(listed, options)
 		return &prepared
 	}).(*preparedWindow)
 }

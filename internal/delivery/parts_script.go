@@ -31,24 +31,51 @@ const (
 // scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
 // the live edge by default only when their position is no longer listed. See journal/latency-recovery.md.
 type scriptWindow struct {
-	target   time.Duration
-	firstMSN uint64
-	// isSafeStart is the result of isSafeStart.
-	isSafeStart bool
-	// forms[extensionCount] is the compressed playlist from firstMSN less extensionCount.
+	handler *Handler
+	listed  *cache.PartWindow
+	options playlist.PartOptions
+	// firstIndex is that of the first segment of listed that a script gets.
+	firstIndex int
+	// forms[extensionCount] is the compressed playlist from firstIndex less extensionCount.
 	forms []func() playlistForm
+	// startForms[count] is forms[0] with the parts of only the last count segments.
+	startForms []func() playlistForm
 }
 
-func (h *Handler) prepareScriptWindow(window *cache.Window, parts playlist.PartOptions) *scriptWindow {
-	parts.DurationMargin = scriptDurationMargin
-	firstIndex := playlist.CountSegmentsBefore(window.Segments, scriptWindowMultiple)
-	prepared := &scriptWindow{target: parts.Target, firstMSN: window.Segments[firstIndex].MSN, isSafeStart: isSafeStart(window.Last(), parts.Open)}
-	for extensionCount := range min(firstIndex, maxExtensionCount) + 1 {
-		prepared.forms = append(prepared.forms, sync.OnceValue(func() playlistForm {
-			return h.renderForm(&cache.Window{Segments: window.Segments[firstIndex-extensionCount:], Ended: window.Ended}, parts, formGzip)
-		}))
+func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist.PartOptions) *scriptWindow {
+	options.DurationMargin = scriptDurationMargin
+	segments, last := listed.Window.Segments, listed.Window.Last()
+	w := &scriptWindow{handler: h, listed: listed, options: options, firstIndex: playlist.CountSegmentsBefore(segments, scriptWindowMultiple)}
+	for extensionCount := range min(w.firstIndex, maxExtensionCount) + 1 {
+		w.forms = append(w.forms, sync.OnceValue(func() playlistForm { return w.renderForm(extensionCount, options) }))
 	}
-	return prepared
+	for count := range len(segments) - w.firstIndex {
+		options := options
+		options.FromMSN = last.MSN + 1 - uint64(count)
+		w.startForms = append(w.startForms, sync.OnceValue(func() playlistForm { return w.renderForm(0, options) }))
+	}
+	return w
+}
+
+func (w *scriptWindow) renderForm(extensionCount int, options playlist.PartOptions) playlistForm {
+	window := w.listed.Window
+	return w.handler.renderForm(&cache.Window{Segments: window.Segments[w.firstIndex-extensionCount:], Ended: window.Ended}, options, formGzip)
+}
+
+// startsInWholeSegment reports whether the hold-back, even less the age of a part, reaches before the open segment. The script
+// can then load the segment in which it starts with one request, and has enough of it until the open one is complete.
+func (w *scriptWindow) startsInWholeSegment() bool {
+	return w.options.Target > 0 && w.options.HoldBack-w.options.Target >= w.listed.Window.Last().Duration
+}
+
+// shouldDelayStart reports whether a script's first request, which has waited for waitCount parts, waits for another.
+// A player takes the end of its first playlist for the present, so the age of the last part would add to its latency.
+// With fromMSN, renderFirstResponse subtracts that age instead.
+func (w *scriptWindow) shouldDelayStart(waitCount int, fromMSN uint64) bool {
+	if fromMSN != 0 || w.options.Target == 0 {
+		return false
+	}
+	return waitCount == 0 || waitCount < maxStartWaitCount && !isSafeStart(w.listed.Window.Last(), w.options.Open)
 }
 
 // isSafeStart reports whether a script's first playlist may end with last and open. After a segment's last part, Shaka
@@ -62,22 +89,46 @@ func isSafeStart(last *segment.Segment, open segment.OpenSegment) bool {
 	return len(open) > 0 && (remaining == 0 || remaining.Round(10*time.Millisecond) > hlsJSBufferTolerance)
 }
 
+// renderFirstResponse returns the first playlist of a script that starts in a whole segment. Its PART-HOLD-BACK is less
+// the age of the last part. It suggests no higher bitrate, because Shaka Player would switch before it plays, load that
+// segment again, and keep the delay as latency.
+func (w *scriptWindow) renderFirstResponse(fromMSN uint64, now time.Time) *transport.Response {
+	options, last := w.options, w.listed.Window.Last()
+	options.FromMSN = fromMSN
+	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
+	maxKbps := 0
+	for _, listed := range listVariants(last.Multivariant) {
+		if listed.rendition == last.Rendition {
+			maxKbps = listed.bandwidth/1000 + 1
+		}
+	}
+	return addServerData(w.renderForm(0, options).whole, "mb", maxKbps)
+}
+
 // selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.
 func (w *scriptWindow) selectResponse(request *transport.Request, directives reloadDirectives, viewer *session.Session) *transport.Response {
-	extensionCount := uint64(0)
-	if directives.msn != 0 && directives.msn <= w.firstMSN {
-		extensionCount = min(w.firstMSN-directives.msn+1, uint64(len(w.forms)-1))
+	firstMSN, nextMSN := w.listed.Window.Segments[w.firstIndex].MSN, w.listed.Window.Last().MSN+1
+	getForm := w.forms[0]
+	if directives.msn != 0 && directives.msn <= firstMSN {
+		getForm = w.forms[min(firstMSN-directives.msn+1, uint64(len(w.forms)-1))]
+	} else if directives.fromMSN > firstMSN {
+		getForm = w.startForms[nextMSN-min(directives.fromMSN, nextMSN)]
 	}
-	response := w.forms[extensionCount]().selectResponse(request)
-	if directives.partIndex > 0 {
+	response := getForm().selectResponse(request)
+	if hasJustStarted := directives.fromMSN+1 >= nextMSN; directives.partIndex > 0 || hasJustStarted {
 		return response
 	}
 	// Shaka Player counts the wait for a preload hint as download time, and by its own estimate never leaves the lowest variant.
-	kilobitsPerSecond := int(viewer.GetThroughput() * 8 / 1000)
-	if kilobitsPerSecond == 0 {
-		return response
+	// The field also ends the limit of renderFirstResponse.
+	return addServerData(response, "etp", int(viewer.GetThroughput()*8/1000))
+}
+
+// addServerData returns response with a CMSD-Dynamic field (CTA-5006). It has the parameter key unless kbps is 0.
+func addServerData(response *transport.Response, key string, kbps int) *transport.Response {
+	value := `"segrelay"`
+	if kbps > 0 {
+		value += fmt.Sprintf(";%s=%d", key, kbps)
 	}
 	header := slices.DeleteFunc(slices.Clone(response.Header()), func(field transport.HeaderField) bool { return field.Name == "Content-Length" })
-	header = append(header, transport.HeaderField{Name: "CMSD-Dynamic", Value: fmt.Sprintf(`"segrelay";etp=%d`, kilobitsPerSecond)})
-	return transport.NewResponse(response.Status(), header, response.Body())
+	return transport.NewResponse(response.Status(), append(header, transport.HeaderField{Name: "CMSD-Dynamic", Value: value}), response.Body())
 }

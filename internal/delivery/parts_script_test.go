@@ -16,12 +16,19 @@ import (
 
 var scriptRequest = transport.Request{FetchDestination: "empty", AcceptEncoding: "gzip", RoundTripTime: 30 * time.Millisecond}
 
-func requireCompressedText(t *testing.T, response *transport.Response, expected string) {
+func decompress(t *testing.T, response *transport.Response) string {
 	t.Helper()
 	reader, err := gzip.NewReader(bytes.NewReader(response.Body()))
 	testutil.Must(t, err)
-	if text, err := io.ReadAll(reader); err != nil || !strings.Contains(string(text), expected) {
-		t.Errorf("expected %q, got error %v and:\n%s", expected, err, text)
+	text, err := io.ReadAll(reader)
+	testutil.Must(t, err)
+	return string(text)
+}
+
+func requireCompressedText(t *testing.T, response *transport.Response, expected string) {
+	t.Helper()
+	if text := decompress(t, response); !strings.Contains(text, expected) {
+		t.Errorf("expected %q, got:\n%s", expected, text)
 	}
 }
 
@@ -82,7 +89,7 @@ func TestScriptIsToldItsThroughputOncePerSegment(t *testing.T) {
 		t.Helper()
 		requireHeader(t, f.start(fmt.Sprint(directory, "parts.m3u8?_HLS_msn=110&_HLS_part=", partIndex), scriptRequest).finish(200), "CMSD-Dynamic", expected)
 	}
-	requireEstimate(0, "")
+	requireEstimate(0, `"segrelay"`)
 	download := f.start(directory+f.sealPart("low", 110, 0).FileName(), scriptRequest)
 	download.result.DeliveryObserver.ObserveDelivery(transport.Delivery{IsComplete: true, BodyBytes: 100_000, ReadyAt: f.now, StartedAt: f.now, EndedAt: f.now.Add(50 * time.Millisecond)})
 	requireEstimate(0, `"segrelay";etp=40000`)

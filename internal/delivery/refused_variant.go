@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,32 +26,35 @@ func (h *Handler) refuseVariant(request *transport.Request, t *target, cause rea
 // findLowerVariant returns the rendition of multivariant, which may be nil, with the highest BANDWIDTH below that of
 // rendition and the same kinds of tracks, or "".
 func findLowerVariant(multivariant *segment.Multivariant, rendition string) (lower string) {
-	if multivariant == nil {
-		return ""
-	}
-	type variant struct {
-		rendition               string
-		bandwidth               int
-		hasVideo, hasAudioGroup bool
-	}
-	var variants []variant
-	var refused variant
-	for _, entry := range multivariant.Entries {
-		if attributes, err := playlist.ParseAttributes(entry.Attributes); err == nil && entry.Tag == playlist.TagStreamInf {
-			bandwidth, _ := strconv.Atoi(attributes.Get("BANDWIDTH")) // A variant without one is never chosen.
-			variants = append(variants, variant{entry.Rendition, bandwidth, attributes.Has("RESOLUTION"), attributes.Has("AUDIO")})
-			// A rendition may be listed once for each audio group. Its lowest entry keeps redirects from forming a cycle.
-			if entry.Rendition == rendition && (refused.rendition == "" || bandwidth < refused.bandwidth) {
-				refused = variants[len(variants)-1]
-			}
-		}
-	}
-	highestBandwidth := 0
-	for _, candidate := range variants {
-		hasSameTracks := candidate.hasVideo == refused.hasVideo && candidate.hasAudioGroup == refused.hasAudioGroup
-		if hasSameTracks && candidate.bandwidth < refused.bandwidth && candidate.bandwidth > highestBandwidth {
-			lower, highestBandwidth = candidate.rendition, candidate.bandwidth
+	variants := listVariants(multivariant)
+	// A rendition may be listed once for each audio group. Its lowest entry keeps redirects from forming a cycle.
+	index := slices.IndexFunc(variants, func(listed variant) bool { return listed.rendition == rendition })
+	for _, candidate := range variants[:max(index, 0)] {
+		if refused := variants[index]; candidate.hasVideo == refused.hasVideo && candidate.hasAudioGroup == refused.hasAudioGroup {
+			lower = candidate.rendition
 		}
 	}
 	return lower
+}
+
+// variant is an EXT-X-STREAM-INF entry.
+type variant struct {
+	rendition               string
+	bandwidth               int
+	hasVideo, hasAudioGroup bool
+}
+
+// listVariants returns the variants of multivariant, which may be nil, by ascending bandwidth.
+func listVariants(multivariant *segment.Multivariant) (variants []variant) {
+	if multivariant == nil {
+		return nil
+	}
+	for _, entry := range multivariant.Entries {
+		if attributes, err := playlist.ParseAttributes(entry.Attributes); err == nil && entry.Tag == playlist.TagStreamInf {
+			bandwidth, _ := strconv.Atoi(attributes.Get("BANDWIDTH")) // A missing value is 0.
+			variants = append(variants, variant{entry.Rendition, bandwidth, attributes.Has("RESOLUTION"), attributes.Has("AUDIO")})
+		}
+	}
+	slices.SortStableFunc(variants, func(a, b variant) int { return cmp.Compare(a.bandwidth, b.bandwidth) })
+	return variants
 }

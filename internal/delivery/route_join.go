@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,10 +26,10 @@ func newHopRedirect(request *transport.Request, location string, via routing.Via
 }
 
 // appendQuery returns location with the query of request, in which via replaces any earlier one.
-func appendQuery(location string, request *transport.Request, via routing.Via) string {
+func appendQuery(location string, request *transport.Request, via routing.Via, omittedNames ...string) string {
 	var pairs []string
 	for pair := range strings.SplitSeq(request.Query, "&") {
-		if name, _, _ := strings.Cut(pair, "="); pair != "" && name != viaParameter {
+		if name, _, _ := strings.Cut(pair, "="); pair != "" && name != viaParameter && !slices.Contains(omittedNames, name) {
 			pairs = append(pairs, pair)
 		}
 	}

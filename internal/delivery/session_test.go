@@ -37,7 +37,7 @@ func TestJoinListsBackupsForPlayersThatUseThem(t *testing.T) {
 		response := f.start(joinPath, test.request).finish(200)
 		body, prefix := string(response.Body()), "\n./s/"+response.HeaderValue("Segrelay-Session")
 		requireHeader(t, response, "Cache-Control", "no-store")
-		requireContains(t, response, prefix+"/low/index.m3u8\n", prefix+"/high/index.m3u8\n")
+		requireContains(t, response, prefix+"/low/index.m3u8", prefix+"/high/index.m3u8")
 		if strings.Contains(body, "\nhttp://edge-") != test.hasBackup || strings.Contains(body, "STEERING") != test.hasSteering {
 			t.Errorf("expected %+v, got\n%s", test, body)
 		}

@@ -15,8 +15,8 @@ import (
 const (
 	// skipBoundaryMultiple is CAN-SKIP-UNTIL in target durations, the minimum of section 4.4.3.8.
 	skipBoundaryMultiple = 6
-	// minHoldBackMultiple is the least HOLD-BACK in target durations (section 4.4.3.8).
-	minHoldBackMultiple = 3
+	// MinHoldBackMultiple is the least HOLD-BACK in target durations (section 4.4.3.8).
+	MinHoldBackMultiple = 3
 	// minSkippedCount keeps deltas from the first seconds of a stream. video.js ignores a delta that
 	// lists as many segments as it holds, and then freezes until the window slides.
 	minSkippedCount = 4
@@ -88,7 +88,7 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 		firstMSN, blockingAttribute = firstMSN&math.MaxInt32, ""
 	}
 	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:%sCAN-SKIP-UNTIL=%d", blockingAttribute, skipBoundaryMultiple*targetDuration)
-	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(minHoldBackMultiple*targetDuration) {
+	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(MinHoldBackMultiple*targetDuration) {
 		writer.WriteString(",HOLD-BACK=" + strconv.FormatFloat(holdBack, 'f', -1, 64))
 	}
 	writer.writePartControl(segments)

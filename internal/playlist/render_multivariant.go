@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,8 @@ type MultivariantOptions struct {
 	IsAvailable func(rendition string) bool
 	// ListsParts selects the media playlists with parts.
 	ListsParts bool
+	// VariantQuery, with its question mark, replaces Pathway.Query in the URI of each variant stream unless it is empty.
+	VariantQuery string
 }
 
 // RenderMultivariant lists the available entries of source once per pathway, in the encoder's order
@@ -79,7 +82,11 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 			}
 			item.Attributes = renameGroups(item, groups, groupSuffix)
 			if rendition := item.PlaylistURI(); rendition != "" {
-				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + playlistName + pathway.Query)
+				query := pathway.Query
+				if item.Tag == TagStreamInf {
+					query = cmp.Or(options.VariantQuery, query)
+				}
+				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + playlistName + query)
 			}
 			if options.SteeringURI != "" && item.Tag != TagMedia {
 				item.Attributes = item.Attributes.WithQuoted("PATHWAY-ID", pathway.ID)

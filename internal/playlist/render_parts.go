@@ -31,6 +31,8 @@ type PartOptions struct {
 	DurationMargin time.Duration
 	// ExtraListingCount is the number of older segments whose parts are listed too.
 	ExtraListingCount int
+	// FromMSN is the first segment whose parts may be listed.
+	FromMSN uint64
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport
@@ -102,7 +104,7 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", formatSeconds(parts.HoldBack), formatSeconds(parts.Target))
 		count = max(CountSegmentsBefore(segments, partListingMultiple)-parts.ExtraListingCount, 0)
 	}
-	w.firstPartMSN = segments[0].MSN + uint64(count)
+	w.firstPartMSN = max(segments[0].MSN+uint64(count), min(parts.FromMSN, segments[len(segments)-1].MSN+1))
 	w.WriteByte('\n')
 }
 

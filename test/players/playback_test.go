@@ -57,7 +57,7 @@ func TestStreamFormatsPlayInEveryPlayer(t *testing.T) {
 		"MPEG-TS with audio group": {broadcastOptions{format: streamFormat{hasSeparateAudio: true}}, allPlayers, true},
 		"fMP4 with audio group":    {broadcastOptions{format: streamFormat{isFragmentedMP4: true, hasSeparateAudio: true}}, allPlayers, false},
 		"AES-128":                  {broadcastOptions{format: streamFormat{isEncrypted: true}}, allPlayers, true},
-		"AES-128 over HTTP2":       {broadcastOptions{format: streamFormat{isEncrypted: true}, usesTLS: true}, append(browserPlayers, ffmpeg), false},
+		"AES-128 over HTTP2":       {broadcastOptions{format: streamFormat{isEncrypted: true}, usesTLS: true}, append(browserPlayers, ffmpeg, documentedShaka), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testCase.isLong {

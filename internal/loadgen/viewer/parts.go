@@ -78,12 +78,16 @@ func (t *track) isLive(msn int64, listed *entry) bool {
 	return msn > t.liveMSN || msn == t.liveMSN && (!listed.isPart || listed.partIndex >= t.livePart)
 }
 
-// positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too few parts are listed. As in hls.js and
+// positionAtPartHoldBack starts t at PART-HOLD-BACK from the live edge, unless too little is listed. As in hls.js and
 // Shaka Player, the download begins at the preceding keyframe, and the media before the start does not count as buffer.
 func (t *track) positionAtPartHoldBack() {
 	media, remaining := t.playlist, t.playlist.partHoldBack
 	for msn := media.getEndMSN(); msn >= media.getFirstMSN(); msn-- {
-		for index, part := range slices.Backward(media.listParts(msn)) {
+		parts := media.listParts(msn)
+		if whole := media.findEntry(msn); len(parts) == 0 && whole != nil {
+			parts = []entry{*whole} // The players load a segment whose parts are not listed with one request.
+		}
+		for index, part := range slices.Backward(parts) {
 			if remaining -= part.duration; remaining <= roundingTolerance && (part.isIndependent || index == 0) {
 				t.positioned, t.nextMSN, t.nextPart, t.liveMSN, t.livePart = true, msn, index, media.getEndMSN(), len(media.openParts)
 				t.bufferedDuration = min(remaining, 0)

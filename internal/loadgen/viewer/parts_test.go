@@ -82,6 +82,18 @@ func TestPlaybackOfPartsStartsAtPartHoldBackAfterAKeyframe(t *testing.T) {
 	}
 }
 
+func TestPlaybackOfPartsStartsInASegmentWhosePartsAreNotListed(t *testing.T) {
+	media, err := parsePlaylist("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-SERVER-CONTROL:PART-HOLD-BACK=1.1\n#EXT-X-PART-INF:PART-TARGET=0.2\n" +
+		"#EXT-X-MEDIA-SEQUENCE:7\n#EXTINF:1,\n7.ts\n#EXTINF:1,\n8.ts\n#EXT-X-PART:DURATION=0.2,URI=\"9.0.ts\"\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	started := track{playlist: media, partPosition: partPosition{usesParts: true}}
+	if started.positionAtPartHoldBack(); !started.positioned || started.findNext().uri != "8.ts" || started.bufferedDuration != -100*time.Millisecond {
+		t.Errorf("expected a start 100 ms into 8.ts, got MSN %d and a buffer of %v", started.nextMSN, started.bufferedDuration)
+	}
+}
+
 func TestViewerOfPartsRestoresPartHoldBackAfterAnOutage(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := startFixtureWithParts(t, testPartDuration)

@@ -54,8 +54,10 @@ const createPlaylistLoader = (join, loadPolicy, probe) => {
     /** @type {import('hls.js').Loader<import('hls.js').PlaylistLoaderContext>['load']} */
     load(context, config, callbacks) {
       if (context.type === 'manifest') {
+        // The query from= trims the playlists for a start at their hold-back, and this player chooses its own.
+        const data = join.playlist.replace(/\.m3u8\?from=\d+$/gm, '.m3u8');
         // Loaders must complete asynchronously.
-        queueMicrotask(() => callbacks.onSuccess({ url: join.url, data: join.playlist }, this.stats, context, null));
+        queueMicrotask(() => callbacks.onSuccess({ url: join.url, data }, this.stats, context, null));
       } else {
         // A retry inside the loader would hide the error from PlaybackSession.
         super.load(context, { ...config, loadPolicy: { ...loadPolicy, timeoutRetry: null, errorRetry: null } }, callbacks);

@@ -1,0 +1,143 @@
+package delivery
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// joinAsScript returns the multivariant playlist of a script, and the target of its variant low on this edge.
+func (f *fixture) joinAsScript(query string) (multivariant, target string) {
+	multivariant = string(f.start(joinPath+query, uncompressedScriptRequest).finish(200).Body())
+	return multivariant, "/live/final/" + regexp.MustCompile(`s/[^/]+/low/\S+`).FindString(multivariant)
+}
+
+// publishEdited publishes msn in both renditions, after edit has changed the record and returned the body.
+func (f *fixture) publishEdited(msn uint64, edit func(*segment.Record) string) {
+	for _, rendition := range []string{"low", "high"} {
+		record := f.seal(rendition, msn, segment.KindMedia).Record
+		record.Keys = nil
+		body := edit(&record)
+		sealed, err := segment.Seal(record, []byte(body))
+		testutil.Must(f.t, err)
+		f.store.Insert(sealed)
+		f.store.Rendition("final", rendition).StartListing()
+	}
+}
+
+func TestPlaylistOfAScriptGrowsFromItsStartOnEveryEdge(t *testing.T) {
+	f, lagging := newFixture(t), newColdFixture(t, "edge-2")
+	multivariant, target := f.joinAsScript("")
+	if count := strings.Count(multivariant, "/index.m3u8?from=107\n"); count != 4 {
+		t.Fatalf("expected from=107 for both variants on both edges in\n%s", multivariant)
+	}
+	for msn := uint64(100); msn < 108; msn++ {
+		lagging.publish("low", msn)
+	}
+	requireContains(t, lagging.start(target, uncompressedScriptRequest).finish(200), "#EXT-X-MEDIA-SEQUENCE:105\n")
+	for msn := uint64(110); msn < 145; msn++ {
+		requireContains(t, f.start(target, uncompressedScriptRequest).finish(200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", max(107, msn-30)), fmt.Sprintf("\n%d-", msn-1))
+		f.publish("low", msn)
+	}
+	for value, expectedMSN := range map[string]int{"x": 115, "-1": 115, "99999999999999999999999": 142} {
+		requireContains(t, f.get(strings.Replace(target, "from=107", "from="+value, 1), 200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", expectedMSN))
+	}
+}
+
+func TestScriptStartsEarlyEnoughForMarkersHoldBackAndRewinding(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		listedCount int
+		edit        func(*segment.Record)
+		expectedMSN int
+	}{
+		"ad marker": {30, func(record *segment.Record) {
+			if record.MSN == 125 {
+				record.Tags = []string{"#EXT-X-CUE-OUT:30"}
+			}
+		}, 125},
+		"hold-back":   {30, func(record *segment.Record) { record.HoldBack = 5500 * time.Millisecond }, 134},
+		"long window": {31, func(*segment.Record) {}, 109},
+	} {
+		f := newColdFixture(t, "edge-1")
+		f.store = cache.NewStore(cache.Limits{ListedSegments: testCase.listedCount, RetainedSegments: 63})
+		f.handler.options.Store = f.store
+		for msn := uint64(100); msn < 140; msn++ {
+			f.publishEdited(msn, func(record *segment.Record) string { testCase.edit(record); return "media" })
+		}
+		if _, target := f.joinAsScript(""); !strings.HasSuffix(target, fmt.Sprint("?from=", testCase.expectedMSN)) {
+			t.Errorf("%s: expected from=%d, got %s", name, testCase.expectedMSN, target)
+		}
+	}
+}
+
+func TestScriptGetsACaptionGroupOnlyIfItsSearchWouldFindNothing(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		edit     func(*segment.Record) string
+		hasGroup bool
+	}{
+		"no captions": {func(*segment.Record) string { return "media" }, true},
+		"captions":    {func(*segment.Record) string { return "\xb5\x00\x31GA94\x03" }, false},
+		"encrypted": {func(record *segment.Record) string {
+			record.Keys = []segment.Key{{Attributes: `METHOD=AES-128,URI="https://keys.invalid/1"`}}
+			return "media"
+		}, false},
+		"declared": {func(record *segment.Record) string {
+			record.Multivariant.Entries[0].Attributes += ",CLOSED-CAPTIONS=NONE"
+			return "media"
+		}, false},
+	} {
+		f := newFixture(t)
+		f.publishEdited(110, testCase.edit)
+		if multivariant, _ := f.joinAsScript(""); strings.Contains(multivariant, "TYPE=CLOSED-CAPTIONS") != testCase.hasGroup {
+			t.Errorf("%s: expected a caption group: %t, got\n%s", name, testCase.hasGroup, multivariant)
+		}
+		if body := string(f.get(joinPath, 200).Body()); strings.Contains(body, "TYPE=CLOSED-CAPTIONS") || strings.Contains(body, "from=") {
+			t.Errorf("%s: expected the encoder's entries for another client, got\n%s", name, body)
+		}
+	}
+}
+
+func TestScriptOfPartsStartsAtOnceInAWholeSegment(t *testing.T) {
+	f := newPartFixture(t) // Its hold-back of 0.75 s exceeds its segment by one part.
+	publishParts := func(msn uint64, count int) {
+		for index := range count {
+			f.store.InsertPart(f.sealPart("low", msn, index))
+		}
+	}
+	publishParts(111, 1)
+	_, target := f.joinAsScript("?latency=low")
+	requirePlaylist := func(response *transport.Response, expectedField, expectedText string) {
+		t.Helper()
+		requireHeader(t, response, "CMSD-Dynamic", expectedField)
+		requireCompressedText(t, response, expectedText)
+		if text := decompress(t, response); strings.Contains(text, `URI="110.`) || !strings.Contains(text, `URI="111.0`) {
+			t.Errorf("expected parts from MSN 111 on, got\n%s", text)
+		}
+	}
+	listed := f.store.Rendition("final", "low").PartWindow()
+	listed.ListedAt = f.now.Add(-100 * time.Millisecond)
+	requirePlaylist(f.start(target, scriptRequest).finishAfter(0, 200), `"segrelay";mb=801`, "PART-HOLD-BACK=0.65\n")
+	requirePlaylist(f.start(target+"&_HLS_msn=111&_HLS_part=0", scriptRequest).finishAfter(0, 200), "", "PART-HOLD-BACK=0.75\n")
+	f.closeOpenSegment("low")
+	publishParts(112, 2)
+	f.closeOpenSegment("low")
+	requirePlaylist(f.start(target+"&_HLS_msn=112&_HLS_part=0", scriptRequest).finishAfter(0, 200), `"segrelay"`, "PART-HOLD-BACK=0.75\n")
+}
+
+func TestScriptWithAShortHoldBackGetsAllParts(t *testing.T) {
+	f := newPartFixture(t)
+	for index := range 3 {
+		f.store.InsertPart(f.sealPart("low", 111, index))
+	}
+	f.closeOpenSegment("low")
+	if multivariant, _ := f.joinAsScript("?latency=low"); strings.Contains(multivariant, "from=") {
+		t.Errorf("expected no query with a hold-back of one segment, got\n%s", multivariant)
+	}
+}

@@ -29,11 +29,18 @@ func (b burst) appendRange(output []byte, first, end int) []byte {
 		return append(output, b...)
 	}
 	output = append(append(output, b[:headerSize]...), b[headerSize+first*payloadSize:min(headerSize+end*payloadSize, len(b))]...)
-	ip, tcp := output[virtioHeaderSize:], output[transportOffset:]
+	tcp := output[transportOffset:]
 	binary.BigEndian.PutUint32(tcp[4:], binary.BigEndian.Uint32(tcp[4:])+uint32(first*payloadSize))
 	if end < packetCount {
 		tcp[13] &^= tcpFlagFIN
 	}
+	burst(output).updateIPHeader()
+	return output
+}
+
+// updateIPHeader sets the length and the checksum.
+func (b burst) updateIPHeader() {
+	ip := b[virtioHeaderSize:]
 	binary.BigEndian.PutUint16(ip[2:], uint16(len(ip)))
 	binary.BigEndian.PutUint16(ip[10:], 0)
 	sum := 0
@@ -42,5 +49,4 @@ func (b burst) appendRange(output []byte, first, end int) []byte {
 	}
 	sum = sum>>16 + sum&0xffff
 	binary.BigEndian.PutUint16(ip[10:], ^uint16(sum+sum>>16))
-	return output
 }

@@ -31,6 +31,8 @@ type Profile struct {
 	Seed            uint64
 	// IsUniform gives every line the median values.
 	IsUniform bool
+	// AcknowledgesPairs gives the edge an acknowledgement for every second packet, instead of one for each offloaded burst.
+	AcknowledgesPairs bool
 }
 
 // Line is the access link of one viewer. Only the downstream direction has a rate, a buffer and loss.
@@ -63,6 +65,8 @@ type lineQueue struct {
 	Line
 	// emptyTime is the time at which the last queued byte leaves.
 	emptyTime atomic.Int64
+	// lastAcknowledgement holds the source port above the acknowledgement number of the viewer's last TCP packet.
+	lastAcknowledgement atomic.Uint64
 }
 
 // enqueuePacket returns the time at which byteCount bytes have left the buffer, or false if it is full.

@@ -17,19 +17,21 @@ const linesAloneViewerCount = 200
 
 // workloadFlags varies the load of every run of a command.
 type workloadFlags struct {
-	TLS12           bool          `name:"tls12" help:"Use TLS 1.2."`
-	RSA             bool          `help:"Use an RSA-2048 certificate instead of ECDSA P-256."`
-	ChaCha20        bool          `name:"chacha20" help:"Use ChaCha20-Poly1305 instead of AES-128-GCM."`
-	NoKeepAlive     bool          `help:"Open a connection for every request."`
-	Adaptive        bool          `help:"Let the viewers choose their renditions."`
-	SeparateAudio   bool          `help:"Add an audio rendition, which doubles the requests."`
-	SegmentDuration time.Duration `default:"1s" help:"Duration of one segment."`
-	JoinsPerSegment int           `default:"1000" help:"Viewers who join in the duration of one segment."`
-	PartDuration    time.Duration `placeholder:"TIME" help:"Give the stream parts of about this duration, and let the viewers play them."`
-	WholeSegments   bool          `help:"Let segrelay's viewers play whole segments although the stream has parts."`
-	HTTP1           bool          `name:"http1" help:"Use HTTP/1.1 over TLS on the household path."`
-	HarshLines      bool          `help:"Use lines with medians of 60 ms and 25 Mbit/s, and 0.5% loss."`
-	LinkRate        float64       `placeholder:"GBPS" help:"Limit the edge's link on the household path."`
+	TLS12            bool          `name:"tls12" help:"Use TLS 1.2."`
+	RSA              bool          `help:"Use an RSA-2048 certificate instead of ECDSA P-256."`
+	ChaCha20         bool          `name:"chacha20" help:"Use ChaCha20-Poly1305 instead of AES-128-GCM."`
+	NoKeepAlive      bool          `help:"Open a connection for every request."`
+	Adaptive         bool          `help:"Let the viewers choose their renditions."`
+	SeparateAudio    bool          `help:"Add an audio rendition, which doubles the requests."`
+	SegmentDuration  time.Duration `default:"1s" help:"Duration of one segment."`
+	JoinsPerSegment  int           `default:"1000" help:"Viewers who join in the duration of one segment."`
+	PartDuration     time.Duration `placeholder:"TIME" help:"Give the stream parts of about this duration, and let the viewers play them."`
+	WholeSegments    bool          `help:"Let segrelay's viewers play whole segments although the stream has parts."`
+	HTTP1            bool          `name:"http1" help:"Use HTTP/1.1 over TLS on the household path."`
+	HarshLines       bool          `help:"Use lines with medians of 60 ms and 25 Mbit/s, and 0.5% loss."`
+	AcknowledgePairs bool          `help:"Let the viewers acknowledge every second packet instead of each burst."`
+	LinkQueue        time.Duration `default:"50ms" help:"Depth of the queue that all viewers share under --link-rate."`
+	LinkRate         float64       `placeholder:"GBPS" help:"Limit the edge's link on the household path."`
 }
 
 // runIsolated repeats this command in a network namespace of its own.
@@ -64,11 +66,13 @@ func applyKernelSettings(overrides []string) error {
 func (d *deployment) startPath(t trial, layout coreLayout) (err error) {
 	options := network.Options{
 		CPUs:  slices.Concat(layout.generator, layout.edge),
-		Edges: []network.EdgeOptions{{CPUs: layout.edge, LinkBitsPerSecond: t.LinkRate * 1e9}},
+		Edges: []network.EdgeOptions{{CPUs: layout.edge, LinkBitsPerSecond: t.LinkRate * 1e9, LinkQueueLimit: t.LinkQueue}},
+		Lines: network.HouseholdLines,
 	}
 	if t.HarshLines {
 		options.Lines = network.HarshLines
 	}
+	options.Lines.AcknowledgesPairs = t.AcknowledgePairs
 	if d.path, err = network.Start(options); err != nil {
 		return err
 	}

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// linkQueueLimit is the depth of the drop-tail queue of a rate-limited link.
-	linkQueueLimit = 50 * time.Millisecond
+	defaultLinkQueueLimit = 50 * time.Millisecond
 	// The token bucket holds linkBurstDuration of traffic, and at least two offloaded bursts.
 	linkBurstDuration = 2 * time.Millisecond
 	minLinkBurstSize  = 140_000
@@ -25,6 +24,8 @@ type EdgeOptions struct {
 	// CPUShare and LinkBitsPerSecond are the initial values of SetCPUShare and SetLinkRate. Zero is unlimited.
 	CPUShare          float64
 	LinkBitsPerSecond float64
+	// LinkQueueLimit is the depth of the drop-tail queue of a rate-limited link. Zero is 50 ms.
+	LinkQueueLimit time.Duration
 	// HasConstantSpeed makes a CPUShare below 1 a fixed rate of work: the share follows changes of the CPUs' own speed.
 	HasConstantSpeed bool
 }
@@ -39,6 +40,7 @@ type Edge struct {
 	path             *Path
 	device           string
 	hasConstantSpeed bool
+	linkQueueLimit   time.Duration
 
 	mutex    sync.Mutex
 	throttle *subprocess
@@ -60,7 +62,7 @@ func (e *Edge) configureMachine(tableID int, options EdgeOptions) error {
 	if err != nil {
 		return err
 	}
-	e.hasConstantSpeed = options.HasConstantSpeed
+	e.hasConstantSpeed, e.linkQueueLimit = options.HasConstantSpeed, cmp.Or(options.LinkQueueLimit, defaultLinkQueueLimit)
 	return errors.Join(e.SetLinkRate(options.LinkBitsPerSecond), e.SetCPUShare(cmp.Or(options.CPUShare, 1)))
 }
 
@@ -69,8 +71,8 @@ func (e *Edge) SetLinkRate(bitsPerSecond float64) error {
 	if bitsPerSecond == 0 {
 		return runScript("tc qdisc replace dev %[1]s root handle 2: pfifo; tc qdisc delete dev %[1]s root", e.device)
 	}
-	return runScript("tc qdisc replace dev %s root handle 1: tbf rate %.0fbit burst %.0f latency %dms",
-		e.device, bitsPerSecond, max(bitsPerSecond/8*linkBurstDuration.Seconds(), minLinkBurstSize), linkQueueLimit.Milliseconds())
+	return runScript("tc qdisc replace dev %s root handle 1: tbf rate %.0fbit burst %.0f latency %dus",
+		e.device, bitsPerSecond, max(bitsPerSecond/8*linkBurstDuration.Seconds(), minLinkBurstSize), e.linkQueueLimit.Microseconds())
 }
 
 // DropPackets discards everything that the edge sends to viewers, until the next SetLinkRate.

@@ -13,6 +13,7 @@ import (
 // Emulator forwards packets until the process exits. It needs a process of its own, since its
 // workers never yield their threads to the Go scheduler.
 type Emulator struct {
+	profile   Profile
 	devices   []string
 	startTime time.Time
 	lines     [LineCount]lineQueue
@@ -22,7 +23,7 @@ type Emulator struct {
 // Start creates the TUN devices and starts one worker per CPU. devices[0] belongs to the viewers.
 // A packet from it goes to the device whose index is the last byte of the destination address.
 func Start(profile Profile, devices []string) (*Emulator, error) {
-	e := &Emulator{devices: devices, startTime: time.Now()}
+	e := &Emulator{profile: profile, devices: devices, startTime: time.Now()}
 	for index := range e.lines {
 		e.lines[index].Line = profile.DrawLine(index)
 	}

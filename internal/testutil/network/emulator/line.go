@@ -67,6 +67,8 @@ type lineQueue struct {
 	emptyTime atomic.Int64
 	// lastAcknowledgement holds the source port above the acknowledgement number of the viewer's last TCP packet.
 	lastAcknowledgement atomic.Uint64
+	// upstreamDue is the time at which the viewer's last packet reaches the edge.
+	upstreamDue atomic.Int64
 }
 
 // enqueuePacket returns the time at which byteCount bytes have left the buffer, or false if it is full.

@@ -87,7 +87,15 @@ func (w *worker) getLine(data burst, addressOffset int) *lineQueue {
 func (w *worker) routeUpstream(data burst) {
 	if deviceIndex := int(data[destinationOffset+3]); deviceIndex > 0 && deviceIndex < len(w.queues) {
 		_, _, packetCount := data.getLayout()
-		due := time.Since(w.emulator.startTime) + w.getLine(data, sourceOffset).RoundTrip/2
+		line := w.getLine(data, sourceOffset)
+		due := time.Since(w.emulator.startTime) + line.RoundTrip/2
+		if w.emulator.profile.AcknowledgesPairs {
+			previousDue := time.Duration(line.upstreamDue.Swap(int64(due)))
+			line.insertAcknowledgements(data, func(acknowledgement burst, lead time.Duration) {
+				// An inserted acknowledgement must not pass the viewer's previous packet.
+				w.scheduleRange(w.queues[deviceIndex], acknowledgement, 0, 1, max(due-lead, previousDue).Round(interruptInterval))
+			})
+		}
 		w.scheduleRange(w.queues[deviceIndex], data, 0, packetCount, due.Round(interruptInterval))
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +63,23 @@ func TestEachAddressHasItsOwnLine(t *testing.T) {
 		if err != nil || counters.DownstreamPackets < 4*byteCount/1500 || counters.DroppedPackets == 0 {
 			t.Errorf("expected 1,500-byte packets and some loss, got %+v, error %v", counters, err)
 		}
+	})
+}
+
+func TestViewerAcknowledgesEverySecondPacket(t *testing.T) {
+	lines := network.HouseholdLines
+	lines.LossProbability, lines.IsUniform, lines.AcknowledgesPairs = 0, true, true
+	Run(t, network.Options{Lines: lines}, func(path *network.Path) {
+		const byteCount = 4_000_000
+		timeDownload(t, path.Edges[0], 1, byteCount)
+		output, err := os.ReadFile("/sys/class/net/edge1/statistics/rx_packets")
+		testutil.Must(t, err)
+		actual, _ := strconv.Atoi(strings.TrimSpace(string(output)))
+		// The edge may not have received the acknowledgements of the last round trip, and those that report a loss are not multiplied.
+		if expected := byteCount / (2 * 1448); actual < expected/2 || actual > 2*expected {
+			t.Errorf("expected about %d acknowledgements, got %d", expected, actual)
+		}
+		t.Log(actual, "acknowledgements")
 	})
 }
 

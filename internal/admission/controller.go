@@ -67,6 +67,20 @@ func (c *Controller) AdmitWatching(claim Claim) bool {
 	return c.replaceIfFits(nil, claim, c.limits.Load().getWatchingPriority())
 }
 
+// AdmitLowest reserves claim, that of a lowest rendition, for a watching session that fits on no edge. The measured capacity
+// need only suffice for all sessions at that demand, because a node that becomes late steps its sessions down.
+func (c *Controller) AdmitLowest(claim Claim) bool {
+	limits, count := c.limits.Load(), float64(c.reserved.count.Load()+1)
+	if !limits.IsMeasured || c.capacity.Load().computeUtilization(Demand{count * claim.Demand.ByteRate, count * claim.Demand.RequestRate}) > switchShare {
+		return false
+	}
+	fits := limits.countRoom(c.reserved.replaceClaim(nil, &claim), claim.Demand, limits.getWatchingPriority()) >= 0
+	if !fits {
+		c.Release(claim)
+	}
+	return fits
+}
+
 // AdmitSwitch replaces previous by the higher claim, if that fits. isStarting is true for a player that has not filled its buffer.
 func (c *Controller) AdmitSwitch(previous, claim Claim, isStarting bool) bool {
 	if isStarting {

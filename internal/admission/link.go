@@ -28,7 +28,7 @@ type linkMeter struct {
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
-func (m *linkMeter) addSample(increase Usage, audience Audience, elapsed time.Duration) {
+func (m *linkMeter) addSample(increase Usage, audience Audience, isSurging bool, elapsed time.Duration) {
 	minCount := increase.PathSamples / queueShareDivisor
 	hasQueue := increase.LocalQueueSamples >= max(minCount, minLocalQueueSamples) || increase.RemoteQueueSamples >= max(minCount, minRemoteQueueSamples)
 	isFull := hasQueue || increase.HasLinkWaiters || audience.IsSlowed
@@ -40,7 +40,7 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, elapsed time.Du
 		}
 		m.usual.addSample(byteCount, elapsed, elapsed, averagingTime)
 		m.extendBacklog(byteCount, elapsed, elapsed)
-	case hasQueue && m.usual.busySeconds == 0 && 2*audience.StartupBytes > increase.BytesSent:
+	case hasQueue && m.usual.busySeconds == 0 && isSurging:
 		// The traffic of a surge is no short burst, and the joins of one more tick could overfill the link.
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)

@@ -12,6 +12,8 @@ const (
 	maxTickInterval = 2 * time.Second
 	// lateBacklogAge lets a node act before the next segment's reloads, which are its opportunity to move viewers.
 	lateBacklogAge = 700 * time.Millisecond
+	// maxLateness exceeds the error of a backlog's first measurements, in which playlists precede segments.
+	maxLateness = 150 * time.Millisecond
 	// A late node is on time again at onTimeShare of its capacity.
 	onTimeShare = 0.85
 	// A late node tries only to move viewers for stepDownDelay, within which the end of an interruption shows. That applies
@@ -29,6 +31,9 @@ type Usage struct {
 	// client changes the capacity. BusyTime is the sum over the workers.
 	BytesSent, BytesAcknowledged, RequestCount int64
 	BusyTime                                   time.Duration
+	// BulkBytes of BytesSent left in large writes, which took BulkTime of BusyTime.
+	BulkBytes int64
+	BulkTime  time.Duration
 	// Of the samples of connections, some found a queue in the machine's interface, or a later one that the
 	// viewer's own line does not explain.
 	PathSamples, LocalQueueSamples, RemoteQueueSamples int64
@@ -49,6 +54,7 @@ func (u Usage) subtractTotals(earlier Usage) Usage {
 	u.RequestCount, u.BusyTime = u.RequestCount-earlier.RequestCount, u.BusyTime-earlier.BusyTime
 	u.PathSamples, u.LocalQueueSamples = u.PathSamples-earlier.PathSamples, u.LocalQueueSamples-earlier.LocalQueueSamples
 	u.RemoteQueueSamples -= earlier.RemoteQueueSamples
+	u.BulkBytes, u.BulkTime = u.BulkBytes-earlier.BulkBytes, u.BulkTime-earlier.BulkTime
 	return u
 }
 
@@ -64,14 +70,11 @@ type Audience struct {
 	IsSlowed bool
 	// SlowReaderShare of the demand cannot be fetched, because the viewers' own lines are slower than their renditions.
 	SlowReaderShare float64
-	// StartupBytes were requested since the previous tick by sessions that fill their buffers. A new connection's
-	// bytes leave in small bursts and cost twice the CPU, which says nothing about its later cost.
-	StartupBytes int64
 }
 
 // estimator is the state of the measurements.
 type estimator struct {
-	cpu  resourceMeter
+	cpu  cpuMeter
 	link linkMeter
 	// usage is that of the tick at tickedAt.
 	usage    Usage
@@ -80,27 +83,10 @@ type estimator struct {
 	overloadTime time.Duration
 }
 
-// addCPUSample takes the increase of the transport's totals during a tick of length elapsed. Busy time is elapsed time,
-// so it includes what a hypervisor or another process takes away.
-func (e *estimator) addCPUSample(increase Usage, audience Audience, demand Demand, elapsed time.Duration) {
-	byteCount := float64(increase.BytesSent + audience.StartupBytes)
-	work := Demand{byteCount, float64(increase.RequestCount)}.computeWork()
-	if busyTime := increase.BusyTime / time.Duration(max(increase.StartedWorkerCount, 1)); increase.BacklogAge >= elapsed || busyTime.Seconds() >= watchingShare*elapsed.Seconds() {
-		// Viewers who are behind reload less often. A CPU that sends them all their bytes is not late.
-		e.cpu.extendBacklog(max(work, byteCount/max(demand.ByteRate, 1)*demand.computeWork()), busyTime, elapsed)
-	} else {
-		e.cpu.endBacklog()
-		work /= 1 - min(audience.SlowReaderShare, watchingShare) // A slow reader has its whole cost already.
-	}
-	if audience.IsPlaying {
-		e.cpu.usual.addSample(work, increase.BusyTime/time.Duration(max(increase.WorkerCount, 1)), elapsed, averagingTime)
-	}
-}
-
 // buildCapacity ignores the interface's speed for peers that may be on this machine, and prefers
 // evidence to it, because an emulated adapter may be faster than it reports.
 func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
-	measured := &capacity{workRate: e.cpu.usual.getRate(), linkRate: e.link.usual.getRate(), hasHandshakeQueue: e.usage.HandshakeDelay > maxHandshakeDelay}
+	measured := &capacity{workRate: e.cpu.getCapacity(), linkRate: e.link.usual.getRate(), hasHandshakeQueue: e.usage.HandshakeDelay > maxHandshakeDelay}
 	if e.usage.BusyTime < minBusyTime {
 		measured.workRate = math.Inf(1)
 	}
@@ -119,15 +105,15 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		e.cpu.endBacklog()
 		e.link.endBacklog()
 	} else {
-		e.addCPUSample(increase, audience, reserved.watching, elapsed)
+		e.cpu.addSample(increase, audience, reserved.watching, elapsed)
 		audience.IsSlowed = audience.IsSlowed && e.cpu.backlogAge == 0 && reserved.count >= minViewerCount
-		e.link.addSample(increase, audience, elapsed)
+		e.link.addSample(increase, audience, reserved.isSurging(), elapsed)
 	}
 
 	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
 	exceedsLink := e.link.backlogAge > 2*TickInterval && reserved.watching.ByteRate > e.link.usual.getRate()
 	wasLate := c.capacity.Load().isLate
-	isCPULate, isLinkLate := e.cpu.detectLateness(reserved.watching.computeWork(), wasLate), e.link.detectLateness(reserved.watching.ByteRate, wasLate)
+	isCPULate, isLinkLate := e.cpu.detectLateness(reserved.watching, wasLate), e.link.detectLateness(reserved.watching.ByteRate, wasLate)
 	measured := e.buildCapacity(limits, audience)
 	remainsLate := wasLate && measured.computeUtilization(reserved.watching) > onTimeShare
 	measured.isLate = limits.IsMeasured && reserved.count >= minViewerCount && (exceedsLink || isCPULate || isLinkLate || remainsLate)

@@ -7,7 +7,7 @@ import (
 
 // requestCostBytes is the number of bytes whose sending costs as much CPU as one request. Its error matters only until
 // the mix of bytes and requests has been measured. Too high a value would overfill an edge under a still picture.
-const requestCostBytes = 40 << 10
+const requestCostBytes = 32 << 10
 
 // Demand is what one viewer needs each second.
 type Demand struct {
@@ -45,6 +45,9 @@ func (t totals) sumDemand() Demand { return t.joining.add(t.watching) }
 func (t totals) sumExpectedDemand() Demand {
 	return t.watching.add(Demand{meanJoinShare * t.joining.ByteRate, t.joining.RequestRate})
 }
+
+// isSurging reports whether the joins of the latest round trip add a tenth to the demand.
+func (t totals) isSurging() bool { return 10*t.joining.ByteRate > t.watching.ByteRate }
 
 // reservations holds the totals for concurrent use.
 type reservations struct {

@@ -147,11 +147,14 @@ func (h *Handler) overflowJoin(request *transport.Request, stream string, cause 
 	return respond(newRedirect(appendPlayerForm(baseURL+cdnDirectory+stream+"/"+multivariantName+formatLatencyQuery(request), request)))
 }
 
-// overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or
-// refuses it. A session holds no JWT that the CDN could verify.
+// overflowSession redirects the media playlist of a watching viewer for whom no edge has room to the CDN, or else
+// steps the viewer down or refuses it. A session holds no JWT that the CDN could verify.
 func (h *Handler) overflowSession(request *transport.Request, t *target, now time.Time) transport.Result {
 	settings := h.settings.Load()
 	if settings.CDN.URL == "" || settings.Verifiers[t.stream] != nil {
+		if t.session.ReserveLowestRendition(now) {
+			return transport.Result{Deadline: now} // The session is active when the request is handled again.
+		}
 		return h.refuse(request, reasonReserveFull, now)
 	}
 	h.metrics.overflows.Inc()

@@ -99,7 +99,7 @@ func (v *viewerRole) updateAdmission(time.Time) {
 	stats := v.server.Stats()
 	usage := admission.Usage{
 		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, RequestCount: stats.SessionResponses,
-		BusyTime:    stats.BusyTime - stats.SessionlessTime,
+		BusyTime: stats.BusyTime - stats.SessionlessTime, BulkBytes: stats.BulkBytes, BulkTime: stats.BulkTime,
 		PathSamples: stats.PathSamples, LocalQueueSamples: stats.LocalQueueSamples, RemoteQueueSamples: stats.RemoteQueueSamples,
 		WorkerCount: stats.WorkerCount, StartedWorkerCount: stats.StartedWorkerCount,
 		BacklogAge: stats.BacklogAge, HasLinkWaiters: stats.HasLinkWaiters, HandshakeDelay: stats.HandshakeDelay,

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
 )
@@ -22,6 +23,22 @@ const (
 func (s *Session) ShouldMove() bool {
 	return s.action.Load() != actionNone || s.table.controller.IsOverbooked() && s.IsJoining()
 }
+
+// ReserveLowestRendition activates a session whose playlist no edge had room for, if it fits with its lowest
+// rendition once others step down too. It reports whether it did.
+func (s *Session) ReserveLowestRendition(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	claim := admission.Claim{Demand: s.reserved.MinDemand}
+	if s.isActive || s.isRemoved.Load() || !s.table.controller.AdmitLowest(claim) {
+		return false
+	}
+	s.activate(s.reserved, claim, now)
+	s.isArriving, s.hasOnlyLowest = false, true
+	return true
+}
+
+func (s *Session) mustStepDown() bool { return s.hasOnlyLowest || s.action.Load() == actionStepDown }
 
 // markExcess selects the newest of sessions, which holds the oldest first, until they cover excess. It clears the other marks.
 func markExcess(sessions []*Session, excess admission.Excess) {

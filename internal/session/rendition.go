@@ -20,6 +20,8 @@ type renditionState struct {
 	replacedAt time.Time
 	// playedRendition is that of the latest segment of a variant that the reservation covered.
 	playedRendition string
+	// hasOnlyLowest is true from ReserveLowestRendition until the session requests that rendition.
+	hasOnlyLowest bool
 }
 
 // selectRendition adjusts the reservation of an active session to a request for media, and reports
@@ -27,7 +29,7 @@ type renditionState struct {
 func (s *Session) selectRendition(media *Media, now time.Time) bool {
 	isOther, isLowest := media.Rendition != s.reserved.Rendition, media.Demand.ByteRate <= media.MinDemand.ByteRate
 	isHigher := isOther && media.Demand.ByteRate > s.reserved.Demand.ByteRate
-	mustStepDown := s.action.Load() == actionStepDown
+	mustStepDown := s.mustStepDown()
 	switch {
 	case !media.IsVariant && s.reserved.IsVariant:
 		return true // A variant's demand includes its audio and subtitles.
@@ -59,6 +61,6 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 		s.table.controller.UpdateClaim(s.claim, claim)
 		s.claim = claim
 	}
-	s.reserved, s.replacedAt = media, time.Time{}
+	s.reserved, s.replacedAt, s.hasOnlyLowest = media, time.Time{}, false
 	return true
 }

@@ -85,6 +85,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 		s.deactivate() // This is no switch: the viewer's audio, or another variant's playlist, arrived first.
 	}
 	if !s.isActive && !s.resume(media, now) {
+		s.reserved = media
 		return admission.RefuseFull
 	}
 	switch {
@@ -93,7 +94,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 	case s.claim.IsJoining && media.Demand.ByteRate <= media.MinDemand.ByteRate:
 		s.deactivate()
 		return admission.RefuseFull
-	case s.action.Load() == actionStepDown:
+	case s.mustStepDown():
 		s.wasToldToStepDown = true
 		return admission.StepDown
 	}
@@ -155,7 +156,6 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
 	if isStarting {
-		s.table.startupBytes.Add(int64(byteCount))
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}
 	// A player that is behind fetches all listed media before the reload that could move it or step it down.

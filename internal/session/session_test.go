@@ -304,8 +304,8 @@ func TestRequestsCountAgainstTheCPU(t *testing.T) {
 		media.Demand.RequestRate = requestRate
 		counts[requestRate] = countAdmissions(func() bool { return d.adopt().RequestPlaylist(media, d.now) == admission.Admit })
 	}
-	if counts[2] < 900 || counts[2] > 950 || counts[10] > counts[2]*6/10 {
-		t.Errorf("expected an idle edge to remember room for 900 to 950 viewers, and for far fewer viewers of parts, got %v", counts)
+	if counts[2] < 880 || counts[2] > 900 || counts[10] > counts[2]*6/10 {
+		t.Errorf("expected an idle edge to remember room for 880 to 900 viewers, and for far fewer viewers of parts, got %v", counts)
 	}
 }
 
@@ -436,5 +436,28 @@ func TestOnlyASharedSlowdownBehindAProxyMakesTheNodeLate(t *testing.T) {
 		if actual != test.expected || sessions[0].ShouldMove() {
 			t.Errorf("%s: expected lateness %t that spares the oldest session, got %t", test.name, test.expected, actual)
 		}
+	}
+}
+
+func TestViewerWhoFitsNowhereStepsDownBeforeItIsRefused(t *testing.T) {
+	d := newDriver(admission.Limits{IsMeasured: true})
+	d.measureCPU(200)
+	countAdmissions(func() bool { return d.reload(d.adopt(), 1e5) == admission.Admit })
+	session := d.adopt()
+	actual := []admission.Verdict{d.reload(session, 3e5)}
+	session.ReserveLowestRendition(d.now)
+	for _, rate := range []float64{3e5, 1e5, 2e4, 1e5} {
+		actual = append(actual, d.play(session, rate))
+	}
+	if expected := []admission.Verdict{admission.RefuseFull, admission.StepDown, admission.StepDown, admission.Admit, admission.RefuseSwitch}; !slices.Equal(actual, expected) {
+		t.Errorf("expected the verdicts %v, got %v", expected, actual)
+	}
+	countAdmissions(func() bool {
+		session := d.adopt()
+		return d.reload(session, 2e4) == admission.Admit || session.ReserveLowestRendition(d.now)
+	})
+	// The CPU carries about 3,100 viewers of the lowest rendition.
+	if count := d.GetStatus().Viewers; count < 2000 || count > 3100 {
+		t.Errorf("expected refusals to begin between 2,000 and 3,100 viewers, got %d", count)
 	}
 }

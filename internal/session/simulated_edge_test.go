@@ -144,11 +144,10 @@ func (e *simulatedEdge) startResponses() {
 	for ; len(e.queued) > 0 && e.cpuBudget > 0 && e.sendBudget > 0; e.queued = e.queued[1:] {
 		viewer := e.queued[0]
 		viewer.startedAt = e.now
-		if viewer.session.isStarting { // A new connection's bytes cost twice the CPU.
-			e.usage.BusyTime += e.spendCPU(viewer.remainingBytes)
-		}
 		e.usage.RequestCount += requestsPerSegment
 		e.usage.BusyTime += e.spendCPU((1-simulatedInterruptShare)*viewer.remainingBytes + requestsPerSegment*simulatedRequestCost)
+		e.usage.BulkBytes += int64(viewer.remainingBytes)
+		e.usage.BulkTime += time.Duration((1 - simulatedInterruptShare) * viewer.remainingBytes / e.cpuRate * float64(time.Second))
 		e.sendBudget -= viewer.remainingBytes
 		e.usage.BytesSent += int64(viewer.remainingBytes)
 		e.transferring = append(e.transferring, viewer)

@@ -250,10 +250,10 @@ func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
 				limitEdge(e, 180)
 				e.runFor(20 * time.Second)
 				requirePromise(t, e, minUsedShare)
-				// An estimate that is briefly too low can reach beyond the viewers who finally had to go.
+				// The node selects enough viewers for step-downs to suffice, and is on time before all of them have moved.
 				isReduced := func(v *simulatedViewer) bool { return v.wasReduced }
 				reducedCount, reachedCount := countViewers(playing, isReduced), len(playing)-slices.IndexFunc(playing, isReduced)
-				if reducedCount == 0 || reachedCount > reducedCount*3/2 {
+				if reducedCount == 0 || reachedCount > 2*reducedCount {
 					t.Errorf("expected only the newest viewers to be reduced, got %d among the newest %d of %d", reducedCount, reachedCount, len(playing))
 				}
 			})

@@ -17,8 +17,6 @@ const minPauseDuration = 500 * time.Millisecond
 type Table struct {
 	controller *admission.Controller
 	sessions   sessionIndex
-	// startupBytes accumulates admission.Audience.StartupBytes.
-	startupBytes atomic.Int64
 	// tickedAt is the time of the latest Tick, and resumedAt the end of the latest pause of the process before it. Both start as nil.
 	tickedAt, resumedAt atomic.Pointer[time.Time]
 	// pauseDuration is the length of that pause, in nanoseconds.
@@ -103,9 +101,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 			session.transfers.reportDelay(observeDelay)
 		}
 	})
-	audience := sample.getAudience()
-	audience.StartupBytes = t.startupBytes.Swap(0)
-	sendRate, excess := t.controller.Tick(now, usage, audience)
+	sendRate, excess := t.controller.Tick(now, usage, sample.getAudience())
 	if excess.Exists() || t.hasExcess {
 		markExcess(t.sessions.visited, excess)
 	}

@@ -56,7 +56,8 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 		return
 	}
 	if t.isSlowed = false; t.requested != nil && media.follows(t.requested) {
-		interval := max(now.Sub(t.requestedAt), timingError)
+		// The time for which the response waited in the node says nothing about the line.
+		interval := max(min(now.Sub(t.requestedAt), now.Sub(t.latest.StartedAt)), timingError)
 		rate := float64(t.requestedBytes) / interval.Seconds()
 		t.peakRate = max(t.peakRate, rate)
 		// A viewer who is behind, or was at its previous request, has not waited for the encoder.

@@ -51,6 +51,9 @@ type Stats struct {
 	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession.
 	// The portable engine reports 0.
 	SessionlessTime time.Duration
+	// BulkTime is the part of BusyTime for the turns that wrote much at once, BulkBytes in all. The portable engine reports 0.
+	BulkTime  time.Duration
+	BulkBytes int64
 	// StartedWorkerCount of the WorkerCount workers have connections. A small audience does not need all.
 	WorkerCount, StartedWorkerCount int
 }
@@ -63,6 +66,8 @@ type Counters struct {
 	UnsentBytes         atomic.Int64
 	Responses           atomic.Int64
 	SessionResponses    atomic.Int64
+	BulkNanoseconds     atomic.Int64
+	BulkBytes           atomic.Int64
 	PathSamples         atomic.Int64
 	LocalQueueSamples   atomic.Int64
 	RemoteQueueSamples  atomic.Int64
@@ -82,6 +87,8 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.UnsentBytes += c.UnsentBytes.Load()
 	stats.Responses += c.Responses.Load()
 	stats.SessionResponses += c.SessionResponses.Load()
+	stats.BulkTime += time.Duration(c.BulkNanoseconds.Load())
+	stats.BulkBytes += c.BulkBytes.Load()
 	stats.PathSamples += c.PathSamples.Load()
 	stats.LocalQueueSamples += c.LocalQueueSamples.Load()
 	stats.RemoteQueueSamples += c.RemoteQueueSamples.Load()

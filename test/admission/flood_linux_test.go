@@ -29,13 +29,17 @@ func startOneCoreEdge(t *testing.T) (edge *localcluster.Node, watching *viewer.L
 }
 
 func TestFloodOfJoinsCostsNoAdmittedViewerASegment(t *testing.T) {
-	edge, watching, otherCores := startOneCoreEdge(t)
-	flood := runLoadProcess(t, otherCores, edge.GetJoinURL(streamName), "--viewers=15000", "--join-rate=3000", "--duration=35s")
-	t.Logf("result: %d of 15000 admitted, %d refusals, %d step-downs, %d stalls, delay %v", flood.Joins, flood.Refusals, flood.StepDowns, flood.Stalls, flood.Delay)
-	if err := flood.Err(); err != nil || flood.Stalls != 0 {
-		t.Errorf("expected no violation and no stall, got %v\n%v", err, flood)
+	for name, flag := range map[string]string{"HonouringRetryAfter": "--ignore-retry-after=false", "RetryingWithoutPause": "--ignore-retry-after"} {
+		t.Run(name, func(t *testing.T) {
+			edge, watching, otherCores := startOneCoreEdge(t)
+			flood := runLoadProcess(t, otherCores, edge.GetJoinURL(streamName), "--viewers=15000", "--join-rate=15000", "--duration=35s", flag)
+			t.Logf("result: %d of 15000 admitted, %d refusals, %d step-downs, %d stalls, delay %v", flood.Joins, flood.Refusals, flood.StepDowns, flood.Stalls, flood.Delay)
+			if err := flood.Err(); err != nil || flood.Stalls != 0 {
+				t.Errorf("expected no violation and no stall, got %v\n%v", err, flood)
+			}
+			requireUndisturbed(t, watching)
+		})
 	}
-	requireUndisturbed(t, watching)
 }
 
 func TestRequestsWithoutASessionTakeNobodysRoom(t *testing.T) {

@@ -52,6 +52,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 		{name: "Outage30s", outage: 30 * time.Second},
 		{name: "Outage60s", outage: time.Minute},
 		{name: "StillPicture", stillPicture: true},
+		{name: "StillPicturePolling", stillPicture: true, polling: true},
 		{name: "AudioStream", audioStream: true},
 		{name: "SwitchUp", switchUp: true},
 		{name: "Pause", pause: 5 * time.Second, retryWithoutPause: true},
@@ -142,17 +143,16 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if stalledCount := summarizeSessions(m.listSessions(), m.encoder.ListOutages(), m.listRecoveries(), time.Now()).stalled; stalledCount > 0 {
 		t.Errorf("expected no stall, got %d stalled viewers", stalledCount)
 	}
-	// The first joins of a surge precede the measurement of a small link. Handshakes can exceed a small CPU.
-	if isLink := bottleneck.edge.CPUShare == 0; isLink && c.pause == 0 && (result.unanswered+result.joinTimedOut > 0 || c.isGradual && result.steppedDown > 0) {
-		t.Error("expected an answer to every join, and no step-down after gradual joins")
+	if c.pause == 0 && (result.unanswered > 0 || result.steppedDown > 0) {
+		t.Error("expected an answer to every join, and no step-down")
 	}
 }
 
-// listRecoveries returns the pauses of the edge, each with the 10 s after it.
+// listRecoveries returns the pauses of the edge, each with the 6 s after it that P5 allows.
 func (m *match) listRecoveries() []report.Interval {
 	recoveries := slices.Clone(m.pauses)
 	for index := range recoveries {
-		recoveries[index].End = recoveries[index].End.Add(10*time.Second - report.RecoveryDuration)
+		recoveries[index].End = recoveries[index].End.Add(6*time.Second - report.RecoveryDuration)
 	}
 	return recoveries
 }
@@ -165,9 +165,9 @@ func disableAdmission(settings *config.Cluster) { settings.Viewer.MeasureSaturat
 
 // measureCapacity returns the largest audience that the edge can carry with admission off. It adds viewers
 // slowly until one stalls, and takes the rate of the last 6 s, when the edge was saturated.
-func (m *match) measureCapacity(joinRate float64) (capacity int) {
+func (m *match) measureCapacity(audience viewer.Options, joinRate float64) (capacity int) {
 	const spanSeconds, maxSeconds = 6, 180
-	m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate})
+	m.addViewers(viewer.Options{Viewers: int(joinRate * maxSeconds), JoinRate: joinRate, PollingFraction: audience.PollingFraction, LowLatencyFraction: audience.LowLatencyFraction})
 	var byteCounts, stallCounts []int64
 	for second, tick := 0, time.Tick(time.Second); second < maxSeconds; second++ {
 		var byteCount, stallCount int64
@@ -199,16 +199,16 @@ func (m *match) remeasureCapacity(admittedCount int, bottleneck bottleneck) int 
 	}
 	initialCount := max((admittedCount-partViewerCount)*3/4, 1)
 	m.waitUntilPlaying(m.addViewers(viewer.Options{Viewers: initialCount, JoinRate: 3 * bottleneck.rampRate}), initialCount)
-	return m.measureCapacity(bottleneck.rampRate)
+	return m.measureCapacity(viewer.Options{}, bottleneck.rampRate)
 }
 
 // measureColdCapacity measures the capacity of a new edge. SEGRELAY_CAPACITY replaces the measurement.
-func measureColdCapacity(t *testing.T, path *network.Path, route route, joinRate float64) (capacity int) {
+func measureColdCapacity(t *testing.T, path *network.Path, route route, mix audienceMix, joinRate float64) (capacity int) {
 	if capacity, err := strconv.Atoi(os.Getenv("SEGRELAY_CAPACITY")); err == nil {
 		return capacity
 	}
 	t.Run("Capacity", func(t *testing.T) {
-		capacity = startMatchOnRoute(t, path, route, environmentOptions{configure: disableAdmission}).measureCapacity(joinRate)
+		capacity = startMatchOnRoute(t, path, route, environmentOptions{configure: disableAdmission, partDuration: mix.environment.partDuration}).measureCapacity(mix.audience, joinRate)
 	})
 	return capacity
 }
@@ -227,7 +227,7 @@ func TestHouseholdOverload(t *testing.T) {
 	for index, bottleneck := range listBottlenecks() {
 		t.Run(bottleneck.name, func(t *testing.T) {
 			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
-				capacity := measureColdCapacity(t, path, route{}, bottleneck.rampRate)
+				capacity := measureColdCapacity(t, path, route{}, audienceMix{}, bottleneck.rampRate)
 				for _, c := range listOverloadCases(1 + uint64(index)*combinationCount) {
 					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity, bottleneck) })
 				}

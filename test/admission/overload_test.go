@@ -109,6 +109,16 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 	}
 }
 
+// TestSurgeBehindAProxyWithoutALimitStallsNobody is a known miss. See docs/admission.md, "When to set a limit".
+func TestSurgeBehindAProxyWithoutALimitStallsNobody(t *testing.T) {
+	testutil.RequireLongMode(t)
+	const viewerCapacity, linkRate = 100, 100 * referenceBitsPerSecond
+	edge := startEnvironment(t, environmentOptions{}).edges[0]
+	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
+	options := viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity}
+	requireUsedShare(t, runOverload(t, edge, overloadScenario{options: options})/linkRate)
+}
+
 // TestEdgeFindsTheLimitOfAProxyThatFillsGradually has no configured limit. The edge learns of it when viewers fall behind.
 func TestEdgeFindsTheLimitOfAProxyThatFillsGradually(t *testing.T) {
 	testutil.RequireLongMode(t)

@@ -70,8 +70,8 @@ func startMatchOnRoute(t *testing.T, path *network.Path, route route, options en
 	return m
 }
 
-// TestEdgeBelowHalfOfItsCapacityLimitsNobody offers 48% of the capacity, with no limit configured. A competing process takes
-// most of the CPU, or a fifth of it beside the link. It needs 6 idle cores and takes 5 minutes for each subtest.
+// TestEdgeBelowHalfOfItsCapacityLimitsNobody offers 48% of the capacity for each audience, with no limit configured. A competing process takes
+// most of the CPU, or a fifth of it beside the link. It needs 6 idle cores and takes 7 minutes for each subtest.
 func TestEdgeBelowHalfOfItsCapacityLimitsNobody(t *testing.T) {
 	testutil.RequireLongMode(t)
 	link, cpu := listBottlenecks()[0], listBottlenecks()[1]
@@ -82,10 +82,12 @@ func TestEdgeBelowHalfOfItsCapacityLimitsNobody(t *testing.T) {
 	}{{link, route{name: "Household"}}, {cpu, route{name: "Household"}}, {cpu, route{"Loopback", true, false}}, {cpu, route{"Proxy", true, true}}} {
 		t.Run(test.bottleneck.name+test.route.name, func(t *testing.T) {
 			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{test.bottleneck.edge}}, func(path *network.Path) {
-				capacity := measureColdCapacity(t, path, test.route, test.bottleneck.rampRate)
 				for _, mix := range listAudienceMixes() {
 					runSelected(t, mix.name, func(t *testing.T) {
-						mix.audience.Viewers, mix.audience.JoinRate = capacity*48/100, test.bottleneck.joinRate
+						capacity := measureColdCapacity(t, path, test.route, mix, 2*test.bottleneck.rampRate)
+						// A reader with a closed window costs twice the CPU of the others, and no stall of it shows the capacity.
+						mix.audience.Viewers = int(0.48 * float64(capacity) / (1 + mix.audience.SlowFraction))
+						mix.audience.JoinRate = test.bottleneck.joinRate
 						requireNobodyLimited(t, startMatchOnRoute(t, path, test.route, mix.environment), mix.audience)
 					})
 				}

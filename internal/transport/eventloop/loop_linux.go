@@ -25,6 +25,8 @@ const (
 	pollInterval = 250 * time.Microsecond
 	// yieldInterval bounds how long busy loops keep the node's other goroutines from running.
 	yieldInterval = time.Millisecond
+	// minBulkBytes is the output from which the time of a turn is mostly for its bytes.
+	minBulkBytes = 32 << 10
 	// drainSweepInterval replaces the sweep interval during Shutdown.
 	drainSweepInterval = 20 * time.Millisecond
 )
@@ -260,13 +262,17 @@ func (l *eventLoop) runQueue() {
 	l.now = time.Now()
 	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
 		task, startedAt := l.queue.Pop(), l.now
-		priority := task.Priority()
+		priority, sentBefore := task.Priority(), l.counters.BytesSent.Load()
 		task.RunTask()
 		l.now = time.Now()
 		if priority.Class.HasSession() {
 			l.sessionTime += l.now.Sub(startedAt)
 		} else {
 			l.sessionlessTime += l.now.Sub(startedAt)
+		}
+		if byteCount := l.counters.BytesSent.Load() - sentBefore; byteCount >= minBulkBytes {
+			l.counters.BulkBytes.Add(byteCount)
+			l.counters.BulkNanoseconds.Add(int64(l.now.Sub(startedAt)))
 		}
 		l.queue.Charge(priority, startedAt, l.now.Sub(startedAt))
 	}

@@ -1,0 +1,63 @@
+package admission
+
+import "time"
+
+const (
+	// maxSlowReaderShare bounds the factor by which slow readers raise the measured work.
+	maxSlowReaderShare = 0.9
+	// A byte to a distant viewer costs interruptFactor times its write. The busy time of an idle worker omits those interrupts.
+	interruptFactor = 1.3
+)
+
+// cpuMeter measures the work that the transport does for sessions in a second of busy time. Busy time
+// is elapsed time, so it includes what a hypervisor or another process takes away.
+type cpuMeter struct {
+	resourceMeter
+	// bulk is the bytes a second of large writes alone.
+	bulk rateAverage
+	// unsent holds the reserved bytes that the encoder has not produced, with the weights of usual.
+	unsent rateAverage
+}
+
+// addSample takes the increase of the transport's totals during a tick of length elapsed, in which demand was reserved.
+func (m *cpuMeter) addSample(increase Usage, audience Audience, demand Demand, elapsed time.Duration) {
+	// A slow reader has its whole cost already, so what it cannot fetch counts as done.
+	scale := 1 / (1 - min(audience.SlowReaderShare, maxSlowReaderShare))
+	done := Demand{scale * float64(increase.BytesSent), scale * float64(increase.RequestCount)}
+	busyTime := increase.BusyTime / time.Duration(max(increase.StartedWorkerCount, 1))
+	if increase.BacklogAge >= elapsed || busyTime.Seconds() >= watchingShare*elapsed.Seconds() {
+		// Viewers who are behind reload less often. A CPU that sends them all their bytes is not late.
+		m.extendBacklog(max(done.computeWork(), done.ByteRate/max(demand.ByteRate, 1)*demand.computeWork()), busyTime, elapsed)
+	} else {
+		m.endBacklog()
+	}
+	if !audience.IsPlaying {
+		return
+	}
+	workerCount, bulkTime := time.Duration(max(increase.WorkerCount, 1)), increase.BulkTime
+	if audience.IsDistant {
+		bulkTime = time.Duration(interruptFactor * float64(bulkTime))
+	}
+	m.usual.addSample(done.computeWork(), increase.BusyTime/workerCount, elapsed, averagingTime)
+	m.bulk.addSample(float64(increase.BulkBytes), bulkTime/workerCount, elapsed, averagingTime)
+	m.unsent.addSample(demand.ByteRate*elapsed.Seconds()-done.ByteRate, 0, elapsed, averagingTime)
+}
+
+// detectLateness is that of resourceMeter. The measurement of a late CPU needs no correction.
+func (m *cpuMeter) detectLateness(demand Demand, wasLate bool) bool {
+	isLate := m.resourceMeter.detectLateness(demand.computeWork(), wasLate)
+	if isLate {
+		m.unsent = rateAverage{}
+	}
+	return isLate
+}
+
+// getCapacity returns the work a second, or infinity before the first sample. Under a still picture most of
+// the busy time is for requests, whose cost would not grow with the bitrate. The missing bytes count at their own cost.
+func (m *cpuMeter) getCapacity() float64 {
+	total := m.usual
+	if m.unsent.work > 0 && m.bulk.busySeconds > 0 {
+		total.work, total.busySeconds = total.work+m.unsent.work, total.busySeconds+m.unsent.work/m.bulk.getRate()
+	}
+	return total.getRate()
+}

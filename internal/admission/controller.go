@@ -128,14 +128,15 @@ func (c *Controller) countRoom(reserved totals, demand Demand, priority priority
 		(priority.measuredShare*capacity.workRate-counted.computeWork())/max(demand.computeWork(), 1))
 }
 
-// HasRoomForParts reports whether a new viewer may have demand, that of a viewer of parts. The end of
-// the CPU's capacity is kept for viewers of whole segments, of whom it holds about twice as many.
+// HasRoomForParts reports whether a new viewer may have demand, that of a viewer of parts. The end of the capacity
+// is kept for viewers of whole segments, who cost half as much CPU, and whose buffers outlast a wait for the link.
 func (c *Controller) HasRoomForParts(demand Demand) bool {
-	limits, reserved, workRate := c.limits.Load(), c.reserved.load(), c.capacity.Load().workRate
-	priority, work := limits.getJoinPriority(), reserved.sumExpectedDemand().computeWork()
+	limits, reserved, capacity := c.limits.Load(), c.reserved.load(), c.capacity.Load()
+	priority, expected := limits.getJoinPriority(), reserved.sumExpectedDemand()
 	// A configured limit may end the joins before they need the rest.
-	finalWork := work + max(limits.countRoom(reserved, demand, priority), 1)*demand.computeWork()
-	hasRoom := work+demand.computeWork() <= shortBufferShare*workRate || finalWork <= priority.measuredShare*workRate
+	remainingCount := min(max(limits.countRoom(reserved, demand, priority), 1), MaxHeadroom)
+	final := expected.add(Demand{remainingCount * demand.ByteRate, remainingCount * demand.RequestRate})
+	hasRoom := capacity.computeUtilization(expected.add(demand)) <= shortBufferShare || capacity.computeUtilization(final) <= priority.measuredShare
 	return hasRoom || !limits.IsMeasured || reserved.count < minViewerCount
 }
 

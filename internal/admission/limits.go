@@ -4,7 +4,7 @@ import "math"
 
 const (
 	// Joins may fill joinShare of the measured capacity, and viewers from other edges watchingShare. Switches may fill
-	// switchShare, to which a late node also reduces its load. The rest is slack: a shared CPU's speed varies by a fifth
+	// switchShare, to which step-downs also reduce the load. The rest is slack: a shared CPU's speed varies by a fifth
 	// within seconds, and viewers must catch up after an interruption. What needs more slack still, because the
 	// player's buffer is short, may fill shortBufferShare: a join for parts, and a switch during the startup.
 	shortBufferShare, joinShare, switchShare, watchingShare = 0.6, 0.73, 0.8, 0.9

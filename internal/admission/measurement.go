@@ -10,15 +10,6 @@ const (
 	TickInterval = time.Second / 16
 	// maxTickInterval is the time between two ticks above which the node has failed, and has not merely been slow.
 	maxTickInterval = 2 * time.Second
-	// lateBacklogAge lets a node act before the next segment's reloads, which are its opportunity to move viewers.
-	lateBacklogAge = 700 * time.Millisecond
-	// maxLateness exceeds the error of a backlog's first measurements, in which playlists precede segments.
-	maxLateness = 150 * time.Millisecond
-	// A late node is on time again at onTimeShare of its capacity.
-	onTimeShare = 0.85
-	// A late node tries only to move viewers for stepDownDelay, within which the end of an interruption shows. That applies
-	// at severeOverload above onTimeShare. Below it the viewers' buffers last longer, and the delay grows in proportion.
-	stepDownDelay, severeOverload = time.Second, 0.5
 	// minBusyTime is the shortest measurement of the CPU that a few preemptions do not dominate.
 	minBusyTime = 20 * time.Millisecond
 	// A handshake that has waited maxHandshakeDelay shows that clients connect faster than the CPU can answer.
@@ -79,8 +70,25 @@ type estimator struct {
 	// usage is that of the tick at tickedAt.
 	usage    Usage
 	tickedAt time.Time
+	isLate   bool
 	// overloadTime is how long the node has been late, weighted by the severity.
 	overloadTime time.Duration
+}
+
+// addUsage passes the increase of usage to both meters, and returns the time since the previous tick.
+func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, reserved totals) (elapsed time.Duration) {
+	increase, elapsed := usage.subtractTotals(e.usage), now.Sub(e.tickedAt)
+	e.usage, e.tickedAt = usage, now
+	// A worker may report a pause of the process one tick after it.
+	if elapsed <= 0 || max(elapsed, increase.BusyTime/time.Duration(max(usage.StartedWorkerCount, 1))) > maxTickInterval {
+		e.cpu.endBacklog()
+		e.link.endBacklog()
+		return 0
+	}
+	e.cpu.addSample(increase, audience, reserved.watching, elapsed)
+	audience.IsSlowed = audience.IsSlowed && e.cpu.backlogAge == 0
+	e.link.addSample(increase, audience, reserved.isSurging(), elapsed)
+	return elapsed
 }
 
 // buildCapacity ignores the interface's speed for peers that may be on this machine, and prefers
@@ -100,57 +108,24 @@ func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
 // no limit, and the load that a late node must lose. Calls must not overlap.
 func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64, excess Excess) {
 	e, limits, reserved := &c.estimator, c.limits.Load(), c.reserved.load()
-	increase, elapsed := usage.subtractTotals(e.usage), now.Sub(e.tickedAt)
-	if e.usage, e.tickedAt = usage, now; elapsed <= 0 || max(elapsed, increase.BusyTime/time.Duration(max(usage.StartedWorkerCount, 1))) > maxTickInterval {
-		e.cpu.endBacklog()
-		e.link.endBacklog()
-	} else {
-		e.cpu.addSample(increase, audience, reserved.watching, elapsed)
-		audience.IsSlowed = audience.IsSlowed && e.cpu.backlogAge == 0 && reserved.count >= minViewerCount
-		e.link.addSample(increase, audience, reserved.isSurging(), elapsed)
-	}
+	isEnforced := limits.IsMeasured && reserved.count >= minViewerCount
+	audience.IsSlowed = audience.IsSlowed && isEnforced
+	elapsed := e.addUsage(now, usage, audience, reserved)
+	isFallingBehind := e.detectLateness(reserved.watching)
 
-	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
-	exceedsLink := e.link.backlogAge > 2*TickInterval && reserved.watching.ByteRate > e.link.usual.getRate()
-	wasLate := c.capacity.Load().isLate
-	isCPULate, isLinkLate := e.cpu.detectLateness(reserved.watching, wasLate), e.link.detectLateness(reserved.watching.ByteRate, wasLate)
 	measured := e.buildCapacity(limits, audience)
-	remainsLate := wasLate && measured.computeUtilization(reserved.watching) > onTimeShare
-	measured.isLate = limits.IsMeasured && reserved.count >= minViewerCount && (exceedsLink || isCPULate || isLinkLate || remainsLate)
+	e.updateLateness(isFallingBehind, measured.computeUtilization(reserved.watching), limits.ReserveRatio > 0, elapsed)
+	e.isLate = e.isLate && isEnforced
+	measured.isLate = e.isLate
 	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true}) < 0
-	measured.isOverbooked = limits.IsMeasured && reserved.count >= minViewerCount && measured.computeUtilization(reserved.sumExpectedDemand()) > watchingShare
+	measured.isOverbooked = isEnforced && measured.computeUtilization(reserved.sumExpectedDemand()) > watchingShare
 	c.capacity.Store(measured)
 
-	switch {
-	case !measured.isLate:
-		e.overloadTime = 0
-	case exceedsLink && !wasLate:
-		e.overloadTime = stepDownDelay
-	default:
-		severity := min((measured.computeUtilization(reserved.watching)-onTimeShare)/severeOverload, 1)
-		e.overloadTime += time.Duration(severity * float64(min(elapsed, TickInterval)))
+	if e.isLate {
+		excess = Excess{capacity: measured, moving: reserved.watching, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
 	}
-	if measured.isLate {
-		excess = Excess{capacity: measured, remaining: reserved.watching, MayStepDown: e.overloadTime >= stepDownDelay}
+	if limits.IsMeasured {
+		sendRate = e.link.getSendRate()
 	}
-	if !limits.IsMeasured {
-		return 0, excess
-	}
-	return e.link.getSendRate(), excess
+	return sendRate, excess
 }
-
-// Excess is the load that a late node must lose. The zero value is none.
-type Excess struct {
-	// MayStepDown is true if moving viewers has not been enough.
-	MayStepDown bool
-	capacity    *capacity
-	remaining   Demand
-}
-
-// Exists reports whether the node must lose more load.
-func (e *Excess) Exists() bool {
-	return e.capacity != nil && e.capacity.computeUtilization(e.remaining) > switchShare
-}
-
-// Remove records that demand will leave the node.
-func (e *Excess) Remove(demand Demand) { e.remaining = e.remaining.Subtract(demand) }

@@ -47,7 +47,7 @@ func newMetrics(h *Handler) *metrics {
 		transfers: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_transfers_total",
 			Help: "Valid session tokens that this node did not know, mostly from another edge."}),
 		latencyFallbacks: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_latency_fallbacks_total",
-			Help: "Joins that asked for parts and got whole segments, because the node is short of CPU."}),
+			Help: "Joins that asked for parts and got whole segments, because the node is nearly full."}),
 		overflows: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_cdn_redirects_total", Help: "Joins and playlist requests that were redirected to the CDN because no edge had room."}),
 		cdnBytes:  prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_cdn_bytes_total", Help: "Bytes of the playlists and files that were served under /cdn/."}),
 		redirects: prometheus.NewCounter(prometheus.CounterOpts{Name: "segrelay_viewer_redirects_total",

@@ -41,7 +41,7 @@ func (h *Handler) requestsParts(request *transport.Request, offer *streamOffer) 
 	return latency == config.LatencyLow || latency == "" && slices.Contains(h.settings.Load().LowLatencyStreams, offer.stream.Name)
 }
 
-// chooseJoinMedia returns what a join reserves: offer.highest, or its WithParts if the join asks for parts and the CPU has room.
+// chooseJoinMedia returns what a join reserves: offer.highest, or its WithParts if the join asks for parts and the node has room.
 func (h *Handler) chooseJoinMedia(request *transport.Request, offer *streamOffer) *session.Media {
 	if h.requestsParts(request, offer) && h.controller.HasRoomForParts(offer.highest.WithParts.Demand) {
 		return offer.highest.WithParts

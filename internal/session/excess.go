@@ -7,21 +7,10 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// excessAction is what a late node asks of one of its newest sessions.
-type excessAction = int32
-
-const (
-	actionNone excessAction = iota
-	// actionMove sends the session to another edge if one has room.
-	actionMove
-	// actionStepDown also refuses all but its lowest rendition while it stays.
-	actionStepDown
-)
-
 // ShouldMove reports whether the session should use another edge if one has room: the node is late, or has
 // found its limit between the session's join and its first request.
 func (s *Session) ShouldMove() bool {
-	return s.action.Load() != actionNone || s.table.controller.IsOverbooked() && s.IsJoining()
+	return s.getAction() != admission.ActionNone || s.table.controller.IsOverbooked() && s.IsJoining()
 }
 
 // ReserveLowestRendition activates a session whose playlist no edge had room for, if it fits with its lowest
@@ -38,25 +27,19 @@ func (s *Session) ReserveLowestRendition(now time.Time) bool {
 	return true
 }
 
-func (s *Session) mustStepDown() bool { return s.hasOnlyLowest || s.action.Load() == actionStepDown }
+func (s *Session) mustStepDown() bool {
+	return s.hasOnlyLowest || s.getAction() == admission.ActionStepDown
+}
+
+func (s *Session) getAction() admission.Action { return admission.Action(s.action.Load()) }
 
 // markExcess selects the newest of sessions, which holds the oldest first, until they cover excess. It clears the other marks.
 func markExcess(sessions []*Session, excess admission.Excess) {
-	moving, steppingDown := excess, excess
 	for _, session := range slices.Backward(sessions) {
-		action := actionNone
 		session.mu.Lock()
-		if session.isActive && moving.Exists() {
-			action = actionMove
+		if session.isActive {
+			session.action.Store(int32(excess.SelectAction(session.claim, session.reserved.MinDemand)))
 		}
-		if session.isActive && excess.MayStepDown && steppingDown.Exists() {
-			action = actionStepDown
-		}
-		if action != actionNone && !session.claim.IsJoining {
-			moving.Remove(session.claim.Demand)
-			steppingDown.Remove(session.claim.Demand.Subtract(session.reserved.MinDemand))
-		}
-		session.action.Store(action)
 		session.mu.Unlock()
 	}
 }

@@ -30,7 +30,7 @@ type Session struct {
 
 	table         *Table
 	token, stream string
-	// action holds an excessAction.
+	// action holds an admission.Action.
 	action    atomic.Int32
 	usesParts atomic.Bool
 	isRemoved atomic.Bool // no longer in the table
@@ -159,7 +159,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}
 	// A player that is behind fetches all listed media before the reload that could move it or step it down.
-	isAwaitingReload := s.action.Load() != actionNone && !s.wasToldToStepDown
+	isAwaitingReload := s.getAction() != admission.ActionNone && !s.wasToldToStepDown
 	return Schedule{
 		DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !isAwaitingReload,
 		IsFirstSegment: isStarting && s.buffer.segmentCount <= 1 && media.PartDuration == 0,
@@ -186,7 +186,7 @@ func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 
 func (s *Session) deactivate() {
 	s.isActive, s.isWaitingForEncoder = false, false
-	s.action.Store(actionNone)
+	s.action.Store(int32(admission.ActionNone))
 	s.table.controller.Release(s.claim)
 }
 

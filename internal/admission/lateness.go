@@ -1,0 +1,76 @@
+package admission
+
+import "time"
+
+const (
+	// lateBacklogAge lets a node act before the next segment's reloads, which are its opportunity to move viewers.
+	lateBacklogAge = 700 * time.Millisecond
+	// maxLateness exceeds the error of a backlog's first measurements, in which playlists precede segments.
+	maxLateness = 150 * time.Millisecond
+	// A late node steps viewers down only above onTimeShare of its capacity. It first waits for stepDownDelay, within which
+	// viewers move and the end of an interruption shows. That applies at severeOverload above onTimeShare. Below it the
+	// viewers' buffers last longer, and the delay grows in proportion.
+	onTimeShare, severeOverload = 0.85, 0.5
+	stepDownDelay               = time.Second
+)
+
+// detectLateness reports whether the viewers, who have reserved demand, are falling behind because of the CPU or the link.
+func (e *estimator) detectLateness(demand Demand) bool {
+	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
+	exceedsLink := e.link.backlogAge > 2*TickInterval && demand.ByteRate > e.link.usual.getRate()
+	if exceedsLink && !e.isLate {
+		e.overloadTime = stepDownDelay
+	}
+	isCPULate, isLinkLate := e.cpu.detectLateness(demand, e.isLate), e.link.detectLateness(demand.ByteRate, e.isLate)
+	return exceedsLink || isCPULate || isLinkLate
+}
+
+// updateLateness takes a tick of length elapsed. A node stays late until its utilization leaves slack again, and
+// more of it if it canMove viewers, which costs them less than a lower rendition.
+func (e *estimator) updateLateness(isFallingBehind bool, utilization float64, canMove bool, elapsed time.Duration) {
+	hasSlack := utilization <= switchShare || !canMove && utilization <= onTimeShare
+	if e.isLate = isFallingBehind || e.isLate && !hasSlack; !e.isLate {
+		e.overloadTime = 0
+		return
+	}
+	severity := min((utilization-onTimeShare)/severeOverload, 1)
+	e.overloadTime = max(e.overloadTime+time.Duration(severity*float64(min(elapsed, TickInterval))), 0)
+}
+
+// Action is what a late node asks of one of its newest sessions.
+type Action int32
+
+const (
+	// ActionNone leaves the session as it is.
+	ActionNone Action = iota
+	// ActionMove sends the session to another edge if one has room.
+	ActionMove
+	// ActionStepDown also refuses all but its lowest rendition while it stays.
+	ActionStepDown
+)
+
+// Excess selects the sessions that a late node must lose. The zero value selects none.
+type Excess struct {
+	capacity    *capacity
+	mayStepDown bool
+	// These fields are the load that remains if the selected sessions move, or if they step down.
+	moving, steppingDown Demand
+}
+
+// Exists reports whether the node is late.
+func (e *Excess) Exists() bool { return e.capacity != nil }
+
+// SelectAction takes the sessions, the newest first. minDemand is that of the session's lowest rendition.
+func (e *Excess) SelectAction(claim Claim, minDemand Demand) (action Action) {
+	switch {
+	case !e.Exists():
+	case e.mayStepDown && e.capacity.computeUtilization(e.steppingDown) > switchShare:
+		action = ActionStepDown
+	case e.capacity.computeUtilization(e.moving) > joinShare:
+		action = ActionMove
+	}
+	if action != ActionNone && !claim.IsJoining {
+		e.moving, e.steppingDown = e.moving.Subtract(claim.Demand), e.steppingDown.Subtract(claim.Demand).add(minDemand)
+	}
+	return action
+}

@@ -247,10 +247,8 @@ type Exchange struct {
 	RetryAfter string `json:",omitempty"`
 	// Zone is the zone that a request for /join named.
 	Zone string `json:",omitempty"`
-	// RedirectCount is the number of redirects that led to this join, apart from RepeatCount, those of its edge to itself.
-	RedirectCount, RepeatCount int `json:",omitempty"`
-	// IsRepeated is true if the edge redirected a join to itself.
-	IsRepeated bool `json:",omitempty"`
+	// RedirectCount is the number of redirects that led to this join.
+	RedirectCount int `json:",omitempty"`
 	// RedirectNode is the node that an absolute Location header named.
 	RedirectNode string `json:",omitempty"`
 	// BackupNode is the node of the backup variants that a join returned.

@@ -47,7 +47,7 @@ func validateAdmission(x *index, result *Result) {
 
 func validateJoin(x *index, result *Result, exchange *history.Exchange) {
 	// A join that asks an edge directly is sent elsewhere only if that edge is draining.
-	isRedirected := exchange.Status == http.StatusFound && (exchange.IsRouted() || exchange.IsRepeated || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
+	isRedirected := exchange.Status == http.StatusFound && (exchange.IsRouted() || x.mayBeDraining(exchange.Node, exchange.Start, exchange.End))
 	if exchange.Status == http.StatusOK || isRedirected || exchange.Status == http.StatusNotFound && !x.hasStarted(exchange.Stream, exchange.Start-time.Second) {
 		return
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/segrelay/segrelay/test/promise/history"
 )
 
-// The documented limits on the redirects of one join to other edges, and by one edge to itself.
-const maximumRedirectCount, maximumRepeatCount = 4, 3
+// maximumRedirectCount is the documented limit on the redirects of one join to edges.
+const maximumRedirectCount = 4
 
 // validateRouting checks what a client that knows only backup variants and absolute
 // redirects needs in order to move. P5 and P6 check that it then keeps playing.
@@ -25,8 +25,7 @@ func validateRouting(x *index, result *Result) {
 		if exchange.Status/100 == 3 {
 			isOtherEdge := x.nodes[exchange.RedirectNode].Tier == history.TierEdge && exchange.RedirectNode != exchange.Node
 			hasValidTarget := exchange.RedirectNode == history.CDNNode || isOtherEdge && exchange.RedirectCount < maximumRedirectCount
-			isValidRepeat := exchange.IsRepeated && exchange.RepeatCount < maximumRepeatCount
-			isValid := exchange.Resource == history.ResourceRedirect || isValidRepeat || hasValidTarget && exchange.URI == ""
+			isValid := exchange.Resource == history.ResourceRedirect || hasValidTarget && exchange.URI == ""
 			result.require("redirect-form", exchange.Status == http.StatusFound && isValid, exchange.End,
 				"%v: redirected to node %q after %d redirects", exchange, exchange.RedirectNode, exchange.RedirectCount)
 		}

@@ -161,15 +161,8 @@ func TestRoutingRules(t *testing.T) {
 			exchange.Role, exchange.RedirectNode, exchange.BackupNode, exchange.RedirectCount = history.RoleViewer, node, node, redirectCount
 		}
 	}
-	addRepeat := func(repeatCount int) func(testHistory) {
-		return func(h testHistory) {
-			addResponse(history.ResourceJoin, http.StatusFound, "", 0)(h)
-			h.getLastExchange().IsRepeated, h.getLastExchange().RepeatCount = true, repeatCount
-		}
-	}
 	runRuleCases(t, "redirect-form", addZones, []ruleCase{
-		{"third repeat of a join", false, addRepeat(2)},
-		{"fourth repeat of a join", true, addRepeat(3)},
+		{"join to the same edge", true, addResponse(history.ResourceJoin, http.StatusFound, "edge-1", 0)},
 		{"playlist to another edge", false, addResponse(history.ResourcePlaylist, http.StatusFound, "edge-2", 0)},
 		{"playlist to a relative URL", true, addResponse(history.ResourcePlaylist, http.StatusFound, "", 0)},
 		{"playlist to the same edge", true, addResponse(history.ResourcePlaylist, http.StatusFound, "edge-1", 0)},

@@ -109,9 +109,6 @@ func (c *client) get(ctx context.Context, target *url.URL, exchange history.Exch
 	if location, err := url.Parse(result.location); err == nil && location.IsAbs() {
 		result.RedirectNode = c.workload.findNodeName(location)
 	}
-	if next := result.findRedirectURL(target); next != nil && result.Resource == history.ResourceJoin {
-		result.IsRepeated = next.Host == target.Host && next.Path == target.Path
-	}
 	if result.IsAdmission() {
 		c.parseJoin(target, &result)
 	}

@@ -182,9 +182,6 @@ func (v *viewer) joinAnyEdge(ctx context.Context) (variants, string) {
 		for count := 1; count <= redirectLimit && result.findRedirectURL(target) != nil; count++ {
 			target = result.findRedirectURL(target)
 			request = history.Exchange{Resource: history.ResourceJoin, RedirectCount: result.RedirectCount + 1}
-			if result.IsRepeated {
-				request.RedirectCount, request.RepeatCount = result.RedirectCount, result.RepeatCount+1
-			}
 			listed, result = v.join(ctx, target, v.stream, request)
 		}
 		if listed != nil {

@@ -107,6 +107,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	options.JoinLimit, options.UsesTLS, options.UsesCDN = load.ViewerCount/3+20, options.Seed%4 != 0, options.Seed%3 == 0
 	source := sources[options.Seed%uint64(len(sources))]
 	load.SecondStream, load.Ingest, load.UsesParts = "studio", source.ingest, source.usesParts
+	options.SupervisesEdges = options.Seed%11 > 5
 	latency := latencies[options.Seed%uint64(len(latencies))]
 	options.RoundTrip, options.FallbackRoundTrip = latency.roundTrip, latency.fallbackRoundTrip
 	namePattern, err := regexp.Compile(os.Getenv("SEGRELAY_EPISODE_NAMES"))
@@ -116,8 +117,8 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if !load.UsesParts {
 		options.WindowMaxBytes = int(referenceWindowMaxBytes * load.BitrateScale)
 	}
-	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v, round trip %v and %v more to fallbacks\n",
-		options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN, options.RoundTrip, options.FallbackRoundTrip)
+	fmt.Printf("SEGRELAY_SEED=%d: ingest %s, parts %v, TLS %v, CDN %v, watchdog %v, round trip %v and %v more to fallbacks\n",
+		options.Seed, load.Ingest, load.UsesParts, options.UsesTLS, options.UsesCDN, options.SupervisesEdges, options.RoundTrip, options.FallbackRoundTrip)
 	report := runCheck(t, options, load, func(injector *harness.Injector) {
 		startDeadline := time.Duration(readNumber(t, "SEGRELAY_SECONDS", math.MaxInt32)) * time.Second
 		if err := injector.RunRandomEpisodes(int(readNumber(t, "SEGRELAY_EPISODES", 30)), namePattern, startDeadline); err != nil {

@@ -43,6 +43,8 @@ type Options struct {
 	PulledStream string
 	// UsesCDN gives the edges Cluster.CDN as their overflow.
 	UsesCDN bool
+	// SupervisesEdges gives each edge its watchdog, which may kill it during a pause and at no other time.
+	SupervisesEdges bool
 	// WindowMaxBytes, unless 0, is window.max_bytes.
 	WindowMaxBytes int
 	// RoundTrip is the latency between any two processes. A node's links to all parents but its
@@ -123,7 +125,11 @@ func (c *Cluster) start() error {
 	}
 	c.Recorder = history.NewRecorder(history.History{Seed: c.options.Seed, JoinLimit: c.options.JoinLimit, Exclusive: true, Nodes: c.Nodes})
 	for _, node := range c.Nodes {
-		err = errors.Join(err, c.addProcess(configPath, node.Name, node.AdminURL+"/readyz", "node", "--name", node.Name))
+		arguments := []string{"node", "--name", node.Name}
+		if c.options.SupervisesEdges && node.Tier == history.TierEdge {
+			arguments = append(arguments, supervisedFlag)
+		}
+		err = errors.Join(err, c.addProcess(configPath, node.Name, node.AdminURL+"/readyz", arguments...))
 	}
 	for index := range 2 {
 		err = errors.Join(err, c.addPublisher(configPath, basePort+1+index*publisherPortCount))

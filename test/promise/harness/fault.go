@@ -99,9 +99,7 @@ func (i *Injector) pauseProcess(name string, duration time.Duration) step {
 	process := i.cluster.processes[name]
 	return func() {
 		i.recordFault(history.FaultPause, name, "", func(fault *history.Fault) {
-			process.sendSignal(syscall.SIGSTOP)
-			i.holdStopped(fault, func() { time.Sleep(duration) })
-			process.sendSignal(syscall.SIGCONT)
+			process.pauseDuring(func() { i.holdStopped(fault, func() { time.Sleep(duration) }) })
 			process.waitUntilReady()
 		})
 	}
@@ -115,9 +113,7 @@ func (i *Injector) pauseRepeatedly(name string, paused, running, duration time.D
 		i.recordFault(history.FaultPause, name, detail, func(*history.Fault) {
 			for deadline := time.Now().Add(duration - paused); ; time.Sleep(running) {
 				isLast := time.Now().After(deadline)
-				process.sendSignal(syscall.SIGSTOP)
-				time.Sleep(paused)
-				if process.sendSignal(syscall.SIGCONT); isLast {
+				if process.pauseDuring(func() { time.Sleep(paused) }); isLast {
 					break
 				}
 			}

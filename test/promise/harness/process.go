@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,7 +17,10 @@ const (
 	// readyTimeout limits the time from a start to readiness, given a path to an origin.
 	readyTimeout = 15 * time.Second
 	// drainTimeout exceeds the cluster file's default drain_timeout of 30 s.
-	drainTimeout = 35 * time.Second
+	drainTimeout   = 35 * time.Second
+	supervisedFlag = "--supervised"
+	// exitTimeout is how long the exit of a killed process may take to be reported.
+	exitTimeout = 100 * time.Millisecond
 )
 
 // process is one node or publisher. One goroutine at a time controls it. Its
@@ -65,6 +69,26 @@ func (p *process) start() {
 func (p *process) sendSignal(signal syscall.Signal) {
 	if p.command != nil {
 		p.command.Process.Signal(signal)
+	}
+}
+
+// pauseDuring stops the process while wait runs. If its watchdog has killed it by then, it starts
+// the process again and records the restart.
+func (p *process) pauseDuring(wait func()) {
+	isSupervised, start := slices.Contains(p.arguments, supervisedFlag), p.recorder.Now()
+	p.isExitExpected.Store(isSupervised)
+	p.sendSignal(syscall.SIGSTOP)
+	wait()
+	if p.sendSignal(syscall.SIGCONT); !isSupervised {
+		return
+	}
+	select {
+	case <-p.exited:
+		p.start()
+		p.waitUntilReady()
+		p.recorder.AddFault(history.Fault{Interval: history.Interval{Start: start, End: p.recorder.Now()}, Kind: history.FaultKill, Target: p.name, Detail: "by its watchdog"})
+	case <-time.After(exitTimeout):
+		p.isExitExpected.Store(false)
 	}
 }
 

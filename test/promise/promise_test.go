@@ -108,6 +108,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	source := sources[options.Seed%uint64(len(sources))]
 	load.SecondStream, load.Ingest, load.UsesParts = "studio", source.ingest, source.usesParts
 	options.SupervisesEdges = options.Seed%11 > 5
+	load.UsesDefaultTimeouts = options.SupervisesEdges
 	latency := latencies[options.Seed%uint64(len(latencies))]
 	options.RoundTrip, options.FallbackRoundTrip = latency.roundTrip, latency.fallbackRoundTrip
 	namePattern, err := regexp.Compile(os.Getenv("SEGRELAY_EPISODE_NAMES"))

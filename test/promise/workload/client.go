@@ -53,6 +53,9 @@ func (w *Workload) newClient(role history.Role) *client {
 	if role == history.RoleViewer {
 		// Close to the settings for edge failover in docs/players.md.
 		limits = timeouts{playlistHeader: 2 * time.Second, segmentHeader: 1500 * time.Millisecond, stall: 2 * time.Second, total: 4 * time.Second}
+		if w.options.UsesDefaultTimeouts {
+			limits = timeouts{playlistHeader: 10 * time.Second, segmentHeader: 10 * time.Second, stall: 10 * time.Second, total: 20 * time.Second}
+		}
 	}
 	number, transport := w.clientCount.Add(1), w.newTransport()
 	transport.ForceAttemptHTTP2 = number%2 == 0

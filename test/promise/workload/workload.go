@@ -47,6 +47,8 @@ type Options struct {
 	// HasOneRendition reduces the main stream to its highest variant.
 	HasOneRendition bool
 	ViewerCount     int
+	// UsesDefaultTimeouts makes the viewers wait 10 s for a silent edge, as players with default settings do.
+	UsesDefaultTimeouts bool
 	// BitrateScale multiplies the reference bitrates of 0.8, 1.6, 3 and 6 Mbps.
 	BitrateScale float64
 	// IngestToken, unless empty, is sent to publishers as a Bearer token.

@@ -70,6 +70,8 @@ func (s householdScenario) run(t *testing.T, check func(viewers []viewer, startT
 		}
 
 		startTime, cycleCount := time.Now(), 0
+		// The last player has just switched, and none switches twice within a second by itself. This time is measured too.
+		time.Sleep(s.lowerDuration)
 		for ; time.Since(startTime) < s.duration; cycleCount++ {
 			selectRendition(t, viewers, referenceLadder[1+cycleCount%3])
 			time.Sleep(s.lowerDuration + rand.N(time.Second))
@@ -135,7 +137,12 @@ func TestLatencyOnAHouseholdLineWithRenditionSwitches(t *testing.T) {
 		tierRoundTrip: 40 * time.Millisecond, isAdaptive: true, duration: duration, lowerDuration: 5 * time.Second, highestDuration: 20 * time.Second,
 	}
 	scenario.run(t, func(viewers []viewer, startTime time.Time) {
-		requireLatency(t, viewers, startTime, 1500*time.Millisecond)
+		const maxLatency = 1500 * time.Millisecond
+		for index, actual := range requireLatency(t, viewers, startTime, maxLatency) {
+			if name := viewers[index].player.name; name == lowLatencyShaka.name && actual.p99Latency > maxLatency {
+				t.Errorf("%s: expected a p99 of at most %v", name, maxLatency)
+			}
+		}
 	})
 }
 

@@ -108,7 +108,7 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	switch {
 	case part == nil && mayArrive:
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
-	case part == nil && isBrowserScript(request): // After any error, Shaka Player avoids this edge for 60 s.
+	case part == nil && isBrowserScript(request) && maySkipHint(rendition, msn, index):
 		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))
 	case part == nil:
 		return h.refuse(request, reasonHintWithdrawn, now)

@@ -22,6 +22,9 @@ const (
 	// scriptDurationMargin exceeds a browser's rounding of media times. hls.js does not go on to the next segment
 	// while its buffer ends before the sum of the EXTINF values, by however little.
 	scriptDurationMargin = 2 * time.Microsecond
+	// scriptTargetMargin keeps PART-TARGET, which Shaka Player takes for the duration of a preload hint, apart from that
+	// of every part. It skips a part whose times are within 2 ms of a withdrawn hint's.
+	scriptTargetMargin = 3 * time.Millisecond
 	// hlsJSBufferTolerance is how much of a segment's end hls.js may lack and still take the segment for buffered.
 	hlsJSBufferTolerance = 200 * time.Millisecond
 	// maxStartWaitCount is the number of parts for which a script's first playlist may wait.
@@ -59,6 +62,9 @@ func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist
 
 func (w *scriptWindow) renderForm(extensionCount int, options playlist.PartOptions) playlistForm {
 	window := w.listed.Window
+	if options.Target > 0 {
+		options.Target += scriptTargetMargin
+	}
 	return w.handler.renderForm(&cache.Window{Segments: window.Segments[w.firstIndex-extensionCount:], Ended: window.Ended}, options, formGzip)
 }
 
@@ -131,4 +137,17 @@ func addServerData(response *transport.Response, key string, kbps int) *transpor
 	}
 	header := slices.DeleteFunc(slices.Clone(response.Header()), func(field transport.HeaderField) bool { return field.Name == "Content-Length" })
 	return transport.NewResponse(response.Status(), append(header, transport.HeaderField{Name: "CMSD-Dynamic", Value: value}), response.Body())
+}
+
+// maySkipHint reports whether a script may get 204 for the withdrawn preload hint of part index of msn. After any error,
+// Shaka Player avoids this edge for 60 s. After 204 it continues with the next position, and so skips the part that
+// has taken the hint's, if any. That part must be the single frame with which a takeover starts. See journal/takeover.md.
+func maySkipHint(rendition *cache.Rendition, msn uint64, index int) bool {
+	var successor segment.Record
+	if open := rendition.OpenSegment(); len(open) > 0 && open[0].MSN == msn {
+		successor = open.BuildRecord()
+	} else if held := rendition.Get(msn); held != nil {
+		successor = held.Record
+	}
+	return index >= len(successor.Parts) || successor.Parts[index].Duration < successor.PartTarget/4
 }

@@ -95,3 +95,17 @@ func TestScriptIsToldItsThroughputOncePerSegment(t *testing.T) {
 	requireEstimate(0, `"segrelay";etp=40000`)
 	requireEstimate(1, "")
 }
+
+func TestScriptSkipsAWithdrawnHintOnlyIfItLosesNoMedia(t *testing.T) {
+	for duration, expectedStatus := range map[time.Duration]int{time.Millisecond: 204, 250 * time.Millisecond: 404} {
+		f := newPartFixture(t)
+		directory, hinted := f.join("?latency=low")+"low/", f.sealPart("low", 111, 0)
+		hint, record := f.start(directory+hinted.FileName(), scriptRequest).requireHeld(), hinted.PartRecord
+		record.Epoch.Counter, record.DiscontinuitySequence, record.Duration = 1, 1, duration
+		successor, err := segment.SealPart(record, []byte("successor"))
+		testutil.Must(t, err)
+		f.store.InsertPart(successor)
+		hint.finishAfter(0, expectedStatus)
+		requireCompressedText(t, f.start(directory+"parts.m3u8?_HLS_msn=110", scriptRequest).finish(200), "PART-TARGET=0.253\n")
+	}
+}

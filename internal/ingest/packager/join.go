@@ -2,6 +2,7 @@ package packager
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,44 +13,61 @@ import (
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
 
-// prerollDuration is the time into which joinParts compresses the video before its start. Players decode those
-// frames, and skip their display. It gives each frame of a 4 s keyframe interval at 60 frames a second its own timestamp.
-const prerollDuration = 3 * time.Millisecond
+const (
+	// prerollDuration is the time into which joinParts compresses the video before its start. Players decode those
+	// frames, and skip their display. It gives each frame of a 4 s keyframe interval at 60 frames a second its own timestamp.
+	prerollDuration = 3 * time.Millisecond
+	// leadingKeyframeDuration is that of the keyframe's copy in sequencer.JoinedParts.Lead.
+	leadingKeyframeDuration = time.Millisecond
+)
 
 // joinParts implements sequencer.Run.JoinParts. It drops the audio before start. The video before start is needed to
 // decode what follows, and only its timestamps change.
-func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) ([]byte, error) {
+func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result sequencer.JoinedParts, err error) {
 	var section fmp4.Init
 	if err := section.Unmarshal(bytes.NewReader(parts[0].Init.Data)); err != nil {
-		return nil, fmt.Errorf("join parts: parse the initialization section: %w", err)
+		return result, fmt.Errorf("join parts: parse the initialization section: %w", err)
 	}
 	var fragments fmp4.Parts
 	for _, current := range parts {
 		var parsed fmp4.Parts
 		if err := parsed.Unmarshal(current.Body); err != nil {
-			return nil, fmt.Errorf("join parts: parse %s: %w", current.Label, err)
+			return result, fmt.Errorf("join parts: parse %s: %w", current.Label, err)
 		}
 		fragments = append(fragments, parsed...)
 	}
-	last := parts[len(parts)-1]
-	joined := fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
-	for _, declared := range section.Tracks {
+	lead, rest := fmp4.Part{SequenceNumber: fragments[0].SequenceNumber}, fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
+	for index, declared := range section.Tracks {
 		countTicks := func(mediaTime time.Duration) int64 {
 			return convertToTicks(r.timestampOrigin+mediaTime, int64(declared.TimeScale))
 		}
 		merged := mergeTrack(fragments, declared.ID)
-		if declared.Codec.IsVideo() {
-			compressSamples(merged, countTicks(start), countTicks(min(start+prerollDuration, last.Start+last.Duration)))
-		} else {
+		if !declared.Codec.IsVideo() {
 			dropSamples(merged, countTicks(start))
 		}
-		if len(merged.Samples) > 0 {
-			joined.Tracks = append(joined.Tracks, merged)
+		switch {
+		case index > 0:
+		case len(merged.Samples) == 0:
+			return result, fmt.Errorf("join parts: %s has no sample from the takeover on", parts[len(parts)-1].Label)
+		case declared.Codec.IsVideo():
+			result.LeadDuration = leadingKeyframeDuration
+			keyframe, restStart := *merged.Samples[0], start+leadingKeyframeDuration
+			keyframe.Duration, keyframe.PTSOffset = uint32(countTicks(restStart)-countTicks(start)), 0
+			lead.Tracks = []*fmp4.PartTrack{{ID: declared.ID, BaseTime: uint64(countTicks(start)), Samples: []*fmp4.Sample{&keyframe}}}
+			compressSamples(merged, countTicks(restStart), countTicks(restStart+prerollDuration))
+		default:
+			lead.Tracks = []*fmp4.PartTrack{{ID: declared.ID, BaseTime: merged.BaseTime, Samples: merged.Samples[:1]}}
+			dropSamples(merged, int64(merged.BaseTime)+1)
+			result.LeadDuration = ConvertToDuration(int64(merged.BaseTime)-countTicks(start), int64(declared.TimeScale))
+		}
+		if index == 0 || len(merged.Samples) > 0 {
+			rest.Tracks = append(rest.Tracks, merged)
 		}
 	}
-	var buffer seekablebuffer.Buffer
-	err := joined.Marshal(&buffer)
-	return buffer.Bytes(), err
+	var leadBuffer, restBuffer seekablebuffer.Buffer
+	err = errors.Join(lead.Marshal(&leadBuffer), rest.Marshal(&restBuffer))
+	result.Lead, result.Rest = leadBuffer.Bytes(), restBuffer.Bytes()
+	return result, err
 }
 
 // mergeTrack returns the samples of the track trackID in all fragments. The sample before a hole lasts until its end.

@@ -28,9 +28,9 @@ import (
 
 // Run is one encoder process or connection. All of its renditions share one media time.
 type Run struct {
-	// JoinParts, if the adapter sets it, returns the body of one independent part that plays from the media time start
-	// to the end of parts, which are the first of a segment. A takeover can then begin between two keyframes.
-	JoinParts func(parts []*Media, start time.Duration) ([]byte, error)
+	// JoinParts, if the adapter sets it, returns what plays from the media time start to the end of parts, which are
+	// the first of a segment. A takeover can then begin between two keyframes.
+	JoinParts func(parts []*Media, start time.Duration) (JoinedParts, error)
 
 	index     int
 	startedAt time.Time

@@ -20,6 +20,13 @@ const (
 	minJoinedDuration = 100 * time.Millisecond
 )
 
+// JoinedParts holds the bodies of two independent parts that start a segment. Lead is a single frame, because Shaka
+// Player skips the first part of a segment whose preload hint was withdrawn.
+type JoinedParts struct {
+	Lead, Rest   []byte
+	LeadDuration time.Duration
+}
+
 // prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks. previous
 // is that writer's last record. silentSince is Grant.SilentSince, which bounds the effect of the publishers' clock skew.
 func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now time.Time) {
@@ -136,7 +143,7 @@ func (s *Sequencer) limitToQueuedParts(run *Run, start time.Duration) time.Durat
 }
 
 // joinLeadingParts replaces the queued parts of owner, from the start of their segment through the takeoverTime of
-// run, with one that starts that segment. Without Run.JoinParts, it can only drop the parts of audio before the nearest.
+// run, with parts that start the segment at that time. Without Run.JoinParts, it can only drop whole parts of audio.
 func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 	start := *run.takeoverTime
 	lastIndex := slices.IndexFunc(owner.queue, func(queued *queuedMedia) bool {
@@ -147,7 +154,7 @@ func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 	}
 	last := owner.queue[lastIndex]
 	firstIndex := lastIndex - last.Part
-	if firstIndex < 0 || !last.isPart() || owner.queue[firstIndex].Start >= start {
+	if firstIndex < 0 || !last.isPart() {
 		return
 	}
 	var parts []*Media
@@ -156,32 +163,36 @@ func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 			return
 		}
 	}
-	joined := *owner.queue[firstIndex]
-	switch {
-	case run.JoinParts != nil:
-		var err error
-		joined.Start = max(start, last.Start)
-		if joined.Body, err = run.JoinParts(parts, joined.Start); err != nil {
-			s.reportLoss(&joined.Media, err.Error())
-			return
-		}
-	case owner.mediaType == typeAudio && last.IsIndependent:
-		joined.Start, joined.Body = last.Start, last.Body
-	default:
+	first := *owner.queue[firstIndex]
+	first.Start, first.Duration, first.Body, first.HasMoreParts = last.Start, last.Duration, last.Body, last.HasMoreParts
+	first.IngestedAt, first.isJoined = last.IngestedAt, true
+	replacements := []*queuedMedia{&first}
+	if run.JoinParts == nil && (owner.mediaType != typeAudio || !last.IsIndependent) {
 		return
 	}
-	if !joined.ProgramDateTime.IsZero() {
-		joined.ProgramDateTime = joined.ProgramDateTime.Add(joined.Start - parts[0].Start)
+	if run.JoinParts != nil {
+		first.Start = max(start, last.Start)
+		joined, err := run.JoinParts(parts, first.Start)
+		if err != nil || first.Start+joined.LeadDuration >= last.getEnd() {
+			return // The parts have too few frames, and the track starts at its next segment.
+		}
+		rest := *last
+		rest.Part, rest.Start, rest.Duration = 1, first.Start+joined.LeadDuration, last.getEnd()-first.Start-joined.LeadDuration
+		rest.Body, rest.IsIndependent, rest.Tags = joined.Rest, first.IsIndependent, nil
+		first.Body, first.Duration, first.HasMoreParts, replacements = joined.Lead, joined.LeadDuration, true, append(replacements, &rest)
 	}
-	joined.Duration, joined.HasMoreParts, joined.IngestedAt, joined.isJoined = last.getEnd()-joined.Start, last.HasMoreParts, last.IngestedAt, true
-	owner.queue = slices.Replace(owner.queue, firstIndex, lastIndex+1, &joined)
-	for _, following := range owner.queue[firstIndex+1:] {
+	if !first.ProgramDateTime.IsZero() {
+		first.ProgramDateTime = first.ProgramDateTime.Add(first.Start - parts[0].Start)
+	}
+	removedCount := len(parts) - len(replacements)
+	owner.queue = slices.Replace(owner.queue, firstIndex, lastIndex+1, replacements...)
+	for _, following := range owner.queue[firstIndex+len(replacements):] {
 		if following.Part == 0 {
 			return
 		}
-		following.Part -= last.Part
+		following.Part -= removedCount
 	}
-	owner.joinedPartCount += last.Part
+	owner.joinedPartCount += removedCount
 }
 
 // precedesTakeover reports whether m, the first of its queue, is older than the takeoverTime of run. A leading part

@@ -16,11 +16,12 @@ func (f *fixture) offerTakeover(age time.Duration) {
 	}}
 }
 
-func joinBodies(parts []*Media, start time.Duration) (body []byte, err error) {
+func joinBodies(parts []*Media, start time.Duration) (joined JoinedParts, err error) {
 	for _, part := range parts {
-		body = append(body, part.Body...)
+		joined.Rest = append(joined.Rest, part.Body...)
 	}
-	return fmt.Append(body, "@", start), nil
+	joined.Lead, joined.LeadDuration = fmt.Append(nil, start), time.Millisecond
+	return joined, nil
 }
 
 func TestTakeoverLeavesNoHole(t *testing.T) {
@@ -34,9 +35,9 @@ func TestTakeoverLeavesNoHole(t *testing.T) {
 		"within the previous segment":            {age: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
 		"within the jitter of a segment's start": {age: 550 * ms, expected: "| 10.0=4", expectedNext: "10.1=5"},
 		"the writer's clock is ahead":            {age: -time.Hour, silence: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
-		"joined at the present":                  {age: 0, canJoin: true, expected: "| 10.0=4@2.4s", expectedNext: "10.1=5"},
-		"joined in a first part":                 {age: 1200 * ms, canJoin: true, expected: "| 10.0=2@1.3s 10.1=3 11.0=4", expectedNext: "11.1=5"},
-		"joined in a last part":                  {age: 700 * ms, canJoin: true, expected: "| 10.0=23@1.8s 11.0=4", expectedNext: "11.1=5"},
+		"joined at the present":                  {age: 0, canJoin: true, expected: "| 10.0=2.4s 10.1=4", expectedNext: "10.2=5"},
+		"joined in a first part":                 {age: 1200 * ms, canJoin: true, expected: "| 10.0=1.3s 10.1=2 10.2=3 11.0=4", expectedNext: "11.1=5"},
+		"joined in a last part":                  {age: 700 * ms, canJoin: true, expected: "| 10.0=1.8s 10.1=23 11.0=4", expectedNext: "11.1=5"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -1,8 +1,15 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
+	// minBusyTime is the shortest measurement that a few preemptions do not dominate.
+	minBusyTime = 20 * time.Millisecond
+	// The first startupBusyTime of a node is mostly for new connections, which cost startupFactor times as much as later.
+	startupBusyTime, startupFactor = 600 * time.Millisecond, 1.3
 	// maxSlowReaderShare bounds the factor by which slow readers raise the measured work.
 	maxSlowReaderShare = 0.9
 	// A byte to a distant viewer costs interruptFactor times its write. The busy time of an idle worker omits those interrupts.
@@ -16,11 +23,13 @@ type cpuMeter struct {
 	// bulk is the bytes a second of large writes alone.
 	bulk rateAverage
 	// unsent holds the reserved bytes that the encoder has not produced, with the weights of usual.
-	unsent rateAverage
+	unsent        rateAverage
+	totalBusyTime time.Duration
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed, in which demand was reserved.
 func (m *cpuMeter) addSample(increase Usage, audience Audience, demand Demand, elapsed time.Duration) {
+	m.totalBusyTime += increase.BusyTime
 	// A slow reader has its whole cost already, so what it cannot fetch counts as done.
 	scale := 1 / (1 - min(audience.SlowReaderShare, maxSlowReaderShare))
 	done := Demand{scale * float64(increase.BytesSent), scale * float64(increase.RequestCount)}
@@ -55,9 +64,15 @@ func (m *cpuMeter) detectLateness(demand Demand, wasLate bool) bool {
 // getCapacity returns the work a second, or infinity before the first sample. Under a still picture most of
 // the busy time is for requests, whose cost would not grow with the bitrate. The missing bytes count at their own cost.
 func (m *cpuMeter) getCapacity() float64 {
+	if m.totalBusyTime < minBusyTime {
+		return math.Inf(1)
+	}
 	total := m.usual
 	if m.unsent.work > 0 && m.bulk.busySeconds > 0 {
 		total.work, total.busySeconds = total.work+m.unsent.work, total.busySeconds+m.unsent.work/m.bulk.getRate()
+	}
+	if m.totalBusyTime < startupBusyTime {
+		return startupFactor * total.getRate()
 	}
 	return total.getRate()
 }

@@ -40,7 +40,7 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, isSurging bool,
 		}
 		m.usual.addSample(byteCount, elapsed, elapsed, averagingTime)
 		m.extendBacklog(byteCount, elapsed, elapsed)
-	case hasQueue && m.usual.busySeconds == 0 && isSurging:
+	case hasQueue && m.usual.busySeconds == 0 && isSurging && elapsed < 2*TickInterval:
 		// The traffic of a surge is no short burst, and the joins of one more tick could overfill the link.
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)

@@ -10,8 +10,6 @@ const (
 	TickInterval = time.Second / 16
 	// maxTickInterval is the time between two ticks above which the node has failed, and has not merely been slow.
 	maxTickInterval = 2 * time.Second
-	// minBusyTime is the shortest measurement of the CPU that a few preemptions do not dominate.
-	minBusyTime = 20 * time.Millisecond
 	// A handshake that has waited maxHandshakeDelay shows that clients connect faster than the CPU can answer.
 	maxHandshakeDelay = 250 * time.Millisecond
 )
@@ -95,9 +93,6 @@ func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, rese
 // evidence to it, because an emulated adapter may be faster than it reports.
 func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
 	measured := &capacity{workRate: e.cpu.getCapacity(), linkRate: e.link.usual.getRate(), hasHandshakeQueue: e.usage.HandshakeDelay > maxHandshakeDelay}
-	if e.usage.BusyTime < minBusyTime {
-		measured.workRate = math.Inf(1)
-	}
 	if measured.isLinkMeasured = !math.IsInf(measured.linkRate, 1); !measured.isLinkMeasured && audience.IsDistant {
 		measured.linkRate = convertBitRate(limits.InterfaceBitsPerSecond)
 	}

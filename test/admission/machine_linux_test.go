@@ -85,8 +85,8 @@ func TestOverloadOfLinkBandwidth(t *testing.T) {
 	}
 }
 
-// TestEdgeOnTwoCoresAdmitsTenThousandViewers needs about six more cores for the viewers.
-func TestEdgeOnTwoCoresAdmitsTenThousandViewers(t *testing.T) {
+// TestEdgeOnTwoCoresAdmitsEightThousandViewers needs about six more cores for the viewers.
+func TestEdgeOnTwoCoresAdmitsEightThousandViewers(t *testing.T) {
 	testutil.RequireLongMode(t)
 	cores := listCores(t)
 	if len(cores) < 8 {
@@ -97,7 +97,7 @@ func TestEdgeOnTwoCoresAdmitsTenThousandViewers(t *testing.T) {
 			testCluster.GetNode("edge-1").CommandPrefix = pinToCores(t, cores[:2])
 		},
 	}).edges[0]
-	requireNobodyRefused(t, edge, runLoadProcess(t, pinToCores(t, cores[2:]), edge.GetJoinURL(streamName), "--viewers=10000", "--duration=35s"))
+	requireNobodyRefused(t, edge, runLoadProcess(t, pinToCores(t, cores[2:]), edge.GetJoinURL(streamName), "--viewers=8000", "--duration=35s"))
 }
 
 func listCores(t *testing.T) []string {

@@ -34,3 +34,18 @@ func TestBandwidthLimitHoldsThroughAStillPictureAnOutageAndAPause(t *testing.T) 
 		}
 	})
 }
+
+func TestEdgeFindsTheLimitOfItsLink(t *testing.T) {
+	testutil.RunInParallel(t)
+	const viewerCapacity, bitrateScale = 100, 0.1
+	const linkRate = viewerCapacity * referenceBitsPerSecond * bitrateScale
+	networktest.Run(t, network.Options{Edges: []network.EdgeOptions{{LinkBitsPerSecond: linkRate}}}, func(path *network.Path) {
+		m := startMatch(t, path, environmentOptions{bitrateScale: bitrateScale})
+		m.addViewers(viewer.Options{Viewers: 3 * viewerCapacity, JoinRate: viewerCapacity / 1.3})
+		time.Sleep(12 * time.Second)
+		result := m.summarize()
+		if t.Logf("result: %v", result); !result.isPromiseKept() || result.bitsPerSecond < 0.65*linkRate {
+			t.Error("expected at least 65% of the link in use, and no effect but refused joins")
+		}
+	})
+}

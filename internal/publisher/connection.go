@@ -76,6 +76,7 @@ func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
 	})
 	err = readFrames(c)
 	hasEnded = err == nil
+	owner.waitUntilClosable()
 	return err
 }
 

@@ -24,6 +24,8 @@ const (
 	// After activeTimeout without an upload, every short timeout has expired and idleTickInterval applies.
 	activeTimeout    = 10 * time.Second
 	idleTickInterval = time.Second
+	// maxCloseDelay bounds waitUntilClosable. It covers the download and the append of a part on a household line.
+	maxCloseDelay = 120 * time.Millisecond
 	// snapshotRetryInterval is the delay after a failed write of the snapshot.
 	snapshotRetryInterval = time.Second
 )
@@ -61,6 +63,8 @@ type stream struct {
 	nextReceiptWrite *receiptWrite
 	// presenceEnds holds the endPresence of each connection that has closed since the last sealAndPublish.
 	presenceEnds []func()
+	// closableAt is the earliest time for the last part of a connection. See waitUntilClosable.
+	closableAt time.Time
 	// endUploadPresence is nil unless the stream has had a playlist within activeTimeout.
 	endUploadPresence func()
 
@@ -160,6 +164,15 @@ func (s *stream) finishUploadPresence() {
 	if s.endUploadPresence != nil {
 		s.presenceEnds, s.endUploadPresence = append(s.presenceEnds, s.endUploadPresence), nil
 	}
+}
+
+// waitUntilClosable delays the last part of a closed connection until players have appended the previous one. hls.js
+// stops loading for over 2 s if a segment ends while it appends the part before the last. See journal/takeover.md.
+func (s *stream) waitUntilClosable() {
+	s.mu.Lock()
+	closableAt := s.closableAt
+	s.mu.Unlock()
+	time.Sleep(time.Until(closableAt))
 }
 
 // drain publishes every complete segment without further waiting, and reports what remains.

@@ -3,6 +3,7 @@ package publisher
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
@@ -18,6 +19,7 @@ func (s *stream) admitMedia(media *sequencer.Media, supply sequencer.Supply) err
 		return fmt.Errorf("its segment has %d bytes, more than ingest.max_segment_size (%s)", supply.Size, maxSize)
 	}
 	if media.HasMoreParts {
+		s.closableAt = time.Now().Add(min(media.PartTarget*3/5, maxCloseDelay))
 		return s.publisher.replicator.CheckBytes(s.describeSupply(media, supply))
 	}
 	return s.publisher.replicator.ReserveBytes(s.describeSupply(media, supply))

@@ -42,14 +42,20 @@ func TestNoViewerStallsAtATakeover(t *testing.T) {
 			startPair()
 			time.Sleep(3 * time.Second) // The standby's parts have shown their interval, and the viewers start among parts.
 			load := loadtest.StartPlaying(t, timeout, loadviewer.Options{
-				URLs: []string{testCluster.GetNode("edge-1").GetJoinURL(streamName)}, Viewers: 40, JoinRate: 40, LowLatencyFraction: 0.75,
+				URLs: []string{testCluster.GetNode("edge-1").GetJoinURL(streamName)}, Viewers: 40, JoinRate: 40, LowLatencyFraction: 0.75, KeepSessions: true,
 			})
 			time.Sleep(time.Second + rand.N(time.Second))
 			injectFault(t, publisher, active)
 			time.Sleep(4 * time.Second) // longer than any viewer's buffer
 			report := load.Stop()
-			t.Logf("result: %d stalls of %d viewers of parts, %d of %d others; worst delay %v", report.PartStalls, report.PartJoins,
-				report.Stalls-report.PartStalls, report.Joins-report.PartJoins, report.Delay.Max())
+			var stalledDuration time.Duration
+			for _, session := range load.ListSessions() {
+				for _, stall := range session.Stalls {
+					stalledDuration += stall.Duration()
+				}
+			}
+			t.Logf("result: %d stalls of %d viewers of parts and %d of %d others, for %.1f s in all", report.PartStalls, report.PartJoins,
+				report.Stalls-report.PartStalls, report.Joins-report.PartJoins, stalledDuration.Seconds())
 			if report.Err() != nil || report.Stalls > 0 || report.Failovers > 0 || report.Discontinuities != report.Joins || report.PartJoins == 0 {
 				t.Errorf("expected one discontinuity for each viewer, and no stall, failover or broken promise, got:\n%v", report)
 			}

@@ -14,9 +14,9 @@ import (
 
 func TestStandbysFirstSegmentsDecodeToItsFrames(t *testing.T) {
 	for name, test := range map[string]struct{ encoding, output string }{
-		"H.264 with B-frames":    {h264Options, "-f flv {rtmp}"},
-		"H.264 with an open GOP": {h264Options + "-x264-params open-gop=1 ", "-f flv {rtmp}"},
-		"H.265 with an open GOP": {h265Options, "-f mpegts -pes_payload_size 0 -flush_packets 1 {srt}"},
+		"H.264 with B-frames":     {h264Options, "-f flv {rtmp}"},
+		"H.265 with a closed GOP": {strings.TrimSpace(h265Options) + ":open-gop=0 ", fmp4Output + "{fmp4}"},
+		"H.265 with an open GOP":  {h265Options, "-f mpegts -pes_payload_size 0 -flush_packets 1 {srt}"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, urls := startListeningFixture(t, nil)

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
@@ -49,6 +52,8 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 		case index > 0:
 		case len(merged.Samples) == 0:
 			return result, fmt.Errorf("join parts: %s has no sample from the takeover on", parts[len(parts)-1].Label)
+		case declared.Codec.IsVideo() && !isIDR(declared.Codec, merged.Samples[0].Payload):
+			compressSamples(merged, countTicks(start), countTicks(start+prerollDuration))
 		case declared.Codec.IsVideo():
 			result.LeadDuration = leadingKeyframeDuration
 			keyframe, restStart := *merged.Samples[0], start+leadingKeyframeDuration
@@ -68,6 +73,18 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 	err = errors.Join(lead.Marshal(&leadBuffer), rest.Marshal(&restBuffer))
 	result.Lead, result.Rest = leadBuffer.Bytes(), restBuffer.Bytes()
 	return result, err
+}
+
+// isIDR reports whether payload is a picture that resets the decoder, and may therefore be repeated. The keyframe of an open GOP is not.
+func isIDR(codec codecs.Codec, payload []byte) bool {
+	var units h264.AVCC
+	_, isH265 := codec.(*codecs.H265)
+	return units.Unmarshal(payload) == nil && slices.ContainsFunc(units, func(unit []byte) bool {
+		if unitType := h265.NALUType(unit[0] >> 1 & 0x3f); isH265 {
+			return unitType == h265.NALUType_IDR_W_RADL || unitType == h265.NALUType_IDR_N_LP
+		}
+		return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeIDR
+	})
 }
 
 // mergeTrack returns the samples of the track trackID in all fragments. The sample before a hole lasts until its end.

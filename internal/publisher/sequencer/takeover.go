@@ -21,7 +21,7 @@ const (
 )
 
 // JoinedParts holds the bodies of two independent parts that start a segment. Lead is a single frame, because Shaka
-// Player skips the first part of a segment whose preload hint was withdrawn.
+// Player skips the first part of a segment whose preload hint was withdrawn. It is unused if LeadDuration is zero.
 type JoinedParts struct {
 	Lead, Rest   []byte
 	LeadDuration time.Duration
@@ -179,7 +179,9 @@ func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 		rest := *last
 		rest.Part, rest.Start, rest.Duration = 1, first.Start+joined.LeadDuration, last.getEnd()-first.Start-joined.LeadDuration
 		rest.Body, rest.IsIndependent, rest.Tags = joined.Rest, first.IsIndependent, nil
-		first.Body, first.Duration, first.HasMoreParts, replacements = joined.Lead, joined.LeadDuration, true, append(replacements, &rest)
+		if first.Body, first.Duration = rest.Body, rest.Duration; joined.LeadDuration > 0 {
+			first.Body, first.Duration, first.HasMoreParts, replacements = joined.Lead, joined.LeadDuration, true, append(replacements, &rest)
+		}
 	}
 	if !first.ProgramDateTime.IsZero() {
 		first.ProgramDateTime = first.ProgramDateTime.Add(first.Start - parts[0].Start)

@@ -159,6 +159,10 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	holders = append(holders, o.surveyTree(ctx, stream, peerResponses, unreachable)...)
 	o.disk.WaitForState(statePersistenceTimeout)
 	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
+	// Parts can be stored only after their preceding segment, so a grant that must wait for it ends here.
+	if o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) }); response.Refusal != "" {
+		return response
+	}
 	o.recoverOpenSegments(ctx, stream, holders)
 	o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) })
 	if response.Refusal == "" {

@@ -289,7 +289,7 @@ func (c *cluster) checkWindow(owner *host, store *cache.Store, window *cache.Win
 			}
 			previousMedia = listed
 		}
-		if key := (recordKey{listed.Rendition, listed.MSN}); c.shields[owner] != nil || c.comparesOrigins {
+		if key := (recordKey{listed.Rendition, listed.MSN}); c.origins[owner] == nil || c.comparesOrigins {
 			if other := c.listed[key]; other != nil && other != listed {
 				c.hasFork = true
 				if c.isEnabled[invariantNoFork] {

@@ -30,7 +30,10 @@ type cluster struct {
 	originHosts, shieldHosts, publisherHosts []*host
 	origins                                  map[*host]*originProcess
 	shields                                  map[*host]*shieldProcess
-	publishers                               map[*host]*publisherProcess
+	// edgeHosts is empty unless the scenario has called addEdges.
+	edgeHosts  []*host
+	edges      map[*host]*edge
+	publishers map[*host]*publisherProcess
 	// encoderPauseCounts holds the number of faults in force that silence each publisher's encoder.
 	encoderPauseCounts map[*host]int
 	encoderDefects     map[*host]encoderDefect
@@ -42,7 +45,7 @@ func newCluster(seed uint64, planted plantedFault) *cluster {
 		world:  &world{random: rand.New(rand.NewPCG(seed, 0)), links: map[[2]*host]*link{}},
 		checks: newChecks(), partChecks: newPartChecks(), plantedFault: planted, hosts: map[string]*host{}, encoderPauseCounts: map[*host]int{},
 		ladder: newLadder(videoGroup), encoderDefects: map[*host]encoderDefect{},
-		origins: map[*host]*originProcess{}, shields: map[*host]*shieldProcess{}, publishers: map[*host]*publisherProcess{},
+		edges: map[*host]*edge{}, origins: map[*host]*originProcess{}, shields: map[*host]*shieldProcess{}, publishers: map[*host]*publisherProcess{},
 	}
 	addHosts := func(tier string, count int, start func(index int)) (added []*host) {
 		for index := range count {

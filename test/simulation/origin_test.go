@@ -142,7 +142,7 @@ func (o *originProcess) askShield(shield *host, timeout time.Duration, finish fu
 	sendRequest(o.process, shield, timeout, func(reply func(*replication.Inventory)) {
 		var inventory replication.Inventory
 		for _, name := range o.cluster.renditionNames {
-			if held := o.cluster.shields[shield].store.Rendition(streamName, name); held != nil {
+			if held := o.cluster.getStore(shield).Rendition(streamName, name); held != nil {
 				for _, entry := range held.Entries() {
 					inventory.AddEntry(name, replication.Entry{MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName()})
 				}
@@ -243,7 +243,7 @@ func (o *originProcess) fetchRepair(repair replica.Repair) {
 		if repair.Neighbor.IsOrigin {
 			reply(o.cluster.origins[holder].replica.FindSegment(streamName, repair.Rendition, repair.Entry.FileName))
 		} else {
-			reply(findCached(o.cluster.shields[holder].store, repair.Rendition, repair.Entry.MSN, repair.Entry.FileName))
+			reply(findCached(o.cluster.getStore(holder), repair.Rendition, repair.Entry.MSN, repair.Entry.FileName))
 		}
 	}, func(fetched *segment.Segment) {
 		o.update(func() {
@@ -352,9 +352,19 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 			reply(&response)
 			return
 		}
-		o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
-			o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
-				o.recoverOpenSegments(!isSufficient, func() { reply(o.buildGrant(claim)) })
+		o.surveyTree(peerResponses, func(edges []*host) {
+			holders := []*host{o.peer}
+			if !isSufficient {
+				holders = slices.Concat(holders, o.cluster.shieldHosts, edges)
+			}
+			o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
+				o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
+					if early := o.buildGrant(claim); early.Refusal != "" {
+						reply(early)
+					} else {
+						o.recoverOpenSegments(holders, func() { reply(o.buildGrant(claim)) })
+					}
+				})
 			})
 		})
 	}

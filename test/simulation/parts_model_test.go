@@ -124,19 +124,13 @@ func (o *originProcess) serveParts(parts []*segment.Part) *replication.UploadRes
 	return &response
 }
 
-// recoverOpenSegments copies the parts that the connected neighbors hold, and then calls finish.
-func (o *originProcess) recoverOpenSegments(asksShields bool, finish func()) {
-	remaining := 1
-	done := func() {
-		if remaining--; remaining == 0 {
-			finish()
+// recoverOpenSegments copies the parts that the connected ones among holders have, and then calls finish.
+func (o *originProcess) recoverOpenSegments(holders []*host, finish func()) {
+	askAll(holders, func(neighbor *host, done func()) {
+		if !o.replica.HasParts(streamName) || !o.isConnected(neighbor) || o.cluster.plantedFault == plantPartsNotRecovered {
+			done()
+			return
 		}
-	}
-	for _, neighbor := range append([]*host{o.peer}, o.cluster.shieldHosts...) {
-		if !o.replica.HasParts(streamName) || neighbor != o.peer && !asksShields || !o.isConnected(neighbor) || o.cluster.plantedFault == plantPartsNotRecovered {
-			continue
-		}
-		remaining++
 		sendRequest(o.process, neighbor, replica.ClaimSurveyTimeout, func(reply func(*[]*segment.Part)) {
 			var parts []*segment.Part
 			for _, name := range o.cluster.renditionNames {
@@ -149,13 +143,15 @@ func (o *originProcess) recoverOpenSegments(asksShields bool, finish func()) {
 			}
 			done()
 		})
-	}
-	done()
+	}, finish)
 }
 
 func (c *cluster) getStore(node *host) *cache.Store {
 	if origin := c.origins[node]; origin != nil {
 		return origin.store
+	}
+	if found := c.edges[node]; found != nil {
+		return found.store
 	}
 	return c.shields[node].store
 }

@@ -138,6 +138,7 @@ func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, 
 			insertParts(s.store, response.parts)
 			fetch.partCount = response.parts[0].Index + len(response.parts)
 			s.playlists.check(s.cluster, s.host, s.store)
+			s.relayToEdge()
 			s.continueFetch(renditionName, fetch, isSkip, minEpoch, slices.Concat(heldParts[:response.parts[0].Index], response.parts))
 			return
 		}
@@ -156,6 +157,7 @@ func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, 
 		}
 		held.StartListing()
 		s.playlists.check(s.cluster, s.host, s.store)
+		s.relayToEdge()
 		s.update()
 	})
 }

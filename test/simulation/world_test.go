@@ -55,10 +55,11 @@ type host struct {
 // process runs events until it dies, and defers them while it is paused.
 type process struct {
 	*world
-	host     *host
-	isDead   bool
-	isPaused bool
-	deferred []func()
+	host      *host
+	startedAt time.Duration
+	isDead    bool
+	isPaused  bool
+	deferred  []func()
 	// resets fail the calls that the process is serving.
 	resets []*func()
 }
@@ -127,7 +128,7 @@ func (w *world) transmit(from, to *host, deliver func()) {
 }
 
 func (w *world) newProcess(owner *host) *process {
-	owner.process = &process{world: w, host: owner}
+	owner.process = &process{world: w, host: owner, startedAt: w.elapsed}
 	return owner.process
 }
 

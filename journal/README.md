@@ -32,6 +32,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [lease](lease.md) | Delivered media renews the writer's lease | Slow and partly failed encoders are replaced in 2.6 to 4.6 s; before, they were not |
 | [recovery](recovery.md) | Serve after a bounded time; delay readiness, grants and 404s | No saved segment denied on one core; on half a core some are |
 | [stream-budgets](stream-budgets.md) | Each rendition reserves its playlist's bytes | A large stream is refused and evicts nothing listed |
+| [listed-numbers](listed-numbers.md) | A numbered record is never refused; a grant first collects what any tier lists; a restarted relay asks every watch | No hole, reused number or older window in the four reproduced cases |
+| [slow-disk](slow-disk.md) | No read or log write under a lock that all streams need | A call that blocks for 4 s stalls nobody; 200 streams on 8 cores remain short of CPU |
 | [incremental-inventories](incremental-inventories.md) | Send only the changed entries | 7.3 to 8.9 ms of CPU per segment instead of 8.6 to 10.8 |
 
 ## Between nodes

@@ -106,7 +106,7 @@ In promise seed 9110, a regional restarted on a shield that was cut off from the
 | Found in the code: the stale window was listed at once if its backfill ended before the fallback had announced the rendition | With an unready parent, the node waits up to 2 s for a watch that is connecting or loading |
 
 A parent stays ready for the first 2 s of its cut-off. A child that restarts within that time can still list its window before the fallback has
-answered. Waiting for the fallback of a ready parent would delay cold streams in a healthy tree, and was not tried.
+answered. Waiting for the fallback of a ready parent would delay cold streams in a healthy tree, and was not tried. [It is now done](listed-numbers.md#a-restart-below-a-parent-that-looks-ready).
 
 On four cores of a shared machine, `test/faults` failed in two of three runs with these fixes (the first run lacked the third fix): in `TestColdFailoverDoesNotCascade` twice, while the
 nodes logged overload, and in `TestOneParentPerTierFails/sends_slowly/staggered` once. The failing runs took 239 and 219 s, and the passing one 160 s, which suggests a lack of CPU time

@@ -50,4 +50,4 @@ An origin's refusal is now reported at once, and releases the publisher's reserv
 | Retry the refused segment | One oversized segment would stop its rendition until it leaves the spool. |
 | Answer the encoder only after an origin has | Ingest would stop while both origins restart. |
 
-The refused MSN stays a hole. If the stream fits again later, its playlists restart after that hole.
+The refused MSN stays a hole. If the stream fits again later, its playlists restart after that hole. **Superseded** by [listed-numbers](listed-numbers.md#a-segment-that-loses-the-race-for-the-budget).

@@ -10,6 +10,9 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/replica"
 )
 
+// handshakeDuration extends a tier's timeout for each of its nodes, to which the origin usually has no connection yet.
+const handshakeDuration = time.Millisecond
+
 // surveyTree descends the tree to the first tier that covers the rest. It schedules repairs from the nodes beyond the
 // tier below that are ahead of this origin, and returns them. consents and unreachable are the results of the claim's first survey.
 func (o *Origin) surveyTree(ctx context.Context, stream string, consents []replication.ClaimResponse, unreachable []string) (holders []*neighbor) {
@@ -39,7 +42,7 @@ func (o *Origin) surveyTree(ctx context.Context, stream string, consents []repli
 // surveyTier returns the result of replica.Replica.EvaluateTier for the nodes of tier.
 func (o *Origin) surveyTier(ctx context.Context, stream string, tier []*neighbor) (holders []*neighbor, isCovering bool) {
 	answers := map[string]peer.Heads{} // guarded by o.mu
-	unreachable := o.surveyNeighbors(ctx, tier, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+	unreachable := o.surveyNeighbors(ctx, tier, replica.ClaimSurveyTimeout+time.Duration(len(tier))*handshakeDuration, func(ctx context.Context, asked *neighbor) error {
 		conn, err := asked.connection.Connect(ctx)
 		if err != nil {
 			return err

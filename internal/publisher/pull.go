@@ -10,7 +10,6 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/hlspull"
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
-	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -52,13 +51,16 @@ func (p *Publisher) pullStream(name string, options hlspull.Options) {
 	hlspull.Run(p.connections, options, pullOutput{input})
 }
 
+// grantTimeout is how long a pull waits for a grant before it starts as the standby's.
+const grantTimeout = 3 * time.Second
+
 // findPublishedMSNs returns hlspull.Options.PublishedMSNs from the heads of a grant, which may be newer than the spool.
 // It returns nil for a new stream and on the standby.
 func (p *Publisher) findPublishedMSNs(owner *stream) map[string]uint64 {
 	if len(p.replicator.Status()[owner.name].Renditions) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(p.connections, replication.ClaimTimeout)
+	ctx, cancel := context.WithTimeout(p.connections, grantTimeout)
 	defer cancel()
 	grant, isGranted := p.replicator.Claim(owner.name)
 	for ; !isGranted && ctx.Err() == nil; grant, isGranted = p.replicator.Claim(owner.name) {

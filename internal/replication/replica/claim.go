@@ -14,7 +14,7 @@ import (
 //  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
 //     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
-//  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most ClaimSurveyTimeout, until
+//  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for about ClaimSurveyTimeout, until
 //     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
 //  5. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
 //  6. Pass the parts of the neighbors and holders to StorePart.

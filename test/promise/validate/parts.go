@@ -110,7 +110,7 @@ func (x *index) containsPart(whole *history.Upload, part *listedPart) bool {
 	}
 	contained := slices.Concat(frames.video, frames.audio)
 	isMissing := func(frame packagedFrame) bool { return !slices.Contains(contained, frame) }
-	startsSegment := part.upload.MediaTime.Start == whole.MediaTime.Start
+	startsSegment := partFrames.getPlayedStart() == frames.getPlayedStart()
 	return (startsSegment == (part.Index == 0) || x.isFiller(whole)) && !slices.ContainsFunc(slices.Concat(partFrames.video, partFrames.audio), isMissing)
 }
 

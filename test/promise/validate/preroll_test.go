@@ -2,6 +2,7 @@ package validate
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func TestPrerollAfterATakeover(t *testing.T) {
 			var samples []history.Sample
 			for offset, start := range boundaries[:len(boundaries)-1] {
 				digest := uint64(len(h.Frames))
-				h.Frames = append(h.Frames, history.Frame{Track: testTrack, Digest: digest, Number: index*history.FramesPerSegment + offset})
+				h.Frames = append(h.Frames, history.Frame{Track: testTrack, Digest: digest, Publisher: "publisher-1", Number: index*history.FramesPerSegment + offset})
 				samples = append(samples, history.Sample{Digest: digest, DecodeTime: start, Duration: boundaries[offset+1] - start, IsSync: offset == 0})
 			}
 			content := history.Content{Size: 2, Digest: uint64(index)}
@@ -29,6 +30,21 @@ func TestPrerollAfterATakeover(t *testing.T) {
 			exchange.Content, exchange.MSN = content, testMSN+uint64(index)
 		}
 	}
+	repeatPicture := func(index int, duration uint64) func(testHistory) {
+		return func(h testHistory) {
+			samples := h.PackagedFiles[2].Tracks[1]
+			repeated := samples[index]
+			repeated.DecodeTime, repeated.Duration = repeated.DecodeTime-duration, duration
+			h.PackagedFiles[2].Tracks[1] = slices.Insert(samples, index, repeated)
+			h.addFault(history.FaultEncoder, "publisher-1", 10*time.Second, 11*time.Second)
+		}
+	}
+	runRuleCases(t, "frame-order", addTakeover, []ruleCase{
+		{"the keyframe's copy lasts 1 ms", false, repeatPicture(0, 1)},
+		{"it lasts 2 ms", true, repeatPicture(0, 2)},
+		{"another picture is repeated", true, repeatPicture(1, 1)},
+		{"nothing failed", true, func(h testHistory) { repeatPicture(0, 1)(h); h.Faults = nil }},
+	})
 	runRuleCases(t, "frame-times", addTakeover, []ruleCase{
 		{"after a discontinuity", false, func(testHistory) {}},
 		{"without a discontinuity", true, func(h testHistory) { h.Playlists[0] = strings.Replace(playlist, "#EXT-X-DISCONTINUITY\n", "", 1) }},

@@ -79,7 +79,6 @@ func newColdFixture(t testing.TB, name string) *fixture {
 		Store:    f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys },
 		IsRenditionOffered: func(string, string) bool { return f.source.mayArrive },
 	}, f.settings, f.now)
-	f.handler.prober.client.Transport = edgeNetwork{}
 	return f
 }
 

@@ -40,7 +40,13 @@ func (h *Handler) describeReload(request *transport.Request, t *target, now time
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
 	isLagging := h.options.Source.StreamState(t.stream) == cache.StateLagging
-	mustMove := h.isDraining.Load() || isLagging || t.session.ShouldMove()
+	mustMove := h.isDraining.Load() || isLagging || t.session.ShouldMove() && t.session.IsJoining()
+	if !mustMove && t.session.ShouldMove() && t.session.IsActive() && settings.HasBackupVariants {
+		var retryDelay time.Duration
+		if mustMove, retryDelay = h.router.ShouldMoveExcess(now); retryDelay > 0 {
+			return transport.Result{Deadline: now.Add(retryDelay)}, true
+		}
+	}
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != h.router.GetSelf().ZoneID || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0

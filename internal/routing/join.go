@@ -10,7 +10,7 @@ const (
 	localFillRatio = 1.05
 	// maxConcentration bounds the joins of an edge with room, as a multiple of an even share of its zone's. A zone in which
 	// few edges have room therefore passes most joins on. Those edges would be full long before their next report.
-	maxConcentration = 8
+	maxConcentration = 4
 )
 
 // Join is a request for a new session.

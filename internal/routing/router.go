@@ -37,10 +37,14 @@ type snapshot struct {
 	// only ranks the edges that have room.
 	loads      []Load
 	sentCounts []atomic.Int32
+	// carriedCounts holds the initial values of sentCounts. They decay by a quarter in each update.
+	carriedCounts []int
 	// otherJoinRoom is the sum over all other edges, and meanJoinLimit the mean over the other healthy ones of this zone.
 	otherJoinRoom, meanJoinLimit int
 	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
 	digestAt, foreignReportAt time.Time
+	// sessionRoomAt is the time of the last update at which this edge had room for a session.
+	sessionRoomAt time.Time
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
 	loadingUntil time.Time
 	isolation    isolation
@@ -93,7 +97,10 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	edgeCount, limitSum := len(self.zone.edges), 0
-	s := &snapshot{Network: network, self: self, views: make([]zoneView, len(network.zones)), loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount)}
+	s := &snapshot{
+		Network: network, self: self, views: make([]zoneView, len(network.zones)),
+		loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount), carriedCounts: make([]int, edgeCount),
+	}
 	own := &s.views[self.zone.index]
 	for index, edge := range self.zone.edges {
 		if known := t.network.edgesByID[edge.ID]; known != nil && edge != self {
@@ -150,12 +157,17 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	r.table, r.updatedAt, s.listBackups = table, now, previous.listBackups
 	s.loads[s.self.index] = Load{Viewers: own.Viewers, JoinRoom: own.JoinRoom}
 	for index, load := range s.loads {
-		unreportedCount := int(previous.sentCounts[index].Load()) - max(load.Viewers-previous.loads[index].Viewers, 0)
-		s.sentCounts[index].Store(int32(max(unreportedCount, 0) * 3 / 4))
+		// The count since the previous update stays whole, because no report can include those viewers yet.
+		sentCount := int(previous.sentCounts[index].Load()) - (previous.carriedCounts[index]+3)/4
+		s.carriedCounts[index] = max(sentCount-max(load.Viewers-previous.loads[index].Viewers, 0), 0)
+		s.sentCounts[index].Store(int32(s.carriedCounts[index]))
 	}
 	for index := range s.views {
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
 		s.views[index].returnBudget.Store(r.computeReturnBudget(s, &s.views[index], own))
+	}
+	if s.sessionRoomAt = previous.sessionRoomAt; own.SessionRoom > 0 {
+		s.sessionRoomAt = now
 	}
 	if !own.IsHealthy {
 		r.unhealthyAt = now

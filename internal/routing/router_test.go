@@ -136,6 +136,21 @@ func TestBurstUnderASharedNameIsSpreadEvenly(t *testing.T) {
 	}
 }
 
+func TestJoinWaitsForReportsOfRedirectsThatMayHaveFilledAnEdge(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(10, 20), "a", "a")
+	n.setLoad(newHealthyLoad(0, 10), "0")
+	for range 10 {
+		requireEdge(t, n.routeJoin("0", "a"), "1")
+	}
+	// The first update cannot show those viewers. The second shows that they have not followed their redirects.
+	for _, expectsWait := range []bool{true, false} {
+		n.advanceTime(ExchangeInterval)
+		if route := n.routers["0"].RouteJoin(Join{ViewerZone: "a"}); route.RetryDelay > 0 != expectsWait {
+			t.Errorf("expectsWait is %t, got %+v", expectsWait, route)
+		}
+	}
+}
+
 func TestCollidingNamesGetDistinctIDs(t *testing.T) {
 	edges := []Edge{{Name: "first", Zone: "zone-246"}, {Name: "second", Zone: "zone-428"}}
 	for names := map[EdgeID]string{}; len(edges) == 2; {
@@ -183,6 +198,30 @@ func TestEdgeThatWasCutOffWaitsForNewReports(t *testing.T) {
 	n.table.MergeDigest(nil, n.now.Add(time.Millisecond))
 	if n.setLoad(newHealthyLoad(-10, 0), "1"); n.routers["0"].IsLoadingReports(n.now) {
 		t.Error("expected the new report to end the wait")
+	}
+}
+
+func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotLateToo(t *testing.T) {
+	for _, test := range []struct {
+		sibling, others Load
+		expected        bool
+	}{
+		{newHealthyLoad(0, 30), newHealthyLoad(0, 30), true},
+		{newHealthyLoad(-30, 0), newHealthyLoad(20, 30), true},
+		{newHealthyLoad(-30, 0), newHealthyLoad(-20, 5), false},
+	} {
+		n := newTestNetwork(newHealthyLoad(20, 30), "a", "a", "a", "b")
+		n.repeatLoad(ExchangeInterval, newHealthyLoad(-1, 0), "0")
+		shouldMove, retryDelay := n.routers["0"].ShouldMoveExcess(n.now)
+		if shouldMove || retryDelay <= ExchangeInterval || retryDelay > 2*ExchangeInterval {
+			t.Fatalf("expected a wait for the next reports, got %t and %v", shouldMove, retryDelay)
+		}
+		n.now = n.now.Add(retryDelay)
+		n.setLoad(test.sibling, "1")
+		n.setLoad(test.others, "2", "3")
+		if shouldMove, retryDelay = n.routers["0"].ShouldMoveExcess(n.now); shouldMove != test.expected || retryDelay != 0 {
+			t.Errorf("expected %+v, got %t and %v", test, shouldMove, retryDelay)
+		}
 	}
 }
 

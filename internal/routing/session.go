@@ -44,6 +44,22 @@ func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, b
 	return r.recordForward(s, placed, session, target, isPlaying), true
 }
 
+// ShouldMoveExcess tells a late edge whether to Forward the sessions that it cannot keep. The reserve covers one edge of a
+// zone. If several are late, they move sessions only into join room, so nobody is passed around when all edges slow down.
+// A positive retryDelay means that the other edges' reports are still from before this one became late.
+func (r *Router) ShouldMoveExcess(now time.Time) (shouldMove bool, retryDelay time.Duration) {
+	s := r.current.Load()
+	isAnotherLate := slices.ContainsFunc(s.loads, func(load Load) bool { return load.IsHealthy && load.SessionRoom <= 0 })
+	if len(s.edgesByID) == 1 || isAnotherLate && s.otherJoinRoom <= 0 {
+		return false, 0
+	}
+	// The first update without room has sent this edge's report, and the next one has received those of the same time.
+	if delay := s.sessionRoomAt.Add(2*ExchangeInterval + ExchangeInterval/10).Sub(now); delay > 0 {
+		return false, delay
+	}
+	return true, 0
+}
+
 // recordForward sends session to target. The move of one that isPlaying starts a new Via, which keeps only the entry.
 func (r *Router) recordForward(s *snapshot, placed *placement, session Session, target *Edge, isPlaying bool) Hop {
 	placed.target, placed.alternate = target.ID, s.findAlternate(session).ID

@@ -117,8 +117,10 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 			if surge.excessPermille < 0 && s.refusedCount > 0 || s.maxRoomAtRefusal >= permille || s.offeredCount != s.admittedCount+s.refusedCount {
 				t.Error("expected an answer to every join, and no refusal until the network is 99.9% full")
 			}
-			if s.maxZoneRoomShare > 0.01 || s.maxJoinRequestCount > 1000 {
-				t.Error("expected no viewer to leave a zone with 1% room, and at most 1000 joins a second at an edge")
+			// 1,000 a second on the reference network is 6.4 times an even share of the busiest zone's joins.
+			maxJoinRate := int(6.4 * 0.7 * 20 * float64(len(s.zoneEdges)))
+			if s.maxZoneRoomShare > 0.01 || s.maxJoinRequestCount > maxJoinRate {
+				t.Errorf("expected no viewer to leave a zone with 1%% room, and at most %d joins a second at an edge", maxJoinRate)
 			}
 		})
 	}

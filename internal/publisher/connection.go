@@ -16,6 +16,8 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
+const problemUpdateInterval = 250 * time.Millisecond
+
 // connection is one RTMP, SRT or fMP4 connection. It implements packager.Sink, and one goroutine uses it.
 type connection struct {
 	publisher *Publisher
@@ -29,7 +31,8 @@ type connection struct {
 	input        *Input
 	source       *packager.Source
 	// endPresence is nil until source has supplied media.
-	endPresence func()
+	endPresence       func()
+	problemsUpdatedAt time.Time
 }
 
 func (p *Publisher) newConnection(protocol, peerAddress string) *connection {
@@ -70,6 +73,7 @@ func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
 	owner.update(func(time.Time) { c.source = owner.packager.AddSource(c.label, c.description) })
 	hasEnded := false
 	defer owner.update(func(now time.Time) {
+		c.publisher.problems.setTrackProblems(c, nil)
 		if err = cmp.Or(err, c.source.Close(hasEnded, now)); c.endPresence != nil {
 			owner.presenceEnds = append(owner.presenceEnds, c.endPresence)
 		}
@@ -92,13 +96,35 @@ func (c *connection) WriteFrame(frame packager.Frame) error {
 		}
 		settings := c.input.stream.packager
 		settings.PartDuration, settings.MaxSegmentSize = c.authorizedBy.GetStream(c.streamName).GetPartDuration(), int(c.publisher.getSizeLimit(""))
+		defer c.updateTrackProblems(now)
 		return c.source.WriteFrame(frame, now)
 	})
 }
 
+// SetTracks implements packager.Sink.
+func (c *connection) SetTracks(tracks []packager.Track) {
+	c.input.stream.update(func(now time.Time) { c.source.SetTracks(tracks, now) })
+}
+
+// WriteCue implements packager.Sink.
+func (c *connection) WriteCue(cue packager.Cue) {
+	c.input.stream.update(func(now time.Time) { c.source.WriteCue(cue, now) })
+}
+
 // SkipTrack implements packager.Sink.
-func (c *connection) SkipTrack(name, format string) error {
-	return c.input.Update(func(_ *sequencer.Sequencer, now time.Time) error { return c.source.SkipTrack(name, format, now) })
+func (c *connection) SkipTrack(name, reason string) error {
+	return c.input.Update(func(_ *sequencer.Sequencer, now time.Time) error {
+		defer c.updateTrackProblems(now)
+		return c.source.SkipTrack(name, reason, now)
+	})
+}
+
+// updateTrackProblems passes the standing problems of c to the status. The caller holds the stream's lock.
+func (c *connection) updateTrackProblems(now time.Time) {
+	if now.Sub(c.problemsUpdatedAt) >= problemUpdateInterval {
+		c.problemsUpdatedAt = now
+		c.publisher.problems.setTrackProblems(c, c.source.ListTrackProblems(now))
+	}
 }
 
 // ReportProblem implements packager.Sink.

@@ -30,6 +30,9 @@ func (s *stream) completeSegment(last *sequencer.Media, supply sequencer.Supply)
 	if last.HasMoreParts {
 		_ = s.publisher.replicator.ReserveBytes(s.describeSupply(last, supply)) // admitMedia checked this size.
 	}
+	if last.IsFiller {
+		supply.Duration = 0 // The lease treats it as a gap, so that a standby replaces an encoder whose picture has stopped.
+	}
 	s.publisher.replicator.ObserveSupply(s.name, last.Rendition, supply.Duration, s.timeline.ListAudioVideoRenditions())
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -58,6 +60,10 @@ func FuzzReceive(f *testing.F) {
 	for index, flags := range movieFlags {
 		f.Add(encodeFragments(f, []string{packagertest.H264, packagertest.H265}[index%2], flags))
 	}
+	cue := packagertest.BuildSpliceInsert(1, time.Second, time.Second)
+	event := append([]byte("emsg\x00\x00\x00\x00"+cueScheme+"\x00\x00\x00\x00\x00\x01"+strings.Repeat("\x00", 12)), cue...)
+	stream := encodeFragments(f, packagertest.H264+"-c:a ac3 -ar 32000 -b:a 32k ", "delay_moov+default_base_moof")
+	f.Add(slices.Insert(stream, bytes.Index(stream, []byte("moof"))-4, append(binary.BigEndian.AppendUint32(nil, uint32(4+len(event))), event...)...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		sink, _ := receiveStream(stream)
 		testutil.Must(t, sink.CheckOutput())

@@ -29,6 +29,8 @@ const (
 	maxSampleCount = 1 << 16
 	// maxSeconds admits decoding times since the Unix epoch, and keeps their differences within a time.Duration.
 	maxSeconds = 1 << 32
+	// maxReorderedDuration keeps a picture that lasts through a pause before the audio of that pause.
+	maxReorderedDuration = 500 * time.Millisecond
 )
 
 // fragmentParser converts a moof box and its mdat box to frames.
@@ -51,10 +53,10 @@ func parseFragment(tracks map[int64]*track, header, data topLevelBox) (frames []
 		}
 	}
 	getOrder := func(frame packager.Frame) time.Duration {
-		if frame.Codec == packager.CodecAAC {
+		if !frame.Codec.IsVideo() {
 			return frame.DTS
 		}
-		return frame.DTS + frame.Duration
+		return frame.DTS + min(frame.Duration, maxReorderedDuration)
 	}
 	slices.SortStableFunc(parser.frames, func(a, b packager.Frame) int { return cmp.Compare(getOrder(a), getOrder(b)) })
 	return parser.frames, err
@@ -110,7 +112,7 @@ func (p *fragmentParser) readTrackRun(run cursor, owner *track, defaults sampleD
 		if seconds := owner.nextTicks / owner.timescale; seconds > maxSeconds || seconds < -maxSeconds {
 			run.fail(fmt.Errorf("track %d has a decoding time of %d s, which exceeds the limit of %d", owner.ID, seconds, maxSeconds))
 		}
-		if owner.isCarried {
+		if owner.skipReason == "" {
 			convertTicks := func(ticks int64) time.Duration {
 				return packager.ConvertToDuration(owner.nextTicks+ticks, owner.timescale) + owner.editOffset
 			}

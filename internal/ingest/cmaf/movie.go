@@ -20,8 +20,9 @@ type sampleDefaults struct{ duration, size int64 }
 // track is one trak box. Its Codec may be one that is not carried.
 type track struct {
 	packager.Track
-	isCarried bool
-	timescale int64
+	// skipReason is empty if the track is carried.
+	skipReason string
+	timescale  int64
 	// editOffset converts the track's timestamps to the movie's.
 	editOffset time.Duration
 	defaults   sampleDefaults
@@ -71,7 +72,7 @@ func readTimescale(header *cursor) (timescale, timeSize int64) {
 }
 
 func parseTrack(box cursor, movieTimescale int64) *track {
-	parsed := &track{}
+	parsed := &track{skipReason: "it has no sample description"}
 	header, mediaHeader := box.findBox("tkhd"), box.findBox("mdia", "mdhd")
 	timeSize, _ := header.readFullHeader()
 	header.readBytes(2 * timeSize) // creation_time, modification_time
@@ -86,9 +87,7 @@ func parseTrack(box cursor, movieTimescale int64) *track {
 	descriptions := box.findBox("mdia", "minf", "stbl", "stsd")
 	descriptions.readBytes(8) // version, flags, entry_count
 	for fourCC, entry := range descriptions.listChildren() {
-		if parsed.Codec, parsed.isCarried = packager.IdentifyCodec(fourCC); parsed.isCarried {
-			parsed.readSampleEntry(entry)
-		}
+		parsed.skipReason = parsed.readSampleEntry(fourCC, entry.data)
 		break
 	}
 	return parsed
@@ -107,8 +106,14 @@ func (t *track) readEdits(edits cursor, movieTimescale int64) {
 	}
 }
 
-func (t *track) readSampleEntry(entry cursor) {
-	switch t.Codec {
+// readSampleEntry returns the track's skipReason. A malformed entry affects no other track.
+func (t *track) readSampleEntry(fourCC string, payload []byte) (skipReason string) {
+	var err error
+	var isCarried bool
+	entry := cursor{payload, &err}
+	switch t.Codec, isCarried = packager.IdentifyCodec(fourCC); t.Codec {
+	case packager.CodecAC3, packager.CodecEAC3:
+		return ""
 	case packager.CodecH264:
 		entry.readBytes(visualEntrySize)
 		t.Config = entry.findBox("avcC").data
@@ -117,15 +122,21 @@ func (t *track) readSampleEntry(entry cursor) {
 		t.Config = entry.findBox("hvcC").data
 	case packager.CodecAAC:
 		entry.readBytes(audioEntrySize)
-		t.readAudioDescriptors(entry.findBox("esds"))
+		isCarried = t.readAudioDescriptors(entry.findBox("esds"))
 	}
-	if t.isCarried && len(t.Config) == 0 {
-		entry.fail(fmt.Errorf("track %d has no decoder configuration; with ffmpeg, add delay_moov to -movflags", t.ID))
+	switch {
+	case err != nil:
+		return "its sample description is malformed: " + err.Error()
+	case !isCarried:
+		return packager.DescribeUnsupported(string(t.Codec))
+	case len(t.Config) == 0:
+		return "it has no decoder configuration; with ffmpeg, add delay_moov to -movflags"
 	}
+	return ""
 }
 
 // readAudioDescriptors reads the AudioSpecificConfig from an esds box (ISO 14496-1, section 7.2.6).
-func (t *track) readAudioDescriptors(box cursor) {
+func (t *track) readAudioDescriptors(box cursor) (isAAC bool) {
 	enterDescriptor := func() {
 		box.readBytes(1) // The order of the descriptors determines their tags.
 		var size int64
@@ -149,8 +160,9 @@ func (t *track) readAudioDescriptors(box cursor) {
 			t.Config = box.data
 		}
 	case 0x69, 0x6b:
-		t.Codec, t.isCarried = "MPEG audio (MP2 or MP3)", false
+		t.Codec = "MPEG audio (MP2 or MP3)"
 	default:
-		t.Codec, t.isCarried = packager.Codec(fmt.Sprintf("audio object type 0x%02x", objectType)), false
+		t.Codec = packager.Codec(fmt.Sprintf("audio object type 0x%02x", objectType))
 	}
+	return t.Codec == packager.CodecAAC
 }

@@ -12,8 +12,11 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 )
 
-// maxMetadataSize bounds every box but mdat.
-const maxMetadataSize = 1 << 20
+const (
+	// maxMetadataSize bounds every box but mdat.
+	maxMetadataSize = 1 << 20
+	maxEventCount   = 16
+)
 
 var errNotFragmented = errors.New("the MP4 is not fragmented; with ffmpeg, use -movflags delay_moov -frag_duration 100000")
 
@@ -29,6 +32,7 @@ type topLevelBox struct {
 func Receive(input io.Reader, sink packager.Sink, maxFragmentSize int64) error {
 	var tracks map[int64]*track
 	var header *topLevelBox
+	var events []event
 	for offset := int64(0); ; {
 		box, err := readBox(input, offset, maxFragmentSize)
 		if err == io.EOF && header == nil {
@@ -39,7 +43,9 @@ func Receive(input io.Reader, sink packager.Sink, maxFragmentSize int64) error {
 		var frames []packager.Frame
 		switch {
 		case box.boxType == "moov":
-			tracks, err = parseMovie(box.payload)
+			if tracks, err = parseMovie(box.payload); err == nil {
+				sink.SetTracks(listCarriedTracks(tracks))
+			}
 		case box.boxType == "moof" && header != nil:
 			err = errors.New("the previous moof box has no mdat box")
 		case box.boxType == "moof":
@@ -50,18 +56,33 @@ func Receive(input io.Reader, sink packager.Sink, maxFragmentSize int64) error {
 		case box.boxType == "mdat" && len(box.payload) > 0:
 			err = errNotFragmented
 		case box.boxType == "emsg":
-			sink.ReportProblem("event messages (emsg) are not carried")
+			if next, eventError := parseEvent(box.payload); eventError != nil {
+				err = sink.SkipTrack("an event message (emsg)", eventError.Error())
+			} else if events = append(events, next); len(events) > maxEventCount {
+				events, err = events[1:], sink.SkipTrack("an event message (emsg)", fmt.Sprintf("more than %d precede one fragment", maxEventCount))
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("%s box at byte %d: %w", box.boxType, offset, err)
 		}
 		if box.boxType == "mdat" {
+			writeEvents(events, frames, sink)
+			events = nil
 			if err := writeFrames(tracks, frames, sink); err != nil {
 				return err
 			}
 		}
 		offset = box.payloadOffset + int64(len(box.payload))
 	}
+}
+
+func listCarriedTracks(tracks map[int64]*track) (carried []packager.Track) {
+	for _, current := range tracks {
+		if current.skipReason == "" {
+			carried = append(carried, current.Track)
+		}
+	}
+	return carried
 }
 
 func writeFrames(tracks map[int64]*track, frames []packager.Frame, sink packager.Sink) error {
@@ -71,8 +92,8 @@ func writeFrames(tracks map[int64]*track, frames []packager.Frame, sink packager
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(tracks)) {
-		if !tracks[id].isCarried {
-			if err := sink.SkipTrack(fmt.Sprintf("track %d", id), string(tracks[id].Codec)); err != nil {
+		if reason := tracks[id].skipReason; reason != "" {
+			if err := sink.SkipTrack(fmt.Sprintf("track %d", id), reason); err != nil {
 				return err
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -24,11 +23,7 @@ func (c *captionChannels) addChannels(other captionChannels) {
 func findCaptionChannels(codec Codec, unit []byte) (channels captionChannels) {
 	// These are cc_valid and cc_type, the low bits of a triplet's first byte.
 	const firstField, secondField, packetData, packetStart = 4, 5, 6, 7
-	isSEI := h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI
-	if unitType := h265.NALUType(unit[0] >> 1 & 0x3f); codec == CodecH265 {
-		isSEI = unitType == h265.NALUType_PREFIX_SEI_NUT || unitType == h265.NALUType_SUFFIX_SEI_NUT
-	}
-	if !isSEI {
+	if !isSEI(codec, unit) {
 		return channels
 	}
 	_, data, _ := bytes.Cut(h264.EmulationPreventionRemove(unit), []byte("GA94\x03"))
@@ -69,7 +64,8 @@ func findCaptionServices(blocks []byte) (services uint64) {
 
 // buildCaptionGroup declares the channels that variants have carried, and always CC1. A player reads the multivariant
 // playlist once, and shows no captions of a channel that was undeclared then. See journal/part-hold-back.md.
-func buildCaptionGroup(variants []*rendition) (entries []segment.MultivariantEntry) {
+// Captions do not name their language. By convention the first channel has audioLanguage, which may be "und".
+func buildCaptionGroup(variants []*rendition, audioLanguage string) (entries []segment.MultivariantEntry) {
 	channels := captionChannels{cea608: 1}
 	for _, variant := range variants {
 		channels.addChannels(variant.captions)
@@ -77,7 +73,11 @@ func buildCaptionGroup(variants []*rendition) (entries []segment.MultivariantEnt
 	addEntries := func(prefix string, numbers uint64) {
 		for number := 1; number < 64; number++ {
 			if numbers>>number&1 != 0 {
-				attributes := fmt.Sprintf(`TYPE=CLOSED-CAPTIONS,GROUP-ID="%s",NAME="%s%d",INSTREAM-ID="%[2]s%[3]d"`, captionGroup, prefix, number)
+				language := undeterminedLanguage
+				if number == 1 {
+					language = audioLanguage
+				}
+				attributes := fmt.Sprintf(`TYPE=CLOSED-CAPTIONS,GROUP-ID="%s",NAME="%s%d",LANGUAGE="%s",INSTREAM-ID="%[2]s%[3]d"`, captionGroup, prefix, number, language)
 				entries = append(entries, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: attributes})
 			}
 		}

@@ -13,12 +13,28 @@ type part struct {
 	samples    []sample
 }
 
+// computePartTarget returns the PART-TARGET for partDuration. It does not depend on the frame rate, so it is equal for
+// all connections and publishers of a stream. The margin admits 5 frames at 23.976 a second in a part of 200 ms.
+func computePartTarget(partDuration time.Duration) time.Duration {
+	return (partDuration + partDuration/20).Round(time.Millisecond)
+}
+
+// roundingMargin covers RTMP's rounding of two timestamps to milliseconds.
+const roundingMargin = 2 * time.Millisecond
+
 // cutter divides the samples of one track into parts. Its caller decides where segments start.
+//
+// Unless a part ends its segment or is independent, it lasts 85 to 100% of the part target (HLS section 4.4.4.9). It
+// ends between two samples if any start in that range, and otherwise after partDuration, within a sample.
 type cutter struct {
-	partTarget, frameDuration time.Duration
+	partDuration, maxPartDuration, minPartDuration time.Duration
+	// isAudio exempts every part with a sample from minPartDuration, because all audio is independent.
+	isAudio bool
+	// frameDuration predicts the distance to the next sample.
+	frameDuration time.Duration
 	// maxSegmentDuration ends a segment without a keyframe. A longer one would be invalid, and would stall the viewers of whole segments.
 	maxSegmentDuration time.Duration
-	// open receives the samples. closed holds the parts that the caller has not taken.
+	// open receives the samples, and its start is 0 before the first. closed holds the parts that the caller has not taken.
 	open   part
 	closed []part
 	// segmentStart is the DTS at which the newest segment starts, and segmentBytes its size with sampleOverhead.
@@ -28,40 +44,89 @@ type cutter struct {
 	previousDurations [2]time.Duration
 }
 
+func newCutter(partDuration, frameDuration time.Duration, isAudio bool) cutter {
+	partTarget := computePartTarget(partDuration)
+	created := cutter{partDuration: partDuration, maxPartDuration: partTarget, minPartDuration: partTarget * 85 / 100, isAudio: isAudio, frameDuration: frameDuration}
+	if isAudio {
+		created.maxPartDuration = partDuration + roundingMargin // Audio then has as many parts in a segment as video.
+	}
+	return created
+}
+
 // addSample appends next, which starts a segment if isBoundary.
 func (c *cutter) addSample(next sample, isBoundary bool) {
-	hole, endsOpenSegment := next.dts-c.open.start, isBoundary && c.open.index > 0
-	needsFiller := hole >= c.partTarget || endsOpenSegment && hole > boundaryTolerance
-	if len(c.open.samples) > 0 {
-		c.extendLastSample(next.dts)
-		if isBoundary || c.isFullAt(next.dts) {
-			c.closePart(next.dts, isBoundary)
-		}
-	} else if c.open.start > 0 && needsFiller {
-		c.closePart(next.dts, isBoundary) // The frames after a closed part were lost.
-	} else if isBoundary {
-		c.finishSegment()
-	}
 	if c.open.start == 0 {
 		c.open.start = next.dts
 		c.startSegment()
+	}
+	if count := len(c.open.samples); count > 0 {
+		c.open.samples[count-1].duration = next.dts - c.open.samples[count-1].dts
+	}
+	c.advanceTo(next.dts)
+	if isBoundary && (len(c.open.samples) > 0 || c.open.index > 0) {
+		c.closeSegmentAt(next.dts)
+	} else if c.isFullAt(next.dts) {
+		c.closePart(next.dts, false)
 	}
 	c.open.samples = append(c.open.samples, next)
 	c.segmentBytes += len(next.payload) + sampleOverhead
 }
 
-// extendLastSample makes the last sample of the open part, if there is one, last until end.
+// extendLastSample makes the last sample of the open part, if there is one, last at least until end.
 func (c *cutter) extendLastSample(end time.Duration) {
 	if count := len(c.open.samples); count > 0 {
-		c.open.samples[count-1].duration = end - c.open.samples[count-1].dts
+		last := &c.open.samples[count-1]
+		last.duration = max(last.duration, end-last.dts)
 	}
 }
 
-// isFullAt reports whether a frame that starts at dts would not fit in the open part.
-func (c *cutter) isFullAt(dts time.Duration) bool { return dts+c.frameDuration > c.getLatestPartEnd() }
+func (c *cutter) getSegmentLimit() time.Duration { return c.segmentStart + c.maxSegmentDuration }
 
 func (c *cutter) getLatestPartEnd() time.Duration {
-	return min(c.open.start+c.partTarget, c.segmentStart+c.maxSegmentDuration)
+	return min(c.open.start+c.maxPartDuration, c.getSegmentLimit())
+}
+
+// mayEndAt reports whether the open part is long enough if it ends at end.
+func (c *cutter) mayEndAt(end time.Duration) bool {
+	isIndependent := c.isAudio && len(c.open.samples) > 0 && c.open.samples[0].dts < end
+	return end-c.open.start >= c.minPartDuration || isIndependent || end > c.open.start && c.endsSegmentAt(end)
+}
+
+// endsSegmentAt reports whether no frame fits in the segment after end.
+func (c *cutter) endsSegmentAt(end time.Duration) bool {
+	return end+min(c.frameDuration, c.minPartDuration) > c.getSegmentLimit()
+}
+
+// isFullAt reports whether the open part should end before a sample that starts at dts.
+func (c *cutter) isFullAt(dts time.Duration) bool {
+	return c.mayEndAt(dts) && (dts-c.open.start >= c.partDuration-roundingMargin || dts+c.frameDuration > c.getLatestPartEnd())
+}
+
+// advanceTo closes the parts that cannot reach end, before which no further sample starts.
+func (c *cutter) advanceTo(end time.Duration) {
+	for end > c.getLatestPartEnd() {
+		c.extendLastSample(end)
+		cut := min(c.open.start+c.partDuration, c.getSegmentLimit())
+		if count := len(c.open.samples); count > 0 {
+			if last := c.open.samples[count-1].dts; last > cut || c.mayEndAt(last) {
+				cut = last
+			}
+		}
+		c.closePart(cut, false)
+	}
+}
+
+// closePart ends the open part at end, which is not after getLatestPartEnd.
+func (c *cutter) closePart(end time.Duration, isLast bool) {
+	closed, count := c.open, len(c.open.samples)
+	if index := slices.IndexFunc(closed.samples, func(candidate sample) bool { return candidate.dts >= end }); index >= 0 {
+		count = index
+	}
+	c.open = part{index: closed.index + 1, start: end, samples: slices.Clone(closed.samples[count:])}
+	closed.end, closed.samples, closed.isLast = end, closed.samples[:count], isLast || c.endsSegmentAt(end)
+	if c.closed = append(c.closed, closed); closed.isLast {
+		c.startSegment()
+	}
 }
 
 // startSegment makes the open part the first of a segment.
@@ -79,55 +144,44 @@ func (c *cutter) predictSegmentEnd() (end time.Duration, isPredictable bool) {
 // sample ends, and segmentEnd where the segment is expected to.
 func (c *cutter) closePartEarly(end, segmentEnd time.Duration) {
 	isLast := (end - segmentEnd).Abs() <= boundaryTolerance
-	if end-c.open.start <= c.partTarget && (isLast || end < segmentEnd && c.isFullAt(end)) {
+	if end <= c.getLatestPartEnd() && (isLast || end < segmentEnd && c.isFullAt(end)) {
 		c.closePart(end, isLast)
 	}
 }
 
-// closeSegmentAt ends the open segment at end, unless it starts there or has a later sample or part.
+// closeSegmentAt ends the open segment at end, unless it has a later sample or part. If its last sample is in a closed
+// part, an empty part marks the end.
 func (c *cutter) closeSegmentAt(end time.Duration) {
-	switch count := len(c.open.samples); {
-	case end <= c.segmentStart+boundaryTolerance, count > 0 && end <= c.open.samples[count-1].dts:
-	case count == 0 && (end-c.open.start).Abs() <= boundaryTolerance:
-		c.finishSegment()
-	case end > c.open.start:
+	if count := len(c.open.samples); count > 0 && end <= c.open.samples[count-1].dts {
+		return
+	}
+	c.extendLastSample(end)
+	c.advanceTo(end)
+	switch distance := end - c.open.start; {
+	case len(c.open.samples) > 0 || distance > boundaryTolerance:
 		c.closePart(end, true)
+	case c.open.index > 0 && distance >= -boundaryTolerance:
+		c.closePart(c.open.start, true)
 	}
 }
 
-// closePart ends the open part at end. Dropped frames make it too long, and it is then divided, between samples if possible.
-func (c *cutter) closePart(end time.Duration, isLast bool) {
-	for c.open.start < end {
-		closed, count := c.open, len(c.open.samples)
-		if closed.end = min(end, c.getLatestPartEnd()); closed.end < end {
-			if index := slices.IndexFunc(closed.samples, func(candidate sample) bool { return candidate.dts > closed.end }); index >= 0 {
-				count = index
-			}
-			if count > 0 && closed.samples[count-1].dts > closed.start {
-				count--
-				closed.end = closed.samples[count].dts
-			}
-		}
-		c.open = part{index: closed.index + 1, start: closed.end, samples: closed.samples[count:]}
-		closed.samples = closed.samples[:count:count]
-		if closed.isLast = isLast && closed.end == end || closed.end+c.frameDuration > c.segmentStart+c.maxSegmentDuration; closed.isLast {
-			c.startSegment()
-		}
-		c.closed = append(c.closed, closed)
+// getEnd returns where the last sample ends, or the last closed part if that is later.
+func (c *cutter) getEnd() time.Duration {
+	count := len(c.open.samples)
+	if count == 0 {
+		return c.open.start
 	}
-	c.open.samples = nil
+	last := &c.open.samples[count-1]
+	if last.duration == 0 || last.duration > maxForwardStep {
+		return last.dts + c.frameDuration
+	}
+	return last.getEnd()
 }
 
-// finishSegment ends the open segment after its last sample. If that is in a closed part, an empty part marks the end.
-func (c *cutter) finishSegment() {
+// finishSegment ends the open segment, and its last sample, at end. That is not before getEnd.
+func (c *cutter) finishSegment(end time.Duration) {
 	if count := len(c.open.samples); count > 0 {
-		last := &c.open.samples[count-1]
-		if last.duration == 0 || last.duration > c.partTarget {
-			last.duration = c.frameDuration
-		}
-		c.closePart(last.getEnd(), true)
-	} else if c.open.index > 0 {
-		c.closed = append(c.closed, part{index: c.open.index, isLast: true, start: c.open.start, end: c.open.start})
-		c.startSegment()
+		c.open.samples[count-1].duration = 0
 	}
+	c.closeSegmentAt(end)
 }

@@ -20,6 +20,8 @@ const (
 	sps160x80 = "\x67\x42\xc0\x0b\xda\x0a\x2e\x40"
 	pps       = "\x68\xce\x0f\xc8"
 	startCode = "\x00\x00\x01"
+	// stereoSilence is an AAC channel pair without spectral data.
+	stereoSilence = "\x20\x00\x00\x00\x00\x00\x0e"
 )
 
 var startTime = time.Unix(1e9, 0)
@@ -102,7 +104,7 @@ type storedSample struct {
 
 func getText(data []byte) string { return string(data[bytes.LastIndexByte(data, '#'):]) }
 
-// readSamples returns the samples of one MP4 track of parts.
+// readSamples returns the samples of one MP4 track of parts, without the silence that the packager adds.
 func readSamples(parts []sequencer.Media, trackID int, timescale int64) (samples []storedSample, err error) {
 	for _, part := range parts {
 		var fragments fmp4.Parts
@@ -114,7 +116,9 @@ func readSamples(parts []sequencer.Media, trackID int, timescale int64) (samples
 				ticks := int64(track.BaseTime)
 				convert := func(offset int64) time.Duration { return packager.ConvertToDuration(ticks+offset, timescale) }
 				for _, sample := range track.Samples {
-					samples = append(samples, storedSample{getText(sample.Payload), convert(0), convert(int64(sample.PTSOffset)), convert(int64(sample.Duration))})
+					if string(sample.Payload) != stereoSilence {
+						samples = append(samples, storedSample{getText(sample.Payload), convert(0), convert(int64(sample.PTSOffset)), convert(int64(sample.Duration))})
+					}
 					ticks += int64(sample.Duration)
 				}
 			}

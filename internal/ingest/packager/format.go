@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"reflect"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
@@ -14,9 +16,7 @@ import (
 
 const (
 	videoTimescale = 90000
-	// maxParameterSetSize bounds the initialization section, which every record embeds.
-	maxParameterSetSize = 4 << 10
-	maxDimension        = 1<<16 - 1
+	maxDimension   = 1<<16 - 1
 )
 
 // videoRanges holds the VIDEO-RANGE of each transfer characteristic that is not SDR (ITU-T H.273).
@@ -24,7 +24,8 @@ var videoRanges = map[uint8]string{16: "PQ", 18: "HLG"}
 
 // format is an immutable decoder configuration, with the playlist attributes that follow from it.
 type format struct {
-	codec codecs.Codec
+	family Codec
+	codec  codecs.Codec
 	// codecName is an element of CODECS (RFC 6381).
 	codecName string
 	timescale int64
@@ -35,14 +36,39 @@ type format struct {
 	channelCount int
 	// frameTicks is the duration of each audio frame.
 	frameTicks int64
+	// silence is the payload of a silent audio frame.
+	silence []byte
+}
+
+func (f *format) getFrameDuration() time.Duration {
+	return ConvertToDuration(f.frameTicks, f.timescale)
+}
+
+// canDescribe reports whether an initialization section of f, which may be nil, suits the samples of other. Only AAC has
+// a configuration that its samples cannot carry.
+func (f *format) canDescribe(other *format) bool {
+	return f == other || f != nil && f.family == other.family && f.timescale == other.timescale && (f.family != CodecAAC || reflect.DeepEqual(f.codec, other.codec))
+}
+
+// hasSameLayout reports whether a player can change from other, which may be nil, to f without a discontinuity.
+func (f *format) hasSameLayout(other *format) bool {
+	return other.canDescribe(f) && f.width == other.width && f.height == other.height && f.channelCount == other.channelCount
+}
+
+// alignFrame returns the start and duration of the audio frame at dts in whole ticks.
+func (f *format) alignFrame(dts time.Duration) (start, duration time.Duration) {
+	ticks := convertToTicks(dts, f.timescale)
+	start = ConvertToDuration(ticks, f.timescale)
+	return start, ConvertToDuration(ticks+f.frameTicks, f.timescale) - start
+}
+
+// buildSilence returns a silent sample at the media time dts.
+func (f *format) buildSilence(dts time.Duration, now time.Time) sample {
+	dts, duration := f.alignFrame(dts)
+	return sample{format: f, dts: dts, pts: dts, duration: duration, isKeyframe: true, isGenerated: true, payload: f.silence, arrivedAt: now}
 }
 
 func parseVideoFormat(codec Codec, sets parameterSets) (*format, error) {
-	for _, set := range sets {
-		if len(set) > maxParameterSetSize {
-			return nil, fmt.Errorf("a parameter set of %d bytes exceeds the limit of %d", len(set), maxParameterSetSize)
-		}
-	}
 	parseFormat := parseH264Format
 	if codec == CodecH265 {
 		parseFormat = parseH265Format
@@ -54,6 +80,7 @@ func parseVideoFormat(codec Codec, sets parameterSets) (*format, error) {
 	if min(parsed.width, parsed.height) < 1 || max(parsed.width, parsed.height) > maxDimension {
 		return nil, fmt.Errorf("the sequence parameter set has the invalid resolution %dx%d", parsed.width, parsed.height)
 	}
+	parsed.family = codec
 	return parsed, nil
 }
 
@@ -94,7 +121,7 @@ func parseH265Format(sets parameterSets) (*format, error) {
 	return parsed, nil
 }
 
-func parseAudioFormat(config []byte) (*format, error) {
+func parseAACFormat(config []byte) (*format, error) {
 	var parsed mpeg4audio.AudioSpecificConfig
 	if err := parsed.Unmarshal(config); err != nil {
 		return nil, fmt.Errorf("expected the configuration of AAC-LC or HE-AAC: %w", err)
@@ -103,9 +130,10 @@ func parseAudioFormat(config []byte) (*format, error) {
 		return nil, fmt.Errorf("the sample rate is %d, expected 7350 to 96000", parsed.SampleRate)
 	}
 	if parsed.ChannelConfig < 1 || parsed.ChannelConfig > 7 {
-		return nil, fmt.Errorf("channel configuration %d is unsupported, expected mono, stereo, 3.0, 4.0, 5.0, 5.1 or 7.1", parsed.ChannelConfig)
+		return nil, fmt.Errorf("channel configuration %d is unsupported, expected mono, stereo, 3.0, 4.0, 5.0, 5.1 or 7.1; ffmpeg writes 0 for 5.1(side), so add -channel_layout 5.1", parsed.ChannelConfig)
 	}
 	result := &format{
+		family: CodecAAC, silence: buildAACSilence(parsed.ChannelConfig),
 		codec: &codecs.MPEG4Audio{Config: parsed}, codecName: fmt.Sprintf("mp4a.40.%d", max(parsed.Type, parsed.ExtensionType)),
 		timescale: int64(parsed.SampleRate), channelCount: []int{1, 2, 3, 4, 5, 6, 8}[parsed.ChannelConfig-1], frameTicks: mpeg4audio.SamplesPerAccessUnit,
 	}

@@ -12,9 +12,12 @@ const lossTimeout = time.Second
 const (
 	reasonNoKeyframe   = "publishing starts or resumes at a later keyframe"
 	reasonOverlap      = "their timestamps overlap published media"
-	reasonTruncated    = "the connection closed, and its last frame may be incomplete"
+	reasonTruncated    = "the connection closed or replaced the track, and its last frame may be incomplete"
 	reasonProbeClosed  = "the connection closed before their segment could be published"
-	reasonProbeChanged = "the track stopped, jumped or changed its format before their segment was complete"
+	reasonProbeChanged = "the track stopped or jumped before their segment was complete"
+	reasonUnusable     = "they are malformed or unsupported"
+	reasonNewFormat    = "a new audio format starts with the next video segment"
+	reasonAheadOfVideo = "their timestamps are too far ahead of the video's"
 )
 
 // frameLoss counts the frames of one track that were dropped for one reason and have not been reported.
@@ -27,7 +30,7 @@ type frameLoss struct {
 
 // recordLoss counts frameCount frames of owner that none of its renditions publishes.
 func (s *Source) recordLoss(owner *track, frameCount int, reason string, now time.Time) {
-	s.recordRenditionLoss(s.getRenditionName(owner), owner, frameCount, reason, now)
+	s.recordRenditionLoss(s.predictRenditionName(owner), owner, frameCount, reason, now)
 }
 
 // recordRenditionLoss is recordLoss for the rendition called name, or for all variants if name is empty.
@@ -49,8 +52,7 @@ func (s *Source) recordRenditionLoss(name string, owner *track, frameCount int, 
 
 // discardProbe records the probe of owner as lost, and clears it.
 func (s *Source) discardProbe(owner *track, reason string, now time.Time) {
-	s.recordLoss(owner, len(owner.probe), reason, now)
-	owner.clearProbe()
+	s.recordLoss(owner, len(owner.takeProbe()), reason, now)
 }
 
 // reportLosses reports each loss that has ended or has lasted reportInterval, or every loss if isFinal.

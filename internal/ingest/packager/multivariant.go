@@ -14,25 +14,28 @@ import (
 )
 
 const (
-	// The MP4 boxes of a part take at most these bytes for each track and each sample.
-	boxBytesPerTrack  = 100
-	boxBytesPerSample = 16
-
 	// separateGroup serves the variants without audio, and alternativeGroup those with their own.
 	separateGroup    = "audio"
 	alternativeGroup = "alternative"
+
+	undeterminedLanguage = "und"
 )
 
 var languagePattern = regexp.MustCompile(`^[a-z]{2,3}$`)
 
-// estimateBitrate returns the bitrate of measured as MP4: the declared one, or that of its first segment if higher.
-func estimateBitrate(measured *track, partTarget time.Duration) int {
-	first := measured.measureProbe()
-	return max(first.bitrate, measured.Bitrate) + computeBitrate(boxBytesPerTrack, partTarget) + computeBitrate(boxBytesPerSample, first.frameDuration)
-}
+// audioFamilies holds each audio codec, with the suffix of its groups. A player refuses a variant if it lacks one of its
+// codecs, so each has groups of its own, and the variants are listed once for each.
+var audioFamilies = []struct {
+	codec       Codec
+	groupSuffix string
+}{{CodecAAC, ""}, {CodecAC3, "-ac3"}, {CodecEAC3, "-ec3"}}
 
-// addHeadroom adds a tenth to bitrate, so that the usual variation between segments does not change BANDWIDTH.
-func addHeadroom(bitrate int) int { return bitrate + bitrate/10 }
+func (t *track) getLanguage() string {
+	if t == nil || !languagePattern.MatchString(t.Language) {
+		return undeterminedLanguage
+	}
+	return t.Language
+}
 
 // buildMultivariant lists the variants of one connection in the encoder's order, and connections by descending height.
 func (r *run) buildMultivariant() *segment.Multivariant {
@@ -50,41 +53,57 @@ func (r *run) buildMultivariant() *segment.Multivariant {
 			return cmp.Or(heights[b.source]-heights[a.source], cmp.Compare(a.source.label, b.source.label))
 		})
 	}
-	var groups []string
-	var groupEntries, variantEntries []segment.MultivariantEntry
+	built := &segment.Multivariant{}
+	if !slices.ContainsFunc(variants, func(variant *rendition) bool { return variant.hasDependentSegment }) {
+		built.Tags = []string{"#EXT-X-INDEPENDENT-SEGMENTS"}
+	}
 	if len(variants) == 0 {
-		variants, audioRenditions = audioRenditions, nil
-	} else {
-		groupEntries = buildCaptionGroup(variants)
-	}
-	for _, variant := range variants {
-		attributes := variant.formatVariantAttributes(audioRenditions)
-		// Without the attribute, Shaka Player searches three whole segments for captions, and that time adds to its latency.
-		if variant.main.isVideo() {
-			attributes += fmt.Sprintf(`,CLOSED-CAPTIONS="%s"`, captionGroup)
+		for _, current := range audioRenditions {
+			built.Entries = append(built.Entries, current.buildVariantEntry("", nil))
 		}
-		if len(audioRenditions) > 0 {
-			group := separateGroup
-			if variant.audio != nil {
-				group = alternativeGroup
-			}
-			if attributes += fmt.Sprintf(`,AUDIO="%s"`, group); !slices.Contains(groups, group) {
-				groups, groupEntries = append(groups, group), append(groupEntries, buildAudioGroup(group, audioRenditions)...)
-			}
-		}
-		variantEntries = append(variantEntries, segment.MultivariantEntry{Tag: playlist.TagStreamInf, Attributes: attributes, Rendition: variant.name})
+		return built
 	}
-	return &segment.Multivariant{Entries: append(groupEntries, variantEntries...)}
+	mainAudio := variants[0].audio
+	if mainAudio == nil && len(audioRenditions) > 0 {
+		mainAudio = audioRenditions[0].main
+	}
+	built.Entries = append(buildCaptionGroup(variants, mainAudio.getLanguage()), buildVariantEntries(variants, audioRenditions)...)
+	return built
 }
 
-func buildAudioGroup(group string, renditions []*rendition) (entries []segment.MultivariantEntry) {
+// buildVariantEntries returns the audio groups, and then each of variants once for each audio codec that it can be played with.
+func buildVariantEntries(variants, audioRenditions []*rendition) []segment.MultivariantEntry {
+	var groups []string
+	var groupEntries, variantEntries []segment.MultivariantEntry
+	for _, family := range audioFamilies {
+		members := slices.DeleteFunc(slices.Clone(audioRenditions), func(other *rendition) bool { return other.mainFormat.family != family.codec })
+		for _, variant := range variants {
+			hasOwnAudio, group := variant.audioFormat != nil, separateGroup+family.groupSuffix
+			if hasOwnAudio {
+				group = alternativeGroup + family.groupSuffix
+			}
+			switch {
+			case len(members) > 0:
+				variantEntries = append(variantEntries, variant.buildVariantEntry(group, members))
+				if !slices.Contains(groups, group) {
+					groups, groupEntries = append(groups, group), append(groupEntries, buildAudioGroup(group, hasOwnAudio, members)...)
+				}
+			case hasOwnAudio && variant.audioFormat.family == family.codec, !hasOwnAudio && len(audioRenditions) == 0 && family.codec == CodecAAC:
+				variantEntries = append(variantEntries, variant.buildVariantEntry("", nil))
+			}
+		}
+	}
+	return append(groupEntries, variantEntries...)
+}
+
+func buildAudioGroup(group string, hasOwnAudio bool, renditions []*rendition) (entries []segment.MultivariantEntry) {
 	const commonAttributes = `TYPE=AUDIO,GROUP-ID="%s",NAME="%s",AUTOSELECT=YES`
-	if group == alternativeGroup {
+	if hasOwnAudio {
 		entries = append(entries, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: fmt.Sprintf(commonAttributes, group, "main audio")})
 	}
 	for _, current := range renditions {
 		attributes := fmt.Sprintf(commonAttributes+`,CHANNELS="%d"`, group, current.name, current.mainFormat.channelCount)
-		if language := current.main.Language; languagePattern.MatchString(language) && language != "und" {
+		if language := current.main.getLanguage(); language != undeterminedLanguage {
 			attributes += fmt.Sprintf(`,LANGUAGE="%s"`, language)
 		}
 		entries = append(entries, segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: attributes, Rendition: current.name})
@@ -93,25 +112,31 @@ func buildAudioGroup(group string, renditions []*rendition) (entries []segment.M
 	return entries
 }
 
-// formatVariantAttributes returns the EXT-X-STREAM-INF attributes of r when played with any of audioRenditions.
-func (r *rendition) formatVariantAttributes(audioRenditions []*rendition) string {
-	codecNames, audioBandwidth := []string{r.mainFormat.codecName}, 0
-	if r.audio != nil {
+// buildVariantEntry returns the EXT-X-STREAM-INF of r when played with any of members, the renditions of group.
+func (r *rendition) buildVariantEntry(group string, members []*rendition) segment.MultivariantEntry {
+	codecNames, audioPeak, audioAverage := []string{r.mainFormat.codecName}, 0, 0
+	if r.audioFormat != nil {
 		codecNames = append(codecNames, r.audioFormat.codecName)
 	}
-	for _, other := range audioRenditions {
-		if audioBandwidth = max(audioBandwidth, other.bandwidth); !slices.Contains(codecNames, other.mainFormat.codecName) {
+	for _, other := range members {
+		audioPeak, audioAverage = max(audioPeak, other.bitrates.peak), max(audioAverage, other.bitrates.average)
+		if !slices.Contains(codecNames, other.mainFormat.codecName) {
 			codecNames = append(codecNames, other.mainFormat.codecName)
 		}
 	}
-	attributes := fmt.Sprintf(`BANDWIDTH=%d,CODECS="%s"`, r.bandwidth+audioBandwidth, strings.Join(codecNames, ","))
+	attributes := fmt.Sprintf(`BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS="%s"`, r.bitrates.peak+audioPeak, r.bitrates.average+audioAverage, strings.Join(codecNames, ","))
 	if r.main.isVideo() {
-		attributes += fmt.Sprintf(",RESOLUTION=%dx%d,FRAME-RATE=%.3f", r.mainFormat.width, r.mainFormat.height, computeFrameRate(r.cutter.frameDuration))
+		attributes += fmt.Sprintf(",RESOLUTION=%dx%d,FRAME-RATE=%.3f", r.mainFormat.width, r.mainFormat.height, computeFrameRate(r.measured.frameDuration))
+		if r.mainFormat.videoRange != "" {
+			attributes += ",VIDEO-RANGE=" + r.mainFormat.videoRange
+		}
+		// Without the attribute, Shaka Player searches three whole segments for captions, and that time adds to its latency.
+		attributes += fmt.Sprintf(`,CLOSED-CAPTIONS="%s"`, captionGroup)
 	}
-	if r.mainFormat.videoRange != "" {
-		attributes += ",VIDEO-RANGE=" + r.mainFormat.videoRange
+	if group != "" {
+		attributes += fmt.Sprintf(`,AUDIO="%s"`, group)
 	}
-	return attributes
+	return segment.MultivariantEntry{Tag: playlist.TagStreamInf, Attributes: attributes, Rendition: r.name}
 }
 
 // computeFrameRate returns the nearer of an integer and an NTSC rate if only the rounding of timestamps separates it

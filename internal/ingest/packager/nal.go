@@ -26,8 +26,6 @@ const (
 	unitOther
 )
 
-type parameterSets [unitPPS + 1][]byte
-
 // classifyUnit returns the kind of unit, which is not empty.
 func classifyUnit(codec Codec, unit []byte) unitKind {
 	if codec == CodecH265 {
@@ -56,6 +54,14 @@ func classifyUnit(codec Codec, unit []byte) unitKind {
 		}
 	}
 	return unitOther
+}
+
+// isSEI reports whether unit, which is not empty, holds SEI messages.
+func isSEI(codec Codec, unit []byte) bool {
+	if unitType := h265.NALUType(unit[0] >> 1 & 0x3f); codec == CodecH265 {
+		return unitType == h265.NALUType_PREFIX_SEI_NUT || unitType == h265.NALUType_SUFFIX_SEI_NUT
+	}
+	return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSEI
 }
 
 // hasImmediateRecoveryPoint reports whether H.264 SEI messages mark the keyframe of an open GOP: a recovery point

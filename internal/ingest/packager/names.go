@@ -7,34 +7,44 @@ import (
 	"strings"
 )
 
-func (s *Source) countVideoTracks() (videoCount int) {
-	for videoCount < len(s.tracks) && s.tracks[videoCount].isVideo() {
+// countVideoTracks requires the order of compareTracks.
+func countVideoTracks(tracks []*track) (videoCount int) {
+	for videoCount < len(tracks) && tracks[videoCount].isVideo() {
 		videoCount++
 	}
 	return videoCount
 }
 
-// findMultiplexedTrack returns the only audio track of a source with video, or nil.
-func (s *Source) findMultiplexedTrack() *track {
-	if videoCount := s.countVideoTracks(); videoCount > 0 && len(s.tracks) == videoCount+1 {
-		return s.tracks[videoCount]
+// chooseRenditionName returns the name for the rendition of main, one of s.tracks. Renditions are named by index and
+// not by resolution, so that viewers stay on their playlists when the encoder returns with other settings.
+func (s *Source) chooseRenditionName(main *track) string {
+	base, index, videoCount := cmp.Or(s.label, "audio"), slices.Index(s.tracks, main), countVideoTracks(s.tracks)
+	switch {
+	case main.renditionName != "":
+		return main.renditionName
+	case main.isVideo():
+		base = cmp.Or(s.label, "video")
+	case videoCount > 0:
+		base, index = strings.TrimPrefix(s.label+"-audio", "-"), index-videoCount
 	}
-	return nil
+	for slices.ContainsFunc(s.tracks, func(other *track) bool { return other.renditionName == formatName(base, index) }) {
+		index++
+	}
+	return formatName(base, index)
 }
 
-// getRenditionName returns the name of the rendition whose main track is main, or "" if there is none. Renditions are
-// named by index and not by resolution, so that viewers stay on their playlists when the encoder returns with other settings.
-func (s *Source) getRenditionName(main *track) string {
+// predictRenditionName returns, for messages, the name of the rendition of the track with the ID and kind of main. It is
+// empty for multiplexed audio.
+func (s *Source) predictRenditionName(main *track) string {
 	index, isFound := slices.BinarySearchFunc(s.tracks, main, compareTracks)
-	switch videoCount := s.countVideoTracks(); {
-	case !isFound || s.tracks[index] == s.findMultiplexedTrack():
+	if !isFound {
 		return ""
-	case main.isVideo():
-		return formatName(cmp.Or(s.label, "video"), index)
-	case videoCount > 0:
-		return formatName(strings.TrimPrefix(s.label+"-audio", "-"), index-videoCount)
 	}
-	return formatName(cmp.Or(s.label, "audio"), index)
+	isOnlyAudio := index > 0 && index == countVideoTracks(s.tracks) && index == len(s.tracks)-1
+	if main = s.tracks[index]; main == s.multiplexed || isOnlyAudio && main.renditionName == "" {
+		return ""
+	}
+	return s.chooseRenditionName(main)
 }
 
 func formatName(base string, index int) string {

@@ -8,6 +8,8 @@
 //   - A run is the time during which some source is active. It has one media time, one part target and one list of
 //     segment boundaries. A source that joins a run is shifted onto those boundaries.
 //   - A rendition is one video track, with the connection's audio track if there is exactly one, or any other audio track.
+//   - Tracks are independent. Each one probes, joins, changes its format, pauses and fails by itself, and the others
+//     lose no frame. Source time is the timeline that the tracks of a connection share.
 //   - Each frame of a source is appended once, or counted in a report.
 package packager
 
@@ -40,7 +42,7 @@ type Output interface {
 
 // Packager packages the connections of one stream. It and its sources are not safe for concurrent use.
 type Packager struct {
-	// PartDuration is rounded to whole frames at the start of each run.
+	// PartDuration applies from the start of the next run.
 	PartDuration time.Duration
 	// MaxSegmentSize is in bytes.
 	MaxSegmentSize int
@@ -56,13 +58,14 @@ func New(output Output) *Packager { return &Packager{output: output} }
 // AddSource registers a connection. label passes segment.ValidateName or is empty, and description names the
 // connection in messages. The stream is unaffected until the connection has supplied a valid segment.
 func (p *Packager) AddSource(label, description string) *Source {
-	added := &Source{packager: p, label: label, description: description, reportedAt: map[string]time.Time{}}
+	added := &Source{packager: p, label: label, description: description}
+	added.reportedAt, added.rejections = map[string]time.Time{}, map[string]rejection{}
 	p.sources = append(p.sources, added)
 	return added
 }
 
 func (p *Packager) isRunning(source *Source, now time.Time) bool {
-	return source.isActive() && now.Sub(source.newestAt) < p.run.segmentDuration+silenceMargin
+	return source.isActive && now.Sub(source.newestAt) < p.run.segmentDuration+silenceMargin
 }
 
 // findRunningSource returns the running source with the newest frame, or nil.
@@ -87,15 +90,26 @@ func (p *Packager) admitSource(candidate *Source, now time.Time) {
 		}
 		return
 	}
-	isProbing := func(other *Source) bool { return other.err == nil && !other.isActive() && other.measuredAt.IsZero() }
 	if reference := p.findRunningSource(now); reference != nil {
 		p.activateSources([]*Source{candidate}, reference, now)
 	} else if closed := candidate.closedSibling; closed != nil && now.Sub(closed.newestAt) < ladderTimeout {
 		p.activateSources([]*Source{candidate}, closed, now)
-	} else if !slices.ContainsFunc(p.sources, isProbing) || now.Sub(candidate.measuredAt) >= ladderTimeout {
+	} else if !slices.ContainsFunc(p.sources, func(other *Source) bool { return candidate.awaitsSource(other, now) }) {
 		p.startRun(now)
 	}
 }
+
+// awaitsSource reports whether the run of s, which is measured, should not start without other. Audio waits for video of
+// any keyframe interval, because the first segments set the stream's target duration.
+func (s *Source) awaitsSource(other *Source, now time.Time) bool {
+	isProbing := other.err == nil && !other.isActive && other.measuredAt.IsZero()
+	sendsVideo := now.Sub(other.newestAt) < maxForwardStep && slices.ContainsFunc(other.tracks, func(candidate *track) bool {
+		return candidate.isVideo() && other.isSending(candidate, now)
+	})
+	return isProbing && (now.Sub(s.measuredAt) < ladderTimeout || sendsVideo && !s.listMeasuredTracks()[0].isVideo())
+}
+
+func (p *Packager) describeRun() { p.output.Describe(p.run.buildMultivariant()) }
 
 // startRun replaces the run with one of all measured sources.
 func (p *Packager) startRun(now time.Time) {
@@ -106,7 +120,7 @@ func (p *Packager) startRun(now time.Time) {
 			measured = append(measured, current)
 		}
 	}
-	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.tracks[0], b.tracks[0]) })
+	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.listMeasuredTracks()[0], b.listMeasuredTracks()[0]) })
 	p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now)
 	p.activateSources(measured, nil, now)
 }
@@ -127,27 +141,25 @@ func (p *Packager) activateSources(sources []*Source, reference *Source, now tim
 			}
 		}
 		current.offset = p.run.chooseOffset(current, reference)
-		if current.renditions, current.err = p.run.addRenditions(current); current.err != nil {
+		hasRunningVideo := func(other *Source) bool { return other.hasVideo && p.isRunning(other, now) }
+		if current.listMeasuredTracks()[0].isVideo() && !slices.ContainsFunc(p.sources, hasRunningVideo) {
+			p.run.measureSegmentDuration(sources)
+		}
+		if current.err = current.createRenditions(p.run); current.err != nil {
 			continue
 		}
 		current.hasPublished, current.measuredAt, current.closedSibling, reference = true, time.Time{}, nil, cmp.Or(reference, current)
-		for _, owner := range current.tracks {
-			for _, probed := range owner.probe {
+		for _, owner := range current.listMeasuredTracks() {
+			for _, probed := range owner.takeProbe() {
 				samples = append(samples, probedSample{current, owner, probed})
 			}
-			owner.clearProbe()
-			owner.nextDTS = 0
 		}
 	}
-	p.output.Describe(p.run.buildMultivariant())
+	p.describeRun()
 	p.output.SetEncoderEnded(false, now)
 	// The order of media time makes the boundaries independent of the order of arrival.
 	slices.SortStableFunc(samples, func(a, b probedSample) int { return cmp.Compare(a.dts+a.source.offset, b.dts+b.source.offset) })
 	for _, next := range samples {
-		if next.source.err == nil {
-			next.source.err = next.source.routeSample(next.owner, next.sample, now)
-		} else {
-			next.source.recordLoss(next.owner, 1, next.source.err.Error(), now)
-		}
+		next.source.routeSample(next.owner, next.sample, now)
 	}
 }

@@ -100,7 +100,8 @@ func expectTimelyPartsWithinBandwidth(t *testing.T, e encoder, recorder *package
 	_, err := fmt.Sscanf(entries[len(entries)-e.videoCount].Attributes, "BANDWIDTH=%f", &bandwidth)
 	testutil.Must(t, err)
 	for _, part := range parts {
-		end := part.Start + part.Duration - parts[0].Start
+		// A part that ends within a frame is complete when that frame is.
+		end := (part.Start + part.Duration - parts[0].Start + e.frameDuration - 2*time.Millisecond).Truncate(e.frameDuration)
 		if delay := part.IngestedAt.Sub(startTime) - end; part.IngestedAt != parts[0].IngestedAt && end < e.duration-e.frameDuration && delay > e.audioDelay+2*time.Millisecond {
 			t.Fatalf("the part that ends at %s was published %s later", end, delay)
 		}
@@ -122,7 +123,7 @@ func TestLossJitterAndJumpsKeepTheOutputValid(t *testing.T) {
 		lossStart, lossDuration, jumpAt := drawTime(10*time.Second), drawTime(4*time.Second), drawTime(12*time.Second)
 		jump, jitter := drawValue(random, 0, -time.Hour, -time.Second, -100*time.Millisecond, time.Second, time.Hour), drawValue(random, 1, 30*time.Millisecond)
 		var arrivals []arrival
-		isDecodable, followsLoss, isBroken := map[string]bool{}, false, false
+		isDecodable, isKeyframe, followsLoss, isBroken := map[string]bool{}, map[string]bool{}, false, false
 		for _, next := range e.generateFrames(source) {
 			if next.Codec != packager.CodecAAC && next.at >= lossStart && next.at < lossStart+lossDuration {
 				followsLoss, isBroken = true, true
@@ -133,7 +134,8 @@ func TestLossJitterAndJumpsKeepTheOutputValid(t *testing.T) {
 				shift += jump
 			}
 			next.DTS, next.PTS, next.FollowsLoss, followsLoss = next.DTS+shift, next.PTS+shift, followsLoss, false
-			isBroken = isBroken && !strings.Contains(string(next.Data), pps)
+			isKeyframe[getText(next.Data)] = strings.Contains(string(next.Data), pps)
+			isBroken = isBroken && !isKeyframe[getText(next.Data)]
 			arrivals, isDecodable[getText(next.Data)] = append(arrivals, next), !isBroken
 		}
 		testutil.Must(t, writeFrames(arrivals)[source])
@@ -144,13 +146,22 @@ func TestLossJitterAndJumpsKeepTheOutputValid(t *testing.T) {
 		}
 		parts := recorder.Media[[]string{"video", "video-2", "video-3"}[e.videoCount-1]]
 		var previous storedSample
+		keyframeText, wasRepeated := "", false
 		for index, part := range parts {
 			samples, err := readSamples(parts[index:index+1], 1, 90000)
 			if testutil.Must(t, err); index > 0 && part.Run != parts[index-1].Run {
 				previous = storedSample{}
 			}
 			for _, sample := range samples {
-				if !isDecodable[sample.text] || sample.dts <= previous.dts || sample.dts < previous.end || sample.end-sample.dts > 10*time.Second {
+				// In a pause, the last picture declares 6 s or the last keyframe is repeated. Only a keyframe may follow that.
+				followsPause := (previous.end-previous.dts-6*time.Second).Abs() < time.Millisecond || wasRepeated
+				if wasRepeated && !isKeyframe[sample.text] {
+					t.Fatalf("sample %v follows a repeated keyframe", sample)
+				}
+				if wasRepeated = sample.text == keyframeText && strings.Contains(fmt.Sprint(recorder.Problems), "has stopped"); isKeyframe[sample.text] {
+					keyframeText = sample.text
+				}
+				if !isDecodable[sample.text] && !wasRepeated || sample.dts <= previous.dts || sample.dts < previous.end && !followsPause || sample.end-sample.dts > 10*time.Second {
 					t.Fatalf("sample %v after %v is repeated, undecodable or mistimed", sample, previous)
 				}
 				previous, isDecodable[sample.text] = sample, false
@@ -171,6 +182,7 @@ func TestPartChecksFindPlantedFaults(t *testing.T) {
 	for name, plantFault := range map[string]func([]sequencer.Media){
 		"skipped index":    func(parts []sequencer.Media) { parts[1].Part++ },
 		"long part":        func(parts []sequencer.Media) { parts[1].PartTarget /= 2 },
+		"new target":       func(parts []sequencer.Media) { parts[9].PartTarget++ },
 		"short part":       func(parts []sequencer.Media) { parts[1].PartTarget *= 2 },
 		"missing keyframe": func(parts []sequencer.Media) { parts[5].IsIndependent = false },
 		"long segment":     func(parts []sequencer.Media) { parts[4].TargetDuration = 0 },

@@ -2,67 +2,55 @@ package packager
 
 import (
 	"cmp"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
-	"github.com/segrelay/segrelay/internal/segment"
 )
 
 const (
-	// maxAudioLag is how far audio may trail video before parts stop waiting for it.
-	maxAudioLag = time.Second
-	// maxAudioOverhang is how much audio is kept before the first video frame and after the last.
+	// maxAudioOverhang is how much audio a part may have before the first video frame, or after its own end.
 	maxAudioOverhang = 250 * time.Millisecond
-	// maxAudioQueueLength and maxAudioFrameSize bound the audio that waits for video. 1024 frames last 21 s at 48 kHz.
-	maxAudioQueueLength = 1024
-	maxAudioFrameSize   = 8 << 10
+	// pausedPictureDuration is the duration that the last picture before a pause declares.
+	pausedPictureDuration = 6 * time.Second
 )
 
 // rendition packages the track main, which determines the parts, and the multiplexed track audio, which may be nil.
+// This file decides where its segments start.
 type rendition struct {
 	name        string
 	source      *Source
 	run         *run
 	main, audio *track
 	cutter      cutter
-	// firstPTS is that of the first published keyframe, or 0. boundary is where the newest segment starts on the run's timeline.
-	firstPTS, boundary time.Duration
+	// firstPTS is that of the first published keyframe, or 0. maxPTS is the greatest of the encoder's samples.
+	firstPTS, maxPTS time.Duration
+	// boundary is where the newest segment starts on the run's timeline.
+	boundary time.Duration
+	// newest is the encoder's last sample that the cutter received, and keyframe its last keyframe.
+	newest, keyframe sample
+	// isPaused is true if the cutter has advanced without video since newest.
+	isPaused bool
 	// hasOpenGOP is true after a leading picture. Their number varies, and with it the DTS of a keyframe.
 	hasOpenGOP bool
-	audioQueue []sample
-	// captions is main.parser.captions as of the last multivariant playlist.
-	captions captionChannels
-
-	// mainFormat and audioFormat are those of init, which is nil until the first part.
-	mainFormat, audioFormat *format
-	init                    *segment.Resource
-	fragmentCount           uint32
-	// publishedEnd is the media time at which the last part ends, also if an earlier connection supplied it, or 0.
-	// publishedBoundary is the boundary of its segment.
-	publishedEnd, publishedBoundary time.Duration
-	// publishedBytes and publishedDuration sum the parts of that segment.
-	publishedBytes    int
-	publishedDuration time.Duration
-	// bandwidth is at least the bitrate of every segment so far.
-	bandwidth int
+	// measured describes the first segment of main.
+	measured measurement
+	emission
 }
 
-// newRendition requires that main and audio are measured.
+// newRendition requires that main is measured, and that both tracks are prepared to join.
 func newRendition(name string, source *Source, owner *run, main, audio *track) *rendition {
-	first, measured := main.probe[0], main.measureProbe()
+	measured := main.measureProbe()
 	created := &rendition{
-		name: name, source: source, run: owner, main: main, audio: audio, mainFormat: first.format, captions: main.parser.captions,
-		cutter: cutter{partTarget: max(owner.partTarget, computePartTarget(0, measured.frameDuration)), frameDuration: measured.frameDuration},
+		name: name, source: source, run: owner, main: main, audio: audio, measured: measured,
+		cutter:   newCutter(owner.partDuration, measured.frameDuration, !main.isVideo()),
+		emission: emission{mainFormat: main.probe[0].format, captions: main.parser.captions},
 	}
-	created.cutter.maxSegmentDuration = owner.getTargetDuration() + 499*time.Millisecond
-	bitrate := estimateBitrate(main, created.cutter.partTarget)
+	bitrate := main.bitrate
 	if audio != nil {
-		created.audioFormat = audio.probe[0].format
-		bitrate += estimateBitrate(audio, created.cutter.partTarget)
+		created.audioFormat = audio.format
+		bitrate += audio.bitrate
 	}
-	created.bandwidth = addHeadroom(bitrate)
+	created.bitrates = newBitrateMeter(bitrate)
 	return created
 }
 
@@ -75,7 +63,8 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 		r.boundary = next.pts - r.run.segmentDuration/4 // A keyframe shortly after a boundary may start that segment.
 	}
 	isBoundary := next.isKeyframe && r.claimBoundary(next, now)
-	if isBoundary && r.firstPTS == 0 {
+	isFirst := isBoundary && r.firstPTS == 0
+	if isFirst {
 		r.firstPTS = next.pts
 		r.declareAbsence(next)
 	}
@@ -83,12 +72,21 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 		r.source.recordLoss(r.main, 1, reasonNoKeyframe, now)
 		return
 	}
-	if isBoundary && r.main.isVideo() && next.pts > r.firstPTS {
-		r.cutAtMissedBoundaries(next)
+	r.cutter.maxSegmentDuration = r.run.getMaxSegmentDuration()
+	switch {
+	case isFirst || !r.main.isVideo():
+	case isBoundary:
+		r.cutAtMissedBoundaries(next.pts-minSegmentDuration, next.dts)
+	case next.dts-r.newest.dts >= minSegmentDuration:
+		r.cutAtMissedBoundaries(next.dts+r.main.reorderDelay, next.dts)
 	}
 	r.cutter.addSample(next, isBoundary)
-	r.publishedBoundary, r.hasOpenGOP = r.boundary, r.hasOpenGOP || next.pts < r.boundary
+	if r.newest, r.publishedBoundary, r.isPaused = next, r.boundary, false; next.isKeyframe {
+		r.keyframe = next
+	}
+	r.hasOpenGOP, r.maxPTS = r.hasOpenGOP || next.pts < r.keyframe.pts, max(r.maxPTS, next.pts)
 	if !r.main.isVideo() {
+		r.cutter.frameDuration = next.format.getFrameDuration()
 		r.cutter.closePartEarly(next.getEnd(), max(next.getEnd(), r.boundary+r.getAudioSegmentDuration()))
 	} else if segmentEnd, isPredictable := r.cutter.predictSegmentEnd(); isPredictable && next.duration > 0 && !r.hasOpenGOP {
 		r.cutter.closePartEarly(next.getEnd(), segmentEnd)
@@ -99,23 +97,21 @@ func (r *rendition) addMainSample(next sample, now time.Time) {
 // getAudioSegmentDuration returns the duration of the whole parts that fit in a video segment. A remainder would be
 // a part of a few frames, listed right after its predecessor, and hls.js can skip such a part.
 func (r *rendition) getAudioSegmentDuration() time.Duration {
-	partDuration := r.cutter.partTarget.Truncate(r.cutter.frameDuration)
+	partDuration := r.cutter.maxPartDuration.Truncate(r.cutter.frameDuration)
 	return cmp.Or(r.run.segmentDuration.Truncate(partDuration), r.run.segmentDuration)
 }
 
-// claimBoundary reports whether keyframe starts a segment.
-func (r *rendition) claimBoundary(keyframe sample, now time.Time) bool {
+// claimBoundary reports whether keyframe starts a segment. It must if the newest initialization section cannot describe it.
+func (r *rendition) claimBoundary(keyframe sample, now time.Time) (isBoundary bool) {
+	isRequired := r.firstPTS > 0 && !r.newest.format.canDescribe(keyframe.format)
 	if !r.main.isVideo() {
-		isBoundary := r.firstPTS == 0 || keyframe.pts >= r.boundary+r.getAudioSegmentDuration()-boundaryTolerance
-		if isBoundary {
-			r.boundary = keyframe.pts
+		isBoundary = r.firstPTS == 0 || isRequired || keyframe.pts >= r.boundary+r.getAudioSegmentDuration()-boundaryTolerance
+	} else {
+		var isAligned bool
+		if isBoundary, isAligned = r.run.claimBoundary(r.boundary, keyframe.pts, isRequired); !isAligned {
+			r.source.ReportProblem(now, "the keyframes of rendition %s are not aligned with the other variants', which disturbs switching: "+
+				"give all one keyframe interval, and turn scene detection off", r.name)
 		}
-		return isBoundary
-	}
-	isBoundary, isAligned := r.run.claimBoundary(r.boundary, keyframe.pts)
-	if !isAligned {
-		r.source.ReportProblem(now, "the keyframes of rendition %s are not aligned with the other variants', which disturbs switching: "+
-			"give all one keyframe interval, and turn scene detection off", r.name)
 	}
 	if isBoundary {
 		r.boundary = keyframe.pts
@@ -123,12 +119,61 @@ func (r *rendition) claimBoundary(keyframe sample, now time.Time) bool {
 	return isBoundary
 }
 
-// cutAtMissedBoundaries ends a segment at each boundary between the last frame and keyframe. A variant whose frames
-// were lost then keeps the MSNs and the segment times of the others.
-func (r *rendition) cutAtMissedBoundaries(keyframe sample) {
-	r.cutter.extendLastSample(keyframe.dts)
-	for missed := r.run.findNextBoundary(r.publishedBoundary); keyframe.pts-missed >= minSegmentDuration; missed = r.run.findNextBoundary(missed) {
-		r.cutter.closeSegmentAt(missed + min(0, keyframe.dts-keyframe.pts))
+// cutAtMissedBoundaries ends a segment at each boundary up to the PTS limit. No sample starts before the DTS holeEnd.
+// A variant that lacks frames then keeps the MSNs and the segment times of the others.
+func (r *rendition) cutAtMissedBoundaries(limit, holeEnd time.Duration) {
+	r.cutter.extendLastSample(holeEnd)
+	for missed := r.run.findNextBoundary(r.publishedBoundary); missed <= limit; missed = r.run.findNextBoundary(missed) {
+		r.cutter.closeSegmentAt(min(missed-r.main.reorderDelay, holeEnd))
+		r.publishedBoundary, r.boundary = missed, max(r.boundary, missed)
+	}
+}
+
+// advanceWithoutVideo cuts the parts before the media time end, although the video has paused. They carry the audio.
+//
+// Chromium never leaves a hole in the video if it reaches it before the pictures after it have arrived. The last picture
+// therefore declares a long duration, which costs no frame. If that is too late or has run out, segments repeat the
+// last keyframe, and the video resumes at its next one. See journal/independent-tracks.md.
+func (r *rendition) advanceWithoutVideo(end time.Duration, now time.Time) {
+	if r.firstPTS == 0 || end <= max(r.newest.dts, r.cutter.open.start) {
+		return
+	}
+	if !r.isPaused && len(r.cutter.open.samples) == 0 {
+		r.repeatKeyframe(now)
+	}
+	r.isPaused = true
+	r.cutter.extendLastSample(r.newest.dts + pausedPictureDuration)
+	for missed := r.run.findNextBoundary(r.publishedBoundary); missed <= end+r.main.reorderDelay; missed = r.run.findNextBoundary(missed) {
+		r.cutAtMissedBoundaries(missed, missed-r.main.reorderDelay)
+		if r.cutter.open.index == 0 && len(r.cutter.open.samples) == 0 && r.cutter.open.start+r.run.segmentDuration > r.newest.dts+pausedPictureDuration {
+			r.repeatKeyframe(now)
+		}
+	}
+	r.cutter.advanceTo(end)
+	r.main.nextDTS = max(r.main.nextDTS, r.cutter.open.start)
+}
+
+// repeatKeyframe starts the open part, which is empty, with the last keyframe.
+func (r *rendition) repeatKeyframe(now time.Time) {
+	repeated, start := r.keyframe, r.cutter.open.start
+	repeated.dts, repeated.pts, repeated.duration = start, max(start+r.main.reorderDelay, r.maxPTS+minFrameDuration), r.run.segmentDuration
+	repeated.isGenerated, repeated.arrivedAt = true, now
+	r.cutter.addSample(repeated, false)
+	r.main.nextDTS, r.main.parser.hasKeyframe = start+minFrameDuration, false
+}
+
+// finish publishes everything that r holds.
+func (r *rendition) finish(now time.Time) {
+	if r.firstPTS > 0 {
+		end := r.cutter.getEnd()
+		if r.audio != nil && r.audio.nextDTS > end+maxAudioOverhang {
+			end = r.audio.nextDTS
+			r.cutAtMissedBoundaries(end-maxAudioOverhang, end)
+		}
+		r.cutter.finishSegment(end)
+	}
+	if err := r.emitParts(true, now); err != nil {
+		r.source.ReportProblem(now, "%s", err)
 	}
 }
 
@@ -144,113 +189,4 @@ func (r *rendition) declareAbsence(first sample) {
 			_ = r.source.packager.output.Append(absent, r.source.newestAt) // Absent media is never refused.
 		}
 	}
-}
-
-func (r *rendition) addAudioSample(next sample, now time.Time) {
-	if r.audioQueue = append(r.audioQueue, next); len(r.audioQueue) > maxAudioQueueLength {
-		r.source.ReportProblem(now, "audio of rendition %s was not published: %s has stopped", r.name, r.main)
-		r.audioQueue = r.audioQueue[1:]
-	}
-}
-
-// takeAudio removes and returns the queued samples that start before end.
-func (r *rendition) takeAudio(end time.Duration) (taken []sample) {
-	count := slices.IndexFunc(r.audioQueue, func(queued sample) bool { return queued.dts >= end })
-	if count < 0 {
-		count = len(r.audioQueue)
-	}
-	taken, r.audioQueue = r.audioQueue[:count], r.audioQueue[count:]
-	return taken
-}
-
-// emitParts publishes the closed parts whose audio has arrived, or all of them if isFinal.
-func (r *rendition) emitParts(isFinal bool, now time.Time) error {
-	for len(r.cutter.closed) > 0 {
-		next := r.cutter.closed[0]
-		if r.audio != nil && r.audio.nextDTS < next.end && !isFinal {
-			if r.main.nextDTS-max(r.audio.nextDTS, r.firstPTS) < maxAudioLag {
-				break
-			}
-			r.source.ReportProblem(now, "%s has stopped or trails the video by more than %s, which stalls players", r.audio, maxAudioLag)
-		}
-		r.cutter.closed = slices.Delete(r.cutter.closed, 0, 1)
-		audioEnd := next.end
-		if isFinal && len(r.cutter.closed) == 0 {
-			audioEnd += maxAudioOverhang
-			if next.end == next.start && len(r.audioQueue) > 0 { // The part that would only end the segment carries the audio.
-				next.end = min(r.audio.nextDTS, next.start+min(r.cutter.partTarget, r.cutter.maxSegmentDuration-r.publishedDuration))
-			}
-		}
-		if err := r.emitPart(next, audioEnd, now); err != nil {
-			return fmt.Errorf("package rendition %s: %w", r.name, err)
-		}
-	}
-	if isFinal && len(r.audioQueue) > 0 {
-		r.source.ReportProblem(now, "the last %d audio frames of rendition %s were not published: they follow its last video segment", len(r.audioQueue), r.name)
-	}
-	return nil
-}
-
-func (r *rendition) emitPart(next part, audioEnd time.Duration, now time.Time) (err error) {
-	if r.init == nil {
-		r.source.recordRenditionLoss(r.name, r.audio, len(r.takeAudio(next.start-maxAudioOverhang)), reasonNoKeyframe, now)
-	}
-	media := sequencer.Media{
-		Run: r.run.output, Rendition: r.name, Start: next.start, Duration: next.end - next.start, TargetDuration: r.run.getTargetDuration(),
-		Part: next.index, HasMoreParts: !next.isLast, PartTarget: r.cutter.partTarget, Extension: "m4s", IngestedAt: now,
-		IsIndependent: len(next.samples) > 0 && next.samples[0].isKeyframe,
-		Label:         fmt.Sprintf("the part at %s", (next.start - firstKeyframeTime).Round(time.Millisecond)),
-	}
-	if len(next.samples) > 0 {
-		media.HeldDuration = now.Sub(next.samples[0].arrivedAt)
-	}
-	if media.Duration == 0 {
-		r.appendMedia(media, now)
-		return nil
-	}
-	if next.index == 0 && !media.IsIndependent && r.main.isVideo() {
-		r.source.ReportProblem(now, "a segment of rendition %s starts without a keyframe, because none arrived within the target duration of %s: "+
-			"give the encoder a fixed keyframe interval", r.name, media.TargetDuration)
-	}
-	if next.index == 0 && media.IsIndependent && next.samples[0].format != r.mainFormat {
-		// All renditions must have the same discontinuities, so in a ladder only EXT-X-MAP announces the change.
-		changed := next.samples[0].format
-		media.Discontinuity = r.init != nil && len(r.run.renditions) == 1 && (changed.width != r.mainFormat.width || changed.height != r.mainFormat.height)
-		r.mainFormat, r.init = changed, nil
-		r.source.packager.output.Describe(r.run.buildMultivariant())
-	}
-	if r.main.parser.captions != r.captions {
-		r.captions = r.main.parser.captions
-		r.source.packager.output.Describe(r.run.buildMultivariant())
-	}
-	tracks := []fragmentTrack{{r.mainFormat, next.samples}}
-	if r.audio != nil {
-		tracks = append(tracks, fragmentTrack{r.audioFormat, r.takeAudio(audioEnd)})
-	}
-	if r.init == nil {
-		if r.init, err = marshalInit(tracks); err != nil {
-			return err
-		}
-	}
-	r.fragmentCount++
-	if media.Body, err = marshalFragment(r.fragmentCount, next.start, r.run.timestampOrigin, tracks); err != nil {
-		return err
-	}
-	media.Init = r.init
-	r.appendMedia(media, now)
-	return nil
-}
-
-// appendMedia publishes media, and first raises the bandwidth if the segment that it completes exceeds it.
-func (r *rendition) appendMedia(media sequencer.Media, now time.Time) {
-	r.publishedEnd, r.publishedBytes, r.publishedDuration = media.Start+media.Duration, r.publishedBytes+len(media.Body), r.publishedDuration+media.Duration
-	if !media.HasMoreParts {
-		// HLS measures the peak bitrate over at least half a target duration.
-		if bitrate := computeBitrate(r.publishedBytes, max(r.publishedDuration, media.TargetDuration/2)); bitrate > r.bandwidth {
-			r.bandwidth = addHeadroom(bitrate)
-			r.source.packager.output.Describe(r.run.buildMultivariant())
-		}
-		r.publishedBytes, r.publishedDuration = 0, 0
-	}
-	_ = r.source.packager.output.Append(media, now) // The sequencer reports what it refuses, and the next segment may fit.
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // expectSegments compares the start of each segment in seconds from the first, with "-" for an absent one.
@@ -63,6 +64,9 @@ func TestUnalignedKeyframesAreReported(t *testing.T) {
 	if len(recorder.Problems) != 2 || !strings.Contains(recorder.Problems[0], "b starts without a keyframe") || !strings.Contains(recorder.Problems[1], "b are not aligned") {
 		t.Errorf("expected two reports, got %q", recorder.Problems)
 	}
+	if len(recorder.Multivariant.Tags) > 0 {
+		t.Errorf("expected no claim of independent segments, got %q", recorder.Multivariant.Tags)
+	}
 }
 
 func TestVariantWithTrailingKeyframesIsPublished(t *testing.T) {
@@ -105,8 +109,9 @@ func TestVideoContinuesWhenAudioStops(t *testing.T) {
 	writeFrames(slices.DeleteFunc(newEncoder(0, 5*time.Second).generateFrames(recorder.AddSource("", "test")), func(next arrival) bool {
 		return next.Codec == packager.CodecAAC && next.at > 2*time.Second
 	}))
-	if parts := recorder.Media["video"]; len(parts) != 25 {
-		t.Errorf("expected 25 parts, got %d", len(parts))
+	// The parts of the last second wait for audio that may only be late.
+	if parts := recorder.Media["video"]; len(parts) != 19 || recorder.RunCount != 1 {
+		t.Errorf("expected 19 parts in one run, got %d in %d", len(parts), recorder.RunCount)
 	}
 }
 
@@ -132,7 +137,7 @@ video: ` + video + `,AUDIO="alternative"`: {"": {1, 1}, "commentary": {0, 1}},
 		var lines []string
 		for _, entry := range recorder.Multivariant.Entries {
 			if !strings.HasPrefix(entry.Attributes, "TYPE=CLOSED-CAPTIONS") {
-				lines = append(lines, entry.Rendition+": "+regexp.MustCompile(`BANDWIDTH=\d+,`).ReplaceAllString(entry.Attributes, ""))
+				lines = append(lines, entry.Rendition+": "+regexp.MustCompile(`BANDWIDTH=\d+,AVERAGE-BANDWIDTH=\d+,`).ReplaceAllString(entry.Attributes, ""))
 			}
 		}
 		if actual := strings.Join(lines, "\n"); actual != expected {
@@ -202,5 +207,58 @@ func TestShortLadderStaysOneRunIfAConnectionClosesFirst(t *testing.T) {
 	_ = high.Close(true, startTime.Add(2*duration))
 	if expectSegments(t, recorder.Media["high"], "0 1"); recorder.RunCount != 1 || recorder.Media["high"][0].Start != recorder.Media["low"][0].Start {
 		t.Errorf("expected one run with aligned renditions, got %d runs", recorder.RunCount)
+	}
+}
+
+func TestVideoAloneSetsTheSegmentDuration(t *testing.T) {
+	for _, videoStartsAt := range []time.Duration{0, 500 * time.Millisecond, 3 * time.Second} {
+		recorder, variant, commentary := packagertest.NewRecorder(), newEncoder(videoStartsAt, 11*time.Second), newEncoder(0, 15*time.Second)
+		variant.keyframeInterval, variant.isRTMP, commentary.videoCount = 50, true, 0
+		writeFrames(commentary.generateFrames(recorder.AddSource("commentary", "commentary")),
+			variant.generateFrames(recorder.AddSource("high", "high")), variant.generateFrames(recorder.AddSource("low", "low")))
+		expectSegments(t, recorder.Media["high"], "0 2 4 6 8 10")
+		expectSegments(t, recorder.Media["low"], "0 2 4 6 8 10")
+		// Only video that has connected by the end of the first audio segment can set the first target duration.
+		if first := recorder.Media["commentary"][0]; recorder.RunCount != 1 || len(recorder.Problems) > 0 || videoStartsAt < time.Second && first.TargetDuration != 2*time.Second {
+			t.Errorf("video at %s: expected one run with a target duration of 2 s, got %d, %s and %q", videoStartsAt, recorder.RunCount, first.TargetDuration, recorder.Problems)
+		}
+	}
+}
+
+func TestPartTargetAndHoldBackDoNotDependOnTheFrameRate(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	for index, rate := range []int{30, 24, 25, 60, 5} {
+		source, e := recorder.AddSource("", "test"), newEncoder(time.Duration(index)*4*time.Second, 3*time.Second)
+		e.videoCount, e.frameDuration, e.keyframeInterval = 2, 1001*time.Millisecond/time.Duration(rate), rate
+		writeFrames(e.generateFrames(source))
+		testutil.Must(t, source.Close(false, startTime.Add(e.startsAt+e.duration)))
+	}
+	testutil.Must(t, recorder.CheckOutput())
+	for _, part := range recorder.Media["video"] {
+		if part.PartTarget != 210*time.Millisecond || part.Part == 0 && part.SwitchHoldBack != 1250*time.Millisecond {
+			t.Fatalf("expected a part target of 210ms and a hold-back of 1.25s, got %s and %s", part.PartTarget, part.SwitchHoldBack)
+		}
+	}
+}
+
+func TestMultivariantPlaylistHasTheAttributesThatAppleRequires(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	arrivals := newEncoder(0, 30*time.Second).generateFrames(recorder.AddSource("", "test"))
+	for index, next := range arrivals {
+		if next.Codec == packager.CodecH264 && next.at < time.Second { // The first segment is far larger than the average.
+			arrivals[index].Data = append(next.Data, strings.Repeat("x", 500)...)
+		}
+	}
+	writeFrames(arrivals)
+	var peak, average, byteCount float64
+	_, err := fmt.Sscanf(recorder.Multivariant.Entries[1].Attributes, "BANDWIDTH=%f,AVERAGE-BANDWIDTH=%f", &peak, &average)
+	for _, part := range recorder.Media["video"] {
+		byteCount += float64(len(part.Body))
+	}
+	if expected := byteCount * 8 / 30; err != nil || average < 0.9*expected || average > 1.1*expected || average > peak/2 {
+		t.Errorf("expected an average bandwidth of %.0f, got %v", expected, recorder.Multivariant)
+	}
+	if !slices.Equal(recorder.Multivariant.Tags, []string{"#EXT-X-INDEPENDENT-SEGMENTS"}) || !strings.Contains(recorder.Multivariant.Entries[0].Attributes, `NAME="CC1",LANGUAGE="eng"`) {
+		t.Errorf("expected independent segments and English captions, got %v", recorder.Multivariant)
 	}
 }

@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// A step between timestamps beyond these bounds is a new timeline. Within them it is jitter or dropped frames.
-	maxBackwardStep = 200 * time.Millisecond
-	maxForwardStep  = 3 * time.Second
 	// minFrameDuration separates video frames whose DTS does not increase.
 	minFrameDuration = time.Millisecond
 	// maxAudioDrift is how far audio timestamps may deviate from the sample count before they are followed.
@@ -19,73 +16,111 @@ const (
 	maxKeyframeInterval  = 20 * time.Second
 )
 
-// track is one elementary stream of a Source.
+// track is one elementary stream of a Source. It probes until it joins the renditions.
 type track struct {
 	Track
 	parser frameParser
-	// newestDTS and keyframeDTS are timestamps of the connection. They are valid if hasFrame.
-	newestDTS, keyframeDTS time.Duration
+	// isRemoved is true if the connection's list of tracks lacks it.
+	isRemoved bool
+	// shift converts the encoder's timestamps to source time.
+	shift time.Duration
+	// newestDTS is the source time of the last frame, and keyframeAge the time since the keyframe before it, without
+	// pauses. Both are valid if hasFrame.
+	newestDTS, keyframeAge time.Duration
 	hasFrame               bool
 	// newestAt is the arrival time of the last frame.
 	newestAt time.Time
-	// probe holds the samples from the first keyframe until the source is active.
+	// probe holds the samples from the first keyframe until the track joins.
 	probe      []sample
 	probeBytes int
 	// segmentSampleCount is the length of the first segment in probe, or 0 until that is complete.
 	segmentSampleCount int
 	// minCompositionOffset is the least PTS minus DTS in a probe, or 0. ffmpeg delays video that has negative offsets.
 	minCompositionOffset time.Duration
+
+	// The remaining fields are set when the track joins.
+	isJoined      bool
+	renditionName string
+	// frameDuration, bitrate and reorderDelay, the PTS minus the DTS of a keyframe, are those of the probe.
+	frameDuration, reorderDelay time.Duration
+	bitrate                     int
+	// format is that of the last published sample.
+	format *format
 	// nextDTS is the media time at which the next audio sample starts, or the least for the next video sample.
 	nextDTS time.Duration
+	// recentSamples holds the newest samples of multiplexed audio, in media time.
+	recentSamples []sample
+	pause         pause
+	jump          jump
 }
 
-func (t *track) isVideo() bool { return t.Codec != CodecAAC }
+func (t *track) isVideo() bool { return t.Codec.IsVideo() }
 
 func (t *track) String() string { return fmt.Sprintf("%s track %d", t.Codec, t.ID) }
 
-func (t *track) isJump(dts time.Duration) bool {
-	return t.hasFrame && (dts < t.newestDTS-maxBackwardStep || dts > t.newestDTS+maxForwardStep)
-}
+func (t *track) lacksKeyframes() bool { return t.hasFrame && t.keyframeAge > maxKeyframeInterval }
 
-// observeSample returns the time since the last keyframe before next.
-func (t *track) observeSample(next sample) (keyframeAge time.Duration) {
+func (t *track) observeSample(next sample) {
 	if !t.hasFrame {
-		t.hasFrame, t.newestDTS, t.keyframeDTS = true, next.dts, next.dts
+		t.hasFrame, t.newestDTS, t.keyframeAge = true, next.dts, 0
+	}
+	if step := next.dts - t.newestDTS; next.isKeyframe {
+		t.keyframeAge = 0
+	} else if step > 0 && step <= maxForwardStep {
+		t.keyframeAge += step
 	}
 	t.newestDTS, t.newestAt = max(t.newestDTS, next.dts), next.arrivedAt
-	keyframeAge = next.dts - t.keyframeDTS
-	if next.isKeyframe {
-		t.keyframeDTS = next.dts
-	}
-	return keyframeAge
 }
 
 // convertToMediaTime adds offset to the timestamps of next and makes them increase. Audio becomes contiguous, since
 // RTMP rounds timestamps to milliseconds. isKept is false for audio that overlaps its predecessor.
 func (t *track) convertToMediaTime(next sample, offset time.Duration) (converted sample, isKept bool) {
-	next.dts += t.minCompositionOffset
-	dts := next.dts + offset
-	switch timescale := next.format.timescale; {
+	switch next = next.addOffset(offset); {
 	case t.isVideo():
-		dts = max(dts, t.nextDTS)
-		t.nextDTS = dts + minFrameDuration
-	case dts < t.nextDTS-max(maxAudioDrift, next.duration):
+		next.dts += t.minCompositionOffset
+		if next.dts < t.nextDTS {
+			next.dts, next.pts = t.nextDTS, max(next.pts, t.nextDTS)
+		}
+		t.nextDTS = next.dts + minFrameDuration
+	case next.dts < t.nextDTS-max(maxAudioDrift, next.duration):
 		return next, false
 	default:
-		if dts <= t.nextDTS+maxAudioDrift {
-			dts = t.nextDTS
+		if next.dts <= t.nextDTS+maxAudioDrift {
+			next.dts = t.nextDTS
 		}
-		ticks := convertToTicks(dts, timescale)
-		dts, t.nextDTS = ConvertToDuration(ticks, timescale), ConvertToDuration(ticks+next.format.frameTicks, timescale)
-		next.duration = t.nextDTS - dts
+		next.dts, next.duration = next.format.alignFrame(next.dts)
+		next.pts, t.nextDTS = next.dts, next.getEnd()
 	}
-	next.dts, next.pts = dts, dts+next.pts-next.dts
+	t.format = next.format
 	return next, true
+}
+
+// alignProbe shifts the probe so that it ends at the source time end, if it is far from the interval from start to end.
+// Timestamps that unrelated would make the other tracks wait for ever, or this one.
+func (t *track) alignProbe(start, end time.Duration) {
+	if t.newestDTS >= start-maxTrackLag && t.probe[0].dts <= end+maxTrackLag {
+		return
+	}
+	offset := end - t.newestDTS
+	for index, current := range t.probe {
+		t.probe[index] = current.addOffset(offset)
+	}
+	t.shift, t.newestDTS = t.shift+offset, end
+}
+
+// prepareJoin derives the fields of a joined track from the probe. Audio need not be measured.
+func (t *track) prepareJoin(partDuration time.Duration) {
+	first := t.probe[0]
+	t.format, t.nextDTS, t.pause = first.format, 0, pause{}
+	t.frameDuration, t.bitrate, t.reorderDelay = first.duration, t.Bitrate, first.pts-first.dts-t.minCompositionOffset
+	if t.isMeasured() {
+		t.frameDuration, t.bitrate = t.measureProbe().frameDuration, t.estimateBitrate(partDuration)
+	}
 }
 
 // measurement describes the first segment of a track.
 type measurement struct {
-	segmentDuration, frameDuration time.Duration
+	segmentDuration, frameDuration, keyframeInterval time.Duration
 	// bitrate counts the payloads only.
 	bitrate int
 }
@@ -96,7 +131,7 @@ func (t *track) isMeasured() bool { return t.segmentSampleCount > 0 }
 // appendToProbe requires that the first sample of a probe is a keyframe.
 func (t *track) appendToProbe(next sample) {
 	if len(t.probe) == 1 && !t.isVideo() && next.dts == t.probe[0].dts {
-		t.clearProbe() // GStreamer clamps the timestamp of the priming frame, which would delay all later audio.
+		t.takeProbe() // GStreamer clamps the timestamp of the priming frame, which would delay all later audio.
 	}
 	if count := len(t.probe); count > 0 {
 		next.dts = max(next.dts, t.probe[count-1].dts) // Sorting by DTS must keep the decoding order.
@@ -108,7 +143,10 @@ func (t *track) appendToProbe(next sample) {
 	}
 }
 
-func (t *track) clearProbe() { t.probe, t.probeBytes, t.segmentSampleCount = nil, 0, 0 }
+func (t *track) takeProbe() (taken []sample) {
+	taken, t.probe, t.probeBytes, t.segmentSampleCount = t.probe, nil, 0, 0
+	return taken
+}
 
 // measureProbe requires isMeasured.
 func (t *track) measureProbe() measurement {
@@ -126,9 +164,6 @@ func (t *track) measureProbe() measurement {
 		sum += step
 	}
 	duration := t.probe[t.segmentSampleCount].pts - t.probe[0].pts
-	return measurement{duration, sum / time.Duration(len(steps)), computeBitrate(byteCount, duration)}
-}
-
-func computeBitrate(byteCount int, duration time.Duration) int {
-	return int(float64(byteCount) * 8 / duration.Seconds())
+	second := t.probe[1+slices.IndexFunc(t.probe[1:], func(candidate sample) bool { return candidate.isKeyframe })]
+	return measurement{duration, sum / time.Duration(len(steps)), second.pts - t.probe[0].pts, computeBitrate(byteCount, duration)}
 }

@@ -31,8 +31,6 @@ const (
 )
 
 var (
-	errTruncatedTag = errors.New("an audio or video message is truncated")
-
 	// The legacy tables give the FourCC of a carried codec, and the name of any other.
 	legacyVideoCodecs = map[uint8]string{2: "Sorenson H.263 (FLV1)", 3: "Screen Video", 4: "VP6", 5: "VP6", 7: "avc1", 12: "hvc1"}
 	legacyAudioCodecs = map[uint8]string{0: "PCM", 1: "ADPCM", 2: "MP3", 3: "PCM", 6: "Nellymoser", 7: "G.711", 8: "G.711", 10: "mp4a", 11: "Speex"}
@@ -59,6 +57,9 @@ type demuxer struct {
 	bitrates map[trackKey]int
 	// milliseconds is the last timestamp without its wraparound.
 	milliseconds int64
+	// videoLossCount counts the truncated video messages. observedLossCounts holds its value at the last frame of each video track.
+	videoLossCount     int
+	observedLossCounts [256]int
 }
 
 func newDemuxer(sink packager.Sink) *demuxer {
@@ -77,8 +78,7 @@ func (d *demuxer) readData(body []byte) error {
 		values = values[1:]
 	}
 	if name := getValue[string](values, 0); name != "onMetaData" {
-		d.sink.ReportProblem("the data messages %.40q are not carried", name)
-		return nil
+		return d.sink.SkipTrack(fmt.Sprintf("the data track %.40q", name), "RTMP data messages are unsupported")
 	}
 	for property, key := range map[string]trackKey{"videodatarate": {isVideo: true}, "audiodatarate": {}} {
 		if kilobits, _ := getValue[map[string]any](values, 1)[property].(float64); kilobits > 0 && kilobits < maxDeclaredKilobits {
@@ -96,17 +96,17 @@ func (d *demuxer) readMedia(received rawMessage) error {
 	}
 	d.milliseconds += int64(int32(received.timestamp - uint32(d.milliseconds)))
 	if !header.read(&body) {
-		return errTruncatedTag
+		return d.skipTruncatedTag(header.isVideo)
 	}
 	for !body.Empty() {
 		key, fourCC, payload := trackKey{isVideo: header.isVideo}, []byte(header.fourCC), body
 		if header.fourCC == "" && !body.ReadBytes(&fourCC, 4) || header.isMultitrack && !body.ReadUint8(&key.id) {
-			return errTruncatedTag
+			return d.skipTruncatedTag(header.isVideo)
 		}
 		if header.layout == layoutOneTrack {
 			payload, body = body, nil
 		} else if !body.ReadUint24LengthPrefixed(&payload) {
-			return errTruncatedTag
+			return d.skipTruncatedTag(header.isVideo)
 		}
 		if err := d.readPacket(key, string(fourCC), header.packetType, payload); err != nil {
 			return err
@@ -153,27 +153,47 @@ func (d *demuxer) readPacket(key trackKey, fourCC string, packetType uint8, payl
 	codec, isCarried := packager.IdentifyCodec(fourCC)
 	var compositionTime uint32
 	switch {
-	case !isCarried || key.isVideo == (codec == packager.CodecAAC):
-		return d.sink.SkipTrack(key.String(), string(codec))
+	case !isCarried || key.isVideo != codec.IsVideo():
+		return d.sink.SkipTrack(key.String(), packager.DescribeUnsupported(string(codec)))
 	case packetType == packetSequenceStart && len(payload) > maxControlSize:
-		return fmt.Errorf("the sequence header of %s has %d bytes, which exceeds the limit of %d", key, len(payload), maxControlSize)
+		delete(d.configs, key)
+		return d.sink.SkipTrack(key.String(), fmt.Sprintf("its sequence header has %d bytes, which exceeds the limit of %d", len(payload), maxControlSize))
 	case packetType == packetSequenceStart:
-		d.configs[key] = append([]byte(nil), payload...)
-		return nil
+		// The packager sees every header, because an encoder may divide its parameter sets among several.
+		d.configs[key], payload = append([]byte(nil), payload...), nil
 	case packetType != packetCodedFrames && (packetType != packetCodedFramesX || !key.isVideo):
 		return nil
-	case d.configs[key] == nil:
-		d.sink.ReportProblem("frames of %s are not carried: they precede its sequence header", key)
-		return nil
 	case key.isVideo && packetType == packetCodedFrames && !payload.ReadUint24(&compositionTime):
-		return errTruncatedTag
+		return d.skipTruncatedTag(key.isVideo)
+	}
+	if d.configs[key] == nil && (key.isVideo || codec == packager.CodecAAC) {
+		if len(payload) == 0 {
+			return nil
+		}
+		return d.sink.SkipTrack(key.String(), "its frames precede its sequence header")
+	}
+	if len(payload) == 0 && !key.isVideo {
+		return nil
 	}
 	track := packager.Track{ID: int(key.id), Codec: codec, Config: d.configs[key]}
 	if len(d.configs) <= 2 && d.configs[trackKey{key.isVideo, 1}] == nil { // With several tracks, ffmpeg declares the bitrate of any one.
 		track.Bitrate = d.bitrates[key]
 	}
 	dts := time.Duration(d.milliseconds) * time.Millisecond
-	return d.sink.WriteFrame(packager.Frame{Track: track, DTS: dts, PTS: dts + time.Duration(int32(compositionTime<<8)>>8)*time.Millisecond, Data: payload})
+	frame := packager.Frame{Track: track, DTS: dts, PTS: dts + time.Duration(int32(compositionTime<<8)>>8)*time.Millisecond, Data: payload}
+	if key.isVideo {
+		frame.FollowsLoss, d.observedLossCounts[key.id] = d.observedLossCounts[key.id] != d.videoLossCount, d.videoLossCount
+	}
+	return d.sink.WriteFrame(frame)
+}
+
+// skipTruncatedTag drops the rest of a message. Its track may be unknown, so all video resumes at a keyframe.
+func (d *demuxer) skipTruncatedTag(isVideo bool) error {
+	if !isVideo {
+		return d.sink.SkipTrack("an audio message", "it is truncated")
+	}
+	d.videoLossCount++
+	return d.sink.SkipTrack("a video message", "it is truncated")
 }
 
 func (k trackKey) String() string {

@@ -86,8 +86,8 @@ func TestMultitrackMessagesAcrossTheTimestampWraparound(t *testing.T) {
 		messages[index].Timestamp += (1<<32 - 1500) * time.Millisecond
 	}
 	sink, err := receiveChunks(formatSession(t, messages...))
-	if !errors.Is(err, io.EOF) || sink.RunCount != 1 || len(sink.Media["video"]) != 15 || len(sink.Media["video-2"]) != 15 {
-		t.Errorf("expected one run with 15 parts in two renditions, got %d runs, %d parts and %v", sink.RunCount, len(sink.Media["video-2"]), err)
+	if !errors.Is(err, io.EOF) || sink.RunCount != 1 || len(sink.Media["video"]) != 18 || len(sink.Media["video-2"]) != 18 {
+		t.Errorf("expected one run with 15 parts of video and 3 of the remaining audio in two renditions, got %d runs, %d parts and %v", sink.RunCount, len(sink.Media["video-2"]), err)
 	}
 	if len(sink.Problems) != 1 || !strings.Contains(sink.Problems[0], "video track 1 is not carried: AV1") {
 		t.Errorf("expected one report of the AV1 track, got %q", sink.Problems)

@@ -2,7 +2,8 @@ package srt
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -11,7 +12,9 @@ import (
 
 const (
 	// pesHeaderSize excludes the optional fields, whose size is in its last byte.
-	pesHeaderSize  = 9
+	pesHeaderSize = 9
+	// pesPrefixSize is the part of the header that PES_packet_length does not count.
+	pesPrefixSize  = 6
 	timestampSize  = 5
 	adtsHeaderSize = 7
 	aacFrameTicks  = 1024
@@ -28,6 +31,8 @@ type elementaryStream struct {
 	isPadded   bool
 	// header is the incomplete PES header, or nil.
 	header []byte
+	// remainingBytes is what the PES packet lacks. It is negative if the header declares no length.
+	remainingBytes int
 	// frame describes the frame that payload starts. Its timestamps are valid if hasTimestamp.
 	frame        packager.Frame
 	hasTimestamp bool
@@ -43,6 +48,28 @@ func (s *elementaryStream) declareLoss() {
 	s.discardPayload()
 }
 
+// skipPayload drops the data up to the next timestamp, because of reason.
+func (s *elementaryStream) skipPayload(reason string) error {
+	s.discardPayload()
+	return s.demuxer.sink.SkipTrack(formatStreamName(uint16(s.frame.ID)), reason)
+}
+
+// isComplete reports whether the last PES packet has certainly ended.
+func (s *elementaryStream) isComplete() bool {
+	return s.remainingBytes == 0 || s.remainingBytes < 0 && s.isPadded
+}
+
+// flush passes on the picture that waits for the next PES header.
+func (s *elementaryStream) flush() error {
+	if len(s.payload) == 0 || !s.frame.Codec.IsVideo() {
+		return nil
+	}
+	s.frame.MayBeTruncated = !s.isComplete()
+	err := s.emitFrame(s.payload, 0)
+	s.payload, s.frame.MayBeTruncated = nil, false
+	return err
+}
+
 func (s *elementaryStream) readPayload(isStart bool, payload []byte) error {
 	if isStart {
 		s.header = []byte{}
@@ -55,19 +82,24 @@ func (s *elementaryStream) readPayload(isStart bool, payload []byte) error {
 		if len(s.header) < size {
 			return nil
 		}
-		if err := s.readHeader(s.header[:size]); err != nil {
+		header := s.header[:size]
+		payload, s.header = s.header[size:], nil
+		s.remainingBytes = int(binary.BigEndian.Uint16(header[4:])) - (size - pesPrefixSize)
+		if err := s.readHeader(header); err != nil {
 			return err
 		}
-		payload, s.header = s.header[size:], nil
 	}
-	if !s.hasTimestamp {
+	if s.remainingBytes -= len(payload); !s.hasTimestamp {
 		return nil
 	}
 	if s.payload = append(s.payload, payload...); len(s.payload) > maxFrameSize {
-		return fmt.Errorf("a frame exceeds the limit of %d bytes", maxFrameSize)
+		return s.skipPayload(fmt.Sprintf("a frame exceeds the limit of %d bytes", maxFrameSize))
 	}
-	if s.frame.Codec == packager.CodecAAC {
-		return s.emitAudioFrames()
+	switch s.frame.Codec {
+	case packager.CodecAAC:
+		return s.emitADTSFrames()
+	case packager.CodecAC3, packager.CodecEAC3:
+		return s.emitDolbyFrames()
 	}
 	return nil
 }
@@ -77,7 +109,8 @@ func (s *elementaryStream) readHeader(header []byte) error {
 	hasPTS, hasDTS, fields := header[7]&0x80 != 0, header[7]&0x40 != 0, header[pesHeaderSize:]
 	isTruncated := hasPTS && len(fields) < timestampSize || hasDTS && len(fields) < 2*timestampSize
 	if !bytes.HasPrefix(header, []byte{0, 0, 1}) || isTruncated {
-		return errors.New("a PES header is malformed")
+		s.remainingBytes = 0 // The start of this packet has ended the previous one.
+		return cmp.Or(s.flush(), s.skipPayload("a PES header is malformed"))
 	}
 	if !hasPTS {
 		return nil
@@ -88,7 +121,7 @@ func (s *elementaryStream) readHeader(header []byte) error {
 		dts = s.demuxer.readTimestamp(fields[timestampSize:])
 	}
 	if len(s.payload) > 0 {
-		if s.frame.Codec == packager.CodecAAC || pts == s.frame.PTS {
+		if !s.frame.Codec.IsVideo() || pts == s.frame.PTS {
 			return nil
 		}
 		if err := s.emitFrame(s.payload, dts-s.frame.DTS); err != nil {
@@ -105,28 +138,46 @@ func (s *elementaryStream) emitFrame(data []byte, duration time.Duration) error 
 	return s.demuxer.sink.WriteFrame(frame)
 }
 
-// emitAudioFrames consumes the complete ADTS frames of the payload (ISO 14496-3, section 1.A.2).
-func (s *elementaryStream) emitAudioFrames() error {
+// emitAudioFrame passes on the first size bytes of the payload without headerSize, and advances the timestamps.
+func (s *elementaryStream) emitAudioFrame(headerSize, size int, duration time.Duration) error {
+	err := s.emitFrame(s.payload[headerSize:size], 0)
+	s.frame.DTS += duration
+	s.frame.PTS, s.payload = s.frame.DTS, s.payload[size:]
+	return err
+}
+
+func (s *elementaryStream) emitDolbyFrames() error {
+	for {
+		size, duration, err := packager.MeasureDolbyFrame(s.payload, s.isComplete())
+		if err != nil {
+			return s.skipPayload(err.Error())
+		} else if size == 0 {
+			return nil
+		}
+		if err := s.emitAudioFrame(0, size, duration); err != nil {
+			return err
+		}
+	}
+}
+
+// emitADTSFrames consumes the complete ADTS frames of the payload (ISO 14496-3, section 1.A.2).
+func (s *elementaryStream) emitADTSFrames() error {
 	for len(s.payload) >= adtsHeaderSize {
 		header := s.payload
 		objectType, rateIndex, channels := header[2]>>6+1, header[2]>>2&0xf, header[2]&1<<2|header[3]>>6
 		headerSize, size := adtsHeaderSize+2*int(^header[1]&1), int(header[3]&3)<<11|int(header[4])<<3|int(header[5]>>5)
 		switch {
 		case header[0] != 0xff || header[1]&0xf6 != 0xf0 || int(rateIndex) >= len(adtsSampleRates) || size <= headerSize:
-			s.demuxer.sink.ReportProblem("audio of PID %d was not published: an ADTS header is malformed", s.frame.ID)
-			s.discardPayload()
-			return nil
+			return s.skipPayload("an ADTS header is malformed")
 		case header[6]&3 != 0:
-			return errors.New("an ADTS frame has several raw data blocks, expected one")
+			return s.skipPayload("an ADTS frame has several raw data blocks, expected one")
 		case len(s.payload) < size:
 			return nil
 		}
 		s.frame.Config = []byte{objectType<<3 | rateIndex>>1, rateIndex<<7 | channels<<3}
-		if err := s.emitFrame(s.payload[headerSize:size], 0); err != nil {
+		if err := s.emitAudioFrame(headerSize, size, packager.ConvertToDuration(aacFrameTicks, adtsSampleRates[rateIndex])); err != nil {
 			return err
 		}
-		s.frame.DTS += packager.ConvertToDuration(aacFrameTicks, adtsSampleRates[rateIndex])
-		s.frame.PTS, s.payload = s.frame.DTS, s.payload[size:]
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
@@ -57,10 +58,10 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 }
 
 func TestProgramMapOfSeveralPackets(t *testing.T) {
-	sink, err := receiveStream(packagertest.Encode(t, packagertest.H264+"-map 0:v"+strings.Repeat(" -map 0:a", 20)+" -metadata:s:a language=fra -c:a:19 ac3 -f mpegts"), packetSize)
-	if err != nil || len(sink.Media) != 20 || len(sink.Problems) != 1 || !strings.Contains(sink.Problems[0], "AC-3 is unsupported") ||
+	sink, err := receiveStream(packagertest.Encode(t, packagertest.H264+"-map 0:v"+strings.Repeat(" -map 0:a", 20)+" -metadata:s:a language=fra -c:a:19 mp2 -ar:a:19 32000 -f mpegts"), packetSize)
+	if err != nil || len(sink.Media) != 20 || len(sink.Problems) != 1 || !strings.Contains(sink.Problems[0], "MP2 or MP3) is unsupported") ||
 		!strings.Contains(sink.Multivariant.Entries[18].Attributes, `LANGUAGE="fra"`) {
-		t.Errorf("expected 20 renditions with a language and a report of AC-3, got %v, %q and %v", sink.Multivariant, sink.Problems, err)
+		t.Errorf("expected 20 renditions with a language and a report of MP2, got %v, %q and %v", sink.Multivariant, sink.Problems, err)
 	}
 }
 
@@ -75,6 +76,8 @@ func TestParseStreamID(t *testing.T) {
 func FuzzTransportStream(f *testing.F) {
 	f.Add(packagertest.Encode(f, packagertest.H264+"-f mpegts -pat_period 9 -sdt_period 9"))
 	f.Add(packagertest.Encode(f, packagertest.H265+"-f mpegts -pat_period 9 -sdt_period 9"))
+	cues := map[int][]byte{0: packagertest.BuildSpliceInsert(1, 2*time.Second, time.Second), 1: packagertest.BuildTimeSignal(1, 0x34, 3*time.Second, time.Second)}
+	f.Add(packagertest.InsertCues(packagertest.Encode(f, packagertest.H264+"-c:a eac3 -ar 32000 -b:a 32k -f mpegts -pat_period 9 -sdt_period 9"), cues))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		sink, _ := receiveStream(stream, 1000)
 		testutil.Must(t, sink.CheckOutput())

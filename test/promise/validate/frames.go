@@ -5,11 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segrelay/segrelay/test/promise/history"
 )
 
 // timestampTolerance covers RTMP's rounding of two timestamps to milliseconds.
 const timestampTolerance = 2 * time.Millisecond
+
+// silenceDigest is that of the only frame that a publisher may generate: an AAC channel pair without spectral data.
+var silenceDigest = xxhash.Sum64String("\x20\x00\x00\x00\x00\x00\x0e")
+
+const audioFrameDuration = history.AudioSegmentDuration / history.AudioFramesPerSegment
 
 // packagedFrame is a frame that an encoder sent, as a publisher packaged it.
 type packagedFrame struct {
@@ -20,7 +27,11 @@ type packagedFrame struct {
 }
 
 // packagedFrames holds the frames of a segment or part, in the file's order.
-type packagedFrames struct{ video, audio []packagedFrame }
+type packagedFrames struct {
+	video, audio []packagedFrame
+	// silence holds the range of each silent frame that the publisher generated.
+	silence []history.Interval
+}
 
 // indexPackagedFiles gives each file that consists only of one run's frames an upload,
 // so that the rules for pushed files apply to it. The rule uploaded-bytes reports any other file.
@@ -37,7 +48,7 @@ func (x *index) indexPackagedFiles() {
 		}
 	}
 	for _, file := range x.PackagedFiles {
-		x.isEmpty[file.Content] = file.IsEmpty
+		x.isEmpty[file.Content] = file.IsEmpty || hasOnlySilence(file)
 		if frames := resolveFrames(file, framesByDigest, timescales); frames != nil {
 			upload := frames.buildUpload(file.Content)
 			x.uploadsByContent[file.Content], x.partsByContent[file.Content], x.framesByUpload[upload] = upload, upload, frames
@@ -45,29 +56,43 @@ func (x *index) indexPackagedFiles() {
 	}
 }
 
-// resolveFrames returns nil unless file has samples, and all are frames of one rendition and run.
+// hasOnlySilence reports whether file has samples, and the publisher generated all of them.
+func hasOnlySilence(file history.PackagedFile) bool {
+	samples := slices.Concat(slices.Collect(maps.Values(file.Tracks))...)
+	return len(samples) > 0 && !slices.ContainsFunc(samples, func(sample history.Sample) bool { return sample.Digest != silenceDigest })
+}
+
+// resolveFrames returns nil unless file has an encoder's samples, and all but silence are frames of one rendition and run.
 func resolveFrames(file history.PackagedFile, framesByDigest map[uint64]*history.Frame, timescales map[int]uint32) *packagedFrames {
 	var frames *packagedFrames
 	var first *history.Frame
+	var silence []history.Interval
 	for trackID, samples := range file.Tracks {
 		toDuration := func(ticks uint64) time.Duration {
 			return time.Duration(float64(ticks) / float64(timescales[trackID]) * float64(time.Second))
 		}
 		for _, sample := range samples {
-			frame := framesByDigest[sample.Digest]
+			frame, played := framesByDigest[sample.Digest], history.Interval{Start: toDuration(sample.DecodeTime), End: toDuration(sample.DecodeTime + sample.Duration)}
+			if sample.Digest == silenceDigest {
+				silence = append(silence, played)
+				continue
+			}
 			if frames == nil {
 				frames, first = &packagedFrames{}, frame
 			}
 			if frame == nil || frame.Track != first.Track || frame.Publisher != first.Publisher || frame.Run != first.Run {
 				return nil
 			}
-			packaged := packagedFrame{frame, history.Interval{Start: toDuration(sample.DecodeTime), End: toDuration(sample.DecodeTime + sample.Duration)}, sample.IsSync}
+			packaged := packagedFrame{frame, played, sample.IsSync}
 			if frame.IsAudio {
 				frames.audio = append(frames.audio, packaged)
 			} else {
 				frames.video = append(frames.video, packaged)
 			}
 		}
+	}
+	if frames != nil {
+		frames.silence = silence
 	}
 	return frames
 }
@@ -95,7 +120,6 @@ func (x *index) hasDuration(upload *history.Upload, seconds float64) bool {
 	switch frames := x.framesByUpload[upload]; {
 	case frames == nil:
 	case len(frames.video) == 0:
-		const audioFrameDuration = history.AudioSegmentDuration / history.AudioFramesPerSegment
 		if shortest, longest = shortest-audioFrameDuration, longest+audioFrameDuration; x.isFiller(upload) {
 			longest = history.SegmentDuration * 3 / 2 // The rule true-timeline checks the exact duration.
 		}
@@ -159,6 +183,7 @@ func validateFrames(x *index, result *Result) {
 				result.require("frame-times", skew.Abs() <= timestampTolerance, found.listing.End,
 					"%s MSN %d moves frame %+v by %v against frame %+v of the same discontinuity sequence", track, found.entry.MSN, frame.Frame, skew, references[key].Frame)
 			}
+			validateSilence(x, result, found)
 			var predecessor *history.Upload
 			if previous != nil && previous.entry.MSN+1 == found.entry.MSN && previous.entry.DiscontinuitySequence == found.entry.DiscontinuitySequence {
 				predecessor = previous.upload
@@ -169,6 +194,30 @@ func validateFrames(x *index, result *Result) {
 			}
 			previous = found
 		}
+	}
+}
+
+// validateSilence checks that each silent frame of found takes the exact place of an audio frame that the encoder did not
+// send. Only a fault of the publisher, during which SRT drops packets, lets it replace one that was sent.
+func validateSilence(x *index, result *Result, found *publication) {
+	frames, stream, at := x.framesByUpload[found.upload], found.upload.Stream, found.listing.End
+	if len(frames.silence) == 0 {
+		return
+	}
+	references := slices.Concat(frames.audio, frames.video)
+	reference, start := references[len(references)-1], found.upload.Start-ingestMargin // The first pictures may be compressed.
+	mayLoseFrames := x.hasFault(start, at, func(fault history.Fault) bool {
+		return x.isIngestFault(fault, stream) && fault.Kind != history.FaultEncoder
+	})
+	for _, played := range frames.silence {
+		timestamp := played.Start - reference.played.Start + reference.GetTimestamp()
+		replaced := history.Frame{IsAudio: true, Number: int((timestamp + audioFrameDuration/2) / audioFrameDuration)}
+		wasSent := slices.ContainsFunc(x.Frames, func(frame history.Frame) bool {
+			return frame.IsAudio && frame.Number == replaced.Number && frame.Track == reference.Track && frame.Publisher == reference.Publisher && frame.Run == reference.Run
+		})
+		isOnTime := (timestamp-replaced.GetTimestamp()).Abs() <= timestampTolerance && (played.End-played.Start-audioFrameDuration).Abs() <= timestampTolerance
+		result.require("true-silence", isOnTime && x.hasIngestFault(stream, start, at) && (!wasSent || mayLoseFrames), at,
+			"%v has silence at %v, in the place of audio frame %d (sent: %v)", uploadName{found.upload}, timestamp, replaced.Number, wasSent)
 	}
 }
 

@@ -23,7 +23,7 @@ type index struct {
 	listedParts      map[fileKey]*listedPart
 	// framesByUpload holds the frames of each file that a publisher cut.
 	framesByUpload map[*history.Upload]*packagedFrames
-	// isEmpty holds the files without a sample, with which a publisher continues a frozen picture.
+	// isEmpty holds the files without an encoder's sample, with which a publisher continues a frozen picture.
 	isEmpty map[history.Content]bool
 	// partListedAt holds when the first part of each MSN was first listed.
 	partListedAt map[numberKey]time.Duration

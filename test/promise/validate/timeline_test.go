@@ -78,6 +78,22 @@ func TestTimelineAcrossAFrozenPicture(t *testing.T) {
 		{"frozen segment 5 ms too short", true, replaceText("1.499", "1.494")},
 		{"part 5 ms too short", true, replaceText("0.303", "0.298")},
 	})
+	// Audio frame 94 starts at 2005.3 ms, and the encoder did not send it.
+	addSilence := func(digest, decodeTime uint64) func(testHistory) {
+		return func(h testHistory) {
+			h.PackagedFiles[4].Tracks[1] = append(h.PackagedFiles[4].Tracks[1], history.Sample{Digest: digest, DecodeTime: decodeTime, Duration: 21, IsSync: true})
+		}
+	}
+	runRuleCases(t, "true-silence", freezePicture, []ruleCase{
+		{"silence for a missing frame", false, addSilence(silenceDigest, 2005)},
+		{"silence 5 ms late", true, addSilence(silenceDigest, 2010)},
+		{"silence for a frame that was sent", true, addSilence(silenceDigest, 1984)},
+		{"silence without a fault", true, func(h testHistory) { addSilence(silenceDigest, 2005)(h); h.Faults = nil }},
+	})
+	runRuleCases(t, "uploaded-bytes", freezePicture, []ruleCase{
+		{"the known silent frame", false, addSilence(silenceDigest, 2005)},
+		{"another generated frame", true, addSilence(silenceDigest+1, 2005)},
+	})
 	addRenditionWithSkew := func(milliseconds int) func(testHistory) {
 		return func(h testHistory) {
 			h.addFrozenRendition(history.Track{Stream: testTrack.Stream, Rendition: "360p"})

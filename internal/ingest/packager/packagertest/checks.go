@@ -11,7 +11,7 @@ import (
 // CheckParts applies the rules that hold for any input to one rendition. isRegular adds those for input without loss.
 func CheckParts(parts []sequencer.Media, isRegular bool) error {
 	var previous sequencer.Media
-	var segmentStart time.Duration
+	var segmentStart, partTarget time.Duration
 	for index, part := range parts {
 		expectedIndex := 0
 		if previous.HasMoreParts {
@@ -28,15 +28,17 @@ func CheckParts(parts []sequencer.Media, isRegular bool) error {
 			return fmt.Errorf("part %d lasts %s with a target of %s", index, part.Duration, part.PartTarget)
 		case (part.Start + part.Duration - segmentStart).Round(time.Second) > part.TargetDuration:
 			return fmt.Errorf("part %d extends its segment beyond the target duration of %s", index, part.TargetDuration)
-		case !isRegular:
 		case part.HasMoreParts && !part.IsIndependent && part.Duration < part.PartTarget*85/100:
 			return fmt.Errorf("part %d lasts %s, under 85%% of %s", index, part.Duration, part.PartTarget)
+		case partTarget > 0 && part.PartTarget != partTarget:
+			return fmt.Errorf("part %d changes the part target from %s to %s", index, partTarget, part.PartTarget)
+		case !isRegular:
 		case part.Part == 0 && !part.IsIndependent:
 			return fmt.Errorf("part %d starts a segment without a keyframe", index)
 		case index > 0 && part.Start != previous.Start+previous.Duration:
 			return fmt.Errorf("part %d starts at %s, expected %s", index, part.Start, previous.Start+previous.Duration)
 		}
-		previous = part
+		previous, partTarget = part, max(partTarget, part.PartTarget)
 	}
 	if previous.HasMoreParts {
 		return fmt.Errorf("the last segment is open after part %d", previous.Part)

@@ -56,11 +56,11 @@ func (r *Recorder) ReportProblem(format string, arguments ...any) {
 	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
 }
 
-// Sink is a packager.Sink whose clock stands still.
+// Sink is a packager.Sink whose clock only the test advances.
 type Sink struct {
 	*Recorder
 	source *packager.Source
-	now    time.Time
+	Now    time.Time
 	// Frames holds the arguments of WriteFrame without their data.
 	Frames []packager.Frame
 }
@@ -68,19 +68,28 @@ type Sink struct {
 // NewSink returns the only connection of a new recorder.
 func NewSink() *Sink {
 	recorder := NewRecorder()
-	return &Sink{Recorder: recorder, source: recorder.AddSource("", "test"), now: time.Now()}
+	return &Sink{Recorder: recorder, source: recorder.AddSource("", "test"), Now: time.Now()}
 }
 
 // WriteFrame implements packager.Sink.
 func (s *Sink) WriteFrame(frame packager.Frame) error {
-	err := s.source.WriteFrame(frame, s.now)
+	err := s.source.WriteFrame(frame, s.Now)
 	frame.Data = nil
 	s.Frames = append(s.Frames, frame)
 	return err
 }
 
+// SetTracks implements packager.Sink.
+func (s *Sink) SetTracks(tracks []packager.Track) { s.source.SetTracks(tracks, s.Now) }
+
+// WriteCue implements packager.Sink.
+func (s *Sink) WriteCue(cue packager.Cue) { s.source.WriteCue(cue, s.Now) }
+
 // SkipTrack implements packager.Sink.
-func (s *Sink) SkipTrack(name, format string) error { return s.source.SkipTrack(name, format, s.now) }
+func (s *Sink) SkipTrack(name, reason string) error { return s.source.SkipTrack(name, reason, s.Now) }
+
+// ListTrackProblems returns the standing problems.
+func (s *Sink) ListTrackProblems() []string { return s.source.ListTrackProblems(s.Now) }
 
 // Options of Encode that select a video codec with a keyframe every second.
 const (

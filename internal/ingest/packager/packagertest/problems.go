@@ -13,7 +13,7 @@ import (
 // if its count equals the audio frames that the rendition lacks.
 func (s *Sink) Close() error {
 	const audioTrackID = 2
-	err := s.source.Close(true, s.now)
+	err := s.source.Close(true, s.Now)
 	writtenCount := len(slices.DeleteFunc(slices.Clone(s.Frames), func(frame packager.Frame) bool { return frame.Codec != packager.CodecAAC }))
 	for rendition, parts := range s.Media {
 		missingCount := writtenCount

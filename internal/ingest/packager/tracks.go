@@ -1,0 +1,164 @@
+package packager
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxProbeBytes bounds the samples that a source holds until their tracks have joined.
+const maxProbeBytes = 128 << 20
+
+// compareTracks orders video before audio, and then by ID.
+func compareTracks(a, b *track) int {
+	return cmp.Or(convertToBit(b.isVideo())-convertToBit(a.isVideo()), cmp.Compare(a.ID, b.ID))
+}
+
+// ensureTrack returns the track that declared describes, or nil if there are too many.
+func (s *Source) ensureTrack(declared Track) *track {
+	created := &track{Track: declared}
+	index, isFound := slices.BinarySearchFunc(s.tracks, created, compareTracks)
+	switch {
+	case isFound:
+		s.tracks[index].Track, s.tracks[index].isRemoved = declared, false
+		return s.tracks[index]
+	case len(s.tracks) == MaxTrackCount:
+		return nil
+	}
+	s.tracks, s.measuredAt = slices.Insert(s.tracks, index, created), time.Time{}
+	return created
+}
+
+// SetTracks implements Sink.SetTracks. New tracks replace, in order, the removed ones of their kind.
+func (s *Source) SetTracks(declared []Track, now time.Time) {
+	var added []*track
+	for _, owner := range s.tracks {
+		owner.isRemoved = true
+	}
+	for _, next := range declared {
+		if index, isFound := slices.BinarySearchFunc(s.tracks, &track{Track: next}, compareTracks); isFound {
+			s.tracks[index].isRemoved = false
+		} else {
+			added = append(added, &track{Track: next})
+		}
+	}
+	slices.SortFunc(added, compareTracks)
+	for _, next := range added {
+		if index := slices.IndexFunc(s.tracks, func(owner *track) bool { return owner.isRemoved && owner.isVideo() == next.isVideo() }); index >= 0 {
+			replaced := s.tracks[index]
+			replaced.Track, replaced.isRemoved, replaced.parser.hasKeyframe = next.Track, false, false
+		}
+	}
+	for _, owner := range s.tracks {
+		if owner.isRemoved {
+			s.discardProbe(owner, reasonProbeChanged, now)
+			s.measuredAt = time.Time{}
+		}
+	}
+	s.tracks = slices.DeleteFunc(s.tracks, func(owner *track) bool { return owner.isRemoved && !owner.isJoined && !owner.hasJumped() })
+	slices.SortFunc(s.tracks, compareTracks)
+}
+
+// isSending reports whether owner delivers usable frames, as far as the other tracks show.
+func (s *Source) isSending(owner *track, now time.Time) bool {
+	hasStopped := now.Sub(owner.newestAt) > maxForwardStep && (!owner.hasFrame || (s.newestDTS-owner.newestDTS).Abs() > maxForwardStep)
+	return !hasStopped && !owner.isRemoved && !owner.lacksKeyframes()
+}
+
+// listMeasuredTracks returns the tracks with which s can become active. The first has video if any has.
+func (s *Source) listMeasuredTracks() []*track {
+	return slices.DeleteFunc(slices.Clone(s.tracks), func(candidate *track) bool { return !candidate.isMeasured() })
+}
+
+// probeSample adds next to the probe of owner. It then activates s, or lets owner join it, if enough is measured.
+func (s *Source) probeSample(owner *track, next sample, now time.Time) {
+	owner.appendToProbe(next)
+	probeBytes := 0
+	for _, current := range s.tracks {
+		probeBytes += current.probeBytes
+	}
+	isAwaited := func(candidate *track) bool { return !candidate.isMeasured() && s.isSending(candidate, now) }
+	switch {
+	case probeBytes > maxProbeBytes:
+		s.fail(fmt.Errorf("more than %d bytes arrived before every track had its second keyframe", maxProbeBytes))
+	case s.isActive:
+		s.joinTrack(owner, now)
+	case owner.isMeasured() && !slices.ContainsFunc(s.tracks, isAwaited):
+		if s.measuredAt.IsZero() {
+			s.measuredAt = now
+		}
+		s.packager.admitSource(s, now)
+	}
+}
+
+// createRenditions decides the layout of s from its measured tracks, and joins them. The caller routes their probes.
+func (s *Source) createRenditions(owner *run) error {
+	measured := s.listMeasuredTracks()
+	lead, videoCount := measured[0], countVideoTracks(measured)
+	if s.hasVideo, s.multiplexed = videoCount > 0, nil; s.hasVideo && len(measured) == videoCount+1 {
+		s.multiplexed = measured[videoCount]
+	}
+	for _, current := range s.tracks {
+		current.renditionName, current.pause = "", pause{}
+	}
+	for _, current := range measured {
+		current.alignProbe(lead.probe[0].dts, lead.newestDTS)
+		current.prepareJoin(owner.partDuration)
+	}
+	var created []*rendition
+	for _, main := range measured {
+		if main != s.multiplexed {
+			main.renditionName = s.chooseRenditionName(main)
+			created = append(created, newRendition(main.renditionName, s, owner, main, s.multiplexed))
+		}
+	}
+	if err := owner.addRenditions(created, true); err != nil {
+		return err
+	}
+	for _, current := range measured {
+		current.isJoined = true
+	}
+	s.renditions, s.isActive = created, true
+	return nil
+}
+
+// joinTrack adds late, which has a probe, to the active source without interrupting the other tracks.
+func (s *Source) joinTrack(late *track, now time.Time) {
+	current, clock := s.packager.run, s.getClock()
+	hasAudio := slices.ContainsFunc(s.tracks, func(other *track) bool { return other.isJoined && !other.isVideo() })
+	isMultiplexed := !late.isVideo() && !hasAudio
+	switch {
+	case late.isVideo() && !s.hasVideo:
+		s.deactivate(now) // The source gets the layout that it would have had from the start. Its audio continues in a probe.
+		return
+	case !isMultiplexed && !late.isMeasured():
+		return
+	}
+	late.alignProbe(clock, clock)
+	late.prepareJoin(current.partDuration)
+	if isMultiplexed {
+		s.multiplexed = late
+		for _, target := range s.renditions {
+			target.audio = late
+		}
+	} else {
+		name, audio := s.chooseRenditionName(late), s.multiplexed
+		if !late.isVideo() {
+			audio = nil
+		}
+		added := newRendition(name, s, current, late, audio)
+		added.audioCursor = late.probe[0].dts + s.offset
+		if err := current.addRenditions([]*rendition{added}, false); err != nil {
+			s.discardProbe(late, reasonUnusable, now)
+			s.rejectTrack(late.String(), err.Error(), now)
+			return
+		}
+		s.renditions, late.renditionName = append(s.renditions, added), name
+		s.packager.describeRun()
+	}
+	late.isJoined = true
+	for _, next := range late.takeProbe() {
+		s.routeSample(late, next, now)
+	}
+}

@@ -1,0 +1,159 @@
+package packager_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/ingest/packager"
+	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+// removeFrames returns arrivals without the frames of one track that arrive from start to end.
+func removeFrames(arrivals []arrival, codec packager.Codec, id int, start, end time.Duration) []arrival {
+	return slices.DeleteFunc(arrivals, func(next arrival) bool {
+		return next.Codec == codec && next.ID == id && start <= next.at && next.at < end
+	})
+}
+
+// expectSampleCount compares the encoder's samples in one MP4 track of parts.
+func expectSampleCount(t *testing.T, parts []sequencer.Media, trackID, expected int) {
+	t.Helper()
+	if actual, err := readSamples(parts, trackID, sampleRate); err != nil || len(actual) != expected {
+		t.Errorf("track %d of rendition %s: expected %d samples, got %d and %v", trackID, parts[0].Rendition, expected, len(actual), err)
+	}
+}
+
+func TestAudioIsPublishedWhileTheVideoIsPaused(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	source := recorder.AddSource("", "test")
+	writeFrames(removeFrames(newEncoder(0, 40*time.Second).generateFrames(source), packager.CodecH264, 0, 3*time.Second, 38*time.Second))
+	testutil.Must(t, source.Close(true, startTime.Add(40*time.Second)))
+	parts := recorder.Media["video"]
+	for _, part := range parts[5:] {
+		start := part.Start - parts[0].Start
+		isPaused := start >= 3*time.Second && start < 38*time.Second
+		if delay := part.IngestedAt.Sub(startTime) - start - part.Duration; delay > 1100*time.Millisecond || part.IsFiller != isPaused || part.Part != int(start%time.Second/recorder.PartDuration) {
+			t.Fatalf("part %d at %s was published after %s, with IsFiller %v", part.Part, start, delay, part.IsFiller)
+		}
+	}
+	expectSampleCount(t, parts, 1, 5*25+1+29) // The last keyframe is repeated at 3 s, and each second from 8 to 36 s.
+	expectSampleCount(t, parts, 2, 1875)
+}
+
+func TestVariantWithoutAPictureYieldsToAnotherAndReturns(t *testing.T) {
+	recorder, e := packagertest.NewRecorder(), newEncoder(0, 20*time.Second)
+	e.videoCount = 2
+	source := recorder.AddSource("", "test")
+	arrivals := removeFrames(e.generateFrames(source), packager.CodecH264, 1, 2*time.Second, 16*time.Second)
+	writeFrames(slices.DeleteFunc(slices.Clone(arrivals), func(next arrival) bool { return next.at >= 15*time.Second }))
+	if actual := source.ListTrackProblems(startTime.Add(15 * time.Second)); len(actual) != 1 || !strings.Contains(actual[0], "H.264 track 1 has stopped") {
+		t.Errorf("expected one standing problem, got %q", actual)
+	}
+	writeFrames(slices.DeleteFunc(arrivals, func(next arrival) bool { return next.at < 15*time.Second }))
+	if actual := source.ListTrackProblems(startTime.Add(e.duration)); len(actual) > 0 || recorder.RunCount != 1 {
+		t.Errorf("expected one run and no standing problem, got %d and %q", recorder.RunCount, actual)
+	}
+	expectSegments(t, recorder.Media["video-2"], "0 1 2 3 4 5 6 7 8 9 10 11 - - - - 16 17 18 19")
+	expectSampleCount(t, recorder.Media["video"], 1, 500)
+}
+
+func TestTrackThatStartsLateCostsTheOthersNoFrame(t *testing.T) {
+	for _, test := range []struct {
+		codec                  packager.Codec
+		id, audioCount         int
+		expectedRenditionCount int
+	}{{packager.CodecAAC, 0, 1, 2}, {packager.CodecAAC, 1, 2, 3}, {packager.CodecH264, 1, 1, 2}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			recorder, e := packagertest.NewRecorder(), newEncoder(0, 8*time.Second)
+			e.videoCount, e.audioCount = 2, test.audioCount
+			source := recorder.AddSource("", "test")
+			writeFrames(removeFrames(e.generateFrames(source), test.codec, test.id, 0, 3300*time.Millisecond))
+			testutil.Must(t, source.Close(true, startTime.Add(e.duration)))
+			testutil.Must(t, recorder.CheckOutput())
+			if expectSampleCount(t, recorder.Media["video"], 1, 200); recorder.RunCount != 1 || len(recorder.Media) != test.expectedRenditionCount {
+				t.Fatalf("expected %d renditions in one run, got %d in %d", test.expectedRenditionCount, len(recorder.Media), recorder.RunCount)
+			}
+			switch lateVariant := recorder.Media["video-2"]; {
+			case test.codec == packager.CodecH264:
+				expectSampleCount(t, lateVariant, 1, 100)
+				expectSampleCount(t, lateVariant, 2, 187)
+			case test.id == 0: // The audio enters both variants at their next keyframe, with a discontinuity.
+				if expectSampleCount(t, lateVariant, 2, 187); !lateVariant[20].Discontinuity || !recorder.Media["video"][20].Discontinuity {
+					t.Error("expected a discontinuity at 4 s")
+				}
+			default:
+				expectSampleCount(t, lateVariant, 2, 375)
+				expectSampleCount(t, recorder.Media["audio-2"], 1, 220)
+			}
+		})
+	}
+}
+
+func TestVideoThatStartsLateCostsTheAudioNoFrame(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	source := recorder.AddSource("", "test")
+	writeFrames(removeFrames(newEncoder(0, 8*time.Second).generateFrames(source), packager.CodecH264, 0, 0, 3*time.Second))
+	testutil.Must(t, source.Close(true, startTime.Add(8*time.Second)))
+	expectSampleCount(t, recorder.Media["audio"], 1, 141)
+	expectSampleCount(t, recorder.Media["video"], 2, 375-141)
+	expectSampleCount(t, recorder.Media["video"], 1, 125)
+}
+
+// Some encoders count audio samples, so their timestamps do not show a pause.
+func TestAudioThatResumesWithItsOldTimestampsIsMatchedByArrival(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	source := recorder.AddSource("", "test")
+	arrivals := removeFrames(newEncoder(0, 12*time.Second).generateFrames(source), packager.CodecAAC, 0, 3*time.Second, 7*time.Second)
+	for index, next := range arrivals {
+		if next.Codec == packager.CodecAAC && next.at >= 7*time.Second {
+			arrivals[index].DTS -= 4 * time.Second
+		}
+	}
+	writeFrames(arrivals)
+	testutil.Must(t, source.Close(true, startTime.Add(12*time.Second)))
+	video, _ := readSamples(recorder.Media["video"], 1, 90000)
+	audio, _ := readSamples(recorder.Media["video"], 2, sampleRate)
+	if skew := audio[len(audio)-1].end - video[len(video)-1].end; len(video) != 300 || len(audio) < 563-188-3 || skew.Abs() > 60*time.Millisecond {
+		t.Errorf("expected all frames in sync, got %d and %d with a skew of %s: %q", len(video), len(audio), skew, recorder.Problems)
+	}
+}
+
+func TestRejectedTrackStaysAProblemWhileItIsSent(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	source := recorder.AddSource("", "test")
+	writeFrames(newEncoder(0, time.Second).generateFrames(source))
+	for seconds := range 200 {
+		now := startTime.Add(time.Duration(seconds) * time.Second)
+		if seconds <= 100 {
+			testutil.Must(t, source.SkipTrack("PID 5", "it is teletext", now))
+		}
+		if actual := source.ListTrackProblems(now); slices.Equal(actual, []string{"test: PID 5 is not carried: it is teletext"}) != (seconds < 110) {
+			t.Fatalf("after %d s: got %q", seconds, actual)
+		}
+	}
+}
+
+func FuzzAudioFrames(f *testing.F) {
+	f.Add(packagertest.Encode(f, "-vn -c:a ac3 -ar 48000 -b:a 64k -frames:a 1 -f ac3"), []byte(nil))
+	f.Add(packagertest.Encode(f, "-vn -c:a eac3 -ar 48000 -b:a 64k -frames:a 1 -f eac3"), []byte(nil))
+	f.Add([]byte("frame"), []byte{0x11, 0x90})
+	f.Fuzz(func(t *testing.T, data, config []byte) {
+		if size, _, _ := packager.MeasureDolbyFrame(data, len(config) == 0); size > len(data) {
+			t.Fatalf("a frame of %d bytes exceeds the %d bytes of input", size, len(data))
+		}
+		sink, track := packagertest.NewSink(), packager.Track{Codec: packager.CodecEAC3}
+		if len(config) > 0 {
+			track = packager.Track{Codec: packager.CodecAAC, Config: config}
+		}
+		for _, dts := range []time.Duration{0, time.Second, 2 * time.Second} { // Silence fills the holes.
+			testutil.Must(t, sink.WriteFrame(packager.Frame{Track: track, DTS: dts, Data: data}))
+		}
+		_ = sink.Close() // It fails if the frame is unusable.
+		testutil.Must(t, sink.CheckOutput())
+	})
+}

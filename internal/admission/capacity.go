@@ -56,13 +56,12 @@ func (m *resourceMeter) extendBacklog(work float64, busyTime, elapsed time.Durat
 
 func (m *resourceMeter) endBacklog() { m.backlogAge, m.inBacklog = 0, rateAverage{} }
 
-// detectLateness reports whether the backlog has lasted lateBacklogAge, and has been served so much more slowly than
-// loadRate that the viewers have fallen maxLateness behind. Unless wasLate, what the resource has delivered meanwhile then
-// replaces its earlier capacity. Later that would not be a fair measure, because moving viewers is work too.
-func (m *resourceMeter) detectLateness(loadRate float64, wasLate bool) bool {
-	lateness := m.backlogAge.Seconds() * (1 - m.inBacklog.getRate()/max(loadRate, 1))
+// detectLateness reports whether the backlog has lasted lateBacklogAge, and has been served so slowly that viewers who need
+// loadRate have fallen maxLateness behind. With replacesCapacity, the rate in that backlog then becomes the capacity.
+func (m *resourceMeter) detectLateness(loadRate float64, replacesCapacity bool) bool {
+	lateness := m.backlogAge.Seconds() * (1 - sustainableShare*m.inBacklog.getRate()/max(loadRate, 1))
 	isLate := m.backlogAge >= lateBacklogAge && lateness >= maxLateness.Seconds()
-	if isLate && !wasLate {
+	if isLate && replacesCapacity {
 		m.usual = m.inBacklog
 	}
 	return isLate

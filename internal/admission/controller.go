@@ -92,7 +92,7 @@ func (c *Controller) AdmitSwitch(previous, claim Claim, isStarting bool) bool {
 // AdmitStart replaces the claim of a join by that of its first rendition, if that fits. It fails
 // only if the node has found its limit since the join.
 func (c *Controller) AdmitStart(previous, claim Claim) bool {
-	return c.replaceIfFits(&previous, claim, c.limits.Load().getChangePriority(watchingShare))
+	return c.replaceIfFits(&previous, claim, c.limits.Load().getChangePriority(onTimeShare))
 }
 
 // UpdateClaim replaces previous by claim without a check.

@@ -7,28 +7,36 @@ const (
 	lateBacklogAge = 700 * time.Millisecond
 	// maxLateness exceeds the error of a backlog's first measurements, in which playlists precede segments.
 	maxLateness = 150 * time.Millisecond
+	// Above sustainableShare of the rate in a backlog, viewers who have fallen behind never catch up.
+	sustainableShare = 0.96
 	// A late node steps viewers down only above onTimeShare of its capacity. It first waits for stepDownDelay, within which
 	// viewers move and the end of an interruption shows. That applies at severeOverload above onTimeShare. Below it the
 	// viewers' buffers last longer, and the delay grows in proportion.
 	onTimeShare, severeOverload = 0.85, 0.5
 	stepDownDelay               = time.Second
+	// A node whose viewers have not fallen behind for recoveryTime is on time, whatever its measured capacity.
+	recoveryTime = 5 * time.Second
 )
 
 // detectLateness reports whether the viewers, who have reserved demand, are falling behind because of the CPU or the link.
 func (e *estimator) detectLateness(demand Demand) bool {
 	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
-	exceedsLink := e.link.backlogAge > 2*TickInterval && demand.ByteRate > e.link.usual.getRate()
+	exceedsLink := e.link.gain > 0 && e.link.backlogAge > 2*TickInterval && demand.ByteRate > e.link.usual.getRate()
 	if exceedsLink && !e.isLate {
 		e.overloadTime = stepDownDelay
 	}
-	isCPULate, isLinkLate := e.cpu.detectLateness(demand, e.isLate), e.link.detectLateness(demand.ByteRate, e.isLate)
+	// Moving viewers is work too, so the rate of a CPU that is late already is no fair measure.
+	isCPULate, isLinkLate := e.cpu.detectLateness(demand, !e.isLate), e.link.detectLateness(demand.ByteRate, true)
 	return exceedsLink || isCPULate || isLinkLate
 }
 
 // updateLateness takes a tick of length elapsed. A node stays late until its utilization leaves slack again, and
 // more of it if it canMove viewers, which costs them less than a lower rendition.
 func (e *estimator) updateLateness(isFallingBehind bool, utilization float64, canMove bool, elapsed time.Duration) {
-	hasSlack := utilization <= switchShare || !canMove && utilization <= onTimeShare
+	if e.onTimeDuration += elapsed; isFallingBehind {
+		e.onTimeDuration = 0
+	}
+	hasSlack := utilization <= switchShare || !canMove && utilization <= onTimeShare || e.onTimeDuration >= recoveryTime
 	if e.isLate = isFallingBehind || e.isLate && !hasSlack; !e.isLate {
 		e.overloadTime = 0
 		return

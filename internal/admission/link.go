@@ -28,25 +28,28 @@ type linkMeter struct {
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
-func (m *linkMeter) addSample(increase Usage, audience Audience, isSurging bool, elapsed time.Duration) {
+func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals, elapsed time.Duration) {
 	minCount := increase.PathSamples / queueShareDivisor
 	hasQueue := increase.LocalQueueSamples >= max(minCount, minLocalQueueSamples) || increase.RemoteQueueSamples >= max(minCount, minRemoteQueueSamples)
 	isFull := hasQueue || increase.HasLinkWaiters || audience.IsSlowed
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
 	switch {
+	case isFull && m.wasFull && !hasQueue && !increase.HasLinkWaiters:
+		// A proxy acknowledges what it has not delivered. Only lateness makes this the capacity.
+		m.extendBacklog(audience.ReceivedShare*reserved.watching.ByteRate*elapsed.Seconds(), elapsed, elapsed)
 	case isFull && m.wasFull:
-		if !hasQueue && increase.HasLinkWaiters && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
+		if !hasQueue && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
 			byteCount = max(min(byteCount, float64(increase.BytesSent)), expectedCount)
 		}
 		m.usual.addSample(byteCount, elapsed, elapsed, averagingTime)
 		m.extendBacklog(byteCount, elapsed, elapsed)
-	case hasQueue && m.usual.busySeconds == 0 && isSurging && elapsed < 2*TickInterval:
+	case hasQueue && m.usual.busySeconds == 0 && reserved.isSurging():
 		// The traffic of a surge is no short burst, and the joins of one more tick could overfill the link.
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)
 	case m.gain == 0 && !hasQueue && byteCount > switchShare*expectedCount: // A link that is so full would have a queue.
 		if !audience.IsDistant { // A proxy acknowledges a burst that it has not delivered, so the capacity rises slowly.
-			byteCount = min(byteCount, (1+probeStep)*switchShare*expectedCount)
+			byteCount = min(byteCount, watchingShare*expectedCount)
 		}
 		m.usual.addSample(byteCount/switchShare, elapsed, elapsed, averagingTime)
 		fallthrough

@@ -54,9 +54,11 @@ type Audience struct {
 	IsPlaying bool
 	// IsDistant is true if most of the demand is outside the node's own network.
 	IsDistant bool
-	// IsSlowed is true if most of the demand is falling behind on lines that have carried twice as much. That shows
+	// IsSlowed is true if much of the demand is falling behind on lines that have been faster. That shows
 	// a shared bottleneck which TCP does not see, such as one behind a proxy.
 	IsSlowed bool
+	// ReceivedShare is the ratio of the rate that the viewers receive to the reserved one.
+	ReceivedShare float64
 	// SlowReaderShare of the demand cannot be fetched, because the viewers' own lines are slower than their renditions.
 	SlowReaderShare float64
 }
@@ -69,8 +71,8 @@ type estimator struct {
 	usage    Usage
 	tickedAt time.Time
 	isLate   bool
-	// overloadTime is how long the node has been late, weighted by the severity.
-	overloadTime time.Duration
+	// overloadTime is how long the node has been late, weighted by the severity. onTimeDuration is how long no viewer has fallen behind.
+	overloadTime, onTimeDuration time.Duration
 }
 
 // addUsage passes the increase of usage to both meters, and returns the time since the previous tick.
@@ -85,7 +87,7 @@ func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, rese
 	}
 	e.cpu.addSample(increase, audience, reserved.watching, elapsed)
 	audience.IsSlowed = audience.IsSlowed && e.cpu.backlogAge == 0
-	e.link.addSample(increase, audience, reserved.isSurging(), elapsed)
+	e.link.addSample(increase, audience, reserved, elapsed)
 	return elapsed
 }
 
@@ -113,7 +115,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	e.isLate = e.isLate && isEnforced
 	measured.isLate = e.isLate
 	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true}) < 0
-	measured.isOverbooked = isEnforced && measured.computeUtilization(reserved.sumExpectedDemand()) > watchingShare
+	measured.isOverbooked = isEnforced && measured.computeUtilization(reserved.sumExpectedDemand()) > onTimeShare
 	c.capacity.Store(measured)
 
 	if e.isLate {

@@ -23,8 +23,9 @@ import (
 const (
 	// shutdownTimeout lets the responses in progress finish at the end of a drain.
 	shutdownTimeout = 2 * time.Second
-	// idleAdmissionInterval replaces admission.TickInterval while the viewer port has no connection.
-	idleAdmissionInterval = 250 * time.Millisecond
+	// idleAdmissionInterval replaces admission.TickInterval while the viewer port has no connection. A surge
+	// needs longer than that to fill a link.
+	idleAdmissionInterval = 2 * admission.TickInterval
 )
 
 // viewerRole serves the viewer port.

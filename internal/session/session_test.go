@@ -461,3 +461,19 @@ func TestViewerWhoFitsNowhereStepsDownBeforeItIsRefused(t *testing.T) {
 		t.Errorf("expected refusals to begin between 2,000 and 3,100 viewers, got %d", count)
 	}
 }
+
+func TestNodeIsOnTimeAgainWhenItsViewersKeepUp(t *testing.T) {
+	d := newDriver(admission.Limits{IsMeasured: true})
+	var sessions []*Session
+	for range 40 {
+		sessions = append(sessions, d.join(1e5))
+	}
+	// These players ignore step-downs, so the demand stays above the capacity that the slowdown has shown.
+	wasLate := d.playBehindProxy(sessions, func(_ int, elapsed time.Duration) time.Duration {
+		return map[bool]time.Duration{false: 100 * time.Millisecond, true: 1500 * time.Millisecond}[elapsed > 3*time.Second]
+	})
+	d.playBehindProxy(sessions, func(int, time.Duration) time.Duration { return 100 * time.Millisecond })
+	if status := d.GetStatus(); !wasLate || status.IsLate {
+		t.Errorf("expected lateness that ends, got %t and %+v", wasLate, status)
+	}
+}

@@ -19,7 +19,6 @@ const minUsedShare = 0.65
 var (
 	measuredLimits = admission.Limits{IsMeasured: true}
 	audioLadder    = []float64{8e3}
-	localLines     = emulator.Profile{MedianRoundTrip: 100 * time.Microsecond, MedianBitsPerSecond: 1e9, MinimumBitsPerSecond: 1e9}
 	distantLines   = emulator.Profile{MedianRoundTrip: 100 * time.Millisecond, MedianBitsPerSecond: 80e6, MinimumBitsPerSecond: 20e6}
 	slowLines      = emulator.Profile{MedianRoundTrip: time.Millisecond, MedianBitsPerSecond: 1, MinimumBitsPerSecond: 15e6}
 	lossyLines     = emulator.Profile{MedianRoundTrip: 30 * time.Millisecond, MedianBitsPerSecond: 50e6, MinimumBitsPerSecond: 20e6, LossProbability: 0.015}

@@ -27,8 +27,8 @@ type transferTimer struct {
 	requestedAt    time.Time
 	wasBehind      bool
 	peakRate       float64
-	// isSlowed is true if the viewer is falling behind, although its own line has carried twice as much.
-	isSlowed bool
+	// slowedRate is the latest such rate if the viewer is falling behind at well below peakRate, and otherwise 0.
+	slowedRate float64
 
 	// ingestedAt belongs to the latest segment if that was at the live edge. delay is its unreported delivery delay, or 0.
 	ingestedAt time.Time
@@ -55,13 +55,15 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if !media.IsVariant {
 		return
 	}
-	if t.isSlowed = false; t.requested != nil && media.follows(t.requested) {
+	if t.slowedRate = 0; t.requested != nil && media.follows(t.requested) {
 		// The time for which the response waited in the node says nothing about the line.
 		interval := max(min(now.Sub(t.requestedAt), now.Sub(t.latest.StartedAt)), timingError)
 		rate := float64(t.requestedBytes) / interval.Seconds()
 		t.peakRate = max(t.peakRate, rate)
 		// A viewer who is behind, or was at its previous request, has not waited for the encoder.
-		t.isSlowed = (t.isBehind(media) || t.wasBehind) && interval > cmp.Or(media.PartDuration, media.Duration) && rate < t.peakRate/2
+		if (t.isBehind(media) || t.wasBehind) && interval > cmp.Or(media.PartDuration, media.Duration) && rate < t.peakRate*2/3 {
+			t.slowedRate = rate
+		}
 	}
 	t.requested, t.requestedBytes, t.requestedAt, t.wasBehind = media, byteCount, now, t.isBehind(media)
 	if t.ingestedAt = (time.Time{}); media.MSN >= t.listedMSN && !isStarting {

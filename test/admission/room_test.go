@@ -113,3 +113,24 @@ func requireNobodyLimited(t *testing.T, m *match, audience viewer.Options) {
 		t.Errorf("expected every join, rendition and request for parts to be admitted, and no violation, got %v", err)
 	}
 }
+
+// TestNineIdleEdgesAdmitAnAudienceWithSlowReaders needs 8 idle cores.
+func TestNineIdleEdgesAdmitAnAudienceWithSlowReaders(t *testing.T) {
+	testutil.RequireLongMode(t)
+	const viewerCount, bitrateScale = 17_300, 0.1
+	e := startEnvironment(t, environmentOptions{sizes: config.TierSizes{Origins: 1, Edges: 9}, bitrateScale: bitrateScale, sizeVariation: 0.5})
+	audience := viewer.Options{
+		Viewers: viewerCount, SlowFraction: 0.28, SlowBitsPerSecond: 2_000_000 * bitrateScale, PollingFraction: 0.3, SwitchInterval: 20 * time.Second,
+	}
+	for _, edge := range e.edges {
+		audience.URLs = append(audience.URLs, edge.GetJoinURL(streamName))
+	}
+	load := loadtest.StartLoad(t, audience)
+	time.Sleep(35 * time.Second)
+	final := load.Stop()
+	t.Logf("result: %d never admitted, %d refusals, %d held switches, %d step-downs, %d stalls, startup %v",
+		final.NeverStarted, final.Refusals, final.SwitchesRefused, final.StepDowns, final.Stalls, final.Startup)
+	if err := final.Err(); err != nil || cmp.Or(final.Refusals, final.SwitchesRefused, final.StepDowns) != 0 {
+		t.Errorf("expected every join and rendition to be admitted, and no violation, got %v", err)
+	}
+}

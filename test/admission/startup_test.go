@@ -28,6 +28,7 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 		{name: "Households", maxStartup: 1500 * time.Millisecond},
 		{name: "Adaptive", audience: viewer.Options{Adaptive: true}, maxStartup: 1500 * time.Millisecond},
 		{name: "AdmissionOff", environment: environmentOptions{configure: func(settings *config.Cluster) { settings.Viewer.MeasureSaturation = false }}},
+		{name: "Parts", environment: environmentOptions{partDuration: 200 * time.Millisecond}, audience: viewer.Options{LowLatencyFraction: 0.6}},
 		{name: "BlackPicture", environment: environmentOptions{bitrateFraction: 0.02}},
 		{name: "HarshLines", lines: network.HarshLines},
 		{name: "HarshLinesAdaptive", lines: network.HarshLines, audience: viewer.Options{Adaptive: true}},

@@ -30,6 +30,10 @@ trace of log writes found two calls that no timeout bounded. `TestNewStreamOnASl
 | The machine's own | 1.65 and 0.34 s | |
 | An ext4 image in memory | 2.55 s, with 10 stalls | |
 | That image, frozen for 1 s of every 1.5 s, alternately | 0.75 and 0.94 s | 0.86 and 0.70 s |
+| Each fsync replaced by a sleep of 80 ms | 0.81 s | 0.91 s |
 
 These runs show no gain, and did not reproduce a stall that follows the disk: the only one of the main stream was on the fastest disk. In that run 2.2 s of the delay preceded
 the spool. The processes use about 6.4 of the 8 cores on average, and all 800 segments of a second arrive together, so a lack of CPU time is the probable cause.
+
+One run with freezes of 2.5 s stalled two viewers of cold streams before the changes, and was not repeated. With `strace` delaying every fsync of the whole test by 80 ms,
+both versions failed before the measurement. Their output was not kept, and the sleep above replaced that method.

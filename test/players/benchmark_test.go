@@ -41,7 +41,9 @@ var benchmarkLines = emulator.Profile{
 }
 
 var benchmarkPlayers = map[string]player{
-	"hls.js": defaultHLSJS, "shaka": defaultShaka, "video.js": defaultVideoJS, "chromium": chromiumNative,
+	"hls.js": defaultHLSJS, "shaka": defaultShaka, "video.js": defaultVideoJS,
+	// The page can read the clock only from a video that it has requested with CORS.
+	"chromium": {name: chromiumNative.name, script: "video.crossOrigin = 'anonymous';" + chromiumNative.script},
 	"segrelay": {name: embeddedPlayer.name, library: embeddedLibrary, script: "new SegrelayPlayer(video, url);"},
 }
 

@@ -64,7 +64,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
 | [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |
 | [part-duration](part-duration.md) | Parts of 200 ms | 0.6 to 0.8 s from capture to screen on loopback |
-| [part-hold-back](part-hold-back.md) | A ladder's hold-back covers a keyframe interval | Shaka Player and tuned hls.js did not freeze in 94 switches, at 1.4 to 1.6 s |
+| [part-hold-back](part-hold-back.md) | A ladder's hold-back covers a keyframe interval | Default Shaka Player played ten minutes and 46 switches at 1.39 s without a freeze |
 | [latency-recovery](latency-recovery.md) | Browsers get a short playlist of parts, and a disconnect releases the lease | Default Shaka Player keeps its latency through a crash of the encoder, but not through a freeze of under 3 s |
 | [startup](startup.md) | A script's playlists offer nothing that it would load before its first frame | Shaka Player starts in 0.55 s instead of 1.39 s, and hls.js with parts in 0.59 s instead of 1.01 s |
 | [player-states](player-states.md) | Video is live once the playlist has grown | No clock is needed, and old video is not shown as live |

@@ -81,6 +81,24 @@ waits a fixed 1 s. It freezes once, and stays at 1.1 s. The first guess was that
 The ten-minute household test also failed on `8f57809`, on seven cores of a busy machine. Shaka's median was 1.53 s, without a freeze. Tuned hls.js had 1.47 s and one freeze of 0.21 s.
 The documented hls.js settings (1.47 s), default hls.js (3.41 s) and the segrelay player (1.00 s) did not freeze. It has not run on an idle machine since the players' failover changed.
 
+## Two runs after the change of the start
+
+[The start](startup.md) now keeps Shaka from switching before it plays, which was the cause of its latencies above 1.5 s. Twelve joins behind 40 ms round trips began at 1.39 to 1.48 s.
+The ten-minute test then ran twice, on seven reserved cores of a shared machine, with 46 switches each.
+
+| Run | Shaka default | hls.js tuned | hls.js documented | hls.js default | segrelay player |
+|---|---|---|---|---|---|
+| First | 1.42 (1, of 0.43 s) | 1.46 (0) | 1.47 (0) | 1.83 (1) | 0.93 (0) |
+| Second | 1.39 (0), p99 1.45 | 1.46 (0) | 1.48 (0) | 3.51 (3) | 0.97 (0) |
+
+The first run failed. Shaka's reloads paused for 1 s at 15 of its switches, by the defect described above, and 14 of them did no harm: the next part arrives about 0.2 s before its display.
+At the other, the test forced a second switch 1.05 s after Shaka's own, because it began its cycle when the last player reached the highest rendition. Shaka by itself switches at most every 8 s, and
+the test's later switches are 5 s apart. The test now waits those 5 s before its first switch too, within the measured time, and also asserts Shaka's p99. An application that switches twice in a second can still freeze it.
+
+Shaka reached 6 Mbps after 17 s, against 9 s before. It spends its first 8 s on the lowest rendition, whose parts are too small for the edge to measure a fast line.
+
+Default hls.js froze for 2.1 s in the second run. It was still loading a segment's fourth part after a switch when the fifth was listed, and never requested it. That is its tolerance of 0.2 s again, for which the edge has no general remedy.
+
 ## Wrong guesses
 
 - The first throughput estimate included the round trip. Shaka then stayed at 3 Mbps for over 30 s in two runs.

@@ -53,11 +53,25 @@ Each row removes one change from the final build, by a temporary switch. The joi
 
 The suggested bitrate does not concern hls.js, so its 0.06 s there show the noise between two clusters.
 
+## Result
+
+The same command as in the first table, with `/join` answering by itself. The single server of the same run is in parentheses.
+
+| Stream | hls.js | Shaka | video.js |
+|---|---|---|---|
+| Pushed MPEG-TS, four renditions | 0.63 (0.62) | 0.54 (0.59) | 0.60 (0.56) |
+| Whole segments, four renditions | 0.60 | 0.49 | 0.56 |
+| Whole segments, one rendition | 0.60 (0.64) | 0.58 (2.22) | 0.66 (0.62) |
+| Parts, four renditions | 0.58 | 0.47 | 0.53 |
+| Parts, one rendition | 0.86 (0.68) | 0.88 (1.07) | 0.69 (1.41) |
+
+For hls.js and video.js with whole segments the removed redirect is the only change, so it gains 0.04 to 0.13 s by itself.
+
 ## What the changes cost
 
 - A script cannot rewind to before its join, and one that is configured for a longer distance from the live edge starts at three segments. A window of more than 30 segments turns
   the change off. Shaka cannot be told from the other scripts at its join, or only it would get the shorter playlist. The segrelay player removes the query, because it chooses its own distance.
-- With parts, Shaka keeps its first rendition for its switching interval of 8 s. Before, it went one step up at once, and then waited as long.
+- With parts, Shaka keeps its first rendition for its switching interval of 8 s. Before, it went one step up at once. On a fast line it now reaches the highest of four renditions after 17 s instead of 9 s.
 - A pushed stream without captions offers an empty caption track in Shaka, as a packaged one already did.
 
 ## Rejected
@@ -82,4 +96,5 @@ The suggested bitrate does not concern hls.js, so its 0.06 s there show the nois
 
 ## What is missed
 
-With one rendition of parts, hls.js still loads up to five parts in turn. It is quicker on MediaMTX, probably because the separate audio there is buffered first and triggers the seek.
+- With one rendition of parts, no player reaches 0.6 s, because the first playlist still waits. hls.js also loads up to five parts in turn. It is quicker on MediaMTX, probably because the separate audio there is buffered first and triggers the seek.
+- With whole segments, hls.js on the pushed stream and video.js at 3 Mbit/s need 0.63 and 0.66 s, and so do the single servers within 0.04 s. They make the same requests there, and what is left is the round trips and TCP's slow start.

@@ -23,11 +23,6 @@ type fault struct {
 // isSilentEdge reports whether f hangs an edge or cuts it off, which may stall each of its viewers of parts once.
 func (f fault) isSilentEdge() bool { return f.isTransient && strings.Contains(f.name, "edge") }
 
-// isSilentPublisher reports whether f hangs a publisher or cuts it off. The lease that must then expire exceeds PART-HOLD-BACK.
-func (f fault) isSilentPublisher() bool {
-	return f.isTransient && strings.Contains(f.name, "publisher")
-}
-
 // isRestartable selects one node of each tier. A restart would hide a leak, so the other processes run throughout.
 func isRestartable(node *localcluster.Node) bool { return strings.HasSuffix(node.Name, "-2") }
 

@@ -52,10 +52,7 @@ func (g viewerGroup) stopAndCheck(t *testing.T, recorded history, cycles []cycle
 	t.Logf("%s:\n%s", g.name, result)
 	for _, current := range cycles {
 		description := fmt.Sprintf("%s: %s: %s", current.startTime.Format(time.TimeOnly), current.name, g.name)
-		err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), g.usesParts && current.isSilentEdge())
-		if err != nil && g.usesParts && current.isSilentPublisher() {
-			t.Logf("%s: only P5 applies: %v", description, err)
-		} else if err != nil {
+		if err := checkStalls(result.MergeSeconds(current.startTime, current.endTime), g.usesParts && current.isSilentEdge()); err != nil {
 			t.Errorf("%s: %v", description, err)
 		}
 		measured := result.MergeSeconds(current.endTime.Add(-measurementDuration), current.endTime)

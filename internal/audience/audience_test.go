@@ -96,9 +96,9 @@ func TestFiguresMatchGeneratedAudiencesThroughMovesRestartsAndLostReports(t *tes
 func TestFiguresCoverThirtyDaysOfADailyStream(t *testing.T) {
 	const edgeCount, dayCount, retainedDayCount = 90, 120, 30
 	for _, hasDailyCounters := range []bool{true, false} {
-		origins, now := []Figures{{}, {}}, startTime
+		origins := []Figures{{}, {}}
 		for day := range dayCount {
-			now = startTime.Add(time.Duration(day) * 24 * time.Hour)
+			now := startTime.Add(time.Duration(day) * 24 * time.Hour)
 			var reports []Report
 			for edge := range edgeCount {
 				report := StreamReport{CounterID: fmt.Sprint(edge), Totals: Totals{Sessions: day + 1}}

@@ -15,6 +15,9 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [crash-receipts](crash-receipts.md) | Write an upload's name before answering, without fsync | A crash reports what it lost; a power cut may not |
 | [direct-ingest](direct-ingest.md) | Libraries for the transports, own readers for the containers | A part reaches an edge after 47 ms by RTMP and 74 ms by SRT |
 | [packager](packager.md) | Measure the first segment; the first keyframe after 0.74 s ends each one | Variants are cut together; one segment of delay per connection |
+| [independent-tracks](independent-tracks.md) | Each track probes, pauses, changes and fails by itself; silence and a frozen picture fill in | No track costs another a frame; browsers play through pauses |
+| [part-rules](part-rules.md) | `PART-TARGET` follows only the configuration; a part may end within a frame; records carry the hold-back | Constant at any frame rate, for 24 ms of hold-back |
+| [dolby-and-cues](dolby-and-cues.md) | One audio group for each codec; SCTE-35 as date ranges | Browsers play the AAC beside Dolby audio |
 | [frame-losses](frame-losses.md) | Count every dropped frame; cut holes at the shared boundaries | Frames written = published + reported |
 | [late-variants](late-variants.md) | Align by the encoder's listed durations and numbers | From 31 failures in 12,000 generated cases to none in 26,500 |
 | [hls-pull](hls-pull.md) | The puller feeds the push adapter | 6 to 8 ms more on loopback |

@@ -187,3 +187,39 @@ func TestStandbyReplacesAnEncoderWhoseAudioContinuesWithoutAPicture(t *testing.T
 	segments := watcher.waitForSegments(1, 3)["video"].split()[1]
 	expectFrames(t, segments[1:], "128x72")
 }
+
+func TestCommentaryAndAReconnectionChangeNoPlaylistParameter(t *testing.T) {
+	f, urls := startFourTiers(t)
+	startLadder := func(rate int) *ffmpeg {
+		output := fmt.Sprintf(" -c:v libx264 -preset ultrafast -tune zerolatency -g %d -c:a aac -f flv %s", 2*rate, urls.rtmp)
+		return startFFmpeg(t, fmt.Sprintf("-re -f lavfi -i testsrc2=s=160x96:r=%d[out0];sine=r=48000[out1]%s/high -s 80x48%[2]s/low", rate, output))
+	}
+	ladder := startLadder(30)
+	startFFmpeg(t, "-re -f lavfi -i sine=r=48000 -c:a aac -f flv "+urls.rtmp+"/commentary")
+	watcher := startViewer(t, f.joinURL, 3)
+	partsURL := strings.Replace(watcher.waitForSegments(0, 3)["high"].url.String(), playlist.MediaPlaylistName, playlist.PartPlaylistName, 1)
+	expectParameters := func() {
+		t.Helper()
+		text, err := viewerClient.FetchBody(partsURL)
+		for _, expected := range []string{"TARGETDURATION:2\n", "PART-HOLD-BACK=2.25\n", "PART-TARGET=0.21\n"} {
+			if !strings.Contains(string(text), expected) {
+				t.Fatalf("expected %q, got %v:\n%s", expected, err, text)
+			}
+		}
+	}
+	expectParameters()
+	for _, current := range watcher.waitForSegments(0, 3)["high"].segments {
+		if (current.Duration - 2*time.Second).Abs() > 2*time.Millisecond {
+			t.Errorf("MSN %d lasts %s, expected 2 s", current.MSN, current.Duration)
+		}
+	}
+	ladder.Stop(os.Kill)
+	startLadder(24)
+	testutil.WaitUntil(t, waitTimeout, func() error {
+		expectParameters()
+		if text, _ := viewerClient.FetchBody(partsURL); strings.Count(string(text), "DURATION=0.208") < 12 {
+			return fmt.Errorf("expected two segments at 24 frames a second, got:\n%s", text)
+		}
+		return nil
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
 // trackPauses holds the interval in which players are observed for each of the encoder's pauses.
@@ -66,5 +67,21 @@ func TestPlayersFollowTheStandbyOfAnEncoderWithoutAPicture(t *testing.T) {
 	time.Sleep(time.Until(startedAt.Add(36 * time.Second)))
 	for _, observed := range viewers {
 		requirePlayback(t, observed, startedAt.Add(20*time.Second), 3*time.Second)
+	}
+}
+
+func TestPlayersWithoutDolbyPlayTheAACBesideIt(t *testing.T) {
+	testutil.RequireLongMode(t)
+	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
+	address := testCluster.AllocateAddress()
+	cluster.Restart(t, testCluster.AddPublisher("--srt-listen", address).Process)
+	startEncoder(t, strings.Fields("-nostdin -loglevel error -re -f lavfi -i testsrc2=s=160x96:r=30[out0];sine=r=48000[out1] -map 0:v -map 0:a -map 0:a "+
+		"-c:v libx264 -preset ultrafast -tune zerolatency -g 30 -c:a:0 eac3 -ac:a:0 6 -c:a:1 aac -f mpegts -pes_payload_size 0 srt://"+address+"?streamid="+streamName))
+	viewers := startViewers(t, waitUntilListed(t, testCluster)+"?latency=normal", defaultHLSJS, defaultShaka, defaultVideoJS)
+	waitUntilPlaying(t, viewers)
+	for _, observed := range viewers {
+		if observed.countRequests("/audio-2/") == 0 {
+			t.Errorf("%s has not requested the AAC rendition", observed.player.name)
+		}
 	}
 }

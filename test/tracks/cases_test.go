@@ -141,7 +141,8 @@ func TestParameterSetsInSeparateMessagesChangeTheResolution(t *testing.T) {
 func TestPausedTrackCostsTheOtherNoFrame(t *testing.T) {
 	for name, options := range map[string]string{
 		"video": "-vf select='not(between(t,3,6.99))'", "video within a segment": "-vf select='not(between(t,3.5,7.7))'", "video for good": "-vf select='lt(t,3.5)'",
-		"video with B-frames": "-bf 2 -vf select='not(between(t,3,6.99))'", "audio": "-af aselect='not(between(t,3,7))'", "audio for good": "-af aselect='lt(t,3)'",
+		"video with B-frames": "-bf 2 -vf select='not(between(t,3,6.99))'", "open GOPs for good": "-bf 2 -x264-params open-gop=1 -vf select='lt(t,2.5)'",
+		"audio": "-af aselect='not(between(t,3,7))'", "audio for good": "-af aselect='lt(t,3)'",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -233,8 +234,8 @@ func TestSilenceDecodesInEveryChannelLayout(t *testing.T) {
 				result := receiveClip(t, protocolSRT, encodeClip(t, protocolSRT, "-t 4 -c:a "+codec+" -af aselect='not(between(t,1,3))',aformat=channel_layouts="+layout))
 				sound := runFFmpeg(t, assembleFiles(result.Media["video"])[0], "-err_detect crccheck+bitstream+buffer+explode -i - -map 0:a -ac 1 -f s16le")
 				const bytesPerSecond = 2 * 48000
-				if pause := sound[bytesPerSecond*12/10 : bytesPerSecond*29/10]; len(sound) < 4*bytesPerSecond || len(bytes.Trim(pause, "\x00")) > 0 {
-					t.Errorf("expected 4 s with silence from 1.2 to 2.9 s, got %d bytes, of which %d in that interval are sound", len(sound), len(bytes.Trim(pause, "\x00")))
+				if len(sound) < 4*bytesPerSecond || len(bytes.Trim(sound[bytesPerSecond*12/10:bytesPerSecond*29/10], "\x00")) > 0 {
+					t.Errorf("expected 4 s with silence from 1.2 to 2.9 s, got %d bytes without it", len(sound))
 				}
 			})
 		}

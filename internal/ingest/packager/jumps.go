@@ -56,7 +56,7 @@ func (s *Source) followTimeline(owner *track, next sample, now time.Time) {
 		return
 	default:
 		s.discardProbe(owner, reasonProbeChanged, now)
-		owner.hasFrame, s.measuredAt = false, time.Time{}
+		owner.hasFrame = false
 	}
 	s.acceptSample(owner, next.addOffset(owner.shift), now)
 }
@@ -110,7 +110,6 @@ func (s *Source) resumeTrack(owner *track, shift time.Duration, now time.Time) {
 // restartTimeline ends the renditions of s, and probes again from the held samples.
 func (s *Source) restartTimeline(now time.Time) {
 	s.deactivate(now)
-	s.measuredAt = time.Time{}
 	held := map[*track][]sample{}
 	for _, owner := range s.tracks {
 		s.discardProbe(owner, reasonProbeChanged, now)

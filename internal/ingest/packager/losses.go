@@ -50,9 +50,10 @@ func (s *Source) recordRenditionLoss(name string, owner *track, frameCount int, 
 	s.losses[index].newestAt = now
 }
 
-// discardProbe records the probe of owner as lost, and clears it.
+// discardProbe records the probe of owner as lost, and clears it. s must then be measured again.
 func (s *Source) discardProbe(owner *track, reason string, now time.Time) {
 	s.recordLoss(owner, len(owner.takeProbe()), reason, now)
+	s.measuredAt = time.Time{}
 }
 
 // reportLosses reports each loss that has ended or has lasted reportInterval, or every loss if isFinal.

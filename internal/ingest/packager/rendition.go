@@ -153,8 +153,11 @@ func (r *rendition) advanceWithoutVideo(end time.Duration, now time.Time) {
 	r.main.nextDTS = max(r.main.nextDTS, r.cutter.open.start)
 }
 
-// repeatKeyframe starts the open part, which is empty, with the last keyframe.
+// repeatKeyframe starts the open part, which is empty, with the last keyframe, unless that belongs to an open GOP.
 func (r *rendition) repeatKeyframe(now time.Time) {
+	if !isIDR(r.keyframe.format.codec, r.keyframe.payload) {
+		return
+	}
 	repeated, start := r.keyframe, r.cutter.open.start
 	repeated.dts, repeated.pts, repeated.duration = start, max(start+r.main.reorderDelay, r.maxPTS+minFrameDuration), r.run.segmentDuration
 	repeated.isGenerated, repeated.arrivedAt = true, now

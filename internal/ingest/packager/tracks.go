@@ -53,7 +53,6 @@ func (s *Source) SetTracks(declared []Track, now time.Time) {
 	for _, owner := range s.tracks {
 		if owner.isRemoved {
 			s.discardProbe(owner, reasonProbeChanged, now)
-			s.measuredAt = time.Time{}
 		}
 	}
 	s.tracks = slices.DeleteFunc(s.tracks, func(owner *track) bool { return owner.isRemoved && !owner.isJoined && !owner.hasJumped() })

@@ -2,6 +2,7 @@ package packager_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -155,5 +156,51 @@ func FuzzAudioFrames(f *testing.F) {
 		}
 		_ = sink.Close() // It fails if the frame is unusable.
 		testutil.Must(t, sink.CheckOutput())
+	})
+}
+
+// writeTrackEvents interprets each three bytes of events as a burst of frames of one of four tracks on two connections.
+func writeTrackEvents(recorder *packagertest.Recorder, events []byte) {
+	steps := []time.Duration{0, 0, 0, 0, 0, 0, 0, -time.Hour, -time.Second, -100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2900 * time.Millisecond, 4 * time.Second, 12 * time.Second, time.Hour}
+	sources, now := []*packager.Source{recorder.AddSource("a", "a"), recorder.AddSource("b", "b")}, startTime
+	var timestamps [8]time.Duration
+	for ; len(events) >= 3; events = events[3:] {
+		index, flags := int(events[0]%8), events[2]
+		frame := packager.Frame{Track: packager.Track{ID: index % 2, Codec: packager.CodecH264}, FollowsLoss: flags%16 == 1}
+		frameDuration := 40 * time.Millisecond
+		if index%4 >= 2 {
+			frame.Codec, frame.Config, frameDuration = packager.CodecAAC, []byte{0x11, 0x90 - 8*(flags/16%2)}, packager.ConvertToDuration(1024, sampleRate)
+		}
+		if flags%16 == 2 {
+			sources[index/4].SetTracks([]packager.Track{frame.Track}, now)
+		}
+		timestamps[index] += steps[events[1]%16]
+		now = now.Add(time.Duration(events[1]/16) * time.Duration(events[1]/16) * 10 * time.Millisecond)
+		for count := range int(events[0]/8) * 2 {
+			if frame.Data = []byte(startCode + "\x41#"); count%25 == 0 && flags&32 == 0 {
+				frame.Data = []byte(startCode + sps160x96 + startCode + pps + startCode + "\x65#")
+			}
+			frame.DTS, frame.PTS, frame.Duration = timestamps[index], timestamps[index]+time.Duration(flags/128)*80*time.Millisecond, time.Duration(flags/64%2)*frameDuration
+			timestamps[index] += frameDuration
+			_ = sources[index/4].WriteFrame(frame, now) // A connection may be refused.
+		}
+	}
+	for _, source := range sources {
+		_ = source.Close(false, now)
+	}
+}
+
+func FuzzTrackEvents(f *testing.F) {
+	for seed := range testutil.SelectByMode[uint64](100, 20000) {
+		events := make([]byte, 180)
+		for index, random := 0, rand.New(rand.NewPCG(seed, 0)); index < len(events); index++ {
+			events[index] = byte(random.Uint32())
+		}
+		f.Add(events)
+	}
+	f.Fuzz(func(t *testing.T, events []byte) {
+		recorder := packagertest.NewRecorder()
+		writeTrackEvents(recorder, events)
+		testutil.Must(t, recorder.CheckOutput())
 	})
 }

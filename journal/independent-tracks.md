@@ -66,4 +66,4 @@ track's usual delay would remove that. It was not built, because it would replac
 `TestTrackEventsCostOtherTracksNoFrame` draws up to two video and two audio tracks from clips of H.264, H.265, AAC, AC-3 and E-AC-3. It gives them pauses, stops, new codecs, corrupt frames,
 jumps, variable frame rates and new PIDs, sends them over each protocol on a virtual clock, and compares the decoded pictures and the audio frames with what was sent. 23 of its 24 default seeds
 fail on `c15e4e7`. It found two faults in the new code: a malformed PES header also discarded the complete picture before it, and a repeated keyframe could precede the last reordered
-picture, in 15 of 1,500 seeds.
+picture, in 15 of 1,500 seeds. The fuzzer found a third within a second: a parameter set of one byte made the library's bit reader panic.

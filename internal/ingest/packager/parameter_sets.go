@@ -94,6 +94,9 @@ func readParameterSetID(codec Codec, kind unitKind, unit []byte) uint32 {
 	case kind == unitSPS:
 		position = 32 // The profile and the level precede it.
 	}
+	if position >= 8*len(payload) { // ReadGolombUnsigned panics beyond the end.
+		return 0
+	}
 	id, _ := bits.ReadGolombUnsigned(payload, &position)
 	return id
 }

@@ -180,6 +180,7 @@ func TestVariantsDeclareCC1AndEachCaptionChannelThatOneCarries(t *testing.T) {
 func FuzzParameterSets(f *testing.F) {
 	f.Add(packagertest.Encode(f, packagertest.H264+"-frames:v 1 -f h264"), false)
 	f.Add(packagertest.Encode(f, packagertest.H265+"-frames:v 1 -f hevc"), true)
+	f.Add([]byte(startCode+"\x27"), false)
 	f.Fuzz(func(t *testing.T, keyframe []byte, isH265 bool) {
 		sink, track := packagertest.NewSink(), packager.Track{Codec: packager.CodecH264}
 		if isH265 {

@@ -14,13 +14,21 @@ import (
 )
 
 // TrackFileName is a file in an edge's data directory that keepalived watches. It holds 1 while the edge has no
-// media to serve, which lowers the machine's priority below its neighbor's, and otherwise 0.
+// media to serve or has recently been paused, which lowers the machine's priority below its neighbor's, and otherwise 0.
 const TrackFileName = "unavailable"
 
-const writeRetryInterval = 10 * time.Second
+const (
+	writeRetryInterval = 10 * time.Second
+	// minPauseDuration is the shortest pause of the machine after which keepalived may have moved its addresses.
+	minPauseDuration = 400 * time.Millisecond
+	// pausePenaltyDuration is how long an edge counts as unavailable after a pause. It is less than preempt_delay in
+	// keepalived.conf, so it moves nothing by itself. After another pause in that time, the neighbor keeps the addresses.
+	pausePenaltyDuration = 25 * time.Second
+)
 
 // UpdateTrackFile keeps the track file in dataDirectory current until ctx ends, and then marks the edge as unavailable.
-// Without it, a machine that was cut off would take its addresses back before its edge has caught up.
+// Without it, a machine that was cut off would take its addresses back before its edge has caught up, and
+// one that pauses repeatedly would cost its viewers two reconnects for each pause.
 func UpdateTrackFile(ctx context.Context, dataDirectory string, isServing func() bool, logger *slog.Logger) {
 	previous := ""
 	write := func(isAvailable bool) {
@@ -39,6 +47,14 @@ func UpdateTrackFile(ctx context.Context, dataDirectory string, isServing func()
 		}
 		previous = content
 	}
-	tick.Repeat(ctx, pollInterval, func(time.Time) { write(isServing()) })
+	var penaltyEnd time.Time
+	previousPollEnd := time.Now()
+	tick.Repeat(ctx, pollInterval, func(now time.Time) {
+		if now.Sub(previousPollEnd) >= minPauseDuration {
+			penaltyEnd = now.Add(pausePenaltyDuration)
+		}
+		write(isServing() && now.After(penaltyEnd))
+		previousPollEnd = time.Now()
+	})
 	write(false)
 }

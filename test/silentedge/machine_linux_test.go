@@ -161,6 +161,27 @@ func TestFalseAlarmCostsViewersOnlyAReconnect(t *testing.T) {
 	})
 }
 
+// A virtual machine on an overloaded host stops as a whole.
+func TestMachineThatPausesRepeatedlyLeavesItsAddressesToItsNeighbor(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runWithPair(t, func(p pair) {
+		edge := p.cluster.GetNode("edge-1")
+		edgePID, watchdogPID := edge.GetPID(), findWatchdog(t, edge, 0)
+		for range 10 {
+			for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+				testutil.Must(t, errors.Join(syscall.Kill(watchdogPID, signal), syscall.Kill(edgePID, signal), p.owner.SignalKeepalived(signal)))
+				time.Sleep(time.Second)
+			}
+		}
+		moveCount := cluster.ReadMetric(t, p.cluster.GetNode("edge-2"), movesMetric) / float64(len(p.owner.FloatingAddresses))
+		t.Logf("result: 10 pauses moved each address %v times", moveCount)
+		if moveCount > 3 || edge.GetPID() != edgePID {
+			t.Errorf("expected at most 3 moves and no restart, got %v and\n%s", moveCount, edge.ReadLog())
+		}
+		p.waitForOwners()
+	})
+}
+
 func TestBusyMachinesMoveNoAddress(t *testing.T) {
 	testutil.RequireLongMode(t)
 	runWithPair(t, func(p pair) {

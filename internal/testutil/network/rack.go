@@ -24,8 +24,8 @@ const (
 	floatingSubnetIPv6 = "fd00:18::"
 	// RackViewerPort is the viewer port of every machine.
 	RackViewerPort = "8400"
-	// addressTimeout exceeds the preempt_delay of keepalived.conf.
-	addressTimeout = time.Minute
+	// addressTimeout exceeds the time after which a machine that was paused takes its addresses back.
+	addressTimeout = 90 * time.Second
 )
 
 // Rack moves each Edge of a Path to a machine of its own, which is a network namespace:

@@ -129,6 +129,14 @@ func TestRestartedMachineTakesItsAddressesBack(t *testing.T) {
 	})
 }
 
+func TestNeighborTakesTheAddressesOfAnEdgeThatStaysStopped(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runWithPair(t, func(p pair) {
+		testutil.Must(t, errors.Join(p.cluster.GetNode("edge-1").Terminate(t.Context()), p.owner.WaitForAddresses()))
+		p.openConnections(p.owner, "edge-2")
+	})
+}
+
 // Each fault moves an address away from a healthy edge and back.
 func TestFalseAlarmCostsViewersOnlyAReconnect(t *testing.T) {
 	testutil.RunInParallel(t)

@@ -61,7 +61,9 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [playlist-rendering](playlist-rendering.md) | Render from self-contained records | A cold node renders the same bytes |
 | [player-failover](player-failover.md) | Backup variants and content steering | Default hls.js and video.js leave a hung edge; Shaka Player needs settings |
 | [stalled-request](stalled-request.md) | One 410 ends a hung request; pathways are cloned | Default hls.js is 2.1 to 2.8 s late, and survives a second crash |
-| [single-host-players](single-host-players.md) | A shared host name and a watchdog | Players without failover survive a crash and a frozen process |
+| [single-host-players](single-host-players.md) | A shared host name and a watchdog | Players without failover survive a crash and a frozen process. Its watchdog is **superseded** by silent-edge |
+| [silent-edge](silent-edge.md) | A child process kills a hung edge, and does not count a wait for a CPU | Connections close within 0.7 s; default Shaka Player freezes for 0 s instead of 9.5 |
+| [address-takeover](address-takeover.md) | A neighbor takes a lost machine's address, serves it, and probes its connections | No default player of whole segments freezes; the address alone makes hls.js worse |
 | [player-identification](player-identification.md) | Identify a player only by a header field that its own code sends | Safari and televisions get the standard playlists, and no client bypasses admission |
 | [exoplayer](exoplayer.md) | Test against a model of ExoPlayer's source | Six rules are checked; ExoPlayer itself was not run |
 | [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
@@ -130,6 +132,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [test-reliability](test-reliability.md) | An expired connection gets one more turn; simulated viewers are tested on a virtual clock | 0 of 40 runs fail on busy cores instead of 3 of 10 |
 | [load-generator](load-generator.md) | An own client that compares with one shared copy | About 126 µs per viewer-second instead of 570 |
 | [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |
+| [viewer-timeouts](viewer-timeouts.md) | Simulated viewers wait 10 s, as default players do | The servers must close a silent connection; a hung zone costs 0.5 s instead of 2.2 |
 | [part-stalls](part-stalls.md) | Simulated viewers of parts start as real players do | No stall in three runs of 1,300 viewers, and at most 222 ms on a hung edge; twice the viewers per core of nginx is missed |
 | [benchmark-method](benchmark-method.md) | Tuned peers; a schedule instead of a controller | Runs on many machines need no control channel |
 | [household-path](household-path.md) | Emulate a line per viewer; count whole cores | The first release's edge cost more than nginx there: 1,123 µs against 931 |

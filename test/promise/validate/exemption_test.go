@@ -220,3 +220,15 @@ func TestHeldPartLimitsAFork(t *testing.T) {
 	runRuleCases(t, "stable-entry", addFork("origin-2", 12*second), []ruleCase{{"only a killed origin held the segment", false, func(testHistory) {}}})
 	runRuleCases(t, "part-never-withdrawn", addFork("origin-2", 12*second), cases)
 }
+
+func TestTimeoutOfAHeldRequestIsNoRefusal(t *testing.T) {
+	runRuleCases(t, "watching-not-refused", func(h testHistory) {
+		exchange := h.addExchange("edge-1", history.ResourceHint, http.StatusServiceUnavailable, 20*time.Second)
+		exchange.Role, exchange.End = history.RoleViewer, 23*time.Second
+	}, []ruleCase{
+		{"a hint after 3 s", false, func(testHistory) {}},
+		{"a hint after 2.9 s", true, func(h testHistory) { h.getLastExchange().End -= 100 * time.Millisecond }},
+		{"a hint with Retry-After", true, func(h testHistory) { h.getLastExchange().RetryAfter = "1" }},
+		{"a listed part", true, func(h testHistory) { h.getLastExchange().Resource = history.ResourcePart }},
+	})
+}

@@ -98,9 +98,10 @@ func (x *index) mayBeUnavailable(exchange *history.Exchange) bool {
 }
 
 // mayBeReloadTimeout reports whether exchange was held as long as a blocking
-// reload must be before the specification lets it fail with 503.
+// reload must be before the specification lets it fail with 503. A preload hint is held likewise.
 func (x *index) mayBeReloadTimeout(exchange *history.Exchange) bool {
-	return exchange.Resource == history.ResourcePlaylist && exchange.End-exchange.Start >= 3*history.SegmentDuration
+	isHeld := exchange.Resource == history.ResourcePlaylist || exchange.Resource == history.ResourceHint
+	return isHeld && exchange.RetryAfter == "" && exchange.End-exchange.Start >= 3*history.SegmentDuration
 }
 
 // isDisplaced reports whether the viewer of d used an edge that was failing.

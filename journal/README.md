@@ -86,8 +86,9 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [admission-controller](admission-controller.md) | Infer capacity from transfer times and a ramp | **Superseded** by reservations |
 | [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
-| [routing-loads](routing-loads.md) | Versioned load records travel through the tree | Every edge knows of a silent zone after 1.0 s (simulated) |
-| [routing-joins](routing-joins.md) | Draw by room, and hold a slot before the last redirect | 1.17 million joins fill every slot, and none leaves a zone with room (simulated) |
+| [routing-by-zone](routing-by-zone.md) | Loads stay in their zone, one summary leaves it, and no slot is held | No refusal at 200,000 joins a second until 99.9% full (simulated); a loss of 75% of the CPU still stalls viewers |
+| [routing-loads](routing-loads.md) | Versioned load records travel through the tree | Every edge knows of a silent zone after 1.0 s (simulated). Its digests are **superseded** by routing-by-zone |
+| [routing-joins](routing-joins.md) | Draw by room, and hold a slot before the last redirect | **Superseded** by routing-by-zone |
 | [routing-lag](routing-lag.md) | An edge forwards its sessions from a lag of 1.5 segments | A throttled edge stalls no viewer of whole segments |
 | [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout |
 | [cdn](cdn.md) | URLs without a session, with reserved bandwidth | 1,000 viewers through a cache, without a stall |

@@ -105,6 +105,9 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 		"AlmostFull": {10_000, -1}, "AlmostFullThroughFourEdges": {4, -1}, "ExactFit": {10_000, 0}, "Overfull": {10_000, 50},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if !testutil.IsLongMode() { // A network of the full size takes 3.5 GB.
+				t.Parallel()
+			}
 			network := newSimulation(selectSurgeSize())
 			for index, edge := range network.edges {
 				edge.viewerCount, edge.isLate = simulatedJoinLimit*6/10, index%11 == 10

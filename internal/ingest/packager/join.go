@@ -20,8 +20,9 @@ const (
 	// prerollDuration is the time into which joinParts compresses the video before its start. Players decode those
 	// frames, and skip their display. It gives each frame of a 4 s keyframe interval at 60 frames a second its own timestamp.
 	prerollDuration = 3 * time.Millisecond
-	// leadingKeyframeDuration is that of the keyframe's copy in sequencer.JoinedParts.Lead.
-	leadingKeyframeDuration = time.Millisecond
+	// leadingKeyframeDuration is that of the keyframe's copy in sequencer.JoinedParts.Lead. Shaka Player would skip the
+	// next part too if it started within 2 ms of the withdrawn hint.
+	leadingKeyframeDuration = 3 * time.Millisecond
 )
 
 // joinParts implements sequencer.Run.JoinParts. It drops the audio before start. The video before start is needed to

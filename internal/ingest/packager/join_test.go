@@ -14,7 +14,7 @@ import (
 )
 
 func TestJoinedPartPlaysFromItsStartAndKeepsEveryVideoFrame(t *testing.T) {
-	const tolerance = 4100 * time.Microsecond
+	const tolerance = 6100 * time.Microsecond
 	rapid.Check(t, func(t *rapid.T) {
 		recorder, source := packagertest.NewRecorder(), newEncoder(0, 5*time.Second)
 		source.hasBFrames, source.isRTMP = rapid.Bool().Draw(t, "hasBFrames"), rapid.Bool().Draw(t, "isRTMP")

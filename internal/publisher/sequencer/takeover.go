@@ -49,14 +49,20 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now t
 		return
 	}
 	run, start := locateArrivalTime(leading, shownUntil)
+	// An encoder that stopped well before the writer has nothing but old media to join.
+	last := leading[len(leading)-1]
+	age := shownUntil.Sub(last.IngestedAt)
+	hasStopped := age > interval || !last.HasMoreParts && age > 2*last.getPartTarget()
 	if run.JoinParts == nil {
 		start = s.skipEarlierDates(leading, run, findSegmentStart(leading, run, start))
-	} else {
+	} else if !hasStopped {
 		start = s.limitToQueuedParts(run, start)
 	}
 	run.takeoverTime = &start
 	for _, current := range s.listTracks() {
-		s.joinLeadingParts(current, run)
+		if !hasStopped {
+			s.joinLeadingParts(current, run)
+		}
 		for len(current.queue) > 0 && current.queue[0].precedesTakeover(run) {
 			s.reportDemotion(current.queue[0])
 			current.dequeue()
@@ -65,6 +71,8 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now t
 }
 
 // findLastVideoTime returns when the newest video of the previous writer was ingested, or else its last record previous.
+// If that writer had stopped a variant that this one has, the time is one segment earlier, because the viewers of that
+// variant cannot wait for the next.
 func (s *Sequencer) findLastVideoTime(previous *segment.Record) (latest time.Time) {
 	for _, current := range s.tracks {
 		if head := current.head; head != nil && current.mediaType == typeVideo && head.Kind == segment.KindMedia && head.Epoch == previous.Epoch {
@@ -73,6 +81,13 @@ func (s *Sequencer) findLastVideoTime(previous *segment.Record) (latest time.Tim
 	}
 	if latest.IsZero() {
 		return previous.IngestedAt
+	}
+	interval := s.getSegmentInterval()
+	if slices.ContainsFunc(s.listQueuedTracks(), func(current *track) bool {
+		head := current.head
+		return current.mediaType == typeVideo && head != nil && (head.Kind == segment.KindGap || latest.Sub(head.IngestedAt) > interval*3/2)
+	}) {
+		return latest.Add(-interval)
 	}
 	return latest
 }

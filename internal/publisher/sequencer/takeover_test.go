@@ -72,3 +72,25 @@ func TestTakeoverStartsAudioAtThePartNearestToTheVideo(t *testing.T) {
 	appendAudio(3, 4, 5)
 	f.expectSealed("10.1=audio3 11.0=audio4 11.1=audio5", "")
 }
+
+func TestTakeoverRepeatsNothingOfARunThatEndedEarlier(t *testing.T) {
+	f := newFixture(t)
+	f.run.JoinParts = joinBodies
+	f.appendParts(0, 1, 2, 3)
+	f.now = f.now.Add(1200 * time.Millisecond)
+	f.offerTakeover(0)
+	f.expectSealed("", "")
+	f.run = f.StartRun(false, f.now)
+	f.appendParts(0, 1)
+	f.expectSealed("| 10.0=0 10.1=1", "")
+}
+
+func TestTakeoverAfterAStoppedVariantDoesNotWaitForTheNextSegment(t *testing.T) {
+	f := newFixture(t)
+	f.appendParts(0, 1, 2, 3)
+	f.offerTakeover(2 * time.Second)
+	running := f.offer.Heads["a"]
+	running.IngestedAt = f.now
+	f.offer.Heads["b"] = running
+	f.expectSealed("| 10.0=2 10.1=3", "")
+}

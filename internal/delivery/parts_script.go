@@ -149,5 +149,14 @@ func maySkipHint(rendition *cache.Rendition, msn uint64, index int) bool {
 	} else if held := rendition.Get(msn); held != nil {
 		successor = held.Record
 	}
-	return index >= len(successor.Parts) || successor.Parts[index].Duration < successor.PartTarget/4
+	return index >= len(successor.Parts) || isLeadingFrame(successor.Parts[index].Duration, successor.PartTarget)
+}
+
+// isLeadingFrame reports whether a segment's first part of duration is the single frame with which a takeover starts.
+func isLeadingFrame(duration, partTarget time.Duration) bool { return duration < partTarget/4 }
+
+// endsWithLeadingFrame reports whether a blocking reload waits for the next part, which was sealed together with the last
+// of listed. hls.js skips the rest of a short segment that ends while it appends that frame.
+func endsWithLeadingFrame(listed *cache.PartWindow) bool {
+	return len(listed.Open) == 1 && isLeadingFrame(listed.Open[0].Duration, listed.Open[0].PartTarget)
 }

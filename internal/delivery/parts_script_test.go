@@ -106,6 +106,10 @@ func TestScriptSkipsAWithdrawnHintOnlyIfItLosesNoMedia(t *testing.T) {
 		testutil.Must(t, err)
 		f.store.InsertPart(successor)
 		hint.finishAfter(0, expectedStatus)
+		reload := f.start(directory+"parts.m3u8?_HLS_msn=111&_HLS_part=0", scriptRequest)
+		if isHeld := reload.result.Response == nil; isHeld != (expectedStatus == 204) {
+			t.Errorf("first part of %v: the reload is held: %t, expected that only after a single frame", duration, isHeld)
+		}
 		requireCompressedText(t, f.start(directory+"parts.m3u8?_HLS_msn=110", scriptRequest).finish(200), "PART-TARGET=0.253\n")
 	}
 }

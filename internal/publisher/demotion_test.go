@@ -12,7 +12,7 @@ import (
 func TestEveryUploadThatStartedBeforeTheFenceIsReported(t *testing.T) {
 	for name, finish := range map[string]func(*fixture){
 		"the publisher runs on": func(*fixture) { time.Sleep(5 * time.Second) },
-		"the publisher stops":   func(f *fixture) { f.listStreams()[0].drain() },
+		"the publisher stops":   func(f *fixture) { f.stop() },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, renditions := newFixture(t, Options{}, nil), []string{"a", "b", "c", "d"}
@@ -40,7 +40,7 @@ func TestEveryUploadThatStartedBeforeTheFenceIsReported(t *testing.T) {
 				}
 			}
 			finish(f)
-			problems := fmt.Sprint(f.getStatus().Problems)
+			problems := fmt.Sprint(f.problems.listProblems())
 			for _, rendition := range renditions {
 				if count := strings.Count(problems, "rendition "+rendition+" was not published"); count != 1 {
 					t.Errorf("%s: expected one report for rendition %s, got %d: %s", name, rendition, count, problems)

@@ -96,6 +96,7 @@ type fixture struct {
 	t       *testing.T
 	origins *memoryOrigins
 	log     bytes.Buffer
+	stop    func()
 }
 
 func newFixture(t *testing.T, options Options, configure func(*config.Cluster)) *fixture {
@@ -112,7 +113,8 @@ func newFixture(t *testing.T, options Options, configure func(*config.Cluster)) 
 	if f.Publisher, err = newPublisher(options, cluster, f.origins, newProblemLog(options.Logger), prometheus.NewRegistry()); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(f.close)
+	f.stop = sync.OnceFunc(f.close)
+	t.Cleanup(f.stop)
 	return f
 }
 

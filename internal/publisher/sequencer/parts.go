@@ -110,11 +110,3 @@ func (m *Media) getPartTarget() time.Duration {
 	}
 	return max(m.PartTarget, m.Duration, time.Millisecond)
 }
-
-// getLastDuration returns the duration of the last part of record, or of all of it if it has no parts.
-func getLastDuration(record *segment.Record) time.Duration {
-	if len(record.Parts) > 0 {
-		return record.Parts[len(record.Parts)-1].Duration
-	}
-	return record.Duration
-}

@@ -64,6 +64,8 @@ So such a player resumes with the first media that it receives, and keeps that m
 
 ## A lease that ends with the connection
 
+The start at the next keyframe and the rejection of a timeout for parts are **superseded** by [takeover](takeover.md).
+
 A publisher keeps one request open at each origin for each RTMP, SRT or fMP4 encoder. When the writer's last one ends, the origin releases the lease and wakes the standby through
 its inventory. Consent and fencing are unchanged, so one broken link deposes nobody. A timeout of a few parts would also cover hangs, but was rejected: every 0.8 s pause of a contribution link would cause a takeover.
 

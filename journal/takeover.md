@@ -1,0 +1,131 @@
+# A takeover without a hole
+
+## Problem
+
+In the run with 1.2 million viewers, the death of the encoder stalled 96% of the 300,000 viewers of parts. A viewer of parts holds 0.6 s, or 1.25 s with several
+renditions. The lease waited 2 s for a silent writer. After a disconnect the standby was quick, but [skipped to its next keyframe](latency-recovery.md), which
+emptied the same buffers. Default Shaka Player also moved to its backup edge at nearly every takeover, and a drain of an edge froze hls.js and video.js.
+
+## Method
+
+- **Simulated viewers:** `go test ./test/parts -v -run NoViewerStalls`. Two synthetic encoders push four renditions with 200 ms parts, at a random phase. There are 31 viewers of
+  parts and 9 of whole segments, and one of two shields hangs throughout. The faults are a stopped encoder and a crashed, drained and paused publisher.
+- **Default players:** `SEGRELAY_LONG=1 go test ./test/players -v -run 'PlayThroughTakeovers|EdgeDrain'`. hls.js, Shaka Player, video.js and the segrelay player run in Chromium on
+  loopback, and two ffmpeg processes have unaligned keyframes. A freeze is 0.2 s between two frames.
+- **A household line:** `bench players --streams parts --tier-round-trip 40ms`, with four renditions.
+
+All ran on 2 to 4 cores of a busy 32-core virtual machine.
+
+## When the standby takes over
+
+Each row is eight takeovers, two for each fault, in a build with only that change. No viewer of whole segments stalled in any row.
+
+| Change | Stalls of 248 viewers of parts | Seconds |
+|---|---|---|
+| None | 248 | 296 |
+| The lease ends when a part is one part duration late | 0 | 0 |
+| A publisher's exit releases the lease for uploads too | 124, all after a stopped encoder or a hang | 103 |
+| The standby starts at the segment that contains the writer's end, not at a later one | 248 | 256 |
+| A claim does not wait for the tier below when both origins hold everything | 244 | 113 |
+| All but the late part | 124 | 99 |
+| All | 0 | 0 |
+
+The late part does the work for these viewers, who hold 1.25 s. The others matter for those who hold 0.6 s, or who are further away: the hung shield alone costs 0.6 s.
+The builds without the third change still repeated a segment when the next had not begun, so that row understates it. The released version, without a hung shield, stalled 116 of 124.
+
+[An earlier entry](latency-recovery.md) rejected a timeout of a few parts, because every 0.8 s pause of a contribution link would cause a takeover. That was right while a takeover
+cost more than the pause. It now costs less.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The timeout | A multiple of `PART-TARGET`. Two encoders that send parts in batches would replace each other for ever | The longest interval of the last 2 to 4 s, plus one part. It applies only after 2 s of parts, which also bounds the rate of takeovers |
+| A pause of the common source | A separate allowance, as for segments | The claim carries the standby's own longest interval, its present wait included, and the longer one counts |
+| A short pause of both origins | A lower threshold for restarting the lease. A busy origin would then never measure a deficit | The pause is subtracted from the parts' silence only |
+
+## Where it continues
+
+The writer stops between two of the standby's keyframes.
+
+| Option | Result |
+|---|---|
+| The next keyframe, as in `c15e4e7` | A hole of up to a keyframe interval. With RTMP, 26 of 32 observations froze, for up to 1.85 s |
+| The previous keyframe | No stall, but default players keep the repeated time as latency, 0.5 s on average. It is the only option for pushed segments, whose bytes never change |
+| **Start between the keyframes** | Chosen for RTMP, SRT and fMP4. The first part carries the frames since the keyframe with their timestamps compressed, and the audio from the cut on. Latency changed by -0.08 to +0.20 s, and by +0.03 s on average |
+
+Compressing those frames into 33 ms showed about three of them, and into 3 ms one or two. No timestamp hides the keyframe, because players take it for the start of the period.
+
+The first version joined whatever parts were queued, and repeated up to 0.3 s. That broke the limit of 0.2 s in `TestLatencyRecoversFromFaults`. The standby now waits for its next part when
+its newest is over 50 ms older than the writer's last, which is never later than the writer's next part would have been.
+
+What other tests found in it:
+
+- With 2 s of video and 1 s of audio in a segment, the repeated audio had an earlier date than the audio before it. Raising that date put it out of step with the video.
+  Such a stream starts at the next video segment instead. Repeated parts keep their true dates.
+- When three of four renditions had stopped, the standby waited for its next segment, because the fourth was up to date. That made 3.1 s of 2.6 s. It now starts one segment earlier in that case.
+- The promise check saw the last 0.1 s of a standby's encoder run that had ended 1.2 s earlier. Such a run is now dropped whole.
+
+## Why Shaka Player left its edge
+
+A new writer withdraws the preload hint, which got 404. Shaka Player repeats any failed request on the other pathway, and then avoids the first host for 60 s.
+
+| Answer to a script | Result |
+|---|---|
+| 404 | It left the edge in each of four runs of four takeovers |
+| 204 (`00c14cf`) | It stays, but goes on to the next position. If the hint was a segment's first part, that skips the keyframe: 6 of 24 takeovers froze it, for 0.26 to 0.65 s |
+| 204, and a first part that is a 1 ms copy of the keyframe (`c2288cd`) | It skips the copy. But it also skips a part whose times are within 2 ms of the hint's, which the second part's were: 0.86 s, twice |
+| The same with 3 ms, and a `PART-TARGET` that is 3 ms longer for scripts | Chosen |
+
+A redirect to the new part was rejected by reading: the player would append it with the old initialization section and timestamps.
+
+The copy needed two more corrections. hls.js once skipped the rest of a two-part segment that ended while it appended the copy, and left its edge, so a reload now waits until both parts are
+listed. And ffmpeg reported errors for a second copy of an open GOP's keyframe, so only an IDR picture is copied.
+
+Pushed parts and open GOPs therefore have no part to skip. If their writer stops exactly between two segments, one time in five, the hint still gets 404 and Shaka Player moves to its backup.
+No browser was tested with pushed parts.
+
+## hls.js and the last part
+
+Default hls.js froze for 2.2 s in one of the first eight takeovers. The crashed encoder's last frames had closed the segment 20 ms after the previous part. If that happens while hls.js appends
+that part, it takes a segment that lacks 0.2 s for complete, and [stops loading](part-hold-back.md). The publisher now leaves 120 ms between the two. The viewers' buffers are fullest at that moment.
+The same race remains after any other delay of a part. Holding such reloads at the edge was rejected by reading, because Shaka Player sends its reloads late and would wait in every segment.
+
+## A draining edge
+
+Redirected reloads were harmless. The freezes came when hls.js or video.js changed its pathway within a segment, as they do at a [rendition switch](part-hold-back.md). Steering did that at any moment, and so did the edge,
+which exited 0.3 s into the drain because every redirect had released a session.
+
+| Variant | Observations that froze |
+|---|---|
+| `c15e4e7` | 5 of 8, for 0.23 to 0.60 s |
+| The edge waits for scripts of parts, and steering answers when a first part is listed (`cf2d328`) | 3 of 36: hls.js and the segrelay player for 3 s, video.js for 0.23 s. The answer arrived while they appended that part |
+| Steering answers half a part later | 0 of 40 |
+
+## Results
+
+| Default players on loopback, four faults each | Before | After |
+|---|---|---|
+| RTMP, SRT and fMP4: observations that froze | 44 of 64 | 1 of 96. That video.js was frozen before the fault |
+| Longest freeze | 2.0 s | 0.9 s, the same one |
+| Pushed whole segments | 0 of 16 | 0 of 32 |
+| Players that left their edge | Shaka Player, with parts | None |
+
+In two earlier runs of the pushed ladder, Shaka Player showed a gap of 0.25 to 0.40 s at 5 of 8 discontinuities, with a full buffer. Its cause is unknown.
+
+On the household line, each cell is the median of three runs, with the longest in parentheses, in frozen seconds. No player changed its edge. `c15e4e7` has one run.
+
+| Fault | Build | hls.js | Shaka Player | video.js | segrelay player |
+|---|---|---|---|---|---|
+| The encoder crashes | `c15e4e7` | 0 | 0 | 0 | |
+| | Before the wait for the next part | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| | Final, on a saturated machine | **1.86 (2.16)** | **0.43 (0.83)** | 0 (0) | 0 (0.20) |
+| The publisher crashes | `c15e4e7` | 0 | 0, and it left | 0 | |
+| | Final | 0 (0) | 0 (0) | 0 (0) | **0.30 (0.33)** |
+| The publisher hangs | `c15e4e7` | 0 | 1.11, and it left | 0.70 | |
+| | Before the wait for the next part | 0 (0) | 0 (0.24) | 0 (0) | 0.40 (**0.61**) |
+
+
+## AVPlayer in an outage
+
+AVPlayer is reported to give up after it has found a playlist unchanged for 1.5 target durations six times, and [an outage](encoder-outage.md) changes the playlist every 2.7. That interval is the edges' and not the
+sequencer's: it is the rate at which 30 entries expire. At 1.25 they would last 37 s instead of 76 s, after which every ExoPlayer ends. We could not run AVPlayer, and the report does not say whether
+a change resets its count, so the interval is unchanged.

@@ -67,3 +67,9 @@ track's usual delay would remove that. It was not built, because it would replac
 jumps, variable frame rates and new PIDs, sends them over each protocol on a virtual clock, and compares the decoded pictures and the audio frames with what was sent. 23 of its 24 default seeds
 fail on `c15e4e7`. It found two faults in the new code: a malformed PES header also discarded the complete picture before it, and a repeated keyframe could precede the last reordered
 picture, in 15 of 1,500 seeds. The fuzzer found a third within a second: a parameter set of one byte made the library's bit reader panic.
+
+## Timestamps across a jump
+
+Through four tiers, ffmpeg sometimes played 294 of 300 pictures across a new PMT. A run's timestamps started at the Unix time in whole seconds, so a run that followed without an outage could start up to
+1 s before the previous one's end. ffmpeg ignores the discontinuity and discards such frames. The same figure had appeared earlier on virtual time, and was wrongly taken for an error of the test.
+A run now starts after its predecessor's last sample.

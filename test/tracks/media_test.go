@@ -73,11 +73,11 @@ func readTrack(t testing.TB, file []byte, isVideo bool) (described *fmp4.InitTra
 	return described, frames
 }
 
-// assembleFiles returns one MP4 file for each run and initialization section of parts, as a player would append them.
+// assembleFiles returns one MP4 file for each initialization section of parts, as a player would append them.
 func assembleFiles(parts []sequencer.Media) (files [][]byte) {
 	var section []byte
-	for index, part := range parts {
-		if part.Init != nil && (files == nil || part.Run != parts[index-1].Run || !bytes.Equal(part.Init.Data, section)) {
+	for _, part := range parts {
+		if part.Init != nil && (files == nil || !bytes.Equal(part.Init.Data, section)) {
 			section, files = part.Init.Data, append(files, bytes.Clone(part.Init.Data))
 		}
 		files[len(files)-1] = append(files[len(files)-1], part.Body...)

@@ -121,7 +121,10 @@ func (p *Packager) startRun(now time.Time) {
 		}
 	}
 	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.listMeasuredTracks()[0], b.listMeasuredTracks()[0]) })
-	p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now)
+	previous := p.run
+	if p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now); previous != nil {
+		p.run.followRun(previous)
+	}
 	p.activateSources(measured, nil, now)
 }
 

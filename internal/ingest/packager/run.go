@@ -26,8 +26,9 @@ const (
 // run holds what the renditions of a stream share.
 type run struct {
 	output *sequencer.Run
-	// timestampOrigin is the Unix time of the run's start in whole seconds. Timestamps therefore keep rising across
-	// reconnections and takeovers, which players that ignore discontinuities need.
+	// timestampOrigin is the Unix time of the run's start in whole seconds, or later if the previous run
+	// has passed that. Timestamps therefore keep rising across reconnections and takeovers, which players that ignore
+	// discontinuities need.
 	timestampOrigin time.Duration
 	// segmentDuration is that of the longest first video segment. targetDuration never falls.
 	segmentDuration, targetDuration, partDuration time.Duration
@@ -46,6 +47,16 @@ func newRun(output *sequencer.Run, sources []*Source, partDuration time.Duration
 	created.measureSegmentDuration(sources)
 	output.JoinParts = created.joinParts
 	return created
+}
+
+// followRun raises the timestampOrigin of r, which is new, so that its samples follow those of previous, which has ended.
+func (r *run) followRun(previous *run) {
+	// Audio and reordered pictures may start before the first keyframe.
+	const margin, resolution = maxAudioOverhang, 100 * time.Millisecond
+	for _, ended := range previous.renditions {
+		earliest := previous.timestampOrigin + max(ended.publishedEnd, ended.audioEnd) + margin - firstKeyframeTime
+		r.timestampOrigin = max(r.timestampOrigin, (earliest + resolution).Truncate(resolution))
+	}
 }
 
 // measureSegmentDuration adopts the segments of the video of sources, which are measured. Audio alone gets 1 s.

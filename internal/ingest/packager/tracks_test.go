@@ -204,3 +204,18 @@ func FuzzTrackEvents(f *testing.F) {
 		testutil.Must(t, recorder.CheckOutput())
 	})
 }
+
+// ffmpeg ignores the discontinuity, and discards the frames whose timestamps it has already passed.
+func TestTimestampsRiseAcrossAJumpWithoutAnOutage(t *testing.T) {
+	recorder, e := packagertest.NewRecorder(), newEncoder(0, 2600*time.Millisecond)
+	source := recorder.AddSource("", "test")
+	for e.hasBFrames = true; e.startsAt < 20*time.Second; e.startsAt, e.firstDTS = e.startsAt+e.duration, e.firstDTS+time.Hour {
+		writeFrames(e.generateFrames(source))
+	}
+	for trackID, timescale := range map[int]int64{1: 90000, 2: sampleRate} {
+		samples, err := readSamples(recorder.Media["video"], trackID, timescale)
+		if err != nil || recorder.RunCount != 8 || !slices.IsSortedFunc(samples, func(a, b storedSample) int { return int(a.dts - b.dts) }) {
+			t.Errorf("track %d: expected rising timestamps in 8 runs, got %d runs and %v", trackID, recorder.RunCount, err)
+		}
+	}
+}

@@ -15,9 +15,6 @@ type Grant = writer.Grant
 // epochState is the part of Sequencer that belongs to one epoch.
 type epochState struct {
 	grant Grant
-	// replacedHead is the last record of another publisher, from grantedAt until prepareTakeover has finished.
-	replacedHead *segment.Record
-	grantedAt    time.Time
 	// periods holds the newest periods, which late tracks still need. periodCount counts all of them.
 	periods     []*period
 	periodCount int
@@ -60,15 +57,12 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 		}
 		s.removeUnusedTracks()
 		if newest := FindNewestHead(grant); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
-			s.replacedHead, s.grantedAt = newest, now
+			s.prepareTakeover(newest, grant.SilentSince, now)
 		}
 	} else if s.hasRaisedMinimum(grant) {
 		s.periods = nil // A split network has healed.
 	}
 	s.grant, s.isWriter = grant, true
-	if s.replacedHead != nil && s.prepareTakeover(s.replacedHead, grant.SilentSince, now) {
-		s.replacedHead = nil
-	}
 	s.reportExpiredMedia()
 }
 

@@ -122,9 +122,7 @@ func (s *Sequencer) measureLateness(owner *track, media *Media) (lateness time.D
 // Seal numbers everything that can be numbered now. The drafts of one rendition are in the order of their
 // positions, and the caller publishes all of them or calls Reset.
 func (s *Sequencer) Seal(grant Grant, now time.Time) []Draft {
-	if s.applyGrant(grant, now); s.replacedHead != nil {
-		return nil
-	}
+	s.applyGrant(grant, now)
 	for s.sealNextMedia(now) || s.resolveNextAbsence(now) || s.startPeriodIfDue(now) {
 	}
 	s.fillStoppedTracks(now)

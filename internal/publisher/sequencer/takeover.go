@@ -29,16 +29,15 @@ type JoinedParts struct {
 
 // prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks. previous
 // is that writer's last record. silentSince is Grant.SilentSince, which bounds the effect of the publishers' clock skew.
-// It returns false if it waits for one more part, because the queued ones end before that time.
-func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now time.Time) (isFinished bool) {
+func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now time.Time) {
 	interval := s.getSegmentInterval()
 	s.expiredCount = 0
 	if s.newestRun == nil {
-		return true
+		return
 	}
 	if run := s.newestRun; previous.Kind == segment.KindEnd && run.startedAt.Before(previous.IngestedAt) && now.Sub(run.startedAt) > interval {
 		s.suppressRun() // An operator's end applies to the standby's encoder too.
-		return true
+		return
 	}
 	shownUntil := s.findLastVideoTime(previous)
 	if !silentSince.IsZero() && shownUntil.After(silentSince) {
@@ -47,16 +46,13 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now t
 	shownUntil = getLaterTime(shownUntil, now.Add(-time.Duration(maxTakeoverIntervals*float64(interval))))
 	leading := s.listLeadingMedia()
 	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
-		return true
+		return
 	}
 	run, start := locateArrivalTime(leading, shownUntil)
 	// An encoder that stopped well before the writer has nothing but old media to join.
 	last := leading[len(leading)-1]
 	age := shownUntil.Sub(last.IngestedAt)
 	hasStopped := age > interval || !last.HasMoreParts && age > 2*last.getPartTarget()
-	if run.JoinParts != nil && !hasStopped && age > minJoinedDuration/2 && now.Sub(s.grantedAt) < last.getPartTarget() && !s.isDraining {
-		return false
-	}
 	if run.JoinParts == nil {
 		start = s.skipEarlierDates(leading, run, findSegmentStart(leading, run, start))
 	} else if !hasStopped {
@@ -72,7 +68,6 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now t
 			current.dequeue()
 		}
 	}
-	return true
 }
 
 // findLastVideoTime returns when the newest video of the previous writer was ingested, or else its last record previous.

@@ -95,20 +95,11 @@ func TestTakeoverAfterAStoppedVariantDoesNotWaitForTheNextSegment(t *testing.T) 
 	f.expectSealed("| 10.0=2 10.1=3", "")
 }
 
-func TestTakeoverWaitsForThePartThatTheWriterHadReached(t *testing.T) {
-	for _, doesPartArrive := range []bool{true, false} {
-		f := newFixture(t)
-		f.run.JoinParts = joinBodies
-		f.appendParts(0, 1, 2)
-		f.now = f.now.Add(200 * time.Millisecond)
-		f.offerTakeover(0)
-		if f.expectSealed("", ""); doesPartArrive {
-			f.now = f.now.Add(-200 * time.Millisecond)
-			f.appendParts(3)
-			f.expectSealed("| 10.0=1.7s 10.1=23", "")
-		} else {
-			f.now = f.now.Add(500 * time.Millisecond)
-			f.expectSealed("| 10.0=1.4s 10.1=2", "")
-		}
-	}
+func TestTakeoverDoesNotWaitForThePartThatTheWriterHadReached(t *testing.T) {
+	f := newFixture(t)
+	f.run.JoinParts = joinBodies
+	f.appendParts(0, 1, 2)
+	f.now = f.now.Add(200 * time.Millisecond)
+	f.offerTakeover(0)
+	f.expectSealed("| 10.0=1.4s 10.1=2", "")
 }

@@ -125,6 +125,8 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	time.Sleep(recoveryDuration)
 
 	result := m.summarize()
+	// A paused edge has failed. Its viewers must recover, but cannot all do so at once.
+	stalledCount := summarizeSessions(m.listSessions(), m.encoder.ListOutages(), m.listRecoveries(), time.Now()).stalled
 	if c.parts {
 		if t.Logf("result: %d of %d viewers play parts", m.countPartViewers(), result.admitted); m.countPartViewers() == 0 {
 			t.Error("expected some viewers to play parts")
@@ -139,12 +141,15 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	if usedShare < 0.65 || result.failed > 0 {
 		t.Error("expected at least 65% of the capacity in use, and no failed request of an admitted viewer")
 	}
-	// A paused edge has failed. Its viewers must recover, but cannot all do so at once.
-	if stalledCount := summarizeSessions(m.listSessions(), m.encoder.ListOutages(), m.listRecoveries(), time.Now()).stalled; stalledCount > 0 {
+	if stalledCount > 0 {
 		t.Errorf("expected no stall, got %d stalled viewers", stalledCount)
 	}
 	if c.pause == 0 && (result.unanswered > 0 || result.steppedDown > 0) {
 		t.Error("expected an answer to every join, and no step-down")
+	}
+	// The handshakes of a surge alone can exceed a small CPU.
+	if c.pause == 0 && bottleneck.edge.CPUShare == 0 && result.joinTimedOut > 0 {
+		t.Error("expected no join to time out on a full link")
 	}
 }
 

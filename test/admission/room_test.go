@@ -70,7 +70,7 @@ func startMatchOnRoute(t *testing.T, path *network.Path, route route, options en
 	return m
 }
 
-// TestEdgeBelowHalfOfItsCapacityLimitsNobody offers 48% of the capacity for each audience, with no limit configured. A competing process takes
+// TestEdgeBelowHalfOfItsCapacityLimitsNobody offers 48% of the capacity for as many polling viewers and viewers of parts, with no limit configured. A competing process takes
 // most of the CPU, or a fifth of it beside the link. It needs 6 idle cores and takes 7 minutes for each subtest.
 func TestEdgeBelowHalfOfItsCapacityLimitsNobody(t *testing.T) {
 	testutil.RequireLongMode(t)
@@ -85,9 +85,7 @@ func TestEdgeBelowHalfOfItsCapacityLimitsNobody(t *testing.T) {
 				for _, mix := range listAudienceMixes() {
 					runSelected(t, mix.name, func(t *testing.T) {
 						capacity := measureColdCapacity(t, path, test.route, mix, 2*test.bottleneck.rampRate)
-						// A reader with a closed window costs twice the CPU of the others, and no stall of it shows the capacity.
-						mix.audience.Viewers = int(0.48 * float64(capacity) / (1 + mix.audience.SlowFraction))
-						mix.audience.JoinRate = test.bottleneck.joinRate
+						mix.audience.Viewers, mix.audience.JoinRate = capacity*48/100, test.bottleneck.joinRate
 						requireNobodyLimited(t, startMatchOnRoute(t, path, test.route, mix.environment), mix.audience)
 					})
 				}

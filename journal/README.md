@@ -81,10 +81,11 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 
 | Entry | Decision | Result |
 |---|---|---|
-| [reservations](reservations.md) | Sessions reserve their peak rate; only capacity is measured | 85 to 90% of a link is used instead of 81 to 261% |
+| [lateness](lateness.md) | Admit at once, fill 73%, and move viewers when a backlog grows | Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back |
+| [reservations](reservations.md) | Sessions reserve their peak rate; only capacity is measured | 85 to 90% of a link is used instead of 81 to 261%. Its estimators are **superseded** by lateness |
 | [interface-queue](interface-queue.md) | Keep TCP from starving viewers behind the edge's own queue | Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160 |
 | [overload-stalls](overload-stalls.md) | Protect the second segment, repeat undecided joins, and spread restarts after a pause | No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses |
-| [restart-after-pause](restart-after-pause.md) | Withhold a stalled player's last byte until everybody has a segment; shed a CPU by work | Buffers of 0.4 s instead of 0.1 s after a pause. Viewers still stalled in 10 of 165 runs |
+| [restart-after-pause](restart-after-pause.md) | Withhold a stalled player's last byte until everybody has a segment; shed a CPU by work | Buffers of 0.4 s instead of 0.1 s after a pause. Viewers still stalled in 10 of 165 runs. **Superseded** by lateness |
 | [admission-controller](admission-controller.md) | Infer capacity from transfer times and a ramp | **Superseded** by reservations |
 | [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |

@@ -9,10 +9,10 @@ import (
 
 // prerollDuration is the time into which a standby that takes over inside a keyframe interval compresses the earlier
 // pictures of that interval. Players need them for decoding, and do not show them. It includes keyframeCopyDuration.
-const prerollDuration = 4 * time.Millisecond
+const prerollDuration = 6 * time.Millisecond
 
 // keyframeCopyDuration is that of the copy of its keyframe with which such a standby starts, and the rounding of one tick.
-const keyframeCopyDuration = 1020 * time.Microsecond
+const keyframeCopyDuration = 3020 * time.Microsecond
 
 // followsKeyframeCopy reports whether frame repeats previous, which is such a copy and the first picture of one of files.
 func followsKeyframeCopy(frame packagedFrame, previous *packagedFrame, files [2][]packagedFrame) bool {

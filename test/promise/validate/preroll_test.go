@@ -40,8 +40,8 @@ func TestPrerollAfterATakeover(t *testing.T) {
 		}
 	}
 	runRuleCases(t, "frame-order", addTakeover, []ruleCase{
-		{"the keyframe's copy lasts 1 ms", false, repeatPicture(0, 1)},
-		{"it lasts 2 ms", true, repeatPicture(0, 2)},
+		{"the keyframe's copy lasts 3 ms", false, repeatPicture(0, 3)},
+		{"it lasts 4 ms", true, repeatPicture(0, 4)},
 		{"another picture is repeated", true, repeatPicture(1, 1)},
 		{"nothing failed", true, func(h testHistory) { repeatPicture(0, 1)(h); h.Faults = nil }},
 	})

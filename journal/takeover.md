@@ -50,12 +50,13 @@ The writer stops between two of the standby's keyframes.
 |---|---|
 | The next keyframe, as in `c15e4e7` | A hole of up to a keyframe interval. With RTMP, 26 of 32 observations froze, for up to 1.85 s |
 | The previous keyframe | No stall, but default players keep the repeated time as latency, 0.5 s on average. It is the only option for pushed segments, whose bytes never change |
-| **Start between the keyframes** | Chosen for RTMP, SRT and fMP4. The first part carries the frames since the keyframe with their timestamps compressed, and the audio from the cut on. Latency changed by -0.08 to +0.20 s, and by +0.03 s on average |
+| **Start between the keyframes** | Chosen for RTMP, SRT and fMP4. The first part carries the frames since the keyframe with their timestamps compressed, and the audio from the cut on. Latency grows by up to 0.3 s |
 
 Compressing those frames into 33 ms showed about three of them, and into 3 ms one or two. No timestamp hides the keyframe, because players take it for the start of the period.
 
-The first version joined whatever parts were queued, and repeated up to 0.3 s. That broke the limit of 0.2 s in `TestLatencyRecoversFromFaults`. The standby now waits for its next part when
-its newest is over 50 ms older than the writer's last, which is never later than the writer's next part would have been.
+The standby joins whatever parts it has, and so repeats up to 0.3 s when its newest part is older than the writer's last. On loopback that once added 0.21 and 0.23 s of latency, against the limit of 0.2 s in
+`TestLatencyRecoversFromFaults`. `215746c` therefore waited for the next part. That test then passed twice, but the wait used up the margin of viewers on a household line. In four alternating runs of an encoder's
+crash, hls.js and the segrelay player froze for up to 0.65 s with it and Shaka Player for 0.23 s, and nobody without it. The wait is removed, so that test can miss its limit.
 
 What other tests found in it:
 
@@ -102,12 +103,17 @@ which exited 0.3 s into the drain because every redirect had released a session.
 
 ## Results
 
+The whole loopback matrix last ran on `215746c`, which has the wait for the next part.
+
 | Default players on loopback, four faults each | Before | After |
 |---|---|---|
 | RTMP, SRT and fMP4: observations that froze | 44 of 64 | 1 of 96. That video.js was frozen before the fault |
 | Longest freeze | 2.0 s | 0.9 s, the same one |
 | Pushed whole segments | 0 of 16 | 0 of 32 |
 | Players that left their edge | Shaka Player, with parts | None |
+
+Without the wait, RTMP and SRT with one rendition then had 2 freezes in 32. Both were at the drain of the SRT publisher, where hls.js and the segrelay player met a hole of 0.18 s in their buffer and froze for 0.65 s.
+An earlier run had such a hole at the same fault. The probable cause, which is not confirmed, is that the old writer's last part lacks audio that was still in SRT's receive buffer. This is open.
 
 In two earlier runs of the pushed ladder, Shaka Player showed a gap of 0.25 to 0.40 s at 5 of 8 discontinuities, with a full buffer. Its cause is unknown.
 
@@ -116,12 +122,13 @@ On the household line, each cell is the median of three runs, with the longest i
 | Fault | Build | hls.js | Shaka Player | video.js | segrelay player |
 |---|---|---|---|---|---|
 | The encoder crashes | `c15e4e7` | 0 | 0 | 0 | |
-| | Before the wait for the next part | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
-| | Final, on a saturated machine | **1.86 (2.16)** | **0.43 (0.83)** | 0 (0) | 0 (0.20) |
+| | Without the wait for the next part, in seven runs | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| | With the wait, at a load average of 58 | **1.86 (2.16)** | **0.43 (0.83)** | 0 (0) | 0 (0.20) |
 | The publisher crashes | `c15e4e7` | 0 | 0, and it left | 0 | |
-| | Final | 0 (0) | 0 (0) | 0 (0) | **0.30 (0.33)** |
+| | With the wait, at that load | 0 (0) | 0 (0) | 0 (0) | **0.30 (0.33)** |
 | The publisher hangs | `c15e4e7` | 0 | 1.11, and it left | 0.70 | |
-| | Before the wait for the next part | 0 (0) | 0 (0.24) | 0 (0) | 0.40 (**0.61**) |
+| | Without the wait | 0 (0) | 0 (0.24) | 0 (0) | 0.40 (**0.61**) |
+| | With the wait, at that load | 0 (0) | 0.23 (**1.08**) | 0 (0.45) | **0.57 (0.72)** |
 
 
 ## AVPlayer in an outage

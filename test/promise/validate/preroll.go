@@ -26,7 +26,7 @@ func (f *packagedFrames) getPlayedStart() time.Duration {
 }
 
 // findPreroll returns the number of pictures that begin in the first prerollDuration of f, and how much later than
-// the first of them f begins on the encoder's timeline. Both are 0 if f begins at the time of its first picture.
+// the first of them f begins on the encoder's timeline. Both are 0 if f begins at the time of its first picture, without a copy.
 func (f *packagedFrames) findPreroll() (count int, skipped time.Duration) {
 	if len(f.video) == 0 || !f.video[0].isSync {
 		return 0, 0
@@ -40,7 +40,8 @@ func (f *packagedFrames) findPreroll() (count int, skipped time.Duration) {
 	} else {
 		playedAt, timestamp = f.video[count].played.Start, f.video[count].GetTimestamp()
 	}
-	if skipped = timestamp - first.GetTimestamp() - (playedAt - first.played.Start); skipped <= timestampTolerance {
+	hasCopy := count > 1 && f.video[1].Frame == first.Frame
+	if skipped = timestamp - first.GetTimestamp() - (playedAt - first.played.Start); skipped <= timestampTolerance && !hasCopy {
 		return 0, 0
 	}
 	return count, skipped

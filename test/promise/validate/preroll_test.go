@@ -47,6 +47,11 @@ func TestPrerollAfterATakeover(t *testing.T) {
 	})
 	runRuleCases(t, "frame-times", addTakeover, []ruleCase{
 		{"after a discontinuity", false, func(testHistory) {}},
+		{"at the keyframe's own time, with its copy", false, func(h testHistory) {
+			samples := h.PackagedFiles[2].Tracks[1]
+			samples[0].DecodeTime, samples[1].DecodeTime, samples[2].DecodeTime = 1004, 1034, 1068
+			repeatPicture(0, 3)(h)
+		}},
 		{"without a discontinuity", true, func(h testHistory) { h.Playlists[0] = strings.Replace(playlist, "#EXT-X-DISCONTINUITY\n", "", 1) }},
 		{"compressed into 10 ms", true, func(h testHistory) { h.PackagedFiles[2].Tracks[1][2].DecodeTime = 1091 }},
 		{"a later picture is moved", true, func(h testHistory) { h.PackagedFiles[2].Tracks[1][4].DecodeTime += 5 }},

@@ -24,6 +24,8 @@ A file of c15e4e7 has no times. Its counters get the time of its newest point, a
 A report said that 87,506 joins with one token left an edge's memory rising. On c15e4e7, `wrk` with 2,000 connections made 880,000 joins in 100 s
 on two shared cores. Resident memory reached 809 MB after 40 s and then stayed between 720 and 770 MB. Our guess, a leak in the records, was wrong:
 the memory was bounded by the 34 s for which each session was kept, at about 2 kB each.
+That retention protects a token's byte count, so a session that has fetched nothing is now dropped after 6 s. In one run of the same load, with
+504,000 joins in 60 s, resident memory stayed between 219 and 248 MB.
 
 The same flood had a second effect. All sessions of one subject are sampled into one report, and an origin keeps the newest 1,000 of them, so
 empty joins evicted the sessions that played. A join is now sampled only after its first request.

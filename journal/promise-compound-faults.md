@@ -62,8 +62,8 @@ Its buffer is capped at its hold-back, so that it does not gain slack with each 
 
 ## A takeover inside a keyframe interval
 
-A standby now starts with a 1 ms copy of its keyframe and compresses the earlier pictures into 3 ms ([takeover.md](takeover.md)). The copy violated three rules, 6,792 times in four takeovers.
-Skipping the first segment after a discontinuity would have hidden any fault there. The rules instead model the copy and the 4 ms, and check every later frame as before.
+A standby now starts with a 3 ms copy of its keyframe and compresses the earlier pictures into 3 ms ([takeover.md](takeover.md)). The copy, at first 1 ms long, violated three rules, 6,792 times in four takeovers.
+Skipping the first segment after a discontinuity would have hidden any fault there. The rules instead model the copy and the 6 ms, and check every later frame as before.
 
 ## Runs
 
@@ -97,14 +97,24 @@ Each run had 60 viewers at a quarter of the bitrates, two cores of a busy machin
 | `b14c9f4` | 10231 | RTMP | 8 selected | 167, 183 | Passed |
 | `d9814f2` | 10232 | SRT | 8 selected | 320, 215 | `no-replay` (3) |
 | `7cf79ed` | 10120 | SRT | 20 | 565, 1226 | Passed |
+| `7cf79ed` | 10121 | fMP4 | 14 | 1360, 2375 | 120 viewers at half of the bitrates: `no-stall` and five targets (6) |
+| `79d42d8` | 10123 | push with parts | 14 | 147, 259 | Passed |
+| `9817c8e` | 10232 | SRT | 8 selected | 274, 179 | The keyframe's copy had grown to 3 ms. The record passes with that model |
+| `b3f5fb9` | 11 | RTMP | 9 selected | 84, 63 | The same, and a copy at the time of its keyframe. The record passes with both; 8 viewers |
+| `b3f5fb9` | 10121 | fMP4 | 3 selected | 62, 20 | Passed, with the same load (6) |
+| `c489c8e` | 11 | RTMP | 9 selected | 84, 67 | The copy at the time of its keyframe. The record passes with that model; 8 viewers |
+| `c489c8e` | 10232 | SRT | 8 selected | 328, 194 | Passed |
+| `c489c8e` | 10105 | RTMP, watchdog | 12 | 499, 662 | Passed |
+| `c489c8e` | 9200 | pull | 8 selected | 93, 241 | Passed. The schedule is not that of the earlier run with this seed |
 
 | | Finding | State |
 |---|---|---|
 | 1 | Before a grant, a restarted origin fetched the same open parts from every holder: 607 kB in a second in which 469 kB were published | Fixed in `5f9956a`. Seed 10231 repeats those episodes and passes |
 | 2 | An edge that had held a request for `/join` for 3 s redirected it to a URL that got 404. The relative redirect of the join URL is the probable cause | That redirect was deleted in `80ef355` |
-| 3 | A standby whose encoder had just restarted published the last 100 ms of its ended run, so the picture jumped back 1.2 s. Seed 11 with RTMP shows it too | Open |
+| 3 | A standby whose encoder had just restarted published the last 100 ms of its ended run, so the picture jumped back 1.2 s. Seed 11 with RTMP shows it too | Fixed in `b03c4cb`. It recurred in none of four runs of these seeds |
 | 4 | A preload hint got 503 after 3 s, which viewers with short timeouts had never waited for. The takeover took 3.4 s beside an origin with pauses of 1.7 s | The rule took it for a refusal, and now treats it as a reload's timeout. The record passes |
 | 5 | An edge left its healthy regional 481 ms after that regional's shield had become slow | Open, like seeds 9101 and 9157 |
+| 6 | In two overloads, deliveries took over the 2 s of P6, and regionals failed over without a fault | Probably starvation: 660 TLS viewers, 13 processes and the checker shared two cores, at a load average of about 48. Three such overloads passed on both `c15e4e7` and `b3f5fb9`. Not proven |
 
 The default mode passed on `b24a344` and `b14c9f4`, in 226 and 229 s, of which the new episodes take about 38 s. The second run missed the target `returns-to-zone` twice, which was not traced.
 
@@ -137,3 +147,4 @@ The checker's author, a model that wrote none of these changes, compared each wi
 | `80ef355` | 65% instead of 80%, and a paused edge counts as failed | Those two are withdrawn targets. It also dropped the checks for step-downs, allowed 10 s after a pause, and configured a limit behind the proxy. |
 | `5bab8b7` | Restores the step-downs, 6 s after a pause, and the proxy without a limit as a known miss | Still **looser** in two ways: audiences with slow readers offer 24 to 44% of the capacity instead of 48%, and a join may time out on a full link. |
 | `0648e8e` | Two cores admit 8,000 viewers instead of 10,000 | Accepted: it is the ratio of 65% to 80%. |
+| `f94025e`, `817e48d` | The packager's property tests | They accept only the exact silent frame, and a repeated keyframe only after a reported pause. **Looser** in `TestVideoContinuesWhenAudioStops`: 19 parts instead of 25, because the video of the last second waits for audio that may be late. |

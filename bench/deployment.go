@@ -67,6 +67,25 @@ func (d *deployment) readIngestDelay(ctx context.Context) (map[string]float64, e
 	return ingestdelay.ReadBuckets(metrics), err
 }
 
+// readIterations returns how many iterations of the edge's event loops took longer than each bound, in milliseconds.
+func (d *deployment) readIterations(ctx context.Context) (map[int]uint64, error) {
+	if d.edgeNode == nil {
+		return nil, nil
+	}
+	metrics, err := d.edgeNode.ReadMetrics(ctx)
+	counts := map[int]uint64{}
+	for _, metric := range metrics["segrelay_viewer_loop_iteration_seconds"].GetMetric() {
+		histogram := metric.GetHistogram()
+		counts[0] = histogram.GetSampleCount()
+		for _, bucket := range histogram.GetBucket() {
+			if count := counts[0] - bucket.GetCumulativeCount(); count > 0 {
+				counts[int(bucket.GetUpperBound()*1000)] = count
+			}
+		}
+	}
+	return counts, err
+}
+
 // startEncoder pushes options.Streams and returns once every one of joinURLs plays.
 func (d *deployment) startEncoder(ctx context.Context, options encoder.Options, joinURLs []string) error {
 	// Measured intervals are whole seconds, so no round of uploads may straddle one.

@@ -24,6 +24,7 @@ type workloadFlags struct {
 	Adaptive         bool          `help:"Let the viewers choose their renditions."`
 	SeparateAudio    bool          `help:"Add an audio rendition, which doubles the requests."`
 	SegmentDuration  time.Duration `default:"1s" help:"Duration of one segment."`
+	BitrateScale     float64       `default:"1" help:"Multiply every bitrate, to carry more viewers."`
 	JoinsPerSegment  int           `default:"1000" help:"Viewers who join in the duration of one segment."`
 	PartDuration     time.Duration `placeholder:"TIME" help:"Give the stream parts of about this duration, and let the viewers play them."`
 	WholeSegments    bool          `help:"Let segrelay's viewers play whole segments although the stream has parts."`

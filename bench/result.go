@@ -28,6 +28,8 @@ type result struct {
 	ListingDelay report.Histogram `json:"listing_delay"`
 	// HeldP99 bounds segrelay's own measurement of upload to edge, joins included.
 	HeldP99 time.Duration `json:"held_p99_ns,omitzero"`
+	// Iterations counts the iterations of the edge's event loops that took longer than each key in milliseconds, joins included.
+	Iterations map[int]uint64 `json:"iterations_above_ms,omitempty"`
 	// MemoryMB has a sample every 30 s and one at the end.
 	MemoryMB []float64 `json:"memory_mb"`
 	// SocketMemoryMB is the peak of the unacknowledged bytes in the edge's sockets.
@@ -93,6 +95,9 @@ func (r result) printRow() {
 	var notes string
 	if r.HeldP99 > 0 {
 		notes += "  held p99 ≤ " + report.FormatDelay(r.HeldP99)
+	}
+	if len(r.Iterations) > 0 {
+		notes += "  iterations above ms: " + strings.TrimPrefix(fmt.Sprint(r.Iterations), "map")
 	}
 	if r.computeGeneratorShare() > 0.7 {
 		notes += "  the generator may limit the delay"

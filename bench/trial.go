@@ -63,7 +63,7 @@ type trial struct {
 func (t trial) usesHTTP2() bool { return t.protocol == tlsHTTP2 || t.protocol == household && !t.HTTP1 }
 
 func (t trial) buildEncoderOptions() encoder.Options {
-	return encoder.Options{Streams: []string{"final"}, SeparateAudio: t.SeparateAudio, SegmentDuration: t.SegmentDuration, PartDuration: t.PartDuration}
+	return encoder.Options{Streams: []string{"final"}, SeparateAudio: t.SeparateAudio, SegmentDuration: t.SegmentDuration, PartDuration: t.PartDuration, BitrateScale: t.BitrateScale}
 }
 
 // countPlayedParts returns the parts that a viewer fetches per segment, or 0 if it fetches the segment.
@@ -118,7 +118,9 @@ func (w *workspace) runTrial(ctx context.Context, target server, t trial) (resul
 	if measured.Server = target.getName(); buckets != nil {
 		measured.HeldP99 = ingestdelay.BuildHistogram(buckets, 0).Quantile(0.99)
 	}
-	return measured, errors.Join(earlierErr, loadErr, err)
+	var iterationErr error
+	measured.Iterations, iterationErr = d.readIterations(ctx)
+	return measured, errors.Join(earlierErr, loadErr, err, iterationErr)
 }
 
 // startStreams starts the synthetic encoder, unless the server has its own, and returns the join URLs.

@@ -120,7 +120,22 @@ func (v *viewerRole) newTransportCollectors() []prometheus.Collector {
 			func() float64 { return float64(v.server.Stats().UnacknowledgedBytes) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "segrelay_viewer_connections", Help: "Open connections on the viewer port."},
 			func() float64 { return float64(v.server.Stats().Connections) }),
+		prometheus.CollectorFunc(v.collectIterations),
 	}
+}
+
+var iterationDescription = prometheus.NewDesc("segrelay_viewer_loop_iteration_seconds",
+	"Durations of the event loops' iterations, during which a loop notices no new request.", nil, nil)
+
+func (v *viewerRole) collectIterations(metrics chan<- prometheus.Metric) {
+	stats, buckets := v.server.Stats(), map[float64]uint64{}
+	var totalCount uint64
+	for index, count := range stats.IterationCounts {
+		if totalCount += uint64(count); index < len(transport.IterationBounds) {
+			buckets[transport.IterationBounds[index].Seconds()] = totalCount
+		}
+	}
+	metrics <- prometheus.MustNewConstHistogram(iterationDescription, totalCount, stats.BusyTime.Seconds(), buckets)
 }
 
 // reload reads the certificate and the JWT keys again. It changes nothing if it returns an error.

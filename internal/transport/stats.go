@@ -1,9 +1,14 @@
 package transport
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
+
+// IterationBounds holds the upper bounds of the buckets of Stats.IterationCounts. The last bucket has none.
+var IterationBounds = [...]time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond,
+	10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond}
 
 // Stats is a snapshot of a server's measurements. Subtract two snapshots for rates.
 type Stats struct {
@@ -48,6 +53,9 @@ type Stats struct {
 	// and the elapsed time, is the utilization. The portable engine reports the process's CPU
 	// time and GOMAXPROCS.
 	BusyTime time.Duration
+	// IterationCounts counts the event loops' iterations by their duration, whose sum is BusyTime. A loop notices no
+	// new request during an iteration. The portable engine reports 0.
+	IterationCounts [len(IterationBounds) + 1]int64
 	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession.
 	// The portable engine reports 0.
 	SessionlessTime time.Duration
@@ -77,6 +85,13 @@ type Counters struct {
 	UnacknowledgedBytes atomic.Int64
 	SlowConsumers       atomic.Int64
 	EvictedConnections  atomic.Int64
+	iterationCounts     [len(IterationBounds) + 1]atomic.Int64
+}
+
+// CountIteration records an event loop's iteration that lasted duration.
+func (c *Counters) CountIteration(duration time.Duration) {
+	index, _ := slices.BinarySearch(IterationBounds[:], duration)
+	c.iterationCounts[index].Add(1)
 }
 
 // AddTo adds the counters to stats.
@@ -98,4 +113,7 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.UnacknowledgedBytes += c.UnacknowledgedBytes.Load()
 	stats.SlowConsumers += c.SlowConsumers.Load()
 	stats.EvictedConnections += c.EvictedConnections.Load()
+	for index := range c.iterationCounts {
+		stats.IterationCounts[index] += c.iterationCounts[index].Load()
+	}
 }

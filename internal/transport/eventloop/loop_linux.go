@@ -165,6 +165,7 @@ func (l *eventLoop) run() {
 // goroutines, is divided like that of the turns, so that the cost of sessions does not depend on other clients.
 func (l *eventLoop) countBusyTime(busyTime time.Duration) {
 	l.busyNanoseconds.Add(int64(busyTime))
+	l.counters.CountIteration(busyTime)
 	if l.sessionlessTime > 0 {
 		l.sessionlessNanoseconds.Add(int64(float64(busyTime) * float64(l.sessionlessTime) / float64(l.sessionlessTime+l.sessionTime)))
 	}

@@ -68,21 +68,18 @@ func parsePosition(text string, limit int) (int, bool) {
 	return int(min(position, uint64(limit))), true
 }
 
-// compressor gzips playlists. A gzip.Writer holds about 1 MB, so one is shared.
-type compressor struct {
-	mu     sync.Mutex
-	writer *gzip.Writer
-}
+// compressor gzips playlists, on several event loops at once. A gzip.Writer holds about 1 MB, so they are reused.
+type compressor struct{ writers sync.Pool }
 
 func (c *compressor) compress(body []byte) []byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var compressed bytes.Buffer
-	if c.writer == nil {
-		c.writer, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	writer, isReused := c.writers.Get().(*gzip.Writer)
+	if !isReused {
+		writer, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
 	}
-	c.writer.Reset(&compressed)
-	_, _ = c.writer.Write(body) // A bytes.Buffer accepts every write.
-	_ = c.writer.Close()
+	defer c.writers.Put(writer)
+	var compressed bytes.Buffer
+	writer.Reset(&compressed)
+	_, _ = writer.Write(body) // A bytes.Buffer accepts every write.
+	_ = writer.Close()
 	return compressed.Bytes()
 }

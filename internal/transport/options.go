@@ -96,18 +96,26 @@ func (o *Options) ApplyDefaults() error {
 		o.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
 	}
 	if o.MaxConnections == 0 {
-		var limit syscall.Rlimit
-		if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-			return fmt.Errorf("read the limit on open files: %w", err)
+		var err error
+		if o.MaxConnections, err = ReadConnectionLimit(); err != nil {
+			return err
 		}
-		fileCount := int(min(limit.Cur, 1<<20))
-		o.MaxConnections = fileCount - min(reservedFileCount, fileCount/2)
 	}
 	o.HeaderTimeout = cmp.Or(o.HeaderTimeout, 10*time.Second)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, 10*time.Second)
 	o.MaxUnsentBytes = cmp.Or(o.MaxUnsentBytes, 128<<10)
 	return nil
+}
+
+// ReadConnectionLimit returns the limit on open files, less a reserve for the node's other work.
+func ReadConnectionLimit() (int, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	fileCount := int(min(limit.Cur, 1<<20))
+	return fileCount - min(reservedFileCount, fileCount/2), nil
 }
 
 // ComputeSendTimeout returns the time allowed for sending byteCount bytes.

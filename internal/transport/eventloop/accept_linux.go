@@ -8,18 +8,14 @@ import (
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 )
 
-// acceptor accepts connections on the first loop.
+// acceptor accepts connections on one loop. Every loop has one for the same listener, so that the listener's
+// share of the time grows with the loops, and no single busy loop delays every join.
 type acceptor struct {
-	fd         int
 	loop       *eventLoop
 	task       scheduler.Task
 	isReadable bool
-	// distantAlgorithm is the result of prepareCongestionControl, or "" to change nothing.
-	distantAlgorithm string
 	// retryAt delays accepting after a failure, such as a lack of file descriptors.
 	retryAt time.Time
-	// highestFD is fd, or a duplicate of it that is above the descriptor of every connection.
-	highestFD int
 }
 
 const (
@@ -27,31 +23,10 @@ const (
 	acceptRetryInterval = 100 * time.Millisecond
 )
 
-func newAcceptor(loop *eventLoop, fd int) *acceptor {
-	a := &acceptor{fd: fd, highestFD: fd, loop: loop}
+func newAcceptor(loop *eventLoop) *acceptor {
+	a := &acceptor{loop: loop}
 	a.task.Runner = scheduler.RunnerFunc(a.acceptConnections)
 	return a
-}
-
-// duplicateAbove keeps highestFD above connectionFD. Linux releases a killed process's sockets from the highest
-// descriptor down, so a player that reconnects at once is refused and tries its next address. If the listener
-// were still open, ffmpeg would spend its only retry on it.
-func (a *acceptor) duplicateAbove(connectionFD int) {
-	const step = 64
-	if connectionFD < a.highestFD {
-		return
-	}
-	// This fails only within step of the descriptor limit.
-	if fd, err := unix.FcntlInt(uintptr(a.fd), unix.F_DUPFD_CLOEXEC, connectionFD+step); err == nil {
-		a.closeDuplicate()
-		a.highestFD = fd
-	}
-}
-
-func (a *acceptor) closeDuplicate() {
-	if a.highestFD != a.fd {
-		unix.Close(a.highestFD)
-	}
 }
 
 // schedule queues a turn if connections can be accepted.
@@ -70,14 +45,13 @@ func (a *acceptor) acceptConnections() {
 			a.retryAt = a.loop.now.Add(time.Millisecond)
 			return
 		}
-		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(a.fd), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(engine.listenerFD), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch errno {
 		case 0:
-			if a.distantAlgorithm != "" {
-				selectForDistantPeer(int(fd), a.distantAlgorithm, nearbyRoundTripTime)
+			if engine.distantAlgorithm != "" {
+				selectForDistantPeer(int(fd), engine.distantAlgorithm, nearbyRoundTripTime)
 			}
-			a.duplicateAbove(int(fd))
-			engine.assignConnection(int(fd))
+			engine.assignConnection(int(fd), a.loop)
 		case unix.EAGAIN:
 			a.isReadable = false
 			return
@@ -88,4 +62,11 @@ func (a *acceptor) acceptConnections() {
 			return
 		}
 	}
+}
+
+// stopAccepting ends the loop's use of the listener.
+func (l *eventLoop) stopAccepting() {
+	l.poller.Remove(l.engine.listenerFD)
+	l.queue.Remove(&l.acceptor.task)
+	l.acceptor = nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ const (
 	tlsConnectionsPerLoop   = 128
 )
 
-// Engine serves a Handler on up to GOMAXPROCS event loops. The first loop also accepts.
+// Engine serves a Handler on up to GOMAXPROCS event loops. Each of them accepts.
 type Engine struct {
 	options            *transport.Options
 	tlsConfig          *tlsrecord.Config
@@ -31,15 +32,19 @@ type Engine struct {
 	connectionsPerLoop int64
 	pacer              scheduler.Pacer
 	returning, refused *addressSet
+	listenerFD         int
+	// distantAlgorithm is the result of prepareCongestionControl, or "" to change nothing.
+	distantAlgorithm string
 
 	connectionCount  atomic.Int64
 	runningLoopCount atomic.Int64 // Loops that are not parked.
 	loadedBytes      atomic.Int64
 
-	mu sync.Mutex
-	// loops only grows, and only before isStopping is set.
-	loops      []*eventLoop
+	// loops only grows. It is replaced under mu, and only before isStopping is set.
+	loops      atomic.Pointer[[]*eventLoop]
+	mu         sync.Mutex
 	isStopping bool
+	stopOnce   sync.Once
 }
 
 // Start serves a duplicate of listener's socket. The caller still owns listener.
@@ -50,40 +55,69 @@ func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
 		e.connectionsPerLoop = tlsConnectionsPerLoop
 		e.tlsConfig = tlsrecord.NewConfig(options.TLS)
 	}
-	listenerFD, err := duplicateListener(listener.(*net.TCPListener))
-	if err != nil {
+	var err error
+	if e.listenerFD, err = duplicateListener(listener.(*net.TCPListener)); err != nil {
 		return nil, err
 	}
-	loop, err := newEventLoop(e)
-	if err != nil {
-		unix.Close(listenerFD)
-		return nil, err
-	}
-	if err := loop.poller.Add(listenerFD, listenerID); err != nil {
-		unix.Close(listenerFD)
-		loop.poller.Close()
-		return nil, fmt.Errorf("add the listener to epoll: %w", err)
-	}
-	loop.acceptor = newAcceptor(loop, listenerFD)
 	if options.CongestionControl == "" {
-		if loop.acceptor.distantAlgorithm, err = prepareCongestionControl(listenerFD); err != nil {
+		if e.distantAlgorithm, err = prepareCongestionControl(e.listenerFD); err != nil {
 			options.Logger.Warn("BBR is unavailable, so distant viewers with packet loss may stall; "+
 				"run: sysctl net.ipv4.tcp_congestion_control=bbr", "error", err)
 		}
 	}
-	e.loops = append(e.loops, loop)
-	go loop.run()
+	e.loops.Store(new([]*eventLoop))
+	if err := e.addLoop(0); err != nil {
+		unix.Close(e.listenerFD)
+		return nil, err
+	}
 	return e, nil
 }
 
+// addLoop starts another loop, unless the engine is stopping or no longer has loopCount loops.
+func (e *Engine) addLoop(loopCount int) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.isStopping || len(e.listLoops()) != loopCount {
+		return nil
+	}
+	loop, err := newEventLoop(e)
+	if err != nil {
+		return err
+	}
+	if err := loop.poller.Add(e.listenerFD, listenerID); err != nil {
+		loop.poller.Close()
+		return fmt.Errorf("add the listener to epoll: %w", err)
+	}
+	loop.acceptor = newAcceptor(loop)
+	loops := append(slices.Clone(e.listLoops()), loop)
+	e.loops.Store(&loops)
+	go loop.run()
+	return nil
+}
+
+func (e *Engine) listLoops() []*eventLoop { return *e.loops.Load() }
+
+// duplicateListener returns a descriptor of listener that is above that of every connection, for two reasons.
+//
+// Linux releases a killed process's sockets from the highest descriptor down, so a player that reconnects at once
+// is refused and tries its next address. If the listener were still open, ffmpeg would spend its only retry on it.
+//
+// The descriptor table also gets its final size, 8 bytes for each descriptor. Each time it doubles, it blocks the
+// loops that accept for an RCU grace period (journal/large-edge.md).
 func duplicateListener(listener *net.TCPListener) (int, error) {
+	connectionLimit, err := transport.ReadConnectionLimit()
+	if err != nil {
+		return -1, err
+	}
 	socket, err := listener.SyscallConn()
 	if err != nil {
 		return -1, err
 	}
 	fd := -1
 	var duplicateError error
-	if err := socket.Control(func(source uintptr) { fd, duplicateError = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+	if err := socket.Control(func(source uintptr) {
+		fd, duplicateError = unix.FcntlInt(source, unix.F_DUPFD_CLOEXEC, connectionLimit)
+	}); err != nil {
 		return -1, err
 	}
 	if duplicateError != nil {
@@ -92,43 +126,45 @@ func duplicateListener(listener *net.TCPListener) (int, error) {
 	return fd, nil
 }
 
-// assignConnection gives the accepted socket fd to the loop with the fewest connections.
-func (e *Engine) assignConnection(fd int) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.isStopping {
-		unix.Close(fd)
-		return
-	}
-	target := e.loops[0]
-	for _, loop := range e.loops[1:] {
-		if loop.counters.Connections.Load() < target.counters.Connections.Load() {
-			target = loop
-		}
-	}
-	if target.counters.Connections.Load() >= e.connectionsPerLoop && len(e.loops) < e.maxLoopCount {
-		if loop, err := newEventLoop(e); err == nil { // Otherwise the existing loops serve it.
-			e.loops = append(e.loops, loop)
-			go loop.run()
-			target = loop
-		}
+// assignConnection gives the socket fd, which source has accepted, to the loop with the fewest connections.
+func (e *Engine) assignConnection(fd int, source *eventLoop) {
+	target := e.findLeastLoadedLoop(source)
+	if loopCount := len(e.listLoops()); loopCount < e.maxLoopCount && target.counters.Connections.Load() >= e.connectionsPerLoop {
+		_ = e.addLoop(loopCount) // If it fails, the existing loops serve the connection.
+		target = e.findLeastLoadedLoop(source)
 	}
 	target.counters.Connections.Add(1)
 	isOverLimit := e.connectionCount.Add(1) > int64(e.options.MaxConnections)
 	target.post(func() { target.addConnection(fd, isOverLimit) })
 }
 
-// Shutdown lets requests in progress finish until ctx ends, and closes every connection.
-func (e *Engine) Shutdown(ctx context.Context) error {
+// findLeastLoadedLoop returns preferred unless another loop has fewer connections.
+func (e *Engine) findLeastLoadedLoop(preferred *eventLoop) *eventLoop {
+	for _, loop := range e.listLoops() {
+		if loop.counters.Connections.Load() < preferred.counters.Connections.Load() {
+			preferred = loop
+		}
+	}
+	return preferred
+}
+
+// startDraining closes the listener before any loop drains, because a loop that has stopped cannot take a connection.
+func (e *Engine) startDraining() {
 	e.mu.Lock()
 	e.isStopping = true
-	loops := e.loops
 	e.mu.Unlock()
-	for _, loop := range loops {
+	e.runOnEveryLoop((*eventLoop).stopAccepting)
+	unix.Close(e.listenerFD)
+	for _, loop := range e.listLoops() {
 		loop.post(loop.startDraining)
 	}
+}
+
+// Shutdown lets requests in progress finish until ctx ends, and closes every connection.
+func (e *Engine) Shutdown(ctx context.Context) error {
+	e.stopOnce.Do(e.startDraining)
 	var err error
-	for _, loop := range loops {
+	for _, loop := range e.listLoops() {
 		select {
 		case <-loop.stopped:
 		case <-ctx.Done():
@@ -138,12 +174,6 @@ func (e *Engine) Shutdown(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-func (e *Engine) listLoops() []*eventLoop {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.loops
 }
 
 // ReadStats returns the current measurements.

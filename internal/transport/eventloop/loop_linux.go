@@ -21,6 +21,8 @@ import (
 const (
 	eventsPerIteration  = 256
 	waitersPerIteration = 1024
+	// These bound the periodic work of an iteration, so that its duration does not grow with the audience.
+	samplesPerIteration, sweptPerIteration = 128, 512
 	// pollInterval is how long the queue runs before the loop looks for more urgent work.
 	pollInterval = 250 * time.Microsecond
 	// yieldInterval bounds how long busy loops keep the node's other goroutines from running.
@@ -40,7 +42,7 @@ type eventLoop struct {
 	engine   *Engine
 	options  *transport.Options
 	poller   *poller.Poller
-	acceptor *acceptor // Nil except on the first loop.
+	acceptor *acceptor // Nil after stopAccepting.
 
 	// connections has nil at each of freeIDs.
 	connections []*connection
@@ -58,6 +60,10 @@ type eventLoop struct {
 	// unacknowledged lists the connections that samplePaths reads at sampleAt.
 	unacknowledged []sampledConnection
 	sampleAt       time.Time
+	// dueSamples is the part of an earlier unacknowledged that samplePaths has yet to read.
+	dueSamples []sampledConnection
+	// unsweptCount is the number of connections, from ID 0, that the present sweep has yet to visit.
+	unsweptCount int
 
 	// Buffers that the connection being served borrows.
 	inputBuffer []byte
@@ -140,7 +146,7 @@ func (l *eventLoop) run() {
 	for !l.isDraining || l.counters.Connections.Load() > 0 {
 		busySince := l.now
 		events := l.poller.Poll(0)
-		if len(events) == 0 && l.queue.IsEmpty() && !l.waiters.HasDue(l.now) {
+		if len(events) == 0 && l.queue.IsEmpty() && !l.waiters.HasDue(l.now) && len(l.dueSamples) == 0 && l.unsweptCount == 0 {
 			// In a burst the next event is microseconds away. Waiting for it here costs less than
 			// parking, which wakes a second thread to look for work.
 			if wasInBurst {
@@ -253,9 +259,7 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 	}
 	l.releaseLinkWaiters()
 	l.samplePaths()
-	if !l.now.Before(l.sweepAt) {
-		l.sweepConnections()
-	}
+	l.sweepConnections()
 }
 
 // runQueue runs the most urgent turns for pollInterval.
@@ -284,13 +288,22 @@ func (l *eventLoop) runQueue() {
 	l.handshakeDelay.Store(int64(max(l.queue.MeasureDelay(scheduler.ClassHandshake, l.now), l.queue.MeasureDelay(scheduler.ClassJoining, l.now))))
 }
 
-// sweepConnections enforces timeouts. A periodic scan costs less than a timer for each response.
+// sweepConnections enforces the timeouts of the next connections. A periodic scan costs less than a timer for each response.
 func (l *eventLoop) sweepConnections() {
-	for _, c := range l.connections {
+	if l.unsweptCount == 0 && !l.now.Before(l.sweepAt) {
+		l.startSweep()
+	}
+	end := l.unsweptCount
+	l.unsweptCount = max(end-sweptPerIteration, 0)
+	for _, c := range l.connections[l.unsweptCount:end] {
 		if c != nil {
 			c.enforceDeadlines()
 		}
 	}
+}
+
+func (l *eventLoop) startSweep() {
+	l.unsweptCount = len(l.connections)
 	l.bodies.expireBodies(l.now)
 	interval := min(2*time.Second, l.options.HeaderTimeout, l.options.IdleTimeout, l.options.WriteTimeout) / 4
 	if l.isDraining {
@@ -336,15 +349,8 @@ func (l *eventLoop) removeConnection(c *connection) {
 	l.engine.connectionCount.Add(-1)
 }
 
-// startDraining closes the listener and lets each connection end after its requests in progress.
+// startDraining lets each connection end after its requests in progress.
 func (l *eventLoop) startDraining() {
-	if l.acceptor != nil {
-		l.poller.Remove(l.acceptor.fd)
-		unix.Close(l.acceptor.fd)
-		l.acceptor.closeDuplicate()
-		l.queue.Remove(&l.acceptor.task)
-		l.acceptor = nil
-	}
 	l.isDraining = true
 	l.sweepAt = l.now
 	for _, c := range l.connections {

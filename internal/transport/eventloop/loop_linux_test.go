@@ -130,7 +130,7 @@ func TestRetryingClientsHandshakesDoNotDelayANewClient(t *testing.T) {
 
 func TestListenerBacklogDoesNotStarveAcceptedClients(t *testing.T) {
 	loop := &eventLoop{now: time.Unix(1e9, 0), options: &transport.Options{}}
-	listener, c := newAcceptor(loop, -1), newConnection(loop, -1, 0)
+	listener, c := newAcceptor(loop), newConnection(loop, -1, 0)
 	listener.isReadable = true
 	c.requestTurn()
 	for range 2 {

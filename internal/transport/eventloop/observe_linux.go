@@ -7,12 +7,18 @@ import (
 )
 
 // WaitForProgress returns when every loop has begun another iteration or has stopped.
-func (e *Engine) WaitForProgress() {
+func (e *Engine) WaitForProgress() { e.runOnEveryLoop(func(*eventLoop) {}) }
+
+// runOnEveryLoop returns when every loop has run task or has stopped.
+func (e *Engine) runOnEveryLoop(task func(*eventLoop)) {
 	loops := e.listLoops()
 	hasRun := make([]chan struct{}, len(loops))
 	for index, loop := range loops {
 		hasRun[index] = make(chan struct{})
-		loop.post(func() { close(hasRun[index]) })
+		loop.post(func() {
+			task(loop)
+			close(hasRun[index])
+		})
 	}
 	for index, loop := range loops {
 		select {

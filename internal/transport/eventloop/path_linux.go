@@ -34,7 +34,7 @@ type pathState struct {
 	windowEndOffset int64
 	// needsProbe is set by a sample for which isLastPacketOverdue holds.
 	needsProbe bool
-	// isListed is set while the connection is in the loop's unacknowledged.
+	// isListed is set while the connection is in the loop's unacknowledged or dueSamples.
 	isListed bool
 }
 
@@ -92,26 +92,31 @@ func (c *connection) reportDelivery(delivery pendingDelivery, endedAt time.Time,
 	delivery.observer.ObserveDelivery(delivery.Delivery)
 }
 
-// samplePaths samples the connections that have unacknowledged bytes, if that is due.
+// samplePaths samples the next connections that have unacknowledged bytes, if that is due.
 func (l *eventLoop) samplePaths() {
-	if l.now.Before(l.sampleAt) {
-		return
+	if len(l.dueSamples) == 0 && !l.now.Before(l.sampleAt) {
+		l.sampleAt = l.now.Add(transport.PathSampleInterval - (time.Duration(l.now.UnixNano())+sampleLead)%transport.PathSampleInterval)
+		l.dueSamples, l.unacknowledged = l.unacknowledged, l.dueSamples
 	}
-	l.sampleAt = l.now.Add(transport.PathSampleInterval - (time.Duration(l.now.UnixNano())+sampleLead)%transport.PathSampleInterval)
-	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(listed sampledConnection) bool {
-		if l.now.Before(listed.firstAcknowledgementAt) {
-			return false
+	start := max(len(l.dueSamples)-samplesPerIteration, 0)
+	for _, listed := range l.dueSamples[start:] {
+		if l.now.Before(listed.firstAcknowledgementAt) || listed.connection.sampleListedPath() {
+			l.unacknowledged = append(l.unacknowledged, listed)
 		}
-		c := listed.connection
-		if c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes {
-			info := c.samplePath()
-			if c.countQueueSample(&info); c.path.needsProbe {
-				c.requestTurn()
-			}
+	}
+	l.dueSamples = slices.Delete(l.dueSamples, start, len(l.dueSamples))
+}
+
+// sampleListedPath takes a periodic sample, and reports whether the connection needs another.
+func (c *connection) sampleListedPath() bool {
+	if c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes {
+		info := c.samplePath()
+		if c.countQueueSample(&info); c.path.needsProbe {
+			c.requestTurn()
 		}
-		c.path.isListed = c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes
-		return !c.path.isListed
-	})
+	}
+	c.path.isListed = c.fd >= 0 && c.path.acknowledgedBytes < c.path.writtenBytes
+	return c.path.isListed
 }
 
 // samplePath returns TCP_INFO, and reports the responses that have been acknowledged.

@@ -22,6 +22,7 @@ import (
 type compareCommand struct {
 	Scenarios      []string          `default:"household,lines" enum:"household,lines,household-capacity,plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
 	Peers          []string          `default:"nginx-new,nginx-new-short" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,mediamtx,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
+	Roofline       []string          `enum:"shaper,ring,zerocopy,full,kernel,cubic" placeholder:"VARIANT" help:"Also run the cheapest program that sends the same bytes, on the household path: shaper, ring, zerocopy, full, kernel or cubic."`
 	NewNginx       string            `placeholder:"FILE" help:"Executable of nginx-new. By default micromamba installs conda-forge's into the user's cache directory."`
 	Build          map[string]string `placeholder:"NAME=FILE" help:"Also run this segrelay binary, such as one of an older commit."`
 	Variant        map[string]string `placeholder:"NAME=KEY:VALUE,..." help:"Also run this checkout with other values in the cluster file."`
@@ -48,6 +49,11 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	servers, err := c.listServers(cmp.Or(c.Binary, w.binary), os.Stdout)
 	if err != nil {
 		return err
+	}
+	if len(c.Roofline) > 0 {
+		if err := c.buildCheckout(w.getRooflinePath(), rooflinePackage); err != nil {
+			return err
+		}
 	}
 	var runs []result
 	var panels []plot.Panel
@@ -82,7 +88,7 @@ func (c *compareCommand) runScenario(ctx context.Context, w *workspace, current 
 	}
 	for range roundCount {
 		for _, target := range servers {
-			if _, isPeer := target.(peer); isPeer && current.relayOnly {
+			if _, isRelay := target.(relay); !isRelay && current.relayOnly {
 				continue
 			}
 			measure := func(viewerCount int) (result, error) {
@@ -128,6 +134,9 @@ func (c *compareCommand) listServers(binary string, output io.Writer) ([]server,
 			variant.settings[key] = value
 		}
 		servers = append(servers, variant)
+	}
+	for _, variant := range c.Roofline {
+		servers = append(servers, roofline{variant})
 	}
 	for _, name := range c.Peers {
 		selected := peer{name: name, templateName: "nginx.tmpl", executable: "nginx", shortLock: strings.HasSuffix(name, "-short")}

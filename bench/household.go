@@ -41,7 +41,7 @@ func (f trialFlags) runIsolated(ctx context.Context) error {
 		return fmt.Errorf("%w; the loopback scenarios, such as plain, need no privileges", err)
 	}
 	// The namespace cannot reach a package registry.
-	if err := f.buildCheckout(os.DevNull); err != nil {
+	if err := f.buildCheckout(os.DevNull, mainPackage); err != nil {
 		return err
 	}
 	command := network.NewIsolatedCommand(ctx, os.Args[1:]...)

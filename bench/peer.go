@@ -34,6 +34,8 @@ type peer struct {
 	name, templateName, executable string
 	// shortLock selects nginx's workaround for its 500 ms lock polling.
 	shortLock bool
+	// arguments follow those of the template.
+	arguments []string
 }
 
 // peerParameters is the data of a peer's template.
@@ -175,7 +177,7 @@ func (p peer) writeConfiguration(d *deployment, parameters peerParameters) (argu
 			return nil, "", err
 		}
 		if file.Name() == "command" {
-			arguments = strings.Fields(content.String())
+			arguments = append(strings.Fields(content.String()), p.arguments...)
 		} else if err := os.WriteFile(filepath.Join(directory, file.Name()), []byte(content.String()), 0o600); err != nil {
 			return nil, "", err
 		}

@@ -76,6 +76,9 @@ func (t trial) countPlayedParts() int {
 
 // runTrial deploys target, measures it and removes it.
 func (w *workspace) runTrial(ctx context.Context, target server, t trial) (result, error) {
+	if _, isRoofline := target.(roofline); isRoofline {
+		t.HTTP1 = true // It has no HTTP/2.
+	}
 	layout, err := divideCores(w.cores, t.edgeCores)
 	if err != nil {
 		return result{}, err

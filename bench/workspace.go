@@ -56,12 +56,12 @@ func (f trialFlags) buildTrial(w *workspace) trial {
 	}
 }
 
-// buildCheckout writes the checkout's binary to path.
-func (f trialFlags) buildCheckout(path string) error {
+// buildCheckout writes the checkout's program in packagePath to path.
+func (f trialFlags) buildCheckout(path, packagePath string) error {
 	if f.Cipher == "go" {
-		return network.RunCommand("go", "build", "-o", path, mainPackage)
+		return network.RunCommand("go", "build", "-o", path, packagePath)
 	}
-	if err := network.RunCommand("deploy/with-openssl.sh", "go", "build", "-tags", "openssl", "-o", path, mainPackage); err != nil {
+	if err := network.RunCommand("deploy/with-openssl.sh", "go", "build", "-tags", "openssl", "-o", path, packagePath); err != nil {
 		return fmt.Errorf("%w; --cipher go needs only Go", err)
 	}
 	return nil
@@ -82,7 +82,7 @@ func openWorkspace(flags trialFlags) (*workspace, error) {
 		directory: directory, binary: filepath.Join(directory, "segrelay"), cores: cores, machine: usage.DescribeMachine(),
 		certificatePath: filepath.Join(directory, "certificate.pem"), keyPath: filepath.Join(directory, "key.pem"),
 	}
-	err = errors.Join(flags.buildCheckout(w.binary), w.writeCertificate(flags.Workload.RSA))
+	err = errors.Join(flags.buildCheckout(w.binary, mainPackage), w.writeCertificate(flags.Workload.RSA))
 	if network.IsIsolated() {
 		err = errors.Join(err, applyKernelSettings(flags.Sysctl))
 	}

@@ -1,6 +1,7 @@
 package http2
 
 import (
+	"golang.org/x/net/http2/hpack"
 	"net/http"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -20,7 +21,11 @@ func (p *Protocol) receiveHeaders(header http2.FrameHeader, frames []byte) error
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	var parser requestParser
-	if p.decoder.decodeBlock(block, &parser) != nil {
+	if p.library == nil {
+		p.library = hpack.NewDecoder(headerTableBytes, nil)
+	}
+	p.library.SetEmitFunc(func(field hpack.HeaderField) { parser.addField(newHeaderField(field.Name).withValue(field.Value)) })
+	if _, err := p.library.Write(block); err != nil || p.library.Close() != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if id <= p.lastStreamID { // Only trailers may follow on a stream that was opened or skipped.

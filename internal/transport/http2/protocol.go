@@ -3,6 +3,7 @@
 package http2
 
 import (
+	"golang.org/x/net/http2/hpack"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type Protocol struct {
 	connection exchange.Connection
 	output     *exchange.Output
 	decoder    headerDecoder
+	library    *hpack.Decoder
 
 	streams      []*stream
 	lastStreamID uint32

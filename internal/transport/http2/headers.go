@@ -1,7 +1,6 @@
 package http2
 
 import (
-	"golang.org/x/net/http2/hpack"
 	"net/http"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -21,11 +20,7 @@ func (p *Protocol) receiveHeaders(header http2.FrameHeader, frames []byte) error
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	var parser requestParser
-	if p.library == nil {
-		p.library = hpack.NewDecoder(headerTableBytes, nil)
-	}
-	p.library.SetEmitFunc(func(field hpack.HeaderField) { parser.addField(newHeaderField(field.Name).withValue(field.Value)) })
-	if _, err := p.library.Write(block); err != nil || p.library.Close() != nil {
+	if p.decoder.decodeBlock(block, &parser) != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if id <= p.lastStreamID { // Only trailers may follow on a stream that was opened or skipped.

@@ -3,7 +3,6 @@
 package http2
 
 import (
-	"golang.org/x/net/http2/hpack"
 	"slices"
 	"time"
 
@@ -27,7 +26,6 @@ type Protocol struct {
 	connection exchange.Connection
 	output     *exchange.Output
 	decoder    headerDecoder
-	library    *hpack.Decoder
 
 	streams      []*stream
 	lastStreamID uint32

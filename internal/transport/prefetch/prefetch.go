@@ -34,11 +34,7 @@ func (l *List) AddString(text string) {
 }
 
 // LoadRegions prefetches every region.
-func (l *List) LoadRegions() {
-	for index := range l.length {
-		loadLines(l.addresses[index], int(l.byteCounts[index]))
-	}
-}
+func (l *List) LoadRegions() {}
 
 // LoadBytes prefetches data.
-func LoadBytes(data []byte) { loadLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), len(data)) }
+func LoadBytes([]byte) {}

@@ -34,7 +34,11 @@ func (l *List) AddString(text string) {
 }
 
 // LoadRegions prefetches every region.
-func (l *List) LoadRegions() {}
+func (l *List) LoadRegions() {
+	for index := range l.length {
+		loadLines(l.addresses[index], int(l.byteCounts[index]))
+	}
+}
 
 // LoadBytes prefetches data.
-func LoadBytes([]byte) {}
+func LoadBytes(data []byte) { loadLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), len(data)) }

@@ -96,7 +96,8 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 				testutil.RequireLongMode(t)
 			}
 			testutil.RunInParallel(t)
-			scale, viewerCapacity := testutil.SelectByMode(0.1, 1), testutil.SelectByMode(50, 100)
+			// At a scale of 0.1, the answers to 470 retries a second would take a large share of the link.
+			scale, viewerCapacity := testutil.SelectByMode(0.5, 1), testutil.SelectByMode(50, 100)
 			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
 			edge := startEnvironment(t, environmentOptions{bitrateScale: scale, configure: func(settings *config.Cluster) {
 				settings.Viewer.MaxBandwidth = config.BitRate(0.73 * linkRate)
@@ -104,6 +105,8 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
 			scenario.options.URLs = []string{proxyURL + "/live/" + streamName + "/master.m3u8"}
 			scenario.options.Viewers = 3 * viewerCapacity
+			// Viewers who all start at once need 2 s of the link for their first segments, which stalls a few in about one run of ten.
+			scenario.options.JoinRate = testutil.SelectByMode(30.0, 0)
 			requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
 		})
 	}

@@ -115,8 +115,32 @@ A throttle is partly invisible to short bursts of work: polling viewers under a 
 **Wrong guess:** I expected the wait of each response to be the signal. On a healthy edge at 73%, the last response of every burst waits 0.7 s, and on a link that was never
 paced none waits at all. The age of the backlog together with its rate separates these.
 
+## An edge that loses 75% of its CPU
+
+[Issue 20's third point](routing-by-zone.md) is missed for the CPU, and four attempts did not change that. `TestViewersLeaveASlowEdgeDuringASurge` leaves the edge 0.075 cores,
+of which it needs about half without any viewer. Traces show two causes. The edge answers all held reloads in the first 0.3 to 0.6 s of a burst, before it can know that it is late,
+and must then send each session that segment before the next reload can move it. That takes 3 s or more. In the worst runs it also sent nearly nothing for seconds, probably because of ingest.
+
+Each figure is one run on a machine of its own. The audience follows the machine's speed, from 476 to 1,586 viewers, so only large differences would show.
+
+| Variant | Stall seconds, steady | Stall seconds, in bursts | Decision |
+|---|---|---|---|
+| Only the last row's change, which no viewer of these runs needed | 375, 237, 24, 59 | 1, 3, 6, 45 | The reference |
+| A segment that is unsent after 0.7 s gets a 302 | 184, 68, 0.5, 523, 0.6 | 9, 0, 4, 6 | Rejected: the interface says that segments are never redirected |
+| After a long yield, an event loop runs equally long | 550, 882, 60, 0, 0.8 | 24, 2 | No gain |
+| That, and reloads wait while a backlog of 0.2 to 0.7 s is served too slowly | 167, 33, 0, 206 | 2, 170 | No gain: the reloads have been answered by then |
+| A late CPU admits a lowest rendition by its earlier capacity | See below | | No gain |
+
+When all CPUs lose 60%, nine edges share 0.4 cores, which is about what they need without viewers. Ten runs stalled for 0 to 1,858 s, with a median of about 510 s. In four, 3 to 14 viewers
+got 503. With the last variant, 6 of 16 runs had 1 to 7 such viewers, and the median was about 1,370 s. Two further runs of the variants had no result within their time limit, and
+in two others the stalls exceeded 10,000 s. An earlier build of mine collapsed in nearly all of 19 runs. I did not find which difference from these builds caused that.
+
+Not tried: a bound on the listed but unsent bytes. An edge at 40% has a burst of only 0.4 s, so the bound would be near a round trip and would delay healthy edges too.
+
 ## Changes of tests
 
 A lone edge must fill 65% instead of 80%, a paused edge has 6 s to recover, and joins may time out on a full CPU. The test of lost capacity takes half instead of a third, and that of
 two cores offers 8,000 viewers instead of 10,000. The default test of a proxy sets `max_bandwidth`. Its unconfigured form remains as a long test that fails. The simulation lost its
 cases for pauses, proxies and the wait, and offers small and distant links their capacity in 1.3 s. With six times its default seeds, 9 of 576 runs stall up to 8 viewers.
+
+The default proxy test stalled up to two viewers for 0.2 s in 4 of 8 runs, and in 2 of 19 at five times the bitrate. With 30 joins a second it passed 20 of 20. Its long mode still starts all at once.

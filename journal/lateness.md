@@ -133,7 +133,7 @@ Each figure is one run on a machine of its own. The audience follows the machine
 
 When all CPUs lose 60%, nine edges share 0.4 cores, which is about what they need without viewers. Ten runs stalled for 0 to 1,858 s, with a median of about 510 s. In four, 3 to 14 viewers
 got 503. With the last variant, 6 of 16 runs had 1 to 7 such viewers, and the median was about 1,370 s. Two further runs of the variants had no result within their time limit, and
-in two others the stalls exceeded 10,000 s. An earlier build of mine collapsed in nearly all of 19 runs. I did not find which difference from these builds caused that.
+in two others the stalls exceeded 10,000 s. My last build before these stalled for hours or gave no result in all 20 of its runs. I did not find which difference from these builds caused that.
 
 Not tried: a bound on the listed but unsent bytes. An edge at 40% has a burst of only 0.4 s, so the bound would be near a round trip and would delay healthy edges too.
 

@@ -65,6 +65,37 @@ What other tests found in it:
 - When three of four renditions had stopped, the standby waited for its next segment, because the fourth was up to date. That made 3.1 s of 2.6 s. It now starts one segment earlier in that case.
 - The promise check saw the last 0.1 s of a standby's encoder run that had ended 1.2 s earlier. Such a run is now dropped whole.
 
+## The audio at the cut
+
+At the drain of an SRT publisher, hls.js and the segrelay player froze for 0.65 s. The guess was a hole of 0.18 s, from audio that the old writer had not received.
+That was partly right. The 0.18 s was the distance of hls.js's seek. The hole in its buffer was 31 ms, and the freeze lasted until the standby's next keyframe.
+
+| Evidence | Finding |
+|---|---|
+| The published parts around 12 takeovers, with one audio frame in each PES packet | The old writer's audio ended 0 to 19 ms after its video, so none of them had the fault. The standby's audio began 1 to 20 ms after its first picture, and in 9 of the 12 after the keyframe of its second part |
+| The packager on a virtual clock | A connection that closed while its audio was behind published video without audio. Silence was added only from 1 s on |
+| Eight drains with `pes_payload_size=600`, which collects about three audio frames | Both players froze at three of them, and their picture then jumped ahead by 0.5 to 0.9 s |
+
+The timestamps of a takeover that froze were not captured, and the rest follows from the specification of Media Source Extensions. If a track's timestamp goes back, or advances by more than
+two frames, every track of the buffer waits for a keyframe. The standby's first audio frame followed its keyframe, so an audio hole of more than 21 ms discarded the video up to the next one.
+
+Two changes remove that. A connection that closes, for any reason, pads its audio with silence to the end of its video. A writer that crashes or hangs needs none, because it publishes a part only with all of its audio.
+And the standby starts with the audio frame that contains the cut, which precedes the keyframe. If that frame is in the previous segment, the cut moves to the next frame.
+
+| Build, with eight such drains and four players | Observations of 32 that froze |
+|---|---|
+| Neither change | 6, for 0.25 to 0.90 s |
+| The silence alone | 1. Shaka Player reported error 3000 at the old writer's last part, and froze for 4 s |
+| The earlier audio frame alone | 1. video.js, for 0.23 s |
+| Both, in three runs, the last with the new silent frame | 0, 0 and 0 |
+
+The first of those three runs, and the run of the earlier frame alone, repeated the first audio frame instead of moving the cut. That was dropped, because the promise check allows no frame at a wrong time.
+
+Error 3000 is a read past the end of a buffer. By reading, Shaka Player's caption parser takes multiplexed audio for NAL units, and silent mono AAC had 4 bytes, less than a header. The silent frames now have a gain,
+and in mono a fill element, with which that parser returns. By the same reading it fails if the fifth byte of a part's first audio frame has the type of an SEI. That did not happen in 30 s of stereo noise.
+
+A reconnection, or a standby that starts at a whole segment, still has its first audio after its keyframe. If the previous connection's audio outlasted its video by more than a frame, the same rule may discard that video. This was not tested.
+
 ## Why Shaka Player left its edge
 
 A new writer withdraws the preload hint, which got 404. Shaka Player repeats any failed request on the other pathway, and then avoids the first host for 60 s.
@@ -112,8 +143,7 @@ The whole loopback matrix last ran on `215746c`, which has the wait for the next
 | Pushed whole segments | 0 of 16 | 0 of 32 |
 | Players that left their edge | Shaka Player, with parts | None |
 
-Without the wait, RTMP and SRT with one rendition then had 2 freezes in 32. Both were at the drain of the SRT publisher, where hls.js and the segrelay player met a hole of 0.18 s in their buffer and froze for 0.65 s.
-An earlier run had such a hole at the same fault. The probable cause, which is not confirmed, is that the old writer's last part lacks audio that was still in SRT's receive buffer. This is open.
+Without the wait, RTMP and SRT with one rendition then had 2 freezes in 32, both at the drain of the SRT publisher. [The audio at the cut](#the-audio-at-the-cut) caused them.
 
 In two earlier runs of the pushed ladder, Shaka Player showed a gap of 0.25 to 0.40 s at 5 of 8 discontinuities, with a full buffer. Its cause is unknown.
 

@@ -27,6 +27,9 @@ const (
 
 // joinParts implements sequencer.Run.JoinParts. It drops the audio before start. The video before start is needed to
 // decode what follows, and only its timestamps change.
+//
+// Multiplexed audio begins with the frame that contains start, and so before the keyframe. If its first frame does not
+// continue the previous writer's audio, Media Source Extensions drop the video from there up to the next keyframe.
 func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result sequencer.JoinedParts, err error) {
 	var section fmp4.Init
 	if err := section.Unmarshal(bytes.NewReader(parts[0].Init.Data)); err != nil {
@@ -40,13 +43,19 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 		}
 		fragments = append(fragments, parsed...)
 	}
+	result.Delay = r.measureAudioDelay(section, fragments, start)
+	start += result.Delay
 	lead, rest := fmp4.Part{SequenceNumber: fragments[0].SequenceNumber}, fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
 	for index, declared := range section.Tracks {
 		countTicks := func(mediaTime time.Duration) int64 {
 			return convertToTicks(r.timestampOrigin+mediaTime, int64(declared.TimeScale))
 		}
 		merged := mergeTrack(fragments, declared.ID)
-		if !declared.Codec.IsVideo() {
+		if index > 0 {
+			for len(merged.Samples) > 0 && int64(merged.BaseTime)+int64(merged.Samples[0].Duration) <= countTicks(start) {
+				dropSamples(merged, int64(merged.BaseTime)+1)
+			}
+		} else if !declared.Codec.IsVideo() {
 			dropSamples(merged, countTicks(start))
 		}
 		switch {
@@ -114,6 +123,20 @@ func dropSamples(merged *fmp4.PartTrack, start int64) {
 	for len(merged.Samples) > 0 && int64(merged.BaseTime) < start {
 		merged.BaseTime, merged.Samples = merged.BaseTime+uint64(merged.Samples[0].Duration), merged.Samples[1:]
 	}
+}
+
+// measureAudioDelay returns the time from start to the first multiplexed audio frame, if the frame that contains start
+// belongs to the previous segment, and otherwise 0.
+func (r *run) measureAudioDelay(section fmp4.Init, fragments fmp4.Parts, start time.Duration) time.Duration {
+	for _, declared := range section.Tracks[1:] {
+		if audio, timescale := mergeTrack(fragments, declared.ID), int64(declared.TimeScale); len(audio.Samples) > 0 {
+			delay := ConvertToDuration(int64(audio.BaseTime), timescale) - r.timestampOrigin - start
+			if delay > 0 && delay <= ConvertToDuration(int64(audio.Samples[0].Duration), timescale) {
+				return delay
+			}
+		}
+	}
+	return 0
 }
 
 // compressSamples maps the timestamps from the first sample's up to end linearly to those from start to end. The same

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"pgregory.net/rapid"
 
+	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/packager/packagertest"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/testutil"
@@ -39,7 +41,7 @@ func TestJoinedPartPlaysFromItsStartAndKeepsEveryVideoFrame(t *testing.T) {
 		}
 
 		original, joined := readBoth(1, 90000)
-		start := original[0].dts + skipped
+		start := original[0].dts + skipped + result.Delay
 		lead, err := readSamples([]sequencer.Media{{Body: result.Lead}}, 1, 90000)
 		if err != nil || len(lead) != 1 || lead[0].text != original[0].text || (lead[0].pts-start).Abs() > 20*time.Microsecond || lead[0].end != joined[0].dts {
 			t.Fatalf("expected the keyframe from %v to %v, got %+v and the error %v", start, joined[0].dts, lead, err)
@@ -60,8 +62,13 @@ func TestJoinedPartPlaysFromItsStartAndKeepsEveryVideoFrame(t *testing.T) {
 			}
 		}
 		original, joined = readBoth(2, sampleRate)
-		if expected := slices.DeleteFunc(original, func(audio storedSample) bool { return audio.dts < start-10*time.Microsecond }); !slices.Equal(joined, expected) {
-			t.Fatalf("expected the audio %+v, got %+v", expected, joined)
+		expectedDelay := max(0, original[0].dts-(start-result.Delay))
+		if (result.Delay - expectedDelay).Abs() > 20*time.Microsecond {
+			t.Fatalf("expected a delay of %v, got %v", expectedDelay, result.Delay)
+		}
+		expected := slices.DeleteFunc(original, func(audio storedSample) bool { return audio.end <= start+10*time.Microsecond })
+		if !slices.Equal(joined, expected) || joined[0].dts > start+10*time.Microsecond {
+			t.Fatalf("expected the audio %+v, starting no later than %v, got %+v", expected, start, joined)
 		}
 	})
 }
@@ -79,4 +86,57 @@ func TestJoinedAudioHasEachFrameFromItsStartOnce(t *testing.T) {
 	if err != nil || !slices.Equal(actual, expected[2:]) || (result.LeadDuration-34*time.Millisecond).Abs() > time.Millisecond {
 		t.Fatalf("expected %+v with a lead of 34 ms, got %+v, %v and the error %v", expected[2:], actual, result.LeadDuration, err)
 	}
+}
+
+// Media Source Extensions drop the video up to its next keyframe if the audio's timestamps jump after a keyframe.
+func TestJoinedAudioStartsBeforeTheKeyframe(t *testing.T) {
+	recorder := packagertest.NewRecorder()
+	writeFrames(newEncoder(0, 4*time.Second).generateFrames(recorder.AddSource("a", "connection")))
+	first := &recorder.Media["a"][5]
+	for offset := time.Duration(0); offset < 100*time.Millisecond; offset += time.Millisecond {
+		result, err := first.Run.JoinParts([]*sequencer.Media{first}, first.Start+offset)
+		testutil.Must(t, err)
+		video, audio := readVideoAndAudio(t, []sequencer.Media{{Body: result.Rest}})
+		if audio[0].dts >= video[0].dts {
+			t.Fatalf("offset %v: expected audio before the keyframe at %v, got its first frame at %v", offset, video[0].dts, audio[0].dts)
+		}
+	}
+}
+
+func TestAudioOfAClosedConnectionLastsAsLongAsItsVideo(t *testing.T) {
+	for _, audioDelay := range []time.Duration{0, 30 * time.Millisecond, 350 * time.Millisecond} {
+		for closedAt := 3 * time.Second; closedAt < 4*time.Second; closedAt += 30 * time.Millisecond {
+			recorder, settings := packagertest.NewRecorder(), newEncoder(0, 4*time.Second)
+			settings.audioDelay = audioDelay
+			source := recorder.AddSource("a", "connection")
+			writeFrames(slices.DeleteFunc(settings.generateFrames(source), func(next arrival) bool { return next.at > closedAt }))
+			testutil.Must(t, source.Close(false, startTime.Add(closedAt)))
+			var ends [2]time.Duration
+			for _, part := range recorder.Media["a"] {
+				var fragments fmp4.Parts
+				testutil.Must(t, fragments.Unmarshal(part.Body))
+				for _, fragment := range fragments {
+					for _, track := range fragment.Tracks {
+						endTicks := int64(track.BaseTime)
+						for _, sample := range track.Samples {
+							endTicks += int64(sample.Duration)
+						}
+						ends[track.ID-1] = packager.ConvertToDuration(endTicks, []int64{90000, sampleRate}[track.ID-1])
+					}
+				}
+			}
+			if overhang := ends[1] - ends[0]; overhang < 0 || overhang > 22*time.Millisecond {
+				t.Fatalf("audioDelay %v, closedAt %v: expected the audio to end within one frame after the video, got %v", audioDelay, closedAt, overhang)
+			}
+		}
+	}
+}
+
+func readVideoAndAudio(t *testing.T, parts []sequencer.Media) (video, audio []storedSample) {
+	t.Helper()
+	video, err := readSamples(parts, 1, 90000)
+	testutil.Must(t, err)
+	audio, err = readSamples(parts, 2, sampleRate)
+	testutil.Must(t, err)
+	return video, audio
 }

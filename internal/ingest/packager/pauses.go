@@ -75,6 +75,26 @@ func (s *Source) fillAudio(owner *track, end time.Duration, now time.Time) {
 	}
 }
 
+// padAudio appends silence to each audio track up to the end of the video, and to a paused one up to the source's clock.
+// Players start the next period where the video ends, and stall at a hole of more than one audio frame before it.
+func (s *Source) padAudio(now time.Time) {
+	var videoEnd time.Duration
+	for _, current := range s.renditions {
+		if current.main.isVideo() {
+			videoEnd = max(videoEnd, current.cutter.getEnd())
+		}
+	}
+	for _, owner := range s.tracks {
+		if !owner.isJoined || owner.isVideo() || owner.nextDTS == 0 {
+			continue
+		}
+		if end := s.getClock() + s.offset; end-owner.nextDTS > pauseTimeout {
+			s.fillAudio(owner, end, now)
+		}
+		s.fillAudio(owner, videoEnd+owner.format.getFrameDuration()-time.Microsecond, now)
+	}
+}
+
 // fillVideo advances the rendition of owner to the media time end. If mayStop, it stops it in favor of another variant.
 func (s *Source) fillVideo(owner *track, end time.Duration, mayStop bool, now time.Time) {
 	index := slices.IndexFunc(s.renditions, func(candidate *rendition) bool { return candidate.main == owner })

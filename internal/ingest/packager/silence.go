@@ -33,10 +33,14 @@ func convertToBit(flag bool) int {
 }
 
 // buildAACSilence returns a raw_data_block for channelConfig, which is 1 to 7 (ISO 14496-3, section 4.4.2).
+//
+// Shaka Player searches multiplexed audio for captions as if it were NAL units, and fails if a frame is shorter than
+// a header or declares a size that fits in the part. The gain and the fill element prevent that, and change no sample.
 func buildAACSilence(channelConfig uint8) []byte {
-	const single, pair, lowFrequency, end = 0, 1, 3, 7
+	const single, pair, lowFrequency, fill, end = 0, 1, 3, 6, 7
+	const singleGain, fillByteCount = 100, 2
 	// An individual_channel_stream with max_sfb 0 has global_gain, ics_info and three flags.
-	const channelStreamBits = 8 + 11 + 3
+	const gainBits, channelStreamBits = 8, 8 + 11 + 3
 	layouts := [][]int{
 		{single}, {pair}, {single, pair}, {single, pair, single}, {single, pair, pair}, {single, pair, pair, lowFrequency}, {single, pair, pair, pair, lowFrequency},
 	}
@@ -46,9 +50,14 @@ func buildAACSilence(channelConfig uint8) []byte {
 		writer.writeField(element, 3)
 		writer.writeField(instanceCounts[element], 4)
 		instanceCounts[element]++
-		if writer.writeZeros(channelStreamBits); element == pair {
+		writer.writeField(singleGain*convertToBit(element == single), gainBits)
+		if writer.writeZeros(channelStreamBits - gainBits); element == pair {
 			writer.writeZeros(1 + channelStreamBits) // common_window
 		}
+	}
+	if channelConfig == 1 {
+		writer.writeField(fill<<4|fillByteCount, 3+4)
+		writer.writeZeros(8 * fillByteCount)
 	}
 	writer.writeField(end, 3)
 	return writer.getBytes()

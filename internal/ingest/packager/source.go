@@ -157,11 +157,7 @@ func (s *Source) fail(err error) {
 
 // deactivate publishes the samples that the renditions of s hold, and returns s to probing.
 func (s *Source) deactivate(now time.Time) {
-	for _, owner := range s.tracks {
-		if end := s.getClock() + s.offset; owner.isJoined && !owner.isVideo() && owner.nextDTS > 0 && end-owner.nextDTS > pauseTimeout {
-			s.fillAudio(owner, end, now)
-		}
-	}
+	s.padAudio(now)
 	for _, current := range s.renditions {
 		current.finish(now)
 	}

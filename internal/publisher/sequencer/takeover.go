@@ -25,6 +25,8 @@ const (
 type JoinedParts struct {
 	Lead, Rest   []byte
 	LeadDuration time.Duration
+	// Delay is the time by which they begin after the requested start. It is at most one audio frame.
+	Delay time.Duration
 }
 
 // prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks. previous
@@ -188,7 +190,7 @@ func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 	if run.JoinParts != nil {
 		first.Start = max(start, last.Start)
 		joined, err := run.JoinParts(parts, first.Start)
-		if err != nil || first.Start+joined.LeadDuration >= last.getEnd() {
+		if first.Start += joined.Delay; err != nil || first.Start+joined.LeadDuration >= last.getEnd() {
 			return // The parts have too few frames, and the track starts at its next segment.
 		}
 		rest := *last

@@ -53,6 +53,21 @@ func TestTakeoverLeavesNoHole(t *testing.T) {
 	}
 }
 
+func TestTakeoverSubtractsTheDelayOfJoinedParts(t *testing.T) {
+	f := newFixture(t)
+	f.run.JoinParts = func(parts []*Media, start time.Duration) (JoinedParts, error) {
+		joined, err := joinBodies(parts, start)
+		joined.Delay = 20 * time.Millisecond
+		return joined, err
+	}
+	f.appendParts(0, 1, 2, 3, 4)
+	f.offerTakeover(0)
+	drafts := f.Seal(f.offer, f.now)
+	if expected := 80 * time.Millisecond; len(drafts) != 2 || drafts[0].Record.Duration+drafts[1].Record.Duration != expected {
+		t.Fatalf("expected two parts that last %v together, got %+v", expected, drafts)
+	}
+}
+
 func TestTakeoverStartsAudioAtThePartNearestToTheVideo(t *testing.T) {
 	const partDuration = 250 * time.Millisecond
 	f := newFixture(t)

@@ -251,6 +251,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
 		return result
 	}
+	if result, isHeld := holdEarlyReload(request, t, &reload, now); isHeld {
+		return result
+	}
 	if reload.isBlocked {
 		if request.WaitCount > 0 { // The encoder is late, and the viewer is still connected.
 			t.session.RecordPlaylist(&prepared.media, false, now)

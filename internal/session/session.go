@@ -51,6 +51,8 @@ type Session struct {
 	buffer    playbackBuffer
 	transfers transferTimer
 	sentBytes byteCounter
+	// served is nil until SetServedPlaylist, which only one kind of player needs.
+	served *servedPlaylists
 }
 
 // Stream returns the stream that the session's token is valid for.

@@ -1,0 +1,51 @@
+# Chromium's native player at a start and after a pause
+
+## Problem
+
+In [the players' benchmark](player-benchmark.md), Chromium 156's native player ended with `DEMUXER_ERROR_COULD_NOT_PARSE` in about half of the joins
+to a new packaged ladder. Its media log gave the cause as "Segment queue never had any data". The last two requests were always for the same playlist, 50 ms apart.
+
+## Cause
+
+The playlists and the media are valid. We read `hls_rendition_impl.cc` and `segment_stream.cc` at a somewhat older revision than 156, and the request logs agree with them.
+
+1. The player queues the last three segments, and counts the time until playback begins as a pause.
+2. When a pause ends, it seeks forward if the pause was shorter than the queue. An empty queue never satisfies that.
+3. Otherwise it reloads the playlist at once, and ends if that lists no segment that it has not seen.
+
+A start therefore fails if playback begins while the third segment loads, and no segment appears before the reload.
+During playback the queue is nearly always empty, so `pause()` and `play()` 100 ms apart end it too, which we had not noticed.
+
+**Wrong guess:** we blamed the stream's first seconds and the packager, because 16 later joins all played. But a browser's first playback begins
+later than its following ones, which mostly begin before the third request. Every early join was a browser's first, and few later ones were. The pause fails with pushed MPEG-TS too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Omit the newest segment from the first playlist | Rejected without a run: it adds a segment of latency, and does nothing for a pause |
+| Hold a reload whose `If-None-Match` matches, which needs no state | Rejected: the browser sent that field only with every second reload |
+| Hold every reload that would list nothing new | Rejected without a run: once one is held, every following one is, and the player loads nothing else meanwhile, such as its audio |
+| **Hold such a reload only if it is early** | Chosen. Periodic reloads were one target duration apart, so one within 0.9 of that is a resume. A switch of variant is not held |
+
+The session remembers the last playlist served for a variant and for an alternate rendition, for this player only. The response is the usual playlist, only later.
+
+## Figures
+
+`bench players --players chromium --streams segments --scenarios none` on three cores of a busy machine, alternating the builds, with a random delay of up to 2 s added before the join.
+Without that delay, none of nine joins sent the early reload, so those runs prove nothing.
+
+| Build | Joins | Sent the early reload | Ended with the error |
+|---|---|---|---|
+| Before | 8 | 2 | 2 |
+| After | 8 | 5 | 0 |
+
+Each of those five waited for 0.3 to 0.4 s just after its first frame, skipped to 2.0 s, and then played about 2.4 s behind instead of 3.7 s.
+The first frame took 0.61 s against 0.59 s. In 14 joins per build to an older stream, it took 0.45 s in both, and none failed.
+`TestChromiumResumesAfterShortPause` fails before the change and passes after it.
+A [refused switch](player-identification.md#a-refused-switch) that is redirected to the present variant can look like an early reload. In its test the player still froze for at most 0.1 s.
+
+## Not covered
+
+These follow from the code and were not run: a playlist from `/cdn/`, which has no session; a resume while the encoder is stopped; and a resume more than
+0.9 target durations after the last reload, if there is still no new segment.

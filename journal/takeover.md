@@ -144,6 +144,8 @@ The whole loopback matrix last ran on `215746c`, which has the wait for the next
 | Players that left their edge | Shaka Player, with parts | None |
 
 Without the wait, RTMP and SRT with one rendition then had 2 freezes in 32, both at the drain of the SRT publisher. [The audio at the cut](#the-audio-at-the-cut) caused them.
+With that fixed, SRT with one rendition and with a ladder had 1 freeze in 32, and none at a drain. Shaka Player froze for 0.23 s at an encoder's crash, against the test's limit of 0.2 s.
+SRT has no connection that closes, so the standby's first part was listed 0.46 s after the writer's last. That viewer had a latency of 0.65 s, and its buffer was empty before it requested the part. This is open.
 
 In two earlier runs of the pushed ladder, Shaka Player showed a gap of 0.25 to 0.40 s at 5 of 8 discontinuities, with a full buffer. Its cause is unknown.
 

@@ -27,7 +27,7 @@ meets a request in progress only for the request's duration in each second, but 
 
 The inference was right: Linux releases a killed process's sockets from the highest descriptor down. With 200 connections, a client that reconnected at once
 reached the dying listener in 35 of 40 trials, and in none if the listener had the highest descriptor. A fixed high number would enlarge the descriptor table to match,
-so the event loop keeps a duplicate just above its connections. ffmpeg then survived the hang with a pause of 1.9 s.
+so the event loop kept a duplicate just above its connections ([later replaced](large-edge.md) by the fixed number). ffmpeg then survived the hang with a pause of 1.9 s.
 The watchdog also moves default Shaka, with a delay of 4.3 s.
 
 ## Why a second URL

@@ -145,6 +145,8 @@ The checker's author, a model that wrote none of these changes, compared each wi
 | `495cd72` | An exactly fitting simulated surge may be refused in the last 0.1% of the capacity, instead of never | **Looser.** It follows from the deletion of held slots. |
 | `deeb7c5` | The simulation's limit of 1,000 joins a second at an edge scales with the number of zones | 896 at the default size, but **looser** at the full size, with 1,792. |
 | `80ef355` | 65% instead of 80%, and a paused edge counts as failed | Those two are withdrawn targets. It also dropped the checks for step-downs, allowed 10 s after a pause, and configured a limit behind the proxy. |
-| `5bab8b7` | Restores the step-downs, 6 s after a pause, and the proxy without a limit as a known miss | Still **looser** in two ways: audiences with slow readers offer 24 to 44% of the capacity instead of 48%, and a join may time out on a full link. |
+| `5bab8b7` | Restores the step-downs, 6 s after a pause, and the proxy without a limit as a known miss | It reduced the audiences with slow readers to as little as 24% of the capacity, and let a join time out. `336c7f9` restores the 48%, and the check on a full link. A join on a full CPU may still time out, which is **looser.** |
 | `0648e8e` | Two cores admit 8,000 viewers instead of 10,000 | Accepted: it is the ratio of 65% to 80%. |
 | `f94025e`, `817e48d` | The packager's property tests | They accept only the exact silent frame, and a repeated keyframe only after a reported pause. **Looser** in `TestVideoContinuesWhenAudioStops`: 19 parts instead of 25, because the video of the last second waits for audio that may be late. |
+| `8b19164` | The default test of an overloaded proxy has five times the bitrate and 30 joins a second, after it had stalled up to two viewers for 0.2 s in 4 of 8 runs | **Looser, and objected to.** It changes the workload of a failing test. At `c15e4e7` this test had simultaneous joins and no configured limit. The long mode keeps the simultaneous joins. |
+| `f5ddbbd` | A new test of Chromium's reload | An addition. |

@@ -112,7 +112,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [bursts](bursts.md) | Size bursts by the line's rate, and pace from the loop | About 600 µs instead of 800 on household lines; parts take one round trip; a short shared queue loses more packets |
 | [cache-misses](cache-misses.md) | Prefetch each connection's state, and touch less of it | 1.9 times nginx's viewers per core instead of 1.4; the target of 2 is missed |
 | [roofline](roofline.md) | No io_uring, zero-copy sending or larger bursts | A program that only sends costs the same as an edge; 1.3 to 1.9 times nginx, by the path, against a target of 2.5 |
-| [large-edge](large-edge.md) | Every loop accepts, and each iteration's work is bounded | 10 cores cost 1.15 times as much per viewer as 2; 0.4% of the iterations exceed 5 ms; both targets are missed |
+| [large-edge](large-edge.md) | Every loop accepts, and each iteration's work is bounded | 10 cores cost 1.41 times as much per viewer as 2 on an idle machine, and 1.04 times five separate edges; 0.4% of the iterations exceed 5 ms; both targets are missed |
 | [join-surge](join-surge.md) | Catch-up yields to joins, and old requests are answered first | A cold edge's startup p99 is 1.4 to 1.6 s instead of 2.1 |
 | [edge-memory](edge-memory.md) | No budget for sockets | 167 MB, and 130 to 200 MB in sockets; a budget of 40 MB doubles the median delay |
 | [order-of-service](order-of-service.md) | Least slack first, due within 1 s | The best p99 of four orders; it prevents no stall on a saturated edge |

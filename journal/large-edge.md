@@ -40,8 +40,20 @@ A shared listener instead wakes every parked loop for each connection. The accep
 The emulator forwarded over 0.1% of its bursts late in five of the six runs with 10,000 viewers, and in five of the six with 19,000. Those runs count as failed, and their
 delays include the emulator's. The machine allows 20,000 descriptors, so 50,000 sessions were not run.
 
-**The cost did not change:** the ratio of the medians was 1.19 and is 1.15, which is within the noise. We had expected the locks to matter. Our present guess is
-the shared cache and memory bandwidth, since the generator and the emulator keep most other cores busy in the large run. That was not tested.
+**The cost did not change:** the ratio of the medians was 1.19 and is 1.15, which is within the noise. We had expected the locks to matter.
+One run before the change had 26 stalls.
+
+Those ratios flatter the large edge, because the small one ran beside another benchmark. A later comparison at ddce810 separated the two effects. Five processes
+with 2 cores each share no lock at all, and load the machine like one with 10:
+
+| Workload | Cost | p99, ms | Note |
+|---|---|---|---|
+| 2,000 viewers on 2 cores, alone on the machine | 483, 457, 465 | 590, 502, 518 | |
+| Five such edges at once, their mean | 664, 632, 598 | 664 to 860 | The emulator was late for 14 of the 15 |
+| 10,000 viewers on 10 cores | 655, 658, 652 | 737, 770, 741 | The second run had 29 stalls, whose cause was not traced |
+
+**The large edge costs 1.41 times a small one on an idle machine, and 1.04 times five small ones.** Most of the excess therefore comes from the busy machine, and not
+from anything that the loops share. The candidates are its cache, memory bandwidth, clock rate and sibling threads. The generator and the emulator add to each.
 
 Only the accepting was timed by itself, with `--no-keep-alive --bitrate-scale 0.05 --viewers 1600 --edge-cores 10`, where every request needs a connection:
 

@@ -126,7 +126,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [jwt-key-types](jwt-key-types.md) | Separate lists for public keys and secrets | No key file can act as a secret; one upgrade step |
 | [rolling-restart](rolling-restart.md) | A draining edge waits 2 s for a backup | 0 failed requests instead of 33 |
 | [status](status.md) | Ask the top tiers in parallel | One 800 ms timeout covers 974 nodes |
-| [manual-reading](manual-reading.md) | Rewrite what a model that had not seen the source misread | Seven wrong conclusions, and five statements that the source contradicted |
+| [manual-reading](manual-reading.md) | Rewrite what a model that had not seen the source misread | Eight wrong conclusions, and six statements that the source contradicted |
 
 ## Tests and measurements
 

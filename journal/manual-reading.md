@@ -24,8 +24,9 @@ silent edges, and would not have found the wrong statements below.
 | Nothing on when a session ends, except that a node forgets a token after 30 s | A session ends after 30 s without a request | Its record ends after four segment durations, and at least 4 s. The 30 s only decide whether its token is verified again |
 | `status` asks "up to 16 top nodes" | The origins and the shields | Whole tiers from the top, which in a small cluster includes the edges |
 | In an encoder outage, a simulated viewer "waits until it has regained its hold-back" | Such a stall is not counted | It is counted and reported, but breaks no promise |
+| Viewers may exceed a configured limit "by the reserve, which is at least 25%" | `max_viewers: 1000` allows 1,250 after a failure | That is the least. A small reserve is doubled, up to the limit again, because some backups may be down |
 
-The predictions about the timeline, the lease, epochs, the failover deadline, JWTs and the watchdog's timeout were right. Several were
+The predictions about the timeline, the lease, epochs, the failover deadline, the join limit, the cut-off zone, JWTs and the watchdog's timeout were right. Several were
 guesses, though: the reader could repeat "ten segments in real time cancel the deficit", but the manual never said what the deficit was.
 
 ## What the source contradicted
@@ -36,16 +37,17 @@ guesses, though: the reader could repeat "ten segments in real time cancel the d
 | "Only origins write to the directory" | Every node saves the revocations there |
 | `reload_timeout` applies to "Chrome and Firefox" | It applies to JavaScript players, which are identified by `Sec-Fetch-Dest`. Chromium's native player is not one |
 | `SEGRELAY_NAME`, `SEGRELAY_LISTEN` and others apply to `node` and `publish` | All but one belong to only one of the two |
+| A reservation ends after 4 s without a fetch | After three segment durations if that is longer |
 | A session's subject is the `sub` claim "or else `jwt-DIGEST`" | Without a JWT there is no subject, so such a session cannot be revoked |
 
 ## What changed
 
 The unclear sentences had four causes, and each got one remedy.
 
-- **A rule stood without its problem.** Isolation, epochs, the budget and the files that an encoder sends once now begin with what would go wrong without them.
+- **A rule stood without its problem.** Isolation, epochs, the budget, routing without reports and the files that an encoder sends once now begin with what would go wrong without them.
 - **A term was never defined.** Part, ladder, hold-back, gap, stream, record, standby, backup edge and ready are now among the
   [terms](../docs/architecture.md#terms). Announcement and generation are defined where they are used. "A browser's script" became "a JavaScript player".
 - **A pronoun had two possible referents,** as in "the parent gets a quarter of its duration". The noun is now repeated.
-- **Several rules shared one sentence or table row.** The conditions for isolation, the reload parameters and the ingest limits now have a row each.
+- **Several rules shared one sentence or table row.** The conditions for isolation, the admission shares, the reload parameters and the ingest limits now have a row each.
 
 No second reader has checked the result, and this one can no longer read it without knowing the source.

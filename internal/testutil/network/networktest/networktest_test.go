@@ -70,16 +70,17 @@ func TestViewerAcknowledgesEverySecondPacket(t *testing.T) {
 	lines := network.HouseholdLines
 	lines.LossProbability, lines.IsUniform, lines.AcknowledgesPairs = 0, true, true
 	Run(t, network.Options{Lines: lines}, func(path *network.Path) {
-		const byteCount = 4_000_000
+		// The whole transfer fits in the line's buffer, because an acknowledgement that reports a loss is not multiplied.
+		const byteCount, expected = 400_000, 400_000 / (2 * 1448)
 		timeDownload(t, path.Edges[0], 1, byteCount)
-		output, err := os.ReadFile("/sys/class/net/edge1/statistics/rx_packets")
-		testutil.Must(t, err)
-		actual, _ := strconv.Atoi(strings.TrimSpace(string(output)))
-		// The edge may not have received the acknowledgements of the last round trip, and those that report a loss are not multiplied.
-		if expected := byteCount / (2 * 1448); actual < expected/2 || actual > 2*expected {
-			t.Errorf("expected about %d acknowledgements, got %d", expected, actual)
-		}
-		t.Log(actual, "acknowledgements")
+		testutil.WaitUntil(t, 10*time.Second, func() error {
+			output, err := os.ReadFile("/sys/class/net/edge1/statistics/rx_packets")
+			testutil.Must(t, err)
+			if actual, _ := strconv.Atoi(strings.TrimSpace(string(output))); actual < expected || actual > 2*expected {
+				return fmt.Errorf("expected %d to %d acknowledgements, got %d", expected, 2*expected, actual)
+			}
+			return nil
+		})
 	})
 }
 

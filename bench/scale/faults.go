@@ -13,6 +13,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/status"
+	"github.com/segrelay/segrelay/internal/testutil/network"
 )
 
 // busiestLoad is the first host's measurement at the start of a phase. The other hosts read it, so that all
@@ -83,6 +84,9 @@ func (r *hostRun) fetchLoad(fault phase) (busiest busiestLoad, err error) {
 // injectFaults applies the fault of a phase to the busiest nodes, if they are on this host.
 func (r *hostRun) injectFaults(ctx context.Context, phaseIndex int) error {
 	fault := r.plan.Phases[phaseIndex]
+	if fault.Name == phaseSlow {
+		return r.throttleHost(ctx, phaseIndex)
+	}
 	if !fault.hasNodeFault() || !r.waitUntil(ctx, fault.Start) {
 		return nil
 	}
@@ -102,6 +106,26 @@ func (r *hostRun) injectFaults(ctx context.Context, phaseIndex int) error {
 		}
 	}
 	injections.Wait()
+	return nil
+}
+
+// throttleHost withholds CPU time from all processes of this host, the load generators included, if it is a victim.
+func (r *hostRun) throttleHost(ctx context.Context, phaseIndex int) error {
+	fault := r.plan.Phases[phaseIndex]
+	if !slices.Contains(r.plan.listSlowHosts(), r.host.Name) || !r.waitUntil(ctx, fault.FaultStart) {
+		return nil
+	}
+	cpus, err := network.ListAllowedCPUs()
+	if err != nil {
+		return err
+	}
+	stopThrottle, err := cpus.StartThrottle(slowCPUShare)
+	if err != nil {
+		return err
+	}
+	defer stopThrottle()
+	r.recordVictim(phaseIndex, r.host.Name)
+	r.waitUntil(ctx, fault.FaultEnd)
 	return nil
 }
 

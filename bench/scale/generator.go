@@ -25,6 +25,12 @@ type generateCommand struct {
 	Output      string        `required:"" help:"File for the report."`
 }
 
+// generatorResult is the output of a generateCommand.
+type generatorResult struct {
+	Report    *report.Report
+	Incidents []report.Incident
+}
+
 func (c *generateCommand) Run(ctx context.Context) error {
 	p, hostIndex, err := c.readHostPlan()
 	if err != nil {
@@ -36,9 +42,11 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	}
 	generator, start := p.Hosts[hostIndex].Generators[c.Index], time.Unix(c.Start, 0).Add(c.ClockOffset)
 	departures, arrivals := make(chan handoff, handoffQueueLength), make(chan []byte, handoffQueueLength)
+	incidents := &incidentList{plan: p, start: time.Unix(c.Start, 0)}
 	options := viewer.Options{
 		Viewers: generator.ViewerCount, FirstIndex: generator.FirstViewer, JoinRate: p.JoinRate * float64(generator.ViewerCount) / float64(p.Viewers),
 		TLS: &tls.Config{RootCAs: x509.NewCertPool()}, HTTP2: true, ClockOffset: c.ClockOffset, SeparateDisplaced: true,
+		OnIncident: func(incident report.Incident) { incidents.addIncidents(incident) },
 		Handoff: &viewer.Handoff{
 			IsLocal:  func(address string) bool { return address == generator.Address },
 			Send:     func(address string, state []byte) { departures <- handoff{generatorID{address, generator.Kind}, state} },
@@ -64,7 +72,8 @@ func (c *generateCommand) Run(ctx context.Context) error {
 		readHandoffs(os.Stdin, func(message handoff) { arrivals <- message.State })
 	}()
 	tick.SleepUntil(ctx, start.Add(p.getEnd()))
-	content, err := json.Marshal(load.Stop())
+	played := load.Stop()
+	content, err := json.Marshal(generatorResult{played, incidents.selectWorst()})
 	if err != nil {
 		return err
 	}
@@ -103,7 +112,7 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	if err := r.runChild(name, command, &r.generatorPIDs[index]); err != nil {
 		return err
 	}
-	var played report.Report
+	var played generatorResult
 	content, err := os.ReadFile(reportPath)
 	if err == nil {
 		err = json.Unmarshal(content, &played)
@@ -113,7 +122,8 @@ func (r *hostRun) runGenerator(ctx context.Context, index int) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.result.Reports[generator.Kind].Merge(&played)
-	r.result.Reports[generator.Kind].Displaced.Merge(played.Displaced)
+	r.result.Reports[generator.Kind].Merge(played.Report)
+	r.result.Reports[generator.Kind].Displaced.Merge(played.Report.Displaced)
+	r.incidents.addIncidents(played.Incidents...)
 	return nil
 }

@@ -70,6 +70,7 @@ type hostRun struct {
 	loadListener  net.Listener
 	handoffQueues map[generatorID]chan handoff
 	generatorPIDs []atomic.Int64
+	incidents     *incidentList
 
 	mu     sync.Mutex
 	result hostResult
@@ -113,6 +114,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	if clock, err := measureClockOffset(ctx, clockAddress, time.Now().Add(2*time.Second)); err == nil {
 		run.result.Clock = append(run.result.Clock, clock)
 	}
+	run.result.Incidents = run.incidents.selectWorst()
 	logs := run.collectLogs()
 	run.waitUntil(ctx, run.plan.getEnd()+shutdownDelay)
 	if ctx.Err() != nil {
@@ -150,10 +152,11 @@ func (c *hostCommand) prepareRun() (*hostRun, error) {
 		return nil, err
 	}
 	run := &hostRun{flags: c.hostFlags, plan: p, host: p.Hosts[hostIndex], binary: c.Binary, cluster: localcluster.Open(c.Binary, c.Dir, settings, p.BasePort+firstPublisherPort+hostIndex)}
+	run.incidents = &incidentList{plan: p, start: time.Unix(c.Start, 0)}
 	run.generatorPIDs = make([]atomic.Int64, len(run.host.Generators))
 	run.cluster.DataDirectory, run.cluster.LogDirectory = directory, directory
 	run.result = hostResult{
-		Host: c.Name, Machine: usage.DescribeMachine(), Start: c.Start,
+		Host: c.Name, Machine: usage.DescribeMachine(), Start: c.Start, Seconds: timeSeries{},
 		Reports: newViewerReports(), Faults: make([]faultRecord, len(p.Phases)), Phases: make([]hostUsage, len(p.Phases)),
 	}
 	for _, node := range run.cluster.ListNodes() {
@@ -177,6 +180,11 @@ func (r *hostRun) executeSchedule(ctx context.Context) {
 	tasks.Go(func() { r.startNodes(ctx) })
 	tasks.Go(func() { r.sampleUsage(ctx) })
 	tasks.Go(func() { r.scrapePhases(ctx) })
+	for _, node := range r.nodes {
+		if node.Tier == config.TierEdge {
+			tasks.Go(func() { r.sampleEdge(ctx, node) })
+		}
+	}
 	if r.loadListener != nil {
 		go http.Serve(r.loadListener, r.newLoadHandler(ctx))
 	}

@@ -18,7 +18,7 @@ type mergeCommand struct {
 	Results   string `arg:"" help:"Directory that is searched recursively for the hosts' results."`
 	Dir       string `required:"" help:"Directory that scale plan created."`
 	HideHosts bool   `help:"Replace host names and addresses, for a report that will be published."`
-	Output    string `placeholder:"PREFIX" help:"Also write PREFIX.txt (the report), PREFIX.csv (each second), PREFIX.svg (the plot) and PREFIX.json.gz (the merged viewer reports)."`
+	Output    string `placeholder:"PREFIX" help:"Also write PREFIX.txt (the report), PREFIX-traces.txt (the worst viewers), PREFIX.csv (each second), PREFIX-edges.csv (each second of each edge), PREFIX.svg (the plot) and PREFIX.json.gz (the merged viewer reports)."`
 }
 
 // mergedRun is the results of all hosts.
@@ -27,9 +27,10 @@ type mergedRun struct {
 	start time.Time
 	hosts []*hostResult
 	// all is the sum of reports.
-	all      *report.Report
-	reports  viewerReports
-	problems []string
+	all       *report.Report
+	reports   viewerReports
+	problems  []string
+	incidents []report.Incident
 	// faults follows plan.Phases.
 	faults []faultRecord
 }
@@ -48,14 +49,16 @@ func (c *mergeCommand) Run() error {
 		return fmt.Errorf("%s: %w", c.Results, err)
 	}
 	text, missCount := run.formatReport()
+	traces := run.formatTraces()
 	content, err := json.Marshal(run.reports)
 	if c.HideHosts {
-		text, content = hideHosts(p, text), []byte(hideHosts(p, string(content)))
+		text, traces, content = hideHosts(p, text), hideHosts(p, traces), []byte(hideHosts(p, string(content)))
 	}
 	fmt.Print(text)
 	if c.Output != "" {
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(c.Output), 0o755), os.WriteFile(c.Output+".txt", []byte(text), 0o644),
 			os.WriteFile(c.Output+".csv", run.formatSeconds(), 0o644), os.WriteFile(c.Output+".svg", run.drawPlot(), 0o644),
+			os.WriteFile(c.Output+"-traces.txt", []byte(traces), 0o644), os.WriteFile(c.Output+"-edges.csv", run.formatEdgeSeconds(), 0o644),
 			writeCompressed(c.Output+".json.gz", content))
 		if err != nil {
 			return err
@@ -86,12 +89,13 @@ func hideHosts(p *plan, text string) string {
 
 func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 	run := &mergedRun{plan: p, start: time.Unix(results[0].Start, 0), hosts: results, all: report.New(), reports: newViewerReports(), faults: make([]faultRecord, len(p.Phases))}
-	seen := map[string]bool{}
+	seen, incidents := map[string]bool{}, &incidentList{plan: p, start: run.start}
 	for _, result := range results {
 		if result.Start != results[0].Start || seen[result.Host] || len(result.Faults) != len(p.Phases) || len(result.Clock) == 0 || findHost(p.Hosts, result.Host) < 0 {
 			return nil, fmt.Errorf("the result of %s with start %d is a duplicate, or from another run or plan", result.Host, result.Start)
 		}
 		seen[result.Host] = true
+		incidents.addIncidents(result.Incidents...)
 		for _, group := range listAudiences() {
 			run.reports.getReport(group).Merge(result.Reports.getReport(group))
 		}
@@ -102,6 +106,7 @@ func mergeResults(p *plan, results []*hostResult) (*mergedRun, error) {
 			run.problems = append(run.problems, result.Host+": "+problem)
 		}
 	}
+	run.incidents = incidents.selectWorst()
 	for _, host := range p.Hosts {
 		if !seen[host.Name] {
 			run.problems = append(run.problems, host.Name+": no result")

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 type monitoredNode struct {
 	*localcluster.Node
 	result *nodeResult
+	// sampledPID is the latest process that sampleUsage has seen.
+	sampledPID int
 
 	mu sync.Mutex
 	// carried holds the final counters of the node's earlier process.
@@ -37,7 +41,10 @@ type monitoredNode struct {
 }
 
 func newMonitoredNode(node *localcluster.Node, phaseCount int) *monitoredNode {
-	return &monitoredNode{Node: node, result: &nodeResult{Name: node.Name, Tier: node.Tier, Zone: node.Zone, Phases: make([]nodeUsage, phaseCount)}}
+	return &monitoredNode{Node: node, result: &nodeResult{
+		Name: node.Name, Tier: node.Tier, Zone: node.Zone, Phases: make([]nodeUsage, phaseCount),
+		Address: strings.TrimPrefix(node.URL, "https://"), Seconds: timeSeries{},
+	}}
 }
 
 // readCounters returns the node's counters since the start of the run.
@@ -70,6 +77,15 @@ func (n *monitoredNode) carryCounters(finalCounters counters, isLast bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.carried, n.hasEnded = finalCounters, isLast
+}
+
+// countRestart counts a process that has replaced the one of the previous call.
+func (n *monitoredNode) countRestart() {
+	pid := cmp.Or(n.GetPID(), n.sampledPID)
+	if n.sampledPID != 0 && pid != n.sampledPID {
+		n.result.RestartCount++
+	}
+	n.sampledPID = pid
 }
 
 // scrapePhases reads every node's counters and memory at each phase boundary, and once at rest.
@@ -147,22 +163,25 @@ func (r *hostRun) sampleUsage(ctx context.Context) {
 		return
 	}
 	meter := rateMeter{}
-	const lead = 100 * time.Millisecond
-	r.waitUntil(ctx, r.plan.Phases[0].Start-lead)
+	r.waitUntil(ctx, r.plan.Phases[0].Start-sampleLead)
 	for _, node := range r.nodes {
 		meter.measureCores(node.GetPID())
 	}
 	r.reportProblem(r.sampleHost(meter, cores, &hostUsage{}))
 	for index, current := range r.plan.Phases {
 		used := &r.result.Phases[index]
-		for elapsed := current.Start + time.Second; elapsed <= current.End && r.waitUntil(ctx, elapsed-lead); elapsed += time.Second {
+		for elapsed := current.Start + time.Second; elapsed <= current.End && r.waitUntil(ctx, elapsed-sampleLead); elapsed += time.Second {
 			if time.Since(r.start) > elapsed+time.Second {
 				continue // A late sample would describe another second.
 			}
 			for _, node := range r.nodes {
 				node.result.Phases[index].Cores.addSample(meter.measureCores(node.GetPID()))
+				node.countRestart()
 			}
-			r.reportProblem(r.sampleHost(meter, cores, used))
+			var sample hostUsage
+			r.reportProblem(r.sampleHost(meter, cores, &sample))
+			used.merge(sample)
+			r.result.Seconds[int(elapsed.Seconds())-1] = []int{int(100 * sample.Busy.Sum), int(100 * sample.Stolen.Sum), int(100*sample.GeneratorCores.Sum) / len(cores)}
 		}
 		slog.Info("phase ended", "phase", current.Name, "busy", fmt.Sprintf("%.0f%%", 100*used.Busy.computeMean()),
 			"loopback_mbps", int(used.LoopbackMbps.computeMean()))

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math"
 	"net"
 	"slices"
 	"strings"
@@ -71,38 +70,4 @@ func placeViewers(p *plan, cluster *config.Cluster, partShare float64) {
 			generatorPlan{generatorID{address, kindSegments}, edge.Name, first, end - first - partCount},
 			generatorPlan{generatorID{address, kindParts}, edge.Name, end - partCount, partCount})
 	}
-}
-
-// assignJoinLimits divides p.MaxViewers per edge among the hosts by their capacity, and evenly among a host's edges.
-// The capacity is the viewers' traffic per busy CPU at the peak of calibration, or without that the number of cores.
-func assignJoinLimits(cluster *config.Cluster, p *plan, calibration []*hostResult) error {
-	measured := map[string]float64{}
-	for _, result := range calibration {
-		used := result.Phases[p.findPhase(phasePeak)]
-		measured[result.Host] = used.LoopbackMbps.computeMean() / (used.Busy.computeMean() + used.Stolen.computeMean())
-	}
-	capacities, totalCapacity := map[*config.Node]float64{}, 0.0
-	for _, host := range p.Hosts {
-		var edges []*config.Node
-		for index, node := range cluster.Nodes {
-			if node.Tier == config.TierEdge && slices.Contains(host.Nodes, node.Name) {
-				edges = append(edges, &cluster.Nodes[index])
-			}
-		}
-		capacity := float64(host.Cores)
-		if calibration != nil {
-			capacity = measured[host.Name]
-		}
-		for _, edge := range edges {
-			if !(capacity > 0) {
-				return fmt.Errorf("expected a result of %s with viewers", host.Name)
-			}
-			capacities[edge] = capacity / float64(len(edges))
-			totalCapacity += capacities[edge]
-		}
-	}
-	for edge, capacity := range capacities {
-		edge.MaxViewers = new(int(math.Round(float64(p.MaxViewers*len(capacities)) * capacity / totalCapacity)))
-	}
-	return nil
 }

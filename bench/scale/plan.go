@@ -17,6 +17,8 @@ const (
 	keyFileName         = "viewer-key.pem"
 	streamName          = "final"
 	partDuration        = 200 * time.Millisecond
+	// In the phase slow, one in slowHostInterval of the hosts with edges keeps slowCPUShare of each CPU.
+	slowHostInterval, slowCPUShare = 20, 0.5
 )
 
 // The ports of a run, as offsets from plan.BasePort.
@@ -34,6 +36,7 @@ const (
 	phaseStream  = "no viewers"
 	phaseJoin    = "join"
 	phasePeak    = "peak"
+	phaseSlow    = "slow"
 	phaseCrash   = "crash"
 	phaseHang    = "hang"
 	phaseEncoder = "encoder"
@@ -53,11 +56,10 @@ func listKinds() []viewerKind { return []viewerKind{kindSegments, kindParts} }
 // plan is everything that the hosts must agree on. Times are relative to the common start.
 type plan struct {
 	// Hosts[0] runs the active encoder and its publisher, and its clock is the reference. Hosts[1] runs the standby pair.
-	Hosts      []hostPlan `json:"hosts"`
-	BasePort   int        `json:"base_port"`
-	Viewers    int        `json:"viewers"`
-	JoinRate   float64    `json:"join_rate"`
-	MaxViewers int        `json:"max_viewers"`
+	Hosts    []hostPlan `json:"hosts"`
+	BasePort int        `json:"base_port"`
+	Viewers  int        `json:"viewers"`
+	JoinRate float64    `json:"join_rate"`
 	// ZoneShares holds the fraction of the viewers that asks for each zone.
 	ZoneShares    []float64 `json:"zone_shares"`
 	BitrateScale  float64   `json:"bitrate_scale"`
@@ -100,11 +102,27 @@ type phase struct {
 	FaultEnd   time.Duration `json:"fault_end_ns,omitempty"`
 }
 
-func (p phase) hasNodeFault() bool { return p.FaultStart > 0 && p.Name != phaseEncoder }
+func (p phase) hasNodeFault() bool {
+	return p.FaultStart > 0 && p.Name != phaseEncoder && p.Name != phaseSlow
+}
 
 // findPhase returns the index of the phase called name, or -1.
 func (p *plan) findPhase(name string) int {
 	return slices.IndexFunc(p.Phases, func(candidate phase) bool { return candidate.Name == name })
+}
+
+// findPhaseAt returns the index of the phase that contains elapsed, or of the nearest one.
+func (p *plan) findPhaseAt(elapsed time.Duration) int {
+	return slices.IndexFunc(p.Phases, func(candidate phase) bool { return elapsed < candidate.End || candidate.End == p.getEnd() })
+}
+
+// listSlowHosts returns the names of the hosts that lose CPU time in the phase slow. The first is in the popular zone.
+func (p *plan) listSlowHosts() (names []string) {
+	edgeHosts := slices.DeleteFunc(slices.Clone(p.Hosts), func(host hostPlan) bool { return len(host.Generators) == 0 })
+	for group := range slices.Chunk(edgeHosts, slowHostInterval) {
+		names = append(names, group[0].Name)
+	}
+	return names
 }
 
 // getEnd returns the time at which the viewers stop.

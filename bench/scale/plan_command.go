@@ -39,16 +39,14 @@ type planCommand struct {
 	JoinRate      float64 `default:"20000" help:"Joins per second over all edges."`
 	PopularShare  float64 `default:"0.4" help:"Fraction of the viewers that asks for the first zone."`
 	PartShare     float64 `default:"0.25" help:"Fraction of the viewers that asks for parts."`
-	MaxViewers    int     `default:"1400" help:"Mean of the edges' max_viewers. Each host's share follows its capacity."`
-	Calibration   string  `placeholder:"DIRECTORY" help:"Results of an earlier run on these hosts, which give their capacities. By default, their cores do."`
 	BitrateScale  float64 `default:"1" help:"Factor for the reference bitrates."`
 	SizeVariation float64 `default:"0.1" help:"Vary part sizes by up to this fraction."`
 
 	Startup       time.Duration `default:"20s" help:"Time in which the tiers and the encoders start, one after the other."`
 	Idle          time.Duration `default:"10s" help:"Length of the phase without viewers."`
 	Hold          time.Duration `default:"1m" help:"Time at the peak before the first fault."`
-	Faults        []string      `default:"crash,hang,encoder,zone" enum:"crash,hang,encoder,zone,none" help:"Faults after the hold."`
-	FaultDuration time.Duration `default:"15s" help:"Time until a crashed node restarts or a hung one resumes. The encoder and the zone stay down."`
+	Faults        []string      `default:"slow,crash,hang,encoder,zone" enum:"slow,crash,hang,encoder,zone,none" help:"Faults after the hold."`
+	FaultDuration time.Duration `default:"15s" help:"Time until a slow host recovers, a crashed node restarts or a hung one resumes. The encoder and the zone stay down."`
 	Recovery      time.Duration `default:"20s" help:"Time from the end of one fault to the next."`
 }
 
@@ -71,20 +69,11 @@ func (c *planCommand) Run() error {
 		return fmt.Errorf("%s: %w", c.Hosts, err)
 	}
 	created := &plan{
-		Hosts: hosts, BasePort: c.BasePort, Viewers: c.Viewers, JoinRate: c.JoinRate, MaxViewers: c.MaxViewers, Phases: c.schedulePhases(),
+		Hosts: hosts, BasePort: c.BasePort, Viewers: c.Viewers, JoinRate: c.JoinRate, Phases: c.schedulePhases(),
 		ZoneShares:   append([]float64{c.PopularShare}, slices.Repeat([]float64{(1 - c.PopularShare) / float64(c.Zones-1)}, c.Zones-1)...),
 		BitrateScale: c.BitrateScale, SizeVariation: c.SizeVariation,
 	}
 	placeViewers(created, cluster, c.PartShare)
-	var calibration []*hostResult
-	if c.Calibration != "" {
-		if calibration, err = readResults(c.Calibration); err != nil {
-			return err
-		}
-	}
-	if err := assignJoinLimits(cluster, created, calibration); err != nil {
-		return fmt.Errorf("%s: %w", c.Calibration, err)
-	}
 	if _, err := provision.Create(c.Dir, cluster); err != nil {
 		return err
 	}
@@ -148,9 +137,9 @@ func (c *planCommand) schedulePhases() (phases []phase) {
 	addPhase(phase{Name: phaseStream}, c.Idle)
 	addPhase(phase{Name: phaseJoin}, time.Duration(math.Ceil(float64(c.Viewers)/c.JoinRate)+2)*time.Second)
 	addPhase(phase{Name: phasePeak}, c.Hold)
-	for _, name := range []string{phaseCrash, phaseHang, phaseEncoder, phaseZone} {
+	for _, name := range []string{phaseSlow, phaseCrash, phaseHang, phaseEncoder, phaseZone} {
 		fault, duration := phase{Name: name, FaultStart: now + faultDelay}, max(c.Recovery, 2*faultDelay)
-		if name == phaseCrash || name == phaseHang {
+		if name == phaseSlow || name == phaseCrash || name == phaseHang {
 			fault.FaultEnd, duration = fault.FaultStart+c.FaultDuration, duration+c.FaultDuration
 		}
 		if slices.Contains(c.Faults, name) {

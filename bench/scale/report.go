@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -15,12 +16,18 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
 // formatReport returns the report and the number of missed targets.
 func (m *mergedRun) formatReport() (string, int) {
 	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	table := newTable(&text)
 	m.writeSetup(table)
 	m.writePhases(table)
+	m.writeZones(table)
+	m.writeIncidents(table)
 	m.writeTiers(table)
 	m.writeHosts(table)
 	m.writeFetches(table)
@@ -85,8 +92,9 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 	fmt.Fprintln(table, "Each viewer has its own TLS and HTTP/2 connection, verifies every byte, and runs on its edge's machine.")
 	fmt.Fprintln(table, "A viewer who is sent to another edge is handed, with its buffer and clock, to that edge's load generator.")
 	fmt.Fprintf(table, "The delays include those handoffs: %v.\n", m.all.HandoffDelay)
-	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. Faults spare the load generators.\n", report.IncidentDuration)
-	fmt.Fprintf(table, "The settings are the defaults, with prewarm, reserve: zone and max_viewers by each machine's capacity, %d on average.\n", m.plan.MaxViewers)
+	fmt.Fprintf(table, "A viewer counts as displaced for %v after a failed request. Only the phase slow affects the load generators.\n", report.IncidentDuration)
+	fmt.Fprintln(table, "The settings are the defaults, with prewarm and reserve: zone. No edge has a configured limit, and all run with --supervised.")
+	fmt.Fprintln(table, "The viewers have the timeouts of players with default settings.")
 	fmt.Fprintln(table, "Each node's GOMAXPROCS is its share of its machine's cores. Edges and load generators run under SCHED_BATCH.")
 	machineCounts := map[string]int{}
 	for _, host := range m.hosts {
@@ -102,6 +110,7 @@ func (m *mergedRun) writeSetup(table io.Writer) {
 		}
 	}
 	fmt.Fprintf(table, "Whole run with its faults, segments: %v\nWhole run with its faults, parts: %v\n", m.all.Delay, m.all.PartDelay)
+	fmt.Fprintf(table, "Startup: %v\nAll stalls: %s\n", m.all.Startup, formatStalls(&m.all.Measurements))
 	for _, problem := range m.problems[:min(len(m.problems), 20)] {
 		fmt.Fprintln(table, "PROBLEM:", problem)
 	}
@@ -125,8 +134,8 @@ func (m *mergedRun) describeVictims(phaseIndex int) string {
 }
 
 func (m *mergedRun) writePhases(table io.Writer) {
-	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%; an encoder outage exempts stalls) ==\n"+
-		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tstalls\texempt\trefusals\tfailovers\thandoffs")
+	fmt.Fprintln(table, "\n== Delivery (quantiles are rounded up by at most 3%; stalls include the exempt ones) ==\n"+
+		"phase\tviewers of\tGbps\tp50\tp99\tp99.9\tmax\tstalls\tstall seconds\texempt\trefusals\tfailovers\thandoffs")
 	for index, current := range m.plan.Phases {
 		for _, group := range listAudiences() {
 			s := m.measurePhase(group, index)
@@ -137,8 +146,38 @@ func (m *mergedRun) writePhases(table io.Writer) {
 			for _, delay := range []time.Duration{s.Delay.Quantile(0.5), s.Delay.Quantile(0.99), s.Delay.Quantile(0.999), s.Delay.Max()} {
 				fmt.Fprintf(table, "\t%s", report.FormatDelay(delay))
 			}
-			fmt.Fprintf(table, "\t%s\t%d\t%d\t%d\t%d\n", formatStalls(s.StallDuration), s.EncoderStalls, s.Refusals, s.Failovers, s.HandoffDelay.Count())
+			fmt.Fprintf(table, "\t%d\t%.1f\t%d\t%d\t%d\t%d\n", s.Stalls, s.StallTime.Seconds(), s.EncoderStalls, s.Refusals, s.Failovers, s.HandoffDelay.Count())
 		}
+	}
+}
+
+func (m *mergedRun) writeZones(table io.Writer) {
+	fmt.Fprintln(table, "\n== Zones (viewers at the end of the peak; delays of the whole run, without displaced viewers) ==\n"+
+		"zone\tviewers per edge: least\tmedian\tmost\tsegments p50\tp99\tparts p50\tp99\tstalls")
+	lastSecond := int(m.plan.Phases[m.plan.findPhase(phasePeak)].End.Seconds()) - 1
+	for index := range m.plan.ZoneShares {
+		var viewerCounts []int
+		var sum report.Measurements
+		for _, edge := range m.listNodes(config.TierEdge) {
+			if edge.Zone == formatZoneName(index) && edge.Seconds[lastSecond] != nil {
+				viewerCounts = append(viewerCounts, edge.Seconds[lastSecond][0])
+				for _, played := range m.reports {
+					sum.Merge(cmp.Or(played.Edges[edge.Name], &report.Measurements{}))
+				}
+			}
+		}
+		if slices.Sort(viewerCounts); viewerCounts != nil {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%d\n", formatZoneName(index), viewerCounts[0], viewerCounts[len(viewerCounts)/2], slices.Max(viewerCounts),
+				report.FormatDelay(sum.Delay.Quantile(0.5)), report.FormatDelay(sum.Delay.Quantile(0.99)),
+				report.FormatDelay(sum.PartDelay.Quantile(0.5)), report.FormatDelay(sum.PartDelay.Quantile(0.99)), sum.Stalls)
+		}
+	}
+}
+
+func (m *mergedRun) writeIncidents(table io.Writer) {
+	fmt.Fprintf(table, "\n== Worst viewers (the %d longest stalls, and each phase's longest stall, delay and startup) ==\n", worstViewerCount)
+	for _, incident := range m.incidents {
+		fmt.Fprintln(table, m.describeIncident(incident))
 	}
 }
 
@@ -206,13 +245,7 @@ func (m *mergedRun) writeHosts(table io.Writer) {
 			for _, host := range m.hosts {
 				// A machine is listed under the tier nearest to the viewers that it runs.
 				if len(host.Nodes) > 0 && host.Nodes[len(host.Nodes)-1].Tier == tier {
-					used := host.Phases[index]
-					sum.Busy.merge(used.Busy)
-					sum.Stolen.merge(used.Stolen)
-					sum.GeneratorCores.merge(used.GeneratorCores)
-					sum.SentMbps.merge(used.SentMbps)
-					sum.ReceivedMbps.merge(used.ReceivedMbps)
-					sum.LoopbackMbps.merge(used.LoopbackMbps)
+					sum.merge(host.Phases[index])
 				}
 			}
 			if sum.Busy.Count > 0 {

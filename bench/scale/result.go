@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 const resultSuffix = ".result.json.gz"
@@ -30,6 +31,10 @@ type hostResult struct {
 	Nodes   []*nodeResult `json:"nodes"`
 	Phases  []hostUsage   `json:"phases"`
 	Faults  []faultRecord `json:"faults"`
+	// Seconds has the values of listMachineColumns.
+	Seconds timeSeries `json:"seconds"`
+	// Incidents are the worst ones of the viewers who played on this host at the time.
+	Incidents []report.Incident `json:"incidents"`
 	// Problems lists what went wrong outside the plan, such as a node that exited.
 	Problems []string `json:"problems"`
 }
@@ -67,11 +72,25 @@ type hostUsage struct {
 	LoopbackMbps gauge `json:"loopback_mbps"`
 }
 
+func (u *hostUsage) merge(other hostUsage) {
+	u.Busy.merge(other.Busy)
+	u.Stolen.merge(other.Stolen)
+	u.GeneratorCores.merge(other.GeneratorCores)
+	u.SentMbps.merge(other.SentMbps)
+	u.ReceivedMbps.merge(other.ReceivedMbps)
+	u.LoopbackMbps.merge(other.LoopbackMbps)
+}
+
 type nodeResult struct {
 	Name   string      `json:"name"`
 	Tier   config.Tier `json:"tier"`
 	Zone   string      `json:"zone"`
 	Phases []nodeUsage `json:"phases"`
+	// Address is the authority of an edge's URL, and Seconds has its values of listEdgeMetrics.
+	Address string     `json:"address"`
+	Seconds timeSeries `json:"seconds"`
+	// RestartCount is the number of processes after the first.
+	RestartCount int `json:"restart_count"`
 	// Totals holds the counters of the whole run, read after the encoder stopped.
 	Totals counters `json:"totals"`
 }

@@ -43,6 +43,9 @@ func TestFullPlanPlacesEveryNodeAndViewer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if slowHosts := p.listSlowHosts(); len(slowHosts) != 12 || slowHosts[0] != "host0.example" {
+		t.Errorf("expected 12 slow hosts from host0.example on, got %v", slowHosts)
+	}
 	viewerCounts := map[viewerKind]int{}
 	for _, host := range p.Hosts[2:] {
 		for _, generator := range host.Generators {
@@ -53,23 +56,6 @@ func TestFullPlanPlacesEveryNodeAndViewer(t *testing.T) {
 	}
 	if len(p.Hosts[0].Nodes) != 1 || len(p.Hosts[1].Nodes) != 73 || viewerCounts[kindSegments] != 900_000 || viewerCounts[kindParts] != 300_000 {
 		t.Errorf("got the viewers %v and the upstream nodes %v and %v", viewerCounts, p.Hosts[0].Nodes, p.Hosts[1].Nodes)
-	}
-}
-
-func TestJoinLimitsFollowTheMeasuredCapacity(t *testing.T) {
-	hosts := []hostPlan{{Name: "fast", Cores: 8, Nodes: []string{"a", "b"}}, {Name: "slow", Cores: 8, Nodes: []string{"c"}}}
-	cluster := &config.Cluster{Nodes: []config.Node{{Name: "a", Tier: config.TierEdge}, {Name: "b", Tier: config.TierEdge}, {Name: "c", Tier: config.TierEdge}}}
-	var results []*hostResult
-	for name, busy := range map[string]float32{"fast": 0.25, "slow": 0.75} {
-		results = append(results, &hostResult{Host: name, Phases: []hostUsage{{Busy: gauge{Sum: busy}, LoopbackMbps: gauge{Sum: 1000}}}})
-	}
-	if err := assignJoinLimits(cluster, &plan{Hosts: hosts, MaxViewers: 400, Phases: []phase{{Name: phasePeak}}}, results); err != nil {
-		t.Fatal(err)
-	}
-	for index, expected := range []int{450, 450, 300} {
-		if actual := *cluster.Nodes[index].MaxViewers; actual != expected {
-			t.Errorf("edge %s: expected max_viewers %d, got %d", cluster.Nodes[index].Name, expected, actual)
-		}
 	}
 }
 
@@ -118,7 +104,7 @@ func buildCleanResult(p *plan) *hostResult {
 		}
 	}
 	result.Faults = make([]faultRecord, len(p.Phases))
-	for index := p.findPhase(phaseCrash); index < len(p.Phases); index++ {
+	for index := p.findPhase(phaseSlow); index < len(p.Phases); index++ {
 		result.Faults[index] = faultRecord{[]string{"edge-1"}, &busiestLoad{}}
 	}
 	result.Reports[kindParts].Displaced.Errors = 3
@@ -140,6 +126,14 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 	getSecond := func(group audience, phaseName string) *report.Measurements {
 		return result.Reports.getReport(group).Seconds[int64(p.Phases[p.findPhase(phaseName)].Start.Seconds())]
 	}
+	addStall := func(group audience, phaseName string, duration time.Duration) {
+		getSecond(group, phaseName).Stalls++
+		getSecond(group, phaseName).StallDuration.Record(duration, 1)
+	}
+	addOutlier := func(group audience, delay time.Duration) {
+		getSecond(group, phasePeak).Delay.Record(time.Millisecond, 500)
+		getSecond(group, phasePeak).Delay.Record(delay, 1)
+	}
 	getPeak := func() *nodeUsage { return &result.Nodes[0].Phases[p.findPhase(phasePeak)] }
 	if actual := ingestdelay.BuildHistogram(getPeak().Counters, 30*time.Millisecond).Quantile(0.99); actual != 70*time.Millisecond {
 		t.Errorf("held p99 on a clock that is 30ms ahead: expected 70ms, got %v", actual)
@@ -150,31 +144,37 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		plant    func()
 	}{
 		{"", func() {}},
-		{"", func() { getSecond(displacedParts, phaseHang).StallDuration.Record(time.Second, 1) }},
+		{"", func() { addStall(displacedParts, phaseHang, time.Second) }},
 		{"no problem", func() { result.Problems = []string{"edge-1 exited"} }},
-		{"no viewer who never played;peak, parts: delivery;crash, parts: worst;hang, parts: worst;zone, parts: worst", func() { result.Reports[kindParts].Completions-- }},
+		{"no viewer who never played;peak, parts: delivery p99 ;peak, parts: delivery p99.9;crash, parts: worst;hang, parts: worst;zone, parts: worst", func() { result.Reports[kindParts].Completions-- }},
 		{"no refused join", func() { result.Reports[kindSegments].Refusals++ }},
 		{"no join for parts", func() { result.Reports[kindParts].Joins++ }},
 		{"no step down", func() { result.Reports[kindSegments].StepDowns++ }},
 		{"no failed request", func() { result.Reports[kindSegments].Displaced.Errors++ }},
 		{"no wrong byte", func() { result.Reports[kindParts].Displaced.Violations[report.RightBytes] = report.Findings{Count: 1} }},
-		{"startup", func() { result.Reports[kindParts].Startup.Record(2*time.Second, 1) }},
+		{"startup", func() { result.Reports[kindParts].Startup.Record(1100*time.Millisecond, 1) }},
 		{"no node failover", func() { getPeak().Counters[failoversMetric]++ }},
-		{"before the faults: no stall", func() { getSecond(parts, phaseJoin).StallDuration.Record(1, 1) }},
+		{"before the faults: no stall", func() { addStall(parts, phaseJoin, 1) }},
 		{"peak, segments: upload to edge", func() { getPeak().Counters["le:0.1"] = 98 }},
 		{"peak, parts: upload to", func() { getPeak().Counters["part le:0.09"] = 98 }},
-		{"peak, segments: delivery", func() { getSecond(segments, phasePeak).Delay.Record(510*time.Millisecond, 1) }},
-		{"peak, parts: delivery", func() { getSecond(parts, phasePeak).PartDelay.Record(260*time.Millisecond, 1) }},
+		{"peak, segments: delivery p99 ", func() { getSecond(segments, phasePeak).Delay.Record(410*time.Millisecond, 1) }},
+		{"peak, parts: delivery p99 ", func() { getSecond(parts, phasePeak).PartDelay.Record(160*time.Millisecond, 1) }},
+		{"peak, segments: delivery p99.9", func() { addOutlier(segments, 710*time.Millisecond) }},
+		{"peak, parts: delivery p99.9", func() { addOutlier(parts, 260*time.Millisecond) }},
+		{"no restart", func() { result.Nodes[0].RestartCount++ }},
+		{"slow: every victim", func() { result.Faults[p.findPhase(phaseSlow)].Victims = nil }},
+		{"slow, segments: no stall", func() { addStall(segments, phaseSlow, 1) }},
+		{"encoder, parts: no stall", func() { getSecond(parts, phaseEncoder).Counters = report.Counters{Stalls: 1, EncoderStalls: 1} }},
 		{"peak: every edge's memory", func() { getPeak().MemoryMB = 201 }},
 		{"encoder: every victim", func() { result.Faults[p.findPhase(phaseEncoder)].Victims = nil }},
 		{"crash, segments: worst delay", func() { getSecond(segments, phaseCrash).Delay.Record(2100*time.Millisecond, 1) }},
 		{"hang, displaced parts: worst delay", func() { getSecond(displacedParts, phaseHang).PartDelay.Record(report.Infinite, 1) }},
-		{"hang, segments: no stall", func() { getSecond(segments, phaseHang).StallDuration.Record(1, 1) }},
-		{"hang, displaced segments: no stall", func() { getSecond(displacedSegments, phaseHang).StallDuration.Record(1, 1) }},
+		{"hang, segments: no stall", func() { addStall(segments, phaseHang, 1) }},
+		{"hang, displaced segments: no stall", func() { addStall(displacedSegments, phaseHang, 1) }},
 		{"hang, displaced parts: one stall", func() { getSecond(displacedParts, phaseHang).RepeatedStalls++ }},
-		{"hang, displaced parts: one stall", func() { getSecond(displacedParts, phaseHang).StallDuration.Record(1100*time.Millisecond, 1) }},
-		{"crash, displaced parts: no stall", func() { getSecond(displacedParts, phaseCrash).StallDuration.Record(1, 1) }},
-		{"zone, displaced segments: no stall", func() { getSecond(displacedSegments, phaseZone).StallDuration.Record(1, 1) }},
+		{"hang, displaced parts: one stall", func() { addStall(displacedParts, phaseHang, 1100*time.Millisecond) }},
+		{"crash, displaced parts: no stall", func() { addStall(displacedParts, phaseCrash, 1) }},
+		{"zone, displaced segments: no stall", func() { addStall(displacedSegments, phaseZone, 1) }},
 		{"no node with more fetches", func() { result.Nodes[0].Totals[fetchesMetric]++ }},
 		{"no more bodies sent", func() { result.Nodes[0].Totals[sentMetric] += 50 }},
 	} {
@@ -188,6 +188,39 @@ func TestPlantedFaultMissesItsTarget(t *testing.T) {
 		expected := strings.FieldsFunc(test.expected, func(character rune) bool { return character == ';' })
 		if missCount != len(expected) || slices.ContainsFunc(expected, func(target string) bool { return !strings.Contains(text, "MISSED  "+target) }) {
 			t.Errorf("expected only %q to be missed:\n%s", expected, text[strings.Index(text, "== Targets"):])
+		}
+	}
+}
+
+func TestTracesHoldTheWorstViewersAndTheirEdgesState(t *testing.T) {
+	p, err := createPlan(t, "127.0.0.1 1 origin edge\n127.0.0.2 1", "--shields=0", "--regionals=0", "--edges=10")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := buildCleanResult(p)
+	edge := result.Nodes[0]
+	edge.Name, edge.Address, edge.Seconds, result.Seconds = "edge-7", "a:1", timeSeries{40: {1500, 95, 0, 1, 2, 3, 4}}, timeSeries{40: {99, 60, 30}}
+	requests := []report.Request{{StartMilliseconds: 40_100, DurationMilliseconds: 800, Host: "a:1", FileName: "5.ts", Status: 200}}
+	// Each of 500 viewers stalls twice in the phase join.
+	for index := range 1000 {
+		result.Incidents = append(result.Incidents, report.Incident{Kind: report.IncidentStall, ViewerIndex: index / 2, End: time.Unix(41, 0), Duration: time.Duration(index), Requests: requests})
+	}
+	result.Incidents = append(result.Incidents, report.Incident{Kind: report.IncidentStall, ViewerIndex: 7, End: time.Unix(1000, 0)})
+	run, err := mergeResults(p, []*hostResult{result})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var viewerIndexes []int
+	for _, incident := range run.incidents {
+		viewerIndexes = append(viewerIndexes, incident.ViewerIndex)
+	}
+	if expected := []int{499, 498, 497, 496, 495, 494, 493, 492, 491, 490, 7}; !slices.Equal(viewerIndexes, expected) {
+		t.Errorf("expected the incidents of the viewers %v, got %v", expected, viewerIndexes)
+	}
+	traces := strings.Join(strings.Fields(run.formatTraces()), " ")
+	for _, expected := range []string{"40.100 800 edge-7 200 5.ts", "edge-7 40 1500 95 0 1 2 3 4 99 60 30"} {
+		if !strings.Contains(traces, expected) {
+			t.Errorf("expected %q in %q", expected, traces)
 		}
 	}
 }

@@ -23,13 +23,13 @@ func (m *mergedRun) iterateSeconds(group audience) iter.Seq2[float64, *report.Me
 }
 
 func (m *mergedRun) formatSeconds() []byte {
-	text := []byte("second,viewers_of,deliveries,never_arrived,p50_ms,p99_ms,p999_ms,max_ms,gigabits,joins,refusals,stalls,failovers,handoffs\n")
+	text := []byte("second,viewers_of,deliveries,never_arrived,p50_ms,p99_ms,p999_ms,max_ms,gigabits,joins,refusals,stalls,stall_seconds,failovers,handoffs\n")
 	format := func(delay time.Duration) string { return strings.TrimSuffix(report.FormatDelay(delay), " ms") }
 	for _, group := range listAudiences() {
 		for second, s := range m.iterateSeconds(group) {
-			text = fmt.Appendf(text, "%.0f,%s,%d,%d,%s,%s,%s,%s,%.2f,%d,%d,%d,%d,%d\n", second, group, s.Delay.Count(), s.Delay.InfiniteCount(),
+			text = fmt.Appendf(text, "%.0f,%s,%d,%d,%s,%s,%s,%s,%.2f,%d,%d,%d,%.3f,%d,%d\n", second, group, s.Delay.Count(), s.Delay.InfiniteCount(),
 				format(s.Delay.Quantile(0.5)), format(s.Delay.Quantile(0.99)), format(s.Delay.Quantile(0.999)), format(s.Delay.Max()),
-				float64(s.Bytes)*8/1e9, s.Joins, s.Refusals, s.StallDuration.Count(), s.Failovers, s.HandoffDelay.Count())
+				float64(s.Bytes)*8/1e9, s.Joins, s.Refusals, s.Stalls, s.StallTime.Seconds(), s.Failovers, s.HandoffDelay.Count())
 		}
 	}
 	return text

@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	maxStartup         = 1500 * time.Millisecond
+	maxStartup         = time.Second
 	maxFaultDelay      = 2 * time.Second
 	maxHungEdgeDelay   = 3 * time.Second
 	maxHungEdgeStall   = time.Second
 	maxEdgeMemoryMB    = 200
-	maxSegmentDelay    = 500 * time.Millisecond
-	maxPartDelay       = 250 * time.Millisecond
+	maxSegmentP99      = 400 * time.Millisecond
+	maxSegmentP999     = 700 * time.Millisecond
+	maxPartP99         = 150 * time.Millisecond
+	maxPartP999        = 250 * time.Millisecond
 	maxSegmentEdgeTime = 200 * time.Millisecond
 	maxPartEdgeTime    = 100 * time.Millisecond
 )
@@ -37,15 +39,17 @@ func checkNone(name string, count int64) checkedTarget {
 	return checkedTarget{"no " + name, fmt.Sprint(count), count == 0}
 }
 
-func checkNoStall(prefix string, stalls report.Histogram) checkedTarget {
-	return checkedTarget{prefix + "no stall", formatStalls(stalls), stalls.Count() == 0}
+// checkNoStall counts the stalls that an encoder outage exempts too, because the run has a standby.
+func checkNoStall(prefix string, measured *report.Measurements) checkedTarget {
+	return checkedTarget{prefix + "no stall", formatStalls(measured), measured.Stalls == 0}
 }
 
-func formatStalls(stalls report.Histogram) string {
-	if stalls.Count() == 0 {
+func formatStalls(measured *report.Measurements) string {
+	if measured.Stalls == 0 {
 		return "0"
 	}
-	return fmt.Sprintf("%d of up to %s", stalls.Count(), report.FormatDelay(stalls.Max()))
+	return fmt.Sprintf("%d, %.1f s in all; %d exempt, the others of up to %s", measured.Stalls, measured.StallTime.Seconds(),
+		measured.EncoderStalls, report.FormatDelay(measured.StallDuration.Max()))
 }
 
 func (m *mergedRun) checkTargets() []checkedTarget {
@@ -74,6 +78,7 @@ func (m *mergedRun) checkWholeRun() []checkedTarget {
 	}
 	return []checkedTarget{
 		checkNone("problem with the run itself", int64(len(m.problems))),
+		checkNone("restart of a node without a fault", m.countUnplannedRestarts()),
 		checkNone("viewer who never played or was lost", m.countAbsentViewers(kindSegments)+m.countAbsentViewers(kindParts)),
 		checkNone("refused join", m.all.Refusals),
 		checkNone("join for parts that got whole segments", m.reports[kindParts].Joins-m.reports[kindParts].PartJoins),
@@ -82,6 +87,24 @@ func (m *mergedRun) checkWholeRun() []checkedTarget {
 		checkNone("wrong byte or other broken promise", violationCount),
 		checkDelay("startup p99", m.all.Startup, 0.99, maxStartup),
 	}
+}
+
+// countKills returns the number of faults that ended a process of node.
+func (m *mergedRun) countKills(node *nodeResult) (count int) {
+	for index, fault := range m.faults {
+		if m.plan.Phases[index].killsProcess(node.Tier) && slices.Contains(fault.Victims, node.Name) {
+			count++
+		}
+	}
+	return count
+}
+
+// countUnplannedRestarts finds the edges that their watchdog has killed although they had no fault.
+func (m *mergedRun) countUnplannedRestarts() (count int64) {
+	for _, edge := range m.listNodes(config.TierEdge) {
+		count += int64(max(edge.RestartCount-m.countKills(edge), 0))
+	}
+	return count
 }
 
 func (m *mergedRun) checkPeak() []checkedTarget {
@@ -99,11 +122,13 @@ func (m *mergedRun) checkPeak() []checkedTarget {
 	segments, parts := m.measurePhase(audience{kind: kindSegments}, peakIndex), m.measurePhase(audience{kind: kindParts}, peakIndex)
 	return []checkedTarget{
 		checkNone("node failover before the faults", int64(failoverCount)),
-		checkNoStall("before the faults: ", m.all.MergeSeconds(m.start, m.start.Add(m.plan.Phases[peakIndex].End)).StallDuration),
+		checkNoStall("before the faults: ", m.all.MergeSeconds(m.start, m.start.Add(m.plan.Phases[peakIndex].End))),
 		checkDelay("peak, segments: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, kindSegments, peakIndex), 0.99, maxSegmentEdgeTime),
-		checkDelay("peak, segments: delivery p99", segments.Delay, 0.99, maxSegmentDelay),
+		checkDelay("peak, segments: delivery p99", segments.Delay, 0.99, maxSegmentP99),
+		checkDelay("peak, segments: delivery p99.9", segments.Delay, 0.999, maxSegmentP999),
 		checkDelay("peak, parts: upload to edge p99 (bucket bound)", m.measureHeldDelay(config.TierEdge, kindParts, peakIndex), 0.99, maxPartEdgeTime),
-		checkDelay("peak, parts: delivery p99", parts.Delay, 0.99, maxPartDelay),
+		checkDelay("peak, parts: delivery p99", parts.Delay, 0.99, maxPartP99),
+		checkDelay("peak, parts: delivery p99.9", parts.Delay, 0.999, maxPartP999),
 		{fmt.Sprintf("peak: every edge's memory at most %d MB", maxEdgeMemoryMB), fmt.Sprint(memoryMB, " MB"), memoryMB <= maxEdgeMemoryMB},
 	}
 }
@@ -117,16 +142,16 @@ func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
 		isOnHungEdge := name == phaseHang && group.isDisplaced
 		if isOnHungEdge {
 			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxHungEdgeDelay))
-		} else if name != phaseEncoder {
+		} else if name != phaseEncoder && name != phaseSlow {
 			targets = append(targets, checkDelay(prefix+"worst delay", measured.Delay, 1, maxFaultDelay))
 		}
 		if isOnHungEdge && group.kind == kindParts {
 			targets = append(targets, checkedTarget{
-				fmt.Sprintf("%sone stall each at most, of %v", prefix, maxHungEdgeStall), fmt.Sprintf("%s, %d repeated", formatStalls(measured.StallDuration), measured.RepeatedStalls),
-				measured.RepeatedStalls == 0 && measured.StallDuration.Max() <= maxHungEdgeStall,
+				fmt.Sprintf("%sone stall each at most, of %v", prefix, maxHungEdgeStall), fmt.Sprintf("%s; %d repeated", formatStalls(measured), measured.RepeatedStalls),
+				measured.RepeatedStalls+measured.EncoderStalls == 0 && measured.StallDuration.Max() <= maxHungEdgeStall,
 			})
 		} else {
-			targets = append(targets, checkNoStall(prefix, measured.StallDuration))
+			targets = append(targets, checkNoStall(prefix, measured))
 		}
 	}
 	return targets
@@ -134,8 +159,11 @@ func (m *mergedRun) checkFault(phaseIndex int) []checkedTarget {
 
 func (m *mergedRun) countExpectedVictims(phaseIndex int) (count int) {
 	name, busiest := m.plan.Phases[phaseIndex].Name, m.faults[phaseIndex].Busiest
-	if name == phaseEncoder {
+	switch name {
+	case phaseEncoder:
 		return 1
+	case phaseSlow:
+		return len(m.plan.listSlowHosts())
 	}
 	for _, tier := range config.ListTiers() {
 		for index, node := range m.listNodes(tier) {
@@ -156,12 +184,7 @@ func (m *mergedRun) checkFetches() []checkedTarget {
 	total, renditionCount := counters{}, float64(len(encoder.ReferenceRenditions()))
 	for _, tier := range config.ListTiers() {
 		for _, node := range m.listNodes(tier) {
-			killCount := 0
-			for index, fault := range m.faults {
-				if m.plan.Phases[index].killsProcess(tier) && slices.Contains(fault.Victims, node.Name) {
-					killCount++
-				}
-			}
+			killCount := m.countKills(node)
 			totalKillCount += killCount
 			if node.Totals[fetchesMetric] > node.Totals[storedMetric]+node.Totals[retriesMetric]+float64(killCount)*renditionCount {
 				excessCount++

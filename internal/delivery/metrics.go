@@ -69,6 +69,12 @@ func newMetrics(h *Handler) *metrics {
 		newGauge("segrelay_viewers", "Sessions that fetched a segment or joined recently.", func(s Status) float64 { return float64(s.Viewers) }),
 		newGauge("segrelay_join_headroom", "Further joins that the node expects to admit. 100000 means that it knows of no limit.", func(s Status) float64 { return float64(s.Headroom) }),
 		newGauge("segrelay_viewer_utilization_ratio", "Reserved share of the CPU's or the link's measured capacity, whichever is greater.", func(s Status) float64 { return s.Utilization }),
+		newGauge("segrelay_late", "1 while the node cannot keep up with its viewers.", func(s Status) float64 {
+			if s.IsLate {
+				return 1
+			}
+			return 0
+		}),
 		newGauge("segrelay_viewer_link_bits_per_second", "Measured capacity of the link to the viewers. 0 means that it has not been saturated.", func(s Status) float64 { return float64(s.LinkBitsPerSecond) }),
 		newGauge("segrelay_viewer_demand_bits_per_second", "Sum of the peak bit rates that the viewers have reserved.", func(s Status) float64 { return float64(s.DemandBitsPerSecond) }),
 	}

@@ -48,6 +48,8 @@ type Counters struct {
 	Stalls         int64 `json:"stalls,omitzero"`
 	FailoverStalls int64 `json:"failover_stalls,omitzero"`
 	EncoderStalls  int64 `json:"encoder_stalls,omitzero"`
+	// StallTime is the total duration of Stalls, the exempt time included.
+	StallTime time.Duration `json:"stall_time_ns,omitzero"`
 	// RepeatedStalls counts the stalls within IncidentDuration of the session's previous one, if no outage exempts either.
 	RepeatedStalls int64 `json:"repeated_stalls,omitzero"`
 	// StalledViewers counts the sessions with at least one stall.
@@ -79,6 +81,7 @@ func (c *Counters) add(other Counters) {
 	c.Segments += other.Segments
 	c.Bytes += other.Bytes
 	c.Stalls += other.Stalls
+	c.StallTime += other.StallTime
 	c.FailoverStalls += other.FailoverStalls
 	c.EncoderStalls += other.EncoderStalls
 	c.StalledViewers += other.StalledViewers

@@ -52,8 +52,8 @@ func (r *Report) String() string {
 			FormatDelay(slices.Min(r.ClockOffsets)), FormatDelay(slices.Max(r.ClockOffsets)))
 	}
 	fmt.Fprintf(table, "Startup\t%v\n", r.Startup)
-	fmt.Fprintf(table, "Stalls\t%d in %d sessions (%d at a failover, %d in encoder outages); %d more in slow viewers\n",
-		r.Stalls, r.StalledViewers, r.FailoverStalls, r.EncoderStalls, r.SlowViewerStalls)
+	fmt.Fprintf(table, "Stalls\t%d in %d sessions, %.1f s in all (%d at a failover, %d in encoder outages); %d more in slow viewers\n",
+		r.Stalls, r.StalledViewers, r.StallTime.Seconds(), r.FailoverStalls, r.EncoderStalls, r.SlowViewerStalls)
 	fmt.Fprintf(table, "Events\t%d failovers, %d switches (%d more refused), %d step-downs, %d discontinuities, %d gaps\n",
 		r.Failovers, r.Switches, r.SwitchesRefused, r.StepDowns, r.Discontinuities, r.Gaps)
 	fmt.Fprintf(table, "Errors\t%d\n", r.Errors)

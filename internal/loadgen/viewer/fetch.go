@@ -29,7 +29,9 @@ func (v *viewer) fetchURL(url location, timeouts httpclient.Timeouts, sink httpc
 			return url, httpclient.Response{}, errRemoteServer
 		}
 		v.lastServer = url.server
+		start := time.Now()
 		response, err := v.client.Get(url.server, url.target, timeouts, sink)
+		v.traceRequest(url, start, response.Status, err)
 		if err == nil && response.Status/100 == 3 && response.Location != "" && redirectCount < maxRedirectCount {
 			if next, err := url.resolveURI(response.Location); err == nil {
 				url = next

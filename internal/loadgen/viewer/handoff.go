@@ -38,7 +38,7 @@ func (v *viewer) listState(levels *[]levelState) []any {
 	fields := []any{
 		levels, &v.pending.url, &v.pending.redirectCount, &v.pending.sendTime,
 		&v.profile.index, &v.profile.joinURL, &v.profile.renditionFraction, &v.profile.polling, &v.profile.slow, &v.profile.probesWindow,
-		&v.edge, &v.levelIndex, &v.sourceIndex, &v.targetDuration, &v.failureCount,
+		&v.edge, &v.levelIndex, &v.sourceIndex, &v.targetDuration, &v.failureCount, &v.recentRequests,
 		&h.joinTime, &h.segmentCount, &h.lastArrival, &h.hasStalled, &h.stallTime, &h.failureTime, &h.failoverTime,
 		&h.playableDuration, &h.bufferEnd, &h.lastUpload, &h.outage.Start, &h.outage.End, &h.resumeTime,
 	}

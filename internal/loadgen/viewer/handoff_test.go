@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,6 +64,12 @@ func TestViewersContinueInTheLoadOfTheirServer(t *testing.T) {
 
 		getHost := func(server *httptest.Server) string { return server.Listener.Addr().String() }
 		arrivals := map[string]chan []byte{getHost(primary): make(chan []byte, 100), getHost(backup): make(chan []byte, 100)}
+		var lastStall atomic.Pointer[report.Incident]
+		keepStall := func(incident report.Incident) {
+			if incident.Kind == report.IncidentStall {
+				lastStall.Store(&incident)
+			}
+		}
 		startLoad := func(server *httptest.Server) (*Load, func()) {
 			forwarded, done := make(chan []byte), make(chan struct{})
 			go func() {
@@ -78,7 +85,7 @@ func TestViewersContinueInTheLoadOfTheirServer(t *testing.T) {
 					}
 				}
 			}()
-			return f.startLoad(server, Options{Viewers: viewerCount, LowLatencyFraction: 0.5, SeparateDisplaced: true, Handoff: &Handoff{
+			return f.startLoad(server, Options{Viewers: viewerCount, LowLatencyFraction: 0.5, SeparateDisplaced: true, OnIncident: keepStall, Handoff: &Handoff{
 				IsLocal: func(host string) bool { return host == getHost(server) }, Arrivals: forwarded,
 				Send: func(host string, state []byte) {
 					if hasFailed.Load() {
@@ -98,6 +105,11 @@ func TestViewersContinueInTheLoadOfTheirServer(t *testing.T) {
 		first, second := atPrimary.Stop(), atBackup.Stop()
 		if first.HandoffDelay.Count() < viewerCount || second.Displaced.Edges[getHost(primary)].Bytes == 0 {
 			t.Errorf("expected %d joins to move, and displaced viewers under their failed edge:\n%v\n%v", viewerCount, first, second.Displaced)
+		}
+		stall := lastStall.Load()
+		isFailure := func(request report.Request) bool { return request.Host == getHost(primary) && request.Status == 0 }
+		if stall == nil || !slices.ContainsFunc(stall.Requests, isFailure) || stall.Duration <= 0 || second.Displaced.StallTime < stall.Duration {
+			t.Errorf("expected a stall with the failed request of the other load, and its duration in StallTime %v; got %+v", second.Displaced.StallTime, stall)
 		}
 		if findings := second.Displaced.Violations; findings[report.RightBytes].Count+findings[report.IncreasingNumbers].Count > 0 {
 			t.Errorf("expected the viewers to continue at their positions:\n%v", second.Displaced)

@@ -183,6 +183,7 @@ func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegmen
 	}
 	sample.Delay = now.Sub(sample.UploadStart)
 	v.recorder.AddDelay(v.edge, sample)
+	v.reportIncident(report.IncidentDelay, report.Interval{Start: sample.UploadStart, End: now})
 	v.editSession(func(session *report.Session) { session.MaxDelay = max(session.MaxDelay, sample.Delay) })
 	if sample.Blocking && verified.synthetic && !sample.UsesParts && msn >= v.video.firstNewMSN {
 		v.recorder.AddListingDelay(v.edge, sample.UploadStart, v.video.loadTime)
@@ -211,6 +212,7 @@ func (h *history) recordArrival(now time.Time) {
 		v.load.recorder.AddPlaying(1)
 		if !v.profile.slow {
 			v.recorder.AddStartup(now.Sub(h.joinTime))
+			v.reportIncident(report.IncidentStartup, report.Interval{Start: h.joinTime, End: now})
 		}
 	}
 	h.lastArrival = now
@@ -255,7 +257,8 @@ func (h *history) recordStall(stall report.Interval) {
 	h.viewer.editSession(func(session *report.Session) {
 		session.Stalls, session.BufferEnd = append(session.Stalls, stall), h.bufferEnd
 	})
-	counters := report.Counters{Stalls: 1}
+	h.viewer.reportIncident(report.IncidentStall, stall)
+	counters := report.Counters{Stalls: 1, StallTime: stall.Duration()}
 	if h.viewer.video.usesParts {
 		counters.PartStalls = 1
 	}

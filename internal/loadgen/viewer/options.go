@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 )
 
 // Options configures a Load. Only URLs and Viewers are required.
@@ -92,6 +94,8 @@ type Options struct {
 	GetLinkRate func(index int) float64
 	// SeparateDisplaced moves what follows a viewer's failed request to Report.Displaced.
 	SeparateDisplaced bool
+	// OnIncident, if not nil, receives every stall, and every startup and delivery delay of 1 s or more. Calls may be concurrent.
+	OnIncident func(report.Incident)
 	// Handoff, if not nil, restricts the Load to the servers of its machine.
 	Handoff *Handoff
 }

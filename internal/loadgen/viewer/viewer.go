@@ -56,6 +56,8 @@ type viewer struct {
 	switchOrigin *switchOrigin
 
 	history history
+	// recentRequests is empty unless Options.OnIncident is set.
+	recentRequests []report.Request
 	// session is nil unless Options.KeepSessions is set. Only editSession accesses it.
 	session *report.Session
 }

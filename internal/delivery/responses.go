@@ -150,7 +150,7 @@ func (r errorResponses) choose() *transport.Response { return r[rand.IntN(len(r)
 // that make a viewer who is watching try something else are never delayed.
 func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time) transport.Result {
 	response := h.responses.errors[cause].choose()
-	if strings.HasSuffix(request.Path, multivariantName) {
+	if strings.HasSuffix(request.Path, multivariantName) || strings.HasPrefix(request.Path, entryDirectory) {
 		response = h.responses.joinErrors[cause].choose()
 	}
 	return h.refuseWith(request, cause, response, now)

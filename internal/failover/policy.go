@@ -172,6 +172,8 @@ func (p *Policy) chooseParent() (*parent, Reason) {
 		return nil, ""
 	case p.current.observation.Announcement.Draining:
 		return fallback, ReasonDraining
+	case !p.current.isReady && fallback.isAhead && p.hasIsolatedStream():
+		return fallback, ReasonNotReady // Viewers would get 503 throughout readinessTimeout.
 	case !p.current.isReady && p.clock-max(p.current.readinessAt, fallback.readinessAt, p.resumeUntil) > readinessTimeout+p.overloadMargin:
 		return fallback, ReasonNotReady
 	case !p.mayFailBack(fallback):
@@ -180,6 +182,15 @@ func (p *Policy) chooseParent() (*parent, Reason) {
 		return fallback, ReasonRemoved
 	}
 	return fallback, ReasonFailback
+}
+
+func (p *Policy) hasIsolatedStream() bool {
+	for _, state := range p.streams {
+		if state.isIsolated {
+			return true
+		}
+	}
+	return false
 }
 
 // findBest returns the best-ranked healthy candidate other than the current parent. It prefers one

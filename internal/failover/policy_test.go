@@ -253,3 +253,19 @@ func TestOneOverloadedNodeDoesNotDelayAFailover(t *testing.T) {
 		h.expectSwitches(Switch{"a", "b", ReasonSilent})
 	}
 }
+
+func TestIsolatedNodeLeavesAnUnreadyParentAtOnce(t *testing.T) {
+	h := startHarness(t)
+	// The node's own link is slow, so each failover multiplies its deadline.
+	for _, parent := range h.parents {
+		parent.last = 13
+	}
+	h.run(3 * time.Second)
+	h.expectSwitches(Switch{"a", "b", ReasonLag}, Switch{"b", "c", ReasonLag})
+	if !h.decision.Isolated {
+		t.Fatal("expected Isolated after 3 s without a record")
+	}
+	h.parents["c"].isIsolated = true
+	h.run(UpdateInterval)
+	h.expectSwitches(Switch{"c", "d", ReasonNotReady})
+}

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"sync"
@@ -103,7 +104,7 @@ func (n *network) waitUntilOpen(sender, receiver string) int {
 	for {
 		outbound, inbound := n.getCondition(sender, receiver), n.getCondition(receiver, sender)
 		if !outbound.BlocksOutbound && !inbound.BlocksInbound {
-			return max(outbound.BytesPerSecond, inbound.BytesPerSecond)
+			return min(cmp.Or(outbound.BytesPerSecond, inbound.BytesPerSecond), cmp.Or(inbound.BytesPerSecond, outbound.BytesPerSecond))
 		}
 		time.Sleep(conditionPollInterval)
 	}

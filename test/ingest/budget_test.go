@@ -89,7 +89,11 @@ func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
 	waitForCachedBytes(largeIndex * 10 << 10)
 	second.pushSegment(0, 1900<<10)
 	waitForCachedBytes(1900 << 10)
-	isAccepted := first.pushSegment(largeIndex, 1<<20) == http.StatusOK
+	expectedIndexes := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, largeIndex, 12, 13, lastIndex}
+	// If the report arrives first, the upload is refused. It then gets no number, because no other rendition has that time.
+	if status := first.pushSegment(largeIndex, 1<<20); status == http.StatusInsufficientStorage {
+		expectedIndexes = slices.Delete(expectedIndexes, largeIndex, largeIndex+1)
+	}
 	for index := largeIndex + 1; index <= lastIndex; index++ {
 		first.pushSegment(index, 10<<10)
 	}
@@ -100,12 +104,12 @@ func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
 			if err == nil {
 				uris, err = viewerClient.FetchURIs(uris[0])
 			}
-			if len(uris) != lastIndex+1 {
-				return fmt.Errorf("%s: expected %d entries, got %d: %v", node.Name, lastIndex+1, len(uris), err)
+			if len(uris) != len(expectedIndexes) {
+				return fmt.Errorf("%s: expected %d entries, got %d: %v", node.Name, len(expectedIndexes), len(uris), err)
 			}
 			for index, uri := range uris {
-				if body, err := viewerClient.FetchBody(uri); (isAccepted || index != largeIndex) && !strings.HasPrefix(string(body), fmt.Sprint(index, "x")) {
-					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", uri, index, body, err)
+				if body, err := viewerClient.FetchBody(uri); !strings.HasPrefix(string(body), fmt.Sprint(expectedIndexes[index], "x")) {
+					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", uri, expectedIndexes[index], body, err)
 				}
 			}
 			return nil

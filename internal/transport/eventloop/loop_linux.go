@@ -29,6 +29,8 @@ const (
 	yieldInterval = time.Millisecond
 	// minBulkBytes is the output from which the time of a turn is mostly for its bytes.
 	minBulkBytes = 32 << 10
+	// attributionTime is the time of the turns by whose ratio the time between turns is divided.
+	attributionTime = 10 * time.Millisecond
 	// drainSweepInterval replaces the sweep interval during Shutdown.
 	drainSweepInterval = 20 * time.Millisecond
 )
@@ -73,8 +75,8 @@ type eventLoop struct {
 	yieldedAt  time.Time
 	migratedAt time.Time
 	sweepAt    time.Time
-	// sessionTime and sessionlessTime are the times of the present iteration's turns.
-	sessionTime, sessionlessTime time.Duration
+	// sessionTime and sessionlessTime are the times of the present iteration's turns, and the recent ones include earlier iterations.
+	sessionTime, sessionlessTime, recentTurnTime, recentSessionlessTime time.Duration
 	// caughtUpAt is the latest time at which queue had no work for a session.
 	caughtUpAt time.Time
 	isDraining bool
@@ -172,8 +174,14 @@ func (l *eventLoop) run() {
 func (l *eventLoop) countBusyTime(busyTime time.Duration) {
 	l.busyNanoseconds.Add(int64(busyTime))
 	l.counters.CountIteration(busyTime)
-	if l.sessionlessTime > 0 {
-		l.sessionlessNanoseconds.Add(int64(float64(busyTime) * float64(l.sessionlessTime) / float64(l.sessionlessTime+l.sessionTime)))
+	turnTime := l.sessionTime + l.sessionlessTime
+	l.recentTurnTime, l.recentSessionlessTime = l.recentTurnTime+turnTime, l.recentSessionlessTime+l.sessionlessTime
+	if l.recentSessionlessTime > 0 {
+		sharedTime := float64(max(busyTime-turnTime, 0)) * float64(l.recentSessionlessTime) / float64(l.recentTurnTime)
+		l.sessionlessNanoseconds.Add(int64(l.sessionlessTime) + int64(sharedTime))
+	}
+	if l.recentTurnTime >= attributionTime {
+		l.recentTurnTime, l.recentSessionlessTime = 0, 0
 	}
 	l.sessionTime, l.sessionlessTime = 0, 0
 }
@@ -268,9 +276,12 @@ func (l *eventLoop) runQueue() {
 	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
 		task, startedAt := l.queue.Pop(), l.now
 		priority, sentBefore := task.Priority(), l.counters.BytesSent.Load()
+		// The class does not tell, because the handshake of a join from a viewer's address has that viewer's class.
+		c, isConnection := task.Runner.(*connection)
+		hasSession := isConnection && c.hasSession
 		task.RunTask()
 		l.now = time.Now()
-		if priority.Class.HasSession() {
+		if hasSession {
 			l.sessionTime += l.now.Sub(startedAt)
 		} else {
 			l.sessionlessTime += l.now.Sub(startedAt)

@@ -259,6 +259,21 @@ func TestSessionlessTimeExcludesConnectionsThatGetASession(t *testing.T) {
 	})
 }
 
+func TestJoinFromAViewersAddressIsSessionlessTime(t *testing.T) {
+	const joinTime = 50 * time.Millisecond
+	f := variant{transport.EngineEpoll, plainHTTP1}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, _ time.Time) transport.Result {
+		if request.Path == "/join" {
+			time.Sleep(joinTime)
+		}
+		return transport.Result{Response: transport.NewResponse(http.StatusOK, nil, nil), HasSession: request.Path == "/viewer"}
+	})})
+	for _, path := range []string{"/viewer", "/join"} {
+		f.pinConnection()
+		f.checkBody(path, nil)
+	}
+	f.waitForStats("the join's time", func(s transport.Stats) bool { return s.SessionlessTime >= joinTime })
+}
+
 // deliveryRecorder is a transport.DeliveryObserver that needs a buffered channel.
 type deliveryRecorder chan transport.Delivery
 

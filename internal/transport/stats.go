@@ -59,7 +59,8 @@ type Stats struct {
 	// SessionlessTime is the part of BusyTime for connections that have had no Result.HasSession.
 	// The portable engine reports 0.
 	SessionlessTime time.Duration
-	// BulkTime is the part of BusyTime for the turns that wrote much at once, BulkBytes in all. The portable engine reports 0.
+	// BulkTime is the part of BusyTime for the turns that wrote much at once. BulkBytes is their output, with the fixed cost of
+	// a response counted as bytes, so that the ratio is the cost of a further byte. The portable engine reports 0.
 	BulkTime  time.Duration
 	BulkBytes int64
 	// StartedWorkerCount of the WorkerCount workers have connections. A small audience does not need all.

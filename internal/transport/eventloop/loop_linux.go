@@ -29,6 +29,8 @@ const (
 	yieldInterval = time.Millisecond
 	// minBulkBytes is the output from which the time of a turn is mostly for its bytes.
 	minBulkBytes = 32 << 10
+	// responseCostBytes is the number of further bytes that cost as much as a response's own system call and bookkeeping.
+	responseCostBytes = 24 << 10
 	// attributionTime is the time of the turns by whose ratio the time between turns is divided.
 	attributionTime = 10 * time.Millisecond
 	// drainSweepInterval replaces the sweep interval during Shutdown.
@@ -80,6 +82,8 @@ type eventLoop struct {
 	// caughtUpAt is the latest time at which queue had no work for a session.
 	caughtUpAt time.Time
 	isDraining bool
+	// hasEndedMedia is true if the present turn has written the end of a segment or part.
+	hasEndedMedia bool
 
 	counters                                                transport.Counters
 	busyNanoseconds, sessionlessNanoseconds, handshakeDelay atomic.Int64
@@ -276,6 +280,7 @@ func (l *eventLoop) runQueue() {
 	for end := l.now.Add(pollInterval); !l.queue.IsEmpty() && l.now.Before(end); l.yieldIfDue() {
 		task, startedAt := l.queue.Pop(), l.now
 		priority, sentBefore := task.Priority(), l.counters.BytesSent.Load()
+		l.hasEndedMedia = false
 		// The class does not tell, because the handshake of a join from a viewer's address has that viewer's class.
 		c, isConnection := task.Runner.(*connection)
 		hasSession := isConnection && c.hasSession
@@ -287,6 +292,9 @@ func (l *eventLoop) runQueue() {
 			l.sessionlessTime += l.now.Sub(startedAt)
 		}
 		if byteCount := l.counters.BytesSent.Load() - sentBefore; byteCount >= minBulkBytes {
+			if l.hasEndedMedia {
+				byteCount += responseCostBytes
+			}
 			l.counters.BulkBytes.Add(byteCount)
 			l.counters.BulkNanoseconds.Add(int64(l.now.Sub(startedAt)))
 		}

@@ -77,6 +77,7 @@ func (c *connection) trackDelivery(e *exchange.Exchange, isWritten bool) {
 		c.reportDelivery(delivery, delivery.WrittenAt, false)
 		return
 	}
+	c.loop.hasEndedMedia = true
 	delivery.endOffset = c.path.writtenBytes + int64(len(c.pendingOutput)+len(c.loop.output.Wire))
 	c.path.deliveries = append(c.path.deliveries, delivery)
 }

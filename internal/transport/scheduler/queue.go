@@ -36,7 +36,7 @@ const (
 func (c Class) HasSession() bool { return c <= ClassCatchingUp }
 
 // classWeights divides the time among the classes that have work. Connections without a session get under
-// 8% while a playing viewer waits, and the listener 6%. They need more than nothing, because a health check or a viewer from
+// 8% while an urgent viewer waits, and the listener 6%. They need more than nothing, because a health check or a viewer from
 // another edge is indistinguishable from a join until its request is read.
 var classWeights = [classCount]time.Duration{ClassPlaying: 176, ClassStarting: 8, ClassCatchingUp: 1, ClassJoining: 4, ClassHandshake: 7, ClassRefused: 1, ClassAccepting: 12}
 
@@ -165,11 +165,19 @@ func (q *Queue) Charge(priority Priority, startedAt time.Time, elapsed time.Dura
 		weight = classWeights[ClassPlaying]
 	} else if (class == ClassJoining || class == ClassRefused) && startedAt.Sub(priority.StartBy) > LongWaitTime && !q.areViewersLate(startedAt) {
 		weight = longWaitWeight
+	} else if (class == ClassJoining || class == ClassHandshake) && q.haveViewersSpareTime(startedAt) {
+		weight = longWaitWeight
 	}
 	q.virtualTimes[class] += min(elapsed, maxCharge) / weight
 	if class == ClassPlaying { // A class that gets work next does not start ahead of it.
 		q.virtualNow = q.virtualTimes[class]
 	}
+}
+
+// haveViewersSpareTime reports whether playing viewers wait, and all of them could wait for half of deliveryHorizon. A new
+// connection may be that of a viewer from another edge, whose buffer would not outlast the burst.
+func (q *Queue) haveViewersSpareTime(now time.Time) bool {
+	return len(q.tasks[ClassPlaying]) > 0 && q.MeasureDelay(ClassPlaying, now.Add(deliveryHorizon/2)) == 0
 }
 
 func (q *Queue) areViewersLate(now time.Time) bool {

@@ -82,6 +82,13 @@ func TestFloodsGetLittleTimeWhileViewersWaitAndAllOfTheRest(t *testing.T) {
 	}
 }
 
+func TestNewConnectionsGetAThirdWhileViewersHaveSpareTime(t *testing.T) {
+	shares := measureShares(new(Queue), start.Add(-deliveryHorizon*3/4), ClassPlaying, ClassJoining, ClassHandshake, ClassRefused)
+	if shares[ClassPlaying] < 0.65 || shares[ClassHandshake]+shares[ClassJoining] < 0.32 || shares[ClassRefused] > 0.01 {
+		t.Errorf("expected 65%% for playing viewers, 32%% for new connections and at most 1%% for refused clients, got %v", shares)
+	}
+}
+
 func TestCatchUpYieldsToJoinsOnlyWhileItHasSpareTime(t *testing.T) {
 	var queue Queue
 	early, due := measureShares(&queue, start.Add(-1), ClassCatchingUp, ClassHandshake), measureShares(&queue, start, ClassCatchingUp, ClassHandshake)

@@ -18,6 +18,7 @@ func validateOrder(x *index, result *Result) {
 	for _, client := range sortKeys(x.exchangesByClient) {
 		validateViewerOrder(x, result, x.exchangesByClient[client])
 		validatePlaylistProgress(x, result, x.exchangesByClient[client])
+		validateRedirectedPlaylists(x, result, x.exchangesByClient[client])
 	}
 	validateStableEntries(x, result)
 	validateParts(x, result)
@@ -76,6 +77,33 @@ func (x *index) hasReceivedGap(exchanges []*history.Exchange, msn uint64) bool {
 		media := x.getMedia(exchange)
 		return media != nil && slices.ContainsFunc(media.Entries, func(entry hls.Entry) bool { return entry.MSN == msn && entry.Gap })
 	})
+}
+
+// validateRedirectedPlaylists checks that a playlist to which only redirects between edges led
+// does not end before the client's previous one. The sides of a split network have different numbers.
+func validateRedirectedPlaylists(x *index, result *Result, exchanges []*history.Exchange) {
+	var previous *history.Exchange
+	var expectedNode string
+	for _, exchange := range exchanges {
+		if exchange.Resource != history.ResourcePlaylist {
+			continue
+		}
+		if previous != nil && (exchange.Node != expectedNode || exchange.Node == history.CDNNode || exchange.Track != previous.Track) {
+			previous = nil
+		}
+		media := x.getMedia(exchange)
+		if media == nil {
+			expectedNode = exchange.RedirectNode
+			continue
+		}
+		isSplit := func(fault history.Fault) bool { return fault.Kind == history.FaultSplit }
+		if previous != nil && previous.Node != exchange.Node && !x.hasFault(previous.Start-recoveryAllowance, exchange.End, isSplit) {
+			lastMSN := x.getMedia(previous).LastMSN()
+			result.require("redirect-keeps-playlist", media.LastMSN() >= lastMSN, exchange.End,
+				"%v: the playlist ends with MSN %d, after MSN %d from %s", exchange, media.LastMSN(), lastMSN, previous.Node)
+		}
+		previous, expectedNode = exchange, exchange.Node
+	}
 }
 
 // validatePlaylistProgress compares the consecutive playlists that one client

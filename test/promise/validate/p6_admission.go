@@ -43,6 +43,26 @@ func validateAdmission(x *index, result *Result) {
 		}
 	}
 	validateJoinLimit(x, result)
+	validateRetryJitter(x, result)
+}
+
+// validateRetryJitter checks that no edge gives maximumEqualRetryCount consecutive joins the same Retry-After.
+// With the reason retry-backlog, the value comes from a schedule whose rate the record does not show.
+func validateRetryJitter(x *index, result *Result) {
+	const maximumEqualRetryCount = 50
+	lastValues, equalCounts := map[string]string{}, map[string]int{}
+	for i := range x.Exchanges {
+		exchange := &x.Exchanges[i]
+		if exchange.RetryAfter == "" || exchange.Reason == "retry-backlog" || exchange.Resource != history.ResourceJoin && exchange.Resource != history.ResourceRedirect {
+			continue
+		}
+		if lastValues[exchange.Node] != exchange.RetryAfter {
+			lastValues[exchange.Node], equalCounts[exchange.Node] = exchange.RetryAfter, 0
+		}
+		equalCounts[exchange.Node]++
+		result.require("retry-jitter", equalCounts[exchange.Node] != maximumEqualRetryCount, exchange.End,
+			"%v: %d consecutive joins got Retry-After %s", exchange, maximumEqualRetryCount, exchange.RetryAfter)
+	}
 }
 
 func validateJoin(x *index, result *Result, exchange *history.Exchange) {

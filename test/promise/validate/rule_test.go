@@ -251,3 +251,34 @@ func TestSavedWaitsForASlowDisk(t *testing.T) {
 		{"the disk has recovered", false, func(h testHistory) { h.SlowDisks[0].End = 13 * second; h.markSaved(14 * second) }},
 	})
 }
+
+func TestRedirectKeepsPlaylist(t *testing.T) {
+	const second = time.Second
+	runRuleCases(t, "redirect-keeps-playlist", func(h testHistory) {
+		h.Exchanges = nil
+		h.addListing("edge-1", testTrack, "second.ts", 20*second)
+		h.Playlists[1] = strings.Replace(h.Playlists[1], fmt.Sprint(testMSN), fmt.Sprint(testMSN+1), 1)
+		h.addExchange("edge-1", history.ResourcePlaylist, http.StatusFound, 21*second).RedirectNode = "edge-2"
+		h.addListing("edge-2", testTrack, "first.ts", 21*second)
+		for i := range h.Exchanges {
+			h.Exchanges[i].Client = "viewer-1"
+		}
+	}, []ruleCase{
+		{"the target lists less", true, func(testHistory) {}},
+		{"a slow target lists less", true, func(h testHistory) { h.addFault(history.FaultSlow, "edge-2", 15*second, 25*second) }},
+		{"the target lists as much", false, func(h testHistory) { h.Playlists[2] = h.Playlists[1] }},
+		{"the viewer changes edges by itself", false, func(h testHistory) { h.Exchanges[1].RedirectNode = "" }},
+		{"the network is split", false, func(h testHistory) { h.addFault(history.FaultSplit, "", 15*second, 25*second) }},
+	})
+}
+
+func TestRetryAfterIsJittered(t *testing.T) {
+	addRefusals := func(valueCount int) func(testHistory) {
+		return func(h testHistory) {
+			for index := range 100 {
+				h.addExchange("edge-1", history.ResourceJoin, http.StatusServiceUnavailable, 20*time.Second).RetryAfter = fmt.Sprint(3 + index%valueCount)
+			}
+		}
+	}
+	runRuleCases(t, "retry-jitter", func(testHistory) {}, []ruleCase{{"one value", true, addRefusals(1)}, {"three values", false, addRefusals(3)}})
+}

@@ -12,15 +12,17 @@ const (
 	StateIsolated
 	// StateLagging means that one stream arrives late, but is not isolated. It is served, and an edge forwards its sessions if it can.
 	StateLagging
+	// StateLaggingForParts is StateLagging for the viewers of parts, and StateServing for the others, whose buffers are longer.
+	StateLaggingForParts
 )
 
 func (s State) String() string {
-	return [...]string{"catching up", "serving", "isolated", "lagging"}[s]
+	return [...]string{"catching up", "serving", "isolated", "lagging", "lagging for parts"}[s]
 }
 
 // LiveStatus summarizes how the followed streams arrive.
 type LiveStatus struct {
-	// HasTimelyStream is true if a stream advances in real time, and HasLaggingStream if one has StateLagging.
+	// HasTimelyStream is true if a stream advances in real time, and HasLaggingStream if one lags for any of its viewers.
 	HasTimelyStream, HasLaggingStream bool
 }
 

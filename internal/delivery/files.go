@@ -188,9 +188,9 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 	switch state := source.StreamState(t.stream); {
 	case state == cache.StateCatchingUp:
 		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now)
-	case state == cache.StateIsolated,
-		// A player that waits for a preload hint sends no reload that could be redirected.
-		state == cache.StateLagging && t.session != nil && readClaims(t.token).backup != 0 && h.canRedirect():
+	case t.session != nil && h.isLaggingFor(t) && readClaims(t.token).backup != 0 && h.canRedirect() && h.router.HasSessionRoom():
+		return h.refuse(request, reasonIsolated, now) // A player that waits for a preload hint follows no redirect of its reload.
+	case state == cache.StateIsolated:
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonIsolated, now)
 	case !mayArrive:
 		select {

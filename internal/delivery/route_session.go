@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -35,12 +36,17 @@ func (h *Handler) describeReload(request *transport.Request, t *target, now time
 	return reload
 }
 
+// isLaggingFor reports whether t's stream arrives so late that t's viewer is about to stall.
+func (h *Handler) isLaggingFor(t *target) bool {
+	state := h.options.Source.StreamState(t.stream)
+	return state == cache.StateLagging || state == cache.StateLaggingForParts && (t.session.UsesParts() || t.fileName == playlist.PartPlaylistName)
+}
+
 // redirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
-	isLagging := h.options.Source.StreamState(t.stream) == cache.StateLagging
-	mustMove := h.isDraining.Load() || isLagging || t.session.ShouldMove() && t.session.IsJoining()
+	mustMove := h.isDraining.Load() || h.isLaggingFor(t) || t.session.ShouldMove() && t.session.IsJoining()
 	if !mustMove && t.session.ShouldMove() && t.session.IsActive() && settings.HasBackupVariants {
 		var retryDelay time.Duration
 		if mustMove, retryDelay = h.router.ShouldMoveExcess(now); retryDelay > 0 {

@@ -182,14 +182,27 @@ func TestLaggingEdgeForwardsSessionsIfAnotherEdgeHasRoom(t *testing.T) {
 	}
 }
 
+func TestShorterLagForwardsOnlyViewersOfParts(t *testing.T) {
+	f := newPartFixture(t)
+	f.reportOtherEdges(loadWithRoom)
+	segmentViewer, partViewer := f.join(""), f.join("?latency=low")
+	reload := f.start(partViewer+"low/parts.m3u8?_HLS_msn=111&_HLS_part=0", transport.Request{}).requireHeld()
+	hint := f.start(partViewer+"low/"+f.sealPart("low", 111, 0).FileName(), transport.Request{}).requireHeld()
+	f.source.state = cache.StateLaggingForParts
+	f.store.Notify()
+	hint.finishAfter(0, 503)
+	reload.finishAfter(0, 302)
+	f.get(segmentViewer+"low/index.m3u8", 200)
+}
+
 func TestLaggingEdgeEndsTheWaitForMediaThatItLacks(t *testing.T) {
 	f := newFixture(t)
 	f.reportOtherEdges(loadWithRoom)
 	session := f.join("")
 	f.source.laggingStream, f.source.mayArrive = "final", true
 	f.get(f.getSegmentPath(session, "low", 109), 200)
-	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(speculativeTimeout, 503)
-	f.reportOtherEdges(routing.Load{})
+	f.get(f.getSegmentPath(session, "low", 110), 503)
+	f.reportOtherEdges(routing.Load{IsHealthy: true})
 	f.start(f.getSegmentPath(session, "low", 110), transport.Request{}).finishAfter(missTimeout, 503)
 }
 

@@ -15,9 +15,12 @@ const (
 	reconnectTimeout = 2500 * time.Millisecond
 )
 
-// computeLaggingDelay returns the delay from which viewers should use another node. A player that starts three records from
-// the live edge stalls at a delay of two, so it has half a record to move. Its buffer does not grow by the overload margin.
-func computeLaggingDelay(recordDuration time.Duration) time.Duration { return recordDuration * 3 / 2 }
+// computeLaggingDelay returns the delay from which viewers should use another node, if they play holdBack behind the live edge
+// and fetch units of unitDuration. They stall at a delay of holdBack less one unit, so they have half a unit to move.
+// Their buffers do not grow by the overload margin.
+func computeLaggingDelay(holdBack, unitDuration time.Duration) time.Duration {
+	return holdBack - unitDuration*3/2
+}
 
 // stream holds what the policy decides for each followed stream by itself, so that a stream which
 // cannot be fetched changes neither the deadlines nor the playlists of the others.
@@ -43,8 +46,10 @@ type streamLag struct {
 	isOverdue bool
 	// isLate is true if a record has been due for longer than it plays.
 	isLate bool
-	// isLagging is true if a parent has held a record or part for computeLaggingDelay, and isBehind if for 2.5 record durations.
-	isLagging, isBehind bool
+	// severity compares the delay of the next record or part with computeLaggingDelay.
+	severity Lag
+	// isBehind is true if a parent has held that record or part for 2.5 record durations.
+	isBehind bool
 	// isCatchingUp is true if more than one record of a rendition is available, or if one is late and the parent is not ready.
 	isCatchingUp      bool
 	isReceivingSlowly bool
@@ -66,10 +71,18 @@ func (p *Policy) addLag(state *progress) {
 	}
 	lag.isLoading = lag.isLoading || head.IsLoading
 	lag.isLate = lag.isLate || state.dueAge > duration
+	var delay time.Duration
 	if isHeld && state.availableAge >= 0 {
-		delay := max(state.heldAge, state.availableAge)
-		lag.isLagging = lag.isLagging || delay > computeLaggingDelay(duration)
+		delay = max(state.heldAge, state.availableAge)
 		lag.isBehind = lag.isBehind || delay > duration*5/2+p.overloadMargin
+	}
+	if announcementAge := p.clock - p.announcedAt; announcementAge > peer.HeartbeatInterval*3/2 && !head.Ended {
+		delay = max(delay, announcementAge) // A heartbeat is overdue, so an announcement may be as late.
+	}
+	if delay > computeLaggingDelay(3*duration, duration) {
+		lag.severity = LagForAll
+	} else if head.PartHoldBack > 0 && delay > computeLaggingDelay(head.PartHoldBack, head.PartTarget) {
+		lag.severity = max(lag.severity, LagForParts)
 	}
 	lacksSeveralSegments := isHeld && state.announcedEnd > head.NextMSN+1
 	hasUnreadyParent := p.current != nil && !p.current.isReady
@@ -97,27 +110,26 @@ func (p *Policy) updateIsolation(decision *Decision) {
 		remainsIsolated := state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
 		isLive := state.lag.recordDuration > 0
 		isStale := hasHealthyParent && isLive && !p.hasRecentAnnouncement(state)
-		isLagging := state.lag.isLagging || isLive && p.clock-p.announcedAt > computeLaggingDelay(state.lag.recordDuration)
 		state.isIsolated = p.isDisconnected || state.lag.isBehind || isStale || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
 		hasSlowLink = hasSlowLink || state.hasSlowLink
 		if state.isIsolated {
-			decision.IsolatedStreams = addName(decision.IsolatedStreams, name)
-		} else if isLagging && !state.lag.isLoading { // A new stream may be loading on every edge.
-			decision.LaggingStreams = addName(decision.LaggingStreams, name)
+			decision.IsolatedStreams = addEntry(decision.IsolatedStreams, name, true)
+		} else if state.lag.severity != LagNone && !state.lag.isLoading { // A new stream may be loading on every edge.
+			decision.LaggingStreams = addEntry(decision.LaggingStreams, name, state.lag.severity)
 		}
 	}
 	decision.Disconnected, decision.HasTimelyStream = p.isDisconnected, p.hasTimelyStream()
 	decision.Isolated = p.isDisconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
 }
 
-// addName adds name to names, which may be nil, and returns the set.
-func addName(names map[string]bool, name string) map[string]bool {
-	if names == nil {
-		names = map[string]bool{}
+// addEntry sets name to value in entries, which may be nil, and returns the map.
+func addEntry[Value any](entries map[string]Value, name string, value Value) map[string]Value {
+	if entries == nil {
+		entries = map[string]Value{}
 	}
-	names[name] = true
-	return names
+	entries[name] = value
+	return entries
 }
 
 // hasRecentAnnouncement reports whether a healthy watch is recent enough to show the lag of state. On a slow link, announcements

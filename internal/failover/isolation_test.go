@@ -161,7 +161,7 @@ const laggingTimeout = 1500 * time.Millisecond // with records of 1 s
 
 func (h *harness) expectLagging(expected bool) {
 	h.Helper()
-	if actual := h.decision.LaggingStreams[testKey.Stream]; actual != expected {
+	if actual := h.decision.LaggingStreams[testKey.Stream] == LagForAll; actual != expected {
 		h.Fatalf("LaggingStreams[%q] is %v, expected %v", testKey.Stream, actual, expected)
 	}
 }
@@ -205,4 +205,25 @@ func TestLagOfAPartIncludesTheQueueingDelayOfItsAnnouncement(t *testing.T) {
 	h.expectLagging(false)
 	h.run(UpdateInterval)
 	h.expectLagging(true)
+}
+
+func TestStreamLagsForViewersOfPartsBeforeTheyStall(t *testing.T) {
+	const partTarget, holdBack, laggingDelay = 200 * time.Millisecond, 1200 * time.Millisecond, 900 * time.Millisecond
+	for name, injectFault := range map[string]func(*harness){
+		"late record":         func(h *harness) { h.delayAnnouncements(); h.announce(11) },
+		"stale announcements": func(h *harness) { h.delayAnnouncements("a", "b", "c", "d") },
+	} {
+		h := startHarness(t)
+		injectFault(h)
+		applyFault := h.editInput
+		h.editInput = func(input Input) {
+			applyFault(input)
+			input.Heads[testKey] = Head{NextMSN: 11, PartTarget: partTarget, PartHoldBack: holdBack}
+		}
+		h.run(laggingDelay)
+		before := h.decision.LaggingStreams[testKey.Stream]
+		if h.run(2 * UpdateInterval); before != LagNone || h.decision.LaggingStreams[testKey.Stream] != LagForParts {
+			t.Errorf("%s: expected LagForParts after %v and not before, got %v and %v", name, laggingDelay, before, h.decision.LaggingStreams)
+		}
+	}
 }

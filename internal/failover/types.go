@@ -71,9 +71,9 @@ type Head struct {
 	// PartCount is the number of parts of NextMSN that have arrived.
 	PartCount int
 	Epoch     segment.Epoch
-	// PartTarget is zero without parts.
-	TargetDuration, PartTarget time.Duration
-	Ended                      bool
+	// PartTarget and PartHoldBack are zero without parts.
+	TargetDuration, PartTarget, PartHoldBack time.Duration
+	Ended                                    bool
 	// IsLoading is true until the node lists the rendition and has backfilled its window.
 	IsLoading bool
 	// Source is the node at which the fetch of the next record is running, or empty.
@@ -121,6 +121,16 @@ type Miss struct {
 	DueAge, Deadline time.Duration
 }
 
+// Lag tells which viewers of a stream its delay is about to stall.
+type Lag int
+
+// Viewers of parts have shorter buffers than viewers of whole segments.
+const (
+	LagNone Lag = iota
+	LagForParts
+	LagForAll
+)
+
 // Decision is the result of Update.
 type Decision struct {
 	// Parent is empty until the first watch has connected.
@@ -151,8 +161,8 @@ type Decision struct {
 	Disconnected bool
 	// IsolatedStreams are the followed streams whose playlists the node cannot keep current.
 	IsolatedStreams map[string]bool
-	// LaggingStreams are the other streams whose delay is about to stall their viewers.
-	LaggingStreams map[string]bool
+	// LaggingStreams are the other streams whose delay is about to stall viewers.
+	LaggingStreams map[string]Lag
 	// HasTimelyStream is true if a stream advances and is not isolated.
 	HasTimelyStream bool
 	// Isolated is true if the fault is the node's and not a stream's: it is Disconnected, or it has an

@@ -208,3 +208,12 @@ func (r *Router) HasHealthyEdge() (exists, canRedirect bool) {
 		return slices.ContainsFunc(edges, func(edge *Edge) bool { return s.getLoad(edge).IsHealthy })
 	})
 }
+
+// HasSessionRoom reports whether another edge has room for a session.
+func (r *Router) HasSessionRoom() (hasRoom bool) {
+	s := r.current.Load()
+	for index := range s.views {
+		hasRoom = hasRoom || s.views[index].sessionRoom > 0
+	}
+	return hasRoom
+}

@@ -5,6 +5,9 @@ import "time"
 // UseParts makes the session reserve the requests of a viewer of parts from now on.
 func (s *Session) UseParts() { s.usesParts.Store(true) }
 
+// UsesParts reports whether UseParts was called.
+func (s *Session) UsesParts() bool { return s.usesParts.Load() }
+
 // IsJoining reports whether the session has requested nothing since its join.
 func (s *Session) IsJoining() bool {
 	s.mu.Lock()

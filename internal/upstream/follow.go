@@ -10,6 +10,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/failover"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -88,6 +89,7 @@ func (r *rendition) getHead() failover.Head {
 	return failover.Head{
 		NextMSN: next, PartCount: len(open), Epoch: head.Epoch, Ended: head.Kind == segment.KindEnd,
 		TargetDuration: time.Duration(head.TargetDuration) * time.Second, PartTarget: head.PartTarget,
+		PartHoldBack: playlist.ComputePartHoldBack([]*segment.Segment{head}, nil, false),
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 type view struct {
 	state                                        cache.State
 	isCatchingUp, isDisconnected, hasReadyParent bool
-	isolatedStreams, laggingStreams              map[string]bool
+	isolatedStreams                              map[string]bool
+	laggingStreams                               map[string]failover.Lag
 	parent                                       string
 	watches                                      []string
 	followed                                     []string
@@ -87,8 +88,10 @@ func (u *Upstream) StreamState(stream string) cache.State {
 		return cache.StateIsolated
 	case current.isCatchingUp:
 		return cache.StateCatchingUp
-	case current.laggingStreams[stream]:
+	case current.laggingStreams[stream] == failover.LagForAll:
 		return cache.StateLagging
+	case current.laggingStreams[stream] == failover.LagForParts:
+		return cache.StateLaggingForParts
 	}
 	return cache.StateServing
 }

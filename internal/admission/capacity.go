@@ -13,8 +13,8 @@ type capacity struct {
 	// workRate is the CPU's Demand.computeWork a second, and linkRate the link's bytes a second. Each is infinite without evidence.
 	workRate, linkRate float64
 	// isLinkMeasured is false if linkRate is only the interface's speed.
-	isLinkMeasured                                         bool
-	isLate, isOverbooked, isConstrained, hasHandshakeQueue bool
+	isLinkMeasured                                                 bool
+	isLate, isSlow, isOverbooked, isConstrained, hasHandshakeQueue bool
 }
 
 // computeUtilization returns the greater of the shares of the two capacities that demand takes.
@@ -59,8 +59,7 @@ func (m *resourceMeter) endBacklog() { m.backlogAge, m.inBacklog = 0, rateAverag
 // detectLateness reports whether the backlog has lasted lateBacklogAge, and has been served so slowly that viewers who need
 // loadRate have fallen maxLateness behind. With replacesCapacity, the rate in that backlog then becomes the capacity.
 func (m *resourceMeter) detectLateness(loadRate float64, replacesCapacity bool) bool {
-	lateness := m.backlogAge.Seconds() * (1 - sustainableShare*m.inBacklog.getRate()/max(loadRate, 1))
-	isLate := m.backlogAge >= lateBacklogAge && lateness >= maxLateness.Seconds()
+	isLate := m.backlogAge >= lateBacklogAge && m.isBehind(loadRate)
 	if isLate && replacesCapacity {
 		m.usual = m.inBacklog
 	}

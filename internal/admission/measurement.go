@@ -71,6 +71,8 @@ type estimator struct {
 	usage    Usage
 	tickedAt time.Time
 	isLate   bool
+	// lateAt is the latest tick at which isLate was true.
+	lateAt time.Time
 	// overloadTime is how long the node has been late, weighted by the severity. onTimeDuration is how long no viewer has fallen behind.
 	overloadTime, onTimeDuration time.Duration
 }
@@ -113,13 +115,13 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	measured := e.buildCapacity(limits, audience)
 	e.updateLateness(isFallingBehind, measured.computeUtilization(reserved.watching), limits.ReserveRatio > 0, elapsed)
 	e.isLate = e.isLate && isEnforced
-	measured.isLate = e.isLate
+	measured.isLate, measured.isSlow = e.isLate, e.detectSlowness(reserved.watching, isEnforced, now)
 	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true}) < 0
 	measured.isOverbooked = isEnforced && measured.computeUtilization(reserved.sumExpectedDemand()) > onTimeShare
 	c.capacity.Store(measured)
 
 	if e.isLate {
-		excess = Excess{capacity: measured, moving: reserved.watching, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
+		excess = e.buildExcess(measured, reserved.watching)
 	}
 	if limits.IsMeasured {
 		sendRate = e.link.getSendRate()

@@ -26,6 +26,8 @@ type Status struct {
 	IsFull bool `json:"full"`
 	// IsLate is true while the node cannot keep up with its sessions. It then has no room of either kind.
 	IsLate bool `json:"late"`
+	// IsSlow is true from the first sign of lateness until slowRetention after its end.
+	IsSlow bool `json:"-"`
 	// Utilization is the reserved share of the CPU's or the link's capacity, whichever is greater.
 	Utilization         float64 `json:"utilization"`
 	DemandBitsPerSecond int64   `json:"demand_bits_per_second"`
@@ -51,6 +53,7 @@ func (c *Controller) GetStatus() Status {
 		SessionRoom:         max(countRoom(meanDemand, limits.getWatchingPriority()), 0),
 		IsFull:              countRoom(joinDemand, limits.getJoinPriority()) < 1,
 		IsLate:              capacity.isLate,
+		IsSlow:              capacity.isSlow,
 		HasHandshakeQueue:   capacity.hasHandshakeQueue,
 		Utilization:         capacity.computeUtilization(demand),
 		DemandBitsPerSecond: int64(math.Round(8 * demand.ByteRate)),

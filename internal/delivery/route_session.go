@@ -47,23 +47,23 @@ func (h *Handler) isLaggingFor(t *target) bool {
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
 	mustMove := h.isDraining.Load() || h.isLaggingFor(t) || t.session.ShouldMove() && t.session.IsJoining()
-	if !mustMove && t.session.ShouldMove() && t.session.IsActive() && settings.HasBackupVariants {
-		var retryDelay time.Duration
-		if mustMove, retryDelay = h.router.ShouldMoveExcess(now); retryDelay > 0 {
-			return transport.Result{Deadline: now.Add(retryDelay)}, true
-		}
-	}
+	isExcess := !mustMove && t.session.ShouldMove() && t.session.IsActive()
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != h.router.GetSelf().ZoneID || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0
 	mayMove := request.WaitCount == 0 && (mayReturn || h.router.HasPlacement(computeSessionKey(t.token)))
-	if !settings.HasBackupVariants || !mustMove && !mayMove {
+	if !settings.HasBackupVariants || !mustMove && !isExcess && !mayMove {
 		return transport.Result{}, false
+	}
+	if delay := h.router.GetMoveDelay(now); isExcess && delay > 0 {
+		return transport.Result{Deadline: now.Add(delay)}, true
 	}
 	session, reload := describeSession(request, t), h.describeReload(request, t, now)
 	hop, exists := h.router.FindForward(session, reload, now)
 	if !exists && mustMove {
 		hop, exists = h.router.Forward(session, t.session.IsActive(), now)
+	} else if !exists && isExcess {
+		hop, exists = h.router.MoveExcess(session, now)
 	} else if !exists && mayReturn {
 		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.getResult(edge.URL).isUp }, now)
 	}

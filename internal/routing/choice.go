@@ -36,7 +36,7 @@ func (r *Router) chooseEdge(s *snapshot, z *zone, isEligible func(*Edge, Load) b
 				index = r.drawIndex(len(z.edges))
 			}
 			if edge := z.edges[index]; edge != s.self && edge != best && isEligible(edge, s.getLoad(edge)) {
-				if best == nil || s.estimateFill(edge) < s.estimateFill(best) {
+				if best == nil || s.isBetter(edge, best) {
 					best = edge
 				}
 				break
@@ -44,6 +44,14 @@ func (r *Router) chooseEdge(s *snapshot, z *zone, isEligible func(*Edge, Load) b
 		}
 	}
 	return best
+}
+
+// isBetter prefers the emptier edge, unless only one of the two is slow. A slow edge is empty because its viewers have had to leave.
+func (s *snapshot) isBetter(edge, other *Edge) bool {
+	if isOtherSlow := s.getLoad(other).IsSlow; isOtherSlow != s.getLoad(edge).IsSlow {
+		return isOtherSlow
+	}
+	return s.estimateFill(edge) < s.estimateFill(other)
 }
 
 // estimateFill returns the share of its join limit that edge would use with one more viewer, or 0 for an edge of another zone.

@@ -107,6 +107,9 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 // isGoodChoice reports whether this edge is about as empty as other. Joins from other zones reach all edges
 // evenly, so for them both loads are as old as the snapshot. Those that ask this edge first may all do so.
 func (s *snapshot) isGoodChoice(own Load, other *Edge, via Via) bool {
+	if isOtherSlow := s.getLoad(other).IsSlow; isOtherSlow != own.IsSlow {
+		return isOtherSlow
+	}
 	viewerCount := s.loads[s.self.index].Viewers + int(s.sentCounts[s.self.index].Load())
 	if len(via) == 0 {
 		viewerCount = max(viewerCount, own.Viewers)

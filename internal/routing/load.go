@@ -10,7 +10,7 @@ import (
 
 const (
 	// A record on the wire is the edge's ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3),
-	// zero (2) and the join limit (2). Both rooms have maxRoom added.
+	// 1 for IsSlow (2) and the join limit (2). Both rooms have maxRoom added.
 	recordSize, maxRoom = 20, 1<<23 - 1
 	// maxExceptionCount bounds a summary, whatever the size of its zone.
 	maxExceptionCount = 128
@@ -25,6 +25,8 @@ type Load struct {
 	SessionRoom int
 	// IsHealthy is true if the edge serves playlists and is not draining.
 	IsHealthy bool
+	// IsSlow is true if the edge is falling behind, or was late recently.
+	IsSlow bool
 }
 
 func (l Load) getJoinLimit() int { return max(l.Viewers+l.JoinRoom, 1) }
@@ -49,14 +51,14 @@ func (r record) appendTo(message []byte, id EdgeID) []byte {
 	state := r.version<<1 | uint64(r.load.getStatus().countIf(statusHealthy))
 	message = binary.BigEndian.AppendUint64(message, uint64(id)<<32|state>>16)
 	message = binary.BigEndian.AppendUint64(message, state<<48|encodeRoom(r.load.JoinRoom)<<24|encodeRoom(r.load.SessionRoom))
-	return binary.BigEndian.AppendUint32(message, uint32(min(r.load.getJoinLimit(), math.MaxUint16)))
+	return binary.BigEndian.AppendUint32(message, uint32(r.load.getStatus().countIf(statusSlow)<<16|min(r.load.getJoinLimit(), math.MaxUint16)))
 }
 
 func decodeRecord(encoded []byte) (EdgeID, record) {
 	decodeRoom := func(bits uint64) int { return int(bits&(1<<24-1)) - maxRoom }
 	head, tail := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
 	state, joinRoom, joinLimit := head<<32>>16|tail>>48, decodeRoom(tail>>24), int(binary.BigEndian.Uint16(encoded[18:]))
-	return EdgeID(head >> 32), record{state >> 1, Load{max(joinLimit-joinRoom, 0), joinRoom, decodeRoom(tail), state&1 != 0}}
+	return EdgeID(head >> 32), record{state >> 1, Load{max(joinLimit-joinRoom, 0), joinRoom, decodeRoom(tail), state&1 != 0, binary.BigEndian.Uint16(encoded[16:]) == 1}}
 }
 
 // edgeStatus is what other zones know of an edge's Load. The zero value is an edge that is down.
@@ -66,13 +68,22 @@ const (
 	statusHealthy edgeStatus = 1 << iota
 	statusSessionRoom
 	statusJoinRoom
+	statusSlow
 )
 
 func (l Load) getStatus() edgeStatus {
 	if !l.IsHealthy {
 		return 0
 	}
-	return statusHealthy | statusSessionRoom*edgeStatus(min(max(l.SessionRoom, 0), 1)) | statusJoinRoom*edgeStatus(min(max(l.JoinRoom, 0), 1))
+	return statusHealthy | statusSessionRoom.selectIf(l.SessionRoom > 0) | statusJoinRoom.selectIf(l.JoinRoom > 0) | statusSlow.selectIf(l.IsSlow)
+}
+
+// selectIf returns s if condition is true, and else 0.
+func (s edgeStatus) selectIf(condition bool) edgeStatus {
+	if condition {
+		return s
+	}
+	return 0
 }
 
 // countIf returns 1 if s has flag, and else 0.
@@ -106,7 +117,7 @@ type exception struct {
 // summarizeZone describes the edges of z, which have the given usable loads. If the exceptions to the most common status
 // do not fit, it lists the edges that are down and those with the most room, and understates the others.
 func summarizeZone(z *zone, loads []Load, version uint64) *summary {
-	s, statusCounts := &summary{version: version}, make([]int, 2*statusJoinRoom)
+	s, statusCounts := &summary{version: version}, make([]int, 2*statusSlow)
 	for _, load := range loads {
 		s.addLoad(load)
 		statusCounts[load.getStatus()]++
@@ -139,7 +150,7 @@ func (s *summary) getLoad(id EdgeID) Load {
 	if index, exists := sort.Find(len(s.exceptions), func(index int) int { return cmp.Compare(id, s.exceptions[index].id) }); exists {
 		status = s.exceptions[index].status
 	}
-	return Load{JoinRoom: status.countIf(statusJoinRoom), SessionRoom: status.countIf(statusSessionRoom), IsHealthy: status&statusHealthy != 0}
+	return Load{JoinRoom: status.countIf(statusJoinRoom), SessionRoom: status.countIf(statusSessionRoom), IsHealthy: status&statusHealthy != 0, IsSlow: status&statusSlow != 0}
 }
 
 func (s *summary) encode() []byte {

@@ -43,8 +43,8 @@ type snapshot struct {
 	otherJoinRoom, meanJoinLimit int
 	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
 	digestAt, foreignReportAt time.Time
-	// sessionRoomAt is the time of the last update at which this edge had room for a session.
-	sessionRoomAt time.Time
+	// onTimeAt is the time of the last update at which this edge was not slow.
+	onTimeAt time.Time
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
 	loadingUntil time.Time
 	isolation    isolation
@@ -166,8 +166,8 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
 		s.views[index].returnBudget.Store(r.computeReturnBudget(s, &s.views[index], own))
 	}
-	if s.sessionRoomAt = previous.sessionRoomAt; own.SessionRoom > 0 {
-		s.sessionRoomAt = now
+	if s.onTimeAt = previous.onTimeAt; !own.IsSlow {
+		s.onTimeAt = now
 	}
 	if !own.IsHealthy {
 		r.unhealthyAt = now

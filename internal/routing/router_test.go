@@ -201,28 +201,49 @@ func TestEdgeThatWasCutOffWaitsForNewReports(t *testing.T) {
 	}
 }
 
-func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotLateToo(t *testing.T) {
+func newSlowLoad(joinRoom, sessionRoom int) Load {
+	load := newHealthyLoad(joinRoom, sessionRoom)
+	load.IsSlow = true
+	return load
+}
+
+func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotSlowToo(t *testing.T) {
 	for _, test := range []struct {
 		sibling, others Load
 		expected        bool
 	}{
 		{newHealthyLoad(0, 30), newHealthyLoad(0, 30), true},
-		{newHealthyLoad(-30, 0), newHealthyLoad(20, 30), true},
-		{newHealthyLoad(-30, 0), newHealthyLoad(-20, 5), false},
+		{newSlowLoad(-30, 0), newHealthyLoad(20, 30), true},
+		{newSlowLoad(-30, 0), newHealthyLoad(-20, 5), false},
+		{newSlowLoad(20, 30), newSlowLoad(20, 30), false}, // They have stepped their viewers down.
+		{newSlowLoad(20, 30), newHealthyLoad(0, 30), false},
 	} {
 		n := newTestNetwork(newHealthyLoad(20, 30), "a", "a", "a", "b")
-		n.repeatLoad(ExchangeInterval, newHealthyLoad(-1, 0), "0")
-		shouldMove, retryDelay := n.routers["0"].ShouldMoveExcess(n.now)
-		if shouldMove || retryDelay <= ExchangeInterval || retryDelay > 2*ExchangeInterval {
-			t.Fatalf("expected a wait for the next reports, got %t and %v", shouldMove, retryDelay)
+		n.repeatLoad(ExchangeInterval, newSlowLoad(-1, 0), "0")
+		delay := n.routers["0"].GetMoveDelay(n.now)
+		if delay <= ExchangeInterval || delay > 2*ExchangeInterval {
+			t.Fatalf("expected a wait for the next reports, got %v", delay)
 		}
-		n.now = n.now.Add(retryDelay)
+		n.now = n.now.Add(delay)
 		n.setLoad(test.sibling, "1")
 		n.setLoad(test.others, "2", "3")
-		if shouldMove, retryDelay = n.routers["0"].ShouldMoveExcess(n.now); shouldMove != test.expected || retryDelay != 0 {
-			t.Errorf("expected %+v, got %t and %v", test, shouldMove, retryDelay)
+		_, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "3", "a"), n.now)
+		if delay = n.routers["0"].GetMoveDelay(n.now); hasMoved != test.expected || delay > 0 {
+			t.Errorf("expected %+v, got %t and a delay of %v", test, hasMoved, delay)
 		}
 	}
+}
+
+func TestSlowEdgeGetsJoinsOnlyIfNoOtherHasRoom(t *testing.T) {
+	n := newTestNetwork(Load{Viewers: 500, JoinRoom: 500, SessionRoom: 600, IsHealthy: true}, "a", "a", "a")
+	n.setLoad(Load{JoinRoom: 1000, SessionRoom: 1100, IsHealthy: true, IsSlow: true}, "0")
+	for range 100 {
+		if n.routers["0"].RouteJoin(Join{ViewerZone: "a"}).IsLocal || n.routers["1"].RouteJoin(Join{ViewerZone: "a"}).Hop.Edge.Name == "0" {
+			t.Fatal("expected the slow edge to get no join")
+		}
+	}
+	n.setLoad(newHealthyLoad(0, 10), "1", "2")
+	requireEdge(t, n.routers["1"].RouteJoin(Join{ViewerZone: "a"}).Hop.Edge, "0")
 }
 
 func TestBackupIsOutsideTheFailureDomain(t *testing.T) {

@@ -31,10 +31,37 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 // Forward chooses another edge for a session that this one cannot serve, and remembers it for FindForward.
 // isPlaying is true if the session has played here until now. It returns false if no edge has room.
 func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, bool) {
+	return r.forwardTo(session, isPlaying, func(load Load) bool { return load.SessionRoom > 0 }, now)
+}
+
+// GetMoveDelay returns how long a late edge must wait for reports that are as new as its own first sign of lateness.
+// The first update after that sign has sent this edge's report, and the next one has received those of the same time.
+func (r *Router) GetMoveDelay(now time.Time) time.Duration {
+	if s := r.current.Load(); len(s.edgesByID) > 1 {
+		return s.onTimeAt.Add(2*ExchangeInterval + ExchangeInterval/10).Sub(now)
+	}
+	return 0
+}
+
+// MoveExcess is Forward for a session that a late edge cannot keep, but could step down. It never chooses a slow edge, so
+// nobody is passed around. The reserve covers one edge of a zone. If several are slow, they move sessions only into join room.
+func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
 	s := r.current.Load()
-	target := r.chooseSessionTarget(s, session, session.Via, isPlaying)
+	mayUseReserve := !slices.ContainsFunc(s.loads, func(load Load) bool { return load.IsSlow })
+	if !mayUseReserve && s.otherJoinRoom <= 0 {
+		return Hop{}, false
+	}
+	return r.forwardTo(session, true, func(load Load) bool {
+		return !load.IsSlow && load.SessionRoom > 0 && (mayUseReserve || load.JoinRoom > 0)
+	}, now)
+}
+
+// forwardTo is Forward to an edge whose load hasRoom accepts.
+func (r *Router) forwardTo(session Session, isPlaying bool, hasRoom func(Load) bool, now time.Time) (Hop, bool) {
+	s := r.current.Load()
+	target := r.chooseSessionTarget(s, session, session.Via, isPlaying, hasRoom)
 	if isPlaying && target == nil { // Via describes how the session once came here. Those edges may have room again.
-		target = r.chooseSessionTarget(s, session, nil, isPlaying)
+		target = r.chooseSessionTarget(s, session, nil, isPlaying, hasRoom)
 	}
 	if target == nil || !isPlaying && session.Via.IsFinal() {
 		return Hop{}, false
@@ -42,22 +69,6 @@ func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, b
 	placed := r.placements.lockPlacement(session.Key, now)
 	defer placed.mu.Unlock()
 	return r.recordForward(s, placed, session, target, isPlaying), true
-}
-
-// ShouldMoveExcess tells a late edge whether to Forward the sessions that it cannot keep. The reserve covers one edge of a
-// zone. If several are late, they move sessions only into join room, so nobody is passed around when all edges slow down.
-// A positive retryDelay means that the other edges' reports are still from before this one became late.
-func (r *Router) ShouldMoveExcess(now time.Time) (shouldMove bool, retryDelay time.Duration) {
-	s := r.current.Load()
-	isAnotherLate := slices.ContainsFunc(s.loads, func(load Load) bool { return load.IsHealthy && load.SessionRoom <= 0 })
-	if len(s.edgesByID) == 1 || isAnotherLate && s.otherJoinRoom <= 0 {
-		return false, 0
-	}
-	// The first update without room has sent this edge's report, and the next one has received those of the same time.
-	if delay := s.sessionRoomAt.Add(2*ExchangeInterval + ExchangeInterval/10).Sub(now); delay > 0 {
-		return false, delay
-	}
-	return true, 0
 }
 
 // recordForward sends session to target. The move of one that isPlaying starts a new Via, which keeps only the entry.
@@ -93,7 +104,7 @@ func (s *snapshot) findAlternate(session Session) *Edge {
 }
 
 // chooseSessionTarget returns an edge with room in the best zone that is not in excluded, or nil.
-func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via, isPlaying bool) *Edge {
+func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via, isPlaying bool, hasRoom func(Load) bool) *Edge {
 	entry, alternate := s.findEntry(session), s.findAlternate(session)
 	zones := r.rankZones(s, func(z *zoneView) (rank, room int) {
 		switch {
@@ -112,7 +123,7 @@ func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via,
 	} {
 		for _, z := range zones {
 			if target := r.chooseEdge(s, z.zone, func(edge *Edge, load Load) bool {
-				return load.SessionRoom > 0 && isIndependent(edge) && edge.URL != s.self.URL && !slices.Contains(excluded, edge.ID)
+				return hasRoom(load) && isIndependent(edge) && edge.URL != s.self.URL && !slices.Contains(excluded, edge.ID)
 			}); target != nil {
 				return target
 			}

@@ -260,7 +260,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
 		if failsOnTimeout || now.Sub(request.ReceivedAt) < timeout {
-			return h.waitOrRefuse(request, reload.changed, timeout, reasonReloadTimeout, now)
+			result = h.waitOrRefuse(request, reload.changed, timeout, reasonReloadTimeout, now)
+			result.IsDeferrable = prepared.parts == nil && h.controller.HasOtherEdges()
+			return result
 		}
 	}
 	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)

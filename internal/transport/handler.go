@@ -83,6 +83,9 @@ type Result struct {
 	Wait <-chan struct{}
 	// Deadline is required when Response is nil.
 	Deadline time.Time
+	// IsDeferrable lets the call after the wait follow the bodies that are already due, for under a second. It is for a playlist,
+	// which obliges the node to send the segment that it lists. Until then, the viewer can still be redirected.
+	IsDeferrable bool
 }
 
 // Handler answers requests.

@@ -60,6 +60,7 @@ func (c *connection) close() {
 	c.loop.queue.Remove(&c.task)
 	c.loop.paced.Remove(&c.pacingTask)
 	c.loop.linkQueue.Remove(&c.linkTask)
+	c.loop.deferred.Remove(&c.deferredTask)
 	c.endDeliveries()
 	if c.hasUndeliveredBytes() {
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})

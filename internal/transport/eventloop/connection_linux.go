@@ -34,6 +34,8 @@ type connection struct {
 	// linkTask is in the loop's linkQueue while a body waits for the edge's link. linkCreditBytes is what it was then granted.
 	linkTask        scheduler.Task
 	linkCreditBytes int
+	// deferredTask is in the loop's deferred queue.
+	deferredTask scheduler.Task
 	// handlerState is the memory that session lists.
 	handlerState prefetch.List
 	session      prefetch.Lister
@@ -94,7 +96,7 @@ type connection struct {
 func newConnection(loop *eventLoop, fd int, id int32) *connection {
 	c := &connection{loop: loop, fd: fd, id: id, isWritable: true, class: scheduler.ClassJoining}
 	prefetch.AddValue(&c.sendState, c)
-	c.task.Runner, c.pacingTask.Runner, c.linkTask.Runner, c.burstBytes = c, c, c, shaper.MaxBurstBytes
+	c.task.Runner, c.pacingTask.Runner, c.linkTask.Runner, c.deferredTask.Runner, c.burstBytes = c, c, c, c, shaper.MaxBurstBytes
 	if loop.options.TLS == nil {
 		setProtocol(c, http1.New(c, &loop.output))
 	}

@@ -76,6 +76,7 @@ func (c *connection) callHandler(e *exchange.Exchange) (err error) {
 		c.session.ListState(&c.handlerState)
 	}
 	if result.Response == nil {
+		e.IsDeferrable = result.IsDeferrable
 		loop.waiters.Add(e, result.Wait, result.Deadline)
 	} else {
 		c.startResponse(e, result)
@@ -119,6 +120,8 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 	}
 	if result.IsCatchUp && c.class == scheduler.ClassPlaying && penalty == 0 { // Only the CPU is shared with joins, so the link has the priority above.
 		e.Priority = scheduler.PrioritizeCatchUp(loop.now, result.DueAt, e.BodyBytes, c.path.Path)
+	} else {
+		e.SpareTime = scheduler.ComputeSpareTime(loop.now, result.DueAt)
 	}
 	if result.HasSession {
 		loop.counters.SessionResponses.Add(1)

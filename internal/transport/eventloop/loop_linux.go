@@ -57,6 +57,8 @@ type eventLoop struct {
 	paced scheduler.Queue
 	// linkQueue holds those that wait for the edge's link. It is never charged, so its classes are served in strict order.
 	linkQueue scheduler.Queue
+	// deferred holds those with a request that is due and IsDeferrable.
+	deferred scheduler.Queue
 	// queue holds every connection that has work.
 	queue   scheduler.Queue
 	waiters *exchange.WaiterSet
@@ -261,8 +263,11 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 			break
 		}
 		c := due.Connection.(*connection)
-		c.prefetchState(false)
-		c.requestTurn()
+		if c.prefetchState(false); due.IsDeferrable {
+			c.deferTurn()
+		} else {
+			c.requestTurn()
+		}
 	}
 	for l.paced.MeasureDelay(scheduler.ClassPlaying, l.now) > 0 {
 		c := l.paced.Pop().Runner.(*connection)
@@ -270,6 +275,7 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 		c.schedule()
 	}
 	l.releaseLinkWaiters()
+	l.releaseDeferredTurns()
 	l.samplePaths()
 	l.sweepConnections()
 }
@@ -299,6 +305,7 @@ func (l *eventLoop) runQueue() {
 			l.counters.BulkNanoseconds.Add(int64(l.now.Sub(startedAt)))
 		}
 		l.queue.Charge(priority, startedAt, l.now.Sub(startedAt))
+		l.releaseDeferredTurns()
 	}
 	if l.queue.IsEmpty() || !l.queue.GetFirstClass().HasSession() {
 		l.caughtUpAt = l.now

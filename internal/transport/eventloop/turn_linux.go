@@ -52,6 +52,7 @@ func (c *connection) canReceive() bool {
 
 // RunTask does a bounded amount of the connection's work, and queues the rest.
 func (c *connection) RunTask() {
+	c.spendSpareTime()
 	c.prefetchState(c.hasInput)
 	c.isTurnRequested, c.remainingReadCount = false, readsPerTurn
 	c.loop.output.Reset(c.tls)

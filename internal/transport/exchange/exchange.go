@@ -46,10 +46,12 @@ type Connection interface {
 type Exchange struct {
 	Connection Connection
 	Request    transport.Request
-	// Result is zero until the handler has returned a Response.
+	// Result has only IsDeferrable until the handler has returned a Response.
 	transport.Result
 	// Priority orders the response's use of the CPU, and LinkPriority its use of a full link.
 	Priority, LinkPriority scheduler.Priority
+	// SpareTime is the scheduler.ComputeSpareTime that Priority does not include yet.
+	SpareTime time.Duration
 	// UnsentBody is the suffix of the body that remains to be sent.
 	UnsentBody   []byte
 	IsHeaderSent bool

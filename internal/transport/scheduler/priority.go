@@ -13,6 +13,8 @@ const (
 	// FirstSegmentDelay postpones a new viewer's first segment on a full link. Its playback begins with that segment, so
 	// the viewers who have begun fill their buffers first. Without a bound, it would wait until the player times out.
 	FirstSegmentDelay = 1500 * time.Millisecond
+	// MaxBurstDuration is the longest backlog of a node that keeps up. By its end, admission has noticed one that does not.
+	MaxBurstDuration = 900 * time.Millisecond
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
 	initialWindowBytes = 14600
 	// reconnectionRoundTripCount is what a new connection needs for its handshake and the slow start of a segment.
@@ -27,6 +29,12 @@ func PrioritizeResponse(class Class, now, dueAt time.Time, byteCount int, path t
 		return Priority{class, now}
 	}
 	return Priority{class, now.Add(min(dueAt.Sub(now), deliveryHorizon) - estimateTransferTime(byteCount, path))}
+}
+
+// ComputeSpareTime returns the slack that PrioritizeResponse ignores. In a backlog beyond MaxBurstDuration viewers are
+// in danger, so the caller adds it to StartBy, and the shortest buffer is first.
+func ComputeSpareTime(now, dueAt time.Time) time.Duration {
+	return max(dueAt.Sub(now), deliveryHorizon) - deliveryHorizon
 }
 
 // PrioritizeCatchUp is PrioritizeResponse for a playing viewer who is behind the live edge. No delivery delay depends on the

@@ -17,7 +17,7 @@ const (
 	// A node whose viewers have not fallen behind for recoveryTime is on time, whatever its measured capacity.
 	recoveryTime = 5 * time.Second
 	// A CPU backlog beyond catchUpTime shows that the remaining viewers leave too little capacity to catch up before their buffers end.
-	catchUpTime = 2 * time.Second
+	catchUpTime = 3 * time.Second
 	// slowRetention exceeds the pauses of an intermittent fault, in which a node would otherwise fill up again.
 	slowRetention = 30 * time.Second
 )

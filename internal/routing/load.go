@@ -25,7 +25,7 @@ type Load struct {
 	SessionRoom int
 	// IsHealthy is true if the edge serves playlists and is not draining.
 	IsHealthy bool
-	// IsSlow is true if the edge is falling behind, or was late recently.
+	// IsSlow is true if the edge is falling behind, was late recently, or makes new connections wait.
 	IsSlow bool
 }
 

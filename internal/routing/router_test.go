@@ -234,6 +234,18 @@ func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotSlowToo(t *testing.T) {
 	}
 }
 
+func TestLateEdgePrefersJoinRoomOnAnotherMachineToTheReserve(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(20, 30), "a", "a", "a", "b", "c")
+	n.edges[1].Host = n.edges[0].Host
+	n.applyEdges()
+	n.setLoad(newHealthyLoad(0, 30), "2", "4")
+	for key, expectedName := range []string{"3", "1"} {
+		hop, _ := n.routers["0"].MoveExcess(newTestSession(key, "0", "4", "a"), n.now)
+		requireEdge(t, hop.Edge, expectedName)
+		n.setLoad(newHealthyLoad(0, 30), expectedName)
+	}
+}
+
 func TestSlowEdgeGetsJoinsOnlyIfNoOtherHasRoom(t *testing.T) {
 	n := newTestNetwork(Load{Viewers: 500, JoinRoom: 500, SessionRoom: 600, IsHealthy: true}, "a", "a", "a")
 	n.setLoad(Load{JoinRoom: 1000, SessionRoom: 1100, IsHealthy: true, IsSlow: true}, "0")

@@ -31,7 +31,7 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 // Forward chooses another edge for a session that this one cannot serve, and remembers it for FindForward.
 // isPlaying is true if the session has played here until now. It returns false if no edge has room.
 func (r *Router) Forward(session Session, isPlaying bool, now time.Time) (Hop, bool) {
-	return r.forwardTo(session, isPlaying, func(load Load) bool { return load.SessionRoom > 0 }, now)
+	return r.forwardTo(session, isPlaying, now, (*snapshot).isOnTime, func(*snapshot, *Edge) bool { return true })
 }
 
 // GetMoveDelay returns how long a late edge must wait for reports that are as new as its own first sign of lateness.
@@ -44,31 +44,44 @@ func (r *Router) GetMoveDelay(now time.Time) time.Duration {
 }
 
 // MoveExcess is Forward for a session that a late edge cannot keep, but could step down. It never chooses a slow edge, so
-// nobody is passed around. The reserve covers one edge of a zone. If several are slow, they move sessions only into join room.
+// nobody is passed around, and prefers join room in any zone, because an edge in its reserve has little slack. The reserve
+// covers one edge of a zone. If several are slow, they move sessions only while the network has join room for all of them.
 func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
 	s := r.current.Load()
-	mayUseReserve := !slices.ContainsFunc(s.loads, func(load Load) bool { return load.IsSlow })
-	if !mayUseReserve && s.otherJoinRoom <= 0 {
-		return Hop{}, false
+	filters := []edgeFilter{func(s *snapshot, edge *Edge) bool { return s.hasSlack(edge) && edge.Host != s.self.Host }, (*snapshot).hasSlack}
+	if !slices.ContainsFunc(s.loads, func(load Load) bool { return load.IsSlow }) {
+		filters = append(filters, (*snapshot).isOnTime)
+	} else if s.otherJoinRoom <= 0 {
+		filters = nil
 	}
-	return r.forwardTo(session, true, func(load Load) bool {
-		return !load.IsSlow && load.SessionRoom > 0 && (mayUseReserve || load.JoinRoom > 0)
-	}, now)
+	return r.forwardTo(session, true, now, filters...)
 }
 
-// forwardTo is Forward to an edge whose load hasRoom accepts.
-func (r *Router) forwardTo(session Session, isPlaying bool, hasRoom func(Load) bool, now time.Time) (Hop, bool) {
+// edgeFilter reports whether an edge with room for a session is a suitable target.
+type edgeFilter func(*snapshot, *Edge) bool
+
+func (s *snapshot) isOnTime(edge *Edge) bool { return !s.getLoad(edge).IsSlow }
+
+// hasSlack reports whether edge is on time, and both it and its zone would be within their join limits with one more viewer.
+func (s *snapshot) hasSlack(edge *Edge) bool {
+	return s.views[edge.zone.index].joinRoom > 0 && s.isOnTime(edge) && s.getLoad(edge).JoinRoom > 0 && s.estimateFill(edge) <= 1
+}
+
+// forwardTo is Forward to an edge that the earliest possible one of filters accepts.
+func (r *Router) forwardTo(session Session, isPlaying bool, now time.Time, filters ...edgeFilter) (Hop, bool) {
 	s := r.current.Load()
-	target := r.chooseSessionTarget(s, session, session.Via, isPlaying, hasRoom)
-	if isPlaying && target == nil { // Via describes how the session once came here. Those edges may have room again.
-		target = r.chooseSessionTarget(s, session, nil, isPlaying, hasRoom)
+	for _, filter := range filters {
+		target := r.chooseSessionTarget(s, session, session.Via, isPlaying, filter)
+		if isPlaying && target == nil && session.Via != nil { // Via describes how the session once came here. Those edges may have room again.
+			target = r.chooseSessionTarget(s, session, nil, isPlaying, filter)
+		}
+		if target != nil && (isPlaying || !session.Via.IsFinal()) {
+			placed := r.placements.lockPlacement(session.Key, now)
+			defer placed.mu.Unlock()
+			return r.recordForward(s, placed, session, target, isPlaying), true
+		}
 	}
-	if target == nil || !isPlaying && session.Via.IsFinal() {
-		return Hop{}, false
-	}
-	placed := r.placements.lockPlacement(session.Key, now)
-	defer placed.mu.Unlock()
-	return r.recordForward(s, placed, session, target, isPlaying), true
+	return Hop{}, false
 }
 
 // recordForward sends session to target. The move of one that isPlaying starts a new Via, which keeps only the entry.
@@ -104,7 +117,7 @@ func (s *snapshot) findAlternate(session Session) *Edge {
 }
 
 // chooseSessionTarget returns an edge with room in the best zone that is not in excluded, or nil.
-func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via, isPlaying bool, hasRoom func(Load) bool) *Edge {
+func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via, isPlaying bool, filter edgeFilter) *Edge {
 	entry, alternate := s.findEntry(session), s.findAlternate(session)
 	zones := r.rankZones(s, func(z *zoneView) (rank, room int) {
 		switch {
@@ -123,7 +136,7 @@ func (r *Router) chooseSessionTarget(s *snapshot, session Session, excluded Via,
 	} {
 		for _, z := range zones {
 			if target := r.chooseEdge(s, z.zone, func(edge *Edge, load Load) bool {
-				return hasRoom(load) && isIndependent(edge) && edge.URL != s.self.URL && !slices.Contains(excluded, edge.ID)
+				return load.SessionRoom > 0 && filter(s, edge) && isIndependent(edge) && edge.URL != s.self.URL && !slices.Contains(excluded, edge.ID)
 			}); target != nil {
 				return target
 			}

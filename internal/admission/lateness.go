@@ -16,8 +16,6 @@ const (
 	stepDownDelay               = time.Second
 	// A node whose viewers have not fallen behind for recoveryTime is on time, whatever its measured capacity.
 	recoveryTime = 5 * time.Second
-	// A CPU backlog beyond catchUpTime shows that the remaining viewers leave too little capacity to catch up before their buffers end.
-	catchUpTime = 3 * time.Second
 	// slowRetention exceeds the pauses of an intermittent fault, in which a node would otherwise fill up again.
 	slowRetention = 30 * time.Second
 )
@@ -48,14 +46,13 @@ func (e *estimator) detectLateness(demand Demand) bool {
 }
 
 // updateLateness takes a tick of length elapsed. A node stays late until its utilization leaves slack again, and
-// more of it if it canMove viewers, which costs them less than a lower rendition. Then its CPU's backlog must have ended too.
+// more of it if it canMove viewers, which costs them less than a lower rendition.
 func (e *estimator) updateLateness(isFallingBehind bool, utilization float64, canMove bool, elapsed time.Duration) {
 	if e.onTimeDuration += elapsed; isFallingBehind {
 		e.onTimeDuration = 0
 	}
-	hasSlack := utilization <= switchShare && e.cpu.backlogAge < catchUpTime || !canMove && utilization <= onTimeShare || e.onTimeDuration >= recoveryTime
-	wasLateInBacklog := e.isLate || canMove && e.tickedAt.Sub(e.lateAt) < e.cpu.backlogAge
-	if e.isLate = isFallingBehind || wasLateInBacklog && !hasSlack; !e.isLate {
+	hasSlack := utilization <= switchShare || !canMove && utilization <= onTimeShare || e.onTimeDuration >= recoveryTime
+	if e.isLate = isFallingBehind || e.isLate && !hasSlack; !e.isLate {
 		e.overloadTime = 0
 		return
 	}
@@ -79,16 +76,8 @@ const (
 type Excess struct {
 	capacity    *capacity
 	mayStepDown bool
-	// keptShare of the capacity remains reserved after the moves.
-	keptShare float64
 	// These fields are the load that remains if the selected sessions move, or if they step down.
 	moving, steppingDown Demand
-}
-
-// buildExcess returns the Excess of a late node whose sessions have reserved demand.
-func (e *estimator) buildExcess(measured *capacity, demand Demand) Excess {
-	keptShare := joinShare * catchUpTime.Seconds() / max(e.cpu.backlogAge, catchUpTime).Seconds()
-	return Excess{capacity: measured, mayStepDown: e.overloadTime >= stepDownDelay, keptShare: keptShare, moving: demand, steppingDown: demand}
 }
 
 // Exists reports whether the node is late.
@@ -100,7 +89,7 @@ func (e *Excess) SelectAction(claim Claim, minDemand Demand) (action Action) {
 	case !e.Exists():
 	case e.mayStepDown && e.capacity.computeUtilization(e.steppingDown) > switchShare:
 		action = ActionStepDown
-	case e.capacity.computeUtilization(e.moving) > e.keptShare:
+	case e.capacity.computeUtilization(e.moving) > joinShare:
 		action = ActionMove
 	}
 	if action != ActionNone && !claim.IsJoining {

@@ -121,7 +121,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	c.capacity.Store(measured)
 
 	if e.isLate {
-		excess = e.buildExcess(measured, reserved.watching)
+		excess = Excess{capacity: measured, moving: reserved.watching, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
 	}
 	if limits.IsMeasured {
 		sendRate = e.link.getSendRate()

@@ -22,8 +22,8 @@ type Viewer struct {
 	BackupVariants bool `yaml:"backup_variants"`
 	// ContentSteering moves players from a hung edge to their backup.
 	ContentSteering bool `yaml:"content_steering"`
-	// ReloadTimeout is the longest hold of a blocking reload, in target durations. Clients other than Chrome
-	// and Firefox are held for at least 3 and then get 503, as the HLS specification recommends.
+	// ReloadTimeout is the longest hold of a blocking reload, in target durations. Clients other than JavaScript
+	// players are held for at least 3 and then get 503, as the HLS specification recommends.
 	ReloadTimeout float64 `yaml:"reload_timeout"`
 	// FailReloadOnTimeout answers every client with 503 after ReloadTimeout. It is off because Shaka Player and
 	// video.js then move to their backup edge and a lower rendition during an encoder outage. Turn it on, with
@@ -75,7 +75,7 @@ viewer:
   # Lists each variant again on a backup edge, and steers players to it when their edge hangs.
   backup_variants: {{.BackupVariants}}
   content_steering: {{.ContentSteering}}
-  # A blocking reload from Chrome or Firefox is held for this many target durations. It then gets the
+  # A blocking reload from a JavaScript player is held for this many target durations. It then gets the
   # present playlist, or 503. Other clients get 503 after at least 3.
   reload_timeout: {{.ReloadTimeout}}
   fail_reload_on_timeout: {{.FailReloadOnTimeout}}

@@ -65,8 +65,10 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 		return h.refuse(request, reasonUpstreamTimeout, now) // The variants were removed during the call.
 	}
 	// A load balancer reads Segrelay-Session to keep the session on this edge.
-	return respond(h.newPlaylistResponse(body, "no-store", acceptsGzip(request.AcceptEncoding),
+	result = respond(h.newPlaylistResponse(body, "no-store", acceptsGzip(request.AcceptEncoding),
 		transport.HeaderField{Name: "Segrelay-Session", Value: token}, transport.HeaderField{Name: "Segrelay-Session-Id", Value: audience.FormatSessionID(token)}))
+	result.PrecedesMedia = isBrowserScript(request)
+	return result
 }
 
 func (h *Handler) refuseJoin(request *transport.Request, cause reason, now time.Time) transport.Result {

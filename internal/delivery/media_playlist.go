@@ -211,7 +211,7 @@ func (h *Handler) listsAwaitedSegment(request *transport.Request, t *target, ren
 
 // admittedReload is the Request.State of a playlist request that admission has accepted.
 type admittedReload struct {
-	// isScriptStart marks the first request of a script for a playlist with parts.
+	// isScriptStart marks the first request of a script.
 	isScriptStart bool
 }
 
@@ -227,7 +227,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	isScriptOfParts := prepared.parts != nil && isBrowserScript(request) && acceptsGzip(request.AcceptEncoding)
 	admitted, isAdmitted := request.State.(admittedReload)
 	if !isAdmitted {
-		admitted.isScriptStart = isScriptOfParts && directives.msn == 0 && t.session.IsJoining()
+		admitted.isScriptStart = isBrowserScript(request) && directives.msn == 0 && t.session.IsJoining()
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
 		}
@@ -240,7 +240,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		request.State = admitted
 	}
-	if admitted.isScriptStart && !reload.hasEnded && prepared.parts.shouldDelayStart(request.WaitCount, directives.fromMSN) {
+	if isScriptOfParts && admitted.isScriptStart && !reload.hasEnded && prepared.parts.shouldDelayStart(request.WaitCount, directives.fromMSN) {
 		return transport.Result{Wait: reload.changed, Deadline: now.Add(prepared.parts.options.Target)}
 	}
 	if prepared.media.IsVariant {
@@ -267,8 +267,8 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	}
 	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
-	result = transport.Result{Close: h.isDraining.Load()}
-	if admitted.isScriptStart && directives.fromMSN != 0 {
+	result = transport.Result{Close: h.isDraining.Load(), PrecedesMedia: admitted.isScriptStart}
+	if isScriptOfParts && admitted.isScriptStart && directives.fromMSN != 0 {
 		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, now)
 	} else if isScriptOfParts {
 		result.Response = prepared.parts.selectResponse(request, directives, t.session)

@@ -73,6 +73,8 @@ type Result struct {
 	IsStartup bool
 	// IsFirstSegment marks media for a player that has none, and so cannot stall. It yields on a full link.
 	IsFirstSegment bool
+	// PrecedesMedia marks a new viewer's playlist. The event loop follows it with HTTP/2 padding that advances TCP's slow start.
+	PrecedesMedia bool
 	// IsCatchUp marks a segment that is not the newest. While DueAt is far, it shares the CPU with joins.
 	IsCatchUp bool
 	// DeliveryObserver, if not nil, is told once how the delivery of Response ended.

@@ -168,9 +168,12 @@ func (c *connection) sendRecords(e *exchange.Exchange, maxBodyBytes int) {
 	if !e.IsHeaderSent {
 		e.StartedAt = c.loop.now
 	}
-	unsentBytes := len(e.UnsentBody)
+	unsentBytes, precedesMedia := len(e.UnsentBody), e.PrecedesMedia
 	c.protocol.Send(e, maxBodyBytes)
 	c.loop.counters.UnsentBytes.Add(int64(len(e.UnsentBody) - unsentBytes))
+	if precedesMedia && len(e.UnsentBody) == 0 {
+		c.sendPadding()
+	}
 }
 
 // sendPlainBody sends the header of e, and then its body without a copy into the output.

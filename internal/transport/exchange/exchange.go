@@ -24,6 +24,8 @@ type Protocol interface {
 	Abort(e *Exchange) bool
 	// SendProbe writes a few bytes that mean nothing to the client, if the protocol has any.
 	SendProbe()
+	// SendPadding writes up to byteCount bytes that the client ignores, if the protocol has any.
+	SendPadding(byteCount int)
 	// Drain ends the protocol after the exchanges in progress.
 	Drain()
 	// IsFinished reports whether the connection is to be closed after its output.

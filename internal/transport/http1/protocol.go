@@ -102,6 +102,9 @@ func (p *Protocol) Abort(*exchange.Exchange) bool { return false }
 // SendProbe does nothing, because nothing may follow a response.
 func (p *Protocol) SendProbe() {}
 
+// SendPadding writes nothing.
+func (p *Protocol) SendPadding(int) {}
+
 // Drain makes the exchange in progress the last one.
 func (p *Protocol) Drain() { p.isDraining = true }
 

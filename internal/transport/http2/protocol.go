@@ -19,7 +19,11 @@ const (
 	headerTableBytes   = 4096
 	// inlineStreamCount covers a blocking reload and a preload hint.
 	inlineStreamCount = 2
+	// paddingFrameType is unassigned, so a client discards the frame (RFC 9113, section 5.5).
+	paddingFrameType http2.FrameType = 0x2a
 )
+
+var padding [maxFrameBytes]byte
 
 // Protocol implements exchange.Protocol.
 type Protocol struct {
@@ -74,6 +78,15 @@ func (p *Protocol) Abort(e *exchange.Exchange) bool {
 
 // SendProbe sends PING.
 func (p *Protocol) SendProbe() { p.appendFrame(http2.FramePing, 0, 0, make([]byte, 8)) }
+
+// SendPadding sends frames of paddingFrameType, each in its own record.
+func (p *Protocol) SendPadding(byteCount int) {
+	for p.output.EndRecord(nil); byteCount > frameHeaderBytes; byteCount -= maxFrameBytes {
+		payload := padding[:min(byteCount, maxFrameBytes)-frameHeaderBytes]
+		p.appendFrameHeader(paddingFrameType, 0, 0, len(payload))
+		p.output.EndRecord(payload)
+	}
+}
 
 // Drain sends GOAWAY.
 func (p *Protocol) Drain() { p.appendGoAway(http2.ErrCodeNo) }

@@ -107,6 +107,9 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	part, mayArrive := rendition.FindPart(msn, index, t.fileName)
 	switch {
 	case part == nil && mayArrive:
+		if t.session != nil {
+			t.session.Script.RequestsHints.Store(true)
+		}
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
 	case part == nil && isBrowserScript(request) && maySkipHint(rendition, msn, index):
 		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))

@@ -40,24 +40,36 @@ type scriptWindow struct {
 	// firstIndex is that of the first segment of listed that a script gets.
 	firstIndex int
 	// forms[extensionCount] is the compressed playlist from firstIndex less extensionCount.
-	forms []func() playlistForm
+	forms []scriptForms
 	// startForms[count] is forms[0] with the parts of only the last count segments.
-	startForms []func() playlistForm
+	startForms []scriptForms
 }
+
+// scriptForms holds a playlist as it is listed, and the same with playlist.PartOptions.OmitsLastSegment.
+type scriptForms struct{ listed, withoutLastSegment func() playlistForm }
 
 func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist.PartOptions) *scriptWindow {
 	options.DurationMargin = scriptDurationMargin
 	segments, last := listed.Window.Segments, listed.Window.Last()
 	w := &scriptWindow{handler: h, listed: listed, options: options, firstIndex: playlist.CountSegmentsBefore(segments, scriptWindowMultiple)}
 	for extensionCount := range min(w.firstIndex, maxExtensionCount) + 1 {
-		w.forms = append(w.forms, sync.OnceValue(func() playlistForm { return w.renderForm(extensionCount, options) }))
+		w.forms = append(w.forms, w.prepareForms(extensionCount, 0))
 	}
 	for count := range len(segments) - w.firstIndex {
-		options := options
-		options.FromMSN = last.MSN + 1 - uint64(count)
-		w.startForms = append(w.startForms, sync.OnceValue(func() playlistForm { return w.renderForm(0, options) }))
+		w.startForms = append(w.startForms, w.prepareForms(0, last.MSN+1-uint64(count)))
 	}
 	return w
+}
+
+func (w *scriptWindow) prepareForms(extensionCount int, fromMSN uint64) scriptForms {
+	prepareForm := func(omitsLastSegment bool) func() playlistForm {
+		return sync.OnceValue(func() playlistForm {
+			options := w.options
+			options.FromMSN, options.OmitsLastSegment = fromMSN, omitsLastSegment
+			return w.renderForm(extensionCount, options)
+		})
+	}
+	return scriptForms{prepareForm(false), prepareForm(true)}
 }
 
 func (w *scriptWindow) renderForm(extensionCount int, options playlist.PartOptions) playlistForm {
@@ -114,11 +126,15 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, now time.Time) *trans
 // selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.
 func (w *scriptWindow) selectResponse(request *transport.Request, directives reloadDirectives, viewer *session.Session) *transport.Response {
 	firstMSN, nextMSN := w.listed.Window.Segments[w.firstIndex].MSN, w.listed.Window.Last().MSN+1
-	getForm := w.forms[0]
+	forms := w.forms[0]
 	if directives.msn != 0 && directives.msn <= firstMSN {
-		getForm = w.forms[min(firstMSN-directives.msn+1, uint64(len(w.forms)-1))]
+		forms = w.forms[min(firstMSN-directives.msn+1, uint64(len(w.forms)-1))]
 	} else if directives.fromMSN > firstMSN {
-		getForm = w.startForms[nextMSN-min(directives.fromMSN, nextMSN)]
+		forms = w.startForms[nextMSN-min(directives.fromMSN, nextMSN)]
+	}
+	getForm := forms.listed
+	if w.awaitsLastParts(directives) && !viewer.Script.RequestsHints.Load() {
+		getForm = forms.withoutLastSegment
 	}
 	response := getForm().selectResponse(request)
 	if hasJustStarted := directives.fromMSN+1 >= nextMSN; directives.partIndex > 0 || hasJustStarted {
@@ -127,6 +143,14 @@ func (w *scriptWindow) selectResponse(request *transport.Request, directives rel
 	// Shaka Player counts the wait for a preload hint as download time, and by its own estimate never leaves the lowest variant.
 	// The field also ends the limit of renderFirstResponse.
 	return addServerData(response, "etp", int(viewer.GetThroughput()*8/1000))
+}
+
+// awaitsLastParts reports whether directives ask for a further part of the segment with which the playlist ends. hls.js
+// never loads the last 0.2 s of a segment whose EXTINF arrives while it appends the part before, so it gets the parts
+// first and the EXTINF with its next reload. A player that requests hints would take the next segment's for one more of those parts.
+func (w *scriptWindow) awaitsLastParts(directives reloadDirectives) bool {
+	segments, last := w.listed.Window.Segments, w.listed.Window.Last()
+	return len(segments) > 1 && len(w.listed.Open) == 0 && directives.msn == last.MSN && directives.partIndex > 0 && directives.partIndex < len(last.Parts)
 }
 
 // addServerData returns response with a CMSD-Dynamic field (CTA-5006). It has the parameter key unless kbps is 0.

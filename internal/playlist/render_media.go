@@ -99,7 +99,11 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 		writer.writeSkip(segments[:skippedCount])
 	}
 	for _, listed := range segments[skippedCount:] {
-		writer.writeSegment(listed)
+		writer.writeLeadingTags(&listed.Record)
+		writer.writeParts(&listed.Record)
+		if !options.Parts.OmitsLastSegment || listed != segments[len(segments)-1] {
+			writer.writeSegment(listed)
+		}
 	}
 	if options.Ended {
 		writer.writeLines("#EXT-X-ENDLIST")
@@ -210,8 +214,6 @@ func (w *mediaWriter) writeLeadingTags(listed *segment.Record) {
 }
 
 func (w *mediaWriter) writeSegment(listed *segment.Segment) {
-	w.writeLeadingTags(&listed.Record)
-	w.writeParts(&listed.Record)
 	if listed.Kind == segment.KindGap {
 		w.writeLines("#EXT-X-GAP")
 	}

@@ -33,6 +33,8 @@ type PartOptions struct {
 	ExtraListingCount int
 	// FromMSN is the first segment whose parts may be listed.
 	FromMSN uint64
+	// OmitsLastSegment lists only the parts of the last segment, as if it were open. Open must be empty.
+	OmitsLastSegment bool
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport

@@ -27,6 +27,7 @@ const (
 type Session struct {
 	// Record is the audience's record that receives the session's deliveries.
 	Record atomic.Pointer[audience.Record]
+	Script ScriptState
 
 	table         *Table
 	token, stream string

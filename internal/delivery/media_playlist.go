@@ -240,9 +240,6 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		request.State = admitted
 	}
-	if isScriptOfParts && admitted.isScriptStart && !reload.hasEnded && prepared.parts.shouldDelayStart(request.WaitCount, directives.fromMSN) {
-		return transport.Result{Wait: reload.changed, Deadline: now.Add(prepared.parts.options.Target)}
-	}
 	if prepared.media.IsVariant {
 		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {
 			return result
@@ -268,7 +265,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	result = transport.Result{Close: h.isDraining.Load(), PrecedesMedia: admitted.isScriptStart}
-	if isScriptOfParts && admitted.isScriptStart && directives.fromMSN != 0 {
+	if isScriptOfParts && admitted.isScriptStart {
 		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, now)
 	} else if isScriptOfParts {
 		result.Response = prepared.parts.selectResponse(request, directives, t.session)

@@ -25,10 +25,6 @@ const (
 	// scriptTargetMargin keeps PART-TARGET, which Shaka Player takes for the duration of a preload hint, apart from that
 	// of every part. It skips a part whose times are within 2 ms of a withdrawn hint's.
 	scriptTargetMargin = 3 * time.Millisecond
-	// hlsJSBufferTolerance is how much of a segment's end hls.js may lack and still take the segment for buffered.
-	hlsJSBufferTolerance = 200 * time.Millisecond
-	// maxStartWaitCount is the number of parts for which a script's first playlist may wait.
-	maxStartWaitCount = 3
 )
 
 // scriptWindow is the playlist with parts for a browser's script. It is short, because Shaka Player and hls.js return to
@@ -41,7 +37,7 @@ type scriptWindow struct {
 	firstIndex int
 	// forms[extensionCount] is the compressed playlist from firstIndex less extensionCount.
 	forms []scriptForms
-	// startForms[count] is forms[0] with the parts of only the last count segments.
+	// startForms[count] is forms[0] for a fromParameter that names the first of the last count segments.
 	startForms []scriptForms
 }
 
@@ -80,35 +76,16 @@ func (w *scriptWindow) renderForm(extensionCount int, options playlist.PartOptio
 	return w.handler.renderForm(&cache.Window{Segments: window.Segments[w.firstIndex-extensionCount:], Ended: window.Ended}, options, formGzip)
 }
 
-// startsInWholeSegment reports whether the hold-back, even less the age of a part, reaches before the open segment. The script
-// can then load the segment in which it starts with one request, and has enough of it until the open one is complete.
+// startsInWholeSegment reports whether a script that starts before the open segment needs the last one from its beginning.
+// It then loads that with one request.
 func (w *scriptWindow) startsInWholeSegment() bool {
-	return w.options.Target > 0 && w.options.HoldBack-w.options.Target >= w.listed.Window.Last().Duration
+	last := w.listed.Window.Last()
+	isIndependent := func(part segment.PartEntry) bool { return part.IsIndependent }
+	return len(last.Parts) > 0 && (w.options.HoldBack >= last.Duration || !slices.ContainsFunc(last.Parts[1:], isIndependent))
 }
 
-// shouldDelayStart reports whether a script's first request, which has waited for waitCount parts, waits for another.
-// A player takes the end of its first playlist for the present, so the age of the last part would add to its latency.
-// With fromMSN, renderFirstResponse subtracts that age instead.
-func (w *scriptWindow) shouldDelayStart(waitCount int, fromMSN uint64) bool {
-	if fromMSN != 0 || w.options.Target == 0 {
-		return false
-	}
-	return waitCount == 0 || waitCount < maxStartWaitCount && !isSafeStart(w.listed.Window.Last(), w.options.Open)
-}
-
-// isSafeStart reports whether a script's first playlist may end with last and open. After a segment's last part, Shaka
-// Player would download that whole segment first. Just before it, hls.js would learn of the segment's end while its
-// worker starts, never load the rest, and freeze for 2.4 s. last predicts that end. See journal/part-hold-back.md.
-func isSafeStart(last *segment.Segment, open segment.OpenSegment) bool {
-	var remaining time.Duration
-	for _, part := range last.Parts[min(len(open), len(last.Parts)):] {
-		remaining += part.Duration
-	}
-	return len(open) > 0 && (remaining == 0 || remaining.Round(10*time.Millisecond) > hlsJSBufferTolerance)
-}
-
-// renderFirstResponse returns the first playlist of a script that starts in a whole segment. Its PART-HOLD-BACK is less
-// the age of the last part. It suggests no higher bitrate, because Shaka Player would switch before it plays, load that
+// renderFirstResponse returns the first playlist of a script. A player takes its end for the present, so its PART-HOLD-BACK is less
+// the age of the last part. It suggests no higher bitrate, because Shaka Player would switch before it plays, load its first
 // segment again, and keep the delay as latency.
 func (w *scriptWindow) renderFirstResponse(fromMSN uint64, now time.Time) *transport.Response {
 	options, last := w.options, w.listed.Window.Last()

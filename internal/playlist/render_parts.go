@@ -21,6 +21,9 @@ const (
 	holdBackResolution = 50 * time.Millisecond
 	// partListingMultiple is the distance from the playlist's end, in target durations, within which parts are listed (section 6.2.2).
 	partListingMultiple = 3
+	// wholeStartCount covers the complete segments in which a player may start. Earlier ones keep their parts,
+	// because hls.js loads no part unless the first listed one precedes its position.
+	wholeStartCount = 2
 )
 
 // PartOptions add the tags of low-latency HLS to a media playlist. The zero value adds none.
@@ -31,7 +34,7 @@ type PartOptions struct {
 	DurationMargin time.Duration
 	// ExtraListingCount is the number of older segments whose parts are listed too.
 	ExtraListingCount int
-	// FromMSN is the first segment whose parts may be listed.
+	// FromMSN follows the wholeStartCount segments whose parts are not listed.
 	FromMSN uint64
 	// OmitsLastSegment lists only the parts of the last segment, as if it were open. Open must be empty.
 	OmitsLastSegment bool
@@ -106,12 +109,12 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 		fmt.Fprintf(w, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", formatSeconds(parts.HoldBack), formatSeconds(parts.Target))
 		count = max(CountSegmentsBefore(segments, partListingMultiple)-parts.ExtraListingCount, 0)
 	}
-	w.firstPartMSN = max(segments[0].MSN+uint64(count), min(parts.FromMSN, segments[len(segments)-1].MSN+1))
+	w.firstPartMSN, w.options.Parts.FromMSN = segments[0].MSN+uint64(count), min(parts.FromMSN, segments[len(segments)-1].MSN+1)
 	w.WriteByte('\n')
 }
 
 func (w *mediaWriter) writeParts(record *segment.Record) {
-	if record.MSN < w.firstPartMSN {
+	if fromMSN := w.options.Parts.FromMSN; record.MSN < w.firstPartMSN || record.MSN < fromMSN && record.MSN+wholeStartCount >= fromMSN {
 		return
 	}
 	for index, part := range record.Parts {

@@ -64,6 +64,7 @@ func parseReloadDirectives(query string) (directives reloadDirectives, isValid b
 
 // preparedWindow is the memo of a cache.Window.
 type preparedWindow struct {
+	segments       []*segment.Segment
 	media          session.Media
 	targetDuration time.Duration
 	// listedAt is the time of the first request that saw the window's last segment.
@@ -100,6 +101,7 @@ type playlistForm struct {
 func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window, now time.Time) *preparedWindow {
 	return window.Memo.Load(func() any {
 		return &preparedWindow{
+			segments:       window.Segments,
 			media:          h.describeMedia(&window.Last().Record),
 			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
 			listedAt:       window.LiveEdgeMemo.Load(func() any { return now }).(time.Time),
@@ -239,6 +241,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			return h.refuseVariant(request, t, reasonStepDown, now)
 		}
 		request.State = admitted
+	}
+	if prepared.parts == nil && isBrowserScript(request) {
+		directives.fromMSN = max(directives.fromMSN, findCatchUpMSN(&t.session.Script, prepared.segments, directives.msn))
 	}
 	if prepared.media.IsVariant {
 		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {

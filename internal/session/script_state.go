@@ -1,9 +1,14 @@
 package session
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // ScriptState is what this node has seen of a session's JavaScript player.
 type ScriptState struct {
 	// RequestsHints is set once it has requested a part that was not listed yet.
 	RequestsHints atomic.Bool
+	// ListsFrom is nil until its first playlist. Its playlists omit the segments that were ingested before this time.
+	ListsFrom atomic.Pointer[time.Time]
 }

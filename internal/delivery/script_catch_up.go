@@ -1,0 +1,33 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
+)
+
+// Default Shaka Player waits 11 s for a silent edge before it repeats its reload on the backup. It then returns to the
+// live edge only if its position is no longer listed. See journal/silent-edge.md.
+
+// maxDelayMultiple is the delay that P5 permits, in target durations.
+const maxDelayMultiple = 6
+
+// findCatchUpMSN returns the first MSN of segments to list for a script that asks for requestedMSN, or 0 for all. If its first
+// reload on this node asked for a segment beyond maxDelayMultiple, all of its playlists grow from that limit.
+func findCatchUpMSN(script *session.ScriptState, segments []*segment.Segment, requestedMSN uint64) uint64 {
+	if script.ListsFrom.Load() == nil {
+		var listsFrom time.Time
+		if first := segments[playlist.CountSegmentsBefore(segments, maxDelayMultiple)]; requestedMSN != 0 && requestedMSN < first.MSN {
+			listsFrom = first.IngestedAt
+		}
+		script.ListsFrom.CompareAndSwap(nil, &listsFrom)
+	}
+	listsFrom := *script.ListsFrom.Load()
+	if index := slices.IndexFunc(segments, func(listed *segment.Segment) bool { return !listed.IngestedAt.Before(listsFrom) }); index > 0 {
+		return segments[index].MSN
+	}
+	return 0
+}

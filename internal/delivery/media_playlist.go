@@ -242,6 +242,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 		request.State = admitted
 	}
+	if isScriptOfParts && admitted.isScriptStart && request.WaitCount == 0 && prepared.parts.shouldDelayStart(directives.fromMSN) {
+		return transport.Result{Wait: reload.changed, Deadline: now.Add(2 * prepared.parts.options.Target)}
+	}
 	if prepared.parts == nil && isBrowserScript(request) {
 		directives.fromMSN = max(directives.fromMSN, findCatchUpMSN(&t.session.Script, prepared.segments, directives.msn))
 	}

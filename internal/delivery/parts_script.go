@@ -84,6 +84,12 @@ func (w *scriptWindow) startsInWholeSegment() bool {
 	return len(last.Parts) > 0 && (w.options.HoldBack >= last.Duration || !slices.ContainsFunc(last.Parts[1:], isIndependent))
 }
 
+// shouldDelayStart reports whether a script's first request waits for a part, because the playlist from fromMSN would
+// list none. video.js would then start three segments from its end.
+func (w *scriptWindow) shouldDelayStart(fromMSN uint64) bool {
+	return !w.listed.Window.Ended && len(w.listed.Open) == 0 && fromMSN > w.listed.Window.Last().MSN
+}
+
 // renderFirstResponse returns the first playlist of a script. A player takes its end for the present, so its PART-HOLD-BACK is less
 // the age of the last part. It suggests no higher bitrate, because Shaka Player would switch before it plays, load its first
 // segment again, and keep the delay as latency.

@@ -110,6 +110,9 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 		count = max(CountSegmentsBefore(segments, partListingMultiple)-parts.ExtraListingCount, 0)
 	}
 	w.firstPartMSN, w.options.Parts.FromMSN = segments[0].MSN+uint64(count), min(parts.FromMSN, segments[len(segments)-1].MSN+1)
+	if parts.FromMSN > segments[len(segments)-1].MSN && len(parts.Open) == 0 {
+		w.firstPartMSN = parts.FromMSN // hls.js takes the last listed part for the live edge.
+	}
 	w.WriteByte('\n')
 }
 

@@ -97,6 +97,10 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, now time.Time) *trans
 	options, last := w.options, w.listed.Window.Last()
 	options.FromMSN = fromMSN
 	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
+	if fromMSN != 0 {
+		// This is where Shaka Player starts, which counts the hint. video.js would count the open segment as complete.
+		options.StartOffset = w.computeDuration() + options.Target - options.HoldBack
+	}
 	maxKbps := 0
 	for _, listed := range listVariants(last.Multivariant) {
 		if listed.rendition == last.Rendition {
@@ -104,6 +108,17 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, now time.Time) *trans
 		}
 	}
 	return addServerData(w.renderForm(0, options).whole, "mb", maxKbps)
+}
+
+// computeDuration returns the duration of the segments from firstIndex, and of the open one.
+func (w *scriptWindow) computeDuration() (duration time.Duration) {
+	for _, listed := range w.listed.Window.Segments[w.firstIndex:] {
+		duration += playlist.CapDuration(listed)
+	}
+	for _, part := range w.listed.Open {
+		duration += part.Duration
+	}
+	return duration
 }
 
 // selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.

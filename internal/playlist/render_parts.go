@@ -2,7 +2,9 @@ package playlist
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/segment"
@@ -30,6 +32,8 @@ const (
 type PartOptions struct {
 	// Target is the result of GetPartTarget. HoldBack is the maximum of ComputePartHoldBack over the stream's renditions.
 	Target, HoldBack time.Duration
+	// StartOffset, if positive, adds EXT-X-START.
+	StartOffset time.Duration
 	// DurationMargin is subtracted from each EXTINF.
 	DurationMargin time.Duration
 	// ExtraListingCount is the number of older segments whose parts are listed too.
@@ -114,6 +118,10 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 		w.firstPartMSN = parts.FromMSN // hls.js takes the last listed part for the live edge.
 	}
 	w.WriteByte('\n')
+	isStart := func(tag string) bool { return strings.HasPrefix(tag, "#EXT-X-START:") }
+	if parts.StartOffset > 0 && !slices.ContainsFunc(segments[len(segments)-1].PlaylistTags, isStart) {
+		w.writeLines("#EXT-X-START:TIME-OFFSET=" + formatSeconds(parts.StartOffset) + ",PRECISE=YES")
+	}
 }
 
 func (w *mediaWriter) writeParts(record *segment.Record) {

@@ -51,6 +51,9 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 		options.Pathways = append(options.Pathways, playlist.Pathway{ID: backupPathway, Prefix: formatSessionURL(backup, stream.Name, token)})
 		if settings.HasContentSteering && canSteer(request, backup) {
 			options.SteeringURI = options.Pathways[0].Prefix + steeringName
+			if options.ListsParts && isBrowserScript(request) {
+				options.SteeringURI += partSteeringQuery
+			}
 		}
 	}
 	if settings.SharedURL != "" && !isBrowserScript(request) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -13,6 +14,10 @@ const (
 	// steeringTTL is a player's pause between steering requests, in seconds. singleEdgeTTL replaces it
 	// while the player has no healthy edge to move to.
 	steeringTTL, singleEdgeTTL = 1, 5
+	// partSteeringTTL follows a held request of a script of parts. video.js leaves a failed edge only with a
+	// steering response, and its buffer does not outlast steeringTTL. partSteeringQuery marks its requests.
+	partSteeringTTL   = 0.1
+	partSteeringQuery = "?" + latencyParameter + "=" + string(config.LatencyLow)
 	// steeringHoldTime is how long an edge holds a steering request while the player's edge is
 	// healthy. Holding makes the requests rare and the reaction to a failure quick.
 	steeringHoldTime = 1250 * time.Millisecond
@@ -24,7 +29,7 @@ const (
 // steeringManifest is the response of a steering server (HLS section 7.1).
 type steeringManifest struct {
 	Version         int            `json:"VERSION"`
-	TTL             int            `json:"TTL"`
+	TTL             float64        `json:"TTL"`
 	ReloadURI       string         `json:"RELOAD-URI,omitempty"`
 	PathwayPriority []string       `json:"PATHWAY-PRIORITY"`
 	PathwayClones   []pathwayClone `json:"PATHWAY-CLONES,omitempty"`
@@ -93,7 +98,10 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 			manifest.TTL = singleEdgeTTL
 		}
 	}
-	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName
+	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName + formatLatencyQuery(request)
+	if formatLatencyQuery(request) == partSteeringQuery && now.Sub(request.ReceivedAt) >= steeringHoldTime && !prefersSelf {
+		manifest.TTL = partSteeringTTL
+	}
 	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.
 	return respond(newResponse(http.StatusOK, "application/json", "no-store", body))
 }

@@ -53,6 +53,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 			options.SteeringURI = options.Pathways[0].Prefix + steeringName
 			if options.ListsParts && isBrowserScript(request) {
 				options.SteeringURI += partSteeringQuery
+				h.setIgnoresHint(token, true)
 			}
 		}
 	}

@@ -274,7 +274,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	result = transport.Result{Close: h.isDraining.Load(), PrecedesMedia: admitted.isScriptStart}
 	if isScriptOfParts && admitted.isScriptStart {
-		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, now)
+		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, &t.session.Script, now)
 	} else if isScriptOfParts {
 		result.Response = prepared.parts.selectResponse(request, directives, t.session)
 	} else {

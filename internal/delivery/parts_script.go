@@ -93,13 +93,15 @@ func (w *scriptWindow) shouldDelayStart(fromMSN uint64) bool {
 // renderFirstResponse returns the first playlist of a script. A player takes its end for the present, so its PART-HOLD-BACK is less
 // the age of the last part. It suggests no higher bitrate, because Shaka Player would switch before it plays, load its first
 // segment again, and keep the delay as latency.
-func (w *scriptWindow) renderFirstResponse(fromMSN uint64, now time.Time) *transport.Response {
+func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.ScriptState, now time.Time) *transport.Response {
 	options, last := w.options, w.listed.Window.Last()
 	options.FromMSN = fromMSN
 	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
 	if fromMSN != 0 {
-		// This is where Shaka Player starts, which counts the hint. video.js would count the open segment as complete.
-		options.StartOffset = w.computeDuration() + options.Target - options.HoldBack
+		// video.js would count the open segment as complete, and start too late. Shaka Player counts the hint, and may go on doing so.
+		if options.StartOffset = w.computeDuration() - options.HoldBack; !script.IgnoresHint.Load() {
+			options.StartOffset += options.Target
+		}
 	}
 	maxKbps := 0
 	for _, listed := range listVariants(last.Multivariant) {

@@ -105,3 +105,11 @@ func (h *Handler) prepareSuffixes(window *cache.Window) func(fromMSN uint64) *pl
 		return suffixes[min(fromMSN-firstMSN, uint64(len(suffixes)-1))]()
 	}
 }
+
+// setIgnoresHint tells the other scripts from Shaka Player, whose first steering request names no pathway and
+// precedes its first playlist. A join with steering sets the value, and such a request clears it.
+func (h *Handler) setIgnoresHint(token string, ignoresHint bool) {
+	if viewer := h.sessions.Find(token); viewer != nil {
+		viewer.Script.IgnoresHint.Store(ignoresHint)
+	}
+}

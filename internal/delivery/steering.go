@@ -45,7 +45,10 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	if isHome {
 		otherID = claims.backup
 	}
-	pathwayID, _ := findQueryValue(request.Query, "_HLS_pathway")
+	pathwayID, hasPathway := findQueryValue(request.Query, "_HLS_pathway")
+	if !hasPathway {
+		h.setIgnoresHint(token, false)
+	}
 	current := parsePathway(pathwayID)
 	playsFromHere := isHome != current.isBackup
 	changed := h.prober.changed.Changed()

@@ -246,7 +246,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		return transport.Result{Wait: reload.changed, Deadline: now.Add(2 * prepared.parts.options.Target)}
 	}
 	if prepared.parts == nil && isBrowserScript(request) {
-		directives.fromMSN = max(directives.fromMSN, findCatchUpMSN(&t.session.Script, prepared.segments, directives.msn))
+		directives.fromMSN = max(directives.fromMSN, prepared.findCatchUpMSN(&t.session.Script, directives.msn))
 	}
 	if prepared.media.IsVariant {
 		if result, isHandled := h.interruptStalledRequest(request, t, &prepared.media, directives.msn != 0, now); isHandled {

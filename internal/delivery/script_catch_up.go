@@ -15,13 +15,14 @@ import (
 // maxDelayMultiple is the delay that P5 permits, in target durations.
 const maxDelayMultiple = 6
 
-// findCatchUpMSN returns the first MSN of segments to list for a script that asks for requestedMSN, or 0 for all. If its first
-// reload on this node asked for a segment beyond maxDelayMultiple, all of its playlists grow from that limit.
-func findCatchUpMSN(script *session.ScriptState, segments []*segment.Segment, requestedMSN uint64) uint64 {
+// findCatchUpMSN returns the first MSN to list for a script that asks for requestedMSN, or 0 for all. If its first
+// reload on this node asked for a segment beyond maxDelayMultiple, all of its playlists grow from where a new script starts.
+func (p *preparedWindow) findCatchUpMSN(script *session.ScriptState, requestedMSN uint64) uint64 {
+	segments := p.segments
 	if script.ListsFrom.Load() == nil {
 		var listsFrom time.Time
 		if first := segments[playlist.CountSegmentsBefore(segments, maxDelayMultiple)]; requestedMSN != 0 && requestedMSN < first.MSN {
-			listsFrom = first.IngestedAt
+			listsFrom = segments[p.startMSN-segments[0].MSN].IngestedAt
 		}
 		script.ListsFrom.CompareAndSwap(nil, &listsFrom)
 	}

@@ -32,37 +32,56 @@ func requireCompressedText(t *testing.T, response *transport.Response, expected 
 	}
 }
 
-func TestFirstPlaylistOfAScriptEndsWithANewPart(t *testing.T) {
+func TestFirstPlaylistOfAScriptWaitsOnlyIfItWouldListNoPart(t *testing.T) {
 	f := newPartFixture(t)
-	path, part := f.join("?latency=low")+"low/parts.m3u8", f.sealPart("low", 111, 0)
-	first := f.start(path, scriptRequest).requireHeld()
+	startFirstRequest := func(request transport.Request) *exchange {
+		_, target := f.joinAsScript("?latency=low")
+		return f.start(target, request)
+	}
+	part := f.sealPart("low", 111, 0)
+	startFirstRequest(transport.Request{}).finishAfter(0, 200)
+	startFirstRequest(scriptRequest).finishAfter(2*part.PartTarget, 200)
+	held := startFirstRequest(scriptRequest).requireHeld()
 	f.store.InsertPart(part)
-	requireCompressedText(t, first.finishAfter(0, 200), part.FileName()+`",INDEPENDENT=YES`)
-	f.start(strings.Replace(path, "/low/", "/high/", 1), scriptRequest).finishAfter(0, 200)
-	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(part.PartTarget, 200)
-	f.start(f.join("?latency=low")+"low/parts.m3u8", transport.Request{}).finishAfter(0, 200)
-	f.closeOpenSegment("low")
-	f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).finishAfter(maxStartWaitCount*part.PartTarget, 200)
+	requireCompressedText(t, held.finishAfter(0, 200), part.FileName()+`",INDEPENDENT=YES`)
+	startFirstRequest(scriptRequest).finishAfter(0, 200)
 }
 
-func TestFirstPlaylistOfAScriptDoesNotEndJustBeforeItsSegment(t *testing.T) {
-	const partDuration = 200 * time.Millisecond
-	f := newPartFixture(t)
-	insertParts := func(msn uint64, indexes ...int) {
-		for _, index := range indexes {
-			record := f.sealPart("low", msn, index).PartRecord
-			record.Duration = partDuration
-			part, err := segment.SealPart(record, []byte("body"))
-			testutil.Must(t, err)
-			f.store.InsertPart(part)
+func TestScriptWithoutHintsGetsALastPartBeforeItsSegment(t *testing.T) {
+	for _, requestsHints := range []bool{false, true} {
+		f := newPartFixture(t)
+		f.store.InsertPart(f.sealPart("low", 111, 0))
+		directory, lastPart := f.join("?latency=low")+"low/", f.sealPart("low", 111, 1)
+		if requestsHints {
+			f.start(directory+lastPart.FileName(), scriptRequest).requireHeld()
 		}
+		f.store.InsertPart(lastPart)
+		f.closeOpenSegment("low")
+		target := directory + "parts.m3u8?_HLS_msn=111&_HLS_part="
+		text := decompress(t, f.start(target+"1", scriptRequest).finishAfter(0, 200))
+		if !strings.Contains(text, lastPart.FileName()) || strings.Contains(text, "\n111-") != requestsHints {
+			t.Errorf("expected the last part, and its segment only after a hint (%t), got\n%s", requestsHints, text)
+		}
+		requireContains(t, f.get(target+"1", 200), "\n111-")
+		next := f.start(target+"2", scriptRequest).requireHeld()
+		f.store.InsertPart(f.sealPart("low", 112, 0))
+		requireCompressedText(t, next.finishAfter(0, 200), "\n111-")
 	}
-	insertParts(111, 0, 1, 2)
-	f.closeOpenSegment("low")
-	insertParts(112, 0)
-	first := f.start(f.join("?latency=low")+"low/parts.m3u8", scriptRequest).requireHeld()
-	insertParts(112, 1)
-	first.finishAfter((maxStartWaitCount-1)*f.sealPart("low", 112, 0).PartTarget, 200)
+}
+
+func TestSteeringOfPartsHasAShortTTLOnlyAfterAHold(t *testing.T) {
+	home, backup := newPartFixture(t), newColdFixture(t, "edge-2")
+	multivariant, target := home.joinAsScript("?latency=low")
+	if !strings.Contains(multivariant, `steering.json?latency=low"`) {
+		t.Fatalf("expected the latency in the steering URI, got\n%s", multivariant)
+	}
+	directory, _, _ := strings.Cut(target, "/low/")
+	path := directory + "/steering.json?_HLS_pathway=home"
+	home.reportOtherEdges(loadWithRoom)
+	backup.reportOtherEdges(loadWithRoom)
+	requireContains(t, home.start(path+"&latency=low", scriptRequest).finishAfter(0, 200), `"TTL":1,`, `steering.json?latency=low"`)
+	requireContains(t, backup.start(path+"&latency=low", scriptRequest).finishAfter(steeringHoldTime, 200), `"TTL":0.1,`, `steering.json?latency=low"`)
+	requireContains(t, backup.start(path, scriptRequest).finishAfter(steeringHoldTime, 200), `"TTL":1,`)
 }
 
 func TestWindowOfAScriptIsShortAndSkipsNoRequestedSegment(t *testing.T) {

@@ -131,13 +131,76 @@ func TestScriptOfPartsStartsAtOnceInAWholeSegment(t *testing.T) {
 	requirePlaylist(f.start(target+"&_HLS_msn=112&_HLS_part=0", scriptRequest).finishAfter(0, 200), `"segrelay"`, "PART-HOLD-BACK=0.75\n")
 }
 
-func TestScriptWithAShortHoldBackGetsAllParts(t *testing.T) {
-	f := newPartFixture(t)
-	for index := range 3 {
-		f.store.InsertPart(f.sealPart("low", 111, index))
+func TestScriptWithAShortHoldBackStartsInAWholeSegmentUnlessThatHasASecondKeyframe(t *testing.T) {
+	for _, hasSecondKeyframe := range []bool{false, true} {
+		f := newPartFixture(t)
+		for _, rendition := range []string{"low", "high"} {
+			for msn := uint64(111); msn <= 113; msn++ {
+				for index := range 4 {
+					record := f.sealPart(rendition, msn, index).PartRecord
+					record.IsIndependent, record.SwitchHoldBack = index == 0 || hasSecondKeyframe && index == 2, 750*time.Millisecond
+					part, err := segment.SealPart(record, []byte("body"))
+					testutil.Must(t, err)
+					f.store.InsertPart(part)
+				}
+				f.closeOpenSegment(rendition)
+			}
+		}
+		_, target := f.joinAsScript("?latency=low")
+		if text := decompress(t, f.start(target, scriptRequest).finish(200)); strings.Contains(text, "#EXT-X-PART:") != hasSecondKeyframe {
+			t.Errorf("expected no parts before a last segment without them, got\n%s", text)
+		}
+		f.store.InsertPart(f.sealPart("low", 114, 0))
+		text := decompress(t, f.start(target, scriptRequest).finishAfter(0, 200))
+		if !strings.Contains(text, `URI="111.0`) || strings.Contains(text, `URI="113.0`) != hasSecondKeyframe {
+			t.Errorf("expected the parts of MSN 111, and those of 113 only with a second keyframe (%t), got\n%s", hasSecondKeyframe, text)
+		}
 	}
-	f.closeOpenSegment("low")
-	if multivariant, _ := f.joinAsScript("?latency=low"); strings.Contains(multivariant, "from=") {
-		t.Errorf("expected no query with a hold-back of one segment, got\n%s", multivariant)
+}
+
+func TestStartOffsetIncludesTheHintOnlyForShakaPlayer(t *testing.T) {
+	f := newPartFixture(t)
+	f.store.InsertPart(f.sealPart("low", 111, 0)) // The playlist has 4.75 s, and a hold-back of 0.75 s.
+	f.store.Rendition("final", "low").PartWindow().ListedAt = f.now
+	for steeringQuery, expectedOffset := range map[string]string{"?_HLS_pathway=home": "4", "": "4.25"} {
+		_, target := f.joinAsScript("?latency=low")
+		directory, _, _ := strings.Cut(target, "/low/")
+		f.start(directory+"/"+steeringName+steeringQuery, scriptRequest).finishAfter(0, 200)
+		requireCompressedText(t, f.start(target, scriptRequest).finishAfter(0, 200), "#EXT-X-START:TIME-OFFSET="+expectedOffset+",")
+	}
+}
+
+func TestOnlyTheFirstPlaylistsOfAScriptPrecedeMedia(t *testing.T) {
+	f := newFixture(t)
+	_, target := f.joinAsScript("")
+	actual := fmt.Sprint(
+		f.start(joinPath, scriptRequest).result.PrecedesMedia, f.start(target, scriptRequest).result.PrecedesMedia, f.start(target, scriptRequest).result.PrecedesMedia,
+		f.start(joinPath, transport.Request{}).result.PrecedesMedia, f.start(f.join("")+"low/index.m3u8", transport.Request{}).result.PrecedesMedia)
+	if expected := "true true false false false"; actual != expected {
+		t.Errorf("expected %s, got %s", expected, actual)
+	}
+}
+
+func TestPlaylistOfAScriptThatArrivesLateGrowsFromTheStartPosition(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		request       transport.Request
+		requestedMSNs []int
+		expectedMSN   int
+	}{
+		"late script":         {uncompressedScriptRequest, []int{113, 119}, 117},
+		"within the promise":  {uncompressedScriptRequest, []int{114, 119}, 100},
+		"late on this edge":   {uncompressedScriptRequest, []int{119, 105}, 100},
+		"unidentified client": {transport.Request{}, []int{105}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, backup := newFixture(t).join(""), newColdFixture(t, "edge-2")
+			for msn := int64(100); msn < 120; msn++ {
+				backup.publishEdited(uint64(msn), func(record *segment.Record) string { record.IngestedAt = time.Unix(msn, 0); return "media" })
+			}
+			for _, msn := range testCase.requestedMSNs {
+				response := backup.start(fmt.Sprint(directory, "low/index.m3u8?_HLS_msn=", msn), testCase.request).finish(200)
+				requireContains(t, response, fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", testCase.expectedMSN))
+			}
+		})
 	}
 }

@@ -114,6 +114,33 @@ func TestLatencyHoldsWhenTheBackBufferIsTrimmedDuringAnAppend(t *testing.T) {
 	requireLatency(t, viewers, startTime, time.Second)
 }
 
+// The worker returns each segment's fourth part only after the playlist with the fifth has arrived, as it can after a switch.
+func TestDefaultHLSJSLoadsALastPartThatIsListedDuringAnAppend(t *testing.T) {
+	runInParallel(t)
+	delayed := untunedHLSJS
+	delayed.script += `
+		window.lastPartCount = 0;
+		let listed = Promise.resolve();
+		const {postMessage} = Worker.prototype;
+		Worker.prototype.postMessage = function (message) {
+			if (message.chunkMeta?.part === 3 && hls.latestLevelDetails.lastPartIndex === 3) {
+				listed = new Promise((resolve) => hls.once(Hls.Events.LEVEL_UPDATED, resolve));
+			}
+			listed.then(() => postMessage.call(this, message));
+		};
+		hls.on(Hls.Events.FRAG_LOADED, (_, {part}) => { lastPartCount += part?.index === 4; });`
+	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
+	_, rtmpURL := startRTMPPublisher(t, testCluster)
+	startCamera(t, smallLadder, rtmpURL)
+	observed := startPlayingViewer(t, waitUntilListed(t, testCluster), delayed)
+	startTime := time.Now()
+	time.Sleep(warmUpDuration)
+	actual := measureScreen(t, observed, startTime)
+	if count := browsertest.Evaluate[int](t, observed.tab, "lastPartCount"); count < 8 || actual.frozenDuration > 1500*time.Millisecond {
+		t.Errorf("expected at least 8 last parts and no freeze of 2 s, got %d and %v", count, actual)
+	}
+}
+
 // TestLatencyByPartDuration supplies the figures of journal/part-duration.md.
 func TestLatencyByPartDuration(t *testing.T) {
 	testutil.RequireLongMode(t)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
@@ -64,6 +65,28 @@ func TestDefaultPlayersDoNotFreezeWhenTheirEdgesAddressMoves(t *testing.T) {
 					requireNoFreeze(t, live, viewers, "the fault ends", func() error { return setFault(rack, false) })
 				}
 			})
+		})
+	}
+}
+
+// Without a watchdog, the paused edge stays silent like a lost machine that has no neighbor.
+func TestDefaultShakaReturnsToTheLiveEdgeAfterASilentEdge(t *testing.T) {
+	testutil.RequireLongMode(t)
+	t.Parallel()
+	for name, format := range map[string]streamFormat{"MPEG-TS": {}, "audio group": {isFragmentedMP4: true, hasSeparateAudio: true}} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			live := startBroadcast(t, broadcastOptions{format: format})
+			kind := defaultShaka
+			kind.script = "window.getDelay = () => player.seekRange().end - video.currentTime;" + kind.script
+			viewers := startViewers(t, live.getJoinURL(), kind)
+			waitUntilPlaying(t, viewers)
+			injectFault(t, pauseFault, live.home, viewers)
+			waitUntilPlaying(t, viewers)
+			// The seek range ends three segments before the live edge.
+			if delay := 3 + browsertest.Evaluate[float64](t, viewers[0].tab, "getDelay()"); delay > promisedDelay.Seconds() {
+				t.Errorf("expected a delay of at most %v, got %.1f s; the log ends:\n%s", promisedDelay, delay, viewers[0].formatLog(failureLogLineCount))
+			}
 		})
 	}
 }

@@ -50,11 +50,6 @@ func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts bool, now ti
 	if !mayHaveCaptions {
 		source = &segment.Multivariant{Tags: source.Tags, Entries: append([]segment.MultivariantEntry{emptyCaptionGroup}, source.Entries...)}
 	}
-	if listsParts {
-		// video.js takes this tag to mean that every part is independent, and starts without a keyframe.
-		tags := slices.DeleteFunc(slices.Clone(source.Tags), func(tag string) bool { return tag == "#EXT-X-INDEPENDENT-SEGMENTS" })
-		source = &segment.Multivariant{Tags: tags, Entries: source.Entries}
-	}
 	if fromMSN == 0 {
 		return source, ""
 	}

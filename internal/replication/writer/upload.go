@@ -185,7 +185,8 @@ func (w *Writer) FinishUpload(upload Upload, response *replication.UploadRespons
 	if len(queue.answeredBy) > 2*w.options.RetainedSegments {
 		maps.DeleteFunc(queue.answeredBy, func(digest segment.Digest, _ string) bool { return !rendition.holds(digest) })
 	}
-	if response.Outcome == replication.OutcomeStored {
+	// A grant may have removed the segment from the spool during its upload. Its MSN then belongs to another record.
+	if response.Outcome == replication.OutcomeStored && rendition.holds(upload.Segment.Digest) {
 		queue.storedMSN = upload.Segment.MSN
 		rendition.markPublished(upload.Segment.MSN)
 	}

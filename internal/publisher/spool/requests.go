@@ -104,7 +104,11 @@ func (c *Client) sendClaim(s *stream, origin *originLink, claim replication.Clai
 		c.options.Logger.Debug("claim failed", "stream", s.name, "origin", origin.Name, "error", err)
 		response = nil
 	}
-	c.applyResult(s, origin, func() { s.writer.FinishClaim(origin.Name, claim, response, time.Now()) })
+	c.applyResult(s, origin, func() {
+		s.writer.FinishClaim(origin.Name, claim, response, time.Now())
+		// runTimers is too coarse for the buffer of a viewer of parts.
+		time.AfterFunc(time.Until(s.writer.GetNextClaimTime(origin.Name)), func() { c.applyResult(s, origin, func() {}) })
+	})
 }
 
 func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload) {

@@ -21,7 +21,7 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 	if w.proposal.Counter == 0 || w.proposal.Compare(w.progress.Epoch) < 0 {
 		w.raiseProposal(now)
 	}
-	origin.isClaiming = true
+	origin.isClaiming, origin.claimedAt = true, now
 	claim := replication.Claim{
 		Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsForced: isForced, IsCorroborated: true,
 		Progress: w.progress, Deficit: w.getDeficit(origin.writerEncoder, now),
@@ -33,6 +33,11 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 		}
 	}
 	return claim, true
+}
+
+// GetNextClaimTime returns the earliest time at which StartClaim returns another claim for an origin.
+func (w *Writer) GetNextClaimTime(originName string) time.Time {
+	return w.getOrigin(originName).claimAt
 }
 
 // raiseProposal proposes an epoch above the previous proposal and every known epoch. The clock only orders epochs
@@ -56,8 +61,9 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal
-		if claim.Deficit.IsBehind == w.getDeficit(origin.writerEncoder, now).IsBehind { // Otherwise RetryAfter does not apply to the next claim.
-			origin.claimAt = now.Add(min(max(response.RetryAfter, replication.RetryDelay), maxClaimRetryDelay))
+		// RetryAfter applies only to an equal deficit. Counted from claimedAt, the next claim arrives as the lease ends.
+		if response.RetryAfter > 0 && claim.Deficit.IsBehind == w.getDeficit(origin.writerEncoder, now).IsBehind {
+			origin.claimAt = origin.claimedAt.Add(min(max(response.RetryAfter, minClaimInterval), maxClaimRetryDelay))
 		}
 	case claim.Epoch == w.progress.Epoch && claim.Epoch != w.epoch:
 		w.addGrant(claim.Epoch, response, now)

@@ -17,6 +17,7 @@ const (
 	// ForcedClaimDuration is how long an operator's takeover is retried.
 	ForcedClaimDuration = 5 * time.Second
 
+	minClaimInterval   = 20 * time.Millisecond
 	maxClaimRetryDelay = 500 * time.Millisecond
 	// maxGrantDeferral bounds the wait for a grant that has the newest records. It covers one silence and one claim.
 	maxGrantDeferral = 3 * time.Second
@@ -111,7 +112,8 @@ type originView struct {
 	incarnation string
 	inventory   replication.Inventory
 	isClaiming  bool
-	claimAt     time.Time
+	// claimedAt is the start of the last claim, and claimAt the earliest of the next.
+	claimedAt, claimAt time.Time
 	// refusedUntil is when the origin's latest refusal stops showing that the present writer is active.
 	refusedUntil time.Time
 	queues       map[string]*uploadQueue

@@ -130,6 +130,10 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		if !asked.IsOrigin {
 			return o.askInventory(ctx, asked, stream)
 		}
+		o.mu.Lock()
+		ctx, cancel := context.WithTimeout(ctx, o.replica.GetConsentTimeout(asked.Name, time.Now()))
+		o.mu.Unlock()
+		defer cancel()
 		var consent replication.ClaimResponse
 		if err := asked.connection.PostJSON(ctx, peerConsentPath+stream, claim, &consent); err != nil {
 			return err

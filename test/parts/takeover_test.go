@@ -14,8 +14,10 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 )
 
+type takeoverFault func(*testing.T, *localcluster.Publisher, *loadencoder.Encoder)
+
 func TestNoViewerStallsAtATakeover(t *testing.T) {
-	for name, injectFault := range map[string]func(*testing.T, *localcluster.Publisher, *loadencoder.Encoder){
+	for name, injectFault := range map[string]takeoverFault{
 		"encoder stops":     func(_ *testing.T, _ *localcluster.Publisher, active *loadencoder.Encoder) { active.Stop() },
 		"publisher crashes": func(_ *testing.T, active *localcluster.Publisher, _ *loadencoder.Encoder) { active.Kill() },
 		"publisher hangs": func(t *testing.T, active *localcluster.Publisher, _ *loadencoder.Encoder) {
@@ -25,40 +27,45 @@ func TestNoViewerStallsAtATakeover(t *testing.T) {
 			testutil.Must(t, active.Terminate(t.Context()))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Shields: 2, Edges: 2}, Configure: func(settings *config.Cluster) {
-				settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
-			}})
-			startPair := func() (*localcluster.Publisher, *loadencoder.Encoder) {
-				publisher := cluster.StartPublisher(t, testCluster)
-				return publisher, loadtest.StartEncoder(t, loadencoder.Options{
-					URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.02, PartDuration: 200 * time.Millisecond, InitialSegments: 4,
-				})
-			}
-			publisher, active := startPair()
-			testutil.Must(t, testCluster.GetNode("shield-2").Pause()) // A claim must not wait for it.
-			time.Sleep(rand.N(time.Second))                           // The keyframes of the two encoders are not aligned.
-			startPair()
-			time.Sleep(3 * time.Second) // The standby's parts have shown their interval, and the viewers start among parts.
-			load := loadtest.StartPlaying(t, timeout, loadviewer.Options{
-				URLs: []string{testCluster.GetNode("edge-1").GetJoinURL(streamName)}, Viewers: 40, JoinRate: 40, LowLatencyFraction: 0.75, KeepSessions: true,
-			})
-			time.Sleep(time.Second + rand.N(time.Second))
-			injectFault(t, publisher, active)
-			time.Sleep(4 * time.Second) // longer than any viewer's buffer
-			report := load.Stop()
-			var stalledDuration time.Duration
-			for _, session := range load.ListSessions() {
-				for _, stall := range session.Stalls {
-					stalledDuration += stall.Duration()
-				}
-			}
-			t.Logf("result: %d stalls of %d viewers of parts and %d of %d others, for %.1f s in all", report.PartStalls, report.PartJoins,
-				report.Stalls-report.PartStalls, report.Joins-report.PartJoins, stalledDuration.Seconds())
-			if report.Err() != nil || report.Stalls > 0 || report.Failovers > 0 || report.Discontinuities != report.Joins || report.PartJoins == 0 {
-				t.Errorf("expected one discontinuity for each viewer, and no stall, failover or broken promise, got:\n%v", report)
-			}
+		t.Run(name+" beside a paused shield", func(t *testing.T) { checkTakeover(t, "shield-2", 4, injectFault) })
+		// A single rendition has the shortest PART-HOLD-BACK.
+		t.Run(name+" beside a paused origin", func(t *testing.T) { checkTakeover(t, "origin-2", 1, injectFault) })
+	}
+}
+
+func checkTakeover(t *testing.T, pausedNodeName string, renditionCount int, injectFault takeoverFault) {
+	t.Parallel()
+	testCluster := cluster.Start(t, localcluster.Options{Sizes: config.TierSizes{Origins: 2, Shields: 2, Edges: 2}, Configure: func(settings *config.Cluster) {
+		settings.Streams = []config.Stream{{Name: streamName, Prewarm: true}}
+	}})
+	startPair := func() (*localcluster.Publisher, *loadencoder.Encoder) {
+		publisher := cluster.StartPublisher(t, testCluster)
+		return publisher, loadtest.StartEncoder(t, loadencoder.Options{
+			URL: publisher.URL + "/ingest", Streams: []string{streamName}, BitrateScale: 0.02, PartDuration: 200 * time.Millisecond, InitialSegments: 4,
+			Renditions: loadencoder.ReferenceRenditions()[:renditionCount],
 		})
+	}
+	publisher, active := startPair()
+	testutil.Must(t, testCluster.GetNode(pausedNodeName).Pause()) // A claim must not wait for it.
+	time.Sleep(rand.N(time.Second))                               // The keyframes of the two encoders are not aligned.
+	startPair()
+	time.Sleep(3 * time.Second) // The standby's parts have shown their interval, and the viewers start among parts.
+	load := loadtest.StartPlaying(t, timeout, loadviewer.Options{
+		URLs: []string{testCluster.GetNode("edge-1").GetJoinURL(streamName)}, Viewers: 40, JoinRate: 40, LowLatencyFraction: 0.75, KeepSessions: true,
+	})
+	time.Sleep(time.Second + rand.N(time.Second))
+	injectFault(t, publisher, active)
+	time.Sleep(4 * time.Second) // longer than any viewer's buffer
+	report := load.Stop()
+	var stalledDuration time.Duration
+	for _, session := range load.ListSessions() {
+		for _, stall := range session.Stalls {
+			stalledDuration += stall.Duration()
+		}
+	}
+	t.Logf("result: %d stalls of %d viewers of parts and %d of %d others, for %.1f s in all", report.PartStalls, report.PartJoins,
+		report.Stalls-report.PartStalls, report.Joins-report.PartJoins, stalledDuration.Seconds())
+	if report.Err() != nil || report.Stalls > 0 || report.Failovers > 0 || report.Discontinuities != report.Joins || report.PartJoins == 0 {
+		t.Errorf("expected one discontinuity for each viewer, and no stall, failover or broken promise, got:\n%v", report)
 	}
 }

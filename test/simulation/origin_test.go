@@ -331,8 +331,8 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 	var peerResponses []replication.ClaimResponse
 	var isSufficient bool
 	var conclude func()
-	askConsent := func(timeout time.Duration, done func()) {
-		sendRequest(o.process, o.peer, timeout, func(reply func(*replication.ClaimResponse)) {
+	askConsent := func(_ time.Duration, done func()) {
+		sendRequest(o.process, o.peer, o.replica.GetConsentTimeout(o.peer.name, o.now()), func(reply func(*replication.ClaimResponse)) {
 			o.cluster.origins[o.peer].serveConsent(claim, reply)
 		}, func(consent *replication.ClaimResponse) {
 			if consent != nil {

@@ -44,7 +44,7 @@ const (
 
 const (
 	// InventoryWaitTimeout is the longest time that an origin holds a request for inventories.
-	InventoryWaitTimeout = 500 * time.Millisecond
+	InventoryWaitTimeout = replica.MaxPeerUpdateInterval
 	// UploadTimeout bounds one upload. A connection that stops altogether is closed sooner, by its pings.
 	UploadTimeout = 30 * time.Second
 	// InventoryTimeout bounds a request for the inventories that changed.

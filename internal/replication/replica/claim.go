@@ -11,8 +11,8 @@ import (
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
 //  1. BeginClaim and BuildConsentRequest.
-//  2. For at most ClaimSurveyTimeout, and in parallel: ask each peer origin to AcceptClaim, and ask the
-//     tier below what it holds. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
+//  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
+//     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
 //  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
 //  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for about ClaimSurveyTimeout, until
 //     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
@@ -24,7 +24,11 @@ const (
 	ClaimSurveyTimeout = 600 * time.Millisecond
 	// ClaimRepairTimeout bounds the wait for newer records that neighbors hold.
 	ClaimRepairTimeout = 600 * time.Millisecond
+	// MaxPeerUpdateInterval is the longest time between two ObservePeerUpdate calls for a running peer, less the round trip.
+	MaxPeerUpdateInterval = 500 * time.Millisecond
 
+	// minConsentTimeout lets a nearby peer answer that has just resumed.
+	minConsentTimeout = 50 * time.Millisecond
 	// maxCopyWait bounds the wait for the previous writer's newest records. That writer is fenced meanwhile.
 	maxCopyWait = 3 * time.Second
 	// maxUnconsentedWait bounds the wait for a live writer's copies of the records on a failed peer. It is one window of
@@ -55,6 +59,17 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 func (r *Replica) BuildConsentRequest(streamName string, claim replication.Claim, now time.Time) replication.Claim {
 	claim.IsWriterLate = r.streams[streamName] != nil && r.streams[streamName].isWriterLate(now)
 	return claim
+}
+
+// GetConsentTimeout returns how long a claim waits for the consent of the origin peerName. The time for which that
+// peer's next update has been overdue counts towards ClaimSurveyTimeout, so a paused peer does not delay a takeover.
+func (r *Replica) GetConsentTimeout(peerName string, now time.Time) time.Duration {
+	updatedAt, hasAnswered := r.peerUpdatedAt[peerName]
+	if !hasAnswered {
+		return ClaimSurveyTimeout
+	}
+	overdue := min(now.Sub(updatedAt)-MaxPeerUpdateInterval, now.Sub(r.observingSince))
+	return max(ClaimSurveyTimeout-max(overdue, 0), minConsentTimeout)
 }
 
 // checkClaim implements CheckClaim. isChecked is true if either origin's CheckClaim has just permitted claim.

@@ -95,6 +95,27 @@ func TestIsolationDoesNotCountAsTheWritersSilence(t *testing.T) {
 	}
 }
 
+func TestPeersSilenceCountsTowardsTheConsentTimeout(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct{ silence, ownPause, expected time.Duration }{
+		"the next update is not due": {silence: 400 * ms, expected: 600 * ms},
+		"the update is overdue":      {silence: 700 * ms, expected: 400 * ms},
+		"the peer is paused":         {silence: 5000 * ms, expected: 50 * ms},
+		"this origin was paused":     {silence: 400 * ms, ownPause: 900 * ms, expected: 600 * ms},
+	} {
+		r := newTestReplica(0, nil)
+		r.ObservePeerUpdate("peer", nil, false, r.now)
+		for end := r.now.Add(test.silence); r.now.Before(end); r.now = r.now.Add(replication.TickInterval) {
+			r.CheckClaim("final", replication.Claim{Epoch: epochB}, r.now)
+		}
+		now := r.now.Add(test.ownPause)
+		r.CheckClaim("final", replication.Claim{Epoch: epochB}, now)
+		if actual := r.GetConsentTimeout("peer", now); actual != test.expected {
+			t.Errorf("%s: expected %v, got %v", name, test.expected, actual)
+		}
+	}
+}
+
 func TestRestartedOriginVetoesItsPeerOnlyWithEvidence(t *testing.T) {
 	for name, test := range map[string]struct {
 		interval                     time.Duration

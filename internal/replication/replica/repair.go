@@ -101,7 +101,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 // ObservePeerUpdate applies an answer to the watch on another origin. If isComplete, inventories has all its streams.
 func (r *Replica) ObservePeerUpdate(peerName string, inventories map[string]replication.Inventory, isComplete bool, now time.Time) {
 	r.detectIsolation(now)
-	if r.contactedAt = now; isComplete {
+	if r.contactedAt, r.peerUpdatedAt[peerName] = now, now; isComplete {
 		r.forgetPeerInventories(peerName)
 	}
 	for name, inventory := range replication.IterateSorted(inventories) {

@@ -58,6 +58,9 @@ type Replica struct {
 	tickedAt time.Time
 	// contactedAt is the time of the last claim, report or peer update. It is zero until a peer has answered.
 	contactedAt time.Time
+	// peerUpdatedAt holds the time of each peer's last update. observingSince is the end of the last pause or isolation.
+	peerUpdatedAt  map[string]time.Time
+	observingSince time.Time
 	recovery
 }
 
@@ -110,11 +113,12 @@ type replicaRendition struct {
 func New(options Options) *Replica {
 	limits := options.Cache.Limits()
 	return &Replica{
-		ledger:      budget.NewLedger(limits.MaxBytes, cache.CountReservedSegments(limits.ListedSegments)),
-		options:     options,
-		streams:     map[string]*replicaStream{},
-		repairs:     map[repairKey]*pendingRepair{},
-		fetchCounts: map[string]int{},
+		ledger:        budget.NewLedger(limits.MaxBytes, cache.CountReservedSegments(limits.ListedSegments)),
+		options:       options,
+		streams:       map[string]*replicaStream{},
+		repairs:       map[repairKey]*pendingRepair{},
+		fetchCounts:   map[string]int{},
+		peerUpdatedAt: map[string]time.Time{},
 	}
 }
 

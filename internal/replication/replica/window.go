@@ -75,6 +75,7 @@ func (r *Replica) detectPause(now time.Time) {
 	if r.IsRecovered() && now.Sub(r.tickedAt) > pauseThreshold {
 		r.restartLeases(r.tickedAt, now)
 	} else if pause := now.Sub(r.tickedAt); pause > 2*replication.TickInterval {
+		r.observingSince = now
 		for _, stream := range r.streams {
 			stream.lease.DiscountPause(pause, now)
 		}
@@ -95,6 +96,7 @@ func (r *Replica) detectIsolation(now time.Time) {
 }
 
 func (r *Replica) restartLeases(unobservedSince, now time.Time) {
+	r.observingSince = now
 	for _, stream := range r.streams {
 		if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
 			stream.lease.Restart(unobservedSince, now)

@@ -122,11 +122,19 @@ func CountSegmentsBefore(segments []*segment.Segment, targetDurationCount int) i
 	return count
 }
 
+// countSkippable stops at the first discontinuity. video.js does not count a skipped one, takes the next segment for
+// another timeline, and can lose its video. See journal/takeover.md.
 func countSkippable(segments []*segment.Segment) int {
-	if count := CountSegmentsBefore(segments, skipBoundaryMultiple); count >= minSkippedCount {
-		return count
+	count := CountSegmentsBefore(segments, skipBoundaryMultiple)
+	if index := slices.IndexFunc(segments[:count], func(listed *segment.Segment) bool {
+		return listed.Discontinuity || listed.DiscontinuitySequence != segments[0].DiscontinuitySequence
+	}); index >= 0 {
+		count = index
 	}
-	return 0
+	if count < minSkippedCount {
+		return 0
+	}
+	return count
 }
 
 // computeVersion returns the least protocol version that the playlist needs (section 8).
@@ -184,7 +192,6 @@ func (w *mediaWriter) writeSkip(skipped []*segment.Segment) {
 		}
 	}
 	fmt.Fprintf(w, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", len(skipped))
-	w.discontinuitySequence = skipped[len(skipped)-1].DiscontinuitySequence
 }
 
 // writeLeadingTags writes the tags that precede a segment and its parts.

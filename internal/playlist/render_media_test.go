@@ -153,7 +153,7 @@ func TestEveryWindowGivesEachSegmentItsOwnState(t *testing.T) {
 					mapKeys := slices.DeleteFunc(slices.Clone(entry.MapKeys), func(key Attributes) bool { return key.Get("METHOD") != "AES-128" })
 					if entry.URI != expected.FileName() || entry.Map.Get("URI") != expected.Init.FileName() || entry.Discontinuity != expected.Discontinuity ||
 						!slices.Equal(formatKeys(entry.Keys), formatRecordKeys(expected.Keys)) || !slices.Equal(formatKeys(mapKeys), formatRecordKeys(expected.InitKeys)) ||
-						media.SkippedCount == 0 && entry.DiscontinuitySequence != expected.DiscontinuitySequence {
+						entry.DiscontinuitySequence != expected.DiscontinuitySequence {
 						t.Fatalf("MSN %d differs from its record %+v:\n%s", entry.MSN, expected.Record, text)
 					}
 				}

@@ -194,7 +194,7 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	if partWindow != nil {
 		end.partCount = len(partWindow.Open)
 		if prepared = h.preparePartWindow(rendition, partWindow, now); directives.hasPart {
-			isBlocked = !partWindow.HasPart(directives.msn, directives.partIndex) || endsWithLeadingFrame(partWindow)
+			isBlocked = !partWindow.HasPart(directives.msn, getAwaitedPartIndex(request, directives, partWindow))
 		}
 	}
 	return reload{directives, prepared, window.Ended, isBlocked, changed, end}, transport.Result{}

@@ -111,7 +111,7 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 			t.session.Script.RequestsHints.Store(true)
 		}
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
-	case part == nil && isBrowserScript(request) && maySkipHint(rendition, msn, index):
+	case part == nil && isBrowserScript(request): // See withdrawn_hint.go.
 		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))
 	case part == nil:
 		return h.refuse(request, reasonHintWithdrawn, now)

@@ -45,7 +45,7 @@ type scriptWindow struct {
 type scriptForms struct{ listed, withoutLastSegment func() playlistForm }
 
 func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist.PartOptions) *scriptWindow {
-	options.DurationMargin = scriptDurationMargin
+	options.DurationMargin, options.KeepsWithdrawnHints = scriptDurationMargin, true
 	segments, last := listed.Window.Segments, listed.Window.Last()
 	w := &scriptWindow{handler: h, listed: listed, options: options, firstIndex: playlist.CountSegmentsBefore(segments, scriptWindowMultiple)}
 	for extensionCount := range min(w.firstIndex, maxExtensionCount) + 1 {
@@ -161,26 +161,4 @@ func addServerData(response *transport.Response, key string, kbps int) *transpor
 	}
 	header := slices.DeleteFunc(slices.Clone(response.Header()), func(field transport.HeaderField) bool { return field.Name == "Content-Length" })
 	return transport.NewResponse(response.Status(), append(header, transport.HeaderField{Name: "CMSD-Dynamic", Value: value}), response.Body())
-}
-
-// maySkipHint reports whether a script may get 204 for the withdrawn preload hint of part index of msn. After any error,
-// Shaka Player avoids this edge for 60 s. After 204 it continues with the next position, and so skips the part that
-// has taken the hint's, if any. That part must be the single frame with which a takeover starts. See journal/takeover.md.
-func maySkipHint(rendition *cache.Rendition, msn uint64, index int) bool {
-	var successor segment.Record
-	if open := rendition.OpenSegment(); len(open) > 0 && open[0].MSN == msn {
-		successor = open.BuildRecord()
-	} else if held := rendition.Get(msn); held != nil {
-		successor = held.Record
-	}
-	return index >= len(successor.Parts) || isLeadingFrame(successor.Parts[index].Duration, successor.PartTarget)
-}
-
-// isLeadingFrame reports whether a segment's first part of duration is the single frame with which a takeover starts.
-func isLeadingFrame(duration, partTarget time.Duration) bool { return duration < partTarget/4 }
-
-// endsWithLeadingFrame reports whether a blocking reload waits for the next part, which was sealed together with the last
-// of listed. hls.js skips the rest of a short segment that ends while it appends that frame.
-func endsWithLeadingFrame(listed *cache.PartWindow) bool {
-	return len(listed.Open) == 1 && isLeadingFrame(listed.Open[0].Duration, listed.Open[0].PartTarget)
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -113,22 +112,4 @@ func TestScriptIsToldItsThroughputOncePerSegment(t *testing.T) {
 	download.result.DeliveryObserver.ObserveDelivery(transport.Delivery{IsComplete: true, BodyBytes: 100_000, ReadyAt: f.now, StartedAt: f.now, EndedAt: f.now.Add(50 * time.Millisecond)})
 	requireEstimate(0, `"segrelay";etp=40000`)
 	requireEstimate(1, "")
-}
-
-func TestScriptSkipsAWithdrawnHintOnlyIfItLosesNoMedia(t *testing.T) {
-	for duration, expectedStatus := range map[time.Duration]int{time.Millisecond: 204, 250 * time.Millisecond: 404} {
-		f := newPartFixture(t)
-		directory, hinted := f.join("?latency=low")+"low/", f.sealPart("low", 111, 0)
-		hint, record := f.start(directory+hinted.FileName(), scriptRequest).requireHeld(), hinted.PartRecord
-		record.Epoch.Counter, record.DiscontinuitySequence, record.Duration = 1, 1, duration
-		successor, err := segment.SealPart(record, []byte("successor"))
-		testutil.Must(t, err)
-		f.store.InsertPart(successor)
-		hint.finishAfter(0, expectedStatus)
-		reload := f.start(directory+"parts.m3u8?_HLS_msn=111&_HLS_part=0", scriptRequest)
-		if isHeld := reload.result.Response == nil; isHeld != (expectedStatus == 204) {
-			t.Errorf("first part of %v: the reload is held: %t, expected that only after a single frame", duration, isHeld)
-		}
-		requireCompressedText(t, f.start(directory+"parts.m3u8?_HLS_msn=110", scriptRequest).finish(200), "PART-TARGET=0.253\n")
-	}
 }

@@ -101,6 +101,7 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 	for _, listed := range segments[skippedCount:] {
 		writer.writeLeadingTags(&listed.Record)
 		writer.writeParts(&listed.Record)
+		writer.previous = &listed.Record
 		if !options.Parts.OmitsLastSegment || listed != segments[len(segments)-1] {
 			writer.writeSegment(listed)
 		}
@@ -169,6 +170,8 @@ type mediaWriter struct {
 	keys                  []segment.Key
 	// firstPartMSN is the first segment whose parts are listed.
 	firstPartMSN uint64
+	// previous is the last segment that was written, or nil.
+	previous *segment.Record
 }
 
 func (w *mediaWriter) writeLines(lines ...string) {

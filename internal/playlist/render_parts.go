@@ -42,6 +42,9 @@ type PartOptions struct {
 	FromMSN uint64
 	// OmitsLastSegment lists only the parts of the last segment, as if it were open. Open must be empty.
 	OmitsLastSegment bool
+	// KeepsWithdrawnHints lists the preload hint for a segment's first part, with a duration of 1 µs, before the
+	// part that has replaced it.
+	KeepsWithdrawnHints bool
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport
@@ -127,6 +130,9 @@ func (w *mediaWriter) writePartControl(segments []*segment.Segment) {
 func (w *mediaWriter) writeParts(record *segment.Record) {
 	if fromMSN := w.options.Parts.FromMSN; record.MSN < w.firstPartMSN || record.MSN < fromMSN && record.MSN+wholeStartCount >= fromMSN {
 		return
+	}
+	if w.options.Parts.KeepsWithdrawnHints && w.previous != nil && len(record.Parts) > 0 && record.WithdrawsHint(w.previous) {
+		fmt.Fprintf(w, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\",DURATION=0.000001\n", w.previous.FormatNextPartName())
 	}
 	for index, part := range record.Parts {
 		fmt.Fprintf(w, `#EXT-X-PART:DURATION=%s,URI="%s"`, formatSeconds(part.Duration), record.FormatPartName(index))

@@ -94,6 +94,11 @@ func (r *Record) FormatPartName(index int) string {
 // FormatNextPartName returns the name of the next segment's first part, if r's writer continues without a discontinuity.
 func (r *Record) FormatNextPartName() string { return r.formatPartName(r.Epoch, r.MSN+1, 0) }
 
+// WithdrawsHint reports whether the name of r's first part differs from previous.FormatNextPartName in more than the MSN.
+func (r *Record) WithdrawsHint(previous *Record) bool {
+	return r.GetMediaEpoch() != previous.Epoch || r.DiscontinuitySequence != previous.DiscontinuitySequence || r.Extension != previous.Extension
+}
+
 func (r *Record) formatPartName(epoch Epoch, msn uint64, index int) string {
 	writer := sha256.Sum256(fmt.Appendf(nil, "%s/%d", epoch, r.DiscontinuitySequence))
 	return formatFileName(fmt.Sprintf("%d.%d-", msn, index), writer, r.Extension)

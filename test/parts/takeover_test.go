@@ -29,7 +29,10 @@ func TestNoViewerStallsAtATakeover(t *testing.T) {
 	} {
 		t.Run(name+" beside a paused shield", func(t *testing.T) { checkTakeover(t, "shield-2", 4, injectFault) })
 		// A single rendition has the shortest PART-HOLD-BACK.
-		t.Run(name+" beside a paused origin", func(t *testing.T) { checkTakeover(t, "origin-2", 1, injectFault) })
+		t.Run(name+" beside a paused origin", func(t *testing.T) {
+			testutil.RequireLongMode(t)
+			checkTakeover(t, "origin-2", 1, injectFault)
+		})
 	}
 }
 

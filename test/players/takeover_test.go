@@ -40,6 +40,9 @@ func startIngestPair(t *testing.T, testCluster *localcluster.Cluster, protocol s
 	if protocol == "HLS" {
 		return ingestPair{publisher, startCameraWithOutputs(t, ladder, len(ladder), []string{formatHLSOutput(ladder, publisher.GetIngestURL(streamName))})}
 	}
+	if protocol == "HLS parts" {
+		return ingestPair{publisher, startCameraWithPushedParts(t, ladder, publisher.GetIngestURL(streamName))}
+	}
 	muxerAndURL := map[string][2]string{
 		"RTMP": {"flv", "rtmp://" + rtmpAddress + "/live/"},
 		"SRT":  {"mpegts:pes_payload_size=0", "srt://" + srtAddress + "?streamid="},
@@ -66,28 +69,39 @@ var takeoverFaults = []struct {
 
 func TestPlayersPlayThroughTakeovers(t *testing.T) {
 	testutil.RequireLongMode(t)
-	for _, protocol := range []string{"RTMP", "SRT", "fMP4", "HLS"} {
-		t.Run(protocol+" with one rendition", func(t *testing.T) { checkTakeovers(t, protocol, smallLadder) })
-		t.Run(protocol+" with a ladder", func(t *testing.T) { checkTakeovers(t, protocol, twoRenditions) })
+	for _, protocol := range []string{"RTMP", "SRT", "fMP4", "HLS", "HLS parts"} {
+		t.Run(protocol+" with one rendition", func(t *testing.T) { checkTakeovers(t, protocol, smallLadder, config.LatencyLow) })
+		t.Run(protocol+" with a ladder", func(t *testing.T) { checkTakeovers(t, protocol, twoRenditions, config.LatencyLow) })
+	}
+	for _, protocol := range []string{"RTMP", "SRT"} {
+		t.Run(protocol+" in whole segments", func(t *testing.T) { checkTakeovers(t, protocol, twoRenditions, config.LatencyNormal) })
 	}
 }
 
-func checkTakeovers(t *testing.T, protocol string, ladder []cameraRendition) {
+func checkTakeovers(t *testing.T, protocol string, ladder []cameraRendition, latency config.Latency) {
+	settlingTime := 4 * time.Second
+	if protocol == "HLS" || latency == config.LatencyNormal {
+		settlingTime = 12 * time.Second // A viewer of whole segments reaches the discontinuity after 4 to 8 s.
+	}
 	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 2, Shields: 1, Edges: 2}, 0)
 	active := startIngestPair(t, testCluster, protocol, ladder)
-	viewers := startClockViewers(t, waitUntilListed(t, testCluster), takeoverPlayers...)
+	joinURL := waitUntilListed(t, testCluster) + "?latency=" + string(latency)
+	startStandby := func() ingestPair { return startIngestPair(t, testCluster, protocol, ladder) }
 	for _, fault := range takeoverFaults {
-		standby := startIngestPair(t, testCluster, protocol, ladder)
-		time.Sleep(6*time.Second + rand.N(time.Second))
-		checkScreensAcross(t, viewers, fault.name, fault.maxFreeze, 4*time.Second, func() { fault.inject(t, active) })
-		active.signalCamera(syscall.SIGKILL)
-		active.publisher.Kill()
-		active = standby
-	}
-	for _, observed := range viewers {
-		if count := countMediaRequests(observed, testCluster.GetNode("edge-2")); count > 0 {
-			t.Errorf("%s: expected no request for media to the backup edge, got %d", observed.player.name, count)
-		}
+		t.Run(fault.name, func(t *testing.T) {
+			// Each fault gets new viewers, because the latency that a takeover adds would hide the next one.
+			standby, viewers := startStandby(), startClockViewers(t, joinURL, takeoverPlayers...)
+			time.Sleep(6*time.Second + rand.N(time.Second))
+			checkScreensAcross(t, viewers, fault.name, fault.maxFreeze, settlingTime, func() { fault.inject(t, active) })
+			for _, observed := range viewers {
+				if count := countMediaRequests(observed, testCluster.GetNode("edge-2")); count > 0 {
+					t.Errorf("%s: expected no request for media to the backup edge, got %d", observed.player.name, count)
+				}
+			}
+			active.signalCamera(syscall.SIGKILL)
+			active.publisher.Kill()
+			active = standby
+		})
 	}
 }
 

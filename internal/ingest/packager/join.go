@@ -2,35 +2,29 @@ package packager
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
 
-const (
-	// prerollDuration is the time into which joinParts compresses the video before its start. Players decode those
-	// frames, and skip their display. It gives each frame of a 4 s keyframe interval at 60 frames a second its own timestamp.
-	prerollDuration = 3 * time.Millisecond
-	// leadingKeyframeDuration is that of the keyframe's copy in sequencer.JoinedParts.Lead. Shaka Player would skip the
-	// next part too if it started within 2 ms of the withdrawn hint.
-	leadingKeyframeDuration = 3 * time.Millisecond
-)
+// prerollDuration is the time into which joinParts compresses the video before its start. Players decode those
+// frames, and skip their display. It gives each frame of a 4 s keyframe interval at 60 frames a second its own timestamp.
+const prerollDuration = 3 * time.Millisecond
+
+// keyframeDelay places the keyframe after an audio frame that begins exactly at the start.
+const keyframeDelay = 100 * time.Microsecond
 
 // joinParts implements sequencer.Run.JoinParts. It drops the audio before start. The video before start is needed to
 // decode what follows, and only its timestamps change.
 //
 // Multiplexed audio begins with the frame that contains start, and so before the keyframe. If its first frame does not
 // continue the previous writer's audio, Media Source Extensions drop the video from there up to the next keyframe.
-func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result sequencer.JoinedParts, err error) {
+func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result sequencer.JoinedPart, err error) {
 	var section fmp4.Init
 	if err := section.Unmarshal(bytes.NewReader(parts[0].Init.Data)); err != nil {
 		return result, fmt.Errorf("join parts: parse the initialization section: %w", err)
@@ -45,7 +39,7 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 	}
 	result.Delay = r.measureAudioDelay(section, fragments, start)
 	start += result.Delay
-	lead, rest := fmp4.Part{SequenceNumber: fragments[0].SequenceNumber}, fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
+	joined := fmp4.Part{SequenceNumber: fragments[len(fragments)-1].SequenceNumber}
 	for index, declared := range section.Tracks {
 		countTicks := func(mediaTime time.Duration) int64 {
 			return convertToTicks(r.timestampOrigin+mediaTime, int64(declared.TimeScale))
@@ -62,39 +56,17 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 		case index > 0:
 		case len(merged.Samples) == 0:
 			return result, fmt.Errorf("join parts: %s has no sample from the takeover on", parts[len(parts)-1].Label)
-		case declared.Codec.IsVideo() && !isIDR(declared.Codec, merged.Samples[0].Payload):
-			compressSamples(merged, countTicks(start), countTicks(start+prerollDuration))
 		case declared.Codec.IsVideo():
-			result.LeadDuration = leadingKeyframeDuration
-			keyframe, restStart := *merged.Samples[0], start+leadingKeyframeDuration
-			keyframe.Duration, keyframe.PTSOffset = uint32(countTicks(restStart)-countTicks(start)), 0
-			lead.Tracks = []*fmp4.PartTrack{{ID: declared.ID, BaseTime: uint64(countTicks(start)), Samples: []*fmp4.Sample{&keyframe}}}
-			compressSamples(merged, countTicks(restStart), countTicks(restStart+prerollDuration))
-		default:
-			lead.Tracks = []*fmp4.PartTrack{{ID: declared.ID, BaseTime: merged.BaseTime, Samples: merged.Samples[:1]}}
-			dropSamples(merged, int64(merged.BaseTime)+1)
-			result.LeadDuration = ConvertToDuration(int64(merged.BaseTime)-countTicks(start), int64(declared.TimeScale))
+			compressSamples(merged, countTicks(start+keyframeDelay), countTicks(start+prerollDuration))
 		}
 		if index == 0 || len(merged.Samples) > 0 {
-			rest.Tracks = append(rest.Tracks, merged)
+			joined.Tracks = append(joined.Tracks, merged)
 		}
 	}
-	var leadBuffer, restBuffer seekablebuffer.Buffer
-	err = errors.Join(lead.Marshal(&leadBuffer), rest.Marshal(&restBuffer))
-	result.Lead, result.Rest = leadBuffer.Bytes(), restBuffer.Bytes()
+	var buffer seekablebuffer.Buffer
+	err = joined.Marshal(&buffer)
+	result.Body = buffer.Bytes()
 	return result, err
-}
-
-// isIDR reports whether payload is a picture that resets the decoder, and may therefore be repeated. The keyframe of an open GOP is not.
-func isIDR(codec codecs.Codec, payload []byte) bool {
-	var units h264.AVCC
-	_, isH265 := codec.(*codecs.H265)
-	return units.Unmarshal(payload) == nil && slices.ContainsFunc(units, func(unit []byte) bool {
-		if unitType := h265.NALUType(unit[0] >> 1 & 0x3f); isH265 {
-			return unitType == h265.NALUType_IDR_W_RADL || unitType == h265.NALUType_IDR_N_LP
-		}
-		return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeIDR
-	})
 }
 
 // mergeTrack returns the samples of the track trackID in all fragments. The sample before a hole lasts until its end.

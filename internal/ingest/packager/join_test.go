@@ -16,7 +16,7 @@ import (
 )
 
 func TestJoinedPartPlaysFromItsStartAndKeepsEveryVideoFrame(t *testing.T) {
-	const tolerance = 6100 * time.Microsecond
+	const tolerance = 3100 * time.Microsecond
 	rapid.Check(t, func(t *rapid.T) {
 		recorder, source := packagertest.NewRecorder(), newEncoder(0, 5*time.Second)
 		source.hasBFrames, source.isRTMP = rapid.Bool().Draw(t, "hasBFrames"), rapid.Bool().Draw(t, "isRTMP")
@@ -34,7 +34,7 @@ func TestJoinedPartPlaysFromItsStartAndKeepsEveryVideoFrame(t *testing.T) {
 		}
 		readBoth := func(trackID int, timescale int64) (original, joined []storedSample) {
 			original, _ = readSamples(parts, trackID, timescale) // Other tests check these.
-			if joined, err = readSamples([]sequencer.Media{{Body: result.Rest}}, trackID, timescale); err != nil {
+			if joined, err = readSamples([]sequencer.Media{{Body: result.Body}}, trackID, timescale); err != nil {
 				t.Fatal(err)
 			}
 			return original, joined
@@ -42,9 +42,8 @@ func TestJoinedPartPlaysFromItsStartAndKeepsEveryVideoFrame(t *testing.T) {
 
 		original, joined := readBoth(1, 90000)
 		start := original[0].dts + skipped + result.Delay
-		lead, err := readSamples([]sequencer.Media{{Body: result.Lead}}, 1, 90000)
-		if err != nil || len(lead) != 1 || lead[0].text != original[0].text || (lead[0].pts-start).Abs() > 20*time.Microsecond || lead[0].end != joined[0].dts {
-			t.Fatalf("expected the keyframe from %v to %v, got %+v and the error %v", start, joined[0].dts, lead, err)
+		if (joined[0].dts - start).Abs() > 120*time.Microsecond {
+			t.Fatalf("expected the keyframe at %v, got %+v", start, joined[0])
 		}
 		if len(joined) != len(original) {
 			t.Fatalf("expected %d video frames from %v, got %+v", len(original), start, joined)
@@ -82,9 +81,9 @@ func TestJoinedAudioHasEachFrameFromItsStartOnce(t *testing.T) {
 	testutil.Must(t, err)
 	expected, err := readSamples(parts[1:], 1, sampleRate)
 	testutil.Must(t, err)
-	actual, err := readSamples([]sequencer.Media{{Body: result.Lead}, {Body: result.Rest}}, 1, sampleRate)
-	if err != nil || !slices.Equal(actual, expected[2:]) || (result.LeadDuration-34*time.Millisecond).Abs() > time.Millisecond {
-		t.Fatalf("expected %+v with a lead of 34 ms, got %+v, %v and the error %v", expected[2:], actual, result.LeadDuration, err)
+	actual, err := readSamples([]sequencer.Media{{Body: result.Body}}, 1, sampleRate)
+	if err != nil || !slices.Equal(actual, expected[2:]) {
+		t.Fatalf("expected %+v, got %+v and the error %v", expected[2:], actual, err)
 	}
 }
 
@@ -96,7 +95,7 @@ func TestJoinedAudioStartsBeforeTheKeyframe(t *testing.T) {
 	for offset := time.Duration(0); offset < 100*time.Millisecond; offset += time.Millisecond {
 		result, err := first.Run.JoinParts([]*sequencer.Media{first}, first.Start+offset)
 		testutil.Must(t, err)
-		video, audio := readVideoAndAudio(t, []sequencer.Media{{Body: result.Rest}})
+		video, audio := readVideoAndAudio(t, []sequencer.Media{{Body: result.Body}})
 		if audio[0].dts >= video[0].dts {
 			t.Fatalf("offset %v: expected audio before the keyframe at %v, got its first frame at %v", offset, video[0].dts, audio[0].dts)
 		}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"golang.org/x/crypto/cryptobyte"
 )
 
@@ -159,4 +161,16 @@ func countDelimiters(codec Codec, firstUnit []byte) int {
 		return 1
 	}
 	return 0
+}
+
+// isIDR reports whether payload is a picture that resets the decoder. The keyframe of an open GOP is not.
+func isIDR(codec codecs.Codec, payload []byte) bool {
+	var units h264.AVCC
+	_, isH265 := codec.(*codecs.H265)
+	return units.Unmarshal(payload) == nil && slices.ContainsFunc(units, func(unit []byte) bool {
+		if unitType := h265.NALUType(unit[0] >> 1 & 0x3f); isH265 {
+			return unitType == h265.NALUType_IDR_W_RADL || unitType == h265.NALUType_IDR_N_LP
+		}
+		return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeIDR
+	})
 }

@@ -30,7 +30,7 @@ import (
 type Run struct {
 	// JoinParts, if the adapter sets it, returns what plays from the media time start to the end of parts, which are
 	// the first of a segment. A takeover can then begin between two keyframes.
-	JoinParts func(parts []*Media, start time.Duration) (JoinedParts, error)
+	JoinParts func(parts []*Media, start time.Duration) (JoinedPart, error)
 
 	index     int
 	startedAt time.Time

@@ -20,12 +20,10 @@ const (
 	minJoinedDuration = 100 * time.Millisecond
 )
 
-// JoinedParts holds the bodies of two independent parts that start a segment. Lead is a single frame, because Shaka
-// Player skips the first part of a segment whose preload hint was withdrawn. It is unused if LeadDuration is zero.
-type JoinedParts struct {
-	Lead, Rest   []byte
-	LeadDuration time.Duration
-	// Delay is the time by which they begin after the requested start. It is at most one audio frame.
+// JoinedPart is an independent part that starts a segment.
+type JoinedPart struct {
+	Body []byte
+	// Delay is the time by which it begins after the requested start. It is at most one audio frame.
 	Delay time.Duration
 }
 
@@ -160,7 +158,7 @@ func (s *Sequencer) limitToQueuedParts(run *Run, start time.Duration) time.Durat
 }
 
 // joinLeadingParts replaces the queued parts of owner, from the start of their segment through the takeoverTime of
-// run, with parts that start the segment at that time. Without Run.JoinParts, it can only drop whole parts of audio.
+// run, with one part that starts the segment at that time. Without Run.JoinParts, it can only drop whole parts of audio.
 func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 	start := *run.takeoverTime
 	lastIndex := slices.IndexFunc(owner.queue, func(queued *queuedMedia) bool {
@@ -183,29 +181,23 @@ func (s *Sequencer) joinLeadingParts(owner *track, run *Run) {
 	first := *owner.queue[firstIndex]
 	first.Start, first.Duration, first.Body, first.HasMoreParts = last.Start, last.Duration, last.Body, last.HasMoreParts
 	first.IngestedAt, first.isJoined = last.IngestedAt, true
-	replacements := []*queuedMedia{&first}
 	if run.JoinParts == nil && (owner.mediaType != typeAudio || !last.IsIndependent) {
 		return
 	}
 	if run.JoinParts != nil {
 		first.Start = max(start, last.Start)
 		joined, err := run.JoinParts(parts, first.Start)
-		if first.Start += joined.Delay; err != nil || first.Start+joined.LeadDuration >= last.getEnd() {
+		if first.Start += joined.Delay; err != nil || first.Start >= last.getEnd() {
 			return // The parts have too few frames, and the track starts at its next segment.
 		}
-		rest := *last
-		rest.Part, rest.Start, rest.Duration = 1, first.Start+joined.LeadDuration, last.getEnd()-first.Start-joined.LeadDuration
-		rest.Body, rest.IsIndependent, rest.Tags = joined.Rest, first.IsIndependent, nil
-		if first.Body, first.Duration = rest.Body, rest.Duration; joined.LeadDuration > 0 {
-			first.Body, first.Duration, first.HasMoreParts, replacements = joined.Lead, joined.LeadDuration, true, append(replacements, &rest)
-		}
+		first.Body, first.Duration = joined.Body, last.getEnd()-first.Start
 	}
 	if !first.ProgramDateTime.IsZero() {
 		first.ProgramDateTime = first.ProgramDateTime.Add(first.Start - parts[0].Start)
 	}
-	removedCount := len(parts) - len(replacements)
-	owner.queue = slices.Replace(owner.queue, firstIndex, lastIndex+1, replacements...)
-	for _, following := range owner.queue[firstIndex+len(replacements):] {
+	removedCount := len(parts) - 1
+	owner.queue = slices.Replace(owner.queue, firstIndex, lastIndex+1, &first)
+	for _, following := range owner.queue[firstIndex+1:] {
 		if following.Part == 0 {
 			return
 		}

@@ -16,11 +16,11 @@ func (f *fixture) offerTakeover(age time.Duration) {
 	}}
 }
 
-func joinBodies(parts []*Media, start time.Duration) (joined JoinedParts, err error) {
+func joinBodies(parts []*Media, start time.Duration) (joined JoinedPart, err error) {
+	joined.Body = fmt.Append(nil, start, ":")
 	for _, part := range parts {
-		joined.Rest = append(joined.Rest, part.Body...)
+		joined.Body = append(joined.Body, part.Body...)
 	}
-	joined.Lead, joined.LeadDuration = fmt.Append(nil, start), time.Millisecond
 	return joined, nil
 }
 
@@ -35,9 +35,9 @@ func TestTakeoverLeavesNoHole(t *testing.T) {
 		"within the previous segment":            {age: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
 		"within the jitter of a segment's start": {age: 550 * ms, expected: "| 10.0=4", expectedNext: "10.1=5"},
 		"the writer's clock is ahead":            {age: -time.Hour, silence: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
-		"joined at the present":                  {age: 0, canJoin: true, expected: "| 10.0=2.4s 10.1=4", expectedNext: "10.2=5"},
-		"joined in a first part":                 {age: 1200 * ms, canJoin: true, expected: "| 10.0=1.3s 10.1=2 10.2=3 11.0=4", expectedNext: "11.1=5"},
-		"joined in a last part":                  {age: 700 * ms, canJoin: true, expected: "| 10.0=1.8s 10.1=23 11.0=4", expectedNext: "11.1=5"},
+		"joined at the present":                  {age: 0, canJoin: true, expected: "| 10.0=2.4s:4", expectedNext: "10.1=5"},
+		"joined in a first part":                 {age: 1200 * ms, canJoin: true, expected: "| 10.0=1.3s:2 10.1=3 11.0=4", expectedNext: "11.1=5"},
+		"joined in a last part":                  {age: 700 * ms, canJoin: true, expected: "| 10.0=1.8s:23 11.0=4", expectedNext: "11.1=5"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -55,7 +55,7 @@ func TestTakeoverLeavesNoHole(t *testing.T) {
 
 func TestTakeoverSubtractsTheDelayOfJoinedParts(t *testing.T) {
 	f := newFixture(t)
-	f.run.JoinParts = func(parts []*Media, start time.Duration) (JoinedParts, error) {
+	f.run.JoinParts = func(parts []*Media, start time.Duration) (JoinedPart, error) {
 		joined, err := joinBodies(parts, start)
 		joined.Delay = 20 * time.Millisecond
 		return joined, err
@@ -63,8 +63,8 @@ func TestTakeoverSubtractsTheDelayOfJoinedParts(t *testing.T) {
 	f.appendParts(0, 1, 2, 3, 4)
 	f.offerTakeover(0)
 	drafts := f.Seal(f.offer, f.now)
-	if expected := 80 * time.Millisecond; len(drafts) != 2 || drafts[0].Record.Duration+drafts[1].Record.Duration != expected {
-		t.Fatalf("expected two parts that last %v together, got %+v", expected, drafts)
+	if expected := 80 * time.Millisecond; len(drafts) != 1 || drafts[0].Record.Duration != expected {
+		t.Fatalf("expected one part of %v, got %+v", expected, drafts)
 	}
 }
 
@@ -116,5 +116,5 @@ func TestTakeoverDoesNotWaitForThePartThatTheWriterHadReached(t *testing.T) {
 	f.appendParts(0, 1, 2)
 	f.now = f.now.Add(200 * time.Millisecond)
 	f.offerTakeover(0)
-	f.expectSealed("| 10.0=1.4s 10.1=2", "")
+	f.expectSealed("| 10.0=1.4s:2", "")
 }

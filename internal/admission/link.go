@@ -15,6 +15,8 @@ const (
 	minGain, maxGain                    = 0.6, 2
 	// provisionalDivisor reduces the weight of the first sample.
 	provisionalDivisor = 100
+	// Only viewers who fall behind show a limit behind a proxy, so one that was found twice is not tested again for retestInterval.
+	retestInterval = 10 * time.Minute
 )
 
 // linkMeter measures the path that all viewers share, and keeps its queue in the transport, which serves it by deadline.
@@ -25,6 +27,9 @@ type linkMeter struct {
 	wasFull bool
 	// gain is 0 while the send rate is unlimited.
 	gain float64
+	// hasRisen is true if the capacity behind a proxy has been raised without evidence. It stays as it is for holdDuration.
+	hasRisen     bool
+	holdDuration time.Duration
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
@@ -33,10 +38,13 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 	hasQueue := increase.LocalQueueSamples >= max(minCount, minLocalQueueSamples) || increase.RemoteQueueSamples >= max(minCount, minRemoteQueueSamples)
 	isFull := hasQueue || increase.HasLinkWaiters || audience.IsSlowed
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
-	switch {
+	switch m.holdDuration -= elapsed; {
 	case isFull && m.wasFull && !hasQueue && !increase.HasLinkWaiters:
 		// A proxy acknowledges what it has not delivered. Only lateness makes this the capacity.
 		m.extendBacklog(audience.ReceivedShare*reserved.watching.ByteRate*elapsed.Seconds(), elapsed, elapsed)
+		if m.hasRisen && m.backlogAge >= lateBacklogAge && reserved.watching.ByteRate > m.usual.getRate()/2 {
+			m.hasRisen, m.holdDuration = false, retestInterval
+		}
 	case isFull && m.wasFull:
 		if !hasQueue && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
 			byteCount = max(min(byteCount, float64(increase.BytesSent)), expectedCount)
@@ -47,9 +55,10 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 		// The traffic of a surge is no short burst, and the joins of one more tick could overfill the link.
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)
-	case m.gain == 0 && !hasQueue && byteCount > switchShare*expectedCount: // A link that is so full would have a queue.
+	case m.gain == 0 && !hasQueue && m.holdDuration <= 0 && byteCount > switchShare*expectedCount: // A link that is so full would have a queue.
 		if !audience.IsDistant { // A proxy acknowledges a burst that it has not delivered, so the capacity rises slowly.
 			byteCount = min(byteCount, watchingShare*expectedCount)
+			m.hasRisen = m.hasRisen || reserved.watching.ByteRate < joinShare*m.usual.getRate()
 		}
 		m.usual.addSample(byteCount/switchShare, elapsed, elapsed, averagingTime)
 		fallthrough

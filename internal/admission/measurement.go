@@ -54,9 +54,9 @@ type Audience struct {
 	IsPlaying bool
 	// IsDistant is true if most of the demand is outside the node's own network.
 	IsDistant bool
-	// IsSlowed is true if much of the demand is falling behind on lines that have been faster. That shows
-	// a shared bottleneck which TCP does not see, such as one behind a proxy.
-	IsSlowed bool
+	// IsFallingBehind is true if much of the demand receives less than it plays, and IsSlowed if the lines that have been
+	// faster are now as slow. Together they show a shared bottleneck which TCP does not see, such as one behind a proxy.
+	IsFallingBehind, IsSlowed bool
 	// ReceivedShare is the ratio of the rate that the viewers receive to the reserved one.
 	ReceivedShare float64
 	// SlowReaderShare of the demand cannot be fetched, because the viewers' own lines are slower than their renditions.
@@ -88,7 +88,7 @@ func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, rese
 		return 0
 	}
 	e.cpu.addSample(increase, audience, reserved.watching, elapsed)
-	audience.IsSlowed = audience.IsSlowed && e.cpu.backlogAge == 0
+	audience.IsSlowed = audience.IsFallingBehind && e.cpu.backlogAge == 0 && (audience.IsSlowed || reserved.watching.ByteRate > e.link.usual.getRate())
 	e.link.addSample(increase, audience, reserved, elapsed)
 	return elapsed
 }
@@ -108,7 +108,7 @@ func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
 func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRate int64, excess Excess) {
 	e, limits, reserved := &c.estimator, c.limits.Load(), c.reserved.load()
 	isEnforced := limits.IsMeasured && reserved.count >= minViewerCount
-	audience.IsSlowed = audience.IsSlowed && isEnforced
+	audience.IsFallingBehind = audience.IsFallingBehind && isEnforced
 	elapsed := e.addUsage(now, usage, audience, reserved)
 	isFallingBehind := e.detectLateness(reserved.watching)
 

@@ -7,15 +7,28 @@ import (
 	"github.com/segrelay/segrelay/internal/admission"
 )
 
-// minSlowedShare of the demand whose lines have kept up must fall behind to show a shared bottleneck. A full link
-// divides its rate equally, so only the high renditions do.
-const minSlowedShare = 0.4
+// A bottleneck that TCP does not see, such as one behind a proxy, slows fast lines down to the rate of the others. The audience
+// shows one if minBehindShare of its demand is falling behind, and minSlowedShare of the demand on fast lines has been slowed,
+// in minSlowedCount sessions. A full link divides its rate equally, so only the high renditions fall behind.
+const minBehindShare, minSlowedShare, minSlowedCount = 0.2, 0.4, 3
+
+// rateMargin is the ratio above which two measured rates differ.
+const rateMargin = 1.5
 
 // audienceSample accumulates an admission.Audience. Most fields are sums of the sessions' reserved rates.
 type audienceSample struct {
-	totalRate, playingRate, distantRate, capableRate, slowedRate, unfetchableRate float64
-	// receivedRate is the sum of the rates that they receive.
-	receivedRate float64
+	// sharedRate is computeSharedRate of the previous sample.
+	sharedRate float64
+
+	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, unfetchableRate float64
+	// receivedRate is the sum of the rates that they receive, and behindReceivedRate that of the ones that are falling behind.
+	receivedRate, behindReceivedRate float64
+	behindCount, slowedCount         int
+}
+
+// computeSharedRate returns the mean rate of the sessions that are falling behind, which is each one's share of a full link.
+func (a *audienceSample) computeSharedRate() float64 {
+	return a.behindReceivedRate / float64(max(a.behindCount, 1))
 }
 
 // addSession takes an active session, whose lock the caller holds.
@@ -35,19 +48,27 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	lineRate := cmp.Or(t.peakRate, byteCount/max(now.Sub(t.requestedAt), timingError).Seconds())
 	mediaRate := byteCount / cmp.Or(t.requested.PartDuration, duration).Seconds()
 	receivedRate := min(lineRate, mediaRate)
-	if a.unfetchableRate += rate * (1 - receivedRate/mediaRate); t.peakRate >= mediaRate {
-		a.capableRate += rate
+	a.unfetchableRate += rate * (1 - receivedRate/mediaRate)
+	isMeasured := t.measuredRate > 0 && now.Sub(t.requestedAt) < holdBackCount*duration
+	if isMeasured {
+		receivedRate = min(t.measuredRate, mediaRate)
 	}
-	if t.peakRate >= mediaRate && t.slowedRate > 0 && now.Sub(t.requestedAt) < holdBackCount*duration {
-		a.slowedRate, receivedRate = a.slowedRate+rate, t.slowedRate
+	if a.receivedRate += receivedRate; receivedRate < mediaRate {
+		a.behindRate, a.behindReceivedRate, a.behindCount = a.behindRate+rate, a.behindReceivedRate+receivedRate, a.behindCount+1
 	}
-	a.receivedRate += receivedRate
+	// A viewer who keeps up with a rendition below the shared rate is evidence of nothing.
+	if fastRate := rateMargin * a.sharedRate; t.peakRate > fastRate && (isMeasured || mediaRate > a.sharedRate) {
+		if a.fastRate += rate; isMeasured && t.measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
+			a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
+		}
+	}
 }
 
 func (a *audienceSample) getAudience() admission.Audience {
 	return admission.Audience{
 		IsPlaying: 2*a.playingRate > a.totalRate, IsDistant: 2*a.distantRate > a.totalRate,
-		IsSlowed:        a.slowedRate > minSlowedShare*max(a.capableRate, a.totalRate/2),
+		IsFallingBehind: a.behindRate > minBehindShare*a.totalRate,
+		IsSlowed:        a.slowedRate > minSlowedShare*a.fastRate && a.slowedCount >= minSlowedCount,
 		SlowReaderShare: a.unfetchableRate / max(a.totalRate, 1), ReceivedShare: a.receivedRate / max(a.totalRate, 1),
 	}
 }

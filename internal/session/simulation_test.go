@@ -21,6 +21,7 @@ var (
 	audioLadder    = []float64{8e3}
 	distantLines   = emulator.Profile{MedianRoundTrip: 100 * time.Millisecond, MedianBitsPerSecond: 80e6, MinimumBitsPerSecond: 20e6}
 	slowLines      = emulator.Profile{MedianRoundTrip: time.Millisecond, MedianBitsPerSecond: 1, MinimumBitsPerSecond: 15e6}
+	mobileLines    = emulator.Profile{MedianRoundTrip: 60 * time.Millisecond, MedianBitsPerSecond: 1.5e6, MinimumBitsPerSecond: 3e5, LossProbability: 0.005}
 	lossyLines     = emulator.Profile{MedianRoundTrip: 30 * time.Millisecond, MedianBitsPerSecond: 50e6, MinimumBitsPerSecond: 20e6, LossProbability: 0.015}
 )
 
@@ -197,6 +198,32 @@ func TestOverloadOfUnusualPathsStallsNobody(t *testing.T) {
 	}
 }
 
+// TestEdgeOverfillsAProxyAtMostTwice allows the edge to find the limit, and to test it once.
+func TestEdgeOverfillsAProxyAtMostTwice(t *testing.T) {
+	const recoveryTime = 20 * time.Second
+	for _, joinRate := range []float64{5, 150} {
+		runSeeds(t, fmt.Sprint(joinRate, "JoinsPerSecond"), 2, func(t *testing.T, e *simulatedEdge) {
+			bottlenecks["Link"](e, 200)
+			e.hasProxy = true
+			e.addViewers(viewerGroup{count: 600, joinRate: joinRate})
+			e.addViewers(viewerGroup{count: 200, joinRate: 2})
+			var stallTimes []time.Duration
+			for ; e.now.Sub(e.start) < 8*time.Minute; e.runFor(time.Second) {
+				if slices.ContainsFunc(e.viewers, hasStalled) {
+					stallTimes = append(stallTimes, e.now.Sub(e.start))
+					e.runFor(recoveryTime)
+					for _, viewer := range e.viewers {
+						viewer.hasStalled = false
+					}
+				}
+			}
+			if requirePromise(t, e, 0.6); len(stallTimes) > 2 {
+				t.Errorf("expected at most 2 periods of %v with stalls, got those from %v", recoveryTime, stallTimes)
+			}
+		})
+	}
+}
+
 func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 	for _, test := range []struct {
 		name            string
@@ -213,6 +240,8 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 		{"LossyLines", viewerGroup{count: 1300, lines: lossyLines, arePolling: true, joinRate: 40}, 1, false, 0},
 		{"BlackPicture", viewerGroup{count: 1300}, 0.01, false, 0},
 		{"Proxy", viewerGroup{count: 1300}, 1, true, 0},
+		{"MobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, false, 0},
+		{"ProxyMobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, true, 0},
 		{"ProxySlowLines", viewerGroup{count: 1000, joinRate: 50, lines: slowLines}, 1, true, 0},
 	} {
 		runSeeds(t, test.name, 2, func(t *testing.T, e *simulatedEdge) {

@@ -21,8 +21,11 @@ type Table struct {
 	tickedAt, resumedAt atomic.Pointer[time.Time]
 	// pauseDuration is the length of that pause, in nanoseconds.
 	pauseDuration atomic.Int64
-	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge. Only Tick uses it.
+	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge,
+	// or may still be downloading from a full proxy. Only Tick uses it.
 	interruptedUntil time.Time
+	// sharedRate is the result of the previous Tick's audienceSample.computeSharedRate.
+	sharedRate float64
 	// hasExcess is true if the previous Tick marked sessions.
 	hasExcess bool
 }
@@ -91,7 +94,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	}
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)
-	var sample audienceSample
+	sample := audienceSample{sharedRate: t.sharedRate}
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()
@@ -101,7 +104,11 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 			session.transfers.reportDelay(observeDelay)
 		}
 	})
-	sendRate, excess := t.controller.Tick(now, usage, sample.getAudience())
+	audience := sample.getAudience()
+	if t.sharedRate = sample.computeSharedRate(); audience.IsFallingBehind && audience.IsSlowed {
+		t.interruptedUntil = now.Add(minIdleTimeout)
+	}
+	sendRate, excess := t.controller.Tick(now, usage, audience)
 	if excess.Exists() || t.hasExcess {
 		markExcess(t.sessions.visited, excess)
 	}

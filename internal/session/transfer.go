@@ -27,8 +27,8 @@ type transferTimer struct {
 	requestedAt    time.Time
 	wasBehind      bool
 	peakRate       float64
-	// slowedRate is the latest such rate if the viewer is falling behind at well below peakRate, and otherwise 0.
-	slowedRate float64
+	// measuredRate is the latest such rate if the viewer did not wait for the encoder in that time, and otherwise 0.
+	measuredRate float64
 
 	// ingestedAt belongs to the latest segment if that was at the live edge. delay is its unreported delivery delay, or 0.
 	ingestedAt time.Time
@@ -55,14 +55,13 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if !media.IsVariant {
 		return
 	}
-	if t.slowedRate = 0; t.requested != nil && media.follows(t.requested) {
+	if t.measuredRate = 0; t.requested != nil && media.follows(t.requested) {
 		// The time for which the response waited in the node says nothing about the line.
 		interval := max(min(now.Sub(t.requestedAt), now.Sub(t.latest.StartedAt)), timingError)
 		rate := float64(t.requestedBytes) / interval.Seconds()
 		t.peakRate = max(t.peakRate, rate)
-		// A viewer who is behind, or was at its previous request, has not waited for the encoder.
-		if (t.isBehind(media) || t.wasBehind) && interval > cmp.Or(media.PartDuration, media.Duration) && rate < t.peakRate*2/3 {
-			t.slowedRate = rate
+		if t.wasBehind || t.isBehind(media) && interval > cmp.Or(media.PartDuration, media.Duration) {
+			t.measuredRate = rate
 		}
 	}
 	t.requested, t.requestedBytes, t.requestedAt, t.wasBehind = media, byteCount, now, t.isBehind(media)

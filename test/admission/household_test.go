@@ -17,6 +17,7 @@ import (
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
@@ -231,7 +232,9 @@ func TestHouseholdOverload(t *testing.T) {
 	testutil.RequireLongMode(t)
 	for index, bottleneck := range listBottlenecks() {
 		t.Run(bottleneck.name, func(t *testing.T) {
-			networktest.Run(t, network.Options{Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
+			lines := network.HouseholdLines
+			lines.Uplink = bottleneck.uplink
+			networktest.Run(t, network.Options{Lines: lines, Edges: []network.EdgeOptions{bottleneck.edge}}, func(path *network.Path) {
 				capacity := measureColdCapacity(t, path, route{}, audienceMix{}, bottleneck.rampRate)
 				for _, c := range listOverloadCases(1 + uint64(index)*combinationCount) {
 					runSelected(t, c.name, func(t *testing.T) { runOverloadCase(t, path, c, capacity, bottleneck) })
@@ -247,6 +250,7 @@ type bottleneck struct {
 	edge network.EdgeOptions
 	// rampRate is the joins a second of the measurement of its capacity, and joinRate of an overload: about 1,000 for 2.5 cores.
 	rampRate, joinRate float64
+	uplink             emulator.Line
 }
 
 // listBottlenecks takes the edge's share of a core from SEGRELAY_CPU_SHARE. Lower it on a CPU that is fast enough for
@@ -257,7 +261,9 @@ func listBottlenecks() []bottleneck {
 		cpuShare = 0.35
 	}
 	return []bottleneck{
-		{"Link", network.EdgeOptions{CPUCount: min(runtime.NumCPU()/2, 3), LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000},
-		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: cpuShare, HasConstantSpeed: true}, 12, 150},
+		{"Link", network.EdgeOptions{CPUCount: min(runtime.NumCPU()/2, 3), LinkBitsPerSecond: 200 * referenceBitsPerSecond}, 4, 1000, emulator.Line{}},
+		{"CPU", network.EdgeOptions{CPUCount: 1, CPUShare: cpuShare, HasConstantSpeed: true}, 12, 150, emulator.Line{}},
+		{"Uplink", network.EdgeOptions{CPUCount: min(runtime.NumCPU()/2, 3)}, 4, 1000, emulator.Line{BitsPerSecond: 200 * referenceBitsPerSecond, QueueLimit: 50 * time.Millisecond}},
+		{"ShallowUplink", network.EdgeOptions{CPUCount: min(runtime.NumCPU()/2, 3)}, 4, 1000, emulator.Line{BitsPerSecond: 200 * referenceBitsPerSecond, QueueLimit: 3 * time.Millisecond}},
 	}
 }

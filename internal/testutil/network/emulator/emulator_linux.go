@@ -17,6 +17,7 @@ type Emulator struct {
 	devices   []string
 	startTime time.Time
 	lines     [LineCount]lineQueue
+	uplink    lineQueue
 	workers   []*worker
 }
 
@@ -24,6 +25,7 @@ type Emulator struct {
 // A packet from it goes to the device whose index is the last byte of the destination address.
 func Start(profile Profile, devices []string) (*Emulator, error) {
 	e := &Emulator{profile: profile, devices: devices, startTime: time.Now()}
+	e.uplink.Line = profile.Uplink
 	for index := range e.lines {
 		e.lines[index].Line = profile.DrawLine(index)
 	}

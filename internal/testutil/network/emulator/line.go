@@ -33,6 +33,8 @@ type Profile struct {
 	IsUniform bool
 	// AcknowledgesPairs gives the edge an acknowledgement for every second packet, instead of one for each offloaded burst.
 	AcknowledgesPairs bool
+	// Uplink, unless its rate is 0, precedes all lines, as a provider's traffic shaper does. The edges' machines cannot see its queue.
+	Uplink Line
 }
 
 // Line is the access link of one viewer. Only the downstream direction has a rate, a buffer and loss.

@@ -107,7 +107,7 @@ func (w *worker) routeDownstream(data burst) {
 	w.downstreamPackets.Add(int64(packetCount))
 	first, due := 0, time.Duration(0)
 	for index := range packetCount {
-		if sendTime, ok := line.enqueuePacket(now, payloadSize+wireOverheadSize); ok && w.random.Float64() >= line.LossProbability {
+		if sendTime, ok := w.enqueuePacket(line, now, payloadSize+wireOverheadSize); ok && w.random.Float64() >= line.LossProbability {
 			due = sendTime + line.RoundTrip/2
 			continue
 		}
@@ -116,6 +116,16 @@ func (w *worker) routeDownstream(data burst) {
 		first = index + 1
 	}
 	w.scheduleRange(w.queues[0], data, first, packetCount, due)
+}
+
+// enqueuePacket passes byteCount bytes through the uplink and line.
+func (w *worker) enqueuePacket(line *lineQueue, now time.Duration, byteCount int) (sendTime time.Duration, ok bool) {
+	if uplink := &w.emulator.uplink; uplink.BitsPerSecond > 0 {
+		if now, ok = uplink.enqueuePacket(now, byteCount); !ok {
+			return 0, false
+		}
+	}
+	return line.enqueuePacket(now, byteCount)
 }
 
 func (w *worker) scheduleRange(descriptor int, data burst, first, end int, due time.Duration) {

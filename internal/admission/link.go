@@ -6,16 +6,14 @@ import (
 )
 
 const (
-	// The link has a queue when one in queueShareDivisor connections finds one. A queue in the machine's
-	// interface is observed and a later one is inferred, so the latter needs more connections.
-	queueShareDivisor, minLocalQueueSamples, minRemoteQueueSamples = 10, 4, 10
 	// The send rate is the link's capacity times a gain. Each tick with a queue multiplies the gain by drainFactor, down to
 	// minGain. Each other tick adds probeStep, and multiplies the excess over 1 by probeGrowth. Above maxGain the rate is unlimited.
 	drainFactor, probeStep, probeGrowth = 0.85, 0.03, 1.2
 	minGain, maxGain                    = 0.6, 2
 	// provisionalDivisor reduces the weight of the first sample.
 	provisionalDivisor = 100
-	// Only viewers who fall behind show a limit behind a proxy, so one that was found twice is not tested again for retestInterval.
+	// Only viewers who fall behind show a limit behind a proxy. If the audience has grown into it, it is
+	// no passing fault, and is not tested again for retestInterval.
 	retestInterval = 10 * time.Minute
 )
 
@@ -23,27 +21,30 @@ const (
 // In the network it would overflow, and the connections that lose packets would stop for seconds.
 type linkMeter struct {
 	resourceMeter
+	queueDetector
 	// wasFull is true if the previous tick ended with a queue in the network or in the transport.
 	wasFull bool
 	// gain is 0 while the send rate is unlimited.
 	gain float64
-	// hasRisen is true if the capacity behind a proxy has been raised without evidence. It stays as it is for holdDuration.
-	hasRisen     bool
+	// carried is the rate before the audience fell behind. The capacity does not rise for holdDuration.
+	carried      rateAverage
 	holdDuration time.Duration
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
 func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals, elapsed time.Duration) {
-	minCount := increase.PathSamples / queueShareDivisor
-	hasQueue := increase.LocalQueueSamples >= max(minCount, minLocalQueueSamples) || increase.RemoteQueueSamples >= max(minCount, minRemoteQueueSamples)
+	hasQueue := m.detectQueue(increase, m.usual.getRate(), elapsed)
 	isFull := hasQueue || increase.HasLinkWaiters || audience.IsSlowed
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
+	if !audience.IsFallingBehind {
+		m.carried.addSample(byteCount, elapsed, elapsed, averagingTime)
+	}
 	switch m.holdDuration -= elapsed; {
 	case isFull && m.wasFull && !hasQueue && !increase.HasLinkWaiters:
 		// A proxy acknowledges what it has not delivered. Only lateness makes this the capacity.
 		m.extendBacklog(audience.ReceivedShare*reserved.watching.ByteRate*elapsed.Seconds(), elapsed, elapsed)
-		if m.hasRisen && m.backlogAge >= lateBacklogAge && reserved.watching.ByteRate > m.usual.getRate()/2 {
-			m.hasRisen, m.holdDuration = false, retestInterval
+		if m.backlogAge >= maxTickInterval && m.inBacklog.getRate() > joinShare*m.carried.getRate() {
+			m.holdDuration = retestInterval
 		}
 	case isFull && m.wasFull:
 		if !hasQueue && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
@@ -58,7 +59,6 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 	case m.gain == 0 && !hasQueue && m.holdDuration <= 0 && byteCount > switchShare*expectedCount: // A link that is so full would have a queue.
 		if !audience.IsDistant { // A proxy acknowledges a burst that it has not delivered, so the capacity rises slowly.
 			byteCount = min(byteCount, watchingShare*expectedCount)
-			m.hasRisen = m.hasRisen || reserved.watching.ByteRate < joinShare*m.usual.getRate()
 		}
 		m.usual.addSample(byteCount/switchShare, elapsed, elapsed, averagingTime)
 		fallthrough

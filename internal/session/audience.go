@@ -57,7 +57,7 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 		a.behindRate, a.behindReceivedRate, a.behindCount = a.behindRate+rate, a.behindReceivedRate+receivedRate, a.behindCount+1
 	}
 	// A viewer who keeps up with a rendition below the shared rate is evidence of nothing.
-	if fastRate := rateMargin * a.sharedRate; t.peakRate > fastRate && (isMeasured || mediaRate > a.sharedRate) {
+	if fastRate := rateMargin * a.sharedRate; t.peakRate > fastRate && (isMeasured || rate > a.sharedRate) {
 		if a.fastRate += rate; isMeasured && t.measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
 			a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
 		}

@@ -198,28 +198,21 @@ func TestOverloadOfUnusualPathsStallsNobody(t *testing.T) {
 	}
 }
 
-// TestEdgeOverfillsAProxyAtMostTwice allows the edge to find the limit, and to test it once.
-func TestEdgeOverfillsAProxyAtMostTwice(t *testing.T) {
-	const recoveryTime = 20 * time.Second
+// TestEdgeOverfillsAProxyOnlyOnce allows stalls for 30 s after the audience has reached the limit, which the proxy hides until then.
+func TestEdgeOverfillsAProxyOnlyOnce(t *testing.T) {
+	const capacity = 200
 	for _, joinRate := range []float64{5, 150} {
 		runSeeds(t, fmt.Sprint(joinRate, "JoinsPerSecond"), 2, func(t *testing.T, e *simulatedEdge) {
-			bottlenecks["Link"](e, 200)
+			bottlenecks["Link"](e, capacity)
 			e.hasProxy = true
-			e.addViewers(viewerGroup{count: 600, joinRate: joinRate})
-			e.addViewers(viewerGroup{count: 200, joinRate: 2})
-			var stallTimes []time.Duration
-			for ; e.now.Sub(e.start) < 8*time.Minute; e.runFor(time.Second) {
-				if slices.ContainsFunc(e.viewers, hasStalled) {
-					stallTimes = append(stallTimes, e.now.Sub(e.start))
-					e.runFor(recoveryTime)
-					for _, viewer := range e.viewers {
-						viewer.hasStalled = false
-					}
-				}
+			e.addViewers(viewerGroup{count: 3 * capacity, joinRate: joinRate})
+			e.runFor(time.Duration(capacity/joinRate+30) * time.Second)
+			for _, viewer := range e.viewers {
+				viewer.hasStalled = false
 			}
-			if requirePromise(t, e, 0.6); len(stallTimes) > 2 {
-				t.Errorf("expected at most 2 periods of %v with stalls, got those from %v", recoveryTime, stallTimes)
-			}
+			e.addViewers(viewerGroup{count: capacity, joinRate: 2})
+			e.runFor(4 * time.Minute)
+			requirePromise(t, e, minUsedShare)
 		})
 	}
 }

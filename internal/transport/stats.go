@@ -44,6 +44,9 @@ type Stats struct {
 	// PathSamples counts those samples. LocalQueueSamples of them found packets waiting in the machine's interface, and
 	// RemoteQueueSamples in a later queue that the viewer's own line does not explain. The portable engine reports 0.
 	PathSamples, LocalQueueSamples, RemoteQueueSamples int64
+	// DistantBytes sums what each distant peer acknowledged between two of its samples, and DistantByteSquares the
+	// squares of that, modulo 2^64. The portable engine reports 0.
+	DistantBytes, DistantByteSquares int64
 	// SlowConsumers counts the responses that were aborted by their write deadline.
 	SlowConsumers int64
 	// EvictedConnections counts the connections that were closed because of MaxConnections.
@@ -80,6 +83,8 @@ type Counters struct {
 	PathSamples         atomic.Int64
 	LocalQueueSamples   atomic.Int64
 	RemoteQueueSamples  atomic.Int64
+	DistantBytes        atomic.Int64
+	DistantByteSquares  atomic.Int64
 	BytesSent           atomic.Int64
 	BytesAcknowledged   atomic.Int64
 	BytesRetransmitted  atomic.Int64
@@ -108,6 +113,8 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.PathSamples += c.PathSamples.Load()
 	stats.LocalQueueSamples += c.LocalQueueSamples.Load()
 	stats.RemoteQueueSamples += c.RemoteQueueSamples.Load()
+	stats.DistantBytes += c.DistantBytes.Load()
+	stats.DistantByteSquares += c.DistantByteSquares.Load()
 	stats.BytesSent += c.BytesSent.Load()
 	stats.BytesAcknowledged += c.BytesAcknowledged.Load()
 	stats.BytesRetransmitted += c.BytesRetransmitted.Load()

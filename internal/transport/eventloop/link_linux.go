@@ -65,8 +65,20 @@ func (c *connection) countQueueSample(info *unix.TCPInfo) {
 	// A viewer's own full line delivers at the connection's peak rate, and a slow reader closes its window.
 	rate := int64(info.Unacked) * int64(info.Snd_mss) * int64(time.Second) / int64(path.RoundTripTime)
 	isSlowReader := info.Rwnd_limited > info.Busy_time/4
-	if !isSlowReader && rate < path.PeakDeliveryRate/2 && info.Notsent_bytes > 0 && path.RoundTripTime-path.MinRoundTripTime > minRemoteQueueDelay {
+	isCongested := path.RoundTripTime-path.MinRoundTripTime > minRemoteQueueDelay || info.Ca_state > congestionStateCWR
+	if !isSlowReader && isCongested && rate < path.PeakDeliveryRate/2 && (info.Notsent_bytes > 0 || c.pacingTask.IsQueued()) {
 		counters.RemoteQueueSamples.Add(1)
+	}
+}
+
+// countDeliveredBytes takes the bytes that TCP knows to have arrived. They include those after a lost packet, which
+// a cumulative acknowledgement would report late and all at once.
+func (c *connection) countDeliveredBytes(totalBytes int64) {
+	byteCount := max(min(totalBytes, c.path.writtenBytes)-c.path.deliveredBytes, 0)
+	c.path.deliveredBytes += byteCount
+	if c.loop.counters.BytesAcknowledged.Add(byteCount); c.path.MinRoundTripTime >= nearbyRoundTripTime && !c.peerAddress.IsLoopback() {
+		c.loop.counters.DistantBytes.Add(byteCount)
+		c.loop.counters.DistantByteSquares.Add(byteCount * byteCount)
 	}
 }
 

@@ -25,7 +25,7 @@ const congestionStateCWR = 2
 // pathState follows the bytes of a connection from the socket to their acknowledgement.
 type pathState struct {
 	transport.Path
-	writtenBytes, acknowledgedBytes int64
+	writtenBytes, acknowledgedBytes, deliveredBytes int64
 	// reportedRetransmittedBytes is the part of retransmittedBytes that a Delivery has reported.
 	retransmittedBytes, reportedRetransmittedBytes int64
 	// deliveries lists the observed responses that are written but not acknowledged, in order.
@@ -152,7 +152,7 @@ func (c *connection) samplePath() (info unix.TCPInfo) {
 	if info.Notsent_bytes == 0 {
 		path.windowEndOffset += min(int64(info.Snd_cwnd)*int64(info.Snd_mss), int64(info.Snd_wnd))
 	}
-	counters.BytesAcknowledged.Add(acknowledgedBytes - path.acknowledgedBytes)
+	c.countDeliveredBytes(acknowledgedBytes + int64(info.Sacked)*int64(info.Snd_mss))
 	counters.UnacknowledgedBytes.Add(path.acknowledgedBytes - acknowledgedBytes)
 	counters.BytesRetransmitted.Add(int64(info.Bytes_retrans) - path.retransmittedBytes)
 	path.acknowledgedBytes, path.retransmittedBytes = acknowledgedBytes, int64(info.Bytes_retrans)

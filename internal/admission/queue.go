@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The link has a queue when one in queueShareDivisor connections finds one. A queue in the machine's
+	// interface is observed and a later one is inferred, so the latter needs more connections.
+	queueShareDivisor, minLocalQueueSamples, minRemoteQueueSamples = 10, 4, 10
+	// A rate that has changed by less than plateauRatio counts as the same.
+	plateauRatio = 1.25
+)
+
+// queueDetector decides whether the path that all viewers share has a queue. Its rates are in bytes a second.
+type queueDetector struct {
+	// peakRate is the highest rate of the last averagingTime or so.
+	peakRate float64
+	// The rate has stayed near plateauRate since it had plateauFlowCount flows.
+	plateauRate, plateauFlowCount float64
+}
+
+// detectQueue takes the increase of the transport's totals during a tick of length elapsed, and the link's capacity so far.
+func (d *queueDetector) detectQueue(increase Usage, capacity float64, elapsed time.Duration) bool {
+	byteCount := float64(increase.DistantBytes)
+	// equalCount is the number of equal connections that have the same sum and sum of squares. Slow lines add little to it,
+	// but neither do connections that TCP treats unfairly. flowCount is its geometric mean with the actual number.
+	rate, equalCount := byteCount/elapsed.Seconds(), byteCount*byteCount/float64(max(increase.DistantByteSquares, 1))
+	flowCount := math.Sqrt(equalCount * float64(increase.PathSamples))
+	d.peakRate = max(rate, d.peakRate*math.Exp(-elapsed.Seconds()/averagingTime.Seconds()))
+	isCPUBound := increase.BusyTime.Seconds() > shortBufferShare*elapsed.Seconds()*float64(increase.StartedWorkerCount)
+	if rate > plateauRatio*d.plateauRate || rate < d.plateauRate/plateauRatio || isCPUBound {
+		d.plateauRate, d.plateauFlowCount = rate, max(flowCount, minRemoteQueueSamples)
+	}
+	minCount := increase.PathSamples / queueShareDivisor
+	// A connection that has only known a full link cannot tell it from its own line, but twice the flows then deliver no more.
+	hasRemoteQueue := increase.RemoteQueueSamples >= max(minCount, minRemoteQueueSamples) || flowCount > 2*d.plateauFlowCount
+	isAtCapacity := rate > capacity/plateauRatio && rate < capacity*(1+plateauRatio)/2
+	hasRemoteQueue = hasRemoteQueue || isAtCapacity && float64(increase.BytesSent) > plateauRatio*float64(increase.BytesAcknowledged)
+	// Between two bursts only slow lines are active, and their queues are their own.
+	return increase.LocalQueueSamples >= max(minCount, minLocalQueueSamples) || hasRemoteQueue && rate >= d.peakRate/2
+}

@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	// The link has a queue when one in queueShareDivisor connections finds one. A queue in the machine's
-	// interface is observed and a later one is inferred, so the latter needs more connections.
-	queueShareDivisor, minLocalQueueSamples, minRemoteQueueSamples = 10, 4, 10
+	// The link has a queue when one in localQueueDivisor connections has packets waiting in the machine's interface. A later
+	// queue is only inferred, and a tenth of all mobile lines look the same at any time, so it needs one in remoteQueueDivisor.
+	localQueueDivisor, minLocalQueueSamples   = 10, 4
+	remoteQueueDivisor, minRemoteQueueSamples = 2, 10
 	// A rate that has changed by less than plateauRatio counts as the same.
 	plateauRatio = 1.25
 )
@@ -33,11 +34,10 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, elapsed ti
 	if rate > plateauRatio*d.plateauRate || rate < d.plateauRate/plateauRatio || isCPUBound {
 		d.plateauRate, d.plateauFlowCount = rate, max(flowCount, minRemoteQueueSamples)
 	}
-	minCount := increase.PathSamples / queueShareDivisor
 	// A connection that has only known a full link cannot tell it from its own line, but twice the flows then deliver no more.
-	hasRemoteQueue := increase.RemoteQueueSamples >= max(minCount, minRemoteQueueSamples) || flowCount > 2*d.plateauFlowCount
+	hasRemoteQueue := increase.RemoteQueueSamples >= max(increase.PathSamples/remoteQueueDivisor, minRemoteQueueSamples) || flowCount > 2*d.plateauFlowCount
 	isAtCapacity := rate > capacity/plateauRatio && rate < capacity*(1+plateauRatio)/2
 	hasRemoteQueue = hasRemoteQueue || isAtCapacity && float64(increase.BytesSent) > plateauRatio*float64(increase.BytesAcknowledged)
 	// Between two bursts only slow lines are active, and their queues are their own.
-	return increase.LocalQueueSamples >= max(minCount, minLocalQueueSamples) || hasRemoteQueue && rate >= d.peakRate/2
+	return increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples) || hasRemoteQueue && rate >= d.peakRate/2
 }

@@ -36,6 +36,8 @@ type overloadCase struct {
 	outage, pause                        time.Duration
 	// isGradual offers the capacity in 1.3 s, as 1,000 joins a second do on the edge of the reference load.
 	isGradual bool
+	// isSlow offers it in 20 s, so that only the bursts fill the link.
+	isSlow bool
 	// seed spreads the starts of the events over 10 s. With 0 they start together.
 	seed uint64
 }
@@ -44,6 +46,7 @@ func listOverloadCases(firstSeed uint64) []overloadCase {
 	cases := []overloadCase{
 		{name: "Plain"},
 		{name: "Gradual", isGradual: true},
+		{name: "Slow", isSlow: true},
 		{name: "GradualParts", isGradual: true, parts: true},
 		{name: "Adaptive", adaptive: true},
 		{name: "Polling", polling: true},
@@ -98,6 +101,9 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	audience := viewer.Options{Viewers: 3 * capacity, JoinRate: bottleneck.joinRate, IgnoreRetryAfter: c.retryWithoutPause, Adaptive: c.adaptive}
 	if c.isGradual {
 		audience.JoinRate = min(audience.JoinRate, float64(capacity)/1.3)
+	}
+	if c.isSlow {
+		audience.JoinRate = float64(capacity) / 20
 	}
 	if c.polling {
 		audience.PollingFraction = 1

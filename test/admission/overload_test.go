@@ -112,14 +112,22 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 	}
 }
 
-// TestSurgeBehindAProxyWithoutALimitStallsNobody is a known miss. See docs/admission.md, "When to set a limit".
-func TestSurgeBehindAProxyWithoutALimitStallsNobody(t *testing.T) {
+// TestEdgeRecoversFromASurgeBehindAProxy has no configured limit. All viewers have joined before any has received a segment,
+// so only a wait could prevent the first stalls, and an edge with room must not make joins wait.
+func TestEdgeRecoversFromASurgeBehindAProxy(t *testing.T) {
 	testutil.RequireLongMode(t)
 	const viewerCapacity, linkRate = 100, 100 * referenceBitsPerSecond
 	edge := startEnvironment(t, environmentOptions{}).edges[0]
 	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
-	options := viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity}
-	requireUsedShare(t, runOverload(t, edge, overloadScenario{options: options})/linkRate)
+	load := loadtest.StartLoad(t, viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity})
+	time.Sleep(15 * time.Second) // The three segments that each viewer's first playlist lists take 9 s.
+	before := load.Progress()
+	time.Sleep(25 * time.Second)
+	after := load.Progress()
+	t.Logf("result: %d stalls of %v in all, %d of them in the first 15 s", after.Stalls, after.StallTime, before.Stalls)
+	if requireUsedShare(t, 8*float64(after.Bytes-before.Bytes)/25/linkRate); after.Stalls > before.Stalls || after.Errors > 0 {
+		t.Errorf("expected no error, and no stall after %+v, got %+v", before, after)
+	}
 }
 
 // TestEdgeFindsTheLimitOfAProxyThatFillsGradually has no configured limit. The edge learns of it when viewers fall behind.

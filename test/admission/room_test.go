@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
 	"github.com/segrelay/segrelay/internal/testutil/network"
+	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
@@ -88,6 +89,30 @@ func TestEdgeBelowHalfOfItsCapacityLimitsNobody(t *testing.T) {
 						mix.audience.Viewers, mix.audience.JoinRate = capacity*48/100, test.bottleneck.joinRate
 						requireNobodyLimited(t, startMatchOnRoute(t, path, test.route, mix.environment), mix.audience)
 					})
+				}
+			})
+		})
+	}
+}
+
+// TestEdgeLimitsNobodyForTheirOwnSlowLines has lines that queue and lose packets, as a full shared link would.
+func TestEdgeLimitsNobodyForTheirOwnSlowLines(t *testing.T) {
+	testutil.RequireLongMode(t)
+	for name, lines := range map[string]emulator.Profile{
+		"Harsh":    network.HarshLines,
+		"Mobile":   {MedianRoundTrip: 60 * time.Millisecond, MedianBitsPerSecond: 5e6, MinimumBitsPerSecond: 5e5, LossProbability: 0.01},
+		"VerySlow": {MedianRoundTrip: 100 * time.Millisecond, MedianBitsPerSecond: 1.2e6, MinimumBitsPerSecond: 2e5, LossProbability: 0.002},
+	} {
+		t.Run(name, func(t *testing.T) {
+			networktest.Run(t, network.Options{Lines: lines, Edges: []network.EdgeOptions{{CPUCount: 2}}}, func(path *network.Path) {
+				audience := viewer.Options{Viewers: 300, JoinRate: 250, PollingFraction: 0.3, SwitchInterval: 8 * time.Second, MaxDelay: time.Second}
+				m := startMatch(t, path, environmentOptions{sizeVariation: 0.5})
+				load := m.addViewers(audience)
+				time.Sleep(25 * time.Second)
+				progress := load.Progress()
+				t.Logf("result: %d refusals, %d held switches, %d step-downs", progress.Refusals, progress.SwitchesRefused, progress.StepDowns)
+				if cmp.Or(progress.Refusals, progress.SwitchesRefused, progress.StepDowns) != 0 {
+					t.Error("expected every join and rendition to be admitted")
 				}
 			})
 		})

@@ -6,6 +6,9 @@ const (
 	// MaxHeadroom is the headroom of a node that knows of no limit.
 	MaxHeadroom = 100_000
 
+	// Up to busyShare of its capacity, a node sends each second's media within 400 ms, and stays on time if it loses half of its CPU.
+	busyShare = 0.4
+
 	// joinCostBytes is the number of bytes whose sending costs as much CPU as a TLS handshake and a refusal.
 	joinCostBytes = 1 << 20
 	// Retries may take retryShare of the CPU, or come at unmeasuredRetryRate.
@@ -22,6 +25,8 @@ type Status struct {
 	// further sessions from other edges that are expected to fit.
 	JoinRoom    int `json:"-"`
 	SessionRoom int `json:"-"`
+	// BusyRange is the number of sessions that fit between busyShare of the measured capacity and the join limit.
+	BusyRange int `json:"-"`
 	// IsFull is true if joins are refused.
 	IsFull bool `json:"full"`
 	// IsLate is true while the node cannot keep up with its sessions. It then has no room of either kind.
@@ -58,6 +63,7 @@ func (c *Controller) GetStatus() Status {
 		Utilization:         capacity.computeUtilization(demand),
 		DemandBitsPerSecond: int64(math.Round(8 * demand.ByteRate)),
 	}
+	status.BusyRange = max(status.JoinRoom-countRoom(meanDemand, priority{1, 1, busyShare, true}), 0)
 	if capacity.isLinkMeasured {
 		status.LinkBitsPerSecond = int64(8 * capacity.linkRate)
 	}

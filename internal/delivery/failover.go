@@ -60,7 +60,10 @@ func isHealthPath(path string) bool { return path == "/healthz" || path == "/liv
 // getLoad returns this node's present load.
 func (h *Handler) getLoad() routing.Load {
 	status := h.controller.GetStatus()
-	load := routing.Load{Viewers: status.Viewers, JoinRoom: status.JoinRoom, SessionRoom: status.SessionRoom, IsHealthy: h.findUnhealthyReason() == 0, IsSlow: status.IsSlow || status.HasHandshakeQueue}
+	load := routing.Load{
+		Viewers: status.Viewers, JoinRoom: status.JoinRoom, SessionRoom: status.SessionRoom, BusyRange: status.BusyRange,
+		IsHealthy: h.findUnhealthyReason() == 0, IsSlow: status.IsSlow || status.HasHandshakeQueue,
+	}
 	if h.options.Source.GetLiveStatus().HasLaggingStream {
 		load.SessionRoom = 0 // Edges behind one slow link would otherwise forward their sessions to each other.
 	}

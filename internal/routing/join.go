@@ -78,7 +78,7 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 		case len(join.Via) == maxHopCount-1: // Other waiting joins compete for the nearest room, and this redirect is the last.
 			return 0, room
 		}
-		return measureProximity(join.ViewerZone, z.name), room
+		return z.rankForJoin(join.ViewerZone), room
 	}) {
 		canAdmit := hasOwnRoom && z.zone == s.self.zone
 		if !canAdmit && join.WaitTime < silenceTimeout && r.drawIndex(max(z.healthyCount, 1)) >= maxConcentration*z.openCount {

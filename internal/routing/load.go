@@ -10,7 +10,7 @@ import (
 
 const (
 	// A record on the wire is the edge's ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3),
-	// 1 for IsSlow (2) and the join limit (2). Both rooms have maxRoom added.
+	// BusyRange and the IsSlow bit (2) and the join limit (2). Both rooms have maxRoom added.
 	recordSize, maxRoom = 20, 1<<23 - 1
 	// maxExceptionCount bounds a summary, whatever the size of its zone.
 	maxExceptionCount = 128
@@ -27,6 +27,8 @@ type Load struct {
 	IsHealthy bool
 	// IsSlow is true if the edge is falling behind, was late recently, or makes new connections wait.
 	IsSlow bool
+	// BusyRange is the number of viewers at the top of the join limit who would be better served by an emptier edge.
+	BusyRange int
 }
 
 func (l Load) getJoinLimit() int { return max(l.Viewers+l.JoinRoom, 1) }
@@ -51,14 +53,14 @@ func (r record) appendTo(message []byte, id EdgeID) []byte {
 	state := r.version<<1 | uint64(r.load.getStatus().countIf(statusHealthy))
 	message = binary.BigEndian.AppendUint64(message, uint64(id)<<32|state>>16)
 	message = binary.BigEndian.AppendUint64(message, state<<48|encodeRoom(r.load.JoinRoom)<<24|encodeRoom(r.load.SessionRoom))
-	return binary.BigEndian.AppendUint32(message, uint32(r.load.getStatus().countIf(statusSlow)<<16|min(r.load.getJoinLimit(), math.MaxUint16)))
+	return binary.BigEndian.AppendUint32(message, uint32(min(r.load.BusyRange, math.MaxInt16)<<17|r.load.getStatus().countIf(statusSlow)<<16|min(r.load.getJoinLimit(), math.MaxUint16)))
 }
 
 func decodeRecord(encoded []byte) (EdgeID, record) {
 	decodeRoom := func(bits uint64) int { return int(bits&(1<<24-1)) - maxRoom }
 	head, tail := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
 	state, joinRoom, joinLimit := head<<32>>16|tail>>48, decodeRoom(tail>>24), int(binary.BigEndian.Uint16(encoded[18:]))
-	return EdgeID(head >> 32), record{state >> 1, Load{max(joinLimit-joinRoom, 0), joinRoom, decodeRoom(tail), state&1 != 0, binary.BigEndian.Uint16(encoded[16:]) == 1}}
+	return EdgeID(head >> 32), record{state >> 1, Load{max(joinLimit-joinRoom, 0), joinRoom, decodeRoom(tail), state&1 != 0, encoded[17]&1 != 0, int(binary.BigEndian.Uint16(encoded[16:]) >> 1)}}
 }
 
 // edgeStatus is what other zones know of an edge's Load. The zero value is an edge that is down.
@@ -91,10 +93,10 @@ func (s edgeStatus) countIf(flag edgeStatus) int { return int(min(s&flag, 1)) }
 
 // zoneTotals are sums over edges. The reserve belongs to the zone, so one edge's deficit cancels another's joinRoom.
 // openCount is the number of edges with join room.
-type zoneTotals struct{ joinRoom, sessionRoom, healthyCount, openCount int }
+type zoneTotals struct{ joinRoom, sessionRoom, healthyCount, openCount, busyRange int }
 
 func (t *zoneTotals) addLoad(load Load) {
-	t.joinRoom, t.sessionRoom = t.joinRoom+load.JoinRoom, t.sessionRoom+max(load.SessionRoom, 0)
+	t.joinRoom, t.sessionRoom, t.busyRange = t.joinRoom+load.JoinRoom, t.sessionRoom+max(load.SessionRoom, 0), t.busyRange+load.BusyRange
 	t.healthyCount, t.openCount = t.healthyCount+load.getStatus().countIf(statusHealthy), t.openCount+load.getStatus().countIf(statusJoinRoom)
 }
 
@@ -155,7 +157,7 @@ func (s *summary) getLoad(id EdgeID) Load {
 
 func (s *summary) encode() []byte {
 	message := binary.BigEndian.AppendUint64(nil, s.version)
-	for _, total := range []int{s.joinRoom, s.sessionRoom, s.healthyCount, s.openCount} {
+	for _, total := range []int{s.joinRoom, s.sessionRoom, s.healthyCount, s.openCount, s.busyRange} {
 		message = binary.BigEndian.AppendUint32(message, uint32(min(total, math.MaxInt32)))
 	}
 	message = append(message, byte(s.defaultStatus))
@@ -167,12 +169,12 @@ func (s *summary) encode() []byte {
 
 // decodeSummary returns nil if message is too short.
 func decodeSummary(message []byte) *summary {
-	if len(message) < 25 {
+	if len(message) < 29 {
 		return nil
 	}
 	readTotal := func(offset int) int { return int(int32(binary.BigEndian.Uint32(message[offset:]))) }
-	s := &summary{binary.BigEndian.Uint64(message), zoneTotals{readTotal(8), readTotal(12), readTotal(16), readTotal(20)}, edgeStatus(message[24]), nil}
-	for message = message[25:]; len(message) >= 5; message = message[5:] {
+	s := &summary{binary.BigEndian.Uint64(message), zoneTotals{readTotal(8), readTotal(12), readTotal(16), readTotal(20), readTotal(24)}, edgeStatus(message[28]), nil}
+	for message = message[29:]; len(message) >= 5; message = message[5:] {
 		s.exceptions = append(s.exceptions, exception{EdgeID(binary.BigEndian.Uint32(message)), edgeStatus(message[4])})
 	}
 	return s

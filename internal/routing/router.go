@@ -21,6 +21,10 @@ type zoneView struct {
 	*zone
 	// summary has only the totals for the router's own zone, and those exclude the router's own edge.
 	summary
+	// isBusy is true if the zone passes its joins to emptier siblings. spareRoom is the part of its join room that
+	// returning sessions may take, which ends well before that.
+	isBusy    bool
+	spareRoom int
 	// returnBudget is the number of sessions that may still return to the zone before the next snapshot.
 	returnBudget atomic.Int32
 }
@@ -140,7 +144,7 @@ func (r *Router) GetOwnLoad() Load {
 	if load.getJoinLimit() > math.MaxUint16 {
 		// An unlimited room would draw every join of the zone, and cancel any deficit of its reserve.
 		load.JoinRoom = max(r.current.Load().meanJoinLimit-load.Viewers, minAssumedRoom)
-		load.SessionRoom = min(load.SessionRoom, load.JoinRoom)
+		load.SessionRoom, load.BusyRange = min(load.SessionRoom, load.JoinRoom), 0
 	}
 	departureCount := int(r.departureCounts[0].Load() + r.departureCounts[1].Load())
 	load.Viewers, load.JoinRoom = load.Viewers+departureCount, load.JoinRoom-departureCount
@@ -162,6 +166,7 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 		s.carriedCounts[index] = max(sentCount-max(load.Viewers-previous.loads[index].Viewers, 0), 0)
 		s.sentCounts[index].Store(int32(s.carriedCounts[index]))
 	}
+	s.compareZones(own)
 	for index := range s.views {
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
 		s.views[index].returnBudget.Store(r.computeReturnBudget(s, &s.views[index], own))

@@ -333,6 +333,8 @@ func TestSessionReturnsWhenItsZoneHasRoomAndStaysIfItComesBack(t *testing.T) {
 		requireEdge(t, n.reloadAway(session, video, true), "")
 	}
 	n.setLoad(newHealthyLoad(5, 15), "1")
+	requireEdge(t, n.reloadAway(session, video, true), "")
+	n.setLoad(newHealthyLoad(5, 15), "0")
 	requireEdge(t, n.reloadAway(session, video, false), "")
 	requireEdge(t, n.reloadAway(session, video, true), "0")
 	requireEdge(t, n.reloadAway(session, audio, true), "0")

@@ -31,7 +31,7 @@ func TestRecordSurvivesEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		viewers, joinLimit := rapid.IntRange(0, maxRoom).Draw(t, "viewers"), rapid.IntRange(1, 65535).Draw(t, "joinLimit")
 		expectedID, expected := EdgeID(rapid.Uint32().Draw(t, "id")), record{rapid.Uint64Max(1<<47-1).Draw(t, "version"),
-			Load{viewers, joinLimit - viewers, rapid.IntRange(-maxRoom, maxRoom).Draw(t, "sessionRoom"), rapid.Bool().Draw(t, "isHealthy"), false}}
+			Load{viewers, joinLimit - viewers, rapid.IntRange(-maxRoom, maxRoom).Draw(t, "sessionRoom"), rapid.Bool().Draw(t, "isHealthy"), false, rapid.IntRange(0, 32767).Draw(t, "busyRange")}}
 		expected.load.IsSlow = expected.load.IsHealthy && rapid.Bool().Draw(t, "isSlow")
 		encoded := expected.appendTo(nil, expectedID)
 		if id, actual := decodeRecord(encoded); len(encoded) != recordSize || id != expectedID || actual != expected {
@@ -121,7 +121,7 @@ func TestLowerSummaryReplacesOnlyAStaleOneAndOnlyIfItAdvances(t *testing.T) {
 
 func FuzzMergeMessages(f *testing.F) {
 	f.Add(record{1, newHealthyLoad(-1, 1)}.appendTo(nil, hashEdgeName("1")))
-	f.Add((&summary{1, zoneTotals{5, 5, -1, 9}, 255, []exception{{hashEdgeName("1"), statusJoinRoom}}}).encode())
+	f.Add((&summary{1, zoneTotals{5, 5, -1, 9, 3}, 255, []exception{{hashEdgeName("1"), statusJoinRoom}}}).encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
 		n := newTestNetwork(Load{}, "a", "b")
 		n.now = n.now.Add(2 * silenceTimeout)

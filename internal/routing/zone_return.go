@@ -107,9 +107,14 @@ func (r *Router) chooseReturnTarget(s *snapshot, session Session) *Edge {
 	alternate, z := s.findAlternate(session), s.findZone(session.HomeZone)
 	isAway := z != nil && z.zone != s.self.zone && z.returnBudget.Load() > 0
 	isBesideAlternate := alternate.zone == s.self.zone && s.findEntry(session).zone != s.self.zone
+	// Nothing forces a return, so only a session that occupies the reserve here may use that of its target.
+	mayUseReserve := s.loads[s.self.index].JoinRoom < 0
+	hasRoom := func(_ *Edge, load Load) bool {
+		return !load.IsSlow && load.SessionRoom > 0 && (load.JoinRoom > 0 || mayUseReserve)
+	}
 	if isAway && z.zone != alternate.zone {
-		return r.chooseEdge(s, z.zone, func(_ *Edge, load Load) bool { return load.SessionRoom > 0 })
-	} else if (isAway || isBesideAlternate) && s.getLoad(alternate).SessionRoom > 0 {
+		return r.chooseEdge(s, z.zone, hasRoom)
+	} else if (isAway || isBesideAlternate) && hasRoom(alternate, s.getLoad(alternate)) {
 		return alternate
 	}
 	return nil
@@ -118,7 +123,7 @@ func (r *Router) chooseReturnTarget(s *snapshot, session Session) *Edge {
 // computeReturnBudget returns how many sessions this edge may send to z. Every edge outside a zone sees the
 // same room in it, so each takes an equal share, rounded at random.
 func (r *Router) computeReturnBudget(s *snapshot, z *zoneView, own Load) int32 {
-	room, outsideCount := z.joinRoom, max(len(s.edgesByID)-len(z.edges), 1)
+	room, outsideCount := z.spareRoom, max(len(s.edgesByID)-len(z.edges), 1)
 	if own.JoinRoom < 0 {
 		room += int(returnReserveShare * float64(z.sessionRoom))
 	}
@@ -129,5 +134,5 @@ func (r *Router) computeReturnBudget(s *snapshot, z *zoneView, own Load) int32 {
 // only this one is in homeZone, and it has room for joins.
 func (r *Router) ShouldSteerHere(homeZone ZoneID, other EdgeID) bool {
 	s, own := r.current.Load(), r.GetOwnLoad()
-	return s.self.ZoneID == homeZone && s.findEdge(other).zone != s.self.zone && own.JoinRoom > 0 && s.getZoneRoom(own) > 0
+	return s.self.ZoneID == homeZone && s.findEdge(other).zone != s.self.zone && own.JoinRoom > 0 && s.views[s.self.zone.index].spareRoom > 0
 }

@@ -1,0 +1,45 @@
+package routing
+
+import (
+	"testing"
+	"time"
+)
+
+// newMeasuredLoad returns the load of an edge whose measured capacity is 1,000 viewers.
+func newMeasuredLoad(viewerCount int) Load {
+	return Load{Viewers: viewerCount, JoinRoom: 730 - viewerCount, SessionRoom: 900 - viewerCount, BusyRange: 330, IsHealthy: true}
+}
+
+func TestBusyZonePassesJoinsOnlyToAnEmptierSibling(t *testing.T) {
+	for _, test := range []struct {
+		parisCount, romeCount int
+		expectedName          string
+	}{{390, 0, "1"}, {410, 0, "2"}, {600, 520, "1"}, {600, 480, "2"}, {720, 720, "1"}, {720, 730, "1"}, {730, 730, "0"}} {
+		n := newTestNetwork(newMeasuredLoad(0), "us/east", "eu/paris", "eu/rome")
+		n.setLoad(newMeasuredLoad(test.parisCount), "1")
+		n.setLoad(newMeasuredLoad(test.romeCount), "2")
+		for _, entry := range n.edges {
+			if actual := n.routeJoin(entry.Name, "eu/paris").Name; actual != test.expectedName {
+				t.Errorf("%+v: edge %s chose edge %q", test, entry.Name, actual)
+			}
+		}
+	}
+}
+
+func TestSessionReturnsOnlyToSpareRoom(t *testing.T) {
+	for _, test := range []struct {
+		listedCount, otherCount, awayCount int
+		expectedName                       string
+	}{{100, 100, 500, "0"}, {500, 500, 600, "0"}, {600, 600, 500, ""}, {750, 0, 600, ""}} {
+		n, session := newTestNetwork(newMeasuredLoad(test.awayCount), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+		n.setLoad(newMeasuredLoad(test.listedCount), "0")
+		n.setLoad(newMeasuredLoad(test.otherCount), "1")
+		var actual Edge
+		for deadline := n.now.Add(10 * time.Second); actual.Name == "" && n.now.Before(deadline); {
+			actual = n.reloadAway(session, 1, true)
+		}
+		if isSteered := n.routers["0"].ShouldSteerHere(session.HomeZone, session.Backup); actual.Name != test.expectedName || isSteered != (test.expectedName != "") {
+			t.Errorf("%+v: got a return to edge %q, and ShouldSteerHere %t", test, actual.Name, isSteered)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	} else if !exists && isExcess {
 		hop, exists = h.router.MoveExcess(session, now)
 	} else if !exists && mayReturn {
-		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.getResult(edge.URL).isUp }, now)
+		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.extendProbe(edge.URL, 2*reload.SegmentDuration).isUp }, now)
 	}
 	if !exists {
 		return transport.Result{}, false

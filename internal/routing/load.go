@@ -10,8 +10,11 @@ import (
 
 const (
 	// A record on the wire is the edge's ID (4 bytes), the version and the health bit (6), JoinRoom (3), SessionRoom (3),
-	// BusyRange and the IsSlow bit (2) and the join limit (2). Both rooms have maxRoom added.
+	// flags (2) and the join limit (2). Both rooms have maxRoom added.
 	recordSize, maxRoom = 20, 1<<23 - 1
+	// The flags are IsSlow in bit 0, and above it BusyRange in sixteenths of the join limit. Edges of the previous
+	// release have a count of joins there, so the values stay small, and those above maxFlags are ignored.
+	maxFlags = 15
 	// maxExceptionCount bounds a summary, whatever the size of its zone.
 	maxExceptionCount = 128
 )
@@ -53,14 +56,20 @@ func (r record) appendTo(message []byte, id EdgeID) []byte {
 	state := r.version<<1 | uint64(r.load.getStatus().countIf(statusHealthy))
 	message = binary.BigEndian.AppendUint64(message, uint64(id)<<32|state>>16)
 	message = binary.BigEndian.AppendUint64(message, state<<48|encodeRoom(r.load.JoinRoom)<<24|encodeRoom(r.load.SessionRoom))
-	return binary.BigEndian.AppendUint32(message, uint32(min(r.load.BusyRange, math.MaxInt16)<<17|r.load.getStatus().countIf(statusSlow)<<16|min(r.load.getJoinLimit(), math.MaxUint16)))
+	joinLimit := min(r.load.getJoinLimit(), math.MaxUint16)
+	flags := min(r.load.BusyRange/max(joinLimit/16, 1), maxFlags>>1)<<1 | r.load.getStatus().countIf(statusSlow)
+	return binary.BigEndian.AppendUint32(message, uint32(flags<<16|joinLimit))
 }
 
 func decodeRecord(encoded []byte) (EdgeID, record) {
 	decodeRoom := func(bits uint64) int { return int(bits&(1<<24-1)) - maxRoom }
 	head, tail := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
 	state, joinRoom, joinLimit := head<<32>>16|tail>>48, decodeRoom(tail>>24), int(binary.BigEndian.Uint16(encoded[18:]))
-	return EdgeID(head >> 32), record{state >> 1, Load{max(joinLimit-joinRoom, 0), joinRoom, decodeRoom(tail), state&1 != 0, encoded[17]&1 != 0, int(binary.BigEndian.Uint16(encoded[16:]) >> 1)}}
+	flags := int(binary.BigEndian.Uint16(encoded[16:]))
+	if flags > maxFlags {
+		flags = 0
+	}
+	return EdgeID(head >> 32), record{state >> 1, Load{max(joinLimit-joinRoom, 0), joinRoom, decodeRoom(tail), state&1 != 0, flags&1 != 0, joinLimit / 16 * (flags >> 1)}}
 }
 
 // edgeStatus is what other zones know of an edge's Load. The zero value is an edge that is down.

@@ -12,6 +12,9 @@ import (
 const (
 	// reportDelay is the usual time until an edge's Load, as other edges see it, includes a viewer that it has admitted.
 	reportDelay = ExchangeInterval * 5 / 2
+	// An edge gets at most maxArrivalCount returning sessions in an ExchangeInterval, and that many from one late edge while others
+	// have room. A TLS handshake costs as much CPU as 2 s of playback, and the viewer's buffer drains while it waits.
+	maxArrivalCount = 12
 	// minAssumedRoom is the least join room of an edge that has not measured its limit.
 	minAssumedRoom = 100
 )
@@ -27,6 +30,8 @@ type zoneView struct {
 	spareRoom int
 	// returnBudget is the number of sessions that may still return to the zone before the next snapshot.
 	returnBudget atomic.Int32
+	// edgeReturnBudgets is the same for each of its edges. It is nil if returnBudget began at 0 or less.
+	edgeReturnBudgets []atomic.Int32
 }
 
 // snapshot is what a Router knows at one time. Only its atomic counters change.
@@ -143,8 +148,10 @@ func (r *Router) GetOwnLoad() Load {
 	load := r.getRawLoad()
 	if load.getJoinLimit() > math.MaxUint16 {
 		// An unlimited room would draw every join of the zone, and cancel any deficit of its reserve.
-		load.JoinRoom = max(r.current.Load().meanJoinLimit-load.Viewers, minAssumedRoom)
-		load.SessionRoom, load.BusyRange = min(load.SessionRoom, load.JoinRoom), 0
+		s := r.current.Load()
+		view := &s.views[s.self.zone.index]
+		load.JoinRoom = max(s.meanJoinLimit-load.Viewers, minAssumedRoom)
+		load.SessionRoom, load.BusyRange = min(load.SessionRoom, load.JoinRoom), view.busyRange/max(view.healthyCount, 1)
 	}
 	departureCount := int(r.departureCounts[0].Load() + r.departureCounts[1].Load())
 	load.Viewers, load.JoinRoom = load.Viewers+departureCount, load.JoinRoom-departureCount
@@ -169,7 +176,7 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	s.compareZones(own)
 	for index := range s.views {
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
-		s.views[index].returnBudget.Store(r.computeReturnBudget(s, &s.views[index], own))
+		r.assignReturnBudgets(s, &s.views[index], own)
 	}
 	if s.onTimeAt = previous.onTimeAt; !own.IsSlow {
 		s.onTimeAt = now

@@ -48,7 +48,11 @@ func (r *Router) GetMoveDelay(now time.Time) time.Duration {
 // covers one edge of a zone. If several are slow, they move sessions only while the network has join room for all of them.
 func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
 	s := r.current.Load()
-	filters := []edgeFilter{func(s *snapshot, edge *Edge) bool { return s.hasSlack(edge) && edge.Host != s.self.Host }, (*snapshot).hasSlack}
+	isOnOtherHost := func(s *snapshot, edge *Edge) bool { return s.hasSlack(edge) && edge.Host != s.self.Host }
+	hasFewArrivals := func(s *snapshot, edge *Edge) bool {
+		return isOnOtherHost(s, edge) && (edge.zone != s.self.zone || s.sentCounts[edge.index].Load() < maxArrivalCount)
+	}
+	filters := []edgeFilter{hasFewArrivals, isOnOtherHost, (*snapshot).hasSlack}
 	if !slices.ContainsFunc(s.loads, func(load Load) bool { return load.IsSlow }) {
 		filters = append(filters, (*snapshot).isOnTime)
 	} else if s.otherJoinRoom <= 0 {

@@ -1,6 +1,9 @@
 package routing
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// returnDelay is how long a session plays on an edge before it may return. By then the
@@ -38,6 +41,8 @@ type returnState struct {
 	isDisabled bool
 	// playingSince is the start of the present series of reloads, which ends at lastReloadAt. returnAt is its earliest return.
 	playingSince, lastReloadAt, returnAt time.Time
+	// checkedTarget is the edge whose reachability the previous reload began to check, or 0.
+	checkedTarget EdgeID
 	// redirects holds the redirect of each Reload.PlaylistHash. It is nil without a return.
 	redirects map[uint64]returnRedirect
 	// shortestDuration is the least Reload.SegmentDuration among them. A player reloads that playlist most often.
@@ -90,8 +95,17 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 	if state.lastReloadAt = now; state.isDisabled || reload.IsOverdue || now.Before(state.returnAt) {
 		return Hop{}, false
 	}
-	target := r.chooseReturnTarget(s, session)
-	if target == nil || !isReachable(*target) || s.views[target.zone.index].returnBudget.Add(-1) < 0 {
+	// The check of an edge costs it a handshake too, so only a session within the budget starts one. Its next reload has the result.
+	target, checkedID := s.edgesByID[state.checkedTarget], state.checkedTarget
+	if state.checkedTarget = 0; target == nil || !s.getLoad(target).IsHealthy {
+		if target = r.chooseReturnTarget(s, session); target == nil || !s.takeReturnBudget(target) {
+			return Hop{}, false
+		}
+	}
+	if !isReachable(*target) {
+		if checkedID == 0 {
+			state.checkedTarget = target.ID
+		}
 		return Hop{}, false
 	}
 	*state = returnState{
@@ -120,14 +134,26 @@ func (r *Router) chooseReturnTarget(s *snapshot, session Session) *Edge {
 	return nil
 }
 
-// computeReturnBudget returns how many sessions this edge may send to z. Every edge outside a zone sees the
-// same room in it, so each takes an equal share, rounded at random.
-func (r *Router) computeReturnBudget(s *snapshot, z *zoneView, own Load) int32 {
+// assignReturnBudgets sets how many sessions this edge may send to z and to each of its edges. Every edge outside a zone
+// sees the same room in it, so each takes an equal share, rounded at random.
+func (r *Router) assignReturnBudgets(s *snapshot, z *zoneView, own Load) {
 	room, outsideCount := z.spareRoom, max(len(s.edgesByID)-len(z.edges), 1)
 	if own.JoinRoom < 0 {
 		room += int(returnReserveShare * float64(z.sessionRoom))
 	}
-	return int32((room + r.drawIndex(outsideCount)) / outsideCount)
+	drawShare := func(total int) int32 { return int32((total + r.drawIndex(outsideCount)) / outsideCount) }
+	if z.returnBudget.Store(drawShare(room)); z.returnBudget.Load() > 0 {
+		z.edgeReturnBudgets = make([]atomic.Int32, len(z.edges))
+		for index := range z.edgeReturnBudgets {
+			z.edgeReturnBudgets[index].Store(drawShare(maxArrivalCount))
+		}
+	}
+}
+
+// takeReturnBudget reports whether another session may return to target, and counts it.
+func (s *snapshot) takeReturnBudget(target *Edge) bool {
+	z := &s.views[target.zone.index]
+	return z.returnBudget.Load() > 0 && z.edgeReturnBudgets[target.index].Add(-1) >= 0 && z.returnBudget.Add(-1) >= 0
 }
 
 // ShouldSteerHere reports whether a player that plays from the other listed edge should return to this one:

@@ -73,3 +73,20 @@ func TestOnlyReturnsWithoutPlaybackDoubleTheDelay(t *testing.T) {
 	}
 	requireEdge(t, n.reloadAway(session, 1, true), "0")
 }
+
+func TestReturnsAndTheirChecksReachOneEdgeAtALimitedRate(t *testing.T) {
+	n := newTestNetwork(newMeasuredLoad(0), "a", "a", "b", "a", "a")
+	var checkCount, returnCount int
+	for second := range 5 { // The first returns are due in second 3, and the check that they start succeeds in second 4.
+		n.advanceTime(time.Second)
+		for key := range 1000 {
+			isReachable := func(Edge) bool { checkCount++; return second == 4 }
+			if _, exists := n.routers["2"].ReturnHome(newTestSession(key, "0", "2", "a"), Reload{SegmentDuration: time.Second}, isReachable, n.now); exists {
+				returnCount++
+			}
+		}
+	}
+	if returnCount != 2*maxArrivalCount || checkCount != 3*maxArrivalCount {
+		t.Errorf("expected %d returns for each of two snapshots, got %d returns and %d checks", maxArrivalCount, returnCount, checkCount)
+	}
+}

@@ -3,11 +3,13 @@ package ingest
 import (
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/publisher"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
@@ -87,6 +89,11 @@ func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
 		first.pushSegment(index, 10<<10)
 	}
 	waitForCachedBytes(largeIndex * 10 << 10)
+	var firstNames []string
+	testutil.WaitUntil(t, waitTimeout, func() (err error) {
+		_, firstNames, err = listSegmentNames(origins[0])
+		return err
+	})
 	second.pushSegment(0, 1900<<10)
 	waitForCachedBytes(1900 << 10)
 	expectedIndexes := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, largeIndex, 12, 13, lastIndex}
@@ -98,18 +105,20 @@ func TestSegmentThatLosesTheRaceForTheBudgetLeavesNoHole(t *testing.T) {
 		first.pushSegment(index, 10<<10)
 	}
 
+	// Each node removes its oldest entries while the encoder pauses, but must still serve them.
 	for _, node := range append(origins, first.cluster.GetNode("edge-1")) {
 		testutil.WaitUntil(t, waitTimeout, func() error {
-			uris, err := viewerClient.FetchURIs(node.GetJoinURL(streamName))
-			if err == nil {
-				uris, err = viewerClient.FetchURIs(uris[0])
+			directory, listed, err := listSegmentNames(node)
+			if err != nil {
+				return err
 			}
-			if len(uris) != len(expectedIndexes) {
-				return fmt.Errorf("%s: expected %d entries, got %d: %v", node.Name, len(expectedIndexes), len(uris), err)
+			names := slices.Concat(firstNames[:max(slices.Index(firstNames, listed[0]), 0)], listed)
+			if len(names) != len(expectedIndexes) {
+				return fmt.Errorf("%s: expected %d entries, got %q", node.Name, len(expectedIndexes), names)
 			}
-			for index, uri := range uris {
-				if body, err := viewerClient.FetchBody(uri); !strings.HasPrefix(string(body), fmt.Sprint(expectedIndexes[index], "x")) {
-					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", uri, expectedIndexes[index], body, err)
+			for index, name := range names {
+				if body, err := viewerClient.FetchBody(directory + name); !strings.HasPrefix(string(body), fmt.Sprint(expectedIndexes[index], "x")) {
+					return fmt.Errorf("%s: expected segment %d, got %.8q: %v", directory+name, expectedIndexes[index], body, err)
 				}
 			}
 			return nil
@@ -128,4 +137,20 @@ func (f *fixture) pushSegment(index, size int) int {
 	status := f.put(fmt.Sprintf("%d.ts", index), fmt.Sprint(index, strings.Repeat("x", size)))
 	f.put("main.m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:1,\n%d.ts\n", index, index))
 	return status
+}
+
+// listSegmentNames returns the file names in the media playlist of node, at least one, and the URL that they are relative to.
+func listSegmentNames(node *localcluster.Node) (directory string, names []string, err error) {
+	uris, err := viewerClient.FetchURIs(node.GetJoinURL(streamName))
+	if err == nil {
+		uris, err = viewerClient.FetchURIs(uris[0])
+	}
+	if len(uris) == 0 {
+		return "", nil, fmt.Errorf("%s: expected a segment: %v", node.Name, err)
+	}
+	for _, uri := range uris {
+		names = append(names, path.Base(uri))
+	}
+	directory, _ = path.Split(uris[0])
+	return directory, names, nil
 }

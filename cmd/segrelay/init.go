@@ -66,7 +66,7 @@ func (f clusterFlags) buildSettings() (*config.Cluster, error) {
 
 type initCommand struct {
 	Dir       string `required:"" placeholder:"DIR" help:"Directory for cluster.yaml, authority.pem and credentials/."`
-	Inventory string `placeholder:"FILE" help:"CSV file of real hosts, with the columns tier and host, and optionally zone, name, url, listen, peer_listen, peer_address and admin_listen. It replaces the node counts."`
+	Inventory string `placeholder:"FILE" help:"CSV file of real hosts, with the columns tier and host, and optionally zone, name, url, listen, peer_listen, peer_address, admin_listen, shared_url, floating_addresses and neighbor. It replaces the node counts."`
 	clusterFlags
 }
 

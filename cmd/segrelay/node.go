@@ -12,7 +12,7 @@ import (
 type nodeCommand struct {
 	configFlag
 	Name          string `required:"" env:"SEGRELAY_NAME" help:"This node's name in the cluster file."`
-	DataDirectory string `name:"data-dir" required:"" env:"SEGRELAY_DATA_DIR" placeholder:"DIR" help:"Directory for an origin's window."`
+	DataDirectory string `name:"data-dir" required:"" env:"SEGRELAY_DATA_DIR" placeholder:"DIR" help:"Directory for the node's revocations, and for an origin's segments."`
 	Supervised    bool   `env:"SEGRELAY_SUPERVISED" help:"A supervisor restarts this node when it is killed. An edge then runs a watchdog that kills it within 1 s of a hang."`
 }
 

@@ -38,7 +38,7 @@ type StreamFigures struct {
 // Counter is the state of one StreamReport.CounterID.
 type Counter struct {
 	Totals
-	// ChangedAt is in Unix seconds. Files of c15e4e7 lack it.
+	// ChangedAt is in Unix seconds. A file may lack it.
 	ChangedAt int64 `json:"changed_at"`
 }
 

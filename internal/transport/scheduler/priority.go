@@ -14,7 +14,7 @@ const (
 	// the viewers who have begun fill their buffers first. Without a bound, it would wait until the player times out.
 	FirstSegmentDelay = 1500 * time.Millisecond
 	// MaxBurstDuration is the longest backlog of a node that keeps up. By its end, admission has noticed one that does not.
-	MaxBurstDuration = 900 * time.Millisecond
+	MaxBurstDuration = 850 * time.Millisecond
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
 	initialWindowBytes = 14600
 	// reconnectionRoundTripCount is what a new connection needs for its handshake and the slow start of a segment.

@@ -45,6 +45,16 @@ func (e *estimator) detectLateness(demand Demand) bool {
 	return exceedsLink || isCPULate || isLinkLate
 }
 
+// addMovedRequests returns demand with the requests of the sessions that have left since the node became late. Most players
+// request the original URL again after a redirect, and on a very slow CPU those requests take much of the capacity.
+func (e *estimator) addMovedRequests(demand Demand) Demand {
+	if e.isLate {
+		demand.RequestRate = max(demand.RequestRate, e.requestRate)
+	}
+	e.requestRate = demand.RequestRate
+	return demand
+}
+
 // updateLateness takes a tick of length elapsed. A node stays late until its utilization leaves slack again, and
 // more of it if it canMove viewers, which costs them less than a lower rendition.
 func (e *estimator) updateLateness(isFallingBehind bool, utilization float64, canMove bool, elapsed time.Duration) {
@@ -93,7 +103,7 @@ func (e *Excess) SelectAction(claim Claim, minDemand Demand) (action Action) {
 		action = ActionMove
 	}
 	if action != ActionNone && !claim.IsJoining {
-		e.moving, e.steppingDown = e.moving.Subtract(claim.Demand), e.steppingDown.Subtract(claim.Demand).add(minDemand)
+		e.moving, e.steppingDown = e.moving.Subtract(Demand{ByteRate: claim.Demand.ByteRate}), e.steppingDown.Subtract(claim.Demand).add(minDemand)
 	}
 	return action
 }

@@ -76,6 +76,8 @@ type estimator struct {
 	isLate   bool
 	// lateAt is the latest tick at which isLate was true.
 	lateAt time.Time
+	// requestRate is that of the latest addMovedRequests.
+	requestRate float64
 	// overloadTime is how long the node has been late, weighted by the severity. onTimeDuration is how long no viewer has fallen behind.
 	overloadTime, onTimeDuration time.Duration
 }
@@ -116,7 +118,8 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	isFallingBehind := e.detectLateness(reserved.watching)
 
 	measured := e.buildCapacity(limits, audience)
-	e.updateLateness(isFallingBehind, measured.computeUtilization(reserved.watching), limits.ReserveRatio > 0, elapsed)
+	load := e.addMovedRequests(reserved.watching)
+	e.updateLateness(isFallingBehind, measured.computeUtilization(load), limits.ReserveRatio > 0, elapsed)
 	e.isLate = e.isLate && isEnforced
 	measured.isLate, measured.isSlow = e.isLate, e.detectSlowness(reserved.watching, isEnforced, now)
 	measured.isConstrained = c.countRoom(reserved, Demand{}, priority{math.Inf(1), 0.5, 0.5, true}) < 0
@@ -124,7 +127,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	c.capacity.Store(measured)
 
 	if e.isLate {
-		excess = Excess{capacity: measured, moving: reserved.watching, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
+		excess = Excess{capacity: measured, moving: load, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
 	}
 	if limits.IsMeasured {
 		sendRate = e.link.getSendRate()

@@ -69,9 +69,10 @@ func (c *Controller) AdmitWatching(claim Claim) bool {
 
 // AdmitLowest reserves claim, that of a lowest rendition, for a watching session that fits on no edge. The measured capacity
 // need only suffice for all sessions at that demand, because a node that becomes late steps its sessions down.
-func (c *Controller) AdmitLowest(claim Claim) bool {
+// It need not even do that for a session that wasMoved by this node, and would have been served had it stayed.
+func (c *Controller) AdmitLowest(claim Claim, wasMoved bool) bool {
 	limits, count := c.limits.Load(), float64(c.reserved.count.Load()+1)
-	if !limits.IsMeasured || c.capacity.Load().computeUtilization(Demand{count * claim.Demand.ByteRate, count * claim.Demand.RequestRate}) > switchShare {
+	if !limits.IsMeasured || !wasMoved && c.capacity.Load().computeUtilization(Demand{count * claim.Demand.ByteRate, count * claim.Demand.RequestRate}) > switchShare {
 		return false
 	}
 	fits := limits.countRoom(c.reserved.replaceClaim(nil, &claim), claim.Demand, limits.getWatchingPriority()) >= 0

@@ -155,6 +155,9 @@ func (h *Handler) overflowSession(request *transport.Request, t *target, now tim
 		if t.session.ReserveLowestRendition(now) {
 			return transport.Result{Deadline: now} // The session is active when the request is handled again.
 		}
+		if hop, exists := h.router.SendBack(describeSession(request, t)); exists && settings.canSendViewersTo(hop.Edge) {
+			return respond(h.moveSession(request, t, hop, now))
+		}
 		return h.refuse(request, reasonReserveFull, now)
 	}
 	h.metrics.overflows.Inc()

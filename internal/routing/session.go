@@ -61,6 +61,13 @@ func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
 	return r.forwardTo(session, true, now, filters...)
 }
 
+// SendBack returns a session for which no edge has room to its Primary, if that is slow and so has probably moved it.
+func (r *Router) SendBack(session Session) (Hop, bool) {
+	s := r.current.Load()
+	primary := s.findEdge(session.Primary)
+	return s.buildHop(primary, session.Via[:min(len(session.Via), maxHopCount-1)]), s.getLoad(primary).IsSlow
+}
+
 // edgeFilter reports whether an edge with room for a session is a suitable target.
 type edgeFilter func(*snapshot, *Edge) bool
 

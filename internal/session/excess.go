@@ -19,7 +19,7 @@ func (s *Session) ReserveLowestRendition(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	claim := admission.Claim{Demand: s.reserved.MinDemand}
-	if s.isActive || s.isRemoved.Load() || !s.table.controller.AdmitLowest(claim) {
+	if s.isActive || s.isRemoved.Load() || !s.table.controller.AdmitLowest(claim, s.hasMoved && s.playedRendition != "") {
 		return false
 	}
 	s.activate(s.reserved, claim, now)

@@ -50,6 +50,8 @@ type snapshot struct {
 	carriedCounts []int
 	// otherJoinRoom is the sum over all other edges, and meanJoinLimit the mean over the other healthy ones of this zone.
 	otherJoinRoom, meanJoinLimit int
+	// slowCount is the number of the other edges of this zone that are slow.
+	slowCount int
 	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
 	digestAt, foreignReportAt time.Time
 	// onTimeAt is the time of the last update at which this edge was not slow.
@@ -116,6 +118,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 			s.loads[index] = t.getEntry(known).getLoad(now)
 			if own.addLoad(s.loads[index]); s.loads[index].IsHealthy {
 				limitSum += s.loads[index].getJoinLimit()
+				s.slowCount += s.loads[index].getStatus().countIf(statusSlow)
 			}
 		}
 	}

@@ -44,22 +44,23 @@ func (a *rateAverage) getRate() float64 {
 type resourceMeter struct {
 	// usual covers all busy time, and inBacklog only the present backlog.
 	usual, inBacklog rateAverage
-	// backlogAge is how long work has waited for the resource without a break.
-	backlogAge time.Duration
+	// backlogAge is how long work has waited for the resource without a break, during backlogTickCount ticks.
+	backlogAge       time.Duration
+	backlogTickCount int
 }
 
 // extendBacklog takes a tick of length elapsed, throughout which work has waited.
 func (m *resourceMeter) extendBacklog(work float64, busyTime, elapsed time.Duration) {
-	m.backlogAge += elapsed
+	m.backlogAge, m.backlogTickCount = m.backlogAge+elapsed, m.backlogTickCount+1
 	m.inBacklog.addSample(work, busyTime, elapsed, backlogAveragingTime)
 }
 
-func (m *resourceMeter) endBacklog() { m.backlogAge, m.inBacklog = 0, rateAverage{} }
+func (m *resourceMeter) endBacklog() { *m = resourceMeter{usual: m.usual} }
 
-// detectLateness reports whether the backlog has lasted lateBacklogAge, and has been served so slowly that viewers who need
+// detectLateness reports whether the backlog has lasted minAge, and has been served so slowly that viewers who need
 // loadRate have fallen maxLateness behind. With replacesCapacity, the rate in that backlog then becomes the capacity.
-func (m *resourceMeter) detectLateness(loadRate float64, replacesCapacity bool) bool {
-	isLate := m.backlogAge >= lateBacklogAge && m.isBehind(loadRate)
+func (m *resourceMeter) detectLateness(loadRate float64, minAge time.Duration, replacesCapacity bool) bool {
+	isLate := m.backlogAge >= minAge && m.isBehind(loadRate)
 	if isLate && replacesCapacity {
 		m.usual = m.inBacklog
 	}

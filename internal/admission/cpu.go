@@ -53,8 +53,8 @@ func (m *cpuMeter) addSample(increase Usage, audience Audience, demand Demand, e
 }
 
 // detectLateness is that of resourceMeter. The measurement of a late CPU needs no correction.
-func (m *cpuMeter) detectLateness(demand Demand, replacesCapacity bool) bool {
-	isLate := m.resourceMeter.detectLateness(demand.computeWork(), replacesCapacity)
+func (m *cpuMeter) detectLateness(demand Demand, minAge time.Duration, replacesCapacity bool) bool {
+	isLate := m.resourceMeter.detectLateness(demand.computeWork(), minAge, replacesCapacity)
 	if isLate {
 		m.unsent = rateAverage{}
 	}

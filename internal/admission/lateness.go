@@ -5,6 +5,8 @@ import "time"
 const (
 	// lateBacklogAge lets a node act before the next segment's reloads, which are its opportunity to move viewers.
 	lateBacklogAge = 700 * time.Millisecond
+	// At under half of the demand, one burst outlasts the viewers' buffers, so severeTickCount ticks suffice. A pause is only one tick.
+	severeTickCount = 6
 	// maxLateness exceeds the error of a backlog's first measurements, in which playlists precede segments.
 	maxLateness = 150 * time.Millisecond
 	// Above sustainableShare of the rate in a backlog, viewers who have fallen behind never catch up.
@@ -34,14 +36,18 @@ func (e *estimator) detectSlowness(demand Demand, isEnforced bool, now time.Time
 }
 
 // detectLateness reports whether the viewers, who have reserved demand, are falling behind because of the CPU or the link.
-func (e *estimator) detectLateness(demand Demand) bool {
+func (e *estimator) detectLateness(demand Demand, canMove bool) bool {
 	// A node can admit more than its link carries before it has measured the link. That is no interruption, so it acts at once.
 	exceedsLink := e.link.gain > 0 && e.link.backlogAge > 2*TickInterval && demand.ByteRate > e.link.usual.getRate()
 	if exceedsLink && !e.isLate {
 		e.overloadTime = stepDownDelay
 	}
+	minCPUAge := lateBacklogAge
+	if canMove && e.cpu.backlogTickCount >= severeTickCount && 2*e.cpu.inBacklog.getRate() < demand.computeWork() {
+		minCPUAge = 0
+	}
 	// Moving viewers is work too, so the rate of a CPU that is late already is no fair measure.
-	isCPULate, isLinkLate := e.cpu.detectLateness(demand, !e.isLate), e.link.detectLateness(demand.ByteRate, true)
+	isCPULate, isLinkLate := e.cpu.detectLateness(demand, minCPUAge, !e.isLate), e.link.detectLateness(demand.ByteRate, lateBacklogAge, true)
 	return exceedsLink || isCPULate || isLinkLate
 }
 

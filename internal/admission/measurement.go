@@ -115,7 +115,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	isEnforced := limits.IsMeasured && reserved.count >= minViewerCount
 	audience.IsFallingBehind = audience.IsFallingBehind && isEnforced
 	elapsed := e.addUsage(now, usage, audience, reserved)
-	isFallingBehind := e.detectLateness(reserved.watching)
+	isFallingBehind := e.detectLateness(reserved.watching, limits.ReserveRatio > 0)
 
 	measured := e.buildCapacity(limits, audience)
 	load := e.addMovedRequests(reserved.watching)

@@ -58,7 +58,7 @@ type eventLoop struct {
 	// linkQueue holds those that wait for the edge's link. It is never charged, so its classes are served in strict order.
 	linkQueue scheduler.Queue
 	// deferred holds those with a request that is due and IsDeferrable.
-	deferred scheduler.Queue
+	deferred scheduler.DeferredQueue
 	// queue holds every connection that has work.
 	queue   scheduler.Queue
 	waiters *exchange.WaiterSet
@@ -81,7 +81,7 @@ type eventLoop struct {
 	sweepAt    time.Time
 	// sessionTime and sessionlessTime are the times of the present iteration's turns, and the recent ones include earlier iterations.
 	sessionTime, sessionlessTime, recentTurnTime, recentSessionlessTime time.Duration
-	// caughtUpAt is the latest time at which queue had no work for a session.
+	// caughtUpAt is the latest time at which queue and deferred had no work for a session.
 	caughtUpAt time.Time
 	isDraining bool
 	// hasEndedMedia is true if the present turn has written the end of a segment or part.
@@ -165,7 +165,9 @@ func (l *eventLoop) run() {
 				events = l.poller.Poll(0)
 			}
 			l.now = time.Now()
-			busySince, l.caughtUpAt = l.now, l.now
+			if busySince = l.now; l.deferred.IsEmpty() {
+				l.caughtUpAt = l.now
+			}
 		}
 		l.collectWork(events)
 		wasInBurst = !l.queue.IsEmpty()
@@ -203,7 +205,7 @@ func (l *eventLoop) park() {
 	if l.counters.Connections.Load() > 0 || len(l.bodies.bodies) > 0 {
 		considerDeadline(l.sweepAt)
 	}
-	if !l.paced.IsEmpty() || !l.linkQueue.IsEmpty() {
+	if !l.paced.IsEmpty() || !l.linkQueue.IsEmpty() || !l.deferred.IsEmpty() {
 		considerDeadline(l.now.Add(shaper.PacingResolution))
 	}
 	if len(l.unacknowledged) > 0 {
@@ -264,7 +266,7 @@ func (l *eventLoop) collectWork(events []unix.EpollEvent) {
 		}
 		c := due.Connection.(*connection)
 		if c.prefetchState(false); due.IsDeferrable {
-			c.deferTurn()
+			l.deferred.Defer(&c.deferredTask, c.path.MinRoundTripTime, l.now)
 		} else {
 			c.requestTurn()
 		}
@@ -307,7 +309,7 @@ func (l *eventLoop) runQueue() {
 		l.queue.Charge(priority, startedAt, l.now.Sub(startedAt))
 		l.releaseDeferredTurns()
 	}
-	if l.queue.IsEmpty() || !l.queue.GetFirstClass().HasSession() {
+	if l.deferred.IsEmpty() && (l.queue.IsEmpty() || !l.queue.GetFirstClass().HasSession()) {
 		l.caughtUpAt = l.now
 	}
 	l.backlogAge.Store(int64(l.now.Sub(l.caughtUpAt)))

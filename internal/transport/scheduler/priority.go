@@ -13,7 +13,7 @@ const (
 	// FirstSegmentDelay postpones a new viewer's first segment on a full link. Its playback begins with that segment, so
 	// the viewers who have begun fill their buffers first. Without a bound, it would wait until the player times out.
 	FirstSegmentDelay = 1500 * time.Millisecond
-	// MaxBurstDuration is the longest backlog of a node that keeps up. By its end, admission has noticed one that does not.
+	// MaxBurstDuration is the longest backlog of a node that keeps up.
 	MaxBurstDuration = 850 * time.Millisecond
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).
 	initialWindowBytes = 14600

@@ -1,0 +1,42 @@
+package scheduler
+
+import "time"
+
+const (
+	// MaxDeferral is the age of a backlog by which admission has noticed a CPU that is too slow for the burst.
+	MaxDeferral = 550 * time.Millisecond
+	// releaseGain is the multiple of a burst's mean rate at which an idle loop releases tasks. It stays idle for a round
+	// trip, in which it could otherwise answer reloads whose segments take thirty times as long.
+	releaseGain = 4
+	// maxReleaseCredit covers the resolution of the loop's timer.
+	maxReleaseCredit = 2 * time.Millisecond
+)
+
+// DeferredQueue holds the turns that answer held reloads, and releases them about as fast as their segments are sent.
+// The zero value is empty.
+type DeferredQueue struct {
+	Queue
+	// releasedCount tasks have left since startedAt, when the queue was last empty. The next one may leave at nextAt.
+	releasedCount     int
+	startedAt, nextAt time.Time
+}
+
+// Defer queues task. The longest roundTripTime is first, which minimizes the worst delay.
+func (q *DeferredQueue) Defer(task *Task, roundTripTime time.Duration, now time.Time) {
+	if q.IsEmpty() {
+		q.releasedCount, q.startedAt, q.nextAt = 0, now, now.Add(-maxReleaseCredit)
+	}
+	q.Push(task, Priority{ClassPlaying, now.Add(-roundTripTime)})
+}
+
+// Release returns the next task that may join running, which has had work for backlogAge, or nil.
+func (q *DeferredQueue) Release(running *Queue, backlogAge time.Duration, now time.Time) *Task {
+	if q.IsEmpty() || backlogAge < MaxDeferral && (len(running.tasks[ClassPlaying]) > 0 || now.Before(q.nextAt)) {
+		return nil
+	}
+	// The lower bound of the count keeps a preemption at the start from slowing the whole burst.
+	q.releasedCount++
+	interval := now.Sub(q.startedAt) / time.Duration(max(releaseGain*q.releasedCount, q.taskCount))
+	q.nextAt = now.Add(max(q.nextAt.Sub(now), -maxReleaseCredit) + interval)
+	return q.Pop()
+}

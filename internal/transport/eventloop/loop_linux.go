@@ -296,6 +296,7 @@ func (l *eventLoop) runQueue() {
 		l.now = time.Now()
 		if hasSession {
 			l.sessionTime += l.now.Sub(startedAt)
+			l.deferred.ChargeTurn(l.now.Sub(startedAt))
 		} else {
 			l.sessionlessTime += l.now.Sub(startedAt)
 		}

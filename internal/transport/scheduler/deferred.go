@@ -16,27 +16,31 @@ const (
 // The zero value is empty.
 type DeferredQueue struct {
 	Queue
-	// releasedCount tasks have left since startedAt, when the queue was last empty. The next one may leave at nextAt.
-	releasedCount     int
-	startedAt, nextAt time.Time
+	// Since the queue was last empty, releasedCount tasks have left, and turns have run for chargedTime.
+	releasedCount int
+	chargedTime   time.Duration
+	// nextAt is when the next task may leave.
+	nextAt time.Time
 }
 
 // Defer queues task. The longest roundTripTime is first, which minimizes the worst delay.
 func (q *DeferredQueue) Defer(task *Task, roundTripTime time.Duration, now time.Time) {
 	if q.IsEmpty() {
-		q.releasedCount, q.startedAt, q.nextAt = 0, now, now.Add(-maxReleaseCredit)
+		q.releasedCount, q.chargedTime, q.nextAt = 0, 0, now.Add(-maxReleaseCredit)
 	}
 	q.Push(task, Priority{ClassPlaying, now.Add(-roundTripTime)})
 }
+
+// ChargeTurn records a session's turn that ran for elapsed. A pause of the process does not slow the rest of the burst.
+func (q *DeferredQueue) ChargeTurn(elapsed time.Duration) { q.chargedTime += min(elapsed, maxCharge) }
 
 // Release returns the next task that may join running, which has had work for backlogAge, or nil.
 func (q *DeferredQueue) Release(running *Queue, backlogAge time.Duration, now time.Time) *Task {
 	if q.IsEmpty() || backlogAge < MaxDeferral && (len(running.tasks[ClassPlaying]) > 0 || now.Before(q.nextAt)) {
 		return nil
 	}
-	// The lower bound of the count keeps a preemption at the start from slowing the whole burst.
 	q.releasedCount++
-	interval := now.Sub(q.startedAt) / time.Duration(max(releaseGain*q.releasedCount, q.taskCount))
+	interval := q.chargedTime / time.Duration(releaseGain*q.releasedCount)
 	q.nextAt = now.Add(max(q.nextAt.Sub(now), -maxReleaseCredit) + interval)
 	return q.Pop()
 }

@@ -27,6 +27,7 @@ func simulateBurst(viewerCount int, reloadTime time.Duration) (duration, promise
 			requestTimes = append(requestTimes, duration+roundTripTime)
 		} else if !running.IsEmpty() {
 			running.Pop()
+			deferred.ChargeTurn(segmentFactor * reloadTime)
 			duration += (segmentFactor - 1) * reloadTime
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -84,7 +85,12 @@ func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now 
 	if !isRouted(request) && !h.isDraining.Load() {
 		return h.serveJoin(request, route.stream, route.subject, now)
 	}
-	chosen := h.chooseJoinRoute(request, false, now)
+	state := h.options.Source.StreamState(route.stream)
+	isBehind := state != cache.StateServing && state != cache.StateCatchingUp
+	chosen := h.chooseJoinRoute(request, isBehind, now)
+	if isBehind && chosen.Hop.Via == nil {
+		chosen = h.chooseJoinRoute(request, false, now)
+	}
 	if chosen.IsLocal {
 		return h.serveJoin(request, route.stream, route.subject, now)
 	}

@@ -182,6 +182,32 @@ func TestLaggingEdgeForwardsSessionsIfAnotherEdgeHasRoom(t *testing.T) {
 	}
 }
 
+func TestEdgeThatIsBehindOnAStreamRedirectsItsJoinsIfItCan(t *testing.T) {
+	f := newFixture(t)
+	f.source.laggingStream = "final"
+	f.get("/join/final.m3u8", 200)
+	f.reportOtherEdges(loadWithRoom)
+	f.get("/join/final.m3u8", 302)
+	f.source.isolatedStream = "final"
+	f.get("/join/final.m3u8", 302)
+}
+
+func TestSessionThatFitsNowhereReturnsToTheSlowEdgeThatMovedIt(t *testing.T) {
+	primary, f := newFixture(t), newFixture(t)
+	primary.configure(func(s *Settings) { s.Self, s.OtherEdges[0] = s.OtherEdges[0], s.Self })
+	f.configure(func(s *Settings) { s.Limits.MaxViewers = 1 })
+	f.reportOtherEdges(routing.Load{IsHealthy: true})
+	path := primary.join("") + "low/index.m3u8"
+	for f.get(path, 0).Status() == 200 {
+		path = primary.join("") + "low/index.m3u8"
+	}
+	f.get(path, 503)
+	f.reportOtherEdges(routing.Load{IsHealthy: true, IsSlow: true})
+	if location := parseLocation(t, f.get(path, 302)); location.Host != "edge-2.invalid" {
+		t.Errorf("expected a redirect to edge-2, got %s", location)
+	}
+}
+
 func TestShorterLagForwardsOnlyViewersOfParts(t *testing.T) {
 	f := newPartFixture(t)
 	f.reportOtherEdges(loadWithRoom)

@@ -46,6 +46,9 @@ func (r *Router) ChooseBackup(homeZone ZoneID) (Edge, bool) {
 		groups = append([][]*Edge{home.edges}, groups...)
 	}
 	for _, edges := range groups {
+		if edges[0].zone == s.self.zone && s.takenAt.Sub(s.foreignReportAt) < deficitTimeout {
+			break // It may be this zone that is cut off. Its edges would soon lack media.
+		}
 		turn := int(r.backupTurn.Load())
 		for offset := range edges {
 			if edge := edges[(turn+offset)%len(edges)]; edge.URL != s.self.URL && s.getLoad(edge).IsHealthy {

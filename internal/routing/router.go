@@ -37,7 +37,8 @@ type zoneView struct {
 // snapshot is what a Router knows at one time. Only its atomic counters change.
 type snapshot struct {
 	*Network
-	self *Edge
+	self    *Edge
+	takenAt time.Time
 	// listBackups returns the result of rankBackups.
 	listBackups func() [][]*Edge
 	views       []zoneView // in the order of zones
@@ -109,7 +110,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 	defer t.mu.Unlock()
 	edgeCount, limitSum := len(self.zone.edges), 0
 	s := &snapshot{
-		Network: network, self: self, views: make([]zoneView, len(network.zones)),
+		Network: network, self: self, takenAt: now, views: make([]zoneView, len(network.zones)),
 		loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount), carriedCounts: make([]int, edgeCount),
 	}
 	own := &s.views[self.zone.index]
@@ -189,6 +190,9 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 	}
 	if len(s.edgesByID) > 1 && !s.digestAt.After(r.unhealthyAt) {
 		s.loadingUntil = r.unhealthyAt.Add(silenceTimeout)
+	}
+	if previous.foreignReportAt.After(s.foreignReportAt) {
+		s.foreignReportAt = previous.foreignReportAt
 	}
 	s.isolation = previous.isolation
 	s.isolation.update(s, own, contact, now)

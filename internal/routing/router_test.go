@@ -234,6 +234,16 @@ func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotSlowToo(t *testing.T) {
 	}
 }
 
+func TestEdgesThatSlowDownTogetherWaitForTheLastOneToNotice(t *testing.T) {
+	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a")
+	for _, expected := range []bool{false, true} {
+		n.repeatLoad(time.Second, newSlowLoad(-1, 0), "0", "1", "2")
+		if _, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "1", "a"), n.now); hasMoved != expected {
+			t.Errorf("expected a move to be %t, got %t", expected, hasMoved)
+		}
+	}
+}
+
 func TestLateEdgePrefersJoinRoomOnAnotherMachineToTheReserve(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(20, 30), "a", "a", "a", "b", "c")
 	n.edges[1].Host = n.edges[0].Host
@@ -262,9 +272,11 @@ func TestBackupIsOutsideTheFailureDomain(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(5, 10), "eu/paris", "eu/paris", "eu/paris", "eu/rome", "us/east")
 	n.edges[1].Host = n.edges[0].Host
 	n.applyEdges()
-	for _, expectedName := range []string{"3", "4", "2", "1", "3"} {
+	for index, expectedName := range []string{"3", "4", "3", "2", "1", "3"} {
 		backup, _ := n.routers["0"].ChooseBackup(hashZoneName("eu/paris"))
-		requireEdge(t, backup, expectedName)
+		if requireEdge(t, backup, expectedName); index == 2 { // Until now, the edge's own zone may have been the one that failed.
+			n.advanceTime(deficitTimeout)
+		}
 		n.setLoad(Load{}, expectedName)
 	}
 }

@@ -53,8 +53,8 @@ func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
 		return isOnOtherHost(s, edge) && (edge.zone != s.self.zone || s.sentCounts[edge.index].Load() < maxArrivalCount)
 	}
 	filters := []edgeFilter{hasFewArrivals, isOnOtherHost, (*snapshot).hasSlack}
-	// If a third of the zone is slow, the cause may be common, and the others must first have served a burst and reported it.
-	isInDoubt := 3*s.slowCount >= s.views[s.self.zone.index].healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay
+	// If several edges and a third of the zone are slow, the cause may be common, and the others must first have served a burst and reported it.
+	isInDoubt := s.slowCount > 1 && 3*s.slowCount >= s.views[s.self.zone.index].healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay
 	if s.slowCount == 0 {
 		filters = append(filters, (*snapshot).isOnTime)
 	} else if s.otherJoinRoom <= 0 || isInDoubt {

@@ -462,6 +462,20 @@ func TestViewerWhoFitsNowhereStepsDownBeforeItIsRefused(t *testing.T) {
 	}
 }
 
+func TestNodeAlwaysTakesBackAViewerThatItHasMoved(t *testing.T) {
+	d := newDriver(admission.Limits{IsMeasured: true})
+	d.measureCPU(200)
+	moved := d.adopt()
+	d.play(moved, 1e5)
+	moved.Release(d.now)
+	isAdmitted := func(session *Session) bool {
+		return d.reload(session, 2e4) == admission.Admit || session.ReserveLowestRendition(d.now)
+	}
+	if countAdmissions(func() bool { return isAdmitted(d.adopt()) }); !isAdmitted(moved) {
+		t.Error("expected the moved session to be admitted with its lowest rendition")
+	}
+}
+
 func TestNodeIsOnTimeAgainWhenItsViewersKeepUp(t *testing.T) {
 	d := newDriver(admission.Limits{IsMeasured: true})
 	var sessions []*Session

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
 )
 
@@ -139,5 +140,27 @@ func TestListenerBacklogDoesNotStarveAcceptedClients(t *testing.T) {
 	}
 	if c.task.IsQueued() {
 		t.Error("expected the accepted client to get one of two turns")
+	}
+}
+
+func TestShortestBufferIsFirstOnlyInALongBacklog(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	loop := &eventLoop{now: start, caughtUpAt: start, options: &transport.Options{}}
+	startSegment := func(bufferedTime time.Duration) *connection {
+		c := newConnection(loop, -1, 0)
+		c.class, c.hasInput, c.input = scheduler.ClassPlaying, true, []byte("GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		requireNoError(t, c.receiveMessages())
+		c.startResponse(c.exchanges[0], transport.Result{Response: transport.NewErrorResponse(404), DueAt: start.Add(bufferedTime)})
+		loop.now = loop.now.Add(time.Millisecond)
+		return c
+	}
+	long, short := startSegment(2*time.Second), startSegment(1200*time.Millisecond)
+	for _, expected := range []bool{false, true} {
+		long.spendSpareTime()
+		short.spendSpareTime()
+		if actual := short.exchanges[0].Priority.Before(long.exchanges[0].Priority); actual != expected {
+			t.Errorf("backlog of %v: expected the short buffer first to be %t, got %t", loop.now.Sub(start), expected, actual)
+		}
+		loop.now = loop.now.Add(scheduler.MaxBurstDuration)
 	}
 }

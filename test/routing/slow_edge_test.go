@@ -54,24 +54,13 @@ var linkBottleneck = bottleneck{
 	},
 }
 
-// The first edge has a part of one core. The other nine share a second one, and have a third as many viewers each.
+// The first edge has a part of one core. The other nine share a second one.
 var cpuBottleneck = bottleneck{
 	name: "CPU", bitrateScale: 1, overloadedShare: 0.4,
 	listEdges: func(cpus emulated.CPUSet) []emulated.EdgeOptions {
 		return append([]emulated.EdgeOptions{{CPUs: cpus[1:2], CPUShare: slowEdgeCPUShare}}, slices.Repeat([]emulated.EdgeOptions{{CPUs: cpus[2:3]}}, 9)...)
 	},
-	fill: func(h *household) {
-		urls := slices.Repeat([]string{h.edges[0].GetJoinURL(streamName)}, 2)
-		for _, edge := range h.edges {
-			urls = append(urls, edge.GetJoinURL(streamName))
-		}
-		for busyShare := 0.0; busyShare < initialShare; {
-			h.addViewers(10*len(urls), time.Second, urls)
-			time.Sleep(2 * time.Second)
-			busyShare = measureBusyCores(h.t, h.edges[0]) / slowEdgeCPUShare
-			h.t.Logf("with %d viewers, the first edge is %.2f busy", h.viewerCount, busyShare)
-		}
-	},
+	fill: func(h *household) { h.fillCPUs(initialShare) },
 	setSpeed: func(h *household, index int, share float64) error {
 		if index == 0 {
 			return h.path.Edges[0].SetCPUShare(share * slowEdgeCPUShare)
@@ -82,18 +71,38 @@ var cpuBottleneck = bottleneck{
 	},
 }
 
-// measureBusyCores returns the CPU time that the processes of edges use per second. It omits network interrupts.
-func measureBusyCores(t *testing.T, edges ...*localcluster.Node) float64 {
-	const duration = 3 * time.Second
-	sumSeconds := func() (seconds float64) {
-		for _, edge := range edges {
-			seconds += cluster.ReadMetric(t, edge, "process_cpu_seconds_total")
+// fillCPUs adds viewers until the first edge is 60% full. Each of the others gets a third as many, until they use maxOtherCores together.
+func (h *household) fillCPUs(maxOtherCores float64) {
+	for busyShare, otherCores := 0.0, 0.0; busyShare < initialShare; {
+		urls := slices.Repeat([]string{h.edges[0].GetJoinURL(streamName)}, 3)
+		for _, edge := range h.edges[1:] {
+			if otherCores < maxOtherCores {
+				urls = append(urls, edge.GetJoinURL(streamName))
+			}
 		}
-		return seconds
+		h.addViewers(10*len(urls), time.Second, urls)
+		time.Sleep(2 * time.Second)
+		busyCores := measureBusyCores(h.t, h.edges[:1], h.edges[1:])
+		busyShare, otherCores = busyCores[0]/slowEdgeCPUShare, busyCores[1]
+		h.t.Logf("with %d viewers, the first edge is %.2f busy, and the others %.2f", h.viewerCount, busyShare, otherCores)
 	}
-	before := sumSeconds()
+}
+
+// measureBusyCores returns the CPU time that the processes in each of groups use per second. It omits network interrupts.
+func measureBusyCores(t *testing.T, groups ...[]*localcluster.Node) []float64 {
+	const duration = 3 * time.Second
+	busyCores := make([]float64, len(groups))
+	addCounters := func(sign float64) {
+		for index, edges := range groups {
+			for _, edge := range edges {
+				busyCores[index] += sign * cluster.ReadMetric(t, edge, "process_cpu_seconds_total") / duration.Seconds()
+			}
+		}
+	}
+	addCounters(-1)
 	time.Sleep(duration)
-	return (sumSeconds() - before) / duration.Seconds()
+	addCounters(1)
+	return busyCores
 }
 
 // runFilledNetwork calls body with ten edges that are 60% full. It needs 6 idle cores.
@@ -152,7 +161,10 @@ func (h *household) checkSlowEdge(b bottleneck, remainingShare float64, isBursty
 }
 
 func TestViewersAreNotPassedAroundWhenAllEdgesSlowDown(t *testing.T) {
-	for _, b := range []bottleneck{linkBottleneck, cpuBottleneck} {
+	// With more viewers, the remaining CPU of the nine edges may not even carry the lowest rendition.
+	starved := cpuBottleneck
+	starved.name, starved.fill = "StarvedCPU", func(h *household) { h.fillCPUs(1) }
+	for _, b := range []bottleneck{linkBottleneck, cpuBottleneck, starved} {
 		t.Run(b.name, func(t *testing.T) {
 			runFilledNetwork(t, b, func(h *household) {
 				for index := range h.edges {
@@ -161,6 +173,8 @@ func TestViewersAreNotPassedAroundWhenAllEdgesSlowDown(t *testing.T) {
 				time.Sleep(faultDuration)
 				if result := h.stopViewers(); result.maxMoveCount > 1 || result.movedCount > result.startedCount/10 || result.refusedSessionCount > 0 {
 					t.Error("expected at most a tenth of the viewers to move, none twice, and none to be refused")
+				} else if result.steppedDownCount == 0 {
+					t.Error("expected an overload in which viewers step down")
 				}
 			})
 		})
@@ -177,7 +191,7 @@ func TestUnequalMachinesEndWithEqualDelays(t *testing.T) {
 		for busyCores := 0.0; busyCores < 0.3*3*slowShare; {
 			h.addViewers(80, 2*time.Second, h.listEntryURLs())
 			time.Sleep(2 * time.Second)
-			busyCores = measureBusyCores(t, h.edges...)
+			busyCores = measureBusyCores(t, h.edges)[0]
 		}
 		time.Sleep(40 * time.Second)
 		result := h.stopViewers()

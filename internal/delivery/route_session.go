@@ -63,7 +63,7 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	if !exists && mustMove {
 		hop, exists = h.router.Forward(session, t.session.IsActive(), now)
 	} else if !exists && isExcess {
-		hop, exists = h.router.MoveExcess(session, now)
+		hop, exists = h.router.MoveExcess(session, true, now)
 	} else if !exists && mayReturn {
 		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.extendProbe(edge.URL, 2*reload.SegmentDuration).isUp }, now)
 	}
@@ -81,6 +81,13 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now time.Time) transport.Result {
 	if h.settings.Load().HasBackupVariants {
 		session := describeSession(request, t)
+		if h.controller.GetStatus().IsLate { // Another slow edge would cost the viewer a handshake, and have no more to offer.
+			if hop, exists := h.router.MoveExcess(session, false, now); exists {
+				return respond(h.moveSession(request, t, hop, now))
+			} else if h.settings.Load().CDN.URL == "" && t.session.ReserveLowestRendition(now) {
+				return transport.Result{Deadline: now}
+			}
+		}
 		if deadline := request.ReceivedAt.Add(session.Via.GetForwardDelay()); now.Before(deadline) {
 			return transport.Result{Deadline: deadline}
 		}

@@ -227,7 +227,7 @@ func TestLateEdgeMovesSessionsOnlyIfTheOthersAreNotSlowToo(t *testing.T) {
 		n.now = n.now.Add(delay)
 		n.setLoad(test.sibling, "1")
 		n.setLoad(test.others, "2", "3")
-		_, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "3", "a"), n.now)
+		_, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "3", "a"), true, n.now)
 		if delay = n.routers["0"].GetMoveDelay(n.now); hasMoved != test.expected || delay > 0 {
 			t.Errorf("expected %+v, got %t and a delay of %v", test, hasMoved, delay)
 		}
@@ -238,7 +238,7 @@ func TestEdgesThatSlowDownTogetherWaitForTheLastOneToNotice(t *testing.T) {
 	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a")
 	for _, expected := range []bool{false, true} {
 		n.repeatLoad(time.Second, newSlowLoad(-1, 0), "0", "1", "2")
-		if _, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "1", "a"), n.now); hasMoved != expected {
+		if _, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "1", "a"), true, n.now); hasMoved != expected {
 			t.Errorf("expected a move to be %t, got %t", expected, hasMoved)
 		}
 	}
@@ -250,7 +250,7 @@ func TestLateEdgePrefersJoinRoomOnAnotherMachineToTheReserve(t *testing.T) {
 	n.applyEdges()
 	n.setLoad(newHealthyLoad(0, 30), "2", "4")
 	for key, expectedName := range []string{"3", "1"} {
-		hop, _ := n.routers["0"].MoveExcess(newTestSession(key, "0", "4", "a"), n.now)
+		hop, _ := n.routers["0"].MoveExcess(newTestSession(key, "0", "4", "a"), true, n.now)
 		requireEdge(t, hop.Edge, expectedName)
 		n.setLoad(newHealthyLoad(0, 30), expectedName)
 	}

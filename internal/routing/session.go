@@ -46,7 +46,7 @@ func (r *Router) GetMoveDelay(now time.Time) time.Duration {
 // MoveExcess is Forward for a session that a late edge cannot keep, but could step down. It never chooses a slow edge, so
 // nobody is passed around, and prefers join room in any zone, because an edge in its reserve has little slack. The reserve
 // covers one edge of a zone. If several are slow, they move sessions only while the network has join room for all of them.
-func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
+func (r *Router) MoveExcess(session Session, isPlaying bool, now time.Time) (Hop, bool) {
 	s := r.current.Load()
 	isOnOtherHost := func(s *snapshot, edge *Edge) bool { return s.hasSlack(edge) && edge.Host != s.self.Host }
 	hasFewArrivals := func(s *snapshot, edge *Edge) bool {
@@ -60,7 +60,7 @@ func (r *Router) MoveExcess(session Session, now time.Time) (Hop, bool) {
 	} else if s.otherJoinRoom <= 0 || isInDoubt {
 		filters = nil
 	}
-	return r.forwardTo(session, true, now, filters...)
+	return r.forwardTo(session, isPlaying, now, filters...)
 }
 
 // SendBack returns a session for which no edge has room to its Primary, if that is slow and so has probably moved it.

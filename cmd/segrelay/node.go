@@ -18,7 +18,7 @@ type nodeCommand struct {
 
 func (c nodeCommand) Run(ctx context.Context, commands *commandLine, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent()
+		gcTuner{}.adjustGCPercent()
 	}
 	var started atomic.Pointer[node.Node]
 	if err := startSystemdKeepAlive(&started, logger); err != nil {

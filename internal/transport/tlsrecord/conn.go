@@ -70,6 +70,9 @@ func (c *Conn) writeLibraryRecords(records []byte) error {
 			return c.writer.err
 		}
 	}
+	if c.writer != nil {
+		c.writer.libraryCipher = nil
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package tlsrecord
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"net"
 	"slices"
 )
@@ -27,6 +28,8 @@ type recordWriter struct {
 	sealer *sealer
 	// libraryKeys follows the sending state of crypto/tls.
 	libraryKeys trafficKeys
+	// libraryCipher is that of libraryKeys. It takes 1 kB, so it is nil between two writes of crypto/tls.
+	libraryCipher cipher.AEAD
 	// recordsPerKey is maxRecordsPerKey except in tests.
 	recordsPerKey uint64
 	// err is the first failure. No record is written after it.
@@ -80,20 +83,25 @@ func (w *recordWriter) updateKey() {
 // forwardRecord sends the content of record if it is the next that crypto/tls has sealed under an
 // application traffic key, and reports whether it is.
 func (w *recordWriter) forwardRecord(record []byte) bool {
-	keys := w.libraryKeys
-	aead, err := keys.newAEAD()
-	if err != nil {
+	if record[0] != contentTypeApplicationData {
 		return false
 	}
+	keys := w.libraryKeys
+	if w.libraryCipher == nil {
+		var err error
+		if w.libraryCipher, err = keys.newAEAD(); err != nil {
+			return false
+		}
+	}
 	nonce := keys.takeNonce()
-	plaintext, err := aead.Open(nil, nonce[:], record[recordHeaderBytes:], record[:recordHeaderBytes])
+	plaintext, err := w.libraryCipher.Open(nil, nonce[:], record[recordHeaderBytes:], record[:recordHeaderBytes])
 	if plaintext = bytes.TrimRight(plaintext, "\x00"); err != nil || len(plaintext) == 0 {
 		return false
 	}
 	w.libraryKeys = keys
 	content, contentType := plaintext[:len(plaintext)-1], plaintext[len(plaintext)-1]
 	if contentType == contentTypeHandshake && string(content) == keyUpdateMessage {
-		w.libraryKeys = keys.deriveNext()
+		w.libraryKeys, w.libraryCipher = keys.deriveNext(), nil
 		w.updateKey()
 	} else {
 		w.writeRecord(contentType, content, nil)

@@ -11,7 +11,7 @@ const rooflinePackage = "github.com/segrelay/segrelay/bench/roofline"
 
 // rooflineFlags maps each variant of --roofline to the flags of the program.
 var rooflineFlags = map[string]string{
-	"shaper": "", "ring": "--send ring", "zerocopy": "--send zerocopy",
+	"shaper": "", "ring": "--send ring", "zerocopy": "--send zerocopy", "splice": "--send splice",
 	"full": "--pacing full", "kernel": "--pacing kernel", "cubic": "--pacing kernel --congestion cubic",
 }
 

@@ -35,6 +35,7 @@ type connection struct {
 	writtenBytes, windowEndOffset int64
 	pacingRate, peakRate          int64
 	burstBytes                    int
+	lent                          []lentBuffer
 }
 
 func (c *connection) readSocket(buffer []byte) (int, error) {
@@ -71,6 +72,7 @@ func (c *connection) handleEvents(events uint32) {
 	}
 	if _, rest, isRequest := bytes.Cut(w.input[:count], []byte("GET ")); isRequest {
 		target, _, _ := bytes.Cut(rest, []byte(" "))
+		w.pages.releaseBuffers(c, c.writtenBytes) // The viewer has the previous response.
 		w.serveTarget(c, target)
 	} else if err != tlsrecord.ErrWouldBlock {
 		w.queue.Remove(&c.task)
@@ -111,6 +113,9 @@ func (c *connection) RunTask() {
 	}
 	if w.ring != nil {
 		w.output = w.ring.takeBuffer()
+	} else if w.pages != nil && byteCount > bufferBytes/8 {
+		c.spliceBurst(byteCount)
+		return
 	}
 	exitOnError(c.tls.Seal(nil, c.unsent[:byteCount]))
 	if c.unsent = c.unsent[byteCount:]; w.ring != nil {
@@ -119,6 +124,16 @@ func (c *connection) RunTask() {
 	} else {
 		c.sendOutput()
 	}
+}
+
+// spliceBurst encrypts byteCount bytes into the worker's pages, and sends them without a copy.
+func (c *connection) spliceBurst(byteCount int) {
+	w, ownOutput := c.worker, c.worker.output
+	w.output = w.pages.takeBuffer()
+	exitOnError(c.tls.Seal(nil, c.unsent[:byteCount]))
+	c.unsent = c.unsent[byteCount:]
+	c.finishSend(w.output, w.pages.sendBuffer(c, w.output))
+	w.output = ownOutput
 }
 
 // planWrite returns the plaintext bytes of the next write, and sets nextAt if the worker paces the one after it.
@@ -153,6 +168,7 @@ func (c *connection) samplePath() {
 	size := uint32(unsafe.Sizeof(info))
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	acknowledgedBytes := int64(info.Bytes_acked)
+	c.worker.pages.releaseBuffers(c, acknowledgedBytes)
 	c.pacingRate, c.peakRate = int64(min(info.Pacing_rate, math.MaxInt64)), max(c.peakRate, int64(info.Delivery_rate))
 	c.shaper.RecordSocket(shaper.SocketState{
 		PacingRate: c.pacingRate, DeliveryRate: int64(info.Delivery_rate), AcknowledgedBytes: acknowledgedBytes, RetransmittedBytes: int64(info.Bytes_retrans),

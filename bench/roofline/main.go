@@ -27,7 +27,7 @@ type options struct {
 	Workers     int            `default:"1"`
 	Pacing      string         `default:"shaper" enum:"shaper,full,kernel" help:"The edge's bursts, bursts of 64 KiB for every line, or a full socket."`
 	Congestion  string         `default:"bbr"`
-	Send        string         `default:"syscall" enum:"syscall,ring,zerocopy" help:"sendto, batches of io_uring, or those without a copy from registered buffers."`
+	Send        string         `default:"syscall" enum:"syscall,ring,zerocopy,splice" help:"sendto, batches of io_uring, those without a copy from registered buffers, or vmsplice of reused pages."`
 }
 
 const maxUnsentBytes = 256 << 10

@@ -19,10 +19,6 @@ const (
 	enterGetsEvents      = 1                            // IORING_ENTER_GETEVENTS
 	completionHasMore    = 1 << 1                       // IORING_CQE_F_MORE
 	completionIsRelease  = 1 << 3                       // IORING_CQE_F_NOTIF
-
-	bufferBytes = 64 << 10
-	// bufferCount covers the bytes that a worker has in flight, which zero-copy sends occupy until they are acknowledged.
-	bufferCount = 4096
 )
 
 // ringParameters is io_uring_params.
@@ -62,10 +58,8 @@ type ring struct {
 	submissionTail, completionHead, completionTail *atomic.Uint32
 	addedCount                                     int
 
-	memory []byte
-	// freeIndexes is a stack, so that the next buffer is likely in the processor's cache.
-	freeIndexes []int
-	sends       [bufferCount]struct {
+	bufferPool
+	sends [bufferCount]struct {
 		connection *connection
 		data       []byte
 	}
@@ -83,17 +77,13 @@ func newRing(isZeroCopy bool) *ring {
 	if errno != 0 {
 		exitOnError(errno)
 	}
-	r := &ring{fd: fd, isZeroCopy: isZeroCopy, memory: mapMemory(-1, 0, bufferCount*bufferBytes, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)}
+	r := &ring{fd: fd, isZeroCopy: isZeroCopy, bufferPool: newBufferPool()}
 	shared := mapMemory(int(fd), 0, int(parameters.completions)+int(unsafe.Sizeof(*r.completions)), unix.MAP_SHARED)
 	getCounter := func(offset uint32) *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&shared[offset])) }
 	r.submissionTail, r.completionHead, r.completionTail = getCounter(parameters.submissionTail), getCounter(parameters.completionHead), getCounter(parameters.completionTail)
 	r.completions = (*[2 * bufferCount]completion)(unsafe.Pointer(&shared[parameters.completions]))
 	r.submissions = (*[turnsPerPoll]submission)(unsafe.Pointer(&mapMemory(int(fd), submissionsOffset, int(unsafe.Sizeof(*r.submissions)), unix.MAP_SHARED)[0]))
-	for index := range bufferCount {
-		r.freeIndexes = append(r.freeIndexes, index)
-	}
 	if isZeroCopy {
-		_ = unix.Madvise(r.memory, unix.MADV_HUGEPAGE) // Small pages work too.
 		buffer := unix.Iovec{Base: &r.memory[0]}
 		buffer.SetLen(len(r.memory))
 		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, fd, 0, uintptr(unsafe.Pointer(&buffer)), 1, 0, 0); errno != 0 {
@@ -103,16 +93,9 @@ func newRing(isZeroCopy bool) *ring {
 	return r
 }
 
-// takeBuffer returns the empty buffer for the next addSend.
-func (r *ring) takeBuffer() []byte {
-	start := r.freeIndexes[len(r.freeIndexes)-1] * bufferBytes
-	return r.memory[start : start : start+bufferBytes]
-}
-
 // addSend queues data, which is in the result of takeBuffer, for submitSends.
 func (r *ring) addSend(c *connection, data []byte) {
-	index := r.freeIndexes[len(r.freeIndexes)-1]
-	r.freeIndexes = r.freeIndexes[:len(r.freeIndexes)-1]
+	index := r.popIndex()
 	r.sends[index].connection, r.sends[index].data = c, data
 	next := submission{
 		operation: operationSend, fd: int32(c.fd), address: uint64(uintptr(unsafe.Pointer(&data[0]))),

@@ -29,9 +29,10 @@ type worker struct {
 	// queue holds the connections that have bytes to write, by the time of that write.
 	queue         scheduler.Queue
 	input, output []byte
-	// ring is nil with --send syscall.
-	ring *ring
-	now  time.Time
+	// ring and pages are nil unless --send selects them.
+	ring  *ring
+	pages *pagePool
+	now   time.Time
 
 	mu    sync.Mutex
 	tasks []func()
@@ -91,7 +92,9 @@ func pinThread(index int) {
 
 func (w *worker) run(index int, ready *sync.WaitGroup) {
 	pinThread(index)
-	if w.Send != "syscall" {
+	if w.Send == "splice" {
+		w.pages = newPagePool()
+	} else if w.Send != "syscall" {
 		w.ring = newRing(w.Send == "zerocopy")
 	}
 	ready.Done()

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/datagram"
 )
 
 // ErrResponseTimeout reports a request that was sent and got no response header in time.
@@ -160,7 +162,7 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 		return err
 	}
 	c.server = server
-	if !server.TLS {
+	if !server.TLS || os.Getenv(datagram.Variable) != "" {
 		c.protocol = newHTTP1(c.socket, server.Host, c.options.Gzip)
 		return nil
 	}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/loadgen/datagram"
 )
 
 const (
@@ -52,7 +54,11 @@ type socket struct {
 
 func dialSocket(ctx context.Context, address string, timeout time.Duration, options Options) (*socket, error) {
 	dial := options.DialContext
-	if dial == nil {
+	if protocol := os.Getenv(datagram.Variable); protocol != "" {
+		dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return datagram.Dial(ctx, protocol, address, options.SourceAddress)
+		}
+	} else if dial == nil {
 		dial = (&net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}).DialContext
 	}
 	connection, err := dial(ctx, "tcp", address)

@@ -33,7 +33,6 @@ require (
 	github.com/datarhei/gosrt v0.17.0
 	github.com/golang-jwt/jwt/v5 v5.3.1
 	github.com/oschwald/maxminddb-golang/v2 v2.9.1
-	github.com/quic-go/quic-go v0.67.0
 	go.uber.org/goleak v1.3.0
 	golang.org/x/crypto v0.61.0
 	golang.org/x/time v0.16.0

@@ -22,7 +22,7 @@ import (
 type compareCommand struct {
 	Scenarios      []string          `default:"household,lines" enum:"household,lines,household-capacity,plain,tiers,upload,tls,http2,uneven,generator,viewers,cores,memory,capacity" help:"Scenarios to run."`
 	Peers          []string          `default:"nginx-new,nginx-new-short" enum:"nginx,nginx-short,nginx-new,nginx-new-short,varnish,trafficserver,mediamtx,none" help:"Peers to run. \"short\" is nginx with short cache locks."`
-	Roofline       []string          `enum:"shaper,ring,zerocopy,splice,udp,quic,full,kernel,cubic" placeholder:"VARIANT" help:"Also run the cheapest program that sends the same bytes, on the household path: shaper, ring, zerocopy, splice, full, kernel or cubic."`
+	Roofline       []string          `enum:"shaper,ring,zerocopy,splice,full,kernel,cubic" placeholder:"VARIANT" help:"Also run the cheapest program that sends the same bytes, on the household path: shaper, ring, zerocopy, splice, full, kernel or cubic."`
 	NewNginx       string            `placeholder:"FILE" help:"Executable of nginx-new. By default micromamba installs conda-forge's into the user's cache directory."`
 	Build          map[string]string `placeholder:"NAME=FILE" help:"Also run this segrelay binary, such as one of an older commit."`
 	Variant        map[string]string `placeholder:"NAME=KEY:VALUE,..." help:"Also run this checkout with other values in the cluster file."`

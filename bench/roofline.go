@@ -12,7 +12,6 @@ const rooflinePackage = "github.com/segrelay/segrelay/bench/roofline"
 // rooflineFlags maps each variant of --roofline to the flags of the program.
 var rooflineFlags = map[string]string{
 	"shaper": "", "ring": "--send ring", "zerocopy": "--send zerocopy", "splice": "--send splice",
-	"udp": "--send udp", "quic": "--send quic",
 	"full": "--pacing full", "kernel": "--pacing kernel", "cubic": "--pacing kernel --congestion cubic",
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"github.com/segrelay/segrelay/bench/internal/ingestdelay"
 	"github.com/segrelay/segrelay/bench/internal/usage"
-	"github.com/segrelay/segrelay/internal/loadgen/datagram"
 	"github.com/segrelay/segrelay/internal/loadgen/encoder"
 	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/localcluster"
@@ -77,14 +76,7 @@ func (t trial) countPlayedParts() int {
 
 // runTrial deploys target, measures it and removes it.
 func (w *workspace) runTrial(ctx context.Context, target server, t trial) (result, error) {
-	if program, isRoofline := target.(roofline); isRoofline {
-		if program.variant == "udp" && t.AcknowledgePairs {
-			program.variant = "udp-pairs"
-		}
-		if slices.Contains([]string{"udp", "udp-pairs", "quic"}, program.variant) {
-			os.Setenv(datagram.Variable, program.variant)
-			defer os.Unsetenv(datagram.Variable)
-		}
+	if _, isRoofline := target.(roofline); isRoofline {
 		t.HTTP1 = true // It has no HTTP/2.
 	}
 	layout, err := divideCores(w.cores, t.edgeCores)

@@ -27,7 +27,7 @@ type options struct {
 	Workers     int            `default:"1"`
 	Pacing      string         `default:"shaper" enum:"shaper,full,kernel" help:"The edge's bursts, bursts of 64 KiB for every line, or a full socket."`
 	Congestion  string         `default:"bbr"`
-	Send        string         `default:"syscall" enum:"syscall,ring,zerocopy,splice,udp,quic" help:"sendto, batches of io_uring, those without a copy from registered buffers, or vmsplice of reused pages."`
+	Send        string         `default:"syscall" enum:"syscall,ring,zerocopy,splice" help:"sendto, batches of io_uring, those without a copy from registered buffers, or vmsplice of reused pages."`
 }
 
 const maxUnsentBytes = 256 << 10
@@ -54,10 +54,6 @@ func main() {
 		go workers[index].run(index, &ready)
 	}
 	ready.Wait()
-	if o.Send == "quic" {
-		runtime.GOMAXPROCS(o.Workers)
-		go serveQUIC(o, certificate, parent)
-	}
 	exitOnError(unix.Listen(listener, 16384))
 	for count := 0; ; count++ {
 		if fd, _, err := unix.Accept4(listener, unix.SOCK_NONBLOCK); err == nil {

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -30,7 +32,6 @@ type worker struct {
 	// ring and pages are nil unless --send selects them.
 	ring  *ring
 	pages *pagePool
-	udp   *udpSocket
 	now   time.Time
 
 	mu    sync.Mutex
@@ -40,10 +41,8 @@ type worker struct {
 // object is a response, or the connections that wait for it.
 type object struct {
 	response []byte
-	waiters  []responder
+	waiters  []*connection
 }
-
-type responder interface{ startResponse(response []byte) }
 
 func newWorker(o options, config *tlsrecord.Config, parent *origin) *worker {
 	w := &worker{options: o, config: config, parent: parent, connections: map[int32]*connection{}, objects: map[string]*object{}, input: make([]byte, 4096)}
@@ -93,12 +92,9 @@ func pinThread(index int) {
 
 func (w *worker) run(index int, ready *sync.WaitGroup) {
 	pinThread(index)
-	if w.Send == "udp" {
-		w.udp = newUDPSocket(w.options)
-		w.watchDescriptor(unix.EPOLL_CTL_ADD, w.udp.fd, unix.EPOLLIN)
-	} else if w.Send == "splice" {
+	if w.Send == "splice" {
 		w.pages = newPagePool()
-	} else if w.Send != "syscall" && w.Send != "quic" {
+	} else if w.Send != "syscall" {
 		w.ring = newRing(w.Send == "zerocopy")
 	}
 	ready.Done()
@@ -115,8 +111,6 @@ func (w *worker) run(index int, ready *sync.WaitGroup) {
 		for _, event := range events[:max(count, 0)] {
 			if c := w.connections[event.Fd]; c != nil {
 				c.handleEvents(event.Events)
-			} else if int(event.Fd) != w.wakeFD {
-				w.receiveDatagrams()
 			} else {
 				w.runTasks()
 			}
@@ -144,8 +138,11 @@ func (w *worker) runTasks() {
 }
 
 // serveTarget gives c the response for target, now or when the parent has answered.
-func (w *worker) serveTarget(c responder, target []byte) {
-	key := computeKey(target, w.now)
+func (w *worker) serveTarget(c *connection, target []byte) {
+	key := target
+	if bytes.Contains(target, []byte(".m3u8")) && !bytes.Contains(target, []byte("_HLS_msn")) {
+		key = fmt.Appendf(nil, "%s %d", target, w.now.UnixMilli()/50) // It changes.
+	}
 	found := w.objects[string(key)]
 	if found == nil {
 		found = &object{}

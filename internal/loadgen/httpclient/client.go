@@ -16,8 +16,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/loadgen/datagram"
 )
 
 // ErrResponseTimeout reports a request that was sent and got no response header in time.
@@ -162,7 +160,7 @@ func (c *Client) connect(server Server, timeouts Timeouts) error {
 		return err
 	}
 	c.server = server
-	if !server.TLS || os.Getenv(datagram.Variable) != "" {
+	if !server.TLS {
 		c.protocol = newHTTP1(c.socket, server.Host, c.options.Gzip)
 		return nil
 	}

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/loadgen/datagram"
 )
 
 const (
@@ -54,11 +52,7 @@ type socket struct {
 
 func dialSocket(ctx context.Context, address string, timeout time.Duration, options Options) (*socket, error) {
 	dial := options.DialContext
-	if protocol := os.Getenv(datagram.Variable); protocol != "" {
-		dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return datagram.Dial(ctx, protocol, address, options.SourceAddress)
-		}
-	} else if dial == nil {
+	if dial == nil {
 		dial = (&net.Dialer{Timeout: timeout, KeepAlive: -1, LocalAddr: options.SourceAddress}).DialContext
 	}
 	connection, err := dial(ctx, "tcp", address)

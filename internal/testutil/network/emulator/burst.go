@@ -19,9 +19,6 @@ func (b burst) getLayout() (headerSize, payloadSize, packetCount int) {
 		return transportOffset, len(b) - transportOffset, 1
 	}
 	headerSize = transportOffset + int(b[transportOffset+12]>>4)*4
-	if b[protocolOffset] != protocolTCP {
-		headerSize = transportOffset + 8
-	}
 	return headerSize, payloadSize, (len(b) - headerSize + payloadSize - 1) / payloadSize
 }
 
@@ -33,11 +30,6 @@ func (b burst) appendRange(output []byte, first, end int) []byte {
 	}
 	output = append(append(output, b[:headerSize]...), b[headerSize+first*payloadSize:min(headerSize+end*payloadSize, len(b))]...)
 	tcp := output[transportOffset:]
-	if b[protocolOffset] != protocolTCP {
-		binary.BigEndian.PutUint16(tcp[4:], uint16(len(tcp)))
-		burst(output).updateIPHeader()
-		return output
-	}
 	binary.BigEndian.PutUint32(tcp[4:], binary.BigEndian.Uint32(tcp[4:])+uint32(first*payloadSize))
 	if end < packetCount {
 		tcp[13] &^= tcpFlagFIN

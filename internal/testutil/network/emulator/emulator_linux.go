@@ -61,7 +61,7 @@ func openQueue(device string) (int, error) {
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		return 0, err
 	}
-	return descriptor, unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4|unix.TUN_F_USO4|unix.TUN_F_USO6)
+	return descriptor, unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 }
 
 // ReadCounters returns the totals since Start.

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/segrelay/segrelay/internal/transport/congestion"
-	"github.com/segrelay/segrelay/internal/transport/prefetch"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/shaper"
 	"github.com/segrelay/segrelay/internal/transport/tlsrecord"
@@ -108,7 +107,6 @@ func (c *connection) RunTask() {
 	}
 	byteCount := len(c.unsent)
 	if c.nextAt = (time.Time{}); c.responseBytes > tlsrecord.MaxPlaintextBytes {
-		prefetch.LoadBytes(c.unsent[:min(byteCount, c.burstBytes)])
 		byteCount = min(byteCount, c.planWrite())
 	}
 	if w.ring != nil {

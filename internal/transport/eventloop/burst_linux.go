@@ -9,16 +9,12 @@ import (
 
 	"github.com/segrelay/segrelay/internal/transport/congestion"
 	"github.com/segrelay/segrelay/internal/transport/exchange"
-	"github.com/segrelay/segrelay/internal/transport/prefetch"
 	"github.com/segrelay/segrelay/internal/transport/scheduler"
 	"github.com/segrelay/segrelay/internal/transport/shaper"
 )
 
 // planWrite returns how many body bytes to write now. nextAt, unless it is zero, is the time of the next write.
 func (c *connection) planWrite(e *exchange.Exchange) (byteCount int, nextAt time.Time) {
-	if c.tls != nil {
-		prefetch.LoadBytes(e.UnsentBody[:min(len(e.UnsentBody), c.burstBytes)])
-	}
 	if c.path.MinRoundTripTime >= nearbyRoundTripTime {
 		if c.path.writtenBytes+int64(c.burstBytes) > c.path.windowEndOffset || !e.IsHeaderSent && len(c.path.deliveries) > 0 {
 			c.samplePath()

@@ -39,6 +39,3 @@ func (l *List) LoadRegions() {
 		loadLines(l.addresses[index], int(l.byteCounts[index]))
 	}
 }
-
-// LoadBytes prefetches data.
-func LoadBytes(data []byte) { loadLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), len(data)) }

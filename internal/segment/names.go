@@ -51,7 +51,7 @@ func IsResourceFileName(name string) bool { return strings.HasPrefix(name, resou
 // ParseFileName returns the MSN in a segment's public name. The caller still compares the whole name.
 func ParseFileName(name string) (msn uint64, ok bool) {
 	number, _, found := strings.Cut(name, "-")
-	if !found {
+	if !found || strings.Contains(number, ".") { // For the name of a part, ParseUint would allocate an error.
 		return 0, false
 	}
 	msn, err := strconv.ParseUint(number, 10, 53)

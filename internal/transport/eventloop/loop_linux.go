@@ -94,6 +94,7 @@ type eventLoop struct {
 	core                                                    atomic.Int32
 	stopped                                                 chan struct{}
 
+	mark mark
 	mu    sync.Mutex
 	tasks []func()
 }
@@ -142,6 +143,7 @@ func (l *eventLoop) runTasks() {
 }
 
 func (l *eventLoop) run() {
+	l.applyVariants()
 	defer close(l.stopped)
 	defer l.poller.Close()
 	defer l.bodies.close()
@@ -161,17 +163,19 @@ func (l *eventLoop) run() {
 				events = l.poller.Poll(1)
 			}
 			if len(events) == 0 {
-				l.park()
-				events = l.poller.Poll(0)
+				events = l.park()
 			}
 			l.now = time.Now()
 			if busySince = l.now; l.deferred.IsEmpty() {
 				l.caughtUpAt = l.now
 			}
+			l.mark.step("")
 		}
 		l.collectWork(events)
+		l.mark.step("collect")
 		wasInBurst = !l.queue.IsEmpty()
 		l.runQueue()
+		l.mark.step("turns")
 		l.now = time.Now()
 		l.countBusyTime(l.now.Sub(busySince))
 	}
@@ -195,7 +199,7 @@ func (l *eventLoop) countBusyTime(busyTime time.Duration) {
 }
 
 // park waits for an event or for the next deadline.
-func (l *eventLoop) park() {
+func (l *eventLoop) park() (events []unix.EpollEvent) {
 	deadline := l.waiters.FindNextDeadline()
 	considerDeadline := func(candidate time.Time) {
 		if deadline.IsZero() || candidate.Before(deadline) {
@@ -220,9 +224,15 @@ func (l *eventLoop) park() {
 	}
 	l.core.Store(noCore)
 	l.engine.runningLoopCount.Add(-1)
-	l.poller.Park(timeout)
+	if ownsThread {
+		events = l.poller.Wait(timeout)
+	} else {
+		l.poller.Park(timeout)
+		events = l.poller.Poll(0)
+	}
 	l.engine.runningLoopCount.Add(1)
 	l.yieldedAt = time.Now()
+	return events
 }
 
 // yieldIfDue lets the node's other goroutines run. It is called between any two turns.
@@ -231,12 +241,18 @@ func (l *eventLoop) yieldIfDue() {
 		return
 	}
 	// While a loop is parked or not started, its processor is free for the other goroutines.
-	if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
+	if !hasExtraProcessors && l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
+		l.mark.step("turns")
 		l.poller.Yield()
+		l.mark.step("yield")
 		l.now = time.Now()
 	}
 	l.yieldedAt = l.now
-	l.separateFromOtherLoops()
+	l.mark.step("turns")
+	if !skipsMigration {
+		l.separateFromOtherLoops()
+	}
+	l.mark.step("migrate")
 }
 
 // collectWork queues the connections that events, due waiters and timeouts concern.
@@ -349,6 +365,9 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 		l.connections = append(l.connections, nil)
 	}
 	id := l.freeIDs[len(l.freeIDs)-1]
+	if id > 20 {
+		startDiagnostics()
+	}
 	l.freeIDs = l.freeIDs[:len(l.freeIDs)-1]
 	c := newConnection(l, fd, id)
 	l.connections[id] = c

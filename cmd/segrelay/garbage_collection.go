@@ -5,8 +5,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/exp"
 )
 
 const (
@@ -26,9 +24,6 @@ type gcTuner struct {
 
 // adjustGCPercent sets GOGC now and after every collection.
 func (t gcTuner) adjustGCPercent() {
-	if exp.IsSet("nogc") {
-		return
-	}
 	samples := []metrics.Sample{{Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	next := gcTuner{samples[2].Value.Uint64(), time.Now()}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/segrelay/segrelay/internal/exp"
 )
 
 const (
@@ -57,14 +55,7 @@ func (e *Edge) configureMachine(tableID int, options EdgeOptions) error {
 		ip route add default dev %[2]s table %[4]d
 		ip rule add priority %[5]d iif lo from %[1]s to %[6]s table %[4]d`,
 		e.Address, e.device, deviceQueueLength, tableID, rulePriority, ViewerAddresses)
-	if err == nil && exp.IsSet("napi") {
-		// Kernel threads on e.CPUs poll the queues, with GRO and without inter-processor interrupts for each packet.
-		err = runScript(`exec 9>/tmp/napi.lock; flock 9
-			pgrep '^napi/%[1]s' >/tmp/napi.before || true
-			echo 1 >/sys/class/net/%[1]s/threaded
-			threads=$(pgrep '^napi/%[1]s' | grep -vxFf /tmp/napi.before)
-			for thread in $threads; do taskset -p %[2]s $thread; done`, e.device, e.CPUs.formatMask())
-	} else if err == nil && len(e.CPUs) > 0 && !exp.IsSet("freeacks") {
+	if err == nil && len(e.CPUs) > 0 {
 		// Receive packet steering charges acknowledgements, and the transmissions that they trigger, to e.CPUs.
 		err = runScript(`for file in /sys/class/net/%s/queues/rx-*/rps_cpus; do echo %s >$file; done`, e.device, e.CPUs.formatMask())
 	}

@@ -50,7 +50,6 @@ type Engine struct {
 // Start serves a duplicate of listener's socket. The caller still owns listener.
 func Start(listener net.Listener, options *transport.Options) (*Engine, error) {
 	e := &Engine{options: options, maxLoopCount: runtime.GOMAXPROCS(0), connectionsPerLoop: plainConnectionsPerLoop}
-	e.applyVariants()
 	e.returning, e.refused = newAddressSet(), newAddressSet()
 	if options.TLS != nil {
 		e.connectionsPerLoop = tlsConnectionsPerLoop

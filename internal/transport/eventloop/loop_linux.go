@@ -94,7 +94,6 @@ type eventLoop struct {
 	core                                                    atomic.Int32
 	stopped                                                 chan struct{}
 
-	mark mark
 	mu    sync.Mutex
 	tasks []func()
 }
@@ -143,7 +142,6 @@ func (l *eventLoop) runTasks() {
 }
 
 func (l *eventLoop) run() {
-	l.applyVariants()
 	defer close(l.stopped)
 	defer l.poller.Close()
 	defer l.bodies.close()
@@ -163,19 +161,17 @@ func (l *eventLoop) run() {
 				events = l.poller.Poll(1)
 			}
 			if len(events) == 0 {
-				events = l.park()
+				l.park()
+				events = l.poller.Poll(0)
 			}
 			l.now = time.Now()
 			if busySince = l.now; l.deferred.IsEmpty() {
 				l.caughtUpAt = l.now
 			}
-			l.mark.step("")
 		}
 		l.collectWork(events)
-		l.mark.step("collect")
 		wasInBurst = !l.queue.IsEmpty()
 		l.runQueue()
-		l.mark.step("turns")
 		l.now = time.Now()
 		l.countBusyTime(l.now.Sub(busySince))
 	}
@@ -199,7 +195,7 @@ func (l *eventLoop) countBusyTime(busyTime time.Duration) {
 }
 
 // park waits for an event or for the next deadline.
-func (l *eventLoop) park() (events []unix.EpollEvent) {
+func (l *eventLoop) park() {
 	deadline := l.waiters.FindNextDeadline()
 	considerDeadline := func(candidate time.Time) {
 		if deadline.IsZero() || candidate.Before(deadline) {
@@ -224,15 +220,9 @@ func (l *eventLoop) park() (events []unix.EpollEvent) {
 	}
 	l.core.Store(noCore)
 	l.engine.runningLoopCount.Add(-1)
-	if ownsThread {
-		events = l.poller.Wait(timeout)
-	} else {
-		l.poller.Park(timeout)
-		events = l.poller.Poll(0)
-	}
+	l.poller.Park(timeout)
 	l.engine.runningLoopCount.Add(1)
 	l.yieldedAt = time.Now()
-	return events
 }
 
 // yieldIfDue lets the node's other goroutines run. It is called between any two turns.
@@ -241,18 +231,12 @@ func (l *eventLoop) yieldIfDue() {
 		return
 	}
 	// While a loop is parked or not started, its processor is free for the other goroutines.
-	if !hasExtraProcessors && l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
-		l.mark.step("turns")
+	if l.engine.runningLoopCount.Load() >= int64(l.engine.maxLoopCount) {
 		l.poller.Yield()
-		l.mark.step("yield")
 		l.now = time.Now()
 	}
 	l.yieldedAt = l.now
-	l.mark.step("turns")
-	if !skipsMigration {
-		l.separateFromOtherLoops()
-	}
-	l.mark.step("migrate")
+	l.separateFromOtherLoops()
 }
 
 // collectWork queues the connections that events, due waiters and timeouts concern.
@@ -365,9 +349,6 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 		l.connections = append(l.connections, nil)
 	}
 	id := l.freeIDs[len(l.freeIDs)-1]
-	if id > 20 {
-		startDiagnostics()
-	}
 	l.freeIDs = l.freeIDs[:len(l.freeIDs)-1]
 	c := newConnection(l, fd, id)
 	l.connections[id] = c

@@ -118,16 +118,6 @@ func (p *Poller) Park(timeout time.Duration) {
 	})
 }
 
-// Wait blocks the thread.
-func (p *Poller) Wait(timeout time.Duration) []unix.EpollEvent {
-	milliseconds := -1
-	if timeout > 0 {
-		milliseconds = int((timeout + time.Millisecond - 1) / time.Millisecond)
-	}
-	count, _ := unix.EpollWait(p.fd, p.events, milliseconds)
-	return p.events[:max(count, 0)]
-}
-
 // Yield lets other goroutines run. Unlike runtime.Gosched, it makes the scheduler poll the network,
 // so that goroutines whose sockets have become ready run too.
 func (p *Poller) Yield() {

@@ -8,8 +8,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/segrelay/segrelay/internal/exp"
 )
 
 // Emulator forwards packets until the process exits. It needs a process of its own, since its
@@ -60,9 +58,6 @@ func openQueue(device string) (int, error) {
 		return 0, err
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE)
-	if exp.IsSet("napi") && device != "viewers" {
-		request.SetUint16(request.Uint16() | unix.IFF_NAPI)
-	}
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		return 0, err
 	}

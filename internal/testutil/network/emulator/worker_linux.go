@@ -10,24 +10,21 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/segrelay/segrelay/internal/exp"
 )
 
 const (
 	tickInterval = 250 * time.Microsecond
 	// Packets reach an edge in batches at interruptInterval, as with a NIC's interrupt moderation.
-	slotCount        = 8192
-	wireOverheadSize = 66
-	readBatchSize    = 256
+	interruptInterval = time.Millisecond
+	slotCount         = 8192
+	wireOverheadSize  = 66
+	readBatchSize     = 256
 
 	// plainIPv4Prefix is the first byte of an IPv4 header without options.
 	plainIPv4Prefix   = 0x45
 	sourceOffset      = virtioHeaderSize + 12
 	destinationOffset = virtioHeaderSize + 16
 )
-
-var interruptInterval = map[bool]time.Duration{false: time.Millisecond, true: 4 * time.Millisecond}[exp.IsSet("coalesce")]
 
 // scheduledBurst is a burst that waits to be written to the TUN queue descriptor.
 type scheduledBurst struct {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"sync/atomic"
 
@@ -43,11 +44,14 @@ func (r *hostRun) runChild(name string, command *exec.Cmd, pid *atomic.Int64) er
 	return nil
 }
 
-// collectLogs returns the end of each process's log.
+var sessionLogLine = regexp.MustCompile(`(?m)^\S+ \S+ msg="session .*\n`)
+
+// collectLogs returns the end of each process's log, without the line for each session.
 func (r *hostRun) collectLogs() (excerpt []byte) {
 	paths, _ := filepath.Glob(filepath.Join(r.cluster.LogDirectory, "*.log"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); len(content) > 0 {
+			content = sessionLogLine.ReplaceAll(content, nil)
 			excerpt = fmt.Appendf(excerpt, "==> %s\n%s\n", filepath.Base(path), content[max(0, len(content)-logByteLimit/(len(r.nodes)+1)):])
 		}
 	}

@@ -126,7 +126,8 @@ func (s *snapshot) findEdge(id EdgeID) *Edge {
 }
 
 // FindHomeZone returns the zone with edges that is nearest to viewerZone, and whether the two are related at
-// all. Among equally near zones it prefers this edge's.
+// all. Among equally near zones it prefers this edge's. So it does to a zone that shares its load with this one,
+// which would otherwise hold the backups of all the viewers that it has passed on.
 func (r *Router) FindHomeZone(viewerZone string) (id ZoneID, isRelated bool) {
 	s := r.current.Load()
 	home, homeProximity := s.self.zone, measureProximity(viewerZone, s.self.Zone)
@@ -134,6 +135,9 @@ func (r *Router) FindHomeZone(viewerZone string) (id ZoneID, isRelated bool) {
 		if proximity := measureProximity(viewerZone, z.name); proximity > homeProximity {
 			home, homeProximity = z, proximity
 		}
+	}
+	if s.views[home.index].sharesLoadWith(s.self.zone) {
+		home = s.self.zone
 	}
 	return home.edges[0].ZoneID, homeProximity > 0
 }

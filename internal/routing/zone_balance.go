@@ -31,8 +31,13 @@ func (s *snapshot) compareZones(own Load) {
 		view := &s.views[index]
 		meanUse := siblings[path.Dir(view.name)].computeBusyUse()
 		view.isBusy = total.computeBusyUse() > max(meanUse+busyMargin, 0)
-		view.spareRoom = total.joinRoom - int(max(1-max(meanUse, -busyMargin), 0)*float64(total.busyRange))
+		view.spareRoom = total.joinRoom - int(max(1-max(meanUse, 0)+busyMargin, 0)*float64(total.busyRange))
 	}
+}
+
+// sharesLoadWith reports whether z passes joins to other whenever it is busy.
+func (z *zoneView) sharesLoadWith(other *zone) bool {
+	return z.busyRange > 0 && path.Dir(z.name) == path.Dir(other.name)
 }
 
 // rankForJoin returns a number that is greater for a better zone. A busy zone follows its siblings, and precedes all farther zones.

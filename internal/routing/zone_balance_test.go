@@ -30,7 +30,7 @@ func TestSessionReturnsOnlyToSpareRoom(t *testing.T) {
 	for _, test := range []struct {
 		listedCount, otherCount, awayCount int
 		expectedName                       string
-	}{{100, 100, 500, "0"}, {500, 500, 600, "0"}, {600, 600, 500, ""}, {750, 0, 600, ""}} {
+	}{{100, 100, 500, "0"}, {450, 450, 700, "0"}, {500, 500, 600, ""}, {750, 0, 600, ""}} {
 		n, session := newTestNetwork(newMeasuredLoad(test.awayCount), "a", "a", "b"), newTestSession(1, "0", "2", "a")
 		n.setLoad(newMeasuredLoad(test.listedCount), "0")
 		n.setLoad(newMeasuredLoad(test.otherCount), "1")
@@ -53,4 +53,18 @@ func TestLateEdgeOfASmallZoneSpreadsItsSessionsOverOtherZones(t *testing.T) {
 	if counts["a"] != maxArrivalCount || counts["c"] != 60-maxArrivalCount {
 		t.Errorf("expected %d of 60 sessions in zone a and the others in zone c, got %v", maxArrivalCount, counts)
 	}
+}
+
+func TestViewerWhomABusyZonePassesOnBelongsToItsSibling(t *testing.T) {
+	n := newTestNetwork(newMeasuredLoad(500), "us/east", "eu/paris", "eu/rome")
+	requireHome := func(name, expected string) {
+		t.Helper()
+		if actual, _ := n.routers[name].FindHomeZone("eu/paris"); actual != hashZoneName(expected) {
+			t.Errorf("edge %s: expected the home zone %s", name, expected)
+		}
+	}
+	requireHome("0", "eu/paris")
+	requireHome("2", "eu/rome")
+	n.setLoad(Load{}, "1")
+	requireHome("2", "eu/paris")
 }

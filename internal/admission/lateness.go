@@ -22,6 +22,9 @@ const (
 	slowRetention = 30 * time.Second
 )
 
+// IsLate returns Status.IsLate.
+func (c *Controller) IsLate() bool { return c.capacity.Load().isLate }
+
 // isBehind reports whether the present backlog has been served so slowly that viewers who need loadRate have fallen maxLateness behind.
 func (m *resourceMeter) isBehind(loadRate float64) bool {
 	return m.backlogAge.Seconds()*(1-sustainableShare*m.inBacklog.getRate()/max(loadRate, 1)) >= maxLateness.Seconds()

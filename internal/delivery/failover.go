@@ -57,6 +57,9 @@ func (h *Handler) serveOptions(request *transport.Request, now time.Time) transp
 
 func isHealthPath(path string) bool { return path == "/healthz" || path == "/livez" }
 
+// IsLate reports whether the node cannot keep up with its sessions.
+func (h *Handler) IsLate() bool { return h.controller.IsLate() }
+
 // getLoad returns this node's present load.
 func (h *Handler) getLoad() routing.Load {
 	status := h.controller.GetStatus()

@@ -81,7 +81,7 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now time.Time) transport.Result {
 	if h.settings.Load().HasBackupVariants {
 		session := describeSession(request, t)
-		if h.controller.GetStatus().IsLate { // Another slow edge would cost the viewer a handshake, and have no more to offer.
+		if h.IsLate() { // Another slow edge would cost the viewer a handshake, and have no more to offer.
 			if hop, exists := h.router.MoveExcess(session, false, now); exists {
 				return respond(h.moveSession(request, t, hop, now))
 			} else if h.settings.Load().CDN.URL == "" && t.session.ReserveLowestRendition(now) {

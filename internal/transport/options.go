@@ -36,6 +36,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Engine defaults to EngineAuto.
 	Engine Engine
+	// IsLate, if not nil, reports whether the node cannot keep up with its viewers. It must not block.
+	IsLate func() bool
 	// TrackConnection, if not nil, receives the addresses of each accepted connection, and returns the
 	// function to call when it closes. Both are called concurrently and must not block.
 	TrackConnection func(local, remote netip.AddrPort) (untrack func())

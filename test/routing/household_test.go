@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ type household struct {
 	// viewerCount is the number of lines in use.
 	viewerCount int
 	viewers     audience
+	stallCount  atomic.Int64
 }
 
 func startHousehold(t *testing.T, path *emulated.Path, bitrateScale float64) *household {
@@ -54,8 +56,16 @@ func (h *household) addViewers(viewerCount int, duration time.Duration, urls []s
 	for _, forgetsRedirects := range []bool{false, true} {
 		h.viewers = append(h.viewers, loadtest.StartLoad(h.t, networktest.ConfigureViewers(viewer.Options{
 			URLs: urls, Viewers: viewerCount / 2, JoinRate: float64(viewerCount/2) / duration.Seconds(), FirstIndex: h.viewerCount, ForgetRedirects: forgetsRedirects,
+			OnIncident: h.logStall,
 		})))
 		h.viewerCount += viewerCount / 2
+	}
+}
+
+// logStall logs the requests that preceded each of the first stalls.
+func (h *household) logStall(incident report.Incident) {
+	if incident.Kind == report.IncidentStall && h.stallCount.Add(1) <= 5 {
+		h.t.Logf("stall of %v until %s after %v", incident.Duration, incident.End.Format("15:04:05.000"), incident.Requests)
 	}
 }
 
@@ -101,9 +111,6 @@ func (h *household) stopViewers() householdResult {
 		for _, stall := range append(slices.Clone(session.Stalls), report.Interval{Start: session.BufferEnd, End: now}) {
 			if stall.Duration() > 0 {
 				result.stallCount, result.stallTime = result.stallCount+1, result.stallTime+stall.Duration()
-				if result.stallCount <= 3 {
-					h.t.Logf("stall %v, %v after the start on %s; moves %v", stall, stall.Start.Sub(session.StartTime), session.Edge, session.Moves)
-				}
 			}
 		}
 	}

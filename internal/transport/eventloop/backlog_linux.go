@@ -5,10 +5,14 @@ import "github.com/segrelay/segrelay/internal/transport/scheduler"
 // A loop that loses most of its CPU needs seconds for one burst. This file limits what it has promised by
 // then, and serves that in the order in which the viewers would stall. See journal/slow-edge.md.
 
+func (l *eventLoop) isOverloaded() bool {
+	return l.now.Sub(l.caughtUpAt) > scheduler.MaxBurstDuration || l.options.IsLate != nil && l.options.IsLate()
+}
+
 // releaseDeferredTurns queues the deferred turns that may run now.
 func (l *eventLoop) releaseDeferredTurns() {
 	for !l.deferred.IsEmpty() {
-		task := l.deferred.Release(&l.queue, l.now.Sub(l.caughtUpAt), l.now)
+		task := l.deferred.Release(&l.queue, l.isOverloaded(), l.now)
 		if task == nil {
 			return
 		}
@@ -18,7 +22,7 @@ func (l *eventLoop) releaseDeferredTurns() {
 
 // spendSpareTime postpones the responses of a viewer with a long buffer, once the loop's backlog endangers the others.
 func (c *connection) spendSpareTime() {
-	if c.loop.now.Sub(c.loop.caughtUpAt) <= scheduler.MaxBurstDuration {
+	if !c.loop.isOverloaded() {
 		return
 	}
 	for _, e := range c.exchanges {

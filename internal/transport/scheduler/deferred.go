@@ -3,11 +3,11 @@ package scheduler
 import "time"
 
 const (
-	// MaxDeferral is the age of a backlog by which admission has noticed a CPU that is too slow for the burst.
-	MaxDeferral = 550 * time.Millisecond
 	// releaseGain is the multiple of a burst's mean rate at which an idle loop releases tasks. It stays idle for a round
 	// trip, in which it could otherwise answer reloads whose segments take thirty times as long.
 	releaseGain = 4
+	// Releases resume while one in refillDivisor of the released viewers still has work, which bridges the round trip.
+	refillDivisor = 16
 	// maxReleaseCredit covers the resolution of the loop's timer.
 	maxReleaseCredit = 2 * time.Millisecond
 )
@@ -34,9 +34,9 @@ func (q *DeferredQueue) Defer(task *Task, roundTripTime time.Duration, now time.
 // ChargeTurn records a session's turn that ran for elapsed. A pause of the process does not slow the rest of the burst.
 func (q *DeferredQueue) ChargeTurn(elapsed time.Duration) { q.chargedTime += min(elapsed, maxCharge) }
 
-// Release returns the next task that may join running, which has had work for backlogAge, or nil.
-func (q *DeferredQueue) Release(running *Queue, backlogAge time.Duration, now time.Time) *Task {
-	if q.IsEmpty() || backlogAge < MaxDeferral && (len(running.tasks[ClassPlaying]) > 0 || now.Before(q.nextAt)) {
+// Release returns the next task that may join running, or nil. With isOverloaded every task may, to redirect its viewer.
+func (q *DeferredQueue) Release(running *Queue, isOverloaded bool, now time.Time) *Task {
+	if q.IsEmpty() || !isOverloaded && (len(running.tasks[ClassPlaying]) > q.releasedCount/refillDivisor || now.Before(q.nextAt)) {
 		return nil
 	}
 	q.releasedCount++

@@ -6,7 +6,7 @@ import (
 )
 
 // simulateBurst answers viewerCount held reloads on a CPU that needs reloadTime for each, and thirty times as long for its
-// segment. It returns the duration of the burst, and the work that remained promised at MaxDeferral.
+// segment. It returns the duration of the burst, and the work that remained promised at MaxBurstDuration.
 func simulateBurst(viewerCount int, reloadTime time.Duration) (duration, promisedTime time.Duration) {
 	const roundTripTime, segmentFactor = 15 * time.Millisecond, 30
 	var deferred DeferredQueue
@@ -20,10 +20,10 @@ func simulateBurst(viewerCount int, reloadTime time.Duration) (duration, promise
 		for ; len(requestTimes) > 0 && requestTimes[0] <= duration; requestTimes = requestTimes[1:] {
 			running.Push(&Task{}, Priority{ClassPlaying, start})
 		}
-		if duration < MaxDeferral {
+		if duration <= MaxBurstDuration {
 			promisedTime = time.Duration(len(requestTimes)+running.taskCount) * segmentFactor * reloadTime
 		}
-		if deferred.Release(&running, duration, start.Add(duration)) != nil {
+		if deferred.Release(&running, duration > MaxBurstDuration, start.Add(duration)) != nil {
 			requestTimes = append(requestTimes, duration+roundTripTime)
 		} else if !running.IsEmpty() {
 			running.Pop()

@@ -13,6 +13,8 @@ const (
 	// reconnectTimeout replaces isolationTimeout while a connection attempt is running. A host without the process
 	// refuses at once, but one that has just restarted it has a queue of handshakes.
 	reconnectTimeout = 2500 * time.Millisecond
+	// catchUpTimeout is how long a new parent may take to end a lag. Until then a move would cost a viewer more than the wait.
+	catchUpTimeout = 500 * time.Millisecond
 )
 
 // computeLaggingDelay returns the delay from which viewers should use another node, if they play holdBack behind the live edge
@@ -32,6 +34,8 @@ type stream struct {
 	isIsolated bool
 	// hasSlowLink is true if a body arrived too slowly during the present isolation.
 	hasSlowLink bool
+	// failedOverAt is the time of the first failover since the stream was last on time, or 0.
+	failedOverAt time.Duration
 }
 
 // streamLag is the worst state among one stream's renditions.
@@ -48,6 +52,8 @@ type streamLag struct {
 	isLate bool
 	// severity compares the delay of the next record or part with computeLaggingDelay.
 	severity Lag
+	// isDelayed is true if that delay exceeds one part.
+	isDelayed bool
 	// isBehind is true if a parent has held that record or part for 2.5 record durations.
 	isBehind bool
 	// isCatchingUp is true if more than one record of a rendition is available, or if one is late and the parent is not ready.
@@ -79,6 +85,7 @@ func (p *Policy) addLag(state *progress) {
 	if announcementAge := p.clock - p.announcedAt; announcementAge > peer.HeartbeatInterval*3/2 && !head.Ended {
 		delay = max(delay, announcementAge) // A heartbeat is overdue, so an announcement may be as late.
 	}
+	lag.isDelayed = lag.isDelayed || delay > head.PartTarget
 	if delay > computeLaggingDelay(3*duration, duration) {
 		lag.severity = LagForAll
 	} else if head.PartHoldBack > 0 && delay > computeLaggingDelay(head.PartHoldBack, head.PartTarget) {
@@ -110,6 +117,7 @@ func (p *Policy) updateIsolation(decision *Decision) {
 		remainsIsolated := state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
 		isLive := state.lag.recordDuration > 0
 		isStale := hasHealthyParent && isLive && !p.hasRecentAnnouncement(state)
+		p.awaitFailover(state, decision)
 		state.isIsolated = p.isDisconnected || state.lag.isBehind || isStale || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
 		hasSlowLink = hasSlowLink || state.hasSlowLink
@@ -121,6 +129,20 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	}
 	decision.Disconnected, decision.HasTimelyStream = p.isDisconnected, p.hasTimelyStream()
 	decision.Isolated = p.isDisconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
+}
+
+// awaitFailover withholds LagForParts until another parent has had catchUpTimeout to end it. A parent's short pause would
+// otherwise move the viewers of all its edges at once.
+func (p *Policy) awaitFailover(state *stream, decision *Decision) {
+	if !state.lag.isDelayed && p.clock-state.failedOverAt >= catchUpTimeout {
+		state.failedOverAt = 0
+	}
+	if state.failedOverAt == 0 && decision.Switch != nil && decision.Switch.Reason.IsFailure() {
+		state.failedOverAt = p.clock
+	}
+	if state.lag.severity == LagForParts && (state.failedOverAt == 0 || p.clock-state.failedOverAt < catchUpTimeout+p.overloadMargin) {
+		state.lag.severity = LagNone
+	}
 }
 
 // addEntry sets name to value in entries, which may be nil, and returns the map.

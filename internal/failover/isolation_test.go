@@ -207,23 +207,24 @@ func TestLagOfAPartIncludesTheQueueingDelayOfItsAnnouncement(t *testing.T) {
 	h.expectLagging(true)
 }
 
-func TestStreamLagsForViewersOfPartsBeforeTheyStall(t *testing.T) {
-	const partTarget, holdBack, laggingDelay = 200 * time.Millisecond, 1200 * time.Millisecond, 900 * time.Millisecond
-	for name, injectFault := range map[string]func(*harness){
-		"late record":         func(h *harness) { h.delayAnnouncements(); h.announce(11) },
-		"stale announcements": func(h *harness) { h.delayAnnouncements("a", "b", "c", "d") },
-	} {
+func TestStreamLagsForViewersOfPartsOnlyIfAnotherParentDoesNoBetter(t *testing.T) {
+	for _, isOwnLinkSlow := range []bool{false, true} {
 		h := startHarness(t)
-		injectFault(h)
-		applyFault := h.editInput
+		h.run(time.Second)
 		h.editInput = func(input Input) {
-			applyFault(input)
-			input.Heads[testKey] = Head{NextMSN: 11, PartTarget: partTarget, PartHoldBack: holdBack}
+			input.Heads[testKey] = Head{NextMSN: h.nextMSN, PartTarget: 200 * time.Millisecond, PartHoldBack: 600 * time.Millisecond}
 		}
-		h.run(laggingDelay)
-		before := h.decision.LaggingStreams[testKey.Stream]
-		if h.run(2 * UpdateInterval); before != LagNone || h.decision.LaggingStreams[testKey.Stream] != LagForParts {
-			t.Errorf("%s: expected LagForParts after %v and not before, got %v and %v", name, laggingDelay, before, h.decision.LaggingStreams)
+		h.announce(11)
+		worstLag := LagNone
+		for elapsed := time.Duration(0); elapsed < time.Second; elapsed += UpdateInterval {
+			if !isOwnLinkSlow && elapsed >= 500*time.Millisecond {
+				h.nextMSN = 12
+			}
+			h.run(UpdateInterval)
+			worstLag = max(worstLag, h.decision.LaggingStreams[testKey.Stream])
+		}
+		if expected := map[bool]Lag{true: LagForParts}[isOwnLinkSlow]; worstLag != expected {
+			t.Errorf("isOwnLinkSlow %t: expected lag %v, got %v", isOwnLinkSlow, expected, worstLag)
 		}
 	}
 }

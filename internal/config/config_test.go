@@ -64,6 +64,13 @@ func TestGeneratedFileNamesEveryKey(t *testing.T) {
 	}
 }
 
+func TestQuotedNumbersAndBooleansKeepTheirValues(t *testing.T) {
+	viewer := mustParse(t, `viewer: {max_viewers: "1300", reload_timeout: "2.5", content_steering: 'false'}`+"\n"+minimalFile).Viewer
+	if viewer.MaxViewers != 1300 || viewer.ReloadTimeout != 2.5 || viewer.ContentSteering {
+		t.Errorf("expected 1300, 2.5 and false, got %+v", viewer)
+	}
+}
+
 func TestOmittedAddressesAndRelativePathsAreDerived(t *testing.T) {
 	cluster := mustParse(t, "viewer: {tls_cert: tls/cert.pem, tls_key: /key.pem}\n"+minimalFile+edgeLine+
 		`  - {name: edge-2, tier: edge, listen: ":443", url: "https://e2.example/", peer_listen: ":1", peer_address: "[::1]:1", admin_listen: ":2"}`)

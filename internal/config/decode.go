@@ -87,6 +87,7 @@ func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, key keyPa
 }
 
 func (d *decoder) decodeScalar(node *yaml.Node, target reflect.Value) error {
+	unquoted := yaml.Node{Kind: yaml.ScalarNode, Value: node.Value} // The key decides the type, with or without quotation marks.
 	switch pointer := target.Addr().Interface().(type) {
 	case encoding.TextUnmarshaler:
 		return pointer.UnmarshalText([]byte(node.Value))
@@ -105,13 +106,13 @@ func (d *decoder) decodeScalar(node *yaml.Node, target reflect.Value) error {
 		}
 		*pointer = int(value)
 	case *bool:
-		if node.Decode(pointer) != nil {
+		if unquoted.Decode(pointer) != nil {
 			return fmt.Errorf("expected true or false, got %q", node.Value)
 		}
 	default:
 		if target.Kind() == reflect.String {
 			target.SetString(node.Value)
-		} else if node.Decode(pointer) != nil {
+		} else if unquoted.Decode(pointer) != nil {
 			return fmt.Errorf("expected a number, got %q", node.Value)
 		}
 	}

@@ -122,10 +122,37 @@ type Claim struct {
 	IsCorroborated bool `json:"corroborated,omitempty"`
 	// IsWriterLate is set in an origin's request for consent if it finds the present writer late, rather than silent.
 	IsWriterLate bool `json:"writer_late,omitempty"`
+	// LastDelivery is set in an origin's request for consent if it finds the present writer's next segment or part overdue.
+	LastDelivery *Delivery `json:"last_delivery,omitempty"`
 	// Progress is what the claimant has learned from all origins.
 	Progress Progress `json:"progress,omitzero"`
 	// Deficit is that of the claimant's encoder.
 	Deficit lease.Deficit `json:"deficit,omitzero"`
+}
+
+// Delivery is the end of what an origin holds of each rendition, while Epoch is its present one.
+type Delivery struct {
+	Epoch segment.Epoch           `json:"epoch"`
+	Ends  map[string]RenditionEnd `json:"ends"`
+}
+
+// RenditionEnd is the MSN of a rendition's newest segment, and the number of parts after it.
+type RenditionEnd struct {
+	MSN       uint64 `json:"msn"`
+	PartCount int    `json:"part_count,omitempty"`
+}
+
+// Covers reports whether d, which may be nil, has the epoch of other and ends no earlier in any rendition.
+func (d *Delivery) Covers(other *Delivery) bool {
+	if d == nil || d.Epoch != other.Epoch {
+		return false
+	}
+	for name, end := range other.Ends {
+		if cmp.Or(cmp.Compare(end.MSN, d.Ends[name].MSN), cmp.Compare(end.PartCount, d.Ends[name].PartCount)) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Validate returns an error if the claimed epoch is one that no origin adopts.

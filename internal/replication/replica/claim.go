@@ -57,8 +57,23 @@ func (r *Replica) CheckClaim(streamName string, claim replication.Claim, now tim
 
 // BuildConsentRequest returns the argument of a peer's AcceptClaim for a claim that BeginClaim has just permitted.
 func (r *Replica) BuildConsentRequest(streamName string, claim replication.Claim, now time.Time) replication.Claim {
-	claim.IsWriterLate = r.streams[streamName] != nil && r.streams[streamName].isWriterLate(now)
+	stream := r.streams[streamName]
+	claim.IsWriterLate, claim.LastDelivery = stream != nil && stream.isWriterLate(now), nil
+	if stream != nil && (stream.lease.IsSilent(now) || stream.lease.IsPartOverdue(now)) {
+		claim.LastDelivery = r.describeDelivery(streamName)
+	}
 	return claim
+}
+
+func (r *Replica) describeDelivery(streamName string) *replication.Delivery {
+	stream := r.streams[streamName]
+	delivery := &replication.Delivery{Epoch: stream.progress.Epoch, Ends: map[string]replication.RenditionEnd{}}
+	for name, rendition := range stream.renditions {
+		if newest := rendition.segments.GetNewest(); newest != nil {
+			delivery.Ends[name] = replication.RenditionEnd{MSN: newest.MSN, PartCount: len(r.GetOpenSegment(streamName, name))}
+		}
+	}
+	return delivery
 }
 
 // GetConsentTimeout returns how long a claim waits for the consent of the origin peerName. The time for which that
@@ -93,6 +108,8 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 		// the epoch, or it could accept the previous writer's uploads a moment later.
 	case isChecked && !stream.lease.CanRefute(claim.IsWriterLate):
 		// The peer has observed the writer while this origin was stopped, paused or isolated.
+	case isChecked && claim.LastDelivery.Covers(r.describeDelivery(streamName)):
+		// The peer has waited in vain since it received all that this origin has, which may have queued during a pause.
 	case needsExpiry(claim, present) && remaining > 0:
 		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remaining
 		response.SilentAfter, stream.unconsentedAt = stream.lease.GetSilenceDeadline().Sub(now), time.Time{}

@@ -116,6 +116,20 @@ func TestPeersSilenceCountsTowardsTheConsentTimeout(t *testing.T) {
 	}
 }
 
+func TestOnlyMediaThatThePeerLacksRefutesItsFindingOfSilence(t *testing.T) {
+	asking := newTestReplica(0, nil)
+	asking.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	asking.advanceTime(20 * time.Second)
+	request := asking.BuildConsentRequest("final", replication.Claim{Epoch: epochB}, asking.now)
+	for msn, expectsConsent := range map[uint64]bool{100: true, 101: false} {
+		resumed := newTestReplica(0, nil)
+		resumed.uploadSegment(replicationtest.SealSegment(epochA, msn))
+		if refusal := resumed.AcceptClaim("final", request, resumed.now).Refusal; (refusal == "") != expectsConsent {
+			t.Errorf("MSN %d has just arrived: got the refusal %q, expected consent: %t", msn, refusal, expectsConsent)
+		}
+	}
+}
+
 func TestRestartedOriginVetoesItsPeerOnlyWithEvidence(t *testing.T) {
 	for name, test := range map[string]struct {
 		interval                     time.Duration

@@ -101,6 +101,7 @@ type Origin struct {
 	replica    *replica.Replica
 	neighbors  map[string]*neighbor
 	publishers publisherTable
+	clocks     publisherClocks
 	// restoredCount is the number of segments that were read from the disk.
 	restoredCount int
 }
@@ -109,7 +110,7 @@ type Origin struct {
 func Open(options Options) (*Origin, error) {
 	o := &Origin{
 		options: options, incarnation: rand.Text(), startedAt: time.Now(), loaded: make(chan struct{}),
-		neighbors: map[string]*neighbor{}, publishers: newPublisherTable(),
+		neighbors: map[string]*neighbor{}, publishers: newPublisherTable(), clocks: publisherClocks{},
 	}
 	var err error
 	o.disk, err = diskstore.Open(diskstore.Options{

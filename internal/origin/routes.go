@@ -168,7 +168,10 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		return response
 	}
 	o.recoverOpenSegments(ctx, stream, holders)
-	o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) })
+	o.update(func(now time.Time) {
+		response = o.replica.BuildGrant(stream, claim, now)
+		response.ClockOffsets = o.clocks.listOffsets()
+	})
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()
 		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced,
@@ -260,6 +263,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	}
 	o.mu.Lock()
 	o.publishers.addReport(report, time.Now())
+	o.clocks.addSample(report.Publisher, report.SentAt, time.Now())
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations()}
 	o.replica.ObservePublisher(report.Publisher, report.Encoders, report.StreamsLackingParts, time.Now())
 	o.mu.Unlock()

@@ -190,6 +190,8 @@ type ClaimResponse struct {
 	HasSeenLiveWriter bool `json:"seen_live_writer,omitempty"`
 	// Silence is the time since the previous writer's last delivery, as far as the origin knows. Only a grant has it.
 	Silence time.Duration `json:"silence,omitempty"`
+	// ClockOffsets holds, by segment.Epoch.Publisher, how far each known clock is ahead of the origin's. Only a grant has it.
+	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -57,7 +57,7 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 		}
 		s.removeUnusedTracks()
 		if newest := FindNewestHead(grant); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
-			s.prepareTakeover(newest, grant.SilentSince, now)
+			s.prepareTakeover(newest, grant, now)
 		}
 	} else if s.hasRaisedMinimum(grant) {
 		s.periods = nil // A split network has healed.

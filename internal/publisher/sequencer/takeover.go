@@ -28,20 +28,20 @@ type JoinedPart struct {
 }
 
 // prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks. previous
-// is that writer's last record. silentSince is Grant.SilentSince, which bounds the effect of the publishers' clock skew.
-func (s *Sequencer) prepareTakeover(previous *segment.Record, silentSince, now time.Time) {
+// is that writer's last record.
+func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now time.Time) {
 	interval := s.getSegmentInterval()
 	s.expiredCount = 0
 	if s.newestRun == nil {
 		return
 	}
-	if run := s.newestRun; previous.Kind == segment.KindEnd && run.startedAt.Before(previous.IngestedAt) && now.Sub(run.startedAt) > interval {
+	if run := s.newestRun; previous.Kind == segment.KindEnd && run.startedAt.Before(grant.ConvertTime(previous.Epoch, previous.IngestedAt)) && now.Sub(run.startedAt) > interval {
 		s.suppressRun() // An operator's end applies to the standby's encoder too.
 		return
 	}
-	shownUntil := s.findLastVideoTime(previous)
-	if !silentSince.IsZero() && shownUntil.After(silentSince) {
-		shownUntil = silentSince
+	shownUntil := grant.ConvertTime(previous.GetMediaEpoch(), s.findLastVideoTime(previous))
+	if !grant.SilentSince.IsZero() && shownUntil.After(grant.SilentSince) {
+		shownUntil = grant.SilentSince
 	}
 	shownUntil = getLaterTime(shownUntil, now.Add(-time.Duration(maxTakeoverIntervals*float64(interval))))
 	leading := s.listLeadingMedia()

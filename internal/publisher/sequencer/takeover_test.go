@@ -27,14 +27,15 @@ func joinBodies(parts []*Media, start time.Duration) (joined JoinedPart, err err
 func TestTakeoverLeavesNoHole(t *testing.T) {
 	const ms = time.Millisecond
 	for name, test := range map[string]struct {
-		age, silence           time.Duration
-		canJoin                bool
-		expected, expectedNext string
+		age, silence, clockOffset time.Duration
+		canJoin                   bool
+		expected, expectedNext    string
 	}{
 		"within the open segment":                {age: 0, expected: "| 10.0=4", expectedNext: "10.1=5"},
 		"within the previous segment":            {age: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
 		"within the jitter of a segment's start": {age: 550 * ms, expected: "| 10.0=4", expectedNext: "10.1=5"},
 		"the writer's clock is ahead":            {age: -time.Hour, silence: 700 * ms, expected: "| 10.0=2 10.1=3 11.0=4", expectedNext: "11.1=5"},
+		"the writer's clock is behind":           {age: time.Hour, clockOffset: -time.Hour, expected: "| 10.0=4", expectedNext: "10.1=5"},
 		"joined at the present":                  {age: 0, canJoin: true, expected: "| 10.0=2.4s:4", expectedNext: "10.1=5"},
 		"joined in a first part":                 {age: 1200 * ms, canJoin: true, expected: "| 10.0=1.3s:2 10.1=3 11.0=4", expectedNext: "11.1=5"},
 		"joined in a last part":                  {age: 700 * ms, canJoin: true, expected: "| 10.0=1.8s:23 11.0=4", expectedNext: "11.1=5"},
@@ -45,6 +46,7 @@ func TestTakeoverLeavesNoHole(t *testing.T) {
 				f.run.JoinParts = joinBodies
 			}
 			f.offerTakeover(test.age)
+			f.offer.ClockOffsets = map[string]time.Duration{"other": time.Minute + test.clockOffset, f.offer.Epoch.Publisher: time.Minute}
 			f.offer.SilentSince = f.now.Add(-test.silence)
 			f.expectSealed(test.expected, "")
 			f.appendParts(5)

@@ -230,5 +230,6 @@ func (c *Client) buildReport(origin *originLink) (report protocol.Report) {
 			report.StreamsLackingParts = append(report.StreamsLackingParts, name)
 		}
 	}
+	report.SentAt = time.Now()
 	return report
 }

@@ -77,6 +77,8 @@ const RecentRejectionPeriod = time.Minute
 // Report carries a publisher's monitoring data to the origins, which show it in the cluster's status.
 type Report struct {
 	Publisher string `json:"publisher"`
+	// SentAt is on the publisher's clock.
+	SentAt time.Time `json:"sent_at,omitzero"`
 	// RejectedUploads counts the encoder uploads that the publisher has refused since it started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// HasRecentRejections is true if one of them was within RecentRejectionPeriod.

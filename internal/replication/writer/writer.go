@@ -46,6 +46,18 @@ type Grant struct {
 	MinimumMSN uint64
 	// SilentSince is when the previous writer last delivered, on this publisher's clock.
 	SilentSince time.Time
+	// ClockOffsets is replication.ClaimResponse.ClockOffsets. The map is never modified.
+	ClockOffsets map[string]time.Duration
+}
+
+// ConvertTime converts writerTime from the clock of the writer of epoch to this publisher's. It returns writerTime if
+// the origin does not know both clocks.
+func (g Grant) ConvertTime(epoch segment.Epoch, writerTime time.Time) time.Time {
+	writerOffset, isWriterKnown := g.ClockOffsets[epoch.Publisher]
+	if ownOffset, isKnown := g.ClockOffsets[g.Epoch.Publisher]; isKnown && isWriterKnown {
+		return writerTime.Add(ownOffset - writerOffset)
+	}
+	return writerTime
 }
 
 // GetMinimumMSN returns the lowest MSN that the next media record of rendition may have.
@@ -99,8 +111,9 @@ type Writer struct {
 	forcedUntil   time.Time
 	standbyReason string
 	pending       pendingGrant
-	// silentSince is Grant.SilentSince.
-	silentSince time.Time
+	// silentSince and clockOffsets are those of Grant.
+	silentSince  time.Time
+	clockOffsets map[string]time.Duration
 	supply
 	linkState
 }
@@ -177,6 +190,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
 		SilentSince:                  w.silentSince,
+		ClockOffsets:                 w.clockOffsets,
 	}, true
 }
 

@@ -161,14 +161,18 @@ func (h *household) checkSlowEdge(b bottleneck, remainingShare float64, isBursty
 }
 
 func TestViewersAreNotPassedAroundWhenAllEdgesSlowDown(t *testing.T) {
-	// With more viewers, the remaining CPU of the nine edges may not even carry the lowest rendition.
-	starved := cpuBottleneck
-	starved.name, starved.fill = "StarvedCPU", func(h *household) { h.fillCPUs(1) }
-	for _, b := range []bottleneck{linkBottleneck, cpuBottleneck, starved} {
+	// The nine edges need more viewers than cpuBottleneck gives them to be overloaded on every machine.
+	fullerCPU := cpuBottleneck
+	fullerCPU.fill = func(h *household) { h.fillCPUs(1) }
+	for _, b := range []bottleneck{linkBottleneck, fullerCPU} {
 		t.Run(b.name, func(t *testing.T) {
 			runFilledNetwork(t, b, func(h *household) {
+				results := make(chan error) // The start of a CPU throttle takes up to a second.
 				for index := range h.edges {
-					testutil.Must(t, b.setSpeed(h, index, b.overloadedShare))
+					go func() { results <- b.setSpeed(h, index, b.overloadedShare) }()
+				}
+				for range h.edges {
+					testutil.Must(t, <-results)
 				}
 				time.Sleep(faultDuration)
 				if result := h.stopViewers(); result.maxMoveCount > 1 || result.movedCount > result.startedCount/10 || result.refusedSessionCount > 0 {

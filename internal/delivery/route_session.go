@@ -42,12 +42,19 @@ func (h *Handler) isLaggingFor(t *target) bool {
 	return state == cache.StateLagging || state == cache.StateLaggingForParts && (t.session.UsesParts() || t.fileName == playlist.PartPlaylistName)
 }
 
+// lacksSeveralSegments reports whether request is a blocking reload for a segment before the newest. Its viewer would stall
+// before it has caught up on a late edge.
+func (h *Handler) lacksSeveralSegments(request *transport.Request, t *target) bool {
+	directives, _ := parseReloadDirectives(request.Query) // findReload refuses an invalid query.
+	return directives.msn != 0 && directives.msn < h.getListedEnd(t).msn
+}
+
 // redirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
 	settings, claims := h.settings.Load(), readClaims(t.token)
 	mustMove := h.isDraining.Load() || h.isLaggingFor(t) || t.session.ShouldMove() && t.session.IsJoining()
-	isExcess := !mustMove && t.session.ShouldMove() && t.session.IsActive()
+	isExcess := !mustMove && (t.session.ShouldMove() || h.IsLate() && h.lacksSeveralSegments(request, t)) && t.session.IsActive()
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != h.router.GetSelf().ZoneID || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0

@@ -1,0 +1,81 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// busyFixture is an edge with 100 viewers of the high rendition, whose CPU the test controls.
+type busyFixture struct {
+	*fixture
+	usage admission.Usage
+	// playlistPaths has the oldest session first.
+	playlistPaths []string
+}
+
+func newBusyFixture(t *testing.T) *busyFixture {
+	f := &busyFixture{fixture: newFixture(t)}
+	f.configure(func(s *Settings) { s.Limits = admission.Limits{IsMeasured: true, ReserveRatio: 0.1} })
+	for range 100 {
+		session := f.join("")
+		f.playlistPaths = append(f.playlistPaths, session+"high/index.m3u8")
+		f.get(f.getSegmentPath(session, "high", 109), 200)
+	}
+	f.handler.Tick(f.now, f.usage)
+	return f
+}
+
+// runBacklog runs tickCount ticks of tickInterval, in which the CPU is busy and sends demandShare of what the viewers need.
+func (f *busyFixture) runBacklog(tickCount int, tickInterval time.Duration, demandShare float64) {
+	for range tickCount {
+		f.now = f.now.Add(tickInterval)
+		f.usage.BusyTime, f.usage.BacklogAge = f.usage.BusyTime+tickInterval, f.usage.BacklogAge+tickInterval
+		f.usage.BytesSent += int64(demandShare * 100 * 750_000 * tickInterval.Seconds())
+		f.handler.Tick(f.now, f.usage)
+		f.reportOtherEdges(routing.Load{JoinRoom: 100, SessionRoom: 200, IsHealthy: true})
+	}
+}
+
+func TestOnlyASevereAndLastingShortageMakesAnEdgeLateEarly(t *testing.T) {
+	for name, test := range map[string]struct {
+		tickCount   int
+		demandShare float64
+		isLate      bool
+	}{"severe": {8, 0.3, true}, "mild": {8, 0.6, false}, "pause": {1, 0, false}} {
+		f := newBusyFixture(t)
+		f.runBacklog(test.tickCount, 500*time.Millisecond/time.Duration(test.tickCount), test.demandShare)
+		if load := f.handler.getLoad(); f.handler.IsLate() != test.isLate || !load.IsSlow {
+			t.Errorf("%s: expected IsSlow and IsLate %t after 500 ms, got %+v and %t", name, test.isLate, load, f.handler.IsLate())
+		}
+	}
+}
+
+func TestEdgeStaysSlowAfterItWasLate(t *testing.T) {
+	f := newBusyFixture(t)
+	f.runBacklog(8, admission.TickInterval, 0.3)
+	f.usage.BacklogAge = 0
+	for _, expected := range []bool{true, false} {
+		for range 20 * time.Second / admission.TickInterval {
+			f.now = f.now.Add(admission.TickInterval)
+			f.handler.Tick(f.now, f.usage)
+		}
+		if load := f.handler.getLoad(); load.IsSlow != expected || load.JoinRoom <= 0 {
+			t.Errorf("expected join room and IsSlow %t, got %+v", expected, load)
+		}
+	}
+}
+
+func TestLateEdgeMovesItsNewestViewersAndThoseFarBehind(t *testing.T) {
+	f := newBusyFixture(t)
+	if held := f.start(f.playlistPaths[0]+"?_HLS_msn=110", transport.Request{}).requireHeld(); !held.result.IsDeferrable {
+		t.Error("expected a held reload to be deferrable")
+	}
+	f.runBacklog(14, admission.TickInterval, 0.4)
+	f.get(f.playlistPaths[99]+"?_HLS_msn=109", 302)
+	f.get(f.playlistPaths[0]+"?_HLS_msn=109", 200)
+	f.get(f.playlistPaths[1]+"?_HLS_msn=108", 302)
+}

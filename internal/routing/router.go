@@ -55,7 +55,7 @@ type snapshot struct {
 	slowCount int
 	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
 	digestAt, foreignReportAt time.Time
-	// onTimeAt is the time of the last update at which this edge was not slow.
+	// onTimeAt is the time of the last update at which this edge was healthy and not slow.
 	onTimeAt time.Time
 	// loadingUntil ends the wait for the first digest since this edge started or was not healthy.
 	loadingUntil time.Time
@@ -182,7 +182,7 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
 		r.assignReturnBudgets(s, &s.views[index], own)
 	}
-	if s.onTimeAt = previous.onTimeAt; !own.IsSlow {
+	if s.onTimeAt = previous.onTimeAt; own.IsHealthy && !own.IsSlow {
 		s.onTimeAt = now
 	}
 	if !own.IsHealthy {

@@ -1,6 +1,10 @@
 package failover
 
-import "time"
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/peer"
+)
 
 // parent is the policy's view of one node of the tier above. All times are on the policy's clock.
 type parent struct {
@@ -8,6 +12,7 @@ type parent struct {
 	observation Observation
 
 	activeAt     time.Duration // when bytes last arrived, or the watch started
+	pausedAt     time.Duration // when a heartbeat was last overdue by minDeadline
 	isSilent     bool          // it missed a deadline without sending anything, and has sent nothing since
 	isHealthy    bool          // connected and not silent
 	failure      Reason        // empty while healthy or within the grace period
@@ -43,6 +48,9 @@ func (p *parent) observe(observation Observation, clock, margin time.Duration, i
 		p.activeAt, p.isSilent = max(p.activeAt, clock-observation.IdleTime), false
 	} else if p.isHealthy && !observation.Connected {
 		p.activeAt = clock // The end of the connection has just arrived.
+	}
+	if observation.Connected && clock-p.activeAt > peer.HeartbeatInterval+minDeadline {
+		p.pausedAt = clock
 	}
 	p.isHealthy, p.failure, p.isSource, p.isAhead, p.isBetter = false, "", false, false, false
 	switch {

@@ -225,6 +225,9 @@ func (p *Policy) mayFailBack(candidate *parent) bool {
 	if !outranksCurrent || p.clock < max(stableAt, candidate.penaltyUntil)+p.options.FailbackJitter {
 		return false
 	}
+	if currentRank >= 0 && p.clock < candidate.pausedAt+stableDuration {
+		return false // Pauses below SilenceTimeout do not change its readiness.
+	}
 	for key, state := range p.progress {
 		if state.stream.lag.isLate && currentRank >= 0 {
 			return false // The search for a better parent is still running.

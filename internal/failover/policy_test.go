@@ -269,3 +269,20 @@ func TestIsolatedNodeLeavesAnUnreadyParentAtOnce(t *testing.T) {
 	h.run(UpdateInterval)
 	h.expectSwitches(Switch{"c", "d", ReasonNotReady})
 }
+
+func TestNodeDoesNotFailBackToAParentThatKeepsPausing(t *testing.T) {
+	h := startHarness(t)
+	h.parents["a"].isBroken = true
+	h.run(UpdateInterval)
+	h.expectSwitches(Switch{"a", "b", ReasonConnection})
+	for range 10 {
+		*h.parents["a"] = mockParent{last: 10}
+		h.run(time.Second)
+		h.parents["a"].isSilent = true
+		h.run(time.Second) // less than SilenceTimeout
+	}
+	h.expectSwitches()
+	h.parents["a"].isSilent = false
+	h.run(stableDuration + UpdateInterval)
+	h.expectSwitches(Switch{"b", "a", ReasonFailback})
+}

@@ -18,7 +18,7 @@ func validateAdmission(x *index, result *Result) {
 	averageSizes := x.computeAverageSizes()
 	for _, client := range sortKeys(x.exchangesByClient) {
 		var played *history.Exchange
-		for _, exchange := range x.exchangesByClient[client] {
+		for index, exchange := range x.exchangesByClient[client] {
 			switch {
 			case exchange.Role != history.RoleViewer || exchange.Error != "":
 			case exchange.Resource == history.ResourceJoin || exchange.Resource == history.ResourceRedirect:
@@ -30,7 +30,8 @@ func validateAdmission(x *index, result *Result) {
 				result.require("watching-not-refused", hasAlternative && (isSwitch || exchange.Reason == history.ReasonStepDown), exchange.End,
 					"%v: refused as %s, and the viewer's last segment was: %v", exchange, exchange.Reason, played)
 			default:
-				result.require("watching-not-refused", !x.isRefusal(exchange), exchange.End, "%v: the viewer was already watching", exchange)
+				isServed := !x.isRefusal(exchange) || x.isMoveByHint(x.exchangesByClient[client][index:])
+				result.require("watching-not-refused", isServed, exchange.End, "%v: the viewer was already watching", exchange)
 			}
 			if exchange.Resource.IsPlayable() && exchange.Succeeded() {
 				played = exchange
@@ -84,6 +85,24 @@ func (x *index) isRefusal(exchange *history.Exchange) bool {
 		return !isFailing && !x.mayBeReloadTimeout(exchange)
 	}
 	return exchange.Status == http.StatusForbidden || exchange.Status == http.StatusGone || exchange.Status == http.StatusTooManyRequests
+}
+
+// isMoveByHint reports whether exchanges begin with a lagging edge's 503 for a preload hint, which cannot be
+// redirected, and whether that had the effect of a redirect: another edge delivered at once, without any further error.
+func (x *index) isMoveByHint(exchanges []*history.Exchange) bool {
+	hint := exchanges[0]
+	if hint.Resource != history.ResourceHint || hint.Status != http.StatusServiceUnavailable || hint.RetryAfter != "" || !x.hasProcessFault(hint.Start-time.Second, hint.End) {
+		return false
+	}
+	for _, next := range exchanges[1:] {
+		if next.End > hint.End+history.SegmentDuration/2 || !next.Succeeded() && next.Status != http.StatusFound {
+			return false
+		}
+		if next.Resource.IsPlayable() {
+			return next.Node != hint.Node
+		}
+	}
+	return true // The viewer has left.
 }
 
 // hasLowerVariant reports whether track is a video rendition above the lowest of its stream.

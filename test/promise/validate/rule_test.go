@@ -282,3 +282,24 @@ func TestRetryAfterIsJittered(t *testing.T) {
 	}
 	runRuleCases(t, "retry-jitter", func(testHistory) {}, []ruleCase{{"one value", true, addRefusals(1)}, {"three values", false, addRefusals(3)}})
 }
+
+func TestRefusedHintMustMoveTheViewer(t *testing.T) {
+	const second = time.Second
+	runRuleCases(t, "watching-not-refused", func(h testHistory) {
+		h.Exchanges = nil
+		h.addFault(history.FaultPause, "shield-1", 19*second, 25*second)
+		h.addExchange("edge-1", history.ResourceHint, http.StatusServiceUnavailable, 20*second)
+		h.addListing("edge-2", testTrack, "first.ts", 20*second)
+		h.addExchange("edge-2", history.ResourcePart, http.StatusOK, 20*second)
+		for i := range h.Exchanges {
+			h.Exchanges[i].Client, h.Exchanges[i].Role = "viewer-1", history.RoleViewer
+		}
+	}, []ruleCase{
+		{"the backup delivers at once", false, func(testHistory) {}},
+		{"nothing has failed", true, func(h testHistory) { h.Faults = nil }},
+		{"the edge is full", true, func(h testHistory) { h.Exchanges[0].RetryAfter = "1" }},
+		{"a listed part is refused", true, func(h testHistory) { h.Exchanges[0].Resource = history.ResourcePart }},
+		{"the backup is down", true, func(h testHistory) { h.Exchanges[1].Error = "connection refused" }},
+		{"the backup lags too", true, func(h testHistory) { h.Exchanges[2].End += second }},
+	})
+}

@@ -15,6 +15,8 @@ const (
 	// Only viewers who fall behind show a limit behind a proxy. If the audience has grown into it, it is
 	// no passing fault, and is not tested again for retestInterval.
 	retestInterval = 10 * time.Minute
+	// proxyMemory is the time constant with which any other such limit is forgotten, and that of the rate before it.
+	proxyMemory = 10 * time.Second
 )
 
 // linkMeter measures the path that all viewers share, and keeps its queue in the transport, which serves it by deadline.
@@ -26,40 +28,55 @@ type linkMeter struct {
 	wasFull bool
 	// gain is 0 while the send rate is unlimited.
 	gain float64
-	// carried is the rate before the audience fell behind. The capacity does not rise for holdDuration.
-	carried      rateAverage
+	// shortfallDuration is how long the full link has delivered under half of its capacity.
+	shortfallDuration time.Duration
+	// isInferred is true if only the viewers' delays have shown the capacity.
+	isInferred bool
+	// carriedRate is the rate before the audience fell behind. The capacity does not rise for holdDuration.
+	carriedRate  float64
 	holdDuration time.Duration
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
 func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals, elapsed time.Duration) {
-	hasQueue := m.detectQueue(increase, m.usual.getRate(), elapsed)
+	hasQueue := m.detectQueue(increase, m.usual.getRate(), reserved.count, elapsed)
 	isFull := hasQueue || increase.HasLinkWaiters || audience.IsSlowed
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
 	if !audience.IsFallingBehind {
-		m.carried.addSample(byteCount, elapsed, elapsed, averagingTime)
+		m.carriedRate += (byteCount - m.carriedRate*elapsed.Seconds()) / proxyMemory.Seconds()
+	}
+	// After a sudden loss of capacity, TCP waits for its timeouts. The queue is then empty, and the sockets fill up.
+	if m.shortfallDuration += elapsed; !isFull || byteCount > expectedCount/2 {
+		m.shortfallDuration = 0
 	}
 	switch m.holdDuration -= elapsed; {
 	case isFull && m.wasFull && !hasQueue && !increase.HasLinkWaiters:
 		// A proxy acknowledges what it has not delivered. Only lateness makes this the capacity.
 		m.extendBacklog(audience.ReceivedShare*reserved.watching.ByteRate*elapsed.Seconds(), elapsed, elapsed)
-		if m.backlogAge >= maxTickInterval && m.inBacklog.getRate() > joinShare*m.carried.getRate() {
-			m.holdDuration = retestInterval
+		m.isInferred = m.isInferred || m.backlogAge >= lateBacklogAge
+		if m.backlogAge >= averagingTime/2 && m.backlogAge <= averagingTime { // Later, the rate may be that of the recovery.
+			if m.holdDuration = 0; m.inBacklog.getRate() > joinShare*m.carriedRate {
+				m.holdDuration = retestInterval
+			}
 		}
 	case isFull && m.wasFull:
-		if !hasQueue && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
+		if !hasQueue && m.shortfallDuration < lateBacklogAge/2 && m.usual.busySeconds > 0 { // Only the send rate has held the link back.
 			byteCount = max(min(byteCount, float64(increase.BytesSent)), expectedCount)
 		}
 		m.usual.addSample(byteCount, elapsed, elapsed, averagingTime)
 		m.extendBacklog(byteCount, elapsed, elapsed)
+		m.isInferred = false
 	case hasQueue && m.usual.busySeconds == 0 && reserved.isSurging():
 		// The traffic of a surge is no short burst, and the joins of one more tick could overfill the link.
 		// The queue may have formed late in the tick, so any later sample outweighs this one.
 		m.usual.addSample(byteCount/provisionalDivisor, elapsed/provisionalDivisor, elapsed, averagingTime)
-	case m.gain == 0 && !hasQueue && m.holdDuration <= 0 && byteCount > switchShare*expectedCount: // A link that is so full would have a queue.
-		if !audience.IsDistant { // A proxy acknowledges a burst that it has not delivered, so the capacity rises slowly.
-			byteCount = min(byteCount, watchingShare*expectedCount)
+	case m.isInferred && !audience.IsDistant && !hasQueue:
+		// Nothing shows that a proxy has become faster, so its capacity rises steadily while that matters.
+		if m.holdDuration <= 0 && audience.IsPlaying && reserved.watching.ByteRate > m.usual.getRate()/4 {
+			m.usual.addSample(expectedCount*(1+averagingTime.Seconds()/proxyMemory.Seconds()), elapsed, elapsed, averagingTime)
 		}
+		m.endBacklog()
+	case m.gain == 0 && !hasQueue && byteCount > switchShare*expectedCount: // A link that is so full would have a queue.
 		m.usual.addSample(byteCount/switchShare, elapsed, elapsed, averagingTime)
 		fallthrough
 	default:

@@ -22,8 +22,8 @@ type queueDetector struct {
 	plateauRate, plateauFlowCount float64
 }
 
-// detectQueue takes the increase of the transport's totals during a tick of length elapsed, and the link's capacity so far.
-func (d *queueDetector) detectQueue(increase Usage, capacity float64, elapsed time.Duration) bool {
+// detectQueue takes the increase of the transport's totals during a tick of length elapsed, the link's capacity so far, and the number of sessions.
+func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCount int, elapsed time.Duration) bool {
 	byteCount := float64(increase.DistantBytes)
 	// equalCount is the number of equal connections that have the same sum and sum of squares. Slow lines add little to it,
 	// but neither do connections that TCP treats unfairly. flowCount is its geometric mean with the actual number.
@@ -39,5 +39,6 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, elapsed ti
 	isAtCapacity := rate > capacity/plateauRatio && rate < capacity*(1+plateauRatio)/2
 	hasRemoteQueue = hasRemoteQueue || isAtCapacity && float64(increase.BytesSent) > plateauRatio*float64(increase.BytesAcknowledged)
 	// Between two bursts only slow lines are active, and their queues are their own.
-	return increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples) || hasRemoteQueue && rate >= d.peakRate/2
+	isInBurst := rate >= d.peakRate/2 || increase.PathSamples > int64(sessionCount/2)
+	return increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples) || hasRemoteQueue && isInBurst
 }

@@ -211,10 +211,28 @@ func TestEdgeOverfillsAProxyOnlyOnce(t *testing.T) {
 				viewer.hasStalled = false
 			}
 			e.addViewers(viewerGroup{count: capacity, joinRate: 2})
-			e.runFor(4 * time.Minute)
+			e.runFor(8*time.Minute - e.now.Sub(e.start))
 			requirePromise(t, e, minUsedShare)
 		})
 	}
+}
+
+func TestEdgeAdmitsAgainAfterAPassingFaultOfItsProxy(t *testing.T) {
+	runSeeds(t, "Proxy", 2, func(t *testing.T, e *simulatedEdge) {
+		e.hasProxy = true
+		e.addViewers(viewerGroup{count: 200})
+		e.runFor(20 * time.Second)
+		bottlenecks["Link"](e, 80)
+		if e.runFor(8 * time.Second); !e.controller.GetStatus().IsFull {
+			t.Errorf("expected a full edge during the fault, got %+v", e.controller.GetStatus())
+		}
+		bottlenecks["Link"](e, 5000)
+		e.runFor(20 * time.Second)
+		joins := e.addViewers(viewerGroup{count: 400, joinRate: 10})
+		if e.runFor(45 * time.Second); slices.ContainsFunc(joins, func(v *simulatedViewer) bool { return v.wasRefused }) {
+			t.Error("expected no refusal after the fault")
+		}
+	})
 }
 
 func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {

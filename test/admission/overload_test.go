@@ -120,11 +120,11 @@ func TestEdgeRecoversFromASurgeBehindAProxy(t *testing.T) {
 	edge := startEnvironment(t, environmentOptions{}).edges[0]
 	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
 	load := loadtest.StartLoad(t, viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity})
-	time.Sleep(15 * time.Second) // The three segments that each viewer's first playlist lists take 9 s.
+	time.Sleep(35 * time.Second) // The segments of the first playlists take 9 s, and the spare third of the link makes up for that in 25 s.
 	before := load.Progress()
 	time.Sleep(25 * time.Second)
 	after := load.Progress()
-	t.Logf("result: %d stalls of %v in all, %d of them in the first 15 s", after.Stalls, after.StallTime, before.Stalls)
+	t.Logf("result: %d stalls of %v in all, %d of them in the first 35 s", after.Stalls, after.StallTime, before.Stalls)
 	if requireUsedShare(t, 8*float64(after.Bytes-before.Bytes)/25/linkRate); after.Stalls > before.Stalls || after.Errors > 0 {
 		t.Errorf("expected no error, and no stall after %+v, got %+v", before, after)
 	}

@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"math"
+	"testing"
+)
+
+// flowGroup is count connections that each deliver byteCount in a tick. isSlowed ones run far below their own peak rate.
+type flowGroup struct {
+	count, byteCount int64
+	isSlowed         bool
+}
+
+func TestRemoteQueueIsToldFromViewersOwnLines(t *testing.T) {
+	const sessionCount = 1000
+	for name, test := range map[string]struct {
+		ticks    [][]flowGroup
+		hasQueue bool
+	}{
+		"more flows share a constant rate":    {[][]flowGroup{{{50, 100e3, false}}, {{125, 40e3, false}}}, true},
+		"the rate grows with the flows":       {[][]flowGroup{{{50, 10e3, false}}, {{125, 10e3, false}}}, false},
+		"slow lines accumulate beside others": {[][]flowGroup{{{50, 100e3, false}}, {{50, 100e3, false}, {75, 2e3, false}}}, false},
+		"a burst slows most lines":            {[][]flowGroup{{{900, 30e3, true}}}, true},
+		"the link shrinks to a tenth":         {[][]flowGroup{{{900, 300e3, false}}, {{900, 30e3, true}}}, true},
+		"a fifth of all lines are slowed":     {[][]flowGroup{{{700, 30e3, false}, {180, 10e3, true}}}, false},
+		"only slowed lines outlast the burst": {[][]flowGroup{{{900, 300e3, false}}, {{100, 10e3, true}}}, false},
+	} {
+		var detector queueDetector
+		var hasQueue bool
+		for _, groups := range test.ticks {
+			increase := Usage{StartedWorkerCount: 1}
+			for _, group := range groups {
+				increase.DistantBytes += group.count * group.byteCount
+				increase.DistantByteSquares += group.count * group.byteCount * group.byteCount
+				if increase.PathSamples += group.count; group.isSlowed {
+					increase.RemoteQueueSamples += group.count
+				}
+			}
+			hasQueue = detector.detectQueue(increase, math.Inf(1), sessionCount, TickInterval)
+		}
+		if hasQueue != test.hasQueue {
+			t.Errorf("%s: expected a queue to be %t, got %t", name, test.hasQueue, hasQueue)
+		}
+	}
+}

@@ -13,12 +13,16 @@ const (
 
 // sendPadding fills the unused congestion window of a new connection, which doubles it before the next request. A slow
 // line gets little the second time, because the first padding still occupies the window. See journal/startup.md.
-func (c *connection) sendPadding() {
+func (c *connection) sendPadding() error {
+	if err := c.flushOutput(false); err != nil { // The response must not share a paced burst with the padding.
+		return err
+	}
 	c.samplePath()
 	path := &c.path
 	if path.MinRoundTripTime < minPaddedRoundTripTime || c.loop.engine.pacer.IsLimited() {
-		return
+		return nil
 	}
 	endOffset := min(path.windowEndOffset-int64(reservedPacketCount*path.PacketBytes), maxPaddedOffset)
-	c.protocol.SendPadding(int(endOffset-path.writtenBytes) - len(c.pendingOutput) - len(c.loop.output.Wire))
+	c.protocol.SendPadding(int(endOffset - path.writtenBytes))
+	return nil
 }

@@ -158,7 +158,10 @@ func (c *connection) sendResponses() error {
 		if len(output.Wire) >= limit {
 			return c.waitForNextWrite(nextAt)
 		}
-		c.sendRecords(e, limit-len(output.Wire))
+		precedesMedia := e.PrecedesMedia // The end of the response resets e.
+		if c.sendRecords(e, limit-len(output.Wire)); precedesMedia && len(e.UnsentBody) == 0 && c.protocol.FindSendable() == nil {
+			return c.sendPadding()
+		}
 	}
 	return nil
 }
@@ -168,12 +171,9 @@ func (c *connection) sendRecords(e *exchange.Exchange, maxBodyBytes int) {
 	if !e.IsHeaderSent {
 		e.StartedAt = c.loop.now
 	}
-	unsentBytes, precedesMedia := len(e.UnsentBody), e.PrecedesMedia
+	unsentBytes := len(e.UnsentBody)
 	c.protocol.Send(e, maxBodyBytes)
 	c.loop.counters.UnsentBytes.Add(int64(len(e.UnsentBody) - unsentBytes))
-	if precedesMedia && len(e.UnsentBody) == 0 {
-		c.sendPadding()
-	}
 }
 
 // sendPlainBody sends the header of e, and then its body without a copy into the output.

@@ -45,6 +45,12 @@ An idle connection was reset 0.45 to 0.67 s after the fault in all but six of mo
 Two further outliers had known causes: see the second item below, and 1.08 s while we created network namespaces on purpose. In that one, strace showed keepalived's request to add the address blocked
 for 398 ms. We infer a wait for the kernel's routing lock, which all namespaces share and which other tests on the machine were using. The six were not traced.
 
+A later series had 111 moves away from the owner, on a machine where other tests created and removed namespaces. 105 took 0.46 to 0.67 s, one 0.84 s, and five more than 1 s.
+For its last two minutes, a process in an empty namespace set the MTU of its loopback interface 50 times a second, which needs only that lock. It waited 0.2 to 0.64 s 19 times, mostly
+twice or more in a row, although it never overslept. Both failures of those minutes fell within such waits. In the other three, the neighbor's log also has the address arriving
+late or incompletely. Our guess that a first probe had been lost, and the second rate-limited, was wrong. No program can add an address while the lock is held, so we changed nothing.
+Adding it in advance and only announcing it would avoid the lock, but keepalived cannot do that.
+
 An idle edge with a neighbor uses 1.6% of a core instead of 0.4%, for reading its addresses 40 times a second. A netlink subscription would save that, at the cost of a second code path for lost messages.
 
 ## Failures on the way

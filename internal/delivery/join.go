@@ -53,8 +53,8 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 			options.SteeringURI = options.Pathways[0].Prefix + steeringName
 			if options.ListsParts && isBrowserScript(request) {
 				options.SteeringURI += partSteeringQuery
-				h.setIgnoresHint(token, true)
 			}
+			h.setIsNotShaka(token, true)
 		}
 	}
 	if settings.SharedURL != "" && !isBrowserScript(request) {

@@ -277,7 +277,10 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, &t.session.Script, now)
 	} else if isScriptOfParts {
 		result.Response = prepared.parts.selectResponse(request, directives, t.session)
-	} else {
+	} else if admitted.isScriptStart && !t.session.Script.IsNotShaka.Load() {
+		result.Response = h.renderUnseekedStart(request, &reload)
+	}
+	if result.Response == nil {
 		result.Response = prepared.selectResponse(request, directives)
 	}
 	return result

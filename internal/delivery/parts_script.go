@@ -99,7 +99,7 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.Scrip
 	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
 	if fromMSN != 0 {
 		// video.js would count the open segment as complete, and start too late. Shaka Player counts the hint, and may go on doing so.
-		if options.StartOffset = w.computeDuration() - options.HoldBack; !script.IgnoresHint.Load() {
+		if options.StartOffset = w.computeDuration() - options.HoldBack; !script.IsNotShaka.Load() {
 			options.StartOffset += options.Target
 		}
 	}
@@ -113,10 +113,8 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.Scrip
 }
 
 // computeDuration returns the duration of the segments from firstIndex, and of the open one.
-func (w *scriptWindow) computeDuration() (duration time.Duration) {
-	for _, listed := range w.listed.Window.Segments[w.firstIndex:] {
-		duration += playlist.CapDuration(listed)
-	}
+func (w *scriptWindow) computeDuration() time.Duration {
+	duration := sumDurations(w.listed.Window.Segments[w.firstIndex:])
 	for _, part := range w.listed.Open {
 		duration += part.Duration
 	}

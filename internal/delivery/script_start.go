@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
 )
 
 // A browser's script shows its first frame sooner if its playlists offer nothing that it would load first. See journal/startup.md.
@@ -101,10 +103,43 @@ func (h *Handler) prepareSuffixes(window *cache.Window) func(fromMSN uint64) *pl
 	}
 }
 
-// setIgnoresHint tells the other scripts from Shaka Player, whose first steering request names no pathway and
+// setIsNotShaka tells the other scripts from Shaka Player, whose first steering request names no pathway and
 // precedes its first playlist. A join with steering sets the value, and such a request clears it.
-func (h *Handler) setIgnoresHint(token string, ignoresHint bool) {
+func (h *Handler) setIsNotShaka(token string, isNotShaka bool) {
 	if viewer := h.sessions.Find(token); viewer != nil {
-		viewer.Script.IgnoresHint.Store(ignoresHint)
+		viewer.Script.IsNotShaka.Store(isNotShaka)
 	}
+}
+
+const (
+	// maxUnseekableRange is the longest seek range, with a margin for rounding, that Shaka Player does not pass to the browser.
+	maxUnseekableRange = 1010 * time.Millisecond
+	// startMargin exceeds the time from Shaka Player's first playlist to its choice of a position.
+	startMargin = 500 * time.Millisecond
+)
+
+// renderUnseekedStart returns a script's first playlist of whole segments with a HOLD-BACK that reaches before time 0, or nil if Shaka Player can
+// seek in it. The browser would ignore a first seek. The player then never learns its position, and later stops loading or jumps back.
+func (h *Handler) renderUnseekedStart(request *transport.Request, reload *reload) *transport.Response {
+	segments := reload.prepared.segments
+	if firstMSN := segments[0].MSN; reload.fromMSN > firstMSN {
+		segments = segments[min(reload.fromMSN-firstMSN, uint64(findStartIndex(segments))):]
+	}
+	last := segments[len(segments)-1]
+	seekRange := sumDurations(segments) - cmp.Or(last.HoldBack, sumDurations(segments[max(len(segments)-playlist.MinHoldBackMultiple, 0):]))
+	// The playlist of separate audio is complete, and extends the seek range.
+	hasAudioPlaylist := last.Multivariant != nil && slices.ContainsFunc(last.Multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+		return entry.Rendition != "" && strings.Contains(entry.Attributes, "TYPE=AUDIO")
+	})
+	if seekRange > maxUnseekableRange || hasAudioPlaylist || reload.hasEnded {
+		return nil
+	}
+	return h.renderForm(&cache.Window{Segments: segments}, playlist.PartOptions{SegmentHoldBack: sumDurations(segments) + startMargin}, 0).whole
+}
+
+func sumDurations(segments []*segment.Segment) (duration time.Duration) {
+	for _, listed := range segments {
+		duration += playlist.CapDuration(listed)
+	}
+	return duration
 }

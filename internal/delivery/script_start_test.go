@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
@@ -202,5 +203,36 @@ func TestPlaylistOfAScriptThatArrivesLateGrowsFromTheStartPosition(t *testing.T)
 				requireContains(t, response, fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", testCase.expectedMSN))
 			}
 		})
+	}
+}
+
+func TestShakaPlayerStartsWithoutASeekInAShortPlaylist(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		steeringQuery                 string
+		newSegmentCount               uint64
+		hasAudioPlaylist, hasHoldBack bool
+	}{
+		"three segments": {hasHoldBack: true},
+		"four segments":  {newSegmentCount: 1, hasHoldBack: true},
+		"five segments":  {newSegmentCount: 2},
+		"separate audio": {hasAudioPlaylist: true},
+		"hls.js":         {steeringQuery: "?_HLS_pathway=home"},
+	} {
+		f := newFixture(t)
+		f.publishEdited(110, func(record *segment.Record) string {
+			if testCase.hasAudioPlaylist {
+				record.Multivariant.Entries[1] = segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: `TYPE=AUDIO,GROUP-ID="a",NAME="a"`, Rendition: "high"}
+			}
+			return "media"
+		})
+		_, target := f.joinAsScript("")
+		directory, _, _ := strings.Cut(target, "/low/")
+		f.start(directory+"/"+steeringName+testCase.steeringQuery, scriptRequest).finish(200)
+		for index := range testCase.newSegmentCount {
+			f.publish("low", 111+index)
+		}
+		if body := string(f.start(target, uncompressedScriptRequest).finish(200).Body()); strings.Contains(body, fmt.Sprint(",HOLD-BACK=", 3+testCase.newSegmentCount, ".5\n")) != testCase.hasHoldBack {
+			t.Errorf("%s: expected HOLD-BACK: %t, got\n%s", name, testCase.hasHoldBack, body)
+		}
 	}
 }

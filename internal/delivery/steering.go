@@ -47,7 +47,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	}
 	pathwayID, hasPathway := findQueryValue(request.Query, "_HLS_pathway")
 	if !hasPathway {
-		h.setIgnoresHint(token, false)
+		h.setIsNotShaka(token, false)
 	}
 	current := parsePathway(pathwayID)
 	playsFromHere := isHome != current.isBackup

@@ -88,7 +88,7 @@ func RenderMedia(segments []*segment.Segment, options MediaOptions) []byte {
 		firstMSN, blockingAttribute = firstMSN&math.MaxInt32, ""
 	}
 	fmt.Fprintf(&writer, "#EXT-X-SERVER-CONTROL:%sCAN-SKIP-UNTIL=%d", blockingAttribute, skipBoundaryMultiple*targetDuration)
-	if holdBack := segments[len(segments)-1].HoldBack.Seconds(); holdBack >= float64(MinHoldBackMultiple*targetDuration) {
+	if holdBack := max(segments[len(segments)-1].HoldBack, options.Parts.SegmentHoldBack).Seconds(); holdBack >= float64(MinHoldBackMultiple*targetDuration) {
 		writer.WriteString(",HOLD-BACK=" + strconv.FormatFloat(holdBack, 'f', -1, 64))
 	}
 	writer.writePartControl(segments)

@@ -34,6 +34,8 @@ type PartOptions struct {
 	Target, HoldBack time.Duration
 	// StartOffset, if positive, adds EXT-X-START.
 	StartOffset time.Duration
+	// SegmentHoldBack is the least HOLD-BACK.
+	SegmentHoldBack time.Duration
 	// DurationMargin is subtracted from each EXTINF.
 	DurationMargin time.Duration
 	// ExtraListingCount is the number of older segments whose parts are listed too.

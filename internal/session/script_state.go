@@ -9,8 +9,8 @@ import (
 type ScriptState struct {
 	// RequestsHints is set once it has requested a part that was not listed yet.
 	RequestsHints atomic.Bool
-	// IgnoresHint is set if it is known not to count the preload hint as listed media when it chooses its start.
-	IgnoresHint atomic.Bool
+	// IsNotShaka is set if it is known to be another player than Shaka Player, which chooses its start differently.
+	IsNotShaka atomic.Bool
 	// ListsFrom is nil until its first playlist. Its playlists omit the segments that were ingested before this time.
 	ListsFrom atomic.Pointer[time.Time]
 }

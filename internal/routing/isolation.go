@@ -66,7 +66,7 @@ func (s *snapshot) getZoneRoom(own Load) int {
 
 // hasNetworkRoom reports whether the network has join room that no displaced viewer needs.
 func (s *snapshot) hasNetworkRoom(own Load) bool {
-	room := s.otherJoinRoom + own.JoinRoom
+	room := s.network.joinRoom + own.JoinRoom
 	if s.isolation.isCutOff {
 		room -= max(s.getZoneRoom(own)-s.isolation.zoneRoom, 0)
 	}

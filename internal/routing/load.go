@@ -102,11 +102,12 @@ func (s edgeStatus) countIf(flag edgeStatus) int { return int(min(s&flag, 1)) }
 
 // zoneTotals are sums over edges. The reserve belongs to the zone, so one edge's deficit cancels another's joinRoom.
 // openCount is the number of edges with join room.
-type zoneTotals struct{ joinRoom, sessionRoom, healthyCount, openCount, busyRange int }
+type zoneTotals struct{ joinRoom, sessionRoom, healthyCount, openCount, busyRange, slowCount int }
 
 func (t *zoneTotals) addLoad(load Load) {
 	t.joinRoom, t.sessionRoom, t.busyRange = t.joinRoom+load.JoinRoom, t.sessionRoom+max(load.SessionRoom, 0), t.busyRange+load.BusyRange
 	t.healthyCount, t.openCount = t.healthyCount+load.getStatus().countIf(statusHealthy), t.openCount+load.getStatus().countIf(statusJoinRoom)
+	t.slowCount += load.getStatus().countIf(statusSlow)
 }
 
 // summary is what other zones know of a zone. On the wire it is the version (8 bytes), the totals (4 each), the
@@ -166,7 +167,7 @@ func (s *summary) getLoad(id EdgeID) Load {
 
 func (s *summary) encode() []byte {
 	message := binary.BigEndian.AppendUint64(nil, s.version)
-	for _, total := range []int{s.joinRoom, s.sessionRoom, s.healthyCount, s.openCount, s.busyRange} {
+	for _, total := range []int{s.joinRoom, s.sessionRoom, s.healthyCount, s.openCount, s.busyRange, s.slowCount} {
 		message = binary.BigEndian.AppendUint32(message, uint32(min(total, math.MaxInt32)))
 	}
 	message = append(message, byte(s.defaultStatus))
@@ -178,12 +179,12 @@ func (s *summary) encode() []byte {
 
 // decodeSummary returns nil if message is too short.
 func decodeSummary(message []byte) *summary {
-	if len(message) < 29 {
+	if len(message) < 33 {
 		return nil
 	}
 	readTotal := func(offset int) int { return int(int32(binary.BigEndian.Uint32(message[offset:]))) }
-	s := &summary{binary.BigEndian.Uint64(message), zoneTotals{readTotal(8), readTotal(12), readTotal(16), readTotal(20), readTotal(24)}, edgeStatus(message[28]), nil}
-	for message = message[29:]; len(message) >= 5; message = message[5:] {
+	s := &summary{binary.BigEndian.Uint64(message), zoneTotals{readTotal(8), readTotal(12), readTotal(16), readTotal(20), readTotal(24), readTotal(28)}, edgeStatus(message[32]), nil}
+	for message = message[33:]; len(message) >= 5; message = message[5:] {
 		s.exceptions = append(s.exceptions, exception{EdgeID(binary.BigEndian.Uint32(message)), edgeStatus(message[4])})
 	}
 	return s

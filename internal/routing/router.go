@@ -49,10 +49,10 @@ type snapshot struct {
 	sentCounts []atomic.Int32
 	// carriedCounts holds the initial values of sentCounts. They decay by a quarter in each update.
 	carriedCounts []int
-	// otherJoinRoom is the sum over all other edges, and meanJoinLimit the mean over the other healthy ones of this zone.
-	otherJoinRoom, meanJoinLimit int
-	// slowCount is the number of the other edges of this zone that are slow.
-	slowCount int
+	// network has the sums over all other edges.
+	network zoneTotals
+	// meanJoinLimit is the mean over the other healthy edges of this zone.
+	meanJoinLimit int
 	// digestAt is the time of the last digest, and foreignReportAt that of the last summary of another zone with healthy edges.
 	digestAt, foreignReportAt time.Time
 	// onTimeAt is the time of the last update at which this edge was healthy and not slow.
@@ -119,7 +119,6 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 			s.loads[index] = t.getEntry(known).getLoad(now)
 			if own.addLoad(s.loads[index]); s.loads[index].IsHealthy {
 				limitSum += s.loads[index].getJoinLimit()
-				s.slowCount += s.loads[index].getStatus().countIf(statusSlow)
 			}
 		}
 	}
@@ -132,7 +131,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 				s.foreignReportAt = entry.summarizedAt
 			}
 		}
-		s.otherJoinRoom += view.joinRoom
+		s.network = zoneTotals{joinRoom: s.network.joinRoom + view.joinRoom, healthyCount: s.network.healthyCount + view.healthyCount, slowCount: s.network.slowCount + view.slowCount}
 	}
 	s.meanJoinLimit, s.digestAt = limitSum/max(own.healthyCount, 1), t.digestAt
 	return s

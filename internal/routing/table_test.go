@@ -121,7 +121,7 @@ func TestLowerSummaryReplacesOnlyAStaleOneAndOnlyIfItAdvances(t *testing.T) {
 
 func FuzzMergeMessages(f *testing.F) {
 	f.Add(record{1, newHealthyLoad(-1, 1)}.appendTo(nil, hashEdgeName("1")))
-	f.Add((&summary{1, zoneTotals{5, 5, -1, 9, 3}, 255, []exception{{hashEdgeName("1"), statusJoinRoom}}}).encode())
+	f.Add((&summary{1, zoneTotals{5, 5, -1, 9, 3, 0}, 255, []exception{{hashEdgeName("1"), statusJoinRoom}}}).encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
 		n := newTestNetwork(Load{}, "a", "b")
 		n.now = n.now.Add(2 * silenceTimeout)

@@ -54,10 +54,9 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 		// A proxy acknowledges what it has not delivered. Only lateness makes this the capacity.
 		m.extendBacklog(audience.ReceivedShare*reserved.watching.ByteRate*elapsed.Seconds(), elapsed, elapsed)
 		m.isInferred = m.isInferred || m.backlogAge >= lateBacklogAge
-		if m.backlogAge >= averagingTime/2 && m.backlogAge <= averagingTime { // Later, the rate may be that of the recovery.
-			if m.holdDuration = 0; m.inBacklog.getRate() > joinShare*m.carriedRate {
-				m.holdDuration = retestInterval
-			}
+		// Earlier, the backlog may be a pause. Later, step-downs distort its rate.
+		if age := m.backlogAge - averagingTime/2; age >= 0 && age < elapsed && m.inBacklog.getRate() > joinShare*m.carriedRate {
+			m.holdDuration = retestInterval
 		}
 	case isFull && m.wasFull:
 		if !hasQueue && m.shortfallDuration < lateBacklogAge/2 && m.usual.busySeconds > 0 { // Only the send rate has held the link back.

@@ -8,25 +8,20 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/browsertest"
 )
 
-// With fMP4, the initialization section triggers Shaka Player's first seek before anything is buffered.
-func TestDefaultShakaLearnsItsPositionInAShortFirstPlaylist(t *testing.T) {
+// With fMP4, Shaka Player's first seek precedes all media. If the browser ignores it, the player seeks again
+// seconds later, or stops loading at its buffering goal of 10 s.
+func TestDefaultShakaPlaysOnFromAShortFirstPlaylist(t *testing.T) {
 	runInParallel(t)
 	kind := defaultShaka
-	kind.script = `window.hasStarted = false;
-		shaka.Player = class extends shaka.Player {
-			constructor() {
-				super();
-				this.addEventListener('started', () => { hasStarted = true; });
-			}
-		};` + kind.script
+	kind.script = "window.lateSeekCount = 0; video.onseeking = () => { lateSeekCount += video.currentTime > 2.5; };" + kind.script
 	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
 	_, rtmpURL := startRTMPPublisher(t, testCluster)
 	startCamera(t, smallLadder, rtmpURL)
-	for range 3 {
-		observed := startPlayingViewer(t, waitUntilListed(t, testCluster)+"?latency=normal", kind)
-		time.Sleep(500 * time.Millisecond)
-		if !browsertest.Evaluate[bool](t, observed.tab, "hasStarted") {
-			t.Fatalf("expected the event started; the log ends:\n%s", observed.formatLog(failureLogLineCount))
-		}
+	observed := startPlayingViewer(t, waitUntilListed(t, testCluster)+"?latency=normal", kind)
+	startTime := time.Now()
+	time.Sleep(14 * time.Second)
+	requirePlayback(t, observed, startTime, maxSteadyFreeze)
+	if count := browsertest.Evaluate[int](t, observed.tab, "lateSeekCount"); count > 0 {
+		t.Errorf("expected no seek after the start, got %d", count)
 	}
 }

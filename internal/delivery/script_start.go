@@ -22,6 +22,10 @@ import (
 // parts the first MSN whose parts it lists. It is in the URI so that every edge continues the same playlist.
 const fromParameter = "from"
 
+// shakaStartSeconds is the distance from the live edge at which Shaka Player outlasts a hung edge, although it waits up to 1.5 s before
+// a retry. It starts where its playlist begins. The other scripts choose their own start if steering tells them from it.
+const shakaStartSeconds = 4
+
 // captionIdentifier begins the user data that carries closed captions in H.264 and H.265 (ATSC A/53).
 var captionIdentifier = []byte("GA94")
 
@@ -30,7 +34,7 @@ var captionIdentifier = []byte("GA94")
 var emptyCaptionGroup = segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: `TYPE=CLOSED-CAPTIONS,GROUP-ID="segrelay-cc",NAME="CC1",INSTREAM-ID="CC1"`}
 
 // prepareScriptStart returns the source of a script's multivariant playlist, and the query of its variants' URIs.
-func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts bool, now time.Time) (source *segment.Multivariant, variantQuery string) {
+func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts, hasSteering bool, now time.Time) (source *segment.Multivariant, variantQuery string) {
 	source, fromMSN, mayHaveCaptions := offer.multivariant, uint64(segment.MaxMSN), false
 	for _, entry := range source.Entries {
 		mayHaveCaptions = mayHaveCaptions || strings.Contains(entry.Attributes, "CLOSED-CAPTIONS")
@@ -42,7 +46,9 @@ func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts bool, now ti
 		prepared := h.prepareWindow(rendition, window, now)
 		mayHaveCaptions = mayHaveCaptions || prepared.mayHaveCaptions()
 		if !listsParts {
-			fromMSN = min(fromMSN, prepared.startMSN)
+			if fromMSN = min(fromMSN, prepared.startMSN); hasSteering && prepared.targetDuration == time.Second {
+				fromMSN = min(fromMSN, window.Segments[playlist.CountSegmentsBefore(window.Segments, shakaStartSeconds)].MSN)
+			}
 		} else if listed := rendition.PartWindow(); listed != nil && h.preparePartWindow(rendition, listed, now).parts.startsInWholeSegment() {
 			fromMSN = min(fromMSN, window.Last().MSN+1)
 		} else {
@@ -112,14 +118,15 @@ func (h *Handler) setIsNotShaka(token string, isNotShaka bool) {
 }
 
 const (
-	// maxUnseekableRange is the longest seek range, with a margin for rounding, that Shaka Player does not pass to the browser.
-	maxUnseekableRange = 1010 * time.Millisecond
+	// maxUnseekedRange is the seek range of shakaStartSeconds and one segment that was listed since the join, with a margin for rounding.
+	maxUnseekedRange = 2100 * time.Millisecond
 	// startMargin exceeds the time from Shaka Player's first playlist to its choice of a position.
 	startMargin = 500 * time.Millisecond
 )
 
-// renderUnseekedStart returns a script's first playlist of whole segments with a HOLD-BACK that reaches before time 0, or nil if Shaka Player can
-// seek in it. The browser would ignore a first seek. The player then never learns its position, and later stops loading or jumps back.
+// renderUnseekedStart returns a script's first playlist of whole segments, with a HOLD-BACK that makes Shaka Player start at time 0,
+// or nil if it is long. In a seek range of 1 s or less, the browser ignores the player's first seek. The player then never learns its
+// position, and later stops loading or jumps back.
 func (h *Handler) renderUnseekedStart(request *transport.Request, reload *reload) *transport.Response {
 	segments := reload.prepared.segments
 	if firstMSN := segments[0].MSN; reload.fromMSN > firstMSN {
@@ -131,7 +138,7 @@ func (h *Handler) renderUnseekedStart(request *transport.Request, reload *reload
 	hasAudioPlaylist := last.Multivariant != nil && slices.ContainsFunc(last.Multivariant.Entries, func(entry segment.MultivariantEntry) bool {
 		return entry.Rendition != "" && strings.Contains(entry.Attributes, "TYPE=AUDIO")
 	})
-	if seekRange > maxUnseekableRange || hasAudioPlaylist || reload.hasEnded {
+	if seekRange > maxUnseekedRange || hasAudioPlaylist || reload.hasEnded {
 		return nil
 	}
 	return h.renderForm(&cache.Window{Segments: segments}, playlist.PartOptions{SegmentHoldBack: sumDurations(segments) + startMargin}, 0).whole

@@ -36,19 +36,19 @@ func (f *fixture) publishEdited(msn uint64, edit func(*segment.Record) string) {
 func TestPlaylistOfAScriptGrowsFromItsStartOnEveryEdge(t *testing.T) {
 	f, lagging := newFixture(t), newColdFixture(t, "edge-2")
 	multivariant, target := f.joinAsScript("")
-	if count := strings.Count(multivariant, "/index.m3u8?from=107\n"); count != 4 {
-		t.Fatalf("expected from=107 for both variants on both edges in\n%s", multivariant)
+	if count := strings.Count(multivariant, "/index.m3u8?from=106\n"); count != 4 {
+		t.Fatalf("expected from=106 for both variants on both edges in\n%s", multivariant)
 	}
 	for msn := uint64(100); msn < 108; msn++ {
 		lagging.publish("low", msn)
 	}
 	requireContains(t, lagging.start(target, uncompressedScriptRequest).finish(200), "#EXT-X-MEDIA-SEQUENCE:105\n")
 	for msn := uint64(110); msn < 145; msn++ {
-		requireContains(t, f.start(target, uncompressedScriptRequest).finish(200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", max(107, msn-30)), fmt.Sprintf("\n%d-", msn-1))
+		requireContains(t, f.start(target, uncompressedScriptRequest).finish(200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", max(106, msn-30)), fmt.Sprintf("\n%d-", msn-1))
 		f.publish("low", msn)
 	}
 	for value, expectedMSN := range map[string]int{"x": 115, "-1": 115, "99999999999999999999999": 142} {
-		requireContains(t, f.get(strings.Replace(target, "from=107", "from="+value, 1), 200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", expectedMSN))
+		requireContains(t, f.get(strings.Replace(target, "from=106", "from="+value, 1), 200), fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", expectedMSN))
 	}
 }
 
@@ -212,9 +212,9 @@ func TestShakaPlayerStartsWithoutASeekInAShortPlaylist(t *testing.T) {
 		newSegmentCount               uint64
 		hasAudioPlaylist, hasHoldBack bool
 	}{
-		"three segments": {hasHoldBack: true},
-		"four segments":  {newSegmentCount: 1, hasHoldBack: true},
-		"five segments":  {newSegmentCount: 2},
+		"four segments":  {hasHoldBack: true},
+		"five segments":  {newSegmentCount: 1, hasHoldBack: true},
+		"six segments":   {newSegmentCount: 2},
 		"separate audio": {hasAudioPlaylist: true},
 		"hls.js":         {steeringQuery: "?_HLS_pathway=home"},
 	} {
@@ -231,7 +231,7 @@ func TestShakaPlayerStartsWithoutASeekInAShortPlaylist(t *testing.T) {
 		for index := range testCase.newSegmentCount {
 			f.publish("low", 111+index)
 		}
-		if body := string(f.start(target, uncompressedScriptRequest).finish(200).Body()); strings.Contains(body, fmt.Sprint(",HOLD-BACK=", 3+testCase.newSegmentCount, ".5\n")) != testCase.hasHoldBack {
+		if body := string(f.start(target, uncompressedScriptRequest).finish(200).Body()); strings.Contains(body, fmt.Sprint(",HOLD-BACK=", 4+testCase.newSegmentCount, ".5\n")) != testCase.hasHoldBack {
 			t.Errorf("%s: expected HOLD-BACK: %t, got\n%s", name, testCase.hasHoldBack, body)
 		}
 	}

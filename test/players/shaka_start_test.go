@@ -1,6 +1,7 @@
 package players
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,12 @@ import (
 func TestDefaultShakaPlaysOnFromAShortFirstPlaylist(t *testing.T) {
 	runInParallel(t)
 	kind := defaultShaka
-	kind.script = "window.lateSeekCount = 0; video.onseeking = () => { lateSeekCount += video.currentTime > 2.5; };" + kind.script
+	kind.script = strings.Replace(kind.script, "await", `
+		window.lateSeekCount = 0;
+		video.onseeking = () => { lateSeekCount += video.currentTime > 2.5; };
+		// As on a household line, a segment arrives later than its initialization section.
+		player.getNetworkingEngine().registerResponseFilter((_, {uri}) => uri.endsWith('.m4s') && new Promise((resolve) => setTimeout(resolve, 25)));
+		await`, 1)
 	testCluster := startLowLatencyCluster(t, config.TierSizes{Origins: 1, Edges: 2}, 0)
 	_, rtmpURL := startRTMPPublisher(t, testCluster)
 	startCamera(t, smallLadder, rtmpURL)

@@ -20,6 +20,8 @@ type queueDetector struct {
 	peakRate float64
 	// The rate has stayed near plateauRate since it had plateauFlowCount flows.
 	plateauRate, plateauFlowCount float64
+	// isQueueLocal is true if the latest queue was in the machine's interface.
+	isQueueLocal bool
 }
 
 // detectQueue takes the increase of the transport's totals during a tick of length elapsed, the link's capacity so far, and the number of sessions.
@@ -36,9 +38,17 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCou
 	}
 	// A connection that has only known a full link cannot tell it from its own line, but twice the flows then deliver no more.
 	hasRemoteQueue := increase.RemoteQueueSamples >= max(increase.PathSamples/remoteQueueDivisor, minRemoteQueueSamples) || flowCount > 2*d.plateauFlowCount
-	isAtCapacity := rate > capacity/plateauRatio && rate < capacity*(1+plateauRatio)/2
-	hasRemoteQueue = hasRemoteQueue || isAtCapacity && float64(increase.BytesSent) > plateauRatio*float64(increase.BytesAcknowledged)
 	// Between two bursts only slow lines are active, and their queues are their own.
 	isInBurst := rate >= d.peakRate/2 || increase.PathSamples > int64(sessionCount/2)
-	return increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples) || hasRemoteQueue && isInBurst
+	switch {
+	case increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples):
+		d.isQueueLocal = true
+		return true
+	case hasRemoteQueue && isInBurst:
+		d.isQueueLocal = false
+		return true
+	}
+	// A remote link whose capacity is known has a queue again when it is sent more and delivers no more.
+	isAtCapacity := rate > capacity/plateauRatio && rate < capacity*(1+plateauRatio)/2
+	return !d.isQueueLocal && isInBurst && isAtCapacity && float64(increase.BytesSent) > plateauRatio*float64(increase.BytesAcknowledged)
 }

@@ -49,16 +49,17 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	mediaRate := byteCount / cmp.Or(t.requested.PartDuration, duration).Seconds()
 	receivedRate := min(lineRate, mediaRate)
 	a.unfetchableRate += rate * (1 - receivedRate/mediaRate)
-	isMeasured := t.measuredRate > 0 && now.Sub(t.requestedAt) < holdBackCount*duration
+	measuredRate := t.getMeasuredRate(duration, now)
+	isMeasured := measuredRate > 0
 	if isMeasured {
-		receivedRate = min(t.measuredRate, mediaRate)
+		receivedRate = min(measuredRate, mediaRate)
 	}
 	if a.receivedRate += receivedRate; receivedRate < mediaRate {
 		a.behindRate, a.behindReceivedRate, a.behindCount = a.behindRate+rate, a.behindReceivedRate+receivedRate, a.behindCount+1
 	}
 	// A viewer who keeps up with a rendition below the shared rate is evidence of nothing.
 	if fastRate := rateMargin * a.sharedRate; t.peakRate > fastRate && (isMeasured || rate > a.sharedRate) {
-		if a.fastRate += rate; isMeasured && t.measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
+		if a.fastRate += rate; isMeasured && measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
 			a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
 		}
 	}

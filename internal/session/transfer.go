@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -68,6 +69,17 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if t.ingestedAt = (time.Time{}); media.MSN >= t.listedMSN && !isStarting {
 		t.ingestedAt = media.IngestedAt
 	}
+}
+
+// getMeasuredRate returns the present rate of the line, or an upper bound of it, or 0 if that is unknown.
+func (t *transferTimer) getMeasuredRate(segmentDuration time.Duration, now time.Time) float64 {
+	switch elapsed := now.Sub(t.requestedAt); {
+	case t.openCount > 0 && t.roundTripTime > 0 && elapsed > segmentDuration:
+		return min(float64(t.requestedBytes)/elapsed.Seconds(), cmp.Or(t.measuredRate, math.Inf(1)))
+	case elapsed < holdBackCount*segmentDuration:
+		return t.measuredRate
+	}
+	return 0
 }
 
 // isBehind reports whether the session knows of newer media.

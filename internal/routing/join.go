@@ -75,7 +75,7 @@ func (r *Router) RouteJoin(join Join) JoinRoute {
 		switch {
 		case z.zone == s.self.zone && hasOwnRoom && len(join.Via) > 0: // Another edge has chosen this zone.
 			return math.MaxInt32, room
-		case len(join.Via) == maxHopCount-1: // Other waiting joins compete for the nearest room, and this redirect is the last.
+		case len(join.Via) == maxHopCount-1 && room < maxArrivalCount*len(z.edges): // Other waiting joins compete for that room, and this redirect is the last.
 			return 0, room
 		}
 		return z.rankForJoin(join.ViewerZone), room

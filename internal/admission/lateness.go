@@ -45,6 +45,9 @@ func (e *estimator) detectLateness(demand Demand, canMove bool) bool {
 	if exceedsLink && !e.isLate {
 		e.overloadTime = stepDownDelay
 	}
+	if e.isLate {
+		e.cpu.unsent = rateAverage{} // The node holds those bytes back, and the encoder does not.
+	}
 	minCPUAge := lateBacklogAge
 	if canMove && e.cpu.backlogTickCount >= severeTickCount && 2*e.cpu.inBacklog.getRate() < demand.computeWork() {
 		minCPUAge = 0

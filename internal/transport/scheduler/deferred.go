@@ -3,6 +3,9 @@ package scheduler
 import "time"
 
 const (
+	// A healthy loop answers all reloads of a burst within reloadPhaseDuration, in which they precede the bodies. Pacing them
+	// from the start would add up to 0.1 s to its p99 delay.
+	reloadPhaseDuration = 70 * time.Millisecond
 	// releaseGain is the multiple of a burst's mean rate at which an idle loop releases tasks. It stays idle for a round
 	// trip, in which it could otherwise answer reloads whose segments take thirty times as long.
 	releaseGain = 4
@@ -19,14 +22,14 @@ type DeferredQueue struct {
 	// Since the queue was last empty, releasedCount tasks have left, and turns have run for chargedTime.
 	releasedCount int
 	chargedTime   time.Duration
-	// nextAt is when the next task may leave.
-	nextAt time.Time
+	// After pacedFrom, the next task may leave at nextAt.
+	pacedFrom, nextAt time.Time
 }
 
 // Defer queues task. The longest roundTripTime is first, which minimizes the worst delay.
 func (q *DeferredQueue) Defer(task *Task, roundTripTime time.Duration, now time.Time) {
 	if q.IsEmpty() {
-		q.releasedCount, q.chargedTime, q.nextAt = 0, 0, now.Add(-maxReleaseCredit)
+		q.releasedCount, q.chargedTime, q.pacedFrom, q.nextAt = 0, 0, now.Add(reloadPhaseDuration), now
 	}
 	q.Push(task, Priority{ClassPlaying, now.Add(-roundTripTime)})
 }
@@ -36,7 +39,11 @@ func (q *DeferredQueue) ChargeTurn(elapsed time.Duration) { q.chargedTime += min
 
 // Release returns the next task that may join running, or nil. With isOverloaded every task may, to redirect its viewer.
 func (q *DeferredQueue) Release(running *Queue, isOverloaded bool, now time.Time) *Task {
-	if q.IsEmpty() || !isOverloaded && (len(running.tasks[ClassPlaying]) > q.releasedCount/refillDivisor || now.Before(q.nextAt)) {
+	mayRelease := len(running.tasks[ClassPlaying]) <= q.releasedCount/refillDivisor && !now.Before(q.nextAt)
+	if now.Before(q.pacedFrom) { // One at a time, because a released task cannot be deferred again.
+		mayRelease = running.MeasureDelay(ClassPlaying, now.Add(time.Nanosecond)) == 0
+	}
+	if q.IsEmpty() || !isOverloaded && !mayRelease {
 		return nil
 	}
 	q.releasedCount++

@@ -97,7 +97,21 @@ the test's later switches are 5 s apart. The test now waits those 5 s before its
 
 Shaka reached 6 Mbps after 17 s, against 9 s before. It spends its first 8 s on the lowest rendition, whose parts are too small for the edge to measure a fast line.
 
-Default hls.js froze for 2.1 s in the second run. It was still loading a segment's fourth part after a switch when the fifth was listed, and never requested it. That is its tolerance of 0.2 s again, for which the edge has no general remedy.
+Default hls.js froze for 2.1 s in the second run. It was still loading a segment's fourth part after a switch when the fifth was listed, and never requested it. That is its tolerance of 0.2 s again.
+
+## The skipped last part
+
+hls.js decides whether a segment is complete when an append ends. If the `EXTINF` has arrived by then and at most 0.2 s are missing, it is. The playlist often arrives just behind a part, on the same connection, while that part is in the worker.
+
+| Option | Verdict |
+|---|---|
+| Last parts of more than 0.2 s | Not built: an encoder that pushes parts chooses their duration |
+| Hold the reload for a while after each part | Not built: the time depends on the viewer's line and processor |
+| **List the last part without the `EXTINF`, and add that with the next part** | Chosen. It needs no further request or delay |
+| The same for players that request preload hints | Not built: by reading, Shaka would load each first part twice |
+
+`TestDefaultHLSJSLoadsALastPartThatIsListedDuringAnAppend` forces the race in every segment. Before, ten seconds had two freezes, of up to 2.2 s, and a latency of 3.0 s. Now it passes. The race remains
+if a reload is so late that the next segment has begun. The first playlist's wait for a safe position was for the same race, and is gone.
 
 ## Wrong guesses
 

@@ -61,3 +61,39 @@ connection in both of two runs, as they do after a crash, while Chromium and ffp
 - We first measured ffmpeg with `-re`, expecting a buffer of three segments. It reads on demand, so its 0.2 to 0.5 s were the reconnect. The tests now use ffplay.
 - The test clusters keep a paused edge down until the test resumes it, so that existing tests kept their timing. That hides the restart, which could draw players back to a
   cold edge. The tests of this entry and the scenario `edge-restart` therefore send a bare SIGSTOP. The restart harmed nobody.
+
+## Shaka Player's buffer
+
+Later runs on five cores of a busy Intel Xeon contradicted the 0 above. Shaka Player froze for 0.90 s in one of three, when the edge hung during a segment. The connection closed after 0.7 s, the
+player waited 1.4 s before its retry (1 s, ±50%), and 6 Mbit/s took 0.55 s in the backup's slow start. Its buffer had held 1.75 s. Four players in each of three alternating runs:
+
+| Start | Frozen, s | Capture to screen, s | First frame, s |
+|---|---|---|---|
+| Three segments from the live edge (48a5cfa) | 0 (0-1.04) | 4.16 (3.54-4.38) | 0.52 |
+| **Four** | 0 in all 12 | 5.13 (4.54-5.61) | 0.54 |
+
+One more second is a real cost for a rare fault. We chose it because whole segments are the default for the sake of failovers, and a viewer who needs less latency has parts. Longer segments need no fourth one. With a separate audio
+playlist Shaka Player chooses its own start, and keeps three.
+
+## video.js with parts
+
+| Cause | Change | Frozen, s |
+|---|---|---|
+| | None | 1.47 in one run, and 0.70 to 1.80 before |
+| It counts the open segment as complete, and so started 0.76 to 1.54 s behind. It also moves only with a steering response, and had no request pending 44% of the time | [`EXT-X-START`](startup.md#one-rendition-of-parts), and a `TTL` of 0.1 s after a held request | 0.97 (0.35-1.23) for six players |
+| That start counted the preload hint | The whole hold-back, which is 1.65 s behind | 0.63 (0-1.13) in three runs |
+
+The first two changes were not measured apart. The short `TTL` raises such a viewer's steering requests from 0.44 to 0.74 a second. **The limit of 1 s is still missed in the worst phase.** The backup learns of the kill through the tree, after 0.1 to 0.35 s,
+so the buffer is empty for up to 0.3 s. video.js then loads again from the part that it is playing, and Chromium waits up to 0.85 s for the next keyframe.
+
+## Shaka Player where nothing closes the connection
+
+In Shaka 5.3.8, a steering response only reorders the URIs of later requests, and the next reload waits for the present one. Only a completed download triggers a switch, and only DASH sets a playback rate. So nothing that a
+server sends ends the timeout of 10 s, and the freeze stays. The player does jump over a gap in its playlist.
+
+| The backup's playlist | Latency afterwards |
+|---|---|
+| The whole window | 13 to 14 s |
+| Six segments, for a first reload that is further behind (55502b7) | 7.1 s. We had expected its seek to 5 s after the window's start, but the jump to the first segment comes sooner |
+| **From where a new player starts, for the same reloads** | 4.36 s (3.61-5.05) for eight players |
+| At most eight segments for every script | Not built: no viewer could pause or rewind |

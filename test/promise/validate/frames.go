@@ -245,7 +245,7 @@ func validateFrameOrder(x *index, result *Result, predecessor, upload *history.U
 			arguments := []any{uploadName{upload}, frame.Frame, frame.isSync, nil}
 			if previous != nil {
 				arguments[3] = previous.Frame
-				result.require("frame-order", isConsecutive || mayLoseFrames && (frame.Number > previous.Number || followsKeyframeCopy(frame, previous, pair)), at, message, arguments...)
+				result.require("frame-order", isConsecutive || mayLoseFrames && frame.Number > previous.Number, at, message, arguments...)
 			}
 			result.require("decodable", frame.isSync == isKeyframe && (isConsecutive || isKeyframe), at, message, arguments...)
 			previous = &frame

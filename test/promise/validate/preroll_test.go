@@ -40,18 +40,12 @@ func TestPrerollAfterATakeover(t *testing.T) {
 		}
 	}
 	runRuleCases(t, "frame-order", addTakeover, []ruleCase{
-		{"the keyframe's copy lasts 3 ms", false, repeatPicture(0, 3)},
-		{"it lasts 4 ms", true, repeatPicture(0, 4)},
+		{"each picture appears once", false, func(h testHistory) { h.addFault(history.FaultEncoder, "publisher-1", 10*time.Second, 11*time.Second) }},
+		{"the keyframe is repeated", true, repeatPicture(0, 3)},
 		{"another picture is repeated", true, repeatPicture(1, 1)},
-		{"nothing failed", true, func(h testHistory) { repeatPicture(0, 1)(h); h.Faults = nil }},
 	})
 	runRuleCases(t, "frame-times", addTakeover, []ruleCase{
 		{"after a discontinuity", false, func(testHistory) {}},
-		{"at the keyframe's own time, with its copy", false, func(h testHistory) {
-			samples := h.PackagedFiles[2].Tracks[1]
-			samples[0].DecodeTime, samples[1].DecodeTime, samples[2].DecodeTime = 1004, 1034, 1068
-			repeatPicture(0, 3)(h)
-		}},
 		{"without a discontinuity", true, func(h testHistory) { h.Playlists[0] = strings.Replace(playlist, "#EXT-X-DISCONTINUITY\n", "", 1) }},
 		{"compressed into 10 ms", true, func(h testHistory) { h.PackagedFiles[2].Tracks[1][2].DecodeTime = 1091 }},
 		{"a later picture is moved", true, func(h testHistory) { h.PackagedFiles[2].Tracks[1][4].DecodeTime += 5 }},

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// isolationTimeout is how long a node serves playlists after its last contact with any parent.
-	isolationTimeout = 2 * time.Second
+	// isolationTimeout is how long a node serves playlists after its last contact with any parent. A viewer of 1 s
+	// segments may have only 2 s of buffer then, and needs the remainder to change edges.
+	isolationTimeout = 1750 * time.Millisecond
 	// reconnectTimeout replaces isolationTimeout while a connection attempt is running. A host without the process
 	// refuses at once, but one that has just restarted it has a queue of handshakes.
 	reconnectTimeout = 2500 * time.Millisecond

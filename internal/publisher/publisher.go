@@ -41,7 +41,7 @@ type replicator interface {
 	CheckSize(stream string, size int64) error
 	Changed() <-chan struct{}
 	Publish(*segment.Segment) error
-	PublishPart(part *segment.Part, isLast bool) error
+	PublishParts(parts []*segment.Part, isLast bool) error
 	IsSpooled(stream string, ingestedAt time.Time) bool
 	Takeover(ctx context.Context, stream string) error
 	Status() map[string]spool.StreamStatus

@@ -61,12 +61,12 @@ func (o *memoryOrigins) Publish(sealed *segment.Segment) error {
 	return nil
 }
 
-func (o *memoryOrigins) PublishPart(*segment.Part, bool) error { return errors.ErrUnsupported }
-func (o *memoryOrigins) CheckBytes(budget.Segment) error       { return nil }
-func (o *memoryOrigins) ReserveBytes(budget.Segment) error     { return nil }
-func (o *memoryOrigins) IsSpooled(string, time.Time) bool      { return false }
-func (o *memoryOrigins) CheckSize(string, int64) error         { return nil }
-func (o *memoryOrigins) BeginPresence(string) func()           { return func() {} }
+func (o *memoryOrigins) PublishParts([]*segment.Part, bool) error { return errors.ErrUnsupported }
+func (o *memoryOrigins) CheckBytes(budget.Segment) error          { return nil }
+func (o *memoryOrigins) ReserveBytes(budget.Segment) error        { return nil }
+func (o *memoryOrigins) IsSpooled(string, time.Time) bool         { return false }
+func (o *memoryOrigins) CheckSize(string, int64) error            { return nil }
+func (o *memoryOrigins) BeginPresence(string) func()              { return func() {} }
 
 func (o *memoryOrigins) ObservePartSupply(string, time.Duration)               {}
 func (o *memoryOrigins) ObserveSupply(string, string, time.Duration, []string) {}

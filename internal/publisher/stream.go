@@ -197,8 +197,8 @@ func (s *stream) sealAndPublish() {
 	s.mu.Unlock()
 	drafts, problems := s.advanceTimeline()
 	maps.DeleteFunc(s.lastPublication, func(_ string, finished chan struct{}) bool { return wakeup.IsClosed(finished) })
-	for _, draft := range drafts {
-		s.startPublication(draft)
+	for _, group := range groupBySegment(drafts) {
+		s.startPublication(group)
 	}
 	for _, endPresence := range presenceEnds {
 		s.runAfterPublications(endPresence)
@@ -253,16 +253,35 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	return drafts, s.timeline.TakeProblems()
 }
 
-// startPublication hashes and publishes draft after the previous draft of its
+// groupBySegment groups the parts of each segment, and keeps the order within a rendition. A segment that is complete at
+// a takeover is then listed at once. hls.js loads parts out of order if their segment ends while it appends an early one.
+func groupBySegment(drafts []sequencer.Draft) (groups [][]sequencer.Draft) {
+	lastIndexes := map[string]int{}
+	for _, draft := range drafts {
+		if index, hasGroup := lastIndexes[draft.Record.Rendition]; hasGroup && draft.Position.Part > 0 {
+			groups[index] = append(groups[index], draft)
+		} else {
+			lastIndexes[draft.Record.Rendition] = len(groups)
+			groups = append(groups, []sequencer.Draft{draft})
+		}
+	}
+	return groups
+}
+
+// startPublication hashes and publishes drafts, a group of groupBySegment, after the previous group of its
 // rendition. Renditions run in parallel, so that their fsyncs overlap.
-func (s *stream) startPublication(draft sequencer.Draft) {
+func (s *stream) startPublication(drafts []sequencer.Draft) {
+	draft, byteCount := drafts[0], 0
+	for index := range drafts {
+		byteCount += len(drafts[index].Body)
+	}
 	previous, finished := s.lastPublication[draft.Record.Rendition], make(chan struct{})
 	s.lastPublication[draft.Record.Rendition] = finished
-	s.addHeldBytes(len(draft.Body))
+	s.addHeldBytes(byteCount)
 	s.publications.Go(func() {
 		defer close(finished)
-		defer s.addHeldBytes(-len(draft.Body))
-		publish, err := s.sealDraft(&draft)
+		defer s.addHeldBytes(-byteCount)
+		publish, err := s.sealDrafts(drafts)
 		if previous != nil {
 			<-previous
 		}
@@ -286,13 +305,19 @@ func (s *stream) startPublication(draft sequencer.Draft) {
 	})
 }
 
-// sealDraft hashes draft, and returns the function that publishes it.
-func (s *stream) sealDraft(draft *sequencer.Draft) (publish func() error, err error) {
-	if draft.IsPart() {
-		part, err := draft.SealPart()
-		return func() error { return s.publisher.replicator.PublishPart(part, !draft.HasMoreParts) }, err
+// sealDrafts hashes the argument of startPublication, and returns the function that publishes it.
+func (s *stream) sealDrafts(drafts []sequencer.Draft) (publish func() error, err error) {
+	last := &drafts[len(drafts)-1]
+	if last.IsPart() {
+		parts := make([]*segment.Part, len(drafts))
+		for index := range drafts {
+			if parts[index], err = drafts[index].SealPart(); err != nil {
+				return nil, err
+			}
+		}
+		return func() error { return s.publisher.replicator.PublishParts(parts, !last.HasMoreParts) }, nil
 	}
-	sealed, err := segment.Seal(draft.Record, draft.Body)
+	sealed, err := segment.Seal(last.Record, last.Body)
 	return func() error { return s.publisher.replicator.Publish(sealed) }, err
 }
 

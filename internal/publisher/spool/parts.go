@@ -12,14 +12,16 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// PublishPart queues a part for every origin, without waiting for the disk. With isLast it also assembles the part's
-// segment, and spools and queues it. Calls for one rendition are made in order, also relative to Publish.
-func (c *Client) PublishPart(part *segment.Part, isLast bool) error {
+// PublishParts queues consecutive parts of one segment for every origin, without waiting for the disk. With isLast it assembles
+// that segment, and spools and queues it instead. Calls for one rendition are made in order, also relative to Publish.
+func (c *Client) PublishParts(parts []*segment.Part, isLast bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	published := c.ensureStream(part.Stream)
-	if err := published.writer.AppendPart(part, isLast, time.Now()); err != nil {
-		return err
+	published := c.ensureStream(parts[0].Stream)
+	for index, part := range parts {
+		if err := published.writer.AppendPart(part, isLast && index == len(parts)-1, time.Now()); err != nil {
+			return err
+		}
 	}
 	c.trimSpools()
 	c.dispatch(published)

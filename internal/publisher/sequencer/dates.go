@@ -26,6 +26,9 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 			}
 		}
 	}
+	if isFirstPeriod && !run.hasEncoderDates && run.takeoverTime != nil {
+		run.dateOrigin = run.dateOrigin.Add(-maxTakeoverHole) // The next loop raises it to the previous writer's end. See maxDateHole.
+	}
 	for _, current := range s.tracks {
 		isInRun := current.period != nil && current.period.run == run
 		if run.hasEncoderDates || current.head == nil || isInRun {

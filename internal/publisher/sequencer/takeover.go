@@ -16,6 +16,9 @@ const (
 	maxTakeoverIntervals = 2.5
 	// maxTakeoverHole covers the jitter between two encoders that cut their segments at the same times.
 	maxTakeoverHole = 100 * time.Millisecond
+	// maxDateHole is the longest hole that a browser plays through. Shaka Player places media by its date, and freezes
+	// for 0.3 s before it jumps over a longer one.
+	maxDateHole = 30 * time.Millisecond
 	// minJoinedDuration keeps a joined part longer than a few frames, because hls.js can skip a shorter one.
 	minJoinedDuration = 100 * time.Millisecond
 )
@@ -54,7 +57,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	age := shownUntil.Sub(last.IngestedAt)
 	hasStopped := age > interval || !last.HasMoreParts && age > 2*last.getPartTarget()
 	if run.JoinParts == nil {
-		start = s.skipEarlierDates(leading, run, findSegmentStart(leading, run, start))
+		start = s.skipEarlierDates(leading, run, s.findSegmentStart(leading, run, start))
 	} else if !hasStopped {
 		start = s.limitToQueuedParts(run, start)
 	}
@@ -115,18 +118,30 @@ func locateArrivalTime(queue []*queuedMedia, arrivalTime time.Time) (*Run, time.
 }
 
 // findSegmentStart returns the start of the segment of run that contains mediaTime. That segment may follow queue.
-func findSegmentStart(queue []*queuedMedia, run *Run, mediaTime time.Duration) time.Duration {
+func (s *Sequencer) findSegmentStart(queue []*queuedMedia, run *Run, mediaTime time.Duration) time.Duration {
 	start := mediaTime
 	for _, queued := range queue {
-		latestStart := mediaTime + min(maxTakeoverHole, queued.Duration/4)
-		if queued.Run == run && queued.Part == 0 && queued.Start <= latestStart {
+		mayStartAt := func(boundary time.Duration) bool {
+			maxHole := min(maxTakeoverHole, queued.Duration/4)
+			if s.leavesDateHole(&queued.Media, boundary) {
+				maxHole = min(maxHole, maxDateHole)
+			}
+			return queued.Run == run && boundary <= mediaTime+maxHole
+		}
+		if queued.Part == 0 && mayStartAt(queued.Start) {
 			start = queued.Start
 		}
-		if queued.Run == run && !queued.HasMoreParts && queued.getEnd() <= latestStart {
+		if !queued.HasMoreParts && mayStartAt(queued.getEnd()) {
 			start = queued.getEnd()
 		}
 	}
 	return start
+}
+
+// leavesDateHole reports whether the encoder of media dates mediaTime more than maxDateHole after the head of its track.
+func (s *Sequencer) leavesDateHole(media *Media, mediaTime time.Duration) bool {
+	head := s.tracks[media.Rendition].head
+	return head != nil && !media.ProgramDateTime.IsZero() && media.ProgramDateTime.Add(mediaTime-media.Start).Sub(getEndDate(head)) > maxDateHole
 }
 
 // skipEarlierDates returns start, or the end of that segment of leading if a track's next whole segment would otherwise

@@ -55,6 +55,38 @@ func TestTakeoverLeavesNoHole(t *testing.T) {
 	}
 }
 
+func TestTakeoverLeavesNoHoleInTheDates(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		hasDates               bool
+		dateHole, expectedStep time.Duration
+	}{
+		"the publisher chooses the dates": {},
+		"the encoders' dates continue":    {hasDates: true},
+		"the encoders' dates have a hole": {hasDates: true, dateHole: 80 * ms, expectedStep: -920 * ms},
+	} {
+		f := newFixture(t)
+		endDate := f.now.Add(920 * ms)
+		for _, start := range []time.Duration{0, time.Second} {
+			f.now = f.now.Add(time.Second)
+			media := Media{Run: f.run, Rendition: "a", Start: start, Duration: time.Second, Body: []byte("body"), IngestedAt: f.now}
+			if test.hasDates {
+				media.ProgramDateTime = endDate.Add(test.dateHole + start - time.Second)
+			}
+			if err := f.Append(media, f.now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.offerTakeover(1080 * ms)
+		head := f.offer.Heads["a"]
+		head.ProgramDateTime = endDate.Add(-head.Duration)
+		f.offer.Heads["a"] = head
+		if actual := f.Seal(f.offer, f.now)[0].Record.ProgramDateTime.Sub(endDate); actual != test.expectedStep {
+			t.Errorf("%s: expected a first date %v after the writer's end, got %v", name, test.expectedStep, actual)
+		}
+	}
+}
+
 func TestTakeoverSubtractsTheDelayOfJoinedParts(t *testing.T) {
 	f := newFixture(t)
 	f.run.JoinParts = func(parts []*Media, start time.Duration) (JoinedPart, error) {

@@ -144,8 +144,15 @@ func checkDelta(t *testing.T, watched history, packagers []packager) {
 	testutil.Must(t, err)
 	delta, err := playlist.ParseMedia(text)
 	testutil.Must(t, err)
-	if len(watched.segments) >= 12 && delta.SkippedCount != 6 {
-		t.Fatalf("expected 6 skipped segments:\n%s", text)
+	// A delta skips only segments before the discontinuity, and at least four.
+	expectedCount, firstIndex := 6, int(delta.Entries[0].MSN-watched.segments[0].MSN)-int(delta.SkippedCount)
+	if precedingCount := packagedCount - firstIndex; precedingCount >= 4 {
+		expectedCount = min(precedingCount, 6)
+	} else if precedingCount >= 0 {
+		expectedCount = 0
+	}
+	if len(watched.segments) >= 12 && int(delta.SkippedCount) != expectedCount {
+		t.Fatalf("expected %d skipped segments:\n%s", expectedCount, text)
 	}
 	for _, entry := range delta.Entries {
 		index := int(entry.MSN - watched.segments[0].MSN)

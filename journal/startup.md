@@ -53,7 +53,7 @@ Each row removes one change from the final build, by a temporary switch. The joi
 
 The suggested bitrate does not concern hls.js, so its 0.06 s there show the noise between two clusters.
 
-## Result
+## First result
 
 The same command as in the first table, with `/join` answering by itself. The single server of the same run is in parentheses.
 
@@ -79,10 +79,10 @@ For hls.js and video.js with whole segments the removed redirect is the only cha
 | Option | Why |
 |---|---|
 | `Link: rel=preload` on the media playlist, for the initialization section and the parts | Chromium 156 ignored it on the response to a `fetch` |
-| Padding in the first two responses, to open TCP's window | By calculation, 42 kB would save two round trips here, and cost 340 ms on a line of 1 Mbit/s |
+| Padding in the first two responses, to open TCP's window | By calculation, 42 kB would save two round trips here, and cost 340 ms on a line of 1 Mbit/s. [Built later](#padding), limited to the unused window |
 | The first steering manifest as a `data:` URI | By reading, it saves Shaka 55 ms. hls.js would load it with `XMLHttpRequest`, which a page's content security policy may forbid, and would lose steering |
 | `CLOSED-CAPTIONS=NONE` for a stream without captions | It changes the encoder's attributes, and hls.js would hide captions that begin later |
-| `EXT-X-START` for the age of the last part | It has to stay in later playlists, and the players do not agree on its origin. Not built |
+| `EXT-X-START` for the age of the last part | It has to stay in later playlists, and the players do not agree on its origin. A positive offset was [built later](#one-rendition-of-parts) |
 | A lower variant first, from which hls.js takes its initial estimate | Variants keep the encoder's order |
 | The first MSN in the session instead of the URI | The backup edge would list older segments, and the playlist would move back |
 | No wait with one rendition of parts | Built. The hold-back fell to 0.4 to 0.6 s, video.js started between two keyframes and needed 1.43 s, and Shaka gained nothing (0.62 s) |
@@ -94,7 +94,60 @@ For hls.js and video.js with whole segments the removed redirect is the only cha
 - The first version of the whole first segment made Shaka slower (0.67 s) and left it 1.54 s behind. The segment and one prefetched part exceed the 128 kB after which it switches.
   The same race had caused its occasional latency above 1.5 s [before](part-hold-back.md).
 
-## What is missed
+## The floor
 
-- With one rendition of parts, no player reaches 0.6 s, because the first playlist still waits. hls.js also loads up to five parts in turn. It is quicker on MediaMTX, probably because the separate audio there is buffered first and triggers the seek.
-- With whole segments, hls.js on the pushed stream and video.js at 3 Mbit/s need 0.63 and 0.66 s, and so do the single servers within 0.04 s. They make the same requests there, and what is left is the round trips and TCP's slow start.
+TCP, TLS, two playlists and one segment are five round trips, or 200 ms. The segment adds 27 ms at 0.8 Mbit/s and 100 ms at 3 Mbit/s. With the players' own 130 to 250 ms, and Shaka's steering request, the floor is 0.40 s for Shaka
+at 0.8 Mbit/s, 0.45 s for hls.js and 0.55 s for video.js at 3 Mbit/s. Slow start added three round trips to it.
+
+## Padding
+
+The connection is idle while each playlist travels and the next request returns. The edge now follows the first two playlists with HTTP/2 frames of an unassigned type, up to the unused congestion window. On a slow line the first
+padding is still in flight, so the second is small. The medians are of six joins in three alternating runs of the pushed stream, where "without" has `maxPaddedOffset = 0`.
+
+| | Media playlist, ms | Segment of 0.8 Mbit/s, ms | Of 3 Mbit/s, ms | First frame of hls.js, Shaka and video.js, s |
+|---|---|---|---|---|
+| Without | 59 | 175 | 272 | 0.66, 0.56, 0.62 |
+| In one write with the playlist (b564e85; another run) | 64 | 128 | 229 | 0.56, 0.46, 0.54 |
+| **After the playlist** | 58 | 130 | 233 | 0.60, 0.55, 0.54 |
+
+It saves one round trip, where we had expected two. By calculation, the first padding costs a line of 1 Mbit/s 0.1 s; we did not measure that in a player. Only Chromium and Go's client were tested with it.
+
+## One rendition of parts
+
+These rows are cumulative, with two to seven joins each, so they show no difference below 0.1 s.
+
+| Change | hls.js | Shaka | video.js |
+|---|---|---|---|
+| None | 1.07-1.12 | 0.91-0.93 | 1.30-2.09 |
+| Padding, no wait, a whole first segment, and no `EXT-X-INDEPENDENT-SEGMENTS` (eaa105a) | 0.70 | 0.60 | 0.90 |
+| `EXT-X-START` at Shaka's position, which counts the hint (295ad54) | 0.67 | | 0.55 |
+| The whole hold-back for the other two | 0.70 and 0.55 | 0.58 and 0.46 | 0.63 and 0.53 |
+
+- The whole first segment had been rejected because hls.js would not return to parts. It does if an older segment lists parts.
+- A playlist whose newest segment had no parts started hls.js 3.4 s behind. The first request therefore still waits in that fifth of the joins.
+- video.js counts the open segment as complete, so it often started in a part without a keyframe. Without `EXT-X-INDEPENDENT-SEGMENTS` it steps back by one part. After a failover, however,
+  it then requested one part forever, so the tag is back (e316891).
+- hls.js still needs 0.7 s in the two fifths of the joins that start in the open segment, because it loads every listed part before it seeks.
+
+## The short playlist broke Shaka Player
+
+Shaka tells the browser its seek range only if that exceeds 1 s. With fMP4 its first seek, to about 0.03 s, comes before any media, and the browser ignored it. If playback began before the next attempt, the player took 0.03 s for its position
+from then on. In five of six runs it then skipped 0.2 s, jumped back by up to 6 s, or stopped loading at 12 s. The benchmark of the start watches only 2 s, and so missed this.
+
+| Option | Result |
+|---|---|
+| `EXT-X-START` at 0.0001 s | No effect: Shaka moves it into its seek range |
+| Five segments | By reading, it loads two that it never shows |
+| **A first `HOLD-BACK` of 0.5 s more than the playlist** | It starts at exactly 0, without a seek |
+
+## Result
+
+Seven joins each, on five cores of a busy Intel Xeon. video.js with one rendition of whole segments misses both targets by 0.01 s, which is within the noise.
+
+| Stream | hls.js | Shaka | video.js |
+|---|---|---|---|
+| Pushed MPEG-TS, four renditions (nginx) | 0.55 (0.56) | 0.45 (0.52, and then frozen for 0.8) | 0.51 (0.53) |
+| Whole segments, four renditions | 0.51 | 0.45 | 0.51 |
+| Whole segments, one rendition of 3 Mbit/s (MediaMTX) | 0.51 (0.61) | 0.55 (2.15) | 0.61 (0.60) |
+| Parts, four renditions | 0.55 | 0.49 | 0.52 |
+| Parts, one rendition of 3 Mbit/s (MediaMTX) | 0.55 (0.70) | 0.46 (1.10) | 0.53 (1.43) |

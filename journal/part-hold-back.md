@@ -108,7 +108,7 @@ hls.js decides whether a segment is complete when an append ends. If the `EXTINF
 | Last parts of more than 0.2 s | Not built: an encoder that pushes parts chooses their duration |
 | Hold the reload for a while after each part | Not built: the time depends on the viewer's line and processor |
 | **List the last part without the `EXTINF`, and add that with the next part** | Chosen. It needs no further request or delay |
-| The same for players that request preload hints | Not built: by reading, Shaka would load each first part twice |
+| The same for every player whose request for a hint has not been held (8a49096) | In one of seven joins, Shaka's requests all arrived just after their parts. It loaded a first part twice and froze for 0.83 s. The edge now compares each reload with the last requested part |
 
 `TestDefaultHLSJSLoadsALastPartThatIsListedDuringAnAppend` forces the race in every segment. Before, ten seconds had two freezes, of up to 2.2 s, and a latency of 3.0 s. Now it passes. The race remains
 if a reload is so late that the next segment has begun. The first playlist's wait for a safe position was for the same race, and is gone.

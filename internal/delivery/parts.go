@@ -103,13 +103,13 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	if rendition == nil {
 		return h.waitForSegment(request, t, msn, nil, changed, now)
 	}
+	if t.session != nil && isBrowserScript(request) {
+		t.session.Script.LastPartKey.Store(computePartKey(t.rendition, msn, index))
+	}
 	changed = rendition.PartsChanged()
 	part, mayArrive := rendition.FindPart(msn, index, t.fileName)
 	switch {
 	case part == nil && mayArrive:
-		if t.session != nil {
-			t.session.Script.RequestsHints.Store(true)
-		}
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
 	case part == nil && isBrowserScript(request): // See withdrawn_hint.go.
 		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))

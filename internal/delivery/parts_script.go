@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -19,6 +21,8 @@ const (
 	scriptWindowMultiple = 4
 	// maxExtensionCount bounds the segments by which a scriptWindow is extended for a reload that asks for an earlier one.
 	maxExtensionCount = 30
+	// catchUpReloadCount is the number of reloads within which a new player reaches the preload hint.
+	catchUpReloadCount = 15
 	// scriptDurationMargin exceeds a browser's rounding of media times. hls.js does not go on to the next segment
 	// while its buffer ends before the sum of the EXTINF values, by however little.
 	scriptDurationMargin = 2 * time.Microsecond
@@ -131,7 +135,7 @@ func (w *scriptWindow) selectResponse(request *transport.Request, directives rel
 		forms = w.startForms[nextMSN-min(directives.fromMSN, nextMSN)]
 	}
 	getForm := forms.listed
-	if w.awaitsLastParts(directives) && !viewer.Script.RequestsHints.Load() {
+	if ignoresHints := w.recordReload(&viewer.Script, directives); ignoresHints && w.awaitsLastParts(directives) {
 		getForm = forms.withoutLastSegment
 	}
 	response := getForm().selectResponse(request)
@@ -141,6 +145,18 @@ func (w *scriptWindow) selectResponse(request *transport.Request, directives rel
 	// Shaka Player counts the wait for a preload hint as download time, and by its own estimate never leaves the lowest variant.
 	// The field also ends the limit of renderFirstResponse.
 	return addServerData(response, "etp", int(viewer.GetThroughput()*8/1000))
+}
+
+// recordReload counts a reload with directives, and reports whether script is known to request no preload hints.
+func (w *scriptWindow) recordReload(script *session.ScriptState, directives reloadDirectives) (ignoresHints bool) {
+	if script.LastPartKey.Load() == computePartKey(w.listed.Window.Last().Rendition, directives.msn, directives.partIndex) {
+		script.RequestsHints.Store(true)
+	}
+	return (script.ReloadCount.Add(1) > catchUpReloadCount || script.IsNotShaka.Load()) && !script.RequestsHints.Load()
+}
+
+func computePartKey(rendition string, msn uint64, index int) uint64 {
+	return xxhash.Sum64String(rendition) + msn*segment.MaxPartCount + uint64(index)
 }
 
 // awaitsLastParts reports whether directives ask for a further part of the segment with which the playlist ends. hls.js

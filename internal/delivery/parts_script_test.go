@@ -51,11 +51,15 @@ func TestScriptWithoutHintsGetsALastPartBeforeItsSegment(t *testing.T) {
 		f := newPartFixture(t)
 		f.store.InsertPart(f.sealPart("low", 111, 0))
 		directory, lastPart := f.join("?latency=low")+"low/", f.sealPart("low", 111, 1)
-		if requestsHints {
-			f.start(directory+lastPart.FileName(), scriptRequest).requireHeld()
+		f.start(strings.TrimSuffix(directory, "low/")+steeringName, scriptRequest).finish(200) // As from Shaka Player.
+		for range catchUpReloadCount {
+			requireCompressedText(t, f.start(strings.TrimSuffix(directory, "low/")+"high/parts.m3u8?_HLS_msn=110&_HLS_part=1", scriptRequest).finish(200), "\n110-")
 		}
 		f.store.InsertPart(lastPart)
 		f.closeOpenSegment("low")
+		if requestsHints { // The request for a hint may arrive after the part.
+			f.start(directory+lastPart.FileName(), scriptRequest).finish(200)
+		}
 		target := directory + "parts.m3u8?_HLS_msn=111&_HLS_part="
 		text := decompress(t, f.start(target+"1", scriptRequest).finishAfter(0, 200))
 		if !strings.Contains(text, lastPart.FileName()) || strings.Contains(text, "\n111-") != requestsHints {

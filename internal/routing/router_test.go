@@ -245,7 +245,7 @@ func TestEdgesThatSlowDownTogetherWaitForTheLastOneToNotice(t *testing.T) {
 }
 
 func TestEdgesOfOneSlowMachineMoveSessionsAtOnce(t *testing.T) {
-	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "b", "b", "b", "b")
+	n := newTestNetwork(newHealthyLoad(50, 60), "a", "a", "a", "a", "b", "b", "b", "b", "c", "c", "c", "c")
 	n.repeatLoad(time.Second, newSlowLoad(-1, 0), "0", "1", "2")
 	if _, hasMoved := n.routers["0"].MoveExcess(newTestSession(1, "0", "1", "a"), true, n.now); !hasMoved {
 		t.Error("expected a move, because most of the network is on time")

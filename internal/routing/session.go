@@ -53,8 +53,8 @@ func (r *Router) MoveExcess(session Session, isPlaying bool, now time.Time) (Hop
 		return isOnOtherHost(s, edge) && (edge.zone != s.self.zone || s.sentCounts[edge.index].Load() < maxArrivalCount)
 	}
 	filters := []edgeFilter{hasFewArrivals, isOnOtherHost, (*snapshot).hasSlack}
-	// If several edges and a third of the network are slow, the cause may be common, and the others must first have served a burst and reported it.
-	isInDoubt := s.network.slowCount > 1 && 3*s.network.slowCount >= s.network.healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay
+	// If several edges and a fifth of the network are slow, the cause may be common, and the others must first have served a burst and reported it.
+	isInDoubt := s.network.slowCount > 1 && 5*s.network.slowCount >= s.network.healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay
 	if isAlone := s.views[s.self.zone.index].slowCount == 0; isInDoubt || !isAlone && s.network.joinRoom <= 0 {
 		return Hop{}, false
 	} else if isAlone {

@@ -26,6 +26,6 @@ func (c *connection) spendSpareTime() {
 		return
 	}
 	for _, e := range c.exchanges {
-		e.Priority.StartBy, e.SpareTime = e.Priority.StartBy.Add(e.SpareTime), 0
+		e.Priority.StartBy, e.LinkPriority.StartBy, e.SpareTime = e.Priority.StartBy.Add(e.SpareTime), e.LinkPriority.StartBy.Add(e.SpareTime), 0
 	}
 }

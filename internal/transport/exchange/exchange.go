@@ -52,7 +52,7 @@ type Exchange struct {
 	transport.Result
 	// Priority orders the response's use of the CPU, and LinkPriority its use of a full link.
 	Priority, LinkPriority scheduler.Priority
-	// SpareTime is the scheduler.ComputeSpareTime that Priority does not include yet.
+	// SpareTime is the scheduler.ComputeSpareTime that the priorities do not include yet.
 	SpareTime time.Duration
 	// UnsentBody is the suffix of the body that remains to be sent.
 	UnsentBody   []byte

@@ -90,7 +90,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [admission-controller](admission-controller.md) | Infer capacity from transfer times and a ramp | **Superseded** by reservations |
 | [tls-overload](tls-overload.md) | Queue handshakes behind viewers | Every join got an answer. **Superseded** by order-of-service and reservations |
 | [viewer-sessions](viewer-sessions.md) | The session is a signed path element | One rendered playlist serves everyone. Its choice of backups is **superseded** by routing-sessions |
-| [routing-by-zone](routing-by-zone.md) | Loads stay in their zone, one summary leaves it, and no slot is held | No refusal at 200,000 joins a second until 99.9% full (simulated); a loss of 75% of the CPU still stalls viewers |
+| [routing-by-zone](routing-by-zone.md) | Loads stay in their zone, one summary leaves it, and no slot is held | No refusal at 200,000 joins a second until 99.9% full (simulated) |
+| [slow-edge](slow-edge.md) | Reloads are answered as fast as their segments can be sent | A loss of 75% of the CPU costs 0 to 2 stall seconds instead of 1 to 309 |
 | [routing-loads](routing-loads.md) | Versioned load records travel through the tree | Every edge knows of a silent zone after 1.0 s (simulated). Its digests are **superseded** by routing-by-zone |
 | [routing-joins](routing-joins.md) | Draw by room, and hold a slot before the last redirect | **Superseded** by routing-by-zone |
 | [routing-lag](routing-lag.md) | An edge forwards its sessions from a lag of 1.5 segments | A throttled edge stalls no viewer of whole segments |

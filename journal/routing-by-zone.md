@@ -143,6 +143,4 @@ The counts cover `internal/routing`, `delivery/route_*.go`, `delivery/edge_call.
 The aim was half of each, and the lines miss it by far. Summaries, subscriptions, distinct IDs and snapshots took most of the lines that the
 six mechanisms freed. Backups, forwards, returns, steering and the locator keep their behaviour, and with it their size.
 
-## Open
-
-A throttled edge forwards its sessions from a lag of 1.5 segments. Viewers of parts have less buffer than that, and may stall more than once before they move.
+[slow-edge](slow-edge.md) continues this entry, for lost CPU and for the viewers of parts on a lagging edge.

@@ -1,0 +1,87 @@
+# Leaving an edge that has lost most of its CPU
+
+This continues [lateness](lateness.md) and [routing-by-zone](routing-by-zone.md), in which a loss of 75% of the CPU stalled viewers for up to 868 s.
+
+**Problem.** `TestViewersLeaveASlowEdgeDuringASurge` leaves an edge 0.075 of its 0.3 cores. Ingest and garbage collection take about half of that, so its viewers lose up to 90%.
+We traced each admission tick, and the requests before each stall. They showed four causes:
+
+1. The edge answered all held reloads in 0.2 s, and then owed 2 to 4 s of segments, which cannot be redirected.
+2. It was late after 0.7 s and then waited 0.5 s for reports. Its redirects collided with the ingest of the next segment, and the handshakes with the targets' next burst.
+3. It kept too many viewers. Half of those who had moved still asked it for every playlist, and a redirect costs an eighth of a viewer.
+4. After a fault it was the emptiest edge, so routing preferred it.
+
+**Decision.** [The manual](../docs/routing.md#slow-edges) has the rules.
+
+## The steps
+
+Cells are the stall seconds of single runs with a steady loss, on AMD EPYC virtual machines with 8 cores. The audience follows each machine's speed, so only large differences count.
+
+| Version | Stall seconds |
+|---|---|
+| Before | 49, 0.2, 3.5, 121 |
+| The slow flag, so that the wait for reports overlaps the detection; fewer viewers kept as the backlog ages (`ce0439d`) | 0.5, 84, 241 |
+| Held reloads wait until the loop has no bodies, and the shortest buffer is first in a long backlog (`bd7d1d8`) | 12, 3.2, 1.1, 0, 0 |
+| Without the ageing; reloads released at a backlog of 0.85 s; moved sessions' requests counted (`9a29ca8`) | 16, 0.05, 86, 5.7, 25 |
+| Late after six ticks at under half of the demand; reloads paced, and released when the edge is late (`109318a`). With the corrected test, and more CPU for handshakes | 0 in six runs; 0.2, 2.9, 5.2, 13 |
+
+We then ran three versions in turn on each of five machines. The last one also moves every viewer who lacks two segments.
+
+| Version | Stall seconds | p99.9 delay after 3 s, as a multiple of the healthy one |
+|---|---|---|
+| Before | 25, 1.4, 309, 220, 8.1 | 1.9, 2.6, 4.4, 5.1, 2.8 |
+| `0b5de64` with reloads answered at once | 7.6, 30, 83, 83, 21 | 1.3, 2.2, 4.3, 3.2, 1.9 |
+| `0b5de64` | 0, 0, 0, 2.2, 0 | 1.4, 1.9, 2.1, 1.3, 1.3 |
+
+Deferred reloads are most of the gain. We did not measure the other steps by themselves.
+
+## What deferral costs a healthy edge
+
+900 household viewers on one core of an Intel Xeon virtual machine, in alternating runs. Cells are p99 delays in ms.
+
+| Rule | With it | Without deferral |
+|---|---|---|
+| Reloads wait for bodies from the start of a burst (`0b5de64`) | 520, 651, 602 | 492, 549, 485 |
+| Only after its first 70 ms, by which a healthy loop has answered them all (`be1c7ed`). **Chosen** | 471, 561, 573 | 487, 541, 569 |
+
+The price is that a fault which begins just after those 70 ms finds the whole burst promised. Only the order of service helps then.
+
+## Options that lost
+
+| Option | Verdict |
+|---|---|
+| Keep fewer viewers the longer the backlog lasts (`ce0439d`, removed in `97613af`) | It acts after the stalls, and left a simulated edge at 38% of its capacity |
+| Release reloads whenever the loop is idle | A segment costs 30 reloads, so one idle round trip promised over half of the burst |
+| Pace them by the burst's elapsed time (`5d51cef`) | After a garbage collection of 0.3 s the loop idled, and a healthy edge became late |
+| Release them at a fixed age of the backlog | A starved edge's ticks are late too, so 62 reloads were answered just before it knew |
+| Reset the responses that cannot finish in time | Not built. It works at any phase of the burst, but breaks P4, ends players without a backup, and Shaka Player needs 1.3 to 2.2 s to fail over |
+| The kernel's run-queue delay | Not built. The rate in the backlog gave the first sign after 0.2 to 0.4 s, and covers steal too |
+
+**Wrong guess:** we expected moving earlier to be harmless. When all CPUs lost 60%, the first edge to notice moved up to 187 viewers to edges that had not yet reported,
+and their handshakes timed out there. An edge now moves nobody for 1.6 s once a fifth of the network is slow. A third of its zone was the first rule. One slow machine met that, and stepped 274 viewers down in a network that was 40% full.
+A third of the network let 67 and 73 of 504 viewers move when all links slowed down.
+
+| All CPUs lose 60%, same machines | Before | `0b5de64` |
+|---|---|---|
+| Viewers who got 503 | 17, 25, 1 | 0, 0, 0, 0 |
+| Moved | 15, 15 and 3%, some twice | 5, 0, 0 and 12%, once each |
+| Stall seconds | 3,054, 814, 111 | 266, 7, 84, 710 |
+
+The nine edges then share 0.4 cores, of which they need 0.25 to 0.36 without viewers. Intermediate versions stalled for up to 4,606 s.
+
+## Viewers of parts on a lagging edge
+
+Forwarding them at the lag that their hold-back covers (`9272f80`) ended the repeated stalls of the endurance test. In a rehearsal of the scale benchmark, a regional's pause of 0.5 s then made its 15 edges
+forward all their viewers of parts to each other, with 1,545 stalls. Their own failover would have stalled nobody. The lag now counts only 0.5 s after a failover that did not end it (`40f76a7`). Six throttled edges then stalled nobody.
+
+## Changes of tests
+
+The CPU cases sized the audience by the slow edge alone. The other nine, on one core, were then up to 80% full before the fault, and its viewers overloaded them: three of five runs with the new code had 53 to 274 stall seconds.
+They now stop at 60% too. The faults of all edges start together, because the first had begun up to 0.9 s before the others.
+
+`TestSurgeFillsTheNearestZonesFirst` failed in most long runs, because a join's last redirect went to any zone. It now does so only if the nearer zones have little room, and six of six runs passed.
+
+## Open
+
+- Single runs still stall a few viewers. Some had stayed on the slow edge. Others moved in time, and then needed 1.2 to 1.3 s for their new connection.
+- A link that loses 75% needs 2.2 s for the burst that it has promised, and TCP's timeouts add to that. Giving it to the shortest buffers first (`0ac833b`) left 0.4 stall seconds in five runs, against 2.2 in the five before.
+- Routing has grown from 2,109 lines and 22 constants to 2,321 and 24. The aim was half of 2,275 and 37. We found no mechanism that could go without losing a tested behaviour.

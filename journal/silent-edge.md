@@ -86,6 +86,8 @@ playlist Shaka Player chooses its own start, and keeps three.
 The first two changes were not measured apart. The short `TTL` raises such a viewer's steering requests from 0.44 to 0.74 a second. **The limit of 1 s is still missed in the worst phase.** The backup learns of the kill through the tree, after 0.1 to 0.35 s,
 so the buffer is empty for up to 0.3 s. video.js then loads again from the part that it is playing, and Chromium waits up to 0.85 s for the next keyframe.
 
+With a request always pending, a drain more often finds one whose hold ends before the next segment starts. That froze video.js for 0.23 s in one of four drains, so such a request now leaves the move to the next.
+
 ## Shaka Player where nothing closes the connection
 
 In Shaka 5.3.8, a steering response only reorders the URIs of later requests, and the next reload waits for the present one. Only a completed download triggers a switch, and only DASH sets a playback rate. So nothing that a

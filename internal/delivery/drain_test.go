@@ -24,6 +24,9 @@ func TestPlayerIsSteeredOffADrainingEdgeAtTheStartOfASegment(t *testing.T) {
 		backup.reportOtherEdges(routing.Load{})
 		steering := backup.start(path, scriptRequest)
 		if isDraining {
+			heldEarlier := scriptRequest
+			heldEarlier.WaitCount = 1
+			requireContains(t, backup.start(path+partSteeringQuery, heldEarlier).finishAfter(0, 200), `"TTL":0.1,`, `"PATHWAY-PRIORITY":["home"`)
 			steering.requireHeld()
 			backup.closeOpenSegment("low")
 			if !wakeup.IsClosed(steering.result.Wait) {

@@ -72,8 +72,11 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		prefersSelf = h.prober.getResult(serving.URL).isOverdue()
 	}
 	h.prober.steeredAt.Store(otherID, now)
+	hasShortTTL := formatLatencyQuery(request) == partSteeringQuery && request.WaitCount > 0
 	if prefersSelf && !playsFromHere && exists && h.prober.getResult(other.URL).isDraining {
-		if result, isHeld := h.waitForSegmentStart(request, stream, now); isHeld {
+		if hasShortTTL && request.State == nil {
+			prefersSelf = false // The rest of this hold may end before a segment starts, and the next request has a whole one.
+		} else if result, isHeld := h.waitForSegmentStart(request, stream, now); isHeld {
 			return result
 		}
 	}
@@ -102,7 +105,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		}
 	}
 	manifest.ReloadURI = formatSessionURL(nextServer, stream, token) + steeringName + formatLatencyQuery(request)
-	if formatLatencyQuery(request) == partSteeringQuery && now.Sub(request.ReceivedAt) >= steeringHoldTime && !prefersSelf {
+	if hasShortTTL && !prefersSelf {
 		manifest.TTL = partSteeringTTL
 	}
 	body, _ := json.Marshal(manifest) // The manifest has only types that always encode.

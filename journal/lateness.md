@@ -2,6 +2,8 @@
 
 This replaces the estimators of [reservations.md](reservations.md) and the withheld byte of [restart-after-pause.md](restart-after-pause.md).
 
+[hidden-bottlenecks.md](hidden-bottlenecks.md) has later results, and corrects the evidence for a full link and the cost of a surge.
+
 **Problem.** Admission failed in both directions. Joins waited up to 12 s for the link to prove a rate, which slow readers never do, so idle edges refused a fifth of
 an audience. Machines that had lost most of their CPU kept taking joins. The target of 80% on a noisy CPU had produced one special case per failed test.
 
@@ -116,6 +118,8 @@ A throttle is partly invisible to short bursts of work: polling viewers under a 
 paced none waits at all. The age of the backlog together with its rate separates these.
 
 ## An edge that loses 75% of its CPU
+
+Superseded by [slow-edge.md](slow-edge.md).
 
 [Issue 20's third point](routing-by-zone.md) is missed for the CPU, and four attempts did not change that. `TestViewersLeaveASlowEdgeDuringASurge` leaves the edge 0.075 cores,
 of which it needs about half without any viewer. Traces show two causes. The edge answers all held reloads in the first 0.3 to 0.6 s of a burst, before it can know that it is late,

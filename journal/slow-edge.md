@@ -34,6 +34,9 @@ We then ran three versions in turn on each of five machines. The last one also m
 
 Deferred reloads are most of the gain. We did not measure the other steps by themselves.
 
+The final version (`0ac833b`, and `be1c7ed` for two runs) ran on an Intel Xeon virtual machine with 6 cores. A steady loss stalled nobody in three runs, at 1.0, 1.1 and 1.5 times the healthy p99.9 delay.
+Bursts cost 0.8, 0 and 0 stall seconds, at 1.9, 1.6 and 1.2 times.
+
 ## What deferral costs a healthy edge
 
 900 household viewers on one core of an Intel Xeon virtual machine, in alternating runs. Cells are p99 delays in ms.
@@ -75,8 +78,8 @@ forward all their viewers of parts to each other, with 1,545 stalls. Their own f
 
 ## Changes of tests
 
-The CPU cases sized the audience by the slow edge alone. The other nine, on one core, were then up to 80% full before the fault, and its viewers overloaded them: three of five runs with the new code had 53 to 274 stall seconds.
-They now stop at 60% too. The faults of all edges start together, because the first had begun up to 0.9 s before the others.
+The CPU cases sized the audience by the slow edge alone. The other nine, on one core, were then up to 80% full before the fault, and its viewers overloaded them: three of five runs with the new code had 53 to 274 stall seconds, one of them beside a build.
+They now stop at 60% too, which is a looser test. Only the second table above compares versions on the same test. The faults of all edges start together, because the first had begun up to 0.9 s before the others.
 
 `TestSurgeFillsTheNearestZonesFirst` failed in most long runs, because a join's last redirect went to any zone. It now does so only if the nearer zones have little room, and six of six runs passed.
 

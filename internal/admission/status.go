@@ -6,8 +6,8 @@ const (
 	// MaxHeadroom is the headroom of a node that knows of no limit.
 	MaxHeadroom = 100_000
 
-	// Up to busyShare of its capacity, a node sends each second's media within 400 ms, and stays on time if it loses half of its CPU.
-	busyShare = 0.4
+	// Up to busyShare of its capacity, a node stays within its join limit if it loses half of its CPU.
+	busyShare = joinShare / 2
 
 	// joinCostBytes is the number of bytes whose sending costs as much CPU as a TLS handshake and a refusal.
 	joinCostBytes = 1 << 20

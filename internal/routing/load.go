@@ -14,7 +14,7 @@ const (
 	recordSize, maxRoom = 20, 1<<23 - 1
 	// The flags are IsSlow in bit 0, and above it BusyRange in sixteenths of the join limit. Edges of the previous
 	// release have a count of joins there, so the values stay small, and those above maxFlags are ignored.
-	maxFlags = 15
+	maxFlags = 17
 	// maxExceptionCount bounds a summary, whatever the size of its zone.
 	maxExceptionCount = 128
 )
@@ -57,7 +57,7 @@ func (r record) appendTo(message []byte, id EdgeID) []byte {
 	message = binary.BigEndian.AppendUint64(message, uint64(id)<<32|state>>16)
 	message = binary.BigEndian.AppendUint64(message, state<<48|encodeRoom(r.load.JoinRoom)<<24|encodeRoom(r.load.SessionRoom))
 	joinLimit := min(r.load.getJoinLimit(), math.MaxUint16)
-	flags := min(r.load.BusyRange/max(joinLimit/16, 1), maxFlags>>1)<<1 | r.load.getStatus().countIf(statusSlow)
+	flags := min((r.load.BusyRange+joinLimit/32)/max(joinLimit/16, 1), maxFlags>>1)<<1 | r.load.getStatus().countIf(statusSlow)
 	return binary.BigEndian.AppendUint32(message, uint32(flags<<16|joinLimit))
 }
 

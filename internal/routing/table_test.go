@@ -31,7 +31,7 @@ func TestRecordSurvivesEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		viewers, joinLimit := rapid.IntRange(0, maxRoom).Draw(t, "viewers"), rapid.IntRange(1, 65535).Draw(t, "joinLimit")
 		expectedID, expected := EdgeID(rapid.Uint32().Draw(t, "id")), record{rapid.Uint64Max(1<<47-1).Draw(t, "version"),
-			Load{viewers, joinLimit - viewers, rapid.IntRange(-maxRoom, maxRoom).Draw(t, "sessionRoom"), rapid.Bool().Draw(t, "isHealthy"), false, joinLimit / 16 * rapid.IntRange(0, 7).Draw(t, "busySixteenths")}}
+			Load{viewers, joinLimit - viewers, rapid.IntRange(-maxRoom, maxRoom).Draw(t, "sessionRoom"), rapid.Bool().Draw(t, "isHealthy"), false, joinLimit / 16 * rapid.IntRange(0, 8).Draw(t, "busySixteenths")}}
 		expected.load.IsSlow = expected.load.IsHealthy && rapid.Bool().Draw(t, "isSlow")
 		encoded := expected.appendTo(nil, expectedID)
 		if id, actual := decodeRecord(encoded); len(encoded) != recordSize || id != expectedID || actual != expected {

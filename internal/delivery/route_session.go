@@ -58,7 +58,9 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	// A player without a backup would depend on two edges after a return, so it stays.
 	isDisplaced := claims.zone != h.router.GetSelf().ZoneID || strings.Contains(request.Query, viaParameter)
 	mayReturn := isDisplaced && claims.backup != 0
-	mayMove := request.WaitCount == 0 && (mayReturn || h.router.HasPlacement(computeSessionKey(t.token)))
+	// A viewer of parts has too little buffer for an optional handshake.
+	mayRebalance := h.router.ShouldRebalance() && claims.backup != 0 && t.session.IsActive() && !t.session.IsJoining() && !t.session.UsesParts()
+	mayMove := request.WaitCount == 0 && (mayReturn || mayRebalance || h.router.HasPlacement(computeSessionKey(t.token)))
 	if !settings.HasBackupVariants || !mustMove && !isExcess && !mayMove {
 		return transport.Result{}, false
 	}
@@ -73,6 +75,9 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 		hop, exists = h.router.MoveExcess(session, true, now)
 	} else if !exists && mayReturn {
 		hop, exists = h.router.ReturnHome(session, reload, func(edge routing.Edge) bool { return h.prober.extendProbe(edge.URL, 2*reload.SegmentDuration).isUp }, now)
+	}
+	if !exists && mayRebalance {
+		hop, exists = h.router.Rebalance(session, reload, now)
 	}
 	if !exists {
 		return transport.Result{}, false

@@ -49,6 +49,8 @@ type snapshot struct {
 	sentCounts []atomic.Int32
 	// carriedCounts holds the initial values of sentCounts. They decay by a quarter in each update.
 	carriedCounts []int
+	// rebalanceBudget is the number of sessions that Rebalance may still move before the next snapshot.
+	rebalanceBudget atomic.Int32
 	// network has the sums over all other edges.
 	network zoneTotals
 	// meanJoinLimit is the mean over the other healthy edges of this zone.
@@ -177,6 +179,9 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 		s.sentCounts[index].Store(int32(s.carriedCounts[index]))
 	}
 	s.compareZones(own)
+	if s.hasLostCapacity(r.getRawLoad()) {
+		s.rebalanceBudget.Store(maxArrivalCount)
+	}
 	for index := range s.views {
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
 		r.assignReturnBudgets(s, &s.views[index], own)

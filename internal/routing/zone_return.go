@@ -56,6 +56,14 @@ func isContinuous(previous, now time.Time, segmentDuration time.Duration) bool {
 	return now.Sub(previous) <= 3*segmentDuration
 }
 
+// recordRedirect begins an optional move with the redirect of reload.
+func (s *returnState) recordRedirect(reload Reload, now time.Time) {
+	*s = returnState{
+		redirects:        map[uint64]returnRedirect{reload.PlaylistHash: {now, reload.LastMSN}},
+		shortestDuration: reload.SegmentDuration, attemptCount: s.attemptCount + 1,
+	}
+}
+
 // detectEnd reports whether reload ends a return, because the player asks for a playlist that it was redirected
 // from. If it does so at once, it cannot reach the target, or it would need both edges for every reload.
 func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
@@ -108,10 +116,7 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 		}
 		return Hop{}, false
 	}
-	*state = returnState{
-		redirects:        map[uint64]returnRedirect{reload.PlaylistHash: {now, reload.LastMSN}},
-		shortestDuration: reload.SegmentDuration, attemptCount: state.attemptCount + 1,
-	}
+	state.recordRedirect(reload, now)
 	return r.recordForward(s, placed, session, target, true), true
 }
 

@@ -105,15 +105,29 @@ A new writer withdraws the preload hint, which got 404. Shaka Player repeats any
 | 404 | It left the edge in each of four runs of four takeovers |
 | 204 (`00c14cf`) | It stays, but goes on to the next position. If the hint was a segment's first part, that skips the keyframe: 6 of 24 takeovers froze it, for 0.26 to 0.65 s |
 | 204, and a first part that is a 1 ms copy of the keyframe (`c2288cd`) | It skips the copy. But it also skips a part whose times are within 2 ms of the hint's, which the second part's were: 0.86 s, twice |
-| The same with 3 ms, and a `PART-TARGET` that is 3 ms longer for scripts | Chosen |
+| The same with 3 ms, and a `PART-TARGET` that is 3 ms longer for scripts (`83c6f05`) | It stays, except with pushed parts |
+| 204, that `PART-TARGET`, and [the withdrawn hint stays listed](#the-withdrawn-hint-stays-listed) | Chosen |
 
 A redirect to the new part was rejected by reading: the player would append it with the old initialization section and timestamps.
 
 The copy needed two more corrections. hls.js once skipped the rest of a two-part segment that ended while it appended the copy, and left its edge, so a reload now waits until both parts are
 listed. And ffmpeg reported errors for a second copy of an open GOP's keyframe, so only an IDR picture is copied.
 
-Pushed parts and open GOPs therefore have no part to skip. If their writer stops exactly between two segments, one time in five, the hint still gets 404 and Shaka Player moves to its backup.
-No browser was tested with pushed parts.
+Pushed parts and open GOPs therefore had no part to skip. If their writer stopped exactly between two segments, one time in five, the hint still got 404.
+
+### The withdrawn hint stays listed
+
+A test that pushes ffmpeg's fragments as parts, and stops at a segment's end, showed it: Shaka Player froze for 0.38 s and sent 427 requests to its backup.
+
+| Option | Verdict |
+|---|---|
+| No hint for a segment's first part | Rejected by reading. It costs a round trip and Shaka Player's poll of 0.1 s in every segment |
+| List the first part twice, or an empty part | Rejected by reading. hls.js and video.js would overwrite frames that are being decoded, or report an error |
+| An empty part only for sessions that request hints | Rejected by reading. Behind a load balancer, hls.js also requests parts that an edge does not have yet |
+| **Keep the old hint's line, with `DURATION=0.000001`, before the new first part** | Chosen. Only Shaka Player takes that line for a part. It needs no state, and covers reconnections and an encoder's own discontinuities too |
+
+The keyframe's copy and the reload's wait for it are deleted. No player left its edge in over 100 takeovers since.
+Open GOPs could not be tested: Chromium fails to decode from a keyframe of x264's `open-gop=1` at any join, also with ffmpeg's own MP4 fragments.
 
 ## hls.js and the last part
 
@@ -132,7 +146,7 @@ which exited 0.3 s into the drain because every redirect had released a session.
 | The edge waits for scripts of parts, and steering answers when a first part is listed (`cf2d328`) | 3 of 36: hls.js and the segrelay player for 3 s, video.js for 0.23 s. The answer arrived while they appended that part |
 | Steering answers half a part later | 0 of 40 |
 
-## Results
+## First results
 
 The whole loopback matrix last ran on `215746c`, which has the wait for the next part.
 
@@ -145,7 +159,7 @@ The whole loopback matrix last ran on `215746c`, which has the wait for the next
 
 Without the wait, RTMP and SRT with one rendition then had 2 freezes in 32, both at the drain of the SRT publisher. [The audio at the cut](#the-audio-at-the-cut) caused them.
 With that fixed, SRT with one rendition and with a ladder had 1 freeze in 32, and none at a drain. Shaka Player froze for 0.23 s at an encoder's crash, against the test's limit of 0.2 s.
-SRT has no connection that closes, so the standby's first part was listed 0.46 s after the writer's last. That viewer had a latency of 0.65 s, and its buffer was empty before it requested the part. This is open.
+SRT has no connection that closes, so the standby's first part was listed 0.46 s after the writer's last. That viewer had a latency of 0.65 s, and its buffer was empty before it requested the part.
 
 In two earlier runs of the pushed ladder, Shaka Player showed a gap of 0.25 to 0.40 s at 5 of 8 discontinuities, with a full buffer. Its cause is unknown.
 
@@ -162,9 +176,81 @@ On the household line, each cell is the median of three runs, with the longest i
 | | Without the wait | 0 (0) | 0 (0.24) | 0 (0) | 0.40 (**0.61**) |
 | | With the wait, at that load | 0 (0) | 0.23 (**1.08**) | 0 (0.45) | **0.57 (0.72)** |
 
+## video.js, six seconds later
+
+With whole segments, video.js lost one second of video 10 s after an encoder's crash, in 5 of 8 runs of `c15e4e7` on the household line. Its debug log shows the cause.
+Once a delta update skips the discontinuity, video.js counts one too few, takes the next segment for timeline 0, and sets its timestamp offset again. That segment's video is then missing from the buffer.
+
+A delta now stops before the first discontinuity. The wrong change of timeline happened in 5 of 5 runs of `83c6f05` and in 0 of 5 afterwards. The freeze needs more than that change:
+it did not occur in 10 runs of `83c6f05`, nor on loopback in any build. A probe of the offset on loopback therefore seemed to refute the right guess.
+
+## The time of the claim
+
+A refused standby waited for the answer's round trip, at least 100 ms, and a timer's tick. Its next claim now arrives as the lease ends.
+Together with the deleted copy, that shortened the segrelay player's worst freeze at a publisher's hang from 0.39 to 0.21 s, in three alternating runs each. The two were not measured apart, and six later runs reached 0.37 s.
+
+Shaka Player with one rendition still has almost no margin when the writer falls silent: it holds 0.6 s, the lease takes 0.4 s, and it looks for a new part every 0.1 s.
+Halving the lease's slack was rejected. Every TCP retransmission on a contribution link would then cause a takeover, and a takeover adds latency for all viewers.
+
+## Beside a paused origin
+
+Seconds from the fault to the standby's first part on the running origin. The faults are a stopped encoder and a crashed and a hung publisher, in equal numbers.
+
+| The other origin | `83c6f05` | Its silence counts towards the consent timeout | And it refutes silence only with newer media |
+|---|---|---|---|
+| Paused 3 s earlier, 6 runs | 0.72 to 0.98 | 0.26 to 0.59 | 0.19 to 0.75 |
+| Paused 0 to 1.5 s earlier, 18 runs | 0.87 to 2.63 | 0.43 to 2.14 | 0.11 to 2.37 |
+| Paused for 1.7 s of every 2.5 s, 24 runs | 0.67 to 3.74 | 0.19 to 3.21 | 0.35 to 1.97 |
+
+Every claim had waited 600 ms for that origin. In the first row, 124 of 124 simulated viewers of one rendition stalled, and now 0 of 248. And an origin that resumed took the uploads
+in its socket buffers for a live writer, and vetoed for 2 s.
+
+The second row stays. An origin that loses the writer and its peer at once may be the one that is cut off, and a quicker grant would give one MSN two entries in every short split.
+
+The new timing exposed an old fault in seed 1312 of the simulation: a late answer to an upload raised `published_msn` above `sealed_msn`, after a grant had removed that segment.
+
+## A writer whose clock is behind
+
+The promise check saw 2.3 s replayed after a writer whose clock was 300 s behind. The standby had compared that writer's `ingested_at` with its own clock.
+
+| Option | Verdict |
+|---|---|
+| Use only the origin's time of the last delivery | Rejected by reading. After a slow link it leaves a hole as long as the backlog |
+| Estimate the clock from `ingested_at` | Rejected by reading. An encoder that streams its upload adds a segment's duration |
+| **Reports carry the publisher's time, and a grant the offsets** | Chosen. With a writer 20 s behind, default players repeated 2.3 s without it and 0.1 s with it, in one run each |
+
+## Two freezes with pushed HLS
+
+The test now starts new viewers for each fault, because the latency from one takeover had hidden the next.
+
+- **hls.js froze for 3 s in 1 of 8 encoder crashes with pushed parts.** The standby uploaded its first part alone, and the complete segment 15 ms later. hls.js was still appending that part, and went on with
+  the next segment. The queued parts of a segment are now published together. The first playlist had a single part in 8 of 8 runs before, and in 0 of 6 afterwards.
+- **Shaka Player's gap with a full buffer** is a jump over a hole of about 0.1 s. It places segments by their dates, and a takeover tolerated 100 ms. Dates that the publisher chooses now continue without a hole.
+  If the encoder's dates would leave more than 30 ms, the standby starts one segment earlier. Two encoders whose dates differ by 0.1 to 1 s can still leave such a hole.
+
+## Results with all changes
+
+`801870e` on 4 cores, on loopback. Each row has the four faults once for each stream, and a cell is the longest time between two frames, in seconds. Nobody left an edge.
+
+| Input | Takeovers | hls.js | Shaka Player | video.js | segrelay player |
+|---|---|---|---|---|---|
+| RTMP | 8 | 0.07 | 0.07 | 0.07 | 0.07 |
+| RTMP, played in whole segments | 4 | 0.07 | 0.08 | 0.07 | 0.07 |
+| SRT | 8 | 0.05 | 0.15 | 0.07 | 0.07 |
+| fMP4 | 4 | 0.07 | 0.04 | 0.07 | 0.07 |
+| Pushed segments | 8 | 0.07 | 0.07 | 0.04 | 0.07 |
+| Pushed parts | 8 | 0.05 | 0.04 | 0.07 | 0.07 |
+
+Builds in between were worse for Shaka Player with one rendition: 0.21 s at the hang of an SRT publisher, at most 0.19 s in 11 crashes of an SRT encoder, and 0.48 s in all at one crash of an encoder of pushed parts, on 2 cores.
+
+On the household line, six hangs of the publisher froze only the segrelay player, three times, for 0.32 to 0.37 s. Two publisher crashes and two drains of an edge froze nobody. In one of two encoder crashes, Shaka Player froze for 0.23 s,
+3.5 s after the fault and directly after a switch of rendition.
 
 ## AVPlayer in an outage
 
-AVPlayer is reported to give up after it has found a playlist unchanged for 1.5 target durations six times, and [an outage](encoder-outage.md) changes the playlist every 2.7. That interval is the edges' and not the
-sequencer's: it is the rate at which 30 entries expire. At 1.25 they would last 37 s instead of 76 s, after which every ExoPlayer ends. We could not run AVPlayer, and the report does not say whether
-a change resets its count, so the interval is unchanged.
+AVPlayer is reported to give up after it has found a playlist unchanged for 1.5 target durations six times, and [an outage](encoder-outage.md) changes the playlist every 2.7.
+The plan was a shorter interval. But the project that [measured this](https://github.com/superuser404notfound/AetherEngine/issues/446) also tried that, according to its source code: neither
+removing one entry per target duration nor a changing tag moved the time at which AVPlayer gave up. It watches only the end of the playlist.
+
+A shorter interval would therefore gain nothing, and would end every ExoPlayer after 37 s instead of 76 s. Only new entries would help, and those need a writer and stop video.js and GStreamer.
+The interval is unchanged. We could not run AVPlayer.

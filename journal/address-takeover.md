@@ -47,8 +47,8 @@ for 398 ms. We infer a wait for the kernel's routing lock, which all namespaces 
 
 A later series had 111 moves away from the owner, on a machine where other tests created and removed namespaces. 105 took 0.46 to 0.67 s, one 0.84 s, and five more than 1 s.
 For its last two minutes, a process in an empty namespace set the MTU of its loopback interface 50 times a second, which needs only that lock. It waited 0.2 to 0.64 s 19 times, mostly
-twice or more in a row, although it never overslept. Both failures of those minutes fell within such waits. In the other three, the neighbor's log also has the address arriving
-late or incompletely. Our guess that a first probe had been lost, and the second rate-limited, was wrong. No program can add an address while the lock is held, so we changed nothing.
+twice or more in a row, although it never overslept. Both failures of those minutes fell within such waits. In the other three, the neighbor's log has the address arriving
+late or incompletely. Nothing supported our guess that a first probe had been lost, and the second rate-limited. No program can add an address while the lock is held, so we changed nothing.
 Adding it in advance and only announcing it would avoid the lock, but keepalived cannot do that.
 
 An idle edge with a neighbor uses 1.6% of a core instead of 0.4%, for reading its addresses 40 times a second. A netlink subscription would save that, at the cost of a second code path for lost messages.

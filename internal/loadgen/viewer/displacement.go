@@ -17,3 +17,10 @@ func (v *viewer) selectRecorder() {
 		v.recorder, v.edge = v.load.recorder, v.video.finalURL.server.Host
 	}
 }
+
+// selectFailedEdge is selectRecorder after a failed request. After a redirect, its server is not the edge from which v played.
+func (v *viewer) selectFailedEdge() {
+	if v.selectRecorder(); v.options.SeparateDisplaced {
+		v.edge = v.lastServer.Host
+	}
+}

@@ -116,3 +116,13 @@ func TestViewersContinueInTheLoadOfTheirServer(t *testing.T) {
 		}
 	})
 }
+
+func TestFailureAfterARedirectCountsForItsTarget(t *testing.T) {
+	load := &Load{options: Options{SeparateDisplaced: true}, displacedRecorder: report.NewRecorder(0, 0)}
+	v := newViewer(load, viewerProfile{}, nil)
+	v.edge, v.lastServer.Host, v.history.segmentCount = "source", "target", 1
+	v.history.recordFailure(http.ErrServerClosed)
+	if edges := load.displacedRecorder.FinishReport(time.Now()).Edges; len(edges) != 1 || edges["target"] == nil {
+		t.Errorf("expected the error under the edge target, got %v", edges)
+	}
+}

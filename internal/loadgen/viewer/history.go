@@ -50,7 +50,7 @@ func (h *history) recordRefusal() {
 
 func (h *history) recordFailure(err error) {
 	h.failureTime = time.Now()
-	h.viewer.selectRecorder()
+	h.viewer.selectFailedEdge()
 	h.viewer.editSession(func(session *report.Session) {
 		session.Failures = append(session.Failures, report.Failure{Time: h.failureTime, Status: getStatus(err), Message: err.Error()})
 	})

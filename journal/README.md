@@ -51,7 +51,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [overload](overload.md) | Timeouts grow with the announced scheduling delay | 0 to 2 failovers instead of about 1,100. Its formula is **superseded** by failover-by-progress |
 | [hop-delay](hop-delay.md) | BBR, restarted between bursts; store and forward | p99 of about 210 ms over four 40 ms hops; cut-through gains 13 ms and is off |
 | [idle-cost](idle-cost.md) | Align periodic work to one timer grid | An idle edge uses 0.96% of a core instead of 1.45%. Its heartbeat interval is **superseded** by hop-cost |
-| [hop-cost](hop-cost.md) | Fewer wake-ups, and timer slack | 0.008 to 0.009 cores per edge instead of 0.020 |
+| [hop-cost](hop-cost.md) | Fewer wake-ups, and timer slack | 0.008 to 0.009 cores per edge instead of 0.020; with parts, 974 nodes need 89% of one machine |
 | [many-streams](many-streams.md) | Plan one stream at a time | A relay's CPU time halves at 50 streams; many-streams-ingest continues it |
 
 ## Playlists and players
@@ -110,11 +110,11 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [event-loop](event-loop.md) | Event loops that yield and leave a shared core | With the next two, 105 µs per viewer-second instead of 313, for plain HTTP on loopback |
 | [send-path](send-path.md) | Splice from kernel pages | About 108 µs instead of 186. Its TLS path is **superseded** by cipher |
 | [congestion-control](congestion-control.md) | BBR only for distant viewers | No stall at 0.1% loss, and half the cost nearby |
-| [cipher](cipher.md) | An own TLS 1.3 record writer, with OpenSSL's cipher | 13 to 22% less CPU time with AVX-512, and no gain without it |
+| [cipher](cipher.md) | An own TLS 1.3 record writer, with OpenSSL's cipher | 13 to 22% less CPU time with AVX-512, and no gain without it; there the build tag `gcrypt` gains up to 12% |
 | [bursts](bursts.md) | Size bursts by the line's rate, and pace from the loop | About 600 µs instead of 800 on household lines; parts take one round trip; a short shared queue loses more packets |
 | [cache-misses](cache-misses.md) | Prefetch each connection's state, and touch less of it | 1.9 times nginx's viewers per core instead of 1.4; the target of 2 is missed |
-| [roofline](roofline.md) | No io_uring, zero-copy sending or larger bursts | A program that only sends costs the same as an edge; 1.3 to 1.9 times nginx, by the path, against a target of 2.5 |
-| [large-edge](large-edge.md) | Every loop accepts, and each iteration's work is bounded | 10 cores cost 1.41 times as much per viewer as 2 on an idle machine, and 1.04 times five separate edges; 0.4% of the iterations exceed 5 ms; both targets are missed |
+| [roofline](roofline.md) | No io_uring, zero-copy sending, larger bursts or HTTP/3 | A program that only sends costs the same as an edge; 1.3 to 1.9 times nginx, by the path, against a target of 2.5 |
+| [large-edge](large-edge.md) | Every loop accepts, each iteration's work is bounded, and a surge collects garbage less often | 10 cores cost 1.41 times as much per viewer as 2 on an idle machine, and 1.04 times five separate edges; 0.1% of the iterations exceed 5 ms; both targets are missed |
 | [join-surge](join-surge.md) | Catch-up yields to joins, and old requests are answered first | A cold edge's startup p99 is 1.4 to 1.6 s instead of 2.1 |
 | [edge-memory](edge-memory.md) | No budget for sockets | 167 MB, and 130 to 200 MB in sockets; a budget of 40 MB doubles the median delay |
 | [order-of-service](order-of-service.md) | Least slack first, due within 1 s | The best p99 of four orders; it prevents no stall on a saturated edge |

@@ -17,7 +17,7 @@ turns' time by variant. The ratios in three intervals of one run then agree with
 | Step | Gain by itself |
 |---|---|
 | Prefetch the connection, its protocol and its cipher state at the start of a turn | 7% of the turns' time: 607, 548, 564 against 556, 510, 537 |
-| Prefetch the next burst of the body | 6% more: 531, 481, 494 |
+| Prefetch the next burst of the body | 6% more: 531, 481, 494. It gained nothing on two other processors, and [was removed](roofline.md#does-each-earlier-optimization-still-gain) |
 | An own HPACK decoder, which classifies a field once and drops the values that nobody reads | Receiving fell from 44–55 to 27. It adds about 230 lines, and is fuzzed against `x/net`, which still decodes Huffman strings |
 | Keys inside the queue's heap | From 14–17 to 11 |
 | Read `TCP_INFO` only when the known window is used up, or when a request has just loaded the socket | From 32–39 to 8 |

@@ -51,7 +51,27 @@ On loopback, HTTP/2 fell from 467–523 to 326–380. **Plain HTTP/1.1 rose from
 
 B is a Zen 3. It has VAES but no AVX-512, and OpenSSL 3.6 has no AES-GCM for that combination. With variants rotating among the connections of one
 run, sealing took 200 to 216 µs per viewer-second with OpenSSL, 199 to 208 with Go, and 227 to 240 with OpenSSL after a copy, interrupts included. On A with
-AVX-512 masked, a record takes 3.9 to 5.6 µs against 1.5 to 2.0 with it, and 4.2 with Go. That explains the contradiction above, and leaves
-no reason to choose at run time. BoringSSL has the missing implementation. conda-forge does not package it, so it was not tried.
+AVX-512 masked, a record takes 3.9 to 5.6 µs against 1.5 to 2.0 with it, and 4.2 with Go. That explains the contradiction above. BoringSSL has the missing implementation. conda-forge does not package it, so it was not tried.
+
+## libgcrypt
+
+libgcrypt 1.12.1, from conda-forge, has AES-GCM with 256-bit VAES. On Zen 3 it seals 5.2 to 5.6 GB/s, where OpenSSL seals 3.4 to 3.6.
+
+| Workload on Zen 3, alternating | OpenSSL | libgcrypt | Gain of the medians |
+|---|---|---|---|
+| Household lines | 613, 629, 554 | 561, 537, 496 | 12% |
+| `--acknowledge-pairs` | 1,020, 967, 827 | 929, 910, 791 | 6% |
+| `--link-rate 10 --link-queue 1ms` | 791, 796, 789 | 794, 795, 776 | None |
+| 200 ms parts, six runs | 747–826 | 706–774 | 7% |
+
+On a Xeon with AVX-512 it **loses**: with the cipher changing every second, the loops' time rose by 2 to 16% in six runs.
+
+| Option | Verdict |
+|---|---|
+| Replace OpenSSL | Slower on processors with AVX-512 |
+| Link both and choose by processor | conda-forge has only a shared library, under the LGPL. The release would no longer be one static file |
+| **The build tag `gcrypt`** | An operator of such processors gains a tenth by building from source |
+
+The tests run with Debian 12's version 1.10, whose speed was not measured.
 
 [cache-misses.md](cache-misses.md) has the later figures for plain HTTP.

@@ -6,7 +6,7 @@
 
 With a full window it has 85 MB of segments, about 20 MB of other live heap, and 22 MB of mapped executable. `GOGC=25` suited neither state of an
 edge. At the start of a surge the heap is small and full of pointers, and collection took 10% of a handshake. Later, it is mostly bodies, which
-cost the collector nothing. A node now lets its heap grow by the part that is scanned, between 15 and 100%. After a minute it has 166 to 167 MB,
+cost the collector nothing. A node now lets its heap grow by the part that is scanned, by at least 15%, and [by more during a surge](large-edge.md#a-surge-of-joins). After a minute it has 166 to 167 MB,
 and had 161 MB with a minimum of 10%.
 
 ## The sockets

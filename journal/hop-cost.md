@@ -54,5 +54,23 @@ An execution trace showed about 17 wake-ups a second. Four were only the 125 ms 
 nobody watched. An edge without connections now ticks every 250 ms, and the feed waits for a watcher. Side by side, and together with smaller reports, that
 took an edge from 0.0100 to 0.0090 cores. Three runs on an idle machine gave 0.0076 to 0.0094. One run with 200 ms parts, on shared cores, gave 0.0129 against a target of 0.02.
 
-**A heavier case collapsed,** at `7cc6b98`: `bench/scale` with 1,800 load generators of one viewer, half of them on parts, on 32 cores that had just shown 20% steal time.
-It had 4,598 stalls, 8 failovers and 4,186 violations, and was not traced. The case above has not run on that commit.
+## The collapse of 974 nodes with parts
+
+A heavier case collapsed at `7cc6b98`, with 4,598 stalls, 8 failovers and 4,186 violations: `bench/scale` with 1,800 load generators of one viewer, half of them on parts, over TLS.
+We repeated it at c11bd51 on 32 Zen 3 cores, with four loopback hosts and `--part-share 0.5 --bitrate-scale 0.1 --popular-share 0.1 --faults none --hold 20s`.
+
+| Edges | Stolen by the hypervisor | Busy without viewers; with them | Segments p99, ms | Stalls | Node failovers |
+|---|---|---|---|---|---|
+| 900, all joins at once | 6 to 18% | 92%; 99% | Over 6,000 | 4,593 | 2 |
+| 900, 200 joins a second | 1% | 59%; 91% | 885 | 80 | 5 |
+| The same | 0.4% | 55%; 89% | 545 | 0 | 0 |
+| 450, three runs, one with all joins at once | Below 1% | 28 to 32%; 43 to 46% | 107 to 123 | 0 | 0 |
+
+**The machine runs out of CPU time.** Parts wake an edge five times as often, so with two viewers it needs 0.021 cores instead of 0.009. 900 of them take 19 cores, the regionals 4, and all processes 28.5 of the 32.
+The cost is proportional to the edges, and an edge used no more in the collapse (0.019), so no feedback is needed to explain it. Once the hypervisor takes a tenth, the delay grows without bound.
+That run was late before its first viewer, and had no memory or disk pressure.
+
+Its violations were late segments (P5), stalls (P6), and 37 of P3 among viewers of parts. A smaller copy, 120 edges on 2 cores, also broke P3. Its examples were all viewers who skipped two to four
+numbers, while delays were about 7 s. A script's [short playlist](latency-recovery.md) makes such a viewer return to the live edge, and P3 covers only a viewer that keeps up. No byte was wrong.
+
+One cost does grow faster than the edges. A regional's watch traffic was 0.16 MB/s with 45 edges in its zone, and 0.42 to 0.44 with 90.

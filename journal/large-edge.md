@@ -50,7 +50,7 @@ with 2 cores each share no lock at all, and load the machine like one with 10:
 |---|---|---|---|
 | 2,000 viewers on 2 cores, alone on the machine | 483, 457, 465 | 590, 502, 518 | |
 | Five such edges at once, their mean | 664, 632, 598 | 664 to 860 | The emulator was late for 14 of the 15 |
-| 10,000 viewers on 10 cores | 655, 658, 652 | 737, 770, 741 | The second run had 29 stalls, whose cause was not traced |
+| 10,000 viewers on 10 cores | 655, 658, 652 | 737, 770, 741 | The second run had [29 stalls](#stalls-on-a-fresh-machine) |
 
 **The large edge costs 1.41 times a small one on an idle machine, and 1.04 times five small ones.** Most of the excess therefore comes from the busy machine, and not
 from anything that the loops share. The candidates are its cache, memory bandwidth, clock rate and sibling threads. The generator and the emulator add to each.
@@ -66,17 +66,38 @@ Waking ten loops costs nothing measurable. p99 fell by a fifth and the median ro
 
 ## What still blocks a loop
 
-A build that logged each iteration above 5 ms ran with 12,000 viewers on 4 shared Zen 5 cores. It found 571, classified by their longest phase:
+Commit 477efbe logs each iteration above 5 ms into Go's execution trace, with its thread's CPU time. The load was 19,000 viewers at a fiftieth of the bitrate on 6 cores, joining at 2,000 a second.
+A run has about 230,000 iterations. There are three causes.
 
-| Phase | Count | Observation |
+1. **Garbage collection during the joins.** A TLS join allocates 95 kB, four fifths of it in the handshake. With 5,000 joins on 2 Xeon cores, 51 collections covered a fifth of the time and 143 of the
+   168 long iterations. We had suspected assists. Instead the loop waits for a processor or a core that a mark worker holds.
+2. **The kernel's placement of threads.** Without a collection, most long iterations are spent off the core while Go counts the loop as running.
+3. **The hypervisor.** With one binary, runs had 84 to 105, 181 to 236 and 486 to 568 long iterations when the machine's 32 virtual processors waited for the host for 0.4, 15 and 40 s in all.
+
+After the joins, 9 s had 16, 43 and 78 in those three conditions. The periodic scans of sessions take over 3 ms, but run outside the loops. The quietest trace had 18 such runs and 7 long iterations outside a collection.
+
+| Variant, three runs with two side by side | Iterations above 5 ms | Above 20 ms |
 |---|---|---|
-| Connections' turns | 315 | In 301 the goroutine changed its thread, or the thread was off its core for over 30% of the time. 14 were on the core, for up to 26 ms |
-| Polling | 124 | Always descheduled. This phase also held the write of the previous log line |
-| Yielding to the node's other goroutines | 111 | |
-| Events, samples and the sweep | 21 | Always descheduled |
+| Unchanged | 545, 464, 309 | 3, 10, 1 |
+| Each loop has its own thread, and never yields | 629, 454, 298 | 9, 12, 3 |
+| Those threads pinned | 525, 377, 359 | 3, 1, 0 |
+| Pinned, with a time slice of 0.1 ms | 271, 223, 318 | 6, 6, 7 |
+| Pinned, under `SCHED_FIFO` | 252, 162, 212 | 27, 23, 26 |
+| No collection at all, at 2.3 GB | 296, 141, 162 | 7, 1, 0 |
+| No collection, and pinned | 103, 25, 32 | 0, 0, 1 |
 
-No scan is left among them. What remains is the Go scheduler, the kernel's and the hypervisor's. We suspect the garbage collector's assists in the long turns.
-Even 500 viewers on 2 cores have about 30 such iterations in a run.
+**No variant reaches zero,** even without a collector. Pinning would also collide with other processes on a shared machine, so the threads stay as they are.
+We kept [fewer collections](#a-surge-of-joins). With one benchmark on the machine, they lowered the count from 392, 370 and 299 to 258, 191 and 143, and that above 10 ms from 33, 24 and 18 to 25, 10 and 9.
+The delivery p99 did not change: 313 to 610 ms before, and 332 to 565 after.
+
+## Stalls on a fresh machine
+
+18 further runs with 10,000 viewers, on three fresh virtual machines, logged each stall. The first such run on each machine had 166, 761 and 195 stalls, and the other 15 had none.
+The sampled stalls of a run fell within one second, just after the last join, on fast and slow lines alike. No iteration took 50 ms. In the third of those runs, no process was paused for 200 ms, and segments reached the edge within 100 ms.
+
+Those kernels boot with `deferred_init=lazy`, and begin with a few GB of free pages. In the second before the stalls, the free pages rose from 3.0 to 4.7 GB and user time fell by half.
+We infer that TCP lost packets or time while the kernel initialized more memory. A later run showed the same step without a stall. On a fourth machine, writing 16 GB first took a minute, and its first run had no stall.
+The earlier run with 29 stalls recorded none of this, so its cause is only probably the same.
 
 ## Admission, and longer segments
 
@@ -91,4 +112,16 @@ The emulator was late in all six. In the second row the hypervisor took 10%, 4% 
 
 One profile on 2 shared Zen 5 cores, with 2,000 joins a second at a hundredth of the bitrate and admission off. That overloaded the edge, and handshakes timed out.
 Of its busy time, handshakes took 31%, including 14% for the hybrid key exchange and 4% for the signature. Garbage collection took 11%, the join's handler 7%
-(half of it building the compressed response) and accepting 3%. Nothing was tuned. Dropping the hybrid key exchange would save at most its ML-KEM half, and weaken the connection.
+(half of it building the compressed response) and accepting 3%. Dropping the hybrid key exchange would save at most its ML-KEM half, and weaken the connection.
+
+`crypto/tls` offers no way to replace its key exchange, so the part that can be tuned is the garbage. 5,000 joins at 1,000 a second on 2 cores, with a hundredth of the bitrate, were measured for their first 6 s.
+The three builds ran side by side six times. Cells are medians and ranges.
+
+| Step | µs per join, with its first seconds of play | Iterations above 5 ms | Startup p99, ms | Memory, MB |
+|---|---|---|---|---|
+| Before | 1,749 (1,603–1,909) | 106 (74–178) | 590 (577–827) | 145–151 |
+| The heap may grow by 2 s of allocations, up to four times its scanned part (5b32db8) | 1,667 (1,537–1,952) | 49 (29–107) | 559 (524–741) | 194–213 |
+| One cipher for a handshake's records instead of seven (5bc9125) | 1,675 (1,515–1,872) | 38 (33–74) | 590 (514–688) | 199–214 |
+
+The first step gains 5% in five of the six rounds, and costs 12 kB per viewer until the first collection after the surge. At a steady audience the heap grows as before.
+The second removes a tenth of the allocations at most, and has no measurable gain in time. Compressing the multivariant playlist, 64 µs on a Xeon, stays: Apple's authoring rules require gzip.

@@ -7,7 +7,7 @@ sending the same encrypted bytes over the same lines, and nothing else.
 and shares the edge's record writer, so it bounds what *this design* costs. It is no proof about all programs.
 
 ```sh
-sudo go run ./bench compare --scenarios household --peers nginx-new-short --roofline shaper,full,ring,zerocopy,kernel,cubic
+sudo go run ./bench compare --scenarios household --peers nginx-new-short --roofline shaper,full,ring,zerocopy,splice,kernel,cubic
 ```
 
 ## Results
@@ -35,7 +35,7 @@ None was moved into the edge.
   The last column charges the rate limiter to the edge's cores, and segrelay lost 0.3% of its packets there against nginx's 0.9%.
 - **io_uring** saves the entry into the kernel, which is little of a 64 KiB send.
 - **Zero-copy sending** loses 19% here. The emulator's TUN device copies the bytes anyway, and we suppose that a buffer which is held until its acknowledgement leaves the cache. Only a
-  physical network card can judge it. Clearing of pages is not among the largest entries of this kernel's profile.
+  physical network card can judge it. Clearing of pages is not among the largest entries of the profile on this processor.
 - **Larger bursts** have little room: most are already near the 64 KiB that the device takes.
 - **Parts** of 200 ms, with 1,000 viewers: segrelay 781 to 909 in six runs, the roofline 832 to 913, `ring` 844 to 999 and nginx 1,401 to 1,495. This is no valid roofline. Over HTTP/1.1
   the viewers stalled about 570 times in each run, at a p99 above 2 s.
@@ -51,21 +51,78 @@ Three profiles of segrelay on that machine, as shares of busy time:
 | Of that, the copy into the socket | 6–8% |
 | AES-GCM, without VAES | 22–28% |
 
-2.5 times nginx is 426 µs, which is 124 less. The cipher takes about 140, and [OpenSSL has no faster code](cipher.md#processors-without-avx-512) for this processor. With
-AVX-512 it took 11%. The next trials should be a cipher with 256-bit VAES, and a physical card, which coalesces the interrupts of acknowledgements.
-**Not tried:** polled acknowledgements, one write for a playlist and its part, and HTTP/3.
+2.5 times nginx is 426 µs, which is 124 less. [A cipher with 256-bit VAES](cipher.md#libgcrypt) gains about half of that on this processor.
+
+## Reused pages, and UDP
+
+On a Xeon with AVX-512 the cipher is 6% of the cost, and allocating and clearing the sockets' pages is 22%. `splice` avoids that and the copy: it encrypts into its own
+pages, and lends them to the socket with `vmsplice`. Unlike `zerocopy`, the emulator does not copy them on the edge's cores.
+
+Commit f12ab4a adds two senders over UDP with segmentation offload, and that offload to the emulator. Both carry HTTP/1.1 in place of HTTP/3's framing, and the same viewers verify every byte.
+
+- `quic` is one stream of quic-go 0.67.
+- `udp` bounds any QUIC from below. It encrypts each packet with Go's AES-GCM, reads the acknowledgements with `recvmmsg` and repairs losses. It has no handshake, header protection or flow control,
+  and is told each line's rate instead of measuring it.
+
+The method is that of the first table, on another Zen 3 machine:
+
+| Server | Household lines | `--acknowledge-pairs` | `--link-rate 10 --link-queue 1ms` | Runs of 9 with stalls or late viewers |
+|---|---|---|---|---|
+| segrelay | 570 (512–613); 432 | 888 (816–987); 667 | 792 (783–798); 577 | 0 |
+| nginx | 1,014 (982–1,060); 1,081 | 1,283 (1,234–1,363); 2,113 | 1,039 (1,022–1,067); 1,163 | 9 |
+| `shaper` | 551 (535–606); 544 | 875 (868–994); 1,081 | 830 (828–835); 712 | 8 |
+| `splice` | 523 (491–551); 524 | 920 (852–935); 1,343 | 829 (822–830); 815 | 7 |
+| `udp` | 517 (513–519); 516 | 974 (962–993); 790 | 822 (821–825); 704 | 3 |
+| segrelay, 300 viewers | 666 (628–681); 397 | 1,018 (991–1,032); 405 | 852 (832–884); 403 | 0 |
+| `quic`, 300 viewers | 4,097 (4,002–4,262); 1,515 | 4,238 (4,202–4,356); 2,916 | 4,220 (4,195–4,393); 2,211 | 7 |
+
+**HTTP/3 cannot reach the target.** Its lower bound is 6% cheaper than the TCP roofline with one acknowledgement per burst, and 11% dearer with one for every second packet, which is QUIC's default.
+quic-go costs six times as much as segrelay. Its viewers acknowledge by quic-go's own rule in all three columns.
+
+`splice` gains 5% on `shaper` in one column and nothing in the others. On one shared Xeon core with 500 viewers it cost 493, 405, 555 and 495 against 695, 465, 658 and 618, with a late emulator or stalls in some runs.
+It stays out of the edge because it is unsafe: a receiver on the same machine still holds the pages after it has acknowledged them. `MSG_ZEROCOPY` is the safe form, and these figures suggest
+what it would gain on a physical card: 5 to 20%.
+
+In the last column every bare sender costs about the same. 4.8 Gbit/s occupy the link for 48% of the time, and two cores that are busy for that long cost 740 µs. We take that column to measure mostly the rate limiter.
+
+## Batched and polled acknowledgements
+
+Commit 477efbe changes how the emulator hands packets to the edge's kernel, for nginx too. By default it does so every millisecond, through receive packet steering.
+The runs alternated with those above. Cells are segrelay's cost, and nginx's median.
+
+| Delivery | Household lines | `--acknowledge-pairs` | Shallow queue |
+|---|---|---|---|
+| The default | 570 (512–613); 1,014 | 888 (816–987); 1,283 | 792 (783–798); 1,039 |
+| Every 4 ms, like deferred interrupts | 533 (528–581); 969 | 822 (807–910); 1,271 | 782 (772–786); 991 |
+| Polled with GRO by NAPI threads on the edge's cores | 601 (565–634); 985 | 948 (935–1,033); 1,354 | 787 (780–796); 1,038 |
+| Processed on other cores and not counted, which bounds any gain | 454 (451–508); 919 | 468 (461–514); 892 | 747 (724–771); 957 |
+
+**Even free acknowledgements give only 2.0 times nginx.** Deferring gains 6 to 7%, within the ranges, and is a setting of the network card. Polling threads lose as much.
+Busy polling from the loop was not run: a TUN device has no queue that a socket can poll.
+
+## Parts
+
+A profile of 500 viewers of 200 ms parts on one Xeon core, as shares of the process: `sendto` 30%, the handler 15%, the cipher 12%, reading and decrypting requests 8%,
+their headers 6%, prefetching 3% and garbage collection 3%. Interrupts add to that. No function of the handler has 1% by itself.
+
+**A playlist and its part already leave in one write.** We had listed that as untried. A trace of the system calls has 11.0 writes and 5.0 reads per viewer-second, and only 0.1 of those writes is below 8 KiB.
+Bursts of 64 KiB need at least 10.5. The one change is that a part's name no longer allocates a parse error, which was 0.7% of the profile and too little to time.
 
 ## Does each earlier optimization still gain?
 
-| Removed | Result | Decision |
-|---|---|---|
-| The own HPACK decoder (5ef5a6a) | In three profiles each on shared Zen 5 cores, header decoding rose from 1.1–1.5% to 2.3–2.9% of the samples, and with parts from 2.1–3.6% to 5.7–6.6% | Kept |
-| Prefetching (03d1ed4), segments, Zen 3 | With it 668, 669, 529, 513, 543, 512. Without it 620, 666, 538, 492, 507, 507 | |
-| The same with parts | With it 892, 909, 822, 781, 806, 801. Without it 915, 932, 829, 808, 809, 797 | |
-| The same on shared Zen 5 cores, as samples in user space per sample in the kernel | With it 0.50, 0.62, 0.55. Without it 0.58, 0.81, 0.55 | Undecided |
+Whole runs differ by more than these gains. So one process changed its variant every second, and summed the loops' busy time by variant. Each figure is one run's ratio to the unchanged edge.
+Zen 3 ran 25 s with the audiences above, and the shared Xeon 50 s with 500 viewers on one core.
 
-**Prefetching shows no gain on Zen 3:** it costs 3% with segments and saves 2% with parts. The Zen 5 runs were too noisy to confirm or refute
-[the earlier 13% of the turns' time](cache-misses.md#steps), so it stays until an idle Zen 5 decides. The body's prefetch should be timed apart from the state's.
+| Removed | Zen 3, segments | Zen 3, parts | Xeon, segments | Xeon, parts | Decision |
+|---|---|---|---|---|---|
+| The prefetch of a connection's state | 1.11, 1.06, 1.04 | 1.06, 1.01, 1.01 | 1.23, 1.09, 1.04 | 1.12, 1.11, 1.13 | Kept |
+| The prefetch of the body | 1.06, 0.97, 0.99 | 0.99, 0.97, 0.95 | 1.16, 0.98, 0.99 | 1.01, 1.00, 1.00 | **Removed** (2f5b657) |
+
+With paired acknowledgements the first row was 1.02, 0.94 and 0.92, and the second 1.01, 0.86 and 0.90, so neither prefetch shows a gain there.
+Whole runs without the body's prefetch cost 613, 629 and 554, and with it 625, 619 and 549. [Its earlier 6%](cache-misses.md#steps) was on a Zen 5, which was not available again.
+
+The own HPACK decoder is kept, narrowly. With that of `x/net` (5ef5a6a), header decoding rose from 1.1–1.5% to 2.3–2.9% of three profiles, and with parts from 2.1–3.6% to 5.7–6.6%.
+Six pairs of whole runs with parts agree with those 3%, though two favour `x/net`: 826, 747, 768, 763, 795 and 805, against 800, 796, 822, 760, 815 and 843.
 
 ## Against older commits
 

@@ -69,7 +69,7 @@ Waking ten loops costs nothing measurable. p99 fell by a fifth and the median ro
 Commit 477efbe logs each iteration above 5 ms into Go's execution trace, with its thread's CPU time. The load was 19,000 viewers at a fiftieth of the bitrate on 6 cores, joining at 2,000 a second.
 A run has about 230,000 iterations. There are three causes.
 
-1. **Garbage collection during the joins.** A TLS join allocates 95 kB, four fifths of it in the handshake. With 5,000 joins on 2 Xeon cores, 51 collections covered a fifth of the time and 143 of the
+1. **Garbage collection during the joins.** A TLS join allocates 95 kB, 70% of it in the handshake. With 5,000 joins on 2 Xeon cores, 51 collections covered a fifth of the time and 143 of the
    168 long iterations. We had suspected assists. Instead the loop waits for a processor or a core that a mark worker holds.
 2. **The kernel's placement of threads.** Without a collection, most long iterations are spent off the core while Go counts the loop as running.
 3. **The hypervisor.** With one binary, runs had 84 to 105, 181 to 236 and 486 to 568 long iterations when the machine's 32 virtual processors waited for the host for 0.4, 15 and 40 s in all.
@@ -124,4 +124,4 @@ The three builds ran side by side six times. Cells are medians and ranges.
 | One cipher for a handshake's records instead of seven (5bc9125) | 1,675 (1,515–1,872) | 38 (33–74) | 590 (514–688) | 199–214 |
 
 The first step gains 5% in five of the six rounds, and costs 12 kB per viewer until the first collection after the surge. At a steady audience the heap grows as before.
-The second removes a tenth of the allocations at most, and has no measurable gain in time. Compressing the multivariant playlist, 64 µs on a Xeon, stays: Apple's authoring rules require gzip.
+The second removes a tenth of the allocations at most, and has no measurable gain in time. Compressing the multivariant playlist, 64 µs on a Xeon, stays: the low-latency profile of HLS requires gzip.

@@ -126,7 +126,19 @@ Six pairs of whole runs with parts agree with those 3%, though two favour `x/net
 
 ## Against older commits
 
-| Workload | Now | Older |
-|---|---|---|
-| 1,300 viewers | 668, 669, 529, 513, 543, 512 | c15e4e7: 682, 658, 555, 528, 514, 506 |
-| 500 viewers | 657, 667, 642 | 603f168: 1,456, 1,610, 1,804, with refusals in each run |
+68a1907 with default settings, three alternating runs each. The hypervisor disturbed the first round with 1,300 viewers, and the emulator was late in five of its runs.
+
+| Workload | Server | Household lines | `--acknowledge-pairs` | Shallow queue |
+|---|---|---|---|---|
+| 1,300 viewers | Now | 646, 523, 538 | 1,032, 857, 888 | 782, 773, 786 |
+| | With the tag `gcrypt` | 531, 477, 489 | 983, 823, 836 | 787, 773, 782 |
+| | c15e4e7 | 646, 531, 551 | 1,084, 892, 900 | 783, 782, 787 |
+| | nginx | 1,004, 938, 997 | 1,390, 1,264, 1,312 | 1,129, 951, 963 |
+| 1,000 viewers of parts | Now | 818, 784, 777 | 1,177, 1,115, 1,067 | 1,003, 979, 955 |
+| | c15e4e7 | 781, 765, 752 | 1,135, 1,046, 1,027 | 989, 936, 889 |
+| | nginx | 1,621, 1,515, 1,635 | 1,924, 1,837, 1,815 | 1,668, 1,597, 1,605 |
+| 500 viewers | Now | 625, 622, 585 | 862, 936, 925 | 822, 837, 836 |
+| | 603f168, with refusals in each run | 1,479, 1,655, 1,583 | 1,964, 1,867, 1,718 | 1,316, 1,450, 1,711 |
+
+The default build costs the same as c15e4e7. With parts, c15e4e7 is 1 to 7% cheaper, but in seven of its nine runs it delivered only 70 to 98% of the parts, without a refusal. We take the rest for viewers whom
+admission gave whole segments. One run of the present code delivered 93%. The ratio to nginx with parts rose from 1.8 to 2.1 because nginx cost more on this machine, not because the edge cost less.

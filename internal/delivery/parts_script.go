@@ -101,7 +101,7 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.Scrip
 	options, last := w.options, w.listed.Window.Last()
 	options.FromMSN = fromMSN
 	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
-	if fromMSN != 0 && !script.RequestsHints.Load() { // Without the tag, Shaka Player's start advances while it prepares.
+	if fromMSN != 0 {
 		// video.js would count the open segment as complete, and start too late. Shaka Player counts the hint, and may go on doing so.
 		if options.StartOffset = w.computeDuration() - options.HoldBack; !script.IsNotShaka.Load() {
 			options.StartOffset += options.Target

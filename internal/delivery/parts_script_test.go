@@ -51,7 +51,7 @@ func TestScriptWithoutHintsGetsALastPartBeforeItsSegment(t *testing.T) {
 		f := newPartFixture(t)
 		f.store.InsertPart(f.sealPart("low", 111, 0))
 		directory, lastPart := f.join("?latency=low")+"low/", f.sealPart("low", 111, 1)
-		f.handler.sessions.Find(strings.Split(directory, "/")[4]).Script.IsNotShaka.Store(false) // As on a backup edge.
+		f.start(strings.TrimSuffix(directory, "low/")+steeringName, scriptRequest).finish(200) // As from Shaka Player.
 		for range catchUpReloadCount {
 			requireCompressedText(t, f.start(strings.TrimSuffix(directory, "low/")+"high/parts.m3u8?_HLS_msn=110&_HLS_part=1", scriptRequest).finish(200), "\n110-")
 		}

@@ -114,7 +114,6 @@ func (h *Handler) prepareSuffixes(window *cache.Window) func(fromMSN uint64) *pl
 func (h *Handler) setIsNotShaka(token string, isNotShaka bool) {
 	if viewer := h.sessions.Find(token); viewer != nil {
 		viewer.Script.IsNotShaka.Store(isNotShaka)
-		viewer.Script.RequestsHints.Store(!isNotShaka)
 	}
 }
 

@@ -159,18 +159,15 @@ func TestScriptWithAShortHoldBackStartsInAWholeSegmentUnlessThatHasASecondKeyfra
 	}
 }
 
-func TestFirstPlaylistOfPartsNamesAStartExceptForShakaPlayer(t *testing.T) {
+func TestStartOffsetIncludesTheHintOnlyForShakaPlayer(t *testing.T) {
 	f := newPartFixture(t)
 	f.store.InsertPart(f.sealPart("low", 111, 0)) // The playlist has 4.75 s, and a hold-back of 0.75 s.
 	f.store.Rendition("final", "low").PartWindow().ListedAt = f.now
-	for steeringQuery, hasStart := range map[string]bool{"?_HLS_pathway=home": true, "": false} {
+	for steeringQuery, expectedOffset := range map[string]string{"?_HLS_pathway=home": "4", "": "4.25"} {
 		_, target := f.joinAsScript("?latency=low")
 		directory, _, _ := strings.Cut(target, "/low/")
 		f.start(directory+"/"+steeringName+steeringQuery, scriptRequest).finishAfter(0, 200)
-		text := decompress(t, f.start(target, scriptRequest).finishAfter(0, 200))
-		if strings.Contains(text, "#EXT-X-START:") != hasStart || strings.Contains(text, "TIME-OFFSET=4,") != hasStart {
-			t.Errorf("expected a start at 4 s: %t, got\n%s", hasStart, text)
-		}
+		requireCompressedText(t, f.start(target, scriptRequest).finishAfter(0, 200), "#EXT-X-START:TIME-OFFSET="+expectedOffset+",")
 	}
 }
 

@@ -113,6 +113,16 @@ hls.js decides whether a segment is complete when an append ends. If the `EXTINF
 `TestDefaultHLSJSLoadsALastPartThatIsListedDuringAnAppend` forces the race in every segment. Before, ten seconds had two freezes, of up to 2.2 s, and a latency of 3.0 s. Now it passes. The race remains
 if a reload is so late that the next segment has begun. The first playlist's wait for a safe position was for the same race, and is gone.
 
+Two ten-minute runs followed, on five cores at load averages of 20 to 40. **Both failed on Shaka's p99.**
+
+| Build | Shaka default | Its first and last latency | hls.js default | The other three |
+|---|---|---|---|---|
+| 68a1907 | 1.47 (0), p99 just above 1.50 | 1.39, 1.50 | 2.00 (1, of 0.8 s) | No freeze |
+| Without `EXT-X-START` for Shaka (e8662eb, reverted) | 1.49 (0), p99 1.56 | 1.41, 1.56 | 1.86 (0) | No freeze |
+
+We guessed that the tag had delayed Shaka's start, but it started as early as before. Its latency rose later, in three or four steps of up to 66 ms, and it never catches up. We suspect the busy processor, and have not confirmed that on an idle one.
+Neither run had a freeze of 2 s. hls.js's short one followed a forced switch up, its own emergency switch down, and the forced switch up again, all within one segment.
+
 ## Wrong guesses
 
 - The first throughput estimate included the round trip. Shaka then stayed at 3 Mbps for over 30 s in two runs.

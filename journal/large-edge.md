@@ -123,5 +123,5 @@ The three builds ran side by side six times. Cells are medians and ranges.
 | The heap may grow by 2 s of allocations, up to four times its scanned part (5b32db8) | 1,667 (1,537–1,952) | 49 (29–107) | 559 (524–741) | 194–213 |
 | One cipher for a handshake's records instead of seven (5bc9125) | 1,675 (1,515–1,872) | 38 (33–74) | 590 (514–688) | 199–214 |
 
-The first step gains 5% in five of the six rounds, and costs 12 kB per viewer until the first collection after the surge. At a steady audience the heap grows as before.
+The first step gains 5% in five of the six rounds, and costs 12 kB per viewer. We expected all of that to be released after the surge, but 95 s after 1,300 joins an edge had 176, 173 and 169 MB instead of 169, 167 and 169.
 The second removes a tenth of the allocations at most, and has no measurable gain in time. Compressing the multivariant playlist, 64 µs on a Xeon, stays: the low-latency profile of HLS requires gzip.

@@ -141,4 +141,4 @@ Six pairs of whole runs with parts agree with those 3%, though two favour `x/net
 | | 603f168, with refusals in each run | 1,479, 1,655, 1,583 | 1,964, 1,867, 1,718 | 1,316, 1,450, 1,711 |
 
 The default build costs the same as c15e4e7. With parts, c15e4e7 is 1 to 7% cheaper, but in seven of its nine runs it delivered only 70 to 98% of the parts, without a refusal. We take the rest for viewers whom
-admission gave whole segments. One run of the present code delivered 93%. The ratio to nginx with parts rose from 1.8 to 2.1 because nginx cost more on this machine, not because the edge cost less.
+admission gave whole segments. One of the nine runs of the present code delivered 93%, and one of six longer runs 90%. That was not traced. The ratio to nginx with parts rose from 1.8 to 2.1 because nginx cost more on this machine, not because the edge cost less.

@@ -29,7 +29,7 @@ The changes were not measured apart. Each cause had its own phase and its own tr
 | 3 | Every viewer whom the popular zone had passed on had a backup in it. When another zone failed, its edges got several times their share of handshakes | Those viewers belong to the zone that admits them | Zone: 3,949 stall seconds, then 0, on faster machines |
 | 4 | One slow machine held 4 of its zone's 9 edges, which looked like a common cause, so 274 viewers stepped down | The share of slow edges is that of the network | 274 step-downs, then 0 |
 
-**Wrong guess.** After run 1, I limited returns to the room below the busy level and expected that to end the storms. It did not, because an edge without viewers has
+**Wrong guess.** After run 1, I limited returns to the room below the busy level and expected that to end the surges of returns. It did not, because an edge without viewers has
 measured nothing and reported all of its room as spare, and because reports lag the returns by a second. The rate per edge was what mattered.
 
 ### Which zones share their load
@@ -38,7 +38,7 @@ measured nothing and reported all of its room as spare, and because reports lag 
 |---|---|
 | The nearest zone fills to its join limit | Run 1 |
 | A lower join limit | Not built. It refuses viewers that a full network could serve |
-| Balance all zones | Not built. It would serve a European match from another continent whenever that one is asleep |
+| Balance all zones | Not built. It would serve a European match from another continent whenever that one is idle |
 | **Balance zones with the same parent path, above a level** | Chosen. The price is that a viewer may play from a neighboring zone while their own has room, and that top-level zones are all siblings |
 
 The level was 40% at first, because such a burst ends within the target of 400 ms. In the first full run, the edges at 41% became late when they lost half of their CPU, and only

@@ -285,3 +285,27 @@ func TestRepairBacklogIsScannedOnceAndFetchedInOrder(t *testing.T) {
 		t.Errorf("expected no repair of the uploaded segment and the next scan at %v, got %+v and %v", expectedScanAt, running, r.repairScanAt)
 	}
 }
+
+// copyFromPeer makes the peer offer only record, and deliver it after delay.
+func (r *testReplica) copyFromPeer(record *segment.Segment, delay time.Duration) {
+	var offered replication.Inventory
+	offered.AddEntry(record.Rendition, replication.DescribeSegment(record))
+	r.ObservePeerUpdate("peer", map[string]replication.Inventory{record.Stream: offered}, true, r.now)
+	r.advanceTime(delay)
+	r.FinishRepair(r.StartRepairs(r.now)[0], record, r.now)
+}
+
+func TestOldDiskIsNotListedBelowAHole(t *testing.T) {
+	r := newTestReplica(0, nil)
+	r.StartSurvey([]Neighbor{{Name: "peer", IsOrigin: true}}, r.now)
+	r.RestoreSegment(replicationtest.SealSegment(epochA, 100), r.now)
+	newest := replicationtest.SealSegment(epochA, 102) // The peer no longer retains MSN 101.
+	r.copyFromPeer(newest, RecoveryRepairTimeout+time.Second)
+	cached := r.options.Cache.Rendition("final", "720p")
+	for deadline := r.now.Add(2 * holeTimeout); cached.Window() == nil && r.now.Before(deadline); {
+		r.advanceTime(replication.TickInterval)
+	}
+	if window := cached.Window(); window == nil || window.Last() != newest {
+		t.Fatalf("expected a first playlist that ends with MSN %d, got the head %d", newest.MSN, cached.Head().MSN)
+	}
+}

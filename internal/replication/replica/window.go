@@ -132,7 +132,7 @@ func (r *Replica) resolveHole(streamName, renditionName string, rendition *repli
 // findSkipTarget returns the first record above head that may be listed after it, or nil. After a fork,
 // that is a record with a higher discontinuity sequence, which the writer produces once it sees head's.
 func (h *replicaRendition) findSkipTarget(head *segment.Segment) *segment.Segment {
-	if h.segments[len(h.segments)-1].MSN <= head.MSN {
+	if len(h.segments) == 0 || h.segments[len(h.segments)-1].MSN <= head.MSN {
 		return nil
 	}
 	for record := range h.segments.IterateCurrent() {
@@ -144,8 +144,10 @@ func (h *replicaRendition) findSkipTarget(head *segment.Segment) *segment.Segmen
 	return nil
 }
 
+// startListing waits for resolveHole, because a head below a hole may be that of an old disk.
 func (r *Replica) startListing(streamName, renditionName string, rendition *replicaRendition) {
-	if cached := r.options.Cache.Rendition(streamName, renditionName); cached != nil && r.isListable(streamName, renditionName) {
+	cached := r.options.Cache.Rendition(streamName, renditionName)
+	if cached != nil && r.isListable(streamName, renditionName) && rendition.findSkipTarget(cached.Head()) == nil {
 		cached.StartListing()
 		rendition.isListed = true
 	}

@@ -169,3 +169,15 @@ func TestRepeatedPausesDoNotRenewASilentWriter(t *testing.T) {
 		t.Errorf("permitted the claim after %v of observed silence, expected %v, which is two segments", observed, expected)
 	}
 }
+
+func TestRecordCopiedDuringAClaimEndsTheWritersSilence(t *testing.T) {
+	r, claim := newTestReplica(0, nil), replication.Claim{Epoch: epochB, IsForced: true}
+	r.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	r.advanceTime(2 * time.Second) // Only the peer receives the next record.
+	missed := replicationtest.SealSegment(epochA, 101)
+	r.AcceptClaim("final", claim, r.now)
+	r.copyFromPeer(missed, RepairDelay)
+	if grant := r.BuildGrant("final", claim, r.now); grant.Heads["720p"].MSN != missed.MSN || grant.Silence != 0 {
+		t.Errorf("expected the head %d and no silence, got %+v", missed.MSN, grant)
+	}
+}

@@ -231,6 +231,9 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 		rendition.createdAt = now
 	}
 	rendition.segments, rendition.storedAt = rendition.segments.Insert(added), now
+	if rendition.segments.GetNewest() == added {
+		stream.deliveredAt = now // mergeProgress misses a record that is copied after its writer was fenced.
+	}
 	// The record renews the lease with its exact duration before its position would with an estimate.
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch}, now)
 	stream.renewLease(added, now)

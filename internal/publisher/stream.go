@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -286,7 +287,7 @@ func (s *stream) startPublication(drafts []sequencer.Draft) {
 			<-previous
 		}
 		if s.hasFailed.Load() {
-			err = errors.New("the publication of an earlier segment failed")
+			err = errors.New(cmp.Or(draft.Label, "it") + " follows a segment whose publication failed")
 		}
 		if err == nil {
 			err = publish()

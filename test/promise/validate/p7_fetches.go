@@ -91,13 +91,7 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 	if !x.knowsAllSegments(sample.End) {
 		return
 	}
-	var startedAt time.Duration
-	for _, fault := range x.Faults {
-		if fault.Target == sample.Node && fault.IsRestart() && fault.Start < sample.End {
-			startedAt = max(startedAt, fault.Start)
-		}
-	}
-	availableCount := 0
+	startedAt, availableCount := x.findProcessStart(sample), 0
 	for _, publications := range x.published {
 		for msn, found := range publications {
 			evictor := publications[msn+history.RetainedLength]
@@ -111,6 +105,28 @@ func validateNodeCounters(x *index, result *Result, sample history.NodeSample) {
 	}
 	result.require("no-more-than-published", sample.Fetches <= availableCount+sample.Retries, sample.End,
 		"%s has begun %d fetches and reported %d retries, but only %d segments were available since its start", sample.Node, sample.Fetches, sample.Retries, availableCount)
+}
+
+// findProcessStart returns when the last restart of the node before sample began, or 0.
+func (x *index) findProcessStart(sample history.NodeSample) (startedAt time.Duration) {
+	for _, fault := range x.Faults {
+		if fault.Target == sample.Node && fault.IsRestart() && fault.Start < sample.End {
+			startedAt = max(startedAt, fault.Start)
+		}
+	}
+	return startedAt
+}
+
+// sumInterruptedBytes returns the size of the parts that precede the node's restart, and whose segment was still open at
+// sample. If the upper tiers restarted too, the process can first fetch them when a takeover has copied them back.
+func (x *index) sumInterruptedBytes(sample history.NodeSample) (byteCount int64) {
+	startedAt := x.findProcessStart(sample)
+	for key, part := range x.listedParts {
+		if closed := x.published[key.Track][part.MSN]; part.upload != nil && part.upload.Start < startedAt && closed != nil && closed.listing.End > sample.Start {
+			byteCount += part.upload.Size
+		}
+	}
+	return byteCount
 }
 
 // knowsAllSegments reports whether the history holds every segment that the
@@ -150,7 +166,7 @@ func validatePeriod(x *index, result *Result, first, last snapshot) {
 		sentCount += after.Sent - before.Sent
 		fetchCount += after.Fetches - before.Fetches
 		if receivedBytes := after.ReceivedBytes - before.ReceivedBytes; x.knowsAllSegments(last.End) && after.ReceivedBytes > 0 && after.Retries == before.Retries {
-			result.require("bytes-on-the-wire", receivedBytes <= byteLimit, last.End,
+			result.require("bytes-on-the-wire", receivedBytes <= byteLimit || receivedBytes <= byteLimit+x.sumInterruptedBytes(before), last.End,
 				"%s received %d bytes since %.1fs, while %d bytes were published", name, receivedBytes, first.End.Seconds(), publishedBytes)
 		}
 	}

@@ -113,8 +113,8 @@ Each run had 60 viewers at a quarter of the bitrates, two cores of a busy machin
 | 2 | An edge that had held a request for `/join` for 3 s redirected it to a URL that got 404. The relative redirect of the join URL is the probable cause | That redirect was deleted in `80ef355` |
 | 3 | A standby whose encoder had just restarted published the last 100 ms of its ended run, so the picture jumped back 1.2 s. Seed 11 with RTMP shows it too | Fixed in `b03c4cb`. It recurred in none of four runs of these seeds |
 | 4 | A preload hint got 503 after 3 s, which viewers with short timeouts had never waited for. The takeover took 3.4 s beside an origin with pauses of 1.7 s | The rule took it for a refusal, and now treats it as a reload's timeout. The record passes |
-| 5 | An edge left its healthy regional 481 ms after that regional's shield had become slow | Open, like seeds 9101 and 9157 |
-| 6 | In two overloads, deliveries took over the 2 s of P6, and regionals failed over without a fault | Probably starvation: 660 TLS viewers, 13 processes and the checker shared two cores, at a load average of about 48. Three such overloads passed on both `c15e4e7` and `b3f5fb9`. Not proven |
+| 5 | An edge left its healthy regional 481 ms after that regional's shield had become slow | [Traced](promise-full-load.md#findings), like seeds 9101 and 9157 |
+| 6 | In two overloads, deliveries took over the 2 s of P6, and regionals failed over without a fault | Probably starvation: 660 TLS viewers, 13 processes and the checker shared two cores, at a load average of about 48. Three such overloads passed on both `c15e4e7` and `b3f5fb9`. [Confirmed](promise-full-load.md#findings) |
 
 The default mode passed on `b24a344` and `b14c9f4`, in 226 and 229 s, of which the new episodes take about 38 s. The second run missed the target `returns-to-zone` twice, which was not traced.
 

@@ -128,3 +128,6 @@ Neither run had a freeze of 2 s. hls.js's short one followed a forced switch up,
 - The first throughput estimate included the round trip. Shaka then stayed at 3 Mbps for over 30 s in two runs.
 - Turning off the emergency switch alone was worse. hls.js's average needed 23 s to fall from loopback's rate to 4 Mbit/s, with 21 freezes. With the reset there was one, of 0.3 s.
   After that bad run the player stayed at 1.6 Mbps despite an estimate of 14 Mbit/s; this did not recur, and the cause is unknown.
+
+A third ten-minute run, of d19beb9, had five cores to itself, while the default tests ran on 18 others. It passed: default Shaka Player had a median of 1.41 s and a p99 of 1.47 s,
+and none of the five players froze in 46 switches. Nothing had been done for the latency since the two failed runs, so the margin is smaller than the effect of other load.

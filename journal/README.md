@@ -150,4 +150,4 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [household-path](household-path.md) | Emulate a line per viewer; count whole cores | The first release's edge cost more than nginx there: 1,123 µs against 931 |
 | [scale](scale.md) | Remove each bottleneck on the way to 974 nodes | 1.2 million viewers over plain HTTP, with a p99 of 541 ms |
 | [scale-tls](scale-tls.md) | Hand viewers between load generators, and set limits by each machine's speed | 120,000 viewers over TLS, with a p99 of 410 ms instead of 541 |
-| [scale-unconfigured](scale-unconfigured.md) | Sibling zones share their load; optional moves are paced | 120,000 viewers without limits stall for 1 s in all instead of 75,560 s; every full run |
+| [scale-unconfigured](scale-unconfigured.md) | Sibling zones share their load; optional moves are paced | 1.2 million viewers without configured limits had 12 stalls instead of 290,041 |

@@ -6,6 +6,46 @@ edge machine, counts exempt stalls against its targets, and keeps the last 12 re
 
 Every figure is from one run. Each cluster had other AMD EPYC virtual machines, whose steal varies more than some of the changes gain, so only large differences count.
 
+## Full runs
+
+All had 1.2 million viewers on 974 nodes and 256 machines, with `--idle 5s --hold 30s --fault-duration 10s --recovery 16s`. Each cost about 250 core-hours, a third of it while the machines started.
+The stall counts include the exempt ones. The report of `c15e4e7` has no total durations.
+
+| | `c15e4e7` | First, `afb4ed9` | Second, `856bb16` |
+|---|---|---|---|
+| Targets missed | 21 of 49 | 14 of 57 | 11 of 57 |
+| Mean and highest steal at the peak | 3.3%; 70% | 4.6%; 68% | 4.5%; 74% |
+| Stalls before any fault | 197 | 15 (0.6 s) | 0 |
+| with half of the CPU | Not run | 12 (4.1 s) | 4 (0.5 s) |
+| in the phase `crash` | 12 | 0 | 0 |
+| in the phase `hang` | 1,216 | 336 (55.7 s), none on the hung edge | 0 |
+| at the takeover | 287,752 | 0 | 5 (0.1 s) |
+| at the loss of a zone | 864 | 8 (1.0 s) | 3 (0.2 s) |
+| **All stalls** | **290,041** | **371 (61.4 s)** | **12 (0.7 s)** |
+| of which exempt | 287,751 | 0 | 4 |
+| Longest that is not exempt | 3,817 ms | 793 ms | 404 ms |
+| Peak p99 and p99.9 in ms, segments | 541; 803 | 524; 786 | 467; 705 |
+| The same for parts | 176; 287 | 148; 201 | 160; 234 |
+| Parts' p99 in the phase `encoder` | 1,032 ms | 270 ms | 1,245 ms |
+| Startup p99; maximum | 3.0 s; 12.3 s | 373 ms; 1.8 s | 385 ms; 1.8 s |
+| Refused joins; step-downs | 2; 0 | 0; 0 | 0; 140 |
+
+Nine of the first run's ten worst viewers were on one machine whose steal reached 77%, just before the hang. They waited 1.2 to 2.8 s for their redirect. The tenth was moved from one throttled
+machine to another. Two changes followed, [a lower level for busy zones](#which-zones-share-their-load) and [rebalancing](#rebalancing-before-an-edge-is-late). The second run had other machines and other
+changes too, so it does not show what these two gained.
+
+These causes of the second run's ten worst viewers remain:
+
+| Viewers | Stall | Cause |
+|---|---|---|
+| 2 | 404 and 63 ms | An edge with 54% steal moved them in the same instant in which their target lost half of its CPU |
+| 3 | 43 to 69 ms | Their zone failed, and the first request to their backup, which had 30% steal, took 1.7 s |
+| 1 | 30 ms | Its edge, at 46%, lost half of its CPU and redirected it 1.2 s later |
+| 3 | 4 to 27 ms | The takeover used most of their buffer, and an edge with 39% steal took 0.3 s for the first part |
+| 1 | 23 ms | Its edge had 69% steal and moved it during the takeover |
+
+I did not trace the 140 step-downs, all within 2 s of the zone's failure, or why the takeover delayed parts so much less in the first run. The rehearsals resembled the second.
+
 ## Rehearsals
 
 Each had 120,000 viewers on 100 nodes and 28 machines, with `--hold 15s --fault-duration 10s --recovery 12s`.

@@ -1,7 +1,7 @@
 # Reaching 1.2 million viewers
 
 The steps were 15 nodes on loopback, 107 nodes and 128,000 viewers on 20 machines, 974 nodes with few viewers, and then
-the full load. Each bottleneck below was met in one of them. [docs/scale.md](../docs/scale.md) has the figures.
+the full load. Each bottleneck below was met in one of them. [Later runs](scale-unconfigured.md) used TLS.
 
 ## Idle nodes
 
@@ -70,6 +70,6 @@ The machine was cut off 7 s later than planned, and the report marks the real ti
 
 ## The second full run
 
-Admission had been reworked and cut-through turned off since, so the run was repeated on commit `ce33904` with default settings. It is the one in
-the manual, and met every target. Its p99 at the peak was higher, 541 against 492 ms, and its maximum 1.77 against 0.97 s, on a few edges. The machines
+Admission had been reworked and cut-through turned off since, so the run was repeated on commit `ce33904` with default settings. It
+met every target. Its p99 at the peak was higher, 541 against 492 ms, and its maximum 1.77 against 0.97 s, on a few edges. The machines
 were different ones, so the two runs do not show whether the changes or the hosts caused that.

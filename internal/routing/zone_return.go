@@ -75,6 +75,8 @@ func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
 	case !isRepeated:
 		s.redirects[reload.PlaylistHash], s.shortestDuration = returnRedirect{now, reload.LastMSN}, min(s.shortestDuration, reload.SegmentDuration)
 		return len(s.redirects) > maxReturnedPlaylistCount
+	case reload.AwaitedMSN > previous.lastMSN+3: // The player has reloaded from the target without this edge.
+		s.attemptCount = 0
 	case !reload.IsOverdue && isContinuous(previous.sentAt, now, s.shortestDuration):
 		s.isDisabled = true
 	case reload.AwaitedMSN > previous.lastMSN+1: // The player has received segments from the target.

@@ -3,7 +3,7 @@
 ## Problem
 
 The [compound faults](promise-compound-faults.md) had run only at a quarter of the bitrates, on two shared cores, and never on real machines. Two findings were open.
-The checker's author, a model, wrote the fixes marked \*, and their reviewer was another model. It wrote no other product code.
+The checker's author, a model, wrote the fixes marked \* and `4fcf5fa`, so the check is not independent of those.
 
 ## Coverage
 
@@ -104,6 +104,56 @@ Five shorter runs of takeovers followed on later commits, with 40 viewers on sha
 | 12027 | push with parts | 29 | 5% | 1889, 2317 | 1049 | Passed |
 | 12028 | pull | 25 | 5% | 1277, 3140 | 365 | Passed |
 | 12029 | pull with parts | 30 | 5% | 1903, 5170 | 453 | Missed `parent-fault-delay` |
+
+### Thirty runs on `3eb6d1a`, after those fixes
+
+The machines had far more steal time: a median of 20%, against 5% before. Of the new seeds, **9 passed, 13 missed only targets, 7 violated a rule,** and one has no result. None violated P1, P4 or P7.
+The four failed seeds ran again too. The violations of 12015, 12019 and 12022 did not recur, nor did `bytes-on-the-wire` in 12017.
+The histories were not kept, so these causes come from the logs and from the steal time in the 4 s around each first violation. Nothing below is fixed.
+
+| Seeds | Observation | Cause |
+|---|---|---|
+| 13011 | After an SRT encoder had lost its variants, the takeover repeated about 1.3 s of the remaining one | The standby starts one segment earlier for the viewers of the stopped variants, and its usual overlap adds to that |
+| 13007, 13014 | A takeover, and so a discontinuity, without a fault of an encoder or publisher | The writer was judged late at 20% steal time with slow disks and a cut-off origin, and at 42% under overload. A part that is 0.2 s late suffices |
+| 13013, 13027, 13029 | Deliveries under overload took over 2 s | Probably starvation: 47 to 55% steal time, and pauses of the checker in the first two |
+| 13028, 12017 | Most rules on time, P5 included. The worst delay in 12017 was 9.09 s | Probably starvation: 73 to 81% and 49 to 57% steal time, and about 20 pauses of the checker each. The one `published-or-reported` and the 18 refused requests of 12017 were not traced |
+
+| Seed | Ingest | Episodes | Steal time | Stalls, seconds | Seconds without outages | Result |
+|---|---|---|---|---|---|---|
+| 12015 | pull with parts | 25 | 17% | 3018, 7286 | 688 | Missed `healthy-delay` |
+| 12017 | SRT | 30 | 50% | 6334, 10033 | 4682 | **Violated** `hint-is-listed`, `nothing-dropped`, `six-seconds`, `no-stall`, `watching-not-refused`, `published-or-reported`; Missed `edge-crash-delay`, `edge-hang-delay`, `healthy-delay`, `join-stays-in-zone`, `no-spurious-failover`, `parent-fault-delay`, `refusal-has-cause`, `returns-to-zone`, `takeover-delay` |
+| 12019 | push | 30 | 21% | 1728, 3376 | 1028 | Missed `healthy-delay` |
+| 12022 | pull with parts | 27 | 24% | 1491, 2828 | 308 | Passed |
+| 13000 | push with parts | 28 | 23% | 1791, 1325 | 359 | Passed |
+| 13001 | pull | 20 | 23% | 862, 1340 | 503 | Missed `parent-fault-delay`, `returns-to-zone` |
+| 13002 | pull with parts | 30 | 12% | 2549, 2338 | 922 | Passed |
+| 13003 | RTMP | 23 | 37% | 1201, 3107 | 366 | Missed `healthy-delay`, `no-spurious-failover`, `parent-fault-delay` |
+| 13004 | SRT | 30 | 17% | 2911, 4975 | 991 | Missed `edge-crash-delay`, `healthy-delay` |
+| 13005 | fMP4 | 20 | 20% | 2031, 2555 | 608 | Missed `parent-fault-delay` |
+| 13006 | push | 30 | 27% | 2479, 5184 | 1007 | Missed `no-spurious-failover`, `parent-fault-delay` |
+| 13007 | push with parts | 30 | 15% | 1738, 3882 | 376 | **Violated** `hint-is-listed`, `nothing-dropped` |
+| 13008 | pull | 25 | 9% | 1078, 3825 | 310 | Missed `no-spurious-failover`, `returns-to-zone` |
+| 13009 | pull with parts | 17 | 21% | 858, 564 | 244 | Missed `parent-fault-delay` |
+| 13010 | RTMP | 19 | 7% | 1368, 2568 | 400 | Passed |
+| 13011 | SRT | 23 | 21% | 1934, 1973 | 860 | **Violated** `no-replay`; Missed `healthy-delay`, `no-spurious-failover` |
+| 13012 | fMP4 | 27 | 21% | 1925, 2838 | 451 | Passed |
+| 13013 | push | 25 | 49% | 1502, 4657 | 383 | **Violated** `no-stall`; Missed `healthy-delay`, `no-spurious-failover`, `parent-fault-delay` |
+| 13014 | push with parts | 24 | 18% | 1258, 2732 | 960 | **Violated** `hint-is-listed`, `nothing-dropped` |
+| 13015 | pull | 20 | 31% | 1526, 1614 | 256 | Missed `healthy-delay` |
+| 13016 | pull with parts | 19 | 25% | 451, 1020 | 17 | Missed `no-spurious-failover` |
+| 13017 | RTMP | 24 | 17% | 2149, 3772 | 529 | Passed |
+| 13018 | SRT | 26 | 18% | 2358, 4303 | 495 | Missed `parent-fault-delay` |
+| 13019 | fMP4 | 30 | 10% | 3114, 9111 | 1152 | Missed `no-spurious-failover` |
+| 13020 | push | 22 | 20% | 1319, 2040 | 443 | Passed |
+| 13021 | push with parts | 30 | 9% | 2959, 3474 | 634 | Passed |
+| 13022 | pull | 23 | 43% | | | No result: the command that ran it timed out after 600 s |
+| 13023 | pull with parts | 20 | 29% | 1443, 806 | 410 | Missed `no-spurious-failover` |
+| 13024 | RTMP | 30 | 1% | 3689, 4032 | 1077 | Passed |
+| 13025 | SRT | 24 | 10% | 1508, 2168 | 705 | Passed |
+| 13026 | fMP4 | 30 | 34% | 3022, 7669 | 835 | Missed `no-spurious-failover`, `parent-fault-delay` |
+| 13027 | push | 28 | 24% | 1096, 1133 | 302 | **Violated** `no-stall`; Missed `edge-crash-delay`, `no-spurious-failover`, `parent-fault-delay` |
+| 13028 | push with parts | 27 | 18% | 2677, 4194 | 1915 | **Violated** `becomes-saved`, `nothing-dropped`, `six-seconds`, `no-stall`; Missed `edge-hang-delay`, `healthy-delay`, `no-spurious-failover`, `parent-fault-delay` |
+| 13029 | pull | 22 | 26% | 1027, 5475 | 119 | **Violated** `no-stall`; Missed `healthy-delay`, `no-spurious-failover`, `parent-fault-delay` |
 
 ## On real machines
 

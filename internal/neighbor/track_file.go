@@ -26,6 +26,10 @@ const (
 	pausePenaltyDuration = 25 * time.Second
 )
 
+// electionDuration is how long an edge stays unavailable after it has recovered. Its tree connection can resume before
+// the first VRRP advertisement arrives, and it would then take its addresses from the neighbor's viewers at once.
+const electionDuration = time.Second
+
 // UpdateTrackFile keeps the track file in dataDirectory current until ctx ends, and then marks the edge as unavailable.
 // Without it, a machine that was cut off would take its addresses back before its edge has caught up, and
 // one that pauses repeatedly would cost its viewers two reconnects for each pause.
@@ -47,13 +51,18 @@ func UpdateTrackFile(ctx context.Context, dataDirectory string, isServing func()
 		}
 		previous = content
 	}
-	var penaltyEnd time.Time
+	var penaltyEnd, servedAt, failedAt time.Time
 	previousPollEnd := time.Now()
 	tick.Repeat(ctx, pollInterval, func(now time.Time) {
 		if now.Sub(previousPollEnd) >= minPauseDuration {
 			penaltyEnd = now.Add(pausePenaltyDuration)
 		}
-		write(isServing() && now.After(penaltyEnd))
+		if isServing() {
+			servedAt = now
+		} else if !servedAt.IsZero() {
+			failedAt = now
+		}
+		write(servedAt.Equal(now) && now.Sub(failedAt) > electionDuration && now.After(penaltyEnd))
 		previousPollEnd = time.Now()
 	})
 	write(false)

@@ -67,3 +67,15 @@ Slow fetches in `durability` looked like a regression in the planned completion 
 
 **Open.** With 12 copies at once, the split test failed 2 of 144 runs. In both, the writer published nothing in the same 2 s of wall time and was replaced.
 That suggests a pause of the machine, which was not measured. Any real-time test can fail after such a pause.
+
+## Five runs on busy cores, and one on two cores
+
+The default tests ran five times with three packages at once, on 18 cores of a machine with a load of 12 to 29. Each run took the newest commit, from 98e71e4 to f879ca3.
+`.ci/run` ran beside the last three. Then 1e361bd ran on pairs of cores, split into eight groups of packages. **Three of the five runs passed, and neither of the other two.**
+
+| Test | Failed in | Cause | Change |
+|---|---|---|---|
+| `TestViewersOfALostZoneContinueElsewhereAndReturn/Crash` | Run 3 | The zone failed again 3 s after a viewer had returned. The other edge took that for a player that cannot follow the redirect, and never returned it again | A player that has advanced by several segments has followed it |
+| `TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses` | `.ci/run`, two cores | The returned edge had media again before the VRRP election, and took its addresses from the neighbor's viewers at once | An edge stays unavailable for 1 s after it recovers. The failure did not recur in 12 runs before that change or 19 after it, so only a unit test shows the difference |
+| `TestOverloadOfProxyBandwidth/RetryingWithoutPause` | Run 5 | One viewer stalled for 51 ms at its second segment, because the proxy shares its rate equally among starting viewers | **Open** |
+| `TestChromiumResumesAfterShortPause/separate_audio` | `.ci/run` | The pause fell within the download of an audio segment. Every request succeeded, and the player then made no more. Not traced further | **Open** |

@@ -140,7 +140,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [promise-compound-faults](promise-compound-faults.md) | Time faults against each other, and excuse a fork only if nobody held the media | It finds four faults of the first release and three regressions; lists every run and each review of a changed test |
 | [promise-full-load](promise-full-load.md) | Run the check at full load, on many machines at once | Nine faults fixed, two of them visible only on real machines; lists every run and each review of a changed test |
 | [simulation](simulation.md) | Drive the policies from a seeded event queue | 60,000 schedules pass; it found a deposed healthy writer |
-| [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults |
+| [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults; the latest hour failed on one stall of 8 ms |
 | [test-reliability](test-reliability.md) | An expired connection gets one more turn; simulated viewers are tested on a virtual clock | 0 of 40 runs fail on busy cores instead of 3 of 10 |
 | [load-generator](load-generator.md) | An own client that compares with one shared copy | About 126 µs per viewer-second instead of 570 |
 | [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |

@@ -70,3 +70,25 @@ The test passed all 120 faults on 4 cores. Medians of the second and the last qu
 
 The players' latencies were 0.68 and 0.72 s with parts, and 3.55 and 3.61 s without. The player of parts was never sampled above 1.03 s, so its 3.1 s did not recur.
 In 23 cycles, simulated viewers of parts had stalls that the test only logs: up to 1.5 s on a cut-off or throttled edge, and up to 1.2 s at a takeover.
+
+## With polling viewers, and every stall asserted
+
+| Commit | Faults | Result |
+|---|---|---|
+| `83c6f05` | 12 of edges | **Failed** all three throttled edges: viewers of parts stalled repeatedly, for up to 0.88 s. `9272f80` forwards them sooner |
+| `0987b5b` | 20 of edges and publishers | **Failed** one of four cut-off edges: viewers of parts stalled for 1.01 s, and four of whole segments for up to 51 ms |
+| `4fcf5fa` | 12 cut-off edges | Passed |
+| `68a1907` | The hour, 120 faults, seed 7 | **Failed** one fault: a viewer of whole segments stalled for 8 ms on a cut-off edge. Open |
+
+A cut-off edge answered 503 after 2 s, which is all the buffer that such a viewer may have. `4fcf5fa` shortens that to 1.75 s. A timeout of 1.5 s was not tried: it would leave
+250 ms to connect to a third parent after two have become silent. The record does not show whether the viewer who stalled in the hour was polling, which can add 0.5 s.
+
+The hour ran on nine cores shared with other work, and had 11,813 sessions. Every series was flat, and P1 to P6 held. Viewers of parts stalled 44 times for 25.4 s in all, each once on a cut-off edge.
+No simulated viewer stalled at a takeover or at a parent's fault. Resident MiB in the second and the last quarter:
+
+| publisher-1 | origin-1 | shield-1 | regional-1 | edge-1 |
+|---|---|---|---|---|
+| 64.7, 66.1 | 45.6, 46.7 | 42.6, 43.4 | 42.6, 43.2 | 53.3, 55.6 |
+
+The test does not assert two further observations. The segrelay player stalled nine times with parts and twice without. With parts, the latency that it reports fell from 0.67 to 0.35 s over the hour,
+where it had stayed near 0.7 s before. The stream's dates probably advance at each takeover, which was not traced.

@@ -107,7 +107,7 @@ Five shorter runs of takeovers followed on later commits, with 40 viewers on sha
 
 ### Thirty runs on `3eb6d1a`, after those fixes
 
-The machines had far more steal time: a median of 20%, against 5% before. Of the new seeds, **9 passed, 13 missed only targets, 7 violated a rule,** and one has no result. None violated P1, P4 or P7.
+The machines had far more steal time: a median of 21%, against 5% before. Of the new seeds, **9 passed, 13 missed only targets, 7 violated a rule,** and one has no result. None violated P1, P4 or P7.
 The four failed seeds ran again too. The violations of 12015, 12019 and 12022 did not recur, nor did `bytes-on-the-wire` in 12017.
 The histories were not kept, so these causes come from the logs and from the steal time in the 4 s around each first violation. Nothing below is fixed.
 

@@ -90,5 +90,5 @@ I found nothing that has both properties. In one CPU run with a still picture, 1
 
 ## Changes of tests
 
-The long test of a surge behind a proxy demanded no stall, and failed. It now demands none after 35 s. That is looser, and [the checker objected](promise-compound-faults.md). My first limit was 15 s,
+The long test of a surge behind a proxy demanded no stall, and failed. It now demands none after 35 s. That is looser, and [the checker objected](promise-full-load.md#changes-to-other-tests). My first limit was 15 s,
 which failed with 39 later stalls: the viewers who catch up fill the link, and starve the few who kept a high rendition.

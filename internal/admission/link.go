@@ -40,6 +40,7 @@ type linkMeter struct {
 // addSample takes the increase of the transport's totals during a tick of length elapsed.
 func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals, elapsed time.Duration) {
 	hasQueue := m.detectQueue(increase, m.usual.getRate(), reserved.count, elapsed)
+	increase.HasLinkWaiters = increase.HasLinkWaiters && m.gain > 0 // A wait for computeSurgeRate measures nothing.
 	isFull := hasQueue || increase.HasLinkWaiters || audience.IsSlowed
 	byteCount, expectedCount := float64(increase.BytesAcknowledged), m.usual.getRate()*elapsed.Seconds()
 	if !audience.IsFallingBehind {
@@ -97,4 +98,13 @@ func (m *linkMeter) getSendRate() int64 {
 		return 0
 	}
 	return max(int64(m.gain*m.usual.getRate()), 1)
+}
+
+// computeSurgeRate returns the capacity that a configured bandwidth implies, in bytes a second, while most of the audience behind
+// a proxy is new, and otherwise 0. The proxy would share its rate equally, so first segments would delay the second ones of playing viewers.
+func (m *linkMeter) computeSurgeRate(limits *Limits, audience Audience, reserved totals) int64 {
+	if limits.MaxBitsPerSecond == 0 || audience.IsDistant || reserved.sumDemand().ByteRate <= 2*m.carriedRate {
+		return 0
+	}
+	return int64(max(convertBitRate(limits.MaxBitsPerSecond), reserved.watching.ByteRate) / joinShare)
 }

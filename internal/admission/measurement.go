@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -130,7 +131,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		excess = Excess{capacity: measured, moving: load, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
 	}
 	if limits.IsMeasured {
-		sendRate = e.link.getSendRate()
+		sendRate = cmp.Or(e.link.getSendRate(), e.link.computeSurgeRate(limits, audience, reserved))
 	}
 	return sendRate, excess
 }

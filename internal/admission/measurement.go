@@ -19,8 +19,8 @@ const (
 type Usage struct {
 	// These fields are totals since the start. BusyTime and RequestCount cover only sessions, so that no other
 	// client changes the capacity. BusyTime is the sum over the workers.
-	BytesSent, BytesAcknowledged, RequestCount int64
-	BusyTime                                   time.Duration
+	BytesSent, BytesAcknowledged, BytesRetransmitted, RequestCount int64
+	BusyTime                                                       time.Duration
 	// BulkBytes of BytesSent left in large writes, which took BulkTime of BusyTime.
 	BulkBytes int64
 	BulkTime  time.Duration
@@ -45,7 +45,7 @@ func (u Usage) subtractTotals(earlier Usage) Usage {
 	u.BytesSent, u.BytesAcknowledged = u.BytesSent-earlier.BytesSent, u.BytesAcknowledged-earlier.BytesAcknowledged
 	u.RequestCount, u.BusyTime = u.RequestCount-earlier.RequestCount, u.BusyTime-earlier.BusyTime
 	u.PathSamples, u.LocalQueueSamples = u.PathSamples-earlier.PathSamples, u.LocalQueueSamples-earlier.LocalQueueSamples
-	u.RemoteQueueSamples -= earlier.RemoteQueueSamples
+	u.RemoteQueueSamples, u.BytesRetransmitted = u.RemoteQueueSamples-earlier.RemoteQueueSamples, u.BytesRetransmitted-earlier.BytesRetransmitted
 	u.DistantBytes, u.DistantByteSquares = u.DistantBytes-earlier.DistantBytes, u.DistantByteSquares-earlier.DistantByteSquares
 	u.BulkBytes, u.BulkTime = u.BulkBytes-earlier.BulkBytes, u.BulkTime-earlier.BulkTime
 	return u
@@ -131,7 +131,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 		excess = Excess{capacity: measured, moving: load, steppingDown: reserved.watching, mayStepDown: e.overloadTime >= stepDownDelay}
 	}
 	if limits.IsMeasured {
-		sendRate = cmp.Or(e.link.getSendRate(), e.link.computeSurgeRate(limits, audience, reserved))
+		sendRate = cmp.Or(e.link.getSendRate(), e.link.proxy.computeSurgeRate(limits, audience, reserved))
 	}
 	return sendRate, excess
 }

@@ -12,6 +12,10 @@ const (
 	remoteQueueDivisor, minRemoteQueueSamples = 2, 10
 	// A rate that has changed by less than plateauRatio counts as the same.
 	plateauRatio = 1.25
+	// Workers that are busy for cpuBoundShare of a tick explain a constant rate by themselves.
+	cpuBoundShare = 0.6
+	// maxSurplusTime exceeds the error with which one tick's acknowledgements are sampled.
+	maxSurplusTime = TickInterval / 4
 )
 
 // queueDetector decides whether the path that all viewers share has a queue. Its rates are in bytes a second.
@@ -20,35 +24,56 @@ type queueDetector struct {
 	peakRate float64
 	// The rate has stayed near plateauRate since it had plateauFlowCount flows.
 	plateauRate, plateauFlowCount float64
+	// surplusTime is what the link needs for the bytes that it was sent and did not deliver, while it ran at its known capacity.
+	surplusTime time.Duration
 	// isQueueLocal is true if the latest queue was in the machine's interface.
 	isQueueLocal bool
 }
 
 // detectQueue takes the increase of the transport's totals during a tick of length elapsed, the link's capacity so far, and the number of sessions.
 func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCount int, elapsed time.Duration) bool {
-	byteCount := float64(increase.DistantBytes)
-	// equalCount is the number of equal connections that have the same sum and sum of squares. Slow lines add little to it,
-	// but neither do connections that TCP treats unfairly. flowCount is its geometric mean with the actual number.
-	rate, equalCount := byteCount/elapsed.Seconds(), byteCount*byteCount/float64(max(increase.DistantByteSquares, 1))
-	flowCount := math.Sqrt(equalCount * float64(increase.PathSamples))
+	rate := float64(increase.DistantBytes) / elapsed.Seconds()
 	d.peakRate = max(rate, d.peakRate*math.Exp(-elapsed.Seconds()/averagingTime.Seconds()))
-	isCPUBound := increase.BusyTime.Seconds() > shortBufferShare*elapsed.Seconds()*float64(increase.StartedWorkerCount)
-	if rate > plateauRatio*d.plateauRate || rate < d.plateauRate/plateauRatio || isCPUBound {
-		d.plateauRate, d.plateauFlowCount = rate, max(flowCount, minRemoteQueueSamples)
-	}
-	// A connection that has only known a full link cannot tell it from its own line, but twice the flows then deliver no more.
-	hasRemoteQueue := increase.RemoteQueueSamples >= max(increase.PathSamples/remoteQueueDivisor, minRemoteQueueSamples) || flowCount > 2*d.plateauFlowCount
-	// Between two bursts only slow lines are active, and their queues are their own.
-	isInBurst := rate >= d.peakRate/2 || increase.PathSamples > int64(sessionCount/2)
+	hasPlateau, hasSurplus := d.detectPlateau(increase, rate, elapsed), d.detectSurplus(increase, rate, capacity)
+	areMostSlowed := increase.RemoteQueueSamples >= max(increase.PathSamples/remoteQueueDivisor, minRemoteQueueSamples)
+	// Between two bursts only slow lines are active, and their queues are their own. A link that has shrunk keeps most sessions active.
+	isNearPeak := rate >= d.peakRate/2
+	isInBurst := isNearPeak || increase.PathSamples > int64(sessionCount/2)
 	switch {
 	case increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples):
 		d.isQueueLocal = true
 		return true
-	case hasRemoteQueue && isInBurst:
+	case hasPlateau && isNearPeak, areMostSlowed && isInBurst:
 		d.isQueueLocal = false
 		return true
 	}
-	// A remote link whose capacity is known has a queue again when it is sent more and delivers no more.
-	isAtCapacity := rate > capacity/plateauRatio && rate < capacity*(1+plateauRatio)/2
-	return !d.isQueueLocal && isInBurst && isAtCapacity && float64(increase.BytesSent) > plateauRatio*float64(increase.BytesAcknowledged)
+	return hasSurplus && isInBurst && !d.isQueueLocal
+}
+
+// detectPlateau reports whether each flow delivers half as much as before, while their sum has hardly changed. That finds a full
+// link even if every connection is new, and cannot tell it from its own line.
+func (d *queueDetector) detectPlateau(increase Usage, rate float64, elapsed time.Duration) bool {
+	// equalCount is the number of equal connections that have the same sum and sum of squares. Slow lines add little to it, but neither
+	// do connections that TCP treats unfairly. flowCount is its geometric mean with the actual number, plus the share of retransmissions.
+	byteCount := float64(max(increase.DistantBytes, 1))
+	equalCount := byteCount * byteCount / float64(max(increase.DistantByteSquares, 1))
+	flowCount := math.Sqrt(equalCount*float64(increase.PathSamples)) * (1 + float64(increase.BytesRetransmitted)/byteCount)
+	isCPUBound := increase.BusyTime.Seconds() > cpuBoundShare*elapsed.Seconds()*float64(increase.StartedWorkerCount)
+	// The link may have filled late in the plateau's first tick, so the rate may rise further than it may fall.
+	if rate >= plateauRatio*plateauRatio*d.plateauRate || rate < d.plateauRate/plateauRatio || isCPUBound {
+		d.plateauRate, d.plateauFlowCount = rate, max(flowCount, minRemoteQueueSamples)
+		return false
+	}
+	return flowCount > 2*d.plateauFlowCount*max(rate/d.plateauRate, 1)
+}
+
+// detectSurplus reports whether a link of known capacity was sent more and delivered no more. Small surpluses add up. Otherwise
+// they would collect in the sockets, where TCP serves every viewer alike.
+func (d *queueDetector) detectSurplus(increase Usage, rate, capacity float64) bool {
+	if rate <= capacity/plateauRatio || rate >= capacity*(1+plateauRatio)/2 {
+		d.surplusTime = 0
+		return false
+	}
+	d.surplusTime = max(d.surplusTime+time.Duration(float64(increase.BytesSent-increase.BytesAcknowledged)/capacity*float64(time.Second)), 0)
+	return d.surplusTime > maxSurplusTime
 }

@@ -23,6 +23,8 @@ func TestRemoteQueueIsToldFromViewersOwnLines(t *testing.T) {
 		"a burst slows most lines":            {[][]flowGroup{{{900, 30e3, true}}}, true},
 		"the link shrinks to a tenth":         {[][]flowGroup{{{900, 300e3, false}}, {{900, 30e3, true}}}, true},
 		"a fifth of all lines are slowed":     {[][]flowGroup{{{700, 30e3, false}, {180, 10e3, true}}}, false},
+		"the link fills late in a tick":       {[][]flowGroup{{{50, 70e3, false}}, {{80, 62e3, false}}, {{160, 31e3, false}}}, true},
+		"a burst begins beside slow lines":    {[][]flowGroup{{{900, 300e3, false}}, {{100, 50e3, false}}, {{900, 6e3, false}}}, false},
 		"only slowed lines outlast the burst": {[][]flowGroup{{{900, 300e3, false}}, {{100, 10e3, true}}}, false},
 	} {
 		var detector queueDetector

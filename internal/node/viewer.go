@@ -99,7 +99,7 @@ func (n *Node) IsEdge() bool { return n.self.Tier == config.TierEdge }
 func (v *viewerRole) updateAdmission(time.Time) {
 	stats := v.server.Stats()
 	usage := admission.Usage{
-		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, RequestCount: stats.SessionResponses,
+		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, BytesRetransmitted: stats.BytesRetransmitted, RequestCount: stats.SessionResponses,
 		BusyTime: stats.BusyTime - stats.SessionlessTime, BulkBytes: stats.BulkBytes, BulkTime: stats.BulkTime,
 		PathSamples: stats.PathSamples, LocalQueueSamples: stats.LocalQueueSamples, RemoteQueueSamples: stats.RemoteQueueSamples,
 		DistantBytes: stats.DistantBytes, DistantByteSquares: stats.DistantByteSquares,

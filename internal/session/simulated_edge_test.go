@@ -135,7 +135,7 @@ func (e *simulatedEdge) startResponses() {
 			return v.schedule.DueAt.Add(time.Hour)
 		}
 		if v.schedule.IsFirstSegment && e.sendRate > 0 {
-			return v.schedule.DueAt.Add(scheduler.FirstSegmentDelay)
+			return v.sentAt.Add(scheduler.FirstSegmentDelay)
 		}
 		return v.sentAt.Add(min(v.schedule.DueAt.Sub(v.sentAt), time.Second))
 	}

@@ -116,7 +116,7 @@ func (c *connection) startResponse(e *exchange.Exchange, result transport.Result
 	penalty := c.meter.GetPenalty(loop.now)
 	e.Priority.StartBy = e.Priority.StartBy.Add(penalty)
 	if e.LinkPriority = e.Priority; result.IsFirstSegment {
-		e.LinkPriority.StartBy = e.LinkPriority.StartBy.Add(scheduler.FirstSegmentDelay)
+		e.LinkPriority.StartBy = loop.now.Add(scheduler.FirstSegmentDelay)
 	}
 	if result.IsCatchUp && c.class == scheduler.ClassPlaying && penalty == 0 { // Only the CPU is shared with joins, so the link has the priority above.
 		e.Priority = scheduler.PrioritizeCatchUp(loop.now, result.DueAt, e.BodyBytes, c.path.Path)

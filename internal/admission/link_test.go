@@ -31,7 +31,7 @@ func (l *shapedLink) runTick(flowCount int64) (deliveredBytes float64) {
 	byteCount := int64(deliveredBytes)
 	l.meter.addSample(Usage{
 		BytesSent: int64(sentBytes), BytesAcknowledged: byteCount, DistantBytes: byteCount, DistantByteSquares: byteCount * byteCount / flowCount,
-		PathSamples: flowCount, StartedWorkerCount: 1, HasLinkWaiters: true,
+		PathSamples: flowCount, StartedWorkerCount: 1, HasLinkWaiters: l.meter.getSendRate() > 0,
 	}, Audience{IsPlaying: true, IsDistant: true}, totals{count: 200}, TickInterval)
 	return deliveredBytes
 }

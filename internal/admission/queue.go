@@ -10,10 +10,6 @@ const (
 	// queue is only inferred, and a tenth of all mobile lines look the same at any time, so it needs one in remoteQueueDivisor.
 	localQueueDivisor, minLocalQueueSamples   = 10, 4
 	remoteQueueDivisor, minRemoteQueueSamples = 2, 10
-	// A rate that has changed by less than plateauRatio counts as the same.
-	plateauRatio = 1.25
-	// Workers that are busy for cpuBoundShare of a tick explain a constant rate by themselves.
-	cpuBoundShare = 0.6
 	// maxSurplusTime exceeds the error with which one tick's acknowledgements are sampled.
 	maxSurplusTime = TickInterval / 4
 )
@@ -22,8 +18,7 @@ const (
 type queueDetector struct {
 	// peakRate is the highest rate of the last averagingTime or so.
 	peakRate float64
-	// The rate has stayed near plateauRate since it had plateauFlowCount flows.
-	plateauRate, plateauFlowCount float64
+	plateau  plateauDetector
 	// surplusTime is what the link needs for the bytes that it was sent and did not deliver, while it ran at its known capacity.
 	surplusTime time.Duration
 	// isQueueLocal is true if the latest queue was in the machine's interface.
@@ -34,7 +29,7 @@ type queueDetector struct {
 func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCount int, elapsed time.Duration) bool {
 	rate := float64(increase.DistantBytes) / elapsed.Seconds()
 	d.peakRate = max(rate, d.peakRate*math.Exp(-elapsed.Seconds()/averagingTime.Seconds()))
-	hasPlateau, hasSurplus := d.detectPlateau(increase, rate, elapsed), d.detectSurplus(increase, rate, capacity)
+	hasPlateau, hasSurplus := d.plateau.detectPlateau(increase, rate, elapsed), d.detectSurplus(increase, rate, capacity)
 	areMostSlowed := increase.RemoteQueueSamples >= max(increase.PathSamples/remoteQueueDivisor, minRemoteQueueSamples)
 	// Between two bursts only slow lines are active, and their queues are their own. A link that has shrunk keeps most sessions active.
 	isNearPeak := rate >= d.peakRate/2
@@ -48,23 +43,6 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCou
 		return true
 	}
 	return hasSurplus && isInBurst && !d.isQueueLocal
-}
-
-// detectPlateau reports whether each flow delivers half as much as before, while their sum has hardly changed. That finds a full
-// link even if every connection is new, and cannot tell it from its own line.
-func (d *queueDetector) detectPlateau(increase Usage, rate float64, elapsed time.Duration) bool {
-	// equalCount is the number of equal connections that have the same sum and sum of squares. Slow lines add little to it, but neither
-	// do connections that TCP treats unfairly. flowCount is its geometric mean with the actual number, plus the share of retransmissions.
-	byteCount := float64(max(increase.DistantBytes, 1))
-	equalCount := byteCount * byteCount / float64(max(increase.DistantByteSquares, 1))
-	flowCount := math.Sqrt(equalCount*float64(increase.PathSamples)) * (1 + float64(increase.BytesRetransmitted)/byteCount)
-	isCPUBound := increase.BusyTime.Seconds() > cpuBoundShare*elapsed.Seconds()*float64(increase.StartedWorkerCount)
-	// The link may have filled late in the plateau's first tick, so the rate may rise further than it may fall.
-	if rate >= plateauRatio*plateauRatio*d.plateauRate || rate < d.plateauRate/plateauRatio || isCPUBound {
-		d.plateauRate, d.plateauFlowCount = rate, max(flowCount, minRemoteQueueSamples)
-		return false
-	}
-	return flowCount > 2*d.plateauFlowCount*max(rate/d.plateauRate, 1)
 }
 
 // detectSurplus reports whether a link of known capacity was sent more and delivered no more. Small surpluses add up. Otherwise

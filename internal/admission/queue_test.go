@@ -23,8 +23,9 @@ func TestRemoteQueueIsToldFromViewersOwnLines(t *testing.T) {
 		"a burst slows most lines":            {[][]flowGroup{{{900, 30e3, true}}}, true},
 		"the link shrinks to a tenth":         {[][]flowGroup{{{900, 300e3, false}}, {{900, 30e3, true}}}, true},
 		"a fifth of all lines are slowed":     {[][]flowGroup{{{700, 30e3, false}, {180, 10e3, true}}}, false},
-		"the link fills late in a tick":       {[][]flowGroup{{{50, 70e3, false}}, {{80, 62e3, false}}, {{160, 31e3, false}}}, true},
+		"the link fills late in a tick":       {[][]flowGroup{{{50, 70e3, false}}, {{80, 62e3, false}}, {{170, 29e3, false}}}, true},
 		"a burst begins beside slow lines":    {[][]flowGroup{{{900, 300e3, false}}, {{100, 50e3, false}}, {{900, 6e3, false}}}, false},
+		"one tick's samples are late":         {[][]flowGroup{{{50, 100e3, false}}, {{30, 70e3, false}}, {{130, 60e3, false}}, {{125, 40e3, false}}}, true},
 		"only slowed lines outlast the burst": {[][]flowGroup{{{900, 300e3, false}}, {{100, 10e3, true}}}, false},
 	} {
 		var detector queueDetector
@@ -42,6 +43,29 @@ func TestRemoteQueueIsToldFromViewersOwnLines(t *testing.T) {
 		}
 		if hasQueue != test.hasQueue {
 			t.Errorf("%s: expected a queue to be %t, got %t", name, test.hasQueue, hasQueue)
+		}
+	}
+}
+
+func TestPlateauIsExplainedByTheSendRateAndConfirmedByRetransmissions(t *testing.T) {
+	const byteCount = 6_000_000
+	for name, test := range map[string]struct {
+		second     Usage
+		hasPlateau bool
+	}{
+		"half as many flows again":  {Usage{PathSamples: 75}, false},
+		"they also lose packets":    {Usage{PathSamples: 75, BytesRetransmitted: byteCount / 2}, true},
+		"three times the flows":     {Usage{PathSamples: 150}, true},
+		"they wait for a send rate": {Usage{PathSamples: 150, BytesSent: byteCount, HasLinkWaiters: true}, false},
+	} {
+		var detector plateauDetector
+		var hasPlateau bool
+		for _, increase := range []Usage{{PathSamples: 50}, test.second} {
+			increase.DistantBytes, increase.DistantByteSquares = byteCount, byteCount*byteCount/increase.PathSamples
+			hasPlateau = detector.detectPlateau(increase, byteCount/TickInterval.Seconds(), TickInterval)
+		}
+		if hasPlateau != test.hasPlateau {
+			t.Errorf("%s: expected a plateau to be %t, got %t", name, test.hasPlateau, hasPlateau)
 		}
 	}
 }

@@ -41,8 +41,6 @@ type Session struct {
 	// hasMoved means that Release ended it, and hasExpired that its idle timeout did.
 	isActive, hasMoved, hasExpired bool
 	isWaitingForEncoder            bool
-	// wasToldToStepDown is true if a playlist was refused for that reason since the latest reserved segment.
-	wasToldToStepDown bool
 	// isArriving lasts from the activation of a session that was admitted earlier until its first segment of a variant.
 	// isStarting lasts from a join until the session has filled its buffer.
 	isArriving, isStarting  bool
@@ -98,7 +96,6 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 		s.deactivate()
 		return admission.RefuseFull
 	case s.mustStepDown():
-		s.wasToldToStepDown = true
 		return admission.StepDown
 	}
 	return admission.RefuseSwitch
@@ -147,7 +144,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
 	if isReserved && media.IsVariant {
-		s.isArriving, s.wasToldToStepDown, s.playedRendition = false, false, media.Rendition
+		s.isArriving, s.playedRendition = false, media.Rendition
 	}
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}
@@ -161,8 +158,8 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if isStarting {
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}
-	// A player that is behind fetches all listed media before the reload that could move it or step it down.
-	isAwaitingReload := s.getAction() != admission.ActionNone && !s.wasToldToStepDown
+	// A player fetches the listed media before it acts on the reload that moves it or steps it down, even if that is answered first.
+	isAwaitingReload := s.getAction() != admission.ActionNone
 	return Schedule{
 		DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !isAwaitingReload,
 		IsFirstSegment: isStarting && s.buffer.segmentCount <= 1 && media.PartDuration == 0,

@@ -491,3 +491,14 @@ func TestNodeIsOnTimeAgainWhenItsViewersKeepUp(t *testing.T) {
 		t.Errorf("expected lateness that ends, got %t and %+v", wasLate, status)
 	}
 }
+
+// A player reloads its playlist beside its downloads, and changes the rendition only after them.
+func TestListedMediaKeepsItsPriorityAfterAStepDownWasAnnounced(t *testing.T) {
+	d := newDriver(measuredLimits)
+	session := d.join(1e5)
+	d.play(session, 1e5)
+	session.action.Store(int32(admission.ActionStepDown))
+	if verdict, schedule := d.reload(session, 1e5), d.fetchSegment(session, d.describeMedia(1e5), 1e5); verdict != admission.StepDown || schedule.IsLowPriority {
+		t.Errorf("expected a step-down and the normal priority, got %v and %+v", verdict, schedule)
+	}
+}

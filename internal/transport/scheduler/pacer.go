@@ -44,9 +44,9 @@ func (p *Pacer) MayWrite(class Class, now time.Time) bool {
 	return !p.IsLimited() || time.Duration(p.idleAt.Load()) <= now.Sub(pacerEpoch)
 }
 
-// CountBytes records that byteCount bytes are written at now.
+// CountBytes records that byteCount bytes are written at now. A negative byteCount returns bytes that were counted and not written.
 func (p *Pacer) CountBytes(now time.Time, byteCount int) {
-	for rate := p.bytesPerSecond.Load(); rate > 0 && byteCount > 0; {
+	for rate := p.bytesPerSecond.Load(); rate > 0 && byteCount != 0; {
 		idleAt := p.idleAt.Load()
 		startAt := max(time.Duration(idleAt), now.Sub(pacerEpoch)-pacerBurst)
 		if p.idleAt.CompareAndSwap(idleAt, int64(startAt+time.Duration(byteCount)*time.Second/time.Duration(rate))) {

@@ -209,3 +209,19 @@ func TestPacerSharesTheRateAndPrefersPlayingViewers(t *testing.T) {
 		t.Error("expected no wait without a rate")
 	}
 }
+
+func TestPacerReturnsTheUnusedPartOfAGrant(t *testing.T) {
+	const grantBytes, bodyBytes = 2000, 500
+	var pacer Pacer
+	now, totalBytes := time.Now(), 0
+	pacer.SetRate(now, 1e6)
+	for range 1000 {
+		for now = now.Add(time.Millisecond); pacer.MayWrite(ClassPlaying, now); totalBytes += bodyBytes {
+			pacer.CountBytes(now, grantBytes)
+			pacer.CountBytes(now, bodyBytes-grantBytes)
+		}
+	}
+	if totalBytes < 1e6 || totalBytes > 1.01e6 {
+		t.Errorf("expected 1 MB in 1 s, got %d bytes", totalBytes)
+	}
+}

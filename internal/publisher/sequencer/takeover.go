@@ -74,8 +74,6 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 }
 
 // findLastVideoTime returns when the newest video of the previous writer was ingested, or else its last record previous.
-// If that writer had stopped a variant that this one has, the time is one segment earlier, because the viewers of that
-// variant cannot wait for the next.
 func (s *Sequencer) findLastVideoTime(previous *segment.Record) (latest time.Time) {
 	for _, current := range s.tracks {
 		if head := current.head; head != nil && current.mediaType == typeVideo && head.Kind == segment.KindMedia && head.Epoch == previous.Epoch {
@@ -84,13 +82,6 @@ func (s *Sequencer) findLastVideoTime(previous *segment.Record) (latest time.Tim
 	}
 	if latest.IsZero() {
 		return previous.IngestedAt
-	}
-	interval := s.getSegmentInterval()
-	if slices.ContainsFunc(s.listQueuedTracks(), func(current *track) bool {
-		head := current.head
-		return current.mediaType == typeVideo && head != nil && (head.Kind == segment.KindGap || latest.Sub(head.IngestedAt) > interval*3/2)
-	}) {
-		return latest.Add(-interval)
 	}
 	return latest
 }

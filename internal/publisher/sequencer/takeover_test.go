@@ -134,14 +134,55 @@ func TestTakeoverRepeatsNothingOfARunThatEndedEarlier(t *testing.T) {
 	f.expectSealed("| 10.0=0 10.1=1", "")
 }
 
-func TestTakeoverAfterAStoppedVariantDoesNotWaitForTheNextSegment(t *testing.T) {
-	f := newFixture(t)
-	f.appendParts(0, 1, 2, 3)
-	f.offerTakeover(2 * time.Second)
+// offerTakeoverAfterStoppedVariant is offerTakeover for a writer whose variant "a" stopped 2 s before its variant "b".
+func (f *fixture) offerTakeoverAfterStoppedVariant(age time.Duration) {
+	f.offerTakeover(age + 2*time.Second)
 	running := f.offer.Heads["a"]
-	running.IngestedAt = f.now
+	running.IngestedAt = f.now.Add(-age)
 	f.offer.Heads["b"] = running
-	f.expectSealed("| 10.0=2 10.1=3", "")
+}
+
+func TestStoppedVariantDoesNotMakeATakeoverRepeatParts(t *testing.T) {
+	for canJoin, expected := range map[bool]string{true: "| 10.0=2.4s:4", false: "| 10.0=4"} {
+		f := newFixture(t)
+		if f.appendParts(0, 1, 2, 3, 4); canJoin {
+			f.run.JoinParts = joinBodies
+		}
+		f.offerTakeoverAfterStoppedVariant(0)
+		f.expectSealed(expected, "")
+	}
+}
+
+func TestStoppedVariantDoesNotMakeATakeoverRepeatAWholeSegment(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		// writerLead is the time from the standby's newest segment to the writer's last.
+		writerLead time.Duration
+		expected   string
+	}{
+		"the writer cuts slightly earlier": {-20 * ms, ""},
+		"the writer cuts slightly later":   {20 * ms, ""},
+		"the writer cuts much earlier":     {-400 * ms, "2"},
+		"the writer cuts much later":       {400 * ms, ""},
+	} {
+		f := newFixture(t)
+		for index := range 3 {
+			f.now = f.now.Add(time.Second)
+			media := Media{Run: f.run, Rendition: "a", Start: time.Duration(index) * time.Second, Duration: time.Second, Body: fmt.Append(nil, index), IngestedAt: f.now}
+			if err := f.Append(media, f.now); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.now = f.now.Add(500 * ms)
+		f.offerTakeoverAfterStoppedVariant(500*ms - test.writerLead)
+		var actual string
+		for _, draft := range f.Seal(f.offer, f.now) {
+			actual += string(draft.Body)
+		}
+		if actual != test.expected {
+			t.Errorf("%s: expected the segments %q, got %q", name, test.expected, actual)
+		}
+	}
 }
 
 func TestTakeoverDoesNotWaitForThePartThatTheWriterHadReached(t *testing.T) {

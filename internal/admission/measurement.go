@@ -25,8 +25,8 @@ type Usage struct {
 	BulkBytes int64
 	BulkTime  time.Duration
 	// Of the samples of connections, some found a queue in the machine's interface, or a later one that the
-	// viewer's own line does not explain.
-	PathSamples, LocalQueueSamples, RemoteQueueSamples int64
+	// viewer's own line does not explain. DelayedSamples found any later queue.
+	PathSamples, LocalQueueSamples, RemoteQueueSamples, DelayedSamples int64
 	// DistantBytes sums what each distant peer acknowledged between two of its samples, and DistantByteSquares the squares of that.
 	DistantBytes, DistantByteSquares int64
 
@@ -46,6 +46,7 @@ func (u Usage) subtractTotals(earlier Usage) Usage {
 	u.RequestCount, u.BusyTime = u.RequestCount-earlier.RequestCount, u.BusyTime-earlier.BusyTime
 	u.PathSamples, u.LocalQueueSamples = u.PathSamples-earlier.PathSamples, u.LocalQueueSamples-earlier.LocalQueueSamples
 	u.RemoteQueueSamples, u.BytesRetransmitted = u.RemoteQueueSamples-earlier.RemoteQueueSamples, u.BytesRetransmitted-earlier.BytesRetransmitted
+	u.DelayedSamples -= earlier.DelayedSamples
 	u.DistantBytes, u.DistantByteSquares = u.DistantBytes-earlier.DistantBytes, u.DistantByteSquares-earlier.DistantByteSquares
 	u.BulkBytes, u.BulkTime = u.BulkBytes-earlier.BulkBytes, u.BulkTime-earlier.BulkTime
 	return u

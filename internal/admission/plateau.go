@@ -20,14 +20,15 @@ type plateauDetector struct {
 	wasLow, wasDetected bool
 }
 
-// countFlows returns a number of connections that slow lines hardly raise, and retransmissions do.
+// countFlows returns a number of connections that slow lines hardly raise, and retransmissions and delays do.
 func countFlows(increase Usage) float64 {
 	// equalCount is the number of equal connections that have the same sum and sum of squares. It also omits the
 	// connections that TCP treats unfairly, so the actual number has more weight.
 	byteCount := float64(max(increase.DistantBytes, 1))
 	equalCount := byteCount * byteCount / float64(max(increase.DistantByteSquares, 1))
 	flowCount := math.Pow(equalCount, 0.25) * math.Pow(float64(increase.PathSamples), 0.75)
-	return max(flowCount*(1+float64(increase.BytesRetransmitted)/byteCount), minRemoteQueueSamples)
+	congestion := float64(increase.BytesRetransmitted)/byteCount + float64(increase.DelayedSamples)/float64(max(increase.PathSamples, 1))
+	return max(flowCount*(1+congestion), minRemoteQueueSamples)
 }
 
 // detectPlateau takes a tick of length elapsed that delivered rate. It reports whether each flow delivers half as much as

@@ -47,7 +47,7 @@ func TestRemoteQueueIsToldFromViewersOwnLines(t *testing.T) {
 	}
 }
 
-func TestPlateauIsExplainedByTheSendRateAndConfirmedByRetransmissions(t *testing.T) {
+func TestPlateauIsExplainedByTheSendRateAndConfirmedByCongestion(t *testing.T) {
 	const byteCount = 6_000_000
 	for name, test := range map[string]struct {
 		second     Usage
@@ -55,6 +55,7 @@ func TestPlateauIsExplainedByTheSendRateAndConfirmedByRetransmissions(t *testing
 	}{
 		"half as many flows again":  {Usage{PathSamples: 75}, false},
 		"they also lose packets":    {Usage{PathSamples: 75, BytesRetransmitted: byteCount / 2}, true},
+		"they are also delayed":     {Usage{PathSamples: 75, DelayedSamples: 40}, true},
 		"three times the flows":     {Usage{PathSamples: 150}, true},
 		"they wait for a send rate": {Usage{PathSamples: 150, BytesSent: byteCount, HasLinkWaiters: true}, false},
 	} {

@@ -102,7 +102,7 @@ func (v *viewerRole) updateAdmission(time.Time) {
 		BytesSent: stats.BytesSent, BytesAcknowledged: stats.BytesAcknowledged, BytesRetransmitted: stats.BytesRetransmitted, RequestCount: stats.SessionResponses,
 		BusyTime: stats.BusyTime - stats.SessionlessTime, BulkBytes: stats.BulkBytes, BulkTime: stats.BulkTime,
 		PathSamples: stats.PathSamples, LocalQueueSamples: stats.LocalQueueSamples, RemoteQueueSamples: stats.RemoteQueueSamples,
-		DistantBytes: stats.DistantBytes, DistantByteSquares: stats.DistantByteSquares,
+		DelayedSamples: stats.DelayedSamples, DistantBytes: stats.DistantBytes, DistantByteSquares: stats.DistantByteSquares,
 		WorkerCount: stats.WorkerCount, StartedWorkerCount: stats.StartedWorkerCount,
 		BacklogAge: stats.BacklogAge, HasLinkWaiters: stats.HasLinkWaiters, HandshakeDelay: stats.HandshakeDelay,
 	}

@@ -44,6 +44,8 @@ type Stats struct {
 	// PathSamples counts those samples. LocalQueueSamples of them found packets waiting in the machine's interface, and
 	// RemoteQueueSamples in a later queue that the viewer's own line does not explain. The portable engine reports 0.
 	PathSamples, LocalQueueSamples, RemoteQueueSamples int64
+	// DelayedSamples of them found a longer round trip than the connection's shortest, for any reason.
+	DelayedSamples int64
 	// DistantBytes sums what each distant peer acknowledged between two of its samples, and DistantByteSquares the
 	// squares of that, modulo 2^64. The portable engine reports 0.
 	DistantBytes, DistantByteSquares int64
@@ -83,6 +85,7 @@ type Counters struct {
 	PathSamples         atomic.Int64
 	LocalQueueSamples   atomic.Int64
 	RemoteQueueSamples  atomic.Int64
+	DelayedSamples      atomic.Int64
 	DistantBytes        atomic.Int64
 	DistantByteSquares  atomic.Int64
 	BytesSent           atomic.Int64
@@ -113,6 +116,7 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.PathSamples += c.PathSamples.Load()
 	stats.LocalQueueSamples += c.LocalQueueSamples.Load()
 	stats.RemoteQueueSamples += c.RemoteQueueSamples.Load()
+	stats.DelayedSamples += c.DelayedSamples.Load()
 	stats.DistantBytes += c.DistantBytes.Load()
 	stats.DistantByteSquares += c.DistantByteSquares.Load()
 	stats.BytesSent += c.BytesSent.Load()

@@ -65,7 +65,11 @@ func (c *connection) countQueueSample(info *unix.TCPInfo) {
 	// A viewer's own full line delivers at the connection's peak rate, and a slow reader closes its window.
 	rate := int64(info.Unacked) * int64(info.Snd_mss) * int64(time.Second) / int64(path.RoundTripTime)
 	isSlowReader := info.Rwnd_limited > info.Busy_time/4
-	isCongested := path.RoundTripTime-path.MinRoundTripTime > minRemoteQueueDelay || info.Ca_state > congestionStateCWR
+	isDelayed := path.RoundTripTime-path.MinRoundTripTime > minRemoteQueueDelay
+	if isDelayed {
+		counters.DelayedSamples.Add(1)
+	}
+	isCongested := isDelayed || info.Ca_state > congestionStateCWR
 	if !isSlowReader && isCongested && rate < path.PeakDeliveryRate/2 && (info.Notsent_bytes > 0 || c.pacingTask.IsQueued()) {
 		counters.RemoteQueueSamples.Add(1)
 	}

@@ -18,6 +18,7 @@ const (
 	reasonUnusable     = "they are malformed or unsupported"
 	reasonNewFormat    = "a new audio format starts with the next video segment"
 	reasonAheadOfVideo = "their timestamps are too far ahead of the video's"
+	reasonPacketLoss   = "their packets were lost"
 )
 
 // frameLoss counts the frames of one track that were dropped for one reason and have not been reported.
@@ -48,6 +49,15 @@ func (s *Source) recordRenditionLoss(name string, owner *track, frameCount int, 
 	}
 	s.losses[index].frameCount += frameCount
 	s.losses[index].newestAt = now
+}
+
+// recordPacketLoss counts the frames that are missing before frame, if that follows a loss. The time since the last
+// arrival bounds the count, because the timestamps may have jumped too.
+func (s *Source) recordPacketLoss(owner *track, frame Frame, now time.Time) {
+	if frame.FollowsLoss && owner.isJoined && !owner.hasJumped() && owner.frameDuration > 0 {
+		step := min(frame.DTS+owner.shift-owner.newestDTS, now.Sub(owner.newestAt)+maxForwardStep)
+		s.recordLoss(owner, max(int(step.Round(owner.frameDuration)/owner.frameDuration)-1, 0), reasonPacketLoss, now)
+	}
 }
 
 // discardProbe records the probe of owner as lost, and clears it. s must then be measured again.

@@ -127,3 +127,15 @@ func TestVariantsKeepTheirSegmentTimesThroughHoles(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryLossInTransportIsCounted(t *testing.T) {
+	recorder, e := packagertest.NewRecorder(), newEncoder(0, 16*time.Second)
+	e.audioCount = 0
+	frames := e.generateFrames(recorder.AddSource("low", "test"))
+	// Whole keyframe intervals are lost, so no frame that arrives is dropped. The second loss exceeds maxForwardStep.
+	frames[100].FollowsLoss, frames[275].FollowsLoss = true, true
+	writeFrames(frames[:75], frames[100:175], frames[275:])
+	if actual := countReportedFrames(recorder.Problems, "frames of H.264 track 0 in rendition low"); actual != 125 {
+		t.Errorf("expected reports of 25 and 100 frames, got %q", recorder.Problems)
+	}
+}

@@ -59,7 +59,7 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) {
 		s.rejectTrack("a further track", fmt.Sprintf("the connection has more than %d tracks", MaxTrackCount), now)
 		return
 	}
-	if frame.MayBeTruncated {
+	if s.recordPacketLoss(owner, frame, now); frame.MayBeTruncated {
 		s.recordLoss(owner, 1, reasonTruncated, now)
 		owner.parser.hasKeyframe = false
 		return

@@ -51,9 +51,9 @@ func TestLostPacketIsReportedAndMarked(t *testing.T) {
 	}
 	sink, err := receiveStream(stream, packetSize)
 	marked := slices.DeleteFunc(sink.Frames, func(frame packager.Frame) bool { return !frame.FollowsLoss })
-	if err != nil || len(marked) != 1 || sink.RunCount != 1 || len(sink.Problems) != 2 || !strings.Contains(sink.Problems[0], "PID 256 were lost") ||
-		!strings.Contains(sink.Problems[1], ": 2 frames of H.264 track 256") {
-		t.Errorf("expected one marked frame and run, and reports of the packet and the 2 undecodable frames, got %d, %d, %q and %v", len(marked), sink.RunCount, sink.Problems, err)
+	if err != nil || len(marked) != 1 || sink.RunCount != 1 || len(sink.Problems) != 3 || !strings.Contains(sink.Problems[0], "PID 256 were lost") ||
+		!strings.Contains(sink.Problems[1], ": 1 frames of H.264 track 256") || !strings.Contains(sink.Problems[2], ": 2 frames of H.264 track 256") {
+		t.Errorf("expected one marked frame and run, and reports of the packet, its frame and the 2 undecodable frames, got %d, %d, %q and %v", len(marked), sink.RunCount, sink.Problems, err)
 	}
 }
 

@@ -232,6 +232,8 @@ type Deficit struct {
 	Overdue time.Duration `json:"overdue,omitempty"`
 	// PartInterval is the longest that the claimant has recently waited for its own next part. It is zero without parts.
 	PartInterval time.Duration `json:"part_interval,omitempty"`
+	// PartWait is the time since the claimant's last part or, if it has just resumed from a pause, since that began.
+	PartWait time.Duration `json:"part_wait,omitempty"`
 }
 
 // GetDeficit returns the deficit with which this source claims another one's lease.
@@ -240,7 +242,7 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 		return deficit
 	}
 	if interval := l.parts.getInterval(); interval > 0 {
-		deficit.PartInterval = max(interval, now.Sub(l.parts.arrivedAt))
+		deficit.PartInterval, deficit.PartWait = max(interval, now.Sub(l.parts.arrivedAt)), l.parts.getWait(now)
 	}
 	deficit.Overdue = historyLength * l.getLongestPeriod()
 	for _, rendition := range l.meters {
@@ -277,7 +279,7 @@ func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 		}
 	}
 	remaining += claimant.Overdue
-	if deadline, isKnown := l.getPartDeadline(claimant.PartInterval); isKnown && !claimant.IsBehind {
+	if deadline, isKnown := l.getPartDeadline(claimant); isKnown && !claimant.IsBehind {
 		remaining = min(remaining, deadline.Sub(now))
 	}
 	return max(remaining, 0)

@@ -3,7 +3,8 @@ package lease
 import "time"
 
 // A viewer of parts has less than one segment in its buffer, so the lease of a source of parts also expires when its
-// next part is one part duration later than any recent one. See journal/takeover.md.
+// next part is one part duration later than any recent one, and the claimant has had a part since that one was due.
+// See journal/takeover.md and journal/starved-writer.md.
 
 // partMeter measures the intervals between the parts of all renditions together. The zero value has seen no part.
 type partMeter struct {
@@ -13,6 +14,9 @@ type partMeter struct {
 	// longestIntervals belong to the previous window and the newest one, which started at windowStart.
 	longestIntervals [2]time.Duration
 	windowStart      time.Time
+	// pausedAt is the start of the last interval that exceeded the recent ones. It counts as lasting until pausedUntil,
+	// because two sources do not resume from a common pause at the same instant.
+	pausedAt, pausedUntil time.Time
 }
 
 // ObservePart records a part whose rendition has the PART-TARGET target.
@@ -20,6 +24,9 @@ func (l *Lease) ObservePart(target time.Duration, now time.Time) {
 	m, windowDuration := &l.parts, l.GetSilenceTimeout()
 	if now.Sub(m.arrivedAt) >= windowDuration {
 		*m = partMeter{arrivedAt: now, windowStart: now}
+	}
+	if excess := now.Sub(m.arrivedAt) - m.getInterval(); excess > 0 && m.getInterval() > 0 {
+		m.pausedAt, m.pausedUntil = m.arrivedAt, now.Add(min(excess, m.target))
 	}
 	m.longestIntervals[1], m.arrivedAt, m.target = max(m.longestIntervals[1], now.Sub(m.arrivedAt)), now, max(m.target, target)
 	if now.Sub(m.windowStart) >= windowDuration {
@@ -41,16 +48,25 @@ func (m *partMeter) getInterval() time.Duration {
 	return max(m.longestIntervals[0], m.longestIntervals[1], m.target)
 }
 
-// getPartDeadline returns when a claimant with the given Deficit.PartInterval may take the lease unless a part arrives.
+// getWait returns Deficit.PartWait.
+func (m *partMeter) getWait(now time.Time) time.Duration {
+	if now.Before(m.pausedUntil) {
+		return now.Sub(m.pausedAt)
+	}
+	return now.Sub(m.arrivedAt)
+}
+
+// getPartDeadline returns when claimant may take the lease unless a part arrives.
 // isKnown is false unless both sources have parts. Parts that ended before the newest segments do not count.
-func (l *Lease) getPartDeadline(claimantInterval time.Duration) (deadline time.Time, isKnown bool) {
+func (l *Lease) getPartDeadline(claimant Deficit) (deadline time.Time, isKnown bool) {
 	interval := l.parts.getInterval()
 	hasEnded := l.GetSilenceDeadline().Sub(l.parts.arrivedAt) > l.GetSilenceTimeout()+interval+l.parts.target
-	return l.parts.arrivedAt.Add(max(interval, claimantInterval) + l.parts.target), interval > 0 && claimantInterval > 0 && !hasEnded
+	timeout := max(max(interval, claimant.PartInterval)+l.parts.target, interval+claimant.PartWait)
+	return l.parts.arrivedAt.Add(timeout), interval > 0 && claimant.PartInterval > 0 && !hasEnded
 }
 
 // IsPartOverdue reports whether a claimant with punctual parts may take the lease.
 func (l *Lease) IsPartOverdue(now time.Time) bool {
-	deadline, isKnown := l.getPartDeadline(l.parts.target)
+	deadline, isKnown := l.getPartDeadline(Deficit{PartInterval: l.parts.target})
 	return isKnown && !now.Before(deadline)
 }

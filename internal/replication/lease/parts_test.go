@@ -54,3 +54,50 @@ func TestOwnersPauseIsNotTheSourcesSilence(t *testing.T) {
 		t.Errorf("expected a part that is overdue only before the pause is discounted, got %t and %t", wasOverdue, writer.IsPartOverdue(now))
 	}
 }
+
+func TestPauseOfBothSourcesDoesNotEndTheLeaseOfParts(t *testing.T) {
+	const ms, target, pauseStart = time.Millisecond, 200 * time.Millisecond, 10 * time.Second
+	type source struct {
+		Lease
+		// Every second part is late by jitter. The source resumes resumeDelay after the pause.
+		phase, jitter, resumeDelay time.Duration
+		partCount                  int
+	}
+	startTime, failureCount := time.Unix(1_800_000_000, 0), 0
+	for _, pauseDuration := range []time.Duration{350 * ms, 500 * ms, 900 * ms} {
+		for phase := time.Duration(0); phase < 2*target; phase += 10 * ms {
+			for claimantPhase := time.Duration(0); claimantPhase < target; claimantPhase += 10 * ms {
+				writer, claimant := &source{phase: phase, jitter: 40 * ms, resumeDelay: 100 * ms}, &source{phase: claimantPhase}
+				for elapsed := time.Duration(0); elapsed < pauseStart+2*time.Second; elapsed += 10 * ms {
+					now := startTime.Add(elapsed)
+					for _, s := range []*source{writer, claimant} {
+						isPaused := elapsed >= pauseStart && elapsed < pauseStart+pauseDuration+s.resumeDelay
+						for ; !isPaused && s.phase+time.Duration(s.partCount)*target+time.Duration(s.partCount%2)*s.jitter <= elapsed; s.partCount++ {
+							if s.ObservePart(target, now); s.partCount%5 == 2 {
+								s.Renew(Segment{Rendition: "a", Number: uint64(s.partCount / 5), Duration: time.Second}, nil, now)
+							}
+						}
+					}
+					if elapsed >= pauseStart && writer.GetRemaining(claimant.GetDeficit(now), now) == 0 {
+						failureCount++
+						break
+					}
+				}
+			}
+		}
+	}
+	if failureCount > 0 {
+		t.Errorf("the lease expired in %d of 2400 combinations of pause and phases, expected none", failureCount)
+	}
+}
+
+func TestClaimantsPhaseDoesNotDelayTheExpiryOfTheLeaseOfParts(t *testing.T) {
+	stoppedAt := time.Unix(1_800_000_000, 0)
+	writer, now := supplyParts(stoppedAt.Add(-9800*time.Millisecond), stoppedAt, 1), stoppedAt.Add(400*time.Millisecond)
+	for phase := time.Duration(0); phase < 200*time.Millisecond; phase += time.Millisecond {
+		claimant := supplyParts(stoppedAt.Add(phase-10*time.Second), now, 1)
+		if remaining := writer.GetRemaining(claimant.GetDeficit(now), now); remaining > 0 {
+			t.Errorf("phase %v: expected an expiry 400 ms after the last part, got %v more", phase, remaining)
+		}
+	}
+}

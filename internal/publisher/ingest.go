@@ -121,7 +121,7 @@ func (p *Publisher) completeUpload(input *Input, upload hlspush.Upload, path str
 		return &refusal{http.StatusUnprocessableEntity, reasonUnsupported, err}
 	case err == nil:
 		if saved := input.stream.requestReceipts(); !isPlaylist {
-			<-saved
+			input.stream.waitForReceipt(saved, path)
 		}
 		p.metrics.uploads.Inc()
 		p.metrics.uploadedBytes.Add(float64(len(data)))

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
@@ -42,6 +43,21 @@ func (s *stream) requestReceipts() <-chan struct{} {
 		wakeup.Send(s.receiptsChanged)
 	}
 	return s.nextReceiptWrite.ctx.Done()
+}
+
+// waitForReceipt delays the response to the upload of path until saved, a result of requestReceipts, closes. An encoder
+// of parts sends its playlist after up to two such responses, and loses the lease if that is one part duration late.
+func (s *stream) waitForReceipt(saved <-chan struct{}, path string) {
+	var timeout <-chan time.Time
+	s.mu.Lock()
+	if time.Since(s.partSuppliedAt) < activeTimeout && !hlspush.IsSubtitleSegment(path) {
+		timeout = time.After(s.partTarget / 4)
+	}
+	s.mu.Unlock()
+	select {
+	case <-saved:
+	case <-timeout:
+	}
 }
 
 // saveReceipts serves requestReceipts until stopped closes, and then deletes the file.

@@ -64,6 +64,9 @@ type stream struct {
 	nextReceiptWrite *receiptWrite
 	// presenceEnds holds the endPresence of each connection that has closed since the last sealAndPublish.
 	presenceEnds []func()
+	// partTarget is the PART-TARGET of the encoder's last part, which arrived at partSuppliedAt.
+	partTarget     time.Duration
+	partSuppliedAt time.Time
 	// closableAt is the earliest time for the last part of a connection. See waitUntilClosable.
 	closableAt time.Time
 	// endUploadPresence is nil unless the stream has had a playlist within activeTimeout.

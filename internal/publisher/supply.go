@@ -13,6 +13,7 @@ import (
 func (s *stream) admitMedia(media *sequencer.Media, supply sequencer.Supply) error {
 	s.hasInput.Store(true)
 	if media.PartTarget > 0 {
+		s.partTarget, s.partSuppliedAt = media.PartTarget, time.Now()
 		s.publisher.replicator.ObservePartSupply(s.name, media.PartTarget)
 	}
 	if maxSize := s.publisher.cluster.Load().Ingest.MaxSegmentSize; media.Part > 0 && int64(supply.Size) > int64(maxSize) {

@@ -7,7 +7,7 @@ const (
 	// switchShare, to which step-downs also reduce the load. The rest is slack: a shared CPU's speed varies by a fifth
 	// within seconds, and viewers must catch up after an interruption. What needs more slack still, because the
 	// player's buffer is short, may fill shortBufferShare: a join for parts, and a switch during the startup.
-	shortBufferShare, joinShare, switchShare, watchingShare = 0.6, 0.73, 0.8, 0.9
+	shortBufferShare, joinShare, switchShare, watchingShare = 0.68, 0.73, 0.8, 0.9
 
 	// minReserveRatio is the least reserve above a configured limit. It holds sessions that return after a pause.
 	minReserveRatio = 0.25

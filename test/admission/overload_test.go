@@ -105,8 +105,6 @@ func TestOverloadOfProxyBandwidth(t *testing.T) {
 			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
 			scenario.options.URLs = []string{proxyURL + "/live/" + streamName + "/master.m3u8"}
 			scenario.options.Viewers = 3 * viewerCapacity
-			// Viewers who all start at once need 2 s of the link for their first segments, which stalls a few in about one run of ten.
-			scenario.options.JoinRate = testutil.SelectByMode(30.0, 0)
 			requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
 		})
 	}

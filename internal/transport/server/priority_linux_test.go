@@ -327,18 +327,19 @@ func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
 	f := variant{transport.EngineEpoll, tlsHTTP2}.start(t, transport.Options{Handler: transport.HandlerFunc(func(request *transport.Request, now time.Time) transport.Result {
 		length, _ := strconv.Atoi(request.Query)
 		result := serveBody(make([]byte, length))(request, now)
+		result.IsFirstSegment = request.Path == "/first"
 		if result.HasSession, result.IsStartup = true, request.Path == "/startup"; length > 0 {
 			result.DueAt, result.DeliveryObserver = start.Add(-time.Duration(length)*time.Millisecond), deliveries
 		}
 		return result
 	})})
-	var clients [5]*http2Client
+	var clients [6]*http2Client
 	for index := range clients {
 		clients[index] = dialHTTP2(f, 1<<20)
 	}
 	f.SetSendRate(1)
 	f.checkBody("/playlist", nil) // It occupies the link until the rate changes.
-	for index, path := range []string{"/startup?50000", "/?20000", "/?30000", "/?25000", "/?40000"} {
+	for index, path := range []string{"/startup?50000", "/?20000", "/?30000", "/?25000", "/?40000", "/first?45000"} {
 		clients[index].sendRequest(1, path)
 		f.waitForStats("the response to "+path, func(s transport.Stats) bool { return s.Responses == int64(index+2) && s.HasLinkWaiters })
 	}
@@ -351,12 +352,12 @@ func TestSendRateHoldsResponsesAndReleasesThemInOrderOfSlack(t *testing.T) {
 	raisedAt := time.Now()
 	f.SetSendRate(sendRate)
 	var released []transport.Delivery
-	for range 4 {
+	for range 5 {
 		released = append(released, <-deliveries)
 	}
 	// A late timer releases several responses together, so only lower bounds hold. The pacer saves less than 10 ms.
 	earliest, previous := raisedAt.Add(-10*time.Millisecond), start
-	for _, length := range []int{30000, 25000, 20000, 50000} {
+	for _, length := range []int{30000, 25000, 20000, 45000, 50000} {
 		actual := released[slices.IndexFunc(released, func(d transport.Delivery) bool { return d.BodyBytes == length })]
 		if actual.StartedAt.Before(earliest) || actual.StartedAt.Before(previous) {
 			t.Errorf("%d bytes: expected a start after %v and after the previous response, got %v", length, earliest.Sub(raisedAt), actual.StartedAt.Sub(raisedAt))

@@ -128,7 +128,7 @@ type outcome struct {
 	bitsPerSecond                      float64
 	admitted, refused, unanswered      int
 	stalled, steppedDown, failed, held int
-	longestStall                       time.Duration
+	longestStall, longestStartup       time.Duration
 	// stallCount and stallTime include the exempt stalls.
 	stallCount int
 	stallTime  time.Duration
@@ -138,8 +138,8 @@ type outcome struct {
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%d admitted (%.0f Mbps), %d refused, %d unanswered, %d timed out, %d stalled, %d stepped down, %d with a failed request, %d with a held switch, %d stalls of %.1f s with the exempt ones %s",
-		o.admitted, o.bitsPerSecond/1e6, o.refused, o.unanswered, o.joinTimedOut, o.stalled, o.steppedDown, o.failed, o.held, o.stallCount, o.stallTime.Seconds(), o.example)
+	return fmt.Sprintf("%d admitted (%.0f Mbps) within %.1f s, %d refused, %d unanswered, %d timed out, %d stalled, %d stepped down, %d with a failed request, %d with a held switch, %d stalls of %.1f s with the exempt ones %s",
+		o.admitted, o.bitsPerSecond/1e6, o.longestStartup.Seconds(), o.refused, o.unanswered, o.joinTimedOut, o.stalled, o.steppedDown, o.failed, o.held, o.stallCount, o.stallTime.Seconds(), o.example)
 }
 
 func isJoinTimeout(failure report.Failure) bool {
@@ -168,6 +168,7 @@ func summarizeSessions(sessions []report.Session, outages, pauses []report.Inter
 			continue
 		}
 		o.admitted, o.bitsPerSecond = o.admitted+1, o.bitsPerSecond+float64(session.Bandwidth)
+		o.longestStartup = max(o.longestStartup, session.StartTime.Sub(session.JoinTime))
 		session.Stalls = append(slices.Clone(session.Stalls), report.Interval{Start: session.BufferEnd, End: now})
 		for _, stall := range session.Stalls {
 			if stall.Duration() > 0 {

@@ -111,6 +111,9 @@ func TestEdgeLimitsNobodyForTheirOwnSlowLines(t *testing.T) {
 				time.Sleep(25 * time.Second)
 				progress := load.Progress()
 				t.Logf("result: %d refusals, %d held switches, %d step-downs", progress.Refusals, progress.SwitchesRefused, progress.StepDowns)
+				if progress.Joins < int64(audience.Viewers*9/10) { // The slowest lines need over 25 s for a segment.
+					t.Errorf("expected nearly all viewers to start, got %d", progress.Joins)
+				}
 				if cmp.Or(progress.Refusals, progress.SwitchesRefused, progress.StepDowns) != 0 {
 					t.Error("expected every join and rendition to be admitted")
 				}
@@ -132,6 +135,9 @@ func requireNobodyLimited(t *testing.T, m *match, audience viewer.Options) {
 	t.Logf("result: %d viewers, %d refusals, %d held switches, %d step-downs, %g without parts, %d stalls, peak utilization %.2f, startup p50 %v, delay p99 %v",
 		audience.Viewers, final.Refusals, final.SwitchesRefused, final.StepDowns, fallbackCount, final.Stalls, peakUtilization,
 		final.Startup.Quantile(0.5), final.Delay.Quantile(0.99))
+	if final.Joins < int64(audience.Viewers) {
+		t.Errorf("expected %d viewers to start, got %d", audience.Viewers, final.Joins)
+	}
 	if err := final.Err(); err != nil || cmp.Or(final.Refusals, final.SwitchesRefused, final.StepDowns, int64(fallbackCount)) != 0 {
 		t.Errorf("expected every join, rendition and request for parts to be admitted, and no violation, got %v", err)
 	}
@@ -153,7 +159,7 @@ func TestNineIdleEdgesAdmitAnAudienceWithSlowReaders(t *testing.T) {
 	final := load.Stop()
 	t.Logf("result: %d never admitted, %d refusals, %d held switches, %d step-downs, %d stalls, startup %v",
 		final.NeverStarted, final.Refusals, final.SwitchesRefused, final.StepDowns, final.Stalls, final.Startup)
-	if err := final.Err(); err != nil || cmp.Or(final.Refusals, final.SwitchesRefused, final.StepDowns) != 0 {
+	if err := final.Err(); err != nil || cmp.Or(final.NeverStarted, final.Refusals, final.SwitchesRefused, final.StepDowns) != 0 {
 		t.Errorf("expected every join and rendition to be admitted, and no violation, got %v", err)
 	}
 }

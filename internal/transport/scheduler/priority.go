@@ -11,8 +11,8 @@ const (
 	// viewers who are in no danger the longest path then starts first, which minimizes the worst delay.
 	deliveryHorizon = time.Second
 	// FirstSegmentDelay postpones a new viewer's first segment on a full link. Its playback begins with that segment, so
-	// the viewers who have begun fill their buffers first. It stays below the 10 s after which default players time out.
-	FirstSegmentDelay = 8 * time.Second
+	// the viewers who have begun fill their buffers first. Shaka Player repeats a request after 5 s without a byte.
+	FirstSegmentDelay = 4 * time.Second
 	// MaxBurstDuration is the longest backlog of a node that keeps up.
 	MaxBurstDuration = 850 * time.Millisecond
 	// initialWindowBytes is what TCP sends in the first round trip (RFC 6928).

@@ -38,7 +38,7 @@ func (h *Handler) reportLostForwards(now time.Time) {
 			for _, forward := range forwards {
 				call := fmt.Sprintf(forwardCallFormat, forward.Key, forward.Target)
 				token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
-				if isUp, _ := h.prober.fetchHealth(alternate.URL + edgeCallDirectory + token + "/" + call); !isUp {
+				if isUp, _, _ := h.prober.fetchHealth(alternate.URL + edgeCallDirectory + token + "/" + call); !isUp {
 					return
 				}
 			}

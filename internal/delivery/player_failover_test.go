@@ -2,11 +2,14 @@ package delivery
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -96,4 +99,29 @@ func TestClientThatLacksSkippedEntriesGetsTheWholePlaylist(t *testing.T) {
 	path := f.join("") + "low/index.m3u8?_HLS_skip=YES&_HLS_msn="
 	requireContains(t, f.get(path+"104", 200), "#EXT-X-SKIP:", "\n104-")
 	requireContains(t, f.get(path+"103", 200), "\n103-")
+}
+
+func TestSteeringOfPartsLeavesAnExitedEdgeBeforeTheReports(t *testing.T) {
+	for wasUp, expectedPriority := range map[bool]string{true: `["backup",`, false: `["home",`} {
+		home, backup := newFixture(t), newColdFixture(t, "edge-2")
+		home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
+		path := home.join("") + steeringName + partSteeringQuery
+		homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
+		backup.reportOtherEdges(loadWithRoom)
+		waitForCheck := func(isUp bool) {
+			testutil.WaitUntil(t, 10*time.Second, func() error {
+				if result := backup.handler.prober.getResult(homeServer.URL); result.isUp != isUp || result.isDown == isUp {
+					return fmt.Errorf("expected isUp=%t, got %+v", isUp, result)
+				}
+				return nil
+			})
+		}
+		if wasUp {
+			waitForCheck(true)
+		}
+		homeServer.Close()
+		waitForCheck(false)
+		requireContains(t, backup.start(path, scriptRequest).finish(200), expectedPriority, `"RELOAD-URI":"http://edge-2.invalid`)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,6 +50,8 @@ type probe struct {
 	isDown, isUp bool
 	// isDraining is true if the edge is down only because it drains, and so still serves its viewers.
 	isDraining bool
+	// hasExited is true while an edge that wasUp in an earlier check refuses connections. A firewall would refuse the first check too.
+	hasExited, wasUp bool
 }
 
 // isOverdue reports whether the check in progress has used half of its timeout.
@@ -96,11 +99,13 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 		p.mu.Lock()
 		state.startedAt = time.Now()
 		p.mu.Unlock()
-		isUp, isDraining := p.fetchHealth(baseURL + "/livez")
+		isUp, isDraining, err := p.fetchHealth(baseURL + "/livez")
 		p.mu.Lock()
-		if !isUp && !state.isDown {
+		hasExited := state.wasUp && errors.Is(err, syscall.ECONNREFUSED)
+		if !isUp && !state.isDown || hasExited && !state.hasExited {
 			p.changed.Notify()
 		}
+		state.hasExited, state.wasUp = hasExited, state.wasUp || isUp
 		state.isDown, state.isUp, state.isDraining, state.startedAt = !isUp, isUp, isDraining, time.Time{}
 		isExpired := time.Now().After(state.expiresAt)
 		if isExpired {
@@ -119,16 +124,16 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 }
 
 // fetchHealth reports whether a request for url gets 200 within probeTimeout, or else the refusal of a draining edge.
-func (p *prober) fetchHealth(url string) (isUp, isDraining bool) {
+func (p *prober) fetchHealth(url string) (isUp, isDraining bool, err error) {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false, false
+		return false, false, err
 	}
 	response, err := p.client.Do(request)
 	if err != nil {
-		return false, false
+		return false, false, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
-	return response.StatusCode == http.StatusOK, response.Header.Get("Segrelay-Reason") == describeReasons()[reasonDraining].name
+	return response.StatusCode == http.StatusOK, response.Header.Get("Segrelay-Reason") == describeReasons()[reasonDraining].name, nil
 }

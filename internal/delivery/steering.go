@@ -55,10 +55,16 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	isHealthy := h.findUnhealthyReason() == 0
 	servingID := h.router.RecordSteering(computeSessionKey(token), otherID, now)
 	hasCurrentReports := !h.router.WasCutOff()
-	isOtherDown := func() bool { return hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID)) }
+	other, isOtherHealthy, exists := h.router.Find(otherID)
+	isScriptOfParts := formatLatencyQuery(request) == partSteeringQuery
+	// A buffer of parts does not outlast both the watchdog's timeout and the delay of the reports.
+	hasOtherExited := isScriptOfParts && exists && h.prober.extendProbe(other.URL, extendedHoldTime).hasExited
+	isOtherHealthy = isOtherHealthy && !hasOtherExited
+	isOtherDown := func() bool {
+		return hasOtherExited || hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID))
+	}
 	prefersSelf := isHealthy && (playsFromHere || isOtherDown())
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
-	other, isOtherHealthy, exists := h.router.Find(otherID)
 	holdTime := steeringHoldTime
 	serving, isServingHealthy, isKnown := h.router.Find(servingID)
 	if !isOtherHealthy || !isServingHealthy {
@@ -72,7 +78,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		prefersSelf = h.prober.getResult(serving.URL).isOverdue()
 	}
 	h.prober.steeredAt.Store(otherID, now)
-	hasShortTTL := formatLatencyQuery(request) == partSteeringQuery && request.WaitCount > 0
+	hasShortTTL := isScriptOfParts && request.WaitCount > 0
 	if prefersSelf && !playsFromHere && exists && h.prober.getResult(other.URL).isDraining {
 		if hasShortTTL && request.State == nil {
 			prefersSelf = false // The rest of this hold may end before a segment starts, and the next request has a whole one.
@@ -98,7 +104,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	nextServer := h.settings.Load().Self
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
-		if isOtherHealthy || exists && isHome && !h.isEdgeDown(otherID) {
+		if isOtherHealthy || exists && isHome && !hasOtherExited && !h.isEdgeDown(otherID) {
 			nextServer = other
 		} else {
 			manifest.TTL = singleEdgeTTL

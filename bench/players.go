@@ -24,7 +24,8 @@ const playersDirectory = "test/players"
 type playersCommand struct {
 	Players       []string          `default:"hls.js,shaka,video.js" enum:"hls.js,shaka,video.js,chromium,segrelay" help:"Players to run. \"chromium\" is the browser's native player."`
 	Scenarios     []string          `default:"startup,none,edge-crash,edge-hang,edge-restart,edge-drop,neighbor-drop,neighbor-split,edge-drain,encoder-crash,publisher-crash,publisher-hang" enum:"startup,none,edge-crash,edge-hang,edge-restart,edge-drop,neighbor-drop,neighbor-split,edge-drain,encoder-crash,publisher-crash,publisher-hang" help:"Joins beside nginx or MediaMTX, and the faults."`
-	Streams       []string          `default:"segments,parts" enum:"pushed,segments,parts" help:"HLS that ffmpeg pushes, and RTMP played in whole segments or in parts."`
+	Streams       []string          `default:"segments,parts" enum:"pushed,audio,segments,parts" help:"HLS that ffmpeg pushes, the same with a separate audio playlist, and RTMP played in whole segments or in parts."`
+	Steering      bool              `default:"true" negatable:"" help:"Use content steering."`
 	Rounds        int               `default:"1" help:"Runs of each scenario, each on a new cluster."`
 	Joins         int               `default:"5" help:"Joins of each player on each server in a run of startup."`
 	Duration      time.Duration     `default:"15s" help:"Observed time after a fault."`
@@ -37,6 +38,9 @@ type playersCommand struct {
 func (c *playersCommand) Validate() error {
 	if min(c.Rounds, c.Joins) < 1 || c.Duration <= 0 || c.TierRoundTrip < 0 {
 		return errors.New("--rounds, --joins, --duration and --tier-round-trip: expected positive values")
+	}
+	if slices.Contains(c.Scenarios, players.Startup) && slices.Contains(c.Streams, players.AudioGroup) {
+		return errors.New("--streams audio: expected --scenarios without startup")
 	}
 	return nil
 }
@@ -61,7 +65,7 @@ func (c *playersCommand) Run(ctx context.Context) error {
 		for _, scenario := range c.Scenarios {
 			trial := players.Trial{
 				Stream: stream, Scenario: scenario, Players: c.Players, JoinCount: c.Joins, TierRoundTrip: c.TierRoundTrip,
-				Duration: c.Duration, ResultPath: filepath.Join(directory, "result.json"),
+				HasContentSteering: c.Steering, Duration: c.Duration, ResultPath: filepath.Join(directory, "result.json"),
 			}
 			if failures = append(failures, c.measureScenario(ctx, harnessPath, trial)); ctx.Err() != nil {
 				return ctx.Err()

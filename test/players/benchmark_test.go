@@ -109,6 +109,7 @@ func (r *benchmarkRun) startCluster() {
 	}
 	r.cluster = networktest.CreateCluster(r.t, r.path, localcluster.Options{Sizes: twoPerTier, Configure: func(settings *config.Cluster) {
 		configureLowLatency(settings, 0)
+		settings.Viewer.ContentSteering = r.HasContentSteering
 		if r.Stream != Parts {
 			settings.Streams[0].Latency = config.LatencyNormal
 		}
@@ -136,8 +137,11 @@ func (r *benchmarkRun) startCluster() {
 func (r *benchmarkRun) startSource(listExtraOutputs func(rtmpURL string) []string) (*localcluster.Publisher, func(os.Signal)) {
 	publisher, rtmpURL := startRTMPPublisher(r.t, r.cluster)
 	audioCount, outputs := 1, listRTMPOutputs(referenceLadder, rtmpURL)
-	if r.Stream == PushedSegments {
+	switch r.Stream {
+	case PushedSegments:
 		audioCount, outputs = len(referenceLadder), []string{formatHLSOutput(referenceLadder, publisher.GetIngestURL(streamName))}
+	case AudioGroup:
+		outputs = []string{formatAudioGroupOutput(referenceLadder, publisher.GetIngestURL(streamName))}
 	}
 	if listExtraOutputs != nil {
 		outputs = append(outputs, listExtraOutputs(rtmpURL)...)
@@ -212,7 +216,7 @@ func (r *benchmarkRun) measureFault() []Observation {
 	}
 	viewers, observations := make([]viewer, len(r.Players)), make([]Observation, len(r.Players))
 	for index, name := range r.Players {
-		viewers[index], observations[index], _ = r.startPlayer(index, "segrelay", joinURL, name)
+		viewers[index], observations[index], _ = r.startPlayer(index, "segrelay", joinURL, fmt.Sprint(name, " ", index))
 	}
 	time.Sleep(warmUpDuration + rand.N(time.Second))
 	for index, observed := range viewers {

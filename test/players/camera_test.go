@@ -69,6 +69,16 @@ func formatHLSOutput(ladder []cameraRendition, directory string) string {
 	return fmt.Sprintf("[f=hls:onfail=ignore:hls_time=1:master_pl_name=master.m3u8:%s:var_stream_map=%s]%s/%%v.m3u8", options, strings.Join(variants, " "), directory)
 }
 
+// formatAudioGroupOutput returns an output of ffmpeg's tee muxer that pushes ladder in fMP4 to ingestURL, with one audio playlist.
+func formatAudioGroupOutput(ladder []cameraRendition, ingestURL string) string {
+	variants := `a\\:0,agroup\\:audio,default\\:yes,name\\:` + audioRendition
+	for index, rendition := range ladder {
+		variants += fmt.Sprintf(` v\\:%d,agroup\\:audio,name\\:%dp`, index, rendition.height)
+	}
+	return fmt.Sprintf("[f=hls:onfail=ignore:hls_time=1:master_pl_name=master.m3u8:hls_segment_type=fmp4:hls_flags=program_date_time:method=PUT:var_stream_map=%s]%s/%%v.m3u8",
+		variants, ingestURL)
+}
+
 // startCameraWithOutputs is startCamera for any outputs of ffmpeg's tee muxer, with audioCount audio streams.
 func startCameraWithOutputs(t *testing.T, ladder []cameraRendition, audioCount int, outputs []string) (stop func(os.Signal)) {
 	t.Helper()

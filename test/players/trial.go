@@ -12,6 +12,8 @@ const Startup = "startup"
 const (
 	// PushedSegments is HLS in MPEG-TS that ffmpeg pushes.
 	PushedSegments = "pushed"
+	// AudioGroup is HLS in fMP4 that ffmpeg pushes, with a separate audio playlist.
+	AudioGroup = "audio"
 	// PackagedSegments and Parts are RTMP that the publisher packages, played in whole segments and in parts.
 	PackagedSegments, Parts = "segments", "parts"
 )
@@ -20,6 +22,8 @@ const (
 type Trial struct {
 	Stream, Scenario string
 	Players          []string
+	// HasContentSteering is the cluster file's viewer.content_steering.
+	HasContentSteering bool
 	// JoinCount is the number of joins of each player on each server, in the scenario Startup.
 	JoinCount int
 	// TierRoundTrip is the round-trip time between two nodes.

@@ -62,7 +62,7 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	}
 	source := offer.multivariant
 	if isBrowserScript(request) {
-		source, options.VariantQuery = h.prepareScriptStart(offer, options.ListsParts, options.SteeringURI != "", now)
+		source, options.VariantQuery = h.prepareScriptStart(offer, options.ListsParts, claims.backup != 0, now)
 	}
 	body := playlist.RenderMultivariant(source, options)
 	if body == nil {

@@ -256,8 +256,11 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
 		return result
 	}
-	if result, isHeld := holdEarlyReload(request, t, &reload, now); isHeld {
-		return result
+	if identifyPlayer(request) == chromiumPlayer && !reload.hasEnded && !reload.isBlocked {
+		if result, isHeld := holdChromiumReload(request, t.session, &reload, now); isHeld {
+			return result
+		}
+		prepared = h.alignWithVariant(request, t.session, prepared)
 	}
 	if reload.isBlocked {
 		if request.WaitCount > 0 { // The encoder is late, and the viewer is still connected.
@@ -278,7 +281,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	} else if isScriptOfParts {
 		result.Response = prepared.parts.selectResponse(request, directives, t.session)
 	} else if admitted.isScriptStart && !t.session.Script.IsNotShaka.Load() {
-		result.Response = h.renderUnseekedStart(request, &reload)
+		result.Response = h.renderShakaStart(&reload, readClaims(t.token).backup != 0)
 	}
 	if result.Response == nil {
 		result.Response = prepared.selectResponse(request, directives)

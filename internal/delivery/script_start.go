@@ -34,7 +34,7 @@ var captionIdentifier = []byte("GA94")
 var emptyCaptionGroup = segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: `TYPE=CLOSED-CAPTIONS,GROUP-ID="segrelay-cc",NAME="CC1",INSTREAM-ID="CC1"`}
 
 // prepareScriptStart returns the source of a script's multivariant playlist, and the query of its variants' URIs.
-func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts, hasSteering bool, now time.Time) (source *segment.Multivariant, variantQuery string) {
+func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts, hasBackup bool, now time.Time) (source *segment.Multivariant, variantQuery string) {
 	source, fromMSN, mayHaveCaptions := offer.multivariant, uint64(segment.MaxMSN), false
 	for _, entry := range source.Entries {
 		mayHaveCaptions = mayHaveCaptions || strings.Contains(entry.Attributes, "CLOSED-CAPTIONS")
@@ -46,7 +46,7 @@ func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts, hasSteering
 		prepared := h.prepareWindow(rendition, window, now)
 		mayHaveCaptions = mayHaveCaptions || prepared.mayHaveCaptions()
 		if !listsParts {
-			if fromMSN = min(fromMSN, prepared.startMSN); hasSteering && prepared.targetDuration == time.Second {
+			if fromMSN = min(fromMSN, prepared.startMSN); hasBackup && prepared.targetDuration == time.Second {
 				fromMSN = min(fromMSN, window.Segments[playlist.CountSegmentsBefore(window.Segments, shakaStartSeconds)].MSN)
 			}
 		} else if listed := rendition.PartWindow(); listed != nil && h.preparePartWindow(rendition, listed, now).parts.startsInWholeSegment() {
@@ -124,10 +124,10 @@ const (
 	startMargin = 500 * time.Millisecond
 )
 
-// renderUnseekedStart returns a script's first playlist of whole segments, with a HOLD-BACK that makes Shaka Player start at time 0,
-// or nil if it is long. In a seek range of 1 s or less, the browser ignores the player's first seek. The player then never learns its
-// position, and later stops loading or jumps back.
-func (h *Handler) renderUnseekedStart(request *transport.Request, reload *reload) *transport.Response {
+// renderShakaStart returns a script's first playlist of whole segments, with a HOLD-BACK that makes Shaka Player start where the
+// variant's playlist begins, or nil if it needs none. In a short playlist that is time 0: in a seek range of 1 s or less, the browser
+// ignores the player's first seek. The player then never learns its position, and later stops loading or jumps back.
+func (h *Handler) renderShakaStart(reload *reload, hasBackup bool) *transport.Response {
 	segments := reload.prepared.segments
 	if firstMSN := segments[0].MSN; reload.fromMSN > firstMSN {
 		segments = segments[min(reload.fromMSN-firstMSN, uint64(findStartIndex(segments))):]
@@ -138,10 +138,14 @@ func (h *Handler) renderUnseekedStart(request *transport.Request, reload *reload
 	hasAudioPlaylist := last.Multivariant != nil && slices.ContainsFunc(last.Multivariant.Entries, func(entry segment.MultivariantEntry) bool {
 		return entry.Rendition != "" && strings.Contains(entry.Attributes, "TYPE=AUDIO")
 	})
-	if seekRange > maxUnseekedRange || hasAudioPlaylist || reload.hasEnded {
+	holdBack, needsHoldBack := sumDurations(segments)+startMargin, seekRange <= maxUnseekedRange
+	if hasAudioPlaylist {
+		holdBack, needsHoldBack = max(shakaStartSeconds*time.Second, last.HoldBack), hasBackup && reload.prepared.targetDuration == time.Second
+	}
+	if !needsHoldBack || reload.hasEnded {
 		return nil
 	}
-	return h.renderForm(&cache.Window{Segments: segments}, playlist.PartOptions{SegmentHoldBack: sumDurations(segments) + startMargin}, 0).whole
+	return h.renderForm(&cache.Window{Segments: segments}, playlist.PartOptions{SegmentHoldBack: holdBack}, 0).whole
 }
 
 func sumDurations(segments []*segment.Segment) (duration time.Duration) {

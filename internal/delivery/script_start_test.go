@@ -33,6 +33,25 @@ func (f *fixture) publishEdited(msn uint64, edit func(*segment.Record) string) {
 	}
 }
 
+// declareAudioRendition is an edit for publishEdited that makes the rendition high an audio playlist.
+func declareAudioRendition(record *segment.Record) string {
+	record.Multivariant.Entries[1] = segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: `TYPE=AUDIO,GROUP-ID="a",NAME="a"`, Rendition: "high"}
+	return "media"
+}
+
+func TestScriptStartsOneSegmentEarlierOnlyWithABackup(t *testing.T) {
+	for expectedQuery, edit := range map[string]func(*Settings){
+		"?from=106": func(s *Settings) { s.HasContentSteering = false },
+		"?from=107": func(s *Settings) { s.OtherEdges = nil },
+	} {
+		f := newFixture(t)
+		f.configure(edit)
+		if _, target := f.joinAsScript(""); !strings.HasSuffix(target, expectedQuery) {
+			t.Errorf("expected %s, got %s", expectedQuery, target)
+		}
+	}
+}
+
 func TestPlaylistOfAScriptGrowsFromItsStartOnEveryEdge(t *testing.T) {
 	f, lagging := newFixture(t), newColdFixture(t, "edge-2")
 	multivariant, target := f.joinAsScript("")
@@ -206,22 +225,23 @@ func TestPlaylistOfAScriptThatArrivesLateGrowsFromTheStartPosition(t *testing.T)
 	}
 }
 
-func TestShakaPlayerStartsWithoutASeekInAShortPlaylist(t *testing.T) {
+func TestShakaPlayerStartsWhereAShortPlaylistBegins(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		steeringQuery                 string
-		newSegmentCount               uint64
-		hasAudioPlaylist, hasHoldBack bool
+		steeringQuery    string
+		newSegmentCount  uint64
+		hasAudioPlaylist bool
+		expectedHoldBack string
 	}{
-		"four segments":  {hasHoldBack: true},
-		"five segments":  {newSegmentCount: 1, hasHoldBack: true},
+		"four segments":  {expectedHoldBack: ",HOLD-BACK=4.5"},
+		"five segments":  {newSegmentCount: 1, expectedHoldBack: ",HOLD-BACK=5.5"},
 		"six segments":   {newSegmentCount: 2},
-		"separate audio": {hasAudioPlaylist: true},
+		"separate audio": {hasAudioPlaylist: true, expectedHoldBack: ",HOLD-BACK=4"},
 		"hls.js":         {steeringQuery: "?_HLS_pathway=home"},
 	} {
 		f := newFixture(t)
 		f.publishEdited(110, func(record *segment.Record) string {
 			if testCase.hasAudioPlaylist {
-				record.Multivariant.Entries[1] = segment.MultivariantEntry{Tag: playlist.TagMedia, Attributes: `TYPE=AUDIO,GROUP-ID="a",NAME="a"`, Rendition: "high"}
+				return declareAudioRendition(record)
 			}
 			return "media"
 		})
@@ -231,8 +251,8 @@ func TestShakaPlayerStartsWithoutASeekInAShortPlaylist(t *testing.T) {
 		for index := range testCase.newSegmentCount {
 			f.publish("low", 111+index)
 		}
-		if body := string(f.start(target, uncompressedScriptRequest).finish(200).Body()); strings.Contains(body, fmt.Sprint(",HOLD-BACK=", 4+testCase.newSegmentCount, ".5\n")) != testCase.hasHoldBack {
-			t.Errorf("%s: expected HOLD-BACK: %t, got\n%s", name, testCase.hasHoldBack, body)
+		if body := string(f.start(target, uncompressedScriptRequest).finish(200).Body()); regexp.MustCompile(",HOLD-BACK=.*").FindString(body) != testCase.expectedHoldBack {
+			t.Errorf("%s: expected %q, got\n%s", name, testCase.expectedHoldBack, body)
 		}
 	}
 }

@@ -12,29 +12,29 @@ type ServedPlaylist struct {
 // servedPlaylists holds the latest ServedPlaylist of a variant, and that of any other rendition.
 type servedPlaylists struct{ variant, alternate ServedPlaylist }
 
-func (p *servedPlaylists) selectEntry(media *Media) *ServedPlaylist {
-	if media.IsVariant {
+func (p *servedPlaylists) selectEntry(isVariant bool) *ServedPlaylist {
+	if isVariant {
 		return &p.variant
 	}
 	return &p.alternate
 }
 
-// SetServedPlaylist records the response to a request at requestedAt, whose newest segment is media.
-func (s *Session) SetServedPlaylist(media *Media, requestedAt time.Time) {
+// SetServedPlaylist records served as the latest playlist of a variant if isVariant, and otherwise of an alternate rendition.
+func (s *Session) SetServedPlaylist(isVariant bool, served ServedPlaylist) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.served == nil {
 		s.served = &servedPlaylists{}
 	}
-	*s.served.selectEntry(media) = ServedPlaylist{media.Rendition, media.MSN, requestedAt}
+	*s.served.selectEntry(isVariant) = served
 }
 
-// GetServedPlaylist returns the latest record of SetServedPlaylist with the same IsVariant as media, or the zero value.
-func (s *Session) GetServedPlaylist(media *Media) ServedPlaylist {
+// GetServedPlaylist returns the latest record of SetServedPlaylist with the same isVariant, or the zero value.
+func (s *Session) GetServedPlaylist(isVariant bool) ServedPlaylist {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.served == nil {
 		return ServedPlaylist{}
 	}
-	return *s.served.selectEntry(media)
+	return *s.served.selectEntry(isVariant)
 }

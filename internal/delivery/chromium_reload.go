@@ -1,0 +1,48 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/session"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// When Chromium's player starts or resumes playback with every listed segment loaded, it reloads the variant and then the audio,
+// and loads one new segment of each. No request tells those reloads from the periodic ones. See journal/chromium-resume.md.
+
+// holdChromiumReload returns true, and a result that holds request, while a resume after the response could end playback.
+func holdChromiumReload(request *transport.Request, viewer *session.Session, reload *reload, now time.Time) (transport.Result, bool) {
+	media, targetDuration := &reload.prepared.media, reload.prepared.targetDuration
+	previous, alternate := viewer.GetServedPlaylist(media.IsVariant), viewer.GetServedPlaylist(false)
+	var deadline time.Time
+	switch {
+	case previous.Rendition != media.Rendition: // A join or a switch.
+	case previous.LastMSN == media.MSN:
+		// The player ends with an error if the reload of a resume lists no new segment.
+		deadline = request.ReceivedAt.Add(standardReloadTimeout * targetDuration)
+	case media.IsVariant && alternate.LastMSN == previous.LastMSN:
+		// If the audio's reload is due, the player sends it before it loads the video, so both queues keep the same length.
+		// It stops loading after a resume with only the video's queue empty.
+		deadline = alternate.RequestedAt.Add(targetDuration)
+	}
+	return transport.Result{Wait: reload.changed, Deadline: deadline}, now.Before(deadline)
+}
+
+// alignWithVariant returns the window to serve to Chromium's player, and records it in viewer. An alternate rendition omits
+// a segment that the variant's last playlist lacked, if it still lists a new one. After a resume, the player would
+// otherwise seek to audio for which it has no video, and stop loading.
+func (h *Handler) alignWithVariant(request *transport.Request, viewer *session.Session, prepared *preparedWindow) *preparedWindow {
+	media, lastIndex := &prepared.media, len(prepared.segments)-1
+	served := session.ServedPlaylist{Rendition: media.Rendition, LastMSN: media.MSN, RequestedAt: request.ReceivedAt}
+	variant, alternate := viewer.GetServedPlaylist(true), viewer.GetServedPlaylist(false)
+	isAhead := !media.IsVariant && media.MSN == variant.LastMSN+1
+	if isAhead && alternate.LastMSN < variant.LastMSN && lastIndex > 0 && prepared.parts == nil {
+		shortened := *prepared
+		shortened.forms = h.prepareForms(&cache.Window{Segments: prepared.segments[:lastIndex]}, playlist.PartOptions{})
+		prepared, served.LastMSN = &shortened, variant.LastMSN
+	}
+	viewer.SetServedPlaylist(media.IsVariant, served)
+	return prepared
+}

@@ -40,3 +40,12 @@ func (c publisherClocks) listOffsets() map[string]time.Duration {
 	}
 	return offsets
 }
+
+// measureDelay returns how much longer than its quickest recent report a message of publisher took, or 0 if that is unknown.
+func (c publisherClocks) measureDelay(publisher string, sentAt, now time.Time) time.Duration {
+	clock, isKnown := c[publisher]
+	if !isKnown || sentAt.IsZero() {
+		return 0
+	}
+	return max(slices.Max(clock.samples)-sentAt.Sub(now), 0)
+}

@@ -116,6 +116,7 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 // decideClaim performs the steps that package replica describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim replication.Claim) (response replication.ClaimResponse) {
 	o.update(func(now time.Time) {
+		claim.Deficit = claim.Deficit.AddDelay(o.clocks.measureDelay(claim.Epoch.Publisher, claim.SentAt, now))
 		response, claim = o.replica.BeginClaim(stream, claim, now), o.replica.BuildConsentRequest(stream, claim, now)
 	})
 	if response.Refusal != "" {
@@ -151,7 +152,12 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		return replication.ClaimResponse{Refusal: "the request was cancelled"}
 	}
 	o.update(func(now time.Time) {
-		response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)
+		if len(neighbors) > len(peers) && len(unreachable) == len(neighbors) {
+			response = o.replica.CheckUnansweredClaim(stream, claim, now)
+		}
+		if response.Refusal == "" {
+			response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)
+		}
 	})
 	if response.Refusal != "" {
 		return response

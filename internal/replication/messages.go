@@ -128,6 +128,8 @@ type Claim struct {
 	Progress Progress `json:"progress,omitzero"`
 	// Deficit is that of the claimant's encoder.
 	Deficit lease.Deficit `json:"deficit,omitzero"`
+	// SentAt is on the claimant's clock.
+	SentAt time.Time `json:"sent_at,omitzero"`
 }
 
 // Delivery is the end of what an origin holds of each rendition, while Epoch is its present one.

@@ -236,6 +236,14 @@ type Deficit struct {
 	PartWait time.Duration `json:"part_wait,omitempty"`
 }
 
+// AddDelay returns d for a claim that the network has held for delay. The claimant's source may have been paused for
+// that time. The writer's media may have been held too, so its next part gets the same time again.
+func (d Deficit) AddDelay(delay time.Duration) Deficit {
+	delay = min(delay, minPeriod) // A step of the claimant's clock looks like a delay.
+	d.Overdue, d.PartWait = d.Overdue+delay, d.PartWait+2*delay
+	return d
+}
+
 // GetDeficit returns the deficit with which this source claims another one's lease.
 func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 	if len(l.meters) == 0 {

@@ -101,3 +101,15 @@ func TestClaimantsPhaseDoesNotDelayTheExpiryOfTheLeaseOfParts(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimThatTheNetworkHeldDoesNotEndTheLeaseOfParts(t *testing.T) {
+	const ms = time.Millisecond
+	stoppedAt := time.Unix(1_800_000_000, 0)
+	writer, sentAt := supplyParts(stoppedAt.Add(-9800*ms), stoppedAt, 1), stoppedAt.Add(400*ms)
+	deficit := supplyParts(stoppedAt.Add(-9650*ms), sentAt, 1).GetDeficit(sentAt)
+	for delay, expectsExpiry := range map[time.Duration]bool{0: true, 20 * ms: true, 200 * ms: false, 900 * ms: false} {
+		if remaining := writer.GetRemaining(deficit.AddDelay(delay), sentAt.Add(delay)); (remaining == 0) != expectsExpiry {
+			t.Errorf("delay %v: the lease lasts %v more, expected an expiry: %t", delay, remaining, expectsExpiry)
+		}
+	}
+}

@@ -13,7 +13,8 @@ import (
 //  1. BeginClaim and BuildConsentRequest.
 //  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
 //     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
-//  3. ConcludeClaim. From here on every reachable origin rejects the previous writer.
+//  3. CheckUnansweredClaim if there is a tier below and nobody answered, and ConcludeClaim.
+//     From here on every reachable origin rejects the previous writer.
 //  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for about ClaimSurveyTimeout, until
 //     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
 //  5. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
@@ -137,6 +138,28 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: stream.lateEpoch, HasSeenLiveWriter: !stream.liveAt.IsZero()}
 }
 
+// CheckUnansweredClaim is CheckClaim for an origin that neither its peer nor any node of the tier below has answered.
+// That origin is probably slow or cut off itself, so it keeps a running writer, whose newer records those nodes may list.
+func (r *Replica) CheckUnansweredClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
+	response, stream := r.CheckClaim(streamName, claim, now), r.streams[streamName]
+	if response.Refusal == "" && needsExpiry(claim, stream.progress.Epoch) && stream.isWriterRunning(now) && stream.awaitConsent(now) {
+		response.Refusal = "the writer is running, and no other node has answered this origin"
+	}
+	return response
+}
+
+func (s *replicaStream) isWriterRunning(now time.Time) bool {
+	return now.Sub(s.reportedAt) < s.lease.GetSilenceTimeout()
+}
+
+// awaitConsent starts the wait of maxUnconsentedWait if necessary, and reports whether it lasts.
+func (s *replicaStream) awaitConsent(now time.Time) bool {
+	if s.unconsentedAt.IsZero() {
+		s.unconsentedAt = now
+	}
+	return now.Sub(s.unconsentedAt) < maxUnconsentedWait
+}
+
 // ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
 // peerResponses has one element for each peer that answered.
 func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peerResponses []replication.ClaimResponse, now time.Time) replication.ClaimResponse {
@@ -169,11 +192,8 @@ func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Ti
 	// The slow link may be this origin's own. The writer then has the only reachable copies of what the peer listed.
 	timeout := s.lease.GetSilenceTimeout()
 	isDelivering := !s.lease.IsSilent(now) || now.Sub(s.uploadedAt) < timeout
-	hasOnlyCopy := now.Sub(s.reportedAt) < timeout && (s.lacksParts || s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
-	if s.unconsentedAt.IsZero() {
-		s.unconsentedAt = now
-	}
-	if (isDelivering || hasOnlyCopy) && now.Sub(s.unconsentedAt) < maxUnconsentedWait {
+	hasOnlyCopy := s.isWriterRunning(now) && (s.lacksParts || s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
+	if s.awaitConsent(now) && (isDelivering || hasOnlyCopy) {
 		return "the writer may be further ahead on the other origin, which this origin does not reach"
 	}
 	return ""

@@ -83,6 +83,7 @@ func (s *Source) resolveJumps(isFinal bool, now time.Time) {
 		switch {
 		case !owner.isJoined || fitting < 0 && mayRestart && !slices.ContainsFunc(s.tracks, isRunning):
 			s.ReportProblem(now, "the timestamps of %s jumped; publishing resumes at the next keyframe", owner)
+			s.hasJumpedForward = first.dts+owner.shift > owner.newestDTS
 			s.restartTimeline(now)
 			return
 		case fitting >= 0: // The track was late, has returned to its timeline, or has followed another track's jump.

@@ -105,7 +105,10 @@ func (r *run) chooseOffset(joining, reference *Source) time.Duration {
 	}
 	// Frames that arrive together were captured together, unless the timestamps show that the connections share a clock.
 	offset := reference.newestDTS + reference.offset + joining.newestAt.Sub(reference.newestAt) - joining.newestDTS
-	if (offset - reference.offset).Abs() <= maxArrivalSkew {
+	skew := (offset - reference.offset).Abs()
+	// If a shared clock had stepped forward instead of the connection pausing, skew would be that whole step.
+	hasOnlyPaused := joining.hasJumpedForward && joining.offset == reference.offset && skew < maxForwardStep-lead.frameDuration
+	if skew <= maxArrivalSkew || hasOnlyPaused {
 		offset = reference.offset
 	}
 	if !lead.isVideo() {

@@ -26,6 +26,8 @@ type Source struct {
 	closedSibling *Source
 	// offset converts source time to media time.
 	offset time.Duration
+	// hasJumpedForward is true if the last restartTimeline followed a step above maxForwardStep, which a pause causes too.
+	hasJumpedForward bool
 	// newestDTS is the source time of the frame that arrived at newestAt.
 	newestDTS time.Duration
 	newestAt  time.Time

@@ -49,8 +49,10 @@ func (r *Replica) EvaluateTier(streamName string, answers map[string]peer.Heads,
 	for name, heads := range replication.IterateSorted(answers) {
 		isCovering = isCovering && heads.Uptime > now.Sub(stream.liveAt)
 		for renditionName, held := range heads.Renditions {
-			if compareHeads(held, ownRanges[renditionName]) > 0 {
+			if order := compareHeads(held, ownRanges[renditionName]); order > 0 {
 				candidates[renditionName] = append(candidates[renditionName], name)
+			} else if order == 0 && held.Last > 0 {
+				stream.isConfirmed = true
 			}
 		}
 	}

@@ -24,6 +24,14 @@ func renderKeepalivedConfig(t *testing.T, inventoryText, name, interfaceName str
 	return content.String(), err
 }
 
+func TestKeepalivedConfigRaisesTheRealTimeLimit(t *testing.T) {
+	content, err := renderKeepalivedConfig(t, pairInventory, "edge-1", "eth0")
+	testutil.Must(t, err)
+	if expected := "vrrp_rlimit_rttime 1000000\n"; !strings.Contains(content, expected) {
+		t.Errorf("expected %q in\n%s", expected, content)
+	}
+}
+
 // test/silentedge runs keepalived with the result.
 func TestKeepalivedConfigHasTheAddressesOfTheInventory(t *testing.T) {
 	content, err := renderKeepalivedConfig(t, pairInventory, "edge-2", "eth0")

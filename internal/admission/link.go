@@ -79,7 +79,7 @@ func (m *linkMeter) updateGain(hasQueue, isBusy bool) {
 		m.gain = max(drainFactor*min(cmp.Or(m.gain, 1), 1), minGain)
 	case m.gain == 0 || m.gain > maxGain:
 		m.gain = 0
-	case m.gain < 1 && !m.isQueueLocal: // A remote queue may be so short that every probe loses packets.
+	case m.gain < 1 && m.isQueueShort: // Every probe loses packets, so it is postponed.
 		m.gain = max(m.gain, drainFactor) + probeStep/2
 	case m.gain < 1 || isBusy:
 		m.gain = 1 + probeGrowth*max(m.gain-1, 0) + probeStep

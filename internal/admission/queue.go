@@ -21,8 +21,8 @@ type queueDetector struct {
 	plateau  plateauDetector
 	// surplusTime is what the link needs for the bytes that it was sent and did not deliver, while it ran at its known capacity.
 	surplusTime time.Duration
-	// isQueueLocal is true if the latest queue was in the machine's interface.
-	isQueueLocal bool
+	// isQueueLocal is true if the latest queue was in the machine's interface, and isQueueShort if it was remote and delayed few connections.
+	isQueueLocal, isQueueShort bool
 }
 
 // detectQueue takes the increase of the transport's totals during a tick of length elapsed, the link's capacity so far, and the number of sessions.
@@ -37,12 +37,13 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCou
 	switch {
 	case increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples):
 		d.isQueueLocal = true
-		return true
 	case hasPlateau && isNearPeak, areMostSlowed && isInBurst:
 		d.isQueueLocal = false
-		return true
+	case !hasSurplus || !isInBurst || d.isQueueLocal:
+		return false
 	}
-	return hasSurplus && isInBurst && !d.isQueueLocal
+	d.isQueueShort = !d.isQueueLocal && increase.DelayedSamples < increase.PathSamples/remoteQueueDivisor
+	return true
 }
 
 // detectSurplus reports whether a link of known capacity was sent more and delivered no more. Small surpluses add up. Otherwise

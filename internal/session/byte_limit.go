@@ -20,22 +20,24 @@ func computeByteLimit(session *Session, media *Media) byteLimit {
 	return byteLimit{rate: rate, burst: max(20*rate*media.Duration.Seconds(), minUnconstrainedBurst)}
 }
 
-// byteCounter holds the number of bytes that a token has taken ahead of its rate.
+// byteCounter holds the seconds by which a token is ahead of its rate. In bytes, a few segments of a high rendition
+// would exceed the whole burst of a viewer who then steps down.
 type byteCounter struct {
-	byteCount float64
-	updatedAt time.Time
+	leadSeconds float64
+	updatedAt   time.Time
 }
 
 // chargeBytes adds byteCount and returns 0, or returns the time after which that will be possible.
 func (c *byteCounter) chargeBytes(byteCount int, limit byteLimit, now time.Time) time.Duration {
+	burstSeconds := limit.burst / limit.rate
 	if elapsed := now.Sub(c.updatedAt); elapsed > 0 {
 		// The cap discards the excess under an earlier, higher limit.
-		c.byteCount = min(max(c.byteCount-limit.rate*elapsed.Seconds(), 0), 2*limit.burst)
+		c.leadSeconds = min(max(c.leadSeconds-elapsed.Seconds(), 0), 2*burstSeconds)
 		c.updatedAt = now
 	}
-	if excess := c.byteCount - limit.burst; excess > 0 {
-		return time.Duration(excess/limit.rate*float64(time.Second)) + time.Millisecond
+	if excess := c.leadSeconds - burstSeconds; excess > 0 {
+		return time.Duration(excess*float64(time.Second)) + time.Millisecond
 	}
-	c.byteCount += float64(byteCount)
+	c.leadSeconds += float64(byteCount) / limit.rate
 	return 0
 }

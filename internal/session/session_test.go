@@ -502,3 +502,14 @@ func TestListedMediaKeepsItsPriorityAfterAStepDownWasAnnounced(t *testing.T) {
 		t.Errorf("expected a step-down and the normal priority, got %v and %+v", verdict, schedule)
 	}
 }
+
+func TestViewerWhoStepsDownOwesNothingForItsHigherRendition(t *testing.T) {
+	var counter byteCounter
+	now, high, low := time.Unix(1e9, 0), byteLimit{rate: 2e6, burst: 28e6}, byteLimit{rate: 2.5e5, burst: 3.5e6}
+	for range 8 {
+		counter.chargeBytes(8e5, high, now)
+	}
+	if delay := counter.chargeBytes(1e5, low, now.Add(time.Millisecond)); delay != 0 {
+		t.Errorf("expected no delay after 8 segments of a burst of 35, got %v", delay)
+	}
+}

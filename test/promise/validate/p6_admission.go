@@ -91,7 +91,10 @@ func (x *index) isRefusal(exchange *history.Exchange) bool {
 // redirected, and whether that had the effect of a redirect: another edge delivered at once, without any further error.
 func (x *index) isMoveByHint(exchanges []*history.Exchange) bool {
 	hint := exchanges[0]
-	if hint.Resource != history.ResourceHint || hint.Status != http.StatusServiceUnavailable || hint.RetryAfter != "" || !x.hasProcessFault(hint.Start-time.Second, hint.End) {
+	mayCauseLag := func(fault history.Fault) bool {
+		return fault.Kind != history.FaultOverload && (!x.isEdgeFault(fault) || fault.Target == hint.Node)
+	}
+	if hint.Resource != history.ResourceHint || hint.Status != http.StatusServiceUnavailable || hint.RetryAfter != "" || !x.hasFault(hint.Start-time.Second, hint.End, mayCauseLag) {
 		return false
 	}
 	for _, next := range exchanges[1:] {
@@ -99,7 +102,7 @@ func (x *index) isMoveByHint(exchanges []*history.Exchange) bool {
 			return false
 		}
 		if next.Resource.IsPlayable() {
-			return next.Node != hint.Node
+			return next.Succeeded() && next.Node != hint.Node
 		}
 	}
 	return true // The viewer has left.

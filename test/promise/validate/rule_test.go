@@ -297,6 +297,10 @@ func TestRefusedHintMustMoveTheViewer(t *testing.T) {
 	}, []ruleCase{
 		{"the backup delivers at once", false, func(testHistory) {}},
 		{"nothing has failed", true, func(h testHistory) { h.Faults = nil }},
+		{"only another edge has failed", true, func(h testHistory) {
+			h.Nodes, h.Faults[0].Target = append(h.Nodes, history.Node{Name: "edge-3", Tier: history.TierEdge}), "edge-3"
+		}},
+		{"the backup redirects the part", true, func(h testHistory) { h.Exchanges[2].Status = http.StatusFound }},
 		{"the edge is full", true, func(h testHistory) { h.Exchanges[0].RetryAfter = "1" }},
 		{"a listed part is refused", true, func(h testHistory) { h.Exchanges[0].Resource = history.ResourcePart }},
 		{"the backup is down", true, func(h testHistory) { h.Exchanges[1].Error = "connection refused" }},

@@ -4,7 +4,7 @@ package cache
 type State int32
 
 const (
-	// StateCatchingUp means that the node has just started or was paused. Playlist requests wait.
+	// StateCatchingUp means that the node has just started, was paused, or hears no parent. Playlist requests wait.
 	StateCatchingUp State = iota
 	// StateServing means that the node reaches a parent or is a recovered origin, even if no input arrives.
 	StateServing

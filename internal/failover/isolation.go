@@ -112,6 +112,7 @@ func (p *Policy) updateIsolation(decision *Decision) {
 		timeout = reconnectTimeout
 	}
 	p.isDisconnected = !hasHealthyParent && (p.isDisconnected || p.clock-p.contactAt > timeout+p.overloadMargin)
+	decision.AllParentsSilent = !hasHealthyParent && p.clock-p.contactAt >= SilenceTimeout+p.overloadMargin
 	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.

@@ -101,6 +101,24 @@ func TestRunningReconnectDefersIsolationForABoundedTime(t *testing.T) {
 	}
 }
 
+func TestSilenceOfAllParentsPrecedesIsolation(t *testing.T) {
+	h := startHarness(t)
+	expectSilenceAfter := func(duration time.Duration, expected bool) {
+		t.Helper()
+		if h.run(duration); h.decision.AllParentsSilent != expected || h.decision.Disconnected {
+			t.Fatalf("decision %+v, expected AllParentsSilent %t and not Disconnected", h.decision, expected)
+		}
+	}
+	for _, parent := range h.parents {
+		parent.isSilent = true
+	}
+	h.parents["c"].isBroken, h.parents["d"].isBroken = true, true
+	expectSilenceAfter(SilenceTimeout-UpdateInterval, false)
+	expectSilenceAfter(UpdateInterval, true)
+	h.parents["a"].isSilent = false
+	expectSilenceAfter(UpdateInterval, false)
+}
+
 // delayAnnouncements lets bytes, but no further watch message, arrive from the named parents.
 func (h *harness) delayAnnouncements(names ...string) {
 	sentAt := h.now

@@ -159,6 +159,8 @@ type Decision struct {
 	FailoverMargin time.Duration
 	// Disconnected is true if the node reaches no parent. It can then serve no stream.
 	Disconnected bool
+	// AllParentsSilent is true if no parent has sent anything for SilenceTimeout. It precedes Disconnected.
+	AllParentsSilent bool
 	// IsolatedStreams are the followed streams whose playlists the node cannot keep current.
 	IsolatedStreams map[string]bool
 	// LaggingStreams are the other streams whose delay is about to stall viewers.

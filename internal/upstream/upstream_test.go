@@ -255,3 +255,20 @@ func TestSegmentIsNotDeniedWhileNoParentCanBeAsked(t *testing.T) {
 		return compareValues("MSN 5 is held", f.store.Rendition(streamName, renditionName).Get(5) != nil, true)
 	})
 }
+
+func TestPlaylistsWaitWhileAllParentsAreSilent(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 50)
+	f.followUntilListed(50)
+	// Time passes for the policy faster than heartbeats arrive, so both parents seem silent.
+	now := time.Now()
+	for len(f.upstream.Watches()) > 0 {
+		now = now.Add(failover.UpdateInterval)
+		f.upstream.runPass(t.Context(), now)
+	}
+	f.clockOffset = time.Until(now)
+	testutil.Must(t, compareValues("StreamState", f.upstream.StreamState(streamName), cache.StateCatchingUp))
+	f.runUntil(func() error {
+		return compareValues("StreamState", f.upstream.StreamState(streamName), cache.StateServing)
+	})
+}

@@ -15,6 +15,7 @@ import (
 type view struct {
 	state                                        cache.State
 	isCatchingUp, isDisconnected, hasReadyParent bool
+	areAllParentsSilent                          bool
 	isolatedStreams                              map[string]bool
 	laggingStreams                               map[string]failover.Lag
 	parent                                       string
@@ -92,6 +93,8 @@ func (u *Upstream) StreamState(stream string) cache.State {
 		return cache.StateLagging
 	case current.laggingStreams[stream] == failover.LagForParts:
 		return cache.StateLaggingForParts
+	case current.areAllParentsSilent: // A polling viewer who got a stale playlist now would learn of the isolation half a segment late.
+		return cache.StateCatchingUp
 	}
 	return cache.StateServing
 }
@@ -160,6 +163,7 @@ func (u *Upstream) publishView(now time.Time) {
 		isCatchingUp: u.isCatchingUp(), isDisconnected: u.decision.Disconnected, isolatedStreams: u.decision.IsolatedStreams,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 		kept: maps.Clone(u.kept), laggingStreams: u.decision.LaggingStreams, hasTimelyStream: u.decision.HasTimelyStream,
+		areAllParentsSilent: u.decision.AllParentsSilent,
 	}
 	for name, followedStream := range u.streams {
 		next.demands[name] = followedStream.demand
@@ -191,6 +195,7 @@ func (u *Upstream) publishView(now time.Time) {
 	isCatalogChanged := previous.state != next.state || hadMissedPasses || !maps.Equal(previous.demands, next.demands)
 	u.logIsolation(previous, next)
 	isStreamStateChanged := previous.isCatchingUp != next.isCatchingUp || previous.isDisconnected != next.isDisconnected ||
+		previous.areAllParentsSilent && !next.areAllParentsSilent ||
 		!maps.Equal(previous.isolatedStreams, next.isolatedStreams) || !maps.Equal(previous.laggingStreams, next.laggingStreams)
 	if isCatalogChanged || isStreamStateChanged || !maps.Equal(previous.absent, next.absent) {
 		u.options.Store.Notify()

@@ -84,6 +84,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 |---|---|---|
 | [lateness](lateness.md) | Admit at once, fill 73%, and move viewers when a backlog grows | Half the constants, and startup p99 0.4 s instead of 2 to 10 s with slow readers. A surge behind a proxy is no longer held back |
 | [hidden-bottlenecks](hidden-bottlenecks.md) | Find a full link by its constant rate, and a full proxy by the lines that it slows | No refusal on slow lines, against about 800. A surge on a traffic shaper or a proxy still stalls viewers |
+| [traffic-shaper](traffic-shaper.md) | Keep a traffic shaper's queue in the edge, and let first segments wait for it | A surge stalls for seconds or not at all, instead of up to 500 s. Behind a proxy, a surge cannot be told from slow lines in time |
 | [reservations](reservations.md) | Sessions reserve their peak rate; only capacity is measured | 85 to 90% of a link is used instead of 81 to 261%. Its estimators are **superseded** by lateness |
 | [interface-queue](interface-queue.md) | Keep TCP from starving viewers behind the edge's own queue | Stalled viewers on a full link fell from 6 to 13 to at most 2 of 160 |
 | [overload-stalls](overload-stalls.md) | Protect the second segment, repeat undecided joins, and spread restarts after a pause | No false refusal at a cold edge; 1 or 2 viewers still stall after some pauses |

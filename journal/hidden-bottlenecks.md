@@ -86,7 +86,7 @@ c15e4e7 and 329f218 ran side by side on virtual machines with 8 cores, three run
 | 15,000 joins on one core: runs with stalls | 0 of 6 | 2 of 6 | 1 of 6 (2 stalls) |
 
 **Still worse than c15e4e7:** a surge that is faster than the evidence, and any overload of a proxy. The old wait for a proven rate covers those, and it is also what refuses the slow lines in the first two rows.
-I found nothing that has both properties. In one CPU run with a still picture, 161 of 360 viewers stepped down without a stall, and I did not trace it.
+I found nothing that has both properties. [traffic-shaper](traffic-shaper.md) later did, for the shaper. In one CPU run with a still picture, 161 of 360 viewers stepped down without a stall, and I did not trace it.
 
 ## Changes of tests
 

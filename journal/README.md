@@ -73,6 +73,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [part-hold-back](part-hold-back.md) | A ladder's hold-back covers a keyframe interval | Default Shaka Player played ten minutes and 46 switches at 1.39 s without a freeze |
 | [latency-recovery](latency-recovery.md) | Browsers get a short playlist of parts, and a disconnect releases the lease | Default Shaka Player keeps its latency through a crash of the encoder, but not through a freeze of under 3 s |
 | [takeover](takeover.md) | A late part ends the lease, and the standby continues between two keyframes | No simulated viewer of parts stalls, where all did |
+| [starved-writer](starved-writer.md) | A delay that the standby or its claim shares does not count against the writer | No takeover in 724 pauses of all links, against 5 in 242 |
 | [player-benchmark](player-benchmark.md) | Measure default players by the frames that they display | At c15e4e7 a silent edge froze Shaka Player for 9 to 10 s |
 | [startup](startup.md) | A script's playlists offer nothing that it would load before its first frame | Default players start in 0.45 to 0.61 s instead of 0.60 to 1.47 s |
 | [player-states](player-states.md) | Video is live once the playlist has grown | No clock is needed, and old video is not shown as live |

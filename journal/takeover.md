@@ -62,7 +62,7 @@ What other tests found in it:
 
 - With 2 s of video and 1 s of audio in a segment, the repeated audio had an earlier date than the audio before it. Raising that date put it out of step with the video.
   Such a stream starts at the next video segment instead. Repeated parts keep their true dates.
-- When three of four renditions had stopped, the standby waited for its next segment, because the fourth was up to date. That made 3.1 s of 2.6 s. It now starts one segment earlier in that case.
+- When three of four renditions had stopped, the standby waited for its next segment, because the fourth was up to date. That made 3.1 s of 2.6 s. It then started one segment earlier in that case, which was [later removed](starved-writer.md#the-replay).
 - The promise check saw the last 0.1 s of a standby's encoder run that had ended 1.2 s earlier. Such a run is now dropped whole.
 
 ## The audio at the cut

@@ -1,0 +1,91 @@
+# The writer on a starved machine
+
+## Problem
+
+On machines with much steal time, [the promise check](promise-full-load.md#thirty-runs-on-3eb6d1a-after-those-fixes) saw a replay at a takeover (seed 13011), takeovers without a fault (13007, 13014),
+and untraced violations (12017, 13028). Those histories were not kept. The causes below reproduce the same violations, but nothing proves that they caused the originals.
+
+## Method
+
+The long promise check ran for 120 to 300 s with 36 viewers at 20% of the bitrates, on a shared 32-core virtual machine. A script took CPU time away in one of four ways, which the check did not know of.
+
+| Mode | Disturbance | Runs on `d6e277a` |
+|---|---|---|
+| Machine | SIGSTOP of all processes together, 0.35 s on average and up to 1.8 s | Two. Only delays. One hint was withdrawn by a logged pause of the publisher that directly followed such a pause |
+| Process | Independent SIGSTOPs of each process, 90 ms on average, for 60% of a burst | Two. Delays, and one refused hint |
+| Checker | SIGSTOP of the checker alone, for 0.2 to 0.8 s. It holds both encoders and every link's proxy | Two. **Takeovers without a fault** |
+| Busy | The whole cluster on one core, beside 10 to 40 busy loops in bursts of 6 to 14 s | One, and four on later builds. This is far worse than 80% steal time, and found everything else |
+
+## The replay
+
+After a writer had lost variants, the standby started one segment earlier, so that the viewers of those variants need not wait for its next segment. With parts it never waits, and with
+unaligned keyframes the step added to the usual overlap.
+
+| Option | Result |
+|---|---|
+| Repeat only a whole segment that ends with the writer's | It worked in a unit test, but the viewers of the remaining variant still see 1 s twice |
+| **Delete the rule** (`f3f0c36`) | No extra replay. With whole segments, the stopped variants resume after 3.06 to 3.12 s in six runs, instead of 2.6 s. That can exceed a buffer of three segments by 0.1 s |
+
+Seed 13011 with only the episodes of failing encoders then violated no promise in one run of 200 s, and had four misses of a speed target.
+
+## Takeovers without a fault
+
+| Build | Pauses of the checker | Takeovers |
+|---|---|---|
+| `d6e277a` | 242 | 5 |
+| The standby needs a part that arrived after the writer's was due (`914efba`), and `60459e3` | 242 | 5, and one while the encoders were stopping |
+| And the claim's own delay does not count (`710813d`) | 481 | 0 |
+| `f6ed050` | 243 | 0 |
+
+**The cause was a stale claim.** A claim says that the standby's encoder is on time. When the links paused, it waited beside the writer's parts, and was read first.
+The origin compared a statement that was 0.7 s old with the present silence. A claim now carries its time, and the origin, which already measures each publisher's clock, adds the delay to the standby's wait.
+The correction is at most 1 s, so a step of that clock can delay a takeover but not prevent it. Until the estimate has followed such a step, for up to 30 s, only the rules for segments and closed connections apply.
+
+**Wrong guess:** that the encoders' phase was the cause. If a common pause begins just after the standby's part and just before the writer's, the writer has no slack left. That fault was real,
+in 318 of 2,400 combinations on a virtual clock and now in none, but its fix alone changed nothing in the second row.
+
+A third cause was found by reading. A blocked write of the [receipts](crash-receipts.md) delayed the response to a pushed part by 200 ms, which is all the slack of 200 ms parts. In a stream with parts,
+it now waits a quarter of a part, except for subtitles (`60459e3`). The check's slow disks do not delay that write, so it does not explain seed 13007.
+
+| Rejected by reading | Why |
+|---|---|
+| A longer lease, because a death closes connections | An encoder that pushes HLS or sends SRT closes nothing when it dies. And a hang already costs the segrelay player 0.37 of the permitted 0.5 s |
+| A lease of `PART-HOLD-BACK` less 0.2 s | It changes nothing for 200 ms parts, and gives longer parts the margin at which Shaka Player sometimes freezes |
+| Messages of progress from the writer | A process without CPU time sends none |
+| A longer memory of late parts | After one pause, a real death would stall viewers for as long as that memory lasts |
+
+A writer that alone stops for one part duration is therefore still replaced. At that moment nothing distinguishes it from a hung one.
+
+## Other faults
+
+| Rule | Cause | Fix |
+|---|---|---|
+| P1 `one-body-per-number` | Every neighbor missed the claim's 600 ms, so an origin granted as in a split network, while the writer continued on the other | An origin that nobody answers keeps a running writer for up to 30 s (`710813d`). No fork in two later runs. One remains possible if only a lagging node answers |
+| P3 `frame-times`, `aligned-variants` | An SRT variant resumed after 9 s. It arrived over 1 s later than its sibling, so it was matched by arrival, one segment off | A connection that shared a clock keeps it after a pause, up to a skew of 3 s (`ccaba38`) |
+| An unreported loss, found by reading | The report of lost SRT packets was suppressed for a minute after the previous one. Whole lost keyframe intervals left no other | The missing frames are counted (`537f14b`) |
+| Seed 862 of `TestLossOfTheUpperTiersSchedules`, on `d6e277a` too | Only the edges had survived, with the same head as the origin's disk. They had nothing to copy, so they did not confirm that disk, and the numbers jumped to the clock | An equal head confirms it (`f6ed050`). 3,000 seeds pass |
+
+The simulation does not model a claim's delay or the rule for an origin that nobody answers. Tests in `internal/origin` cover them.
+
+## Still open
+
+All but the first were seen only in the busy mode. Its last run, on `f6ed050`, still violated P2, P3, P5, P6 and P7.
+
+| Rule | Cause |
+|---|---|
+| `watching-not-refused`, `cdn-served` | An edge takes slow parents for isolation, and answers held requests with 503. It also happened in two runs of the checker mode. One viewer got 429 for its byte rate. These runs predate any change to the edges |
+| `content-order`, `aligned-discontinuities` | Pushed uploads were read 3 to 6 s after their successors. A late playlist with late bodies looks like an encoder's restart, so they were published out of order, after a discontinuity |
+| `nothing-dropped`, `hint-is-listed` | An upload that its successor overtakes by 200 ms becomes a gap, which is reported. The check's SRT encoder reconnects after 2 s without an answer. A starved writer is replaced |
+| `published-or-reported` | In two runs, the last segments before an SRT encoder closed its connection. Probably they never left its send queue: in one run, two were written after the publisher had seen the close |
+| `no-replay` | Only subtitles. In the traced case, the encoder's video was 11 s behind them, and all renditions resume at the video's time |
+| `aligned-dates` | A restarted publisher aligns a stream without dates by arrival, and was 0.61 s off |
+| `viewer-sequence` | A viewer that was ten segments behind moved to a restarted edge, which had listed only nine |
+| `matching-initialization` | The checker's fault: its encoder still uploaded the first run's backlog after the second run's initialization section |
+| `true-timeline` | A variant stopped within a segment, and its entries then summed to 0.2 s too little. Not traced further |
+| `becomes-saved`, `standby-takes-over`, `both-ends-agree`, `independent-backup` | Not traced. The first two are limits on time |
+
+An origin that fails together with the writer [still costs up to 2.4 s](takeover.md#beside-a-paused-origin).
+
+## Real takeovers
+
+On `f6ed050`, on loopback and six cores, 24 takeovers of `TestNoViewerStallsAtATakeover` stalled no viewer. Twenty of `TestPlayersPlayThroughTakeovers`, with SRT and pushed parts, froze none of the four players.

@@ -99,6 +99,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [routing-joins](routing-joins.md) | Draw by room, and hold a slot before the last redirect | **Superseded** by routing-by-zone |
 | [routing-lag](routing-lag.md) | An edge forwards its sessions from a lag of 1.5 segments | A throttled edge stalls no viewer of whole segments |
 | [routing-sessions](routing-sessions.md) | Two listed edges, each of which serves or forwards | A lost zone's 115,830 sessions all fit (simulated); a hang costs one timeout |
+| [zone-returns](zone-returns.md) | A return that met a failing edge is repeated, and all playlists return together | Both causes were in the subtitles of the session |
 | [cdn](cdn.md) | URLs without a session, with reserved bandwidth | 1,000 viewers through a cache, without a stall |
 | [audience](audience.md) | Rising counters; admit first and end the oldest session later | Under 0.5% of an edge's CPU time |
 | [audience-retention](audience-retention.md) | Fold old counters into a sum, and subtract the expired curve | A daily stream shows 30 days of sessions instead of 120 |

@@ -92,3 +92,15 @@ No simulated viewer stalled at a takeover or at a parent's fault. Resident MiB i
 
 The test does not assert two further observations. The segrelay player stalled nine times with parts and twice without. With parts, the latency that it reports fell from 0.67 to 0.35 s over the hour,
 where it had stayed near 0.7 s before. The stream's dates probably advance at each takeover, which was not traced.
+
+## A polling viewer on a cut-off edge
+
+The hour's record does not identify the viewer who stalled for 8 ms, so this cause comes from the code. A polling viewer reloads every 0.5 s while the playlist does not change, and
+its buffer ends exactly at one of its own polls: 2 s after the one that should have found the next segment. If the cut comes just before a segment, the poll at 1.5 s can still get
+a stale playlist, because isolation begins at 1.75 s. The next poll gets 503 with an empty buffer, and the stall is the time of the failover.
+
+| Option | Verdict |
+|---|---|
+| Isolate after 1.4 s | Not built. It leaves 150 ms to reach a third parent |
+| Forward the sessions after 1.25 s | Not built. A cut-off zone would pass its viewers among its own edges |
+| Hold playlist requests once no parent has been heard for 1.25 s (`c476367`) | **Chosen.** Every viewer gets the 503 after 1.75 to 1.8 s, which leaves at least 0.2 s. It needs no new constant |

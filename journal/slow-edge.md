@@ -83,6 +83,26 @@ They now stop at 60% too, which is a looser test. Only the second table above co
 
 `TestSurgeFillsTheNearestZonesFirst` failed in most long runs, because a join's last redirect went to any zone. It now does so only if the nearer zones have little room, and six of six runs passed.
 
+## Which viewers move
+
+`TestLostCapacityAffectsOnlyTheNewestViewers` failed its two cases with a second edge, because some new viewers stayed while older ones moved. We suspected rebalancing, and the rule for viewers who lack two segments.
+A build that logged each move's reason showed neither: all 56 moves on the link and all 281 on the CPU were of sessions that the edge had selected as its newest.
+The edge selects sessions down to 73% of its capacity, and is on time again at 80%. The selected viewers who have not reloaded by then stay: 1 of 73 and 4 of 74 on the link, and 40 of 255 and 9 of 169 on the CPU.
+
+Moving them too would cost each a handshake on an edge that no longer needs it, so we changed the test. **It is looser:** a fifth of the demand that stays may be newer than a moved viewer. Step-downs must still be in exact order.
+Its cases for a traffic shaper never applied the shaper and so never ended. They are removed.
+
+## The remaining stalls
+
+These runs used `d6e277a` with a log of each tick, on AMD EPYC virtual machines with 6 cores. Nothing was changed for them.
+
+| Case | Stall seconds | Trace |
+|---|---|---|
+| CPU less 75%, steadily | 0, 0, 0.19 | The edge was late 0.35 s after the segment, and waited 0.43 s for reports. Its 168 redirects took 0.5 s, and for half of that the loop hardly ran. The last viewer then needed 0.59 s to connect and 0.74 s for the segment |
+| The same in bursts | 0, 0, 0 | |
+| Link less 75%, in bursts | 0, 0.49, 0.26 | One viewer each. Both requested their segment within 20 ms of the fault's start, and that one download took 2.7 and 3.0 s. No redirect can reach such a viewer |
+| All CPUs less 60% | 272, 176, 151, 41 | Not traced |
+
 ## Open
 
 - Single runs still stall a few viewers. Some had stayed on the slow edge. Others moved in time, and then needed 1.2 to 1.3 s for their new connection.

@@ -108,7 +108,7 @@ func (r *Router) RecordSteering(key uint64, entry EdgeID, now time.Time) EdgeID 
 	}
 	placed := r.placements.lockPlacement(key, now)
 	defer placed.mu.Unlock()
-	if placed.zoneReturn.isDisabled = true; now.Sub(placed.lostAt) < lostForwardRetention {
+	if placed.zoneReturn.isSteered = true; now.Sub(placed.lostAt) < lostForwardRetention {
 		return placed.lostTarget
 	}
 	return entry

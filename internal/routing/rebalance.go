@@ -25,7 +25,7 @@ func (r *Router) ShouldRebalance() bool { return r.current.Load().rebalanceBudge
 func (r *Router) Rebalance(session Session, reload Reload, now time.Time) (Hop, bool) {
 	s, placed := r.current.Load(), r.placements.lockPlacement(session.Key, now)
 	defer placed.mu.Unlock()
-	if placed.zoneReturn.isDisabled || reload.IsOverdue || s.rebalanceBudget.Add(-1) < 0 {
+	if placed.zoneReturn.isSteered || placed.zoneReturn.isDisabled || reload.IsOverdue || s.rebalanceBudget.Add(-1) < 0 {
 		return Hop{}, false
 	}
 	maxUse, alternate := max(s.views[s.self.zone.index].computeBusyUse(), 0), s.findAlternate(session)
@@ -35,6 +35,6 @@ func (r *Router) Rebalance(session Session, reload Reload, now time.Time) (Hop, 
 	if target == nil {
 		return Hop{}, false
 	}
-	placed.zoneReturn.recordRedirect(reload, now)
+	placed.zoneReturn.recordRedirect(target.ID, reload, now)
 	return r.recordForward(s, placed, session, target, true), true
 }

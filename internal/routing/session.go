@@ -20,6 +20,9 @@ func (r *Router) FindForward(session Session, reload Reload, now time.Time) (Hop
 	s, placed := r.current.Load(), r.placements.lockPlacement(session.Key, now)
 	defer placed.mu.Unlock()
 	target := s.findEdge(placed.target)
+	if placed.zoneReturn.redirects != nil { // An optional move redirects each playlist once, so it cannot loop.
+		session.Via = s.restartVia(session)
+	}
 	canRedirect := s.getLoad(target).IsHealthy && !slices.Contains(session.Via, target.ID) && !session.Via.IsFinal()
 	if !canRedirect || placed.zoneReturn.detectEnd(reload, now) {
 		placed.target, placed.zoneReturn.redirects = 0, nil
@@ -97,18 +100,22 @@ func (r *Router) forwardTo(session Session, isPlaying bool, now time.Time, filte
 	return Hop{}, false
 }
 
-// recordForward sends session to target. The move of one that isPlaying starts a new Via, which keeps only the entry.
+// recordForward sends session to target. isPlaying is true if it has played here until now.
 func (r *Router) recordForward(s *snapshot, placed *placement, session Session, target *Edge, isPlaying bool) Hop {
 	placed.target, placed.alternate = target.ID, s.findAlternate(session).ID
 	if isPlaying {
 		r.departureCounts[0].Add(1)
-		if entry := s.findEntry(session); entry == s.self {
-			session.Via = nil
-		} else {
-			session.Via = Via{entry.ID}
-		}
+		session.Via = s.restartVia(session)
 	}
 	return s.sendViewer(target, session.Via)
+}
+
+// restartVia returns the Via with which a session that has played here moves. It keeps only the entry.
+func (s *snapshot) restartVia(session Session) Via {
+	if entry := s.findEntry(session); entry != s.self {
+		return Via{entry.ID}
+	}
+	return nil
 }
 
 // findEntry returns the listed edge whose variants the player has selected.

@@ -37,8 +37,11 @@ type returnRedirect struct {
 
 // returnState is the progress of a session's return by redirect.
 type returnState struct {
-	// isDisabled is true if the player follows content steering, or has come back after a redirect.
+	// isSteered is true if the player follows content steering.
+	isSteered bool
+	// isDisabled is true if the player came back at once from target, that of the latest redirect, which has not been down since.
 	isDisabled bool
+	target     EdgeID
 	// playingSince is the start of the present series of reloads, which ends at lastReloadAt. returnAt is its earliest return.
 	playingSince, lastReloadAt, returnAt time.Time
 	// checkedTarget is the edge whose reachability the previous reload began to check, or 0.
@@ -56,9 +59,10 @@ func isContinuous(previous, now time.Time, segmentDuration time.Duration) bool {
 	return now.Sub(previous) <= 3*segmentDuration
 }
 
-// recordRedirect begins an optional move with the redirect of reload.
-func (s *returnState) recordRedirect(reload Reload, now time.Time) {
+// recordRedirect begins an optional move with the redirect of reload to target.
+func (s *returnState) recordRedirect(target EdgeID, reload Reload, now time.Time) {
 	*s = returnState{
+		target:           target,
 		redirects:        map[uint64]returnRedirect{reload.PlaylistHash: {now, reload.LastMSN}},
 		shortestDuration: reload.SegmentDuration, attemptCount: s.attemptCount + 1,
 	}
@@ -71,13 +75,12 @@ func (s *returnState) detectEnd(reload Reload, now time.Time) bool {
 		return false
 	}
 	previous, isRepeated := s.redirects[reload.PlaylistHash]
+	hasReloadedElsewhere := reload.AwaitedMSN > previous.lastMSN+3
 	switch {
 	case !isRepeated:
 		s.redirects[reload.PlaylistHash], s.shortestDuration = returnRedirect{now, reload.LastMSN}, min(s.shortestDuration, reload.SegmentDuration)
 		return len(s.redirects) > maxReturnedPlaylistCount
-	case reload.AwaitedMSN > previous.lastMSN+3: // The player has reloaded from the target without this edge.
-		s.attemptCount = 0
-	case !reload.IsOverdue && isContinuous(previous.sentAt, now, s.shortestDuration):
+	case !hasReloadedElsewhere && !reload.IsOverdue && isContinuous(previous.sentAt, now, s.shortestDuration):
 		s.isDisabled = true
 	case reload.AwaitedMSN > previous.lastMSN+1: // The player has received segments from the target.
 		s.attemptCount = 0
@@ -102,7 +105,8 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 	if recoveredAt := now.Add(min(now.Sub(state.playingSince)+returnDelay, maxRecoveryDelay)); alternate != s.self && !s.getLoad(alternate).IsHealthy && recoveredAt.After(state.returnAt) {
 		state.returnAt = recoveredAt
 	}
-	if state.lastReloadAt = now; state.isDisabled || reload.IsOverdue || now.Before(state.returnAt) {
+	state.isDisabled = state.isDisabled && s.getLoad(s.findEdge(state.target)).IsHealthy
+	if state.lastReloadAt = now; state.isSteered || state.isDisabled || reload.IsOverdue || now.Before(state.returnAt) {
 		return Hop{}, false
 	}
 	// The check of an edge costs it a handshake too, so only a session within the budget starts one. Its next reload has the result.
@@ -118,7 +122,7 @@ func (r *Router) ReturnHome(session Session, reload Reload, isReachable func(Edg
 		}
 		return Hop{}, false
 	}
-	state.recordRedirect(reload, now)
+	state.recordRedirect(target.ID, reload, now)
 	return r.recordForward(s, placed, session, target, true), true
 }
 

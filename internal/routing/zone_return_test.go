@@ -90,3 +90,23 @@ func TestReturnsAndTheirChecksReachOneEdgeAtALimitedRate(t *testing.T) {
 		t.Errorf("expected %d returns for each of two snapshots, got %d returns and %d checks", maxArrivalCount, returnCount, checkCount)
 	}
 }
+
+func TestReturnIsRepeatedIfItsTargetWasFailing(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "a", "b"), newTestSession(1, "0", "2", "a")
+	video := Reload{PlaylistHash: 1, SegmentDuration: time.Second}
+	n.requireReturn(t, session, video, returnDelay)
+	n.requireForward(t, session, video, false)
+	n.setLoad(Load{}, "0")
+	requireEdge(t, n.reloadAway(session, 1, true), "")
+	n.setLoad(newHealthyLoad(5, 10), "0")
+	n.requireReturn(t, session, video, maxRecoveryDelay)
+}
+
+func TestAllPlaylistsReturnToTheEdgeThatForwardedThem(t *testing.T) {
+	n, session := newTestNetwork(newHealthyLoad(5, 10), "a", "c", "b"), newTestSession(1, "0", "1", "a")
+	session.Via = Via{session.Backup, session.Primary}
+	video, subtitles := Reload{PlaylistHash: 1, SegmentDuration: time.Second}, Reload{PlaylistHash: 2, SegmentDuration: time.Second}
+	n.requireReturn(t, session, subtitles, returnDelay)
+	n.requireForward(t, session, video, true)
+	n.requireForward(t, session, video, false)
+}

@@ -33,10 +33,14 @@ type comparison struct {
 	matchCount int
 	// reuploadCount counts those whose body was paired and then arrived again, or arrived late.
 	reuploadCount int
+	// lateCount is the part of reuploadCount that was never paired, so that the upload may be the first.
+	lateCount int
 	// hasChangedBody: such a body differs from the paired one.
 	hasChangedBody bool
 	// hasLaterRunBody: such a body satisfies isFromLaterRun.
 	hasLaterRunBody bool
+	// lacksReupload: the body of a matching entry was paired and has not arrived again.
+	lacksReupload bool
 }
 
 func compareListing(current *history, received *listing, files *fileStore) comparison {
@@ -72,6 +76,7 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 			result.hasConflictingBody = result.hasConflictingBody || body != nil
 		default:
 			result.matchCount++
+			result.lacksReupload = result.lacksReupload || knownEntry.isPaired && body == nil
 			if body == nil || !knownEntry.isPaired && !isLateBody(knownEntry, body) {
 				continue
 			}
@@ -83,6 +88,9 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 			isChanged := knownEntry.isPaired && body.checksum != knownEntry.checksum
 			if isChanged || listed.programDateTime.IsZero() {
 				result.reuploadCount++
+				if !knownEntry.isPaired {
+					result.lateCount++
+				}
 			}
 			result.hasChangedBody = result.hasChangedBody || isChanged
 			result.hasLaterRunBody = result.hasLaterRunBody || !knownEntry.isPaired && isFromLaterRun(current, knownEntry, body)
@@ -116,6 +124,10 @@ func (c comparison) isRestart() bool {
 		return c.regresses || c.followsRestart || c.reuploadCount == c.matchCount
 	case c.regresses && c.followsRestart:
 		return c.reuploadCount > 0 || c.hasNewBody
+	case c.regresses && (!c.hasShrunk || c.lacksReupload):
+		// A new process starts with a short playlist and uploads all of its bodies. With any other listing, a late body
+		// is no evidence of a restart, because it may have been delayed together with that listing.
+		return c.reuploadCount-c.lateCount >= min(2, c.listedCount)
 	case c.regresses:
 		// A deterministic encoder repeats its bytes.
 		return c.reuploadCount >= min(2, c.listedCount)

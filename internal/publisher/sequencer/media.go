@@ -39,6 +39,8 @@ type Run struct {
 	isSuppressed bool
 	// takeoverTime is the media time from which the run replaces another publisher's, or nil.
 	takeoverTime *time.Duration
+	// publishedSubtitleEnd is the media time at which that publisher's subtitles end, or nil unless they were ahead of its video.
+	publishedSubtitleEnd *time.Duration
 	// dateOrigin is the program date-time of media time 0. It follows the encoder's dates if hasEncoderDates.
 	dateOrigin      time.Time
 	hasEncoderDates bool

@@ -198,7 +198,7 @@ func (s *Sequencer) findRejectionReason(owner *track, media *Media, target *peri
 	switch {
 	case media.Part > 0 && (target == nil || target != owner.period || media.Part != owner.next.Part):
 		return reasonMissingPart
-	case media.Part == 0 && media.precedesTakeoverTime():
+	case media.Part == 0 && media.precedesTakeoverTime(), owner.repeatsSubtitles(media):
 		return "it precedes the takeover by this publisher"
 	case target != owner.period && s.precedesHealing(owner, media):
 		return "the other side of a split network had used its number"

@@ -30,8 +30,8 @@ type JoinedPart struct {
 	Delay time.Duration
 }
 
-// prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks. previous
-// is that writer's last record.
+// prepareTakeover drops the media that the previous writer has already shown, at one media time in all tracks except
+// subtitles that were ahead. previous is that writer's last record.
 func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now time.Time) {
 	interval := s.getSegmentInterval()
 	s.expiredCount = 0
@@ -46,12 +46,14 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	if !grant.SilentSince.IsZero() && shownUntil.After(grant.SilentSince) {
 		shownUntil = grant.SilentSince
 	}
+	lastVideoAt := shownUntil
 	shownUntil = getLaterTime(shownUntil, now.Add(-time.Duration(maxTakeoverIntervals*float64(interval))))
 	leading := s.listLeadingMedia()
 	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
 		return
 	}
 	run, start := locateArrivalTime(leading, shownUntil)
+	run.publishedSubtitleEnd = s.locateSubtitleEnd(previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
 	// An encoder that stopped well before the writer has nothing but old media to join.
 	last := leading[len(leading)-1]
 	age := shownUntil.Sub(last.IngestedAt)
@@ -66,7 +68,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 		if !hasStopped {
 			s.joinLeadingParts(current, run)
 		}
-		for len(current.queue) > 0 && current.queue[0].precedesTakeover(run) {
+		for len(current.queue) > 0 && (current.queue[0].precedesTakeover(run) || current.repeatsSubtitles(&current.queue[0].Media)) {
 			s.reportDemotion(current.queue[0])
 			current.dequeue()
 		}

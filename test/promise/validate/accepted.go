@@ -79,6 +79,7 @@ func findEnclosingSamples(samples []history.PublisherSample, upload *history.Upl
 }
 
 // listLossReports returns the problems of track's stream, with one element for each MSN of a lost range.
+// They are sorted by MSN, so that an upload does not take the report of a later one.
 func (x *index) listLossReports(track history.Track) []lossReport {
 	var reports []lossReport
 	for _, problem := range x.Problems {
@@ -97,6 +98,7 @@ func (x *index) listLossReports(track history.Track) []lossReport {
 			reports = append(reports, lossReport{problem, msn})
 		}
 	}
+	slices.SortStableFunc(reports, func(a, b lossReport) int { return cmp.Compare(a.msn, b.msn) })
 	return reports
 }
 

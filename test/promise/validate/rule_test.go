@@ -67,6 +67,15 @@ func TestAcceptedUploadIsPublishedOrReported(t *testing.T) {
 		{"reported as fenced", false, addProblem("a segment of rendition 1080p was not published: publish final/1080p MSN 101 in epoch 1", 13*second)},
 		{"an older number is reported", true, addProblem("MSNs 99 to 100 of rendition 1080p are lost: fenced", 20*second)},
 		{"one report for two uploads", true, func(h testHistory) { reportRange(h); addLostUpload(h) }},
+		{"the later of two uploads is reported first", false, func(h testHistory) {
+			addLostUpload(h)
+			h.Uploads[3].Start, h.Uploads[3].End = 14*second, 14*second
+			*h.PublisherSamples[1].Sealed = testMSN + 1
+			h.PublisherSamples = append(h.PublisherSamples, h.PublisherSamples[1])
+			h.PublisherSamples[2].Interval = history.Interval{Start: 15 * second, End: 15 * second}
+			addProblem("MSNs 102 to 102 of rendition 1080p are lost: fenced", 20*second)(h)
+			reportRange(h)
+		}},
 		{"pictures of two keyframe intervals are reported", false, reportFrames("31 frames of H.264")},
 		{"pictures of one of two keyframe intervals are reported", true, reportFrames("30 frames of H.264")},
 		{"only audio frames are reported", true, reportFrames("90 frames of AAC")},

@@ -142,6 +142,8 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [promise-rules](promise-rules.md) | Replace a wrong rule by a model, not an exemption | Two rules replaced and four gaps closed; five findings, one of them open |
 | [promise-compound-faults](promise-compound-faults.md) | Time faults against each other, and excuse a fork only if nobody held the media | It finds four faults of the first release and three regressions; lists every run and each review of a changed test |
 | [promise-full-load](promise-full-load.md) | Run the check at full load, on many machines at once | Nine faults fixed, two of them visible only on real machines; lists every run and each review of a changed test |
+| [promise-traces](promise-traces.md) | Keep every failed history with its steal time, and trace each violation | 5 of 30 runs violated a rule; three faults of the product, two of them only on real machines |
+| [promise-test-review](promise-test-review.md) | Review the simulated viewer, the admission tests and the checker itself | The viewer is more lenient than default players in two ways; one exemption was narrowed |
 | [simulation](simulation.md) | Drive the policies from a seeded event queue | 60,000 schedules pass; it found a deposed healthy writer |
 | [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults; the latest hour failed on one stall of 8 ms |
 | [test-reliability](test-reliability.md) | An expired connection gets one more turn; simulated viewers are tested on a virtual clock | 0 of 40 runs fail on busy cores instead of 3 of 10 |

@@ -35,7 +35,7 @@ title holds its body, so a wrong pair is visible. Every one of these was a real 
 
 | Found after | Defect | Fix |
 |---|---|---|
-| 1 case | After a publisher restart, the first listing has entries whose bodies went to the old process. A restarted encoder's bodies were paired with them. | A late body for a known entry counts as a repeated upload. |
+| 1 case | After a publisher restart, the first listing has entries whose bodies went to the old process. A restarted encoder's bodies were paired with them. | A late body for a known entry counts as a repeated upload, [unless its playlist may be a delayed one](starved-writer.md#delayed-uploads). |
 | 2 cases | A listing below the run's history, arriving before its body, was merged as stale. The restart was never detected, and the stream froze. The black-box promise check found the same freeze. | Such a listing is only a candidate. |
 | 41 cases | A segment stuck behind a hole shared a period with another rendition's first segment after the restart. | It is dropped. |
 | 42 cases | Publisher restart, then an unlisted body, then an encoder restart: the body was paired with the new entry of that name. | A body well older than the run's first is never used. |

@@ -67,6 +67,48 @@ A writer that alone stops for one part duration is therefore still replaced. At 
 
 The simulation does not model a claim's delay or the rule for an origin that nobody answers. Tests in `internal/origin` cover them.
 
+## Delayed uploads
+
+In the busy mode, segment 151 was published, 149 and 150 were given up, and then both arrived with their playlists. A late body counted as a repeated upload, and two of them as
+[an encoder's restart](encoder-restart.md). The check reported `content-order` three times.
+
+| Option | Result |
+|---|---|
+| A late body never counts | Rejected by reading. After a restart of the publisher, or at the number of a lost upload, it is the only evidence in a new process's first playlist |
+| **It counts only if the playlist has shrunk, and every paired body in it has arrived again** (`8c30f5d`) | All 42 cases of `TestDelayedUploadsAreNotARestart` failed before and pass now. Each ends with a real restart under the same names |
+
+By reading, three cases still look like a restart. None was seen:
+
+- Without dates, an encoder's very first uploads are overtaken. A restart sends the same sequence.
+- A delayed playlist ends before the first entry that this publisher has seen of the run.
+- A playlist overtakes a whole playlist length, and is shorter than the previous one.
+
+## Subtitles at a takeover
+
+The encoders' video was many seconds behind their subtitles, and all renditions resumed at the video's time. The standby repeated 3 to 14 s of subtitles in three takeovers.
+
+| Option | Result |
+|---|---|
+| Skip the subtitles whose dates precede the head's end | Rejected by reading. A standby's encoder whose clock is an hour behind would lose an hour of subtitles |
+| Resume each language at its own head | Not built. One time for all languages keeps their discontinuity at the same cue |
+| **Skip the writer's lead of subtitles over video, less the video that the takeover skips** (`f221c9e`) | The lead compares two dates of one writer. A segment that was only partly published is repeated, so no cue is lost. Covered by `TestTakeoverDoesNotRepeatSubtitlesThatLedTheVideo` |
+
+Neither fix has been run in the busy mode.
+
+## The skipped number at a restarted edge
+
+A viewer got no playlist for 13 s, because one of its two edges was restarting and the other was starved. It was then ten segments behind, and the restarted edge listed nine.
+**This is not fixed.** The only complete fix is that a cold relay waits for its whole window, which was measured by raising `liveEdgeSegments` above the window's length.
+
+| First viewer's startup at a cold edge | Nine segments | The whole window |
+|---|---|---|
+| Reference load, 40 ms round trip to the origins, 1 Gbit/s; three alternating runs | 0.62, 0.69, 0.82 s | 1.47, 1.93, 2.11 s |
+| The same at 100 Mbit/s | 1.45, 1.54, 1.56 s | 4.82, 4.98, 5.04 s |
+| `TestColdStreamsUseOnlyWhatTheLiveEdgeLeaves` in the long mode, slowest of eight; one run | 3.4 s | 8.1 s, and the test fails with three refused joins |
+
+Every viewer who moves to a cold edge would wait as long. That exceeds the buffer of a viewer of parts, to help one who has already stalled for 6 s. A rule for restarted processes alone
+has the same cost in a rolling restart. A plain reload does not say where the viewer is, and a playlist's first MSN may not decrease, so the edge cannot extend its playlist for that viewer alone.
+
 ## Still open
 
 All but the first were seen only in the busy mode. Its last run, on `f6ed050`, still violated P2, P3, P5, P6 and P7.
@@ -74,15 +116,15 @@ All but the first were seen only in the busy mode. Its last run, on `f6ed050`, s
 | Rule | Cause |
 |---|---|
 | `watching-not-refused`, `cdn-served` | An edge takes slow parents for isolation, and answers held requests with 503. It also happened in two runs of the checker mode. One viewer got 429 for its byte rate. These runs predate any change to the edges |
-| `content-order`, `aligned-discontinuities` | Pushed uploads were read 3 to 6 s after their successors. A late playlist with late bodies looks like an encoder's restart, so they were published out of order, after a discontinuity |
 | `nothing-dropped`, `hint-is-listed` | An upload that its successor overtakes by 200 ms becomes a gap, which is reported. The check's SRT encoder reconnects after 2 s without an answer. A starved writer is replaced |
 | `published-or-reported` | In two runs, the last segments before an SRT encoder closed its connection. Probably they never left its send queue: in one run, two were written after the publisher had seen the close |
-| `no-replay` | Only subtitles. In the traced case, the encoder's video was 11 s behind them, and all renditions resume at the video's time |
 | `aligned-dates` | A restarted publisher aligns a stream without dates by arrival, and was 0.61 s off |
-| `viewer-sequence` | A viewer that was ten segments behind moved to a restarted edge, which had listed only nine |
+| `viewer-sequence` | A viewer that is ten or more segments behind [skips numbers at a cold edge](#the-skipped-number-at-a-restarted-edge) |
 | `matching-initialization` | The checker's fault: its encoder still uploaded the first run's backlog after the second run's initialization section |
-| `true-timeline` | A variant stopped within a segment, and its entries then summed to 0.2 s too little. Not traced further |
-| `becomes-saved`, `standby-takes-over`, `both-ends-agree`, `independent-backup` | Not traced. The first two are limits on time |
+| `true-timeline` | A variant stopped after 0.8 s of a segment. `fillStoppedTracks` copies the sibling's later segments as gaps, so no entry covers the other 0.2 s. Dates and numbers stay right. The gaps would have to share that remainder, each within the target duration |
+| `both-ends-agree` | Within one burst, parents counted 100 more segments than their children, who counted 85 retries. The difference was constant before and after it. Probably a cancelled span: the child counts one retry, while a starved parent may have sent several records. The check allows one for each retry. `fetched-once` held |
+| `becomes-saved` | A delay, not a loss. All 15 printed cases, of 116 in five runs, had their deadline in a burst or within 0.7 s after it. Thirteen were reported as saved at most 1.9 s after the burst. In the other two, the check killed every process before the burst ended, and they were reported as saved within 2 s of the end of that outage |
+| `standby-takes-over`, `independent-backup` | Not traced. The first is a limit on time |
 
 An origin that fails together with the writer [still costs up to 2.4 s](takeover.md#beside-a-paused-origin).
 

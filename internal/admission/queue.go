@@ -23,6 +23,8 @@ type queueDetector struct {
 	surplusTime time.Duration
 	// isQueueLocal is true if the latest queue was in the machine's interface, and isQueueShort if it was remote and delayed few connections.
 	isQueueLocal, isQueueShort bool
+	// hasLocalQueue describes the latest tick.
+	hasLocalQueue bool
 }
 
 // detectQueue takes the increase of the transport's totals during a tick of length elapsed, the link's capacity so far, and the number of sessions.
@@ -34,8 +36,12 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCou
 	// Between two bursts only slow lines are active, and their queues are their own. A link that has shrunk keeps most sessions active.
 	isNearPeak := rate >= d.peakRate/2
 	isInBurst := isNearPeak || increase.PathSamples > int64(sessionCount/2)
-	switch {
-	case increase.LocalQueueSamples >= max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples):
+	minSampleCount := max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples)
+	if d.hasLocalQueue { // A full queue drops packets, so most connections wait for their timeouts and few have packets in it.
+		minSampleCount /= minLocalQueueSamples
+	}
+	switch d.hasLocalQueue = increase.LocalQueueSamples >= minSampleCount; {
+	case d.hasLocalQueue:
 		d.isQueueLocal = true
 	case hasPlateau && isNearPeak, areMostSlowed && isInBurst:
 		d.isQueueLocal = false

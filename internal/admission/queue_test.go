@@ -70,3 +70,16 @@ func TestPlateauIsExplainedByTheSendRateAndConfirmedByCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestLocalQueueLastsWhileFewConnectionsHavePacketsInIt(t *testing.T) {
+	var detector queueDetector
+	for index, tick := range []struct {
+		queuedCount int64
+		hasQueue    bool
+	}{{2, false}, {8, true}, {2, true}, {0, false}, {2, false}} {
+		increase := Usage{StartedWorkerCount: 1, PathSamples: 14, LocalQueueSamples: tick.queuedCount}
+		if hasQueue := detector.detectQueue(increase, math.Inf(1), 60, TickInterval); hasQueue != tick.hasQueue {
+			t.Errorf("tick %d: expected a queue to be %t, got %t", index, tick.hasQueue, hasQueue)
+		}
+	}
+}

@@ -104,3 +104,5 @@ a stale playlist, because isolation begins at 1.75 s. The next poll gets 503 wit
 | Isolate after 1.4 s | Not built. It leaves 150 ms to reach a third parent |
 | Forward the sessions after 1.25 s | Not built. A cut-off zone would pass its viewers among its own edges |
 | Hold playlist requests once no parent has been heard for 1.25 s (`c476367`) | **Chosen.** Every viewer gets the 503 after 1.75 to 1.8 s, which leaves at least 0.2 s. It needs no new constant |
+
+A copy of the test with 600 viewers, who all polled, cut an edge off eight times for 3 s. On `d6e277a` two viewers stalled in the same cut, and the one that we looked at did so for 4.6 ms. On `c476367` none did. Each ran once.

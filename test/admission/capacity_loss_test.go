@@ -14,10 +14,6 @@ import (
 	"github.com/segrelay/segrelay/internal/testutil/network/networktest"
 )
 
-// A viewer moves at its next reload, and an edge stops moving viewers once it is on time. Of the newest viewers, those who
-// were in a download until then stay. They may have maxSparedShare of the demand that stays. A random choice would give nearly 1.
-const maxSparedShare = 0.2
-
 // TestLostCapacityAffectsOnlyTheNewestViewers takes half of a full edge's CPU or link. A lone edge
 // steps viewers down. One that has learned of a second edge since it filled moves them.
 func TestLostCapacityAffectsOnlyTheNewestViewers(t *testing.T) {
@@ -59,7 +55,7 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 
 	result, sessions := m.summarize(), m.listSessions()
 	slices.SortFunc(sessions, func(a, b report.Session) int { return a.JoinTime.Compare(b.JoinTime) })
-	var keptBitsPerSecond, sparedBitsPerSecond float64
+	var keptBitsPerSecond float64
 	var affectedCount int
 	var oldestAffected time.Time
 	for _, session := range sessions {
@@ -71,13 +67,8 @@ func runCapacityLoss(t *testing.T, path *network.Path, bottleneck bottleneck) {
 				oldestAffected = session.JoinTime
 			}
 		} else if affectedCount > 0 && session.Bandwidth > 800_000 && session.JoinTime.Sub(oldestAffected) > time.Second {
-			sparedBitsPerSecond += float64(session.Bandwidth)
+			t.Errorf("viewer %d was spared, but joined %v after one that was not", session.Index, session.JoinTime.Sub(oldestAffected))
 		}
-	}
-	sparedShare := sparedBitsPerSecond / keptBitsPerSecond
-	t.Logf("result: %.0f%% of the kept demand joined over 1 s after an affected viewer", 100*sparedShare)
-	if sparedShare > maxSparedShare || sparedShare > 0 && len(path.Edges) == 1 {
-		t.Errorf("sparedShare is %.3f, expected 0 for step-downs and at most %v for moves", sparedShare, maxSparedShare)
 	}
 	// Half of an audience that fitted still fits.
 	keptShare := keptBitsPerSecond / before.bitsPerSecond

@@ -24,6 +24,8 @@ type linkMeter struct {
 	wasFull bool
 	// previousRate is the bytes a second that were acknowledged in the previous tick.
 	previousRate float64
+	// unmeasuredDuration is the time since the link was full or its capacity rose.
+	unmeasuredDuration time.Duration
 	// gain is 0 while the send rate is unlimited.
 	gain float64
 	// shortfallDuration is how long the full link has delivered under half of its capacity.
@@ -41,6 +43,9 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 	// After a sudden loss of capacity, TCP waits for its timeouts. The queue is then empty, and the sockets fill up.
 	if m.shortfallDuration += elapsed; !isFull || byteCount > expectedCount/2 {
 		m.shortfallDuration = 0
+	}
+	if m.unmeasuredDuration += elapsed; isFull {
+		m.unmeasuredDuration = 0
 	}
 	// A late sample moves its bytes into the next tick.
 	sustainedCount := min(byteCount, (byteCount+m.previousRate*elapsed.Seconds())/2)
@@ -63,7 +68,9 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 		m.proxy.raiseCapacity(&m.resourceMeter, audience, reserved.watching.ByteRate, elapsed)
 		m.endBacklog()
 	case m.gain == 0 && !hasQueue && sustainedCount > switchShare*expectedCount: // A link that is so full would have a queue.
-		m.usual.addSample(sustainedCount/switchShare, elapsed, elapsed, averagingTime)
+		// The old measurement ages between bursts too. It may be that of a partition.
+		m.usual.addSample(sustainedCount/switchShare, elapsed, m.unmeasuredDuration, averagingTime)
+		m.unmeasuredDuration = 0
 		fallthrough
 	default:
 		m.endBacklog()

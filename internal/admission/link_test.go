@@ -89,3 +89,19 @@ func TestPacingOfASurgeEndsUnderAStillPicture(t *testing.T) {
 		}
 	}
 }
+
+func TestCapacityRecoversFromAPartitionWithShortBursts(t *testing.T) {
+	const partitionRate, burstRate = 1e6, 100e6
+	var meter linkMeter
+	meter.usual.addSample(partitionRate*averagingTime.Seconds(), averagingTime, 0, averagingTime)
+	for index := range 20 * time.Second / TickInterval {
+		var increase Usage
+		if index*TickInterval%time.Second == 0 {
+			increase.BytesAcknowledged = int64(2 * burstRate * TickInterval.Seconds())
+		}
+		meter.addSample(increase, Audience{}, totals{}, TickInterval)
+	}
+	if actual := meter.usual.getRate(); actual < burstRate {
+		t.Errorf("expected a capacity of at least %.0f after 20 s, got %.0f", burstRate, actual)
+	}
+}

@@ -13,7 +13,7 @@ type byteLimit struct {
 func computeByteLimit(session *Session, media *Media) byteLimit {
 	const minRate, minUnconstrainedBurst = 64 << 10, 64 << 20
 	if session.table.controller.IsConstrained() {
-		rate := max(2.5*session.reserved.Demand.ByteRate, minRate)
+		rate := max(2.5*max(session.reserved.Demand.ByteRate, media.Demand.ByteRate), minRate) // Listed media is served without a reservation too.
 		return byteLimit{rate: rate, burst: 14 * rate * media.Duration.Seconds()}
 	}
 	rate := max(3*media.StreamRate, minRate)

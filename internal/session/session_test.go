@@ -513,3 +513,16 @@ func TestViewerWhoStepsDownOwesNothingForItsHigherRendition(t *testing.T) {
 		t.Errorf("expected no delay after 8 segments of a burst of 35, got %v", delay)
 	}
 }
+
+func TestVideoIsNotChargedAtTheRateOfAReservedAudioRendition(t *testing.T) {
+	d := newDriver(admission.Limits{MaxBitsPerSecond: 8e6})
+	d.play(d.join(9e5), 9e5)
+	d.advance(admission.TickInterval)
+	session, audio := d.adopt(), d.describeMedia(16e3)
+	audio.IsVariant = false
+	for index, media := range []*Media{audio, d.describeMedia(8e5), d.describeMedia(8e5), audio} {
+		if schedule := d.fetchSegment(session, media, int(media.Demand.ByteRate)); schedule.RetryDelay > 0 || !d.IsConstrained() {
+			t.Errorf("request %d: expected no delay on a constrained edge, got %+v", index, schedule)
+		}
+	}
+}

@@ -95,6 +95,20 @@ The encoders' video was many seconds behind their subtitles, and all renditions 
 
 Neither fix has been run in the busy mode.
 
+## Dates after a slow restart
+
+Without any steal time, seeds 14010 and 14014 violated `aligned-dates`. A restarted publisher bound its port, started 5 to 6 s later, and then read six rounds of undated playlists at once.
+They no longer listed the saved anchors, so audio was aligned by arrival, 0.66 and 1.25 s off. `TestBackloggedPlaylistsKeepTheDatesAlignedAfterARestart` reproduces it with 0.64 s.
+
+| Option | Result |
+|---|---|
+| Always extrapolate from the saved anchors | [Rejected earlier](media-timeline.md): unlisted durations may be irregular |
+| Bind the port only when ready | Not built. It loses those uploads, and a socket from systemd has a backlog anyway |
+| **Extrapolate if the durations were regular on both sides of the outage, and the arrival differs by over 200 ms** | No skew in that test. 600 generated encoders pass. The two seeds were not run again |
+
+Arrival still decides after more than 16 unlisted entries, and with irregular durations. The snapshot records for each playlist whether all remembered entries, up to 256, were regular.
+A first version compared only the longest duration, which misses an encoder with a rare short segment.
+
 ## The skipped number at a restarted edge
 
 A viewer got no playlist for 13 s, because one of its two edges was restarting and the other was starved. It was then ten segments behind, and the restarted edge listed nine.
@@ -118,7 +132,7 @@ All but the first were seen only in the busy mode. Its last run, on `f6ed050`, s
 | `watching-not-refused`, `cdn-served` | An edge takes slow parents for isolation, and answers held requests with 503. It also happened in two runs of the checker mode. One viewer got 429 for its byte rate. These runs predate any change to the edges |
 | `nothing-dropped`, `hint-is-listed` | An upload that its successor overtakes by 200 ms becomes a gap, which is reported. The check's SRT encoder reconnects after 2 s without an answer. A starved writer is replaced |
 | `published-or-reported` | In two runs, the last segments before an SRT encoder closed its connection. Probably they never left its send queue: in one run, two were written after the publisher had seen the close |
-| `aligned-dates` | A restarted publisher aligns a stream without dates by arrival, and was 0.61 s off |
+| `aligned-dates` | A restarted publisher aligns a stream without dates by arrival, and was 0.61 s off. It [still does](#dates-after-a-slow-restart) after a long outage |
 | `viewer-sequence` | A viewer that is ten or more segments behind [skips numbers at a cold edge](#the-skipped-number-at-a-restarted-edge) |
 | `matching-initialization` | The checker's fault: its encoder still uploaded the first run's backlog after the second run's initialization section |
 | `true-timeline` | A variant stopped after 0.8 s of a segment. `fillStoppedTracks` copies the sibling's later segments as gaps, so no entry covers the other 0.2 s. Dates and numbers stay right. The gaps would have to share that remainder, each within the target duration |

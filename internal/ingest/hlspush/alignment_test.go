@@ -132,3 +132,35 @@ func TestFirstBatchAfterARestartWaitsForSettleDelayOnly(t *testing.T) {
 	f.advance(settleDelay)
 	f.expect("x%0 x%1 x%2 | y%0 y%1", "a", "subtitles")
 }
+
+// A publisher that starts slowly reads several rounds from its listen backlog at once, which hides the phase of the audio.
+func TestBackloggedPlaylistsKeepTheDatesAlignedAfterARestart(t *testing.T) {
+	const step, outageStart, backlogStart, outageEnd = 40 * time.Millisecond, 28 * time.Second, 35 * time.Second, 40 * time.Second
+	f := newFixture(t)
+	e := f.startEncoder("", 0, "a", "audio")
+	durations := map[string]time.Duration{"a": time.Second, "audio": 960 * time.Millisecond}
+	uploads := [][2]string{{"master.m3u8", e.formatMultivariant()}}
+	for elapsed := step; elapsed <= 48*time.Second; elapsed += step { // Both renditions end a segment at 48 s.
+		f.advance(step)
+		for _, rendition := range e.renditions {
+			if duration := durations[rendition]; elapsed%duration == 0 && (elapsed < outageStart || elapsed >= backlogStart) {
+				number := int(elapsed/duration) - 1
+				text := strings.ReplaceAll(e.formatPlaylist(rendition, number), "1.000000", fmt.Sprint(duration.Seconds()))
+				uploads = append(uploads, [2]string{e.getSegmentPath(rendition, number), e.formatBody(rendition, number)}, [2]string{rendition + ".m3u8", text})
+			}
+		}
+		if elapsed == outageEnd {
+			f.restartPublisher()
+		}
+		for ; len(uploads) > 0 && (elapsed < outageStart || elapsed >= outageEnd); uploads = uploads[1:] {
+			f.put(uploads[0][0], uploads[0][1])
+		}
+	}
+	getEndDate := func(rendition string) time.Time {
+		last := f.published[rendition][len(f.published[rendition])-1]
+		return last.ProgramDateTime.Add(last.Duration)
+	}
+	if skew := getEndDate("audio").Sub(getEndDate("a")); skew != 0 {
+		t.Errorf("expected equal end dates for the last segments, got a skew of %v", skew)
+	}
+}

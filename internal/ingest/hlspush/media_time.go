@@ -37,8 +37,12 @@ func (a *Anchor) reaches(h *history, mayExtrapolate bool) bool {
 	if listed := h.findEntry(a.Number); listed != nil {
 		return listed.duration == a.Duration && listed.programDateTime.Equal(a.Date)
 	}
-	return mayExtrapolate && a.Number < h.entries[0].number && h.entries[0].number-a.Number <= maxExtrapolatedCount &&
-		!slices.ContainsFunc(h.entries, func(listed *entry) bool { return (listed.duration - a.Duration).Abs() > maxFrameDuration })
+	return mayExtrapolate && a.Number < h.entries[0].number && h.entries[0].number-a.Number <= maxExtrapolatedCount && a.matchesDurations(h)
+}
+
+// matchesDurations reports whether every entry of h has the anchor's duration, within maxFrameDuration.
+func (a *Anchor) matchesDurations(h *history) bool {
+	return !slices.ContainsFunc(h.entries, func(listed *entry) bool { return (listed.duration - a.Duration).Abs() > maxFrameDuration })
 }
 
 // measureInterval returns the media time from the start of the entry number from to that of to.
@@ -145,7 +149,30 @@ func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry
 			}
 		}
 	}
+	for _, other := range others {
+		// A timely arrival is more precise than the mean duration of unlisted entries. A greater difference shows that
+		// a playlist was delayed, as in the listen backlog of a publisher that starts slowly.
+		start, isKnown := a.extrapolateStart(owner, current, first, other)
+		if difference := (start - estimate).Abs(); isKnown && settleDelay < difference && difference < maxArrivalError {
+			return start
+		}
+	}
 	return estimate
+}
+
+// extrapolateStart locates first, an entry of current, relative to other by the anchors that both had before a restart of
+// the publisher. It returns false unless their encoder still runs, and both had regular durations before and after the outage.
+func (a *Adapter) extrapolateStart(owner *source, current *history, first *entry, other *source) (time.Duration, bool) {
+	isRegular := func(checked *source, listed *history) bool {
+		saved, isSaved := a.restored.Anchors[checked.path]
+		return isSaved && !listed.hasChangedRun && a.isPreviousEncoder(checked, listed) && saved.reaches(listed, true) &&
+			slices.Contains(a.restored.RegularPaths, checked.path)
+	}
+	if !isRegular(owner, current) || !isRegular(other, other.getHistory()) {
+		return 0, false
+	}
+	own, reference := a.restored.Anchors[owner.path], a.restored.Anchors[other.path]
+	return other.getHistory().getStart(reference.Number) + own.Start - reference.Start + current.measureInterval(own.Number, first.number), true
 }
 
 // listsRunStart reports whether the oldest entry of h is the first of its encoder process.

@@ -23,6 +23,8 @@ type Snapshot struct {
 	LongestDurations map[string]time.Duration `json:"longest_durations,omitempty"`
 	// Anchors maps media playlist paths to the media time of their newest segment, in one run.
 	Anchors map[string]Anchor `json:"anchors,omitempty"`
+	// RegularPaths lists the keys of Anchors whose remembered entries all had the anchor's duration.
+	RegularPaths []string `json:"regular_paths,omitempty"`
 	// IsBurst is true if media arrived much faster than real time, so that its time of arrival tells little.
 	IsBurst bool `json:"burst,omitempty"`
 	// Resources maps upload paths to initialization sections and keys.
@@ -54,7 +56,11 @@ func (a *Adapter) TakeSnapshot() Snapshot {
 		}
 	}
 	for _, owner := range a.listAnchoredSources(a.newestRun) {
-		snapshot.Anchors[owner.path] = *owner.getHistory().anchor
+		current := owner.getHistory()
+		snapshot.Anchors[owner.path] = *current.anchor
+		if current.anchor.matchesDurations(current) {
+			snapshot.RegularPaths = append(snapshot.RegularPaths, owner.path)
+		}
 	}
 	if a.uploaded != nil {
 		snapshot.MultivariantPath, snapshot.MultivariantText = a.uploaded.path, a.uploaded.text

@@ -65,7 +65,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [silent-edge](silent-edge.md) | A child process kills a hung edge, and does not count a wait for a CPU | Connections close within 0.7 s; default Shaka Player freezes for 0 s instead of 9.5 |
 | [address-takeover](address-takeover.md) | A neighbor takes a lost machine's address, serves it, and probes its connections | No default player of whole segments freezes; the address alone makes hls.js worse |
 | [player-identification](player-identification.md) | Identify a player only by a header field that its own code sends | Safari and televisions get the standard playlists, and no client bypasses admission |
-| [chromium-resume](chromium-resume.md) | Hold an early reload of Chromium's player until a new segment is listed | It no longer ends with a parse error at a start or after a short pause |
+| [chromium-resume](chromium-resume.md) | Hold a reload of Chromium's player until a new segment is listed, and serve its video and audio playlists together | It no longer ends with a parse error at a start or after a short pause |
 | [exoplayer](exoplayer.md) | Test against a model of ExoPlayer's source | Six rules are checked; ExoPlayer itself was not run |
 | [encoder-outage](encoder-outage.md) | Remove the oldest entry every 2.7 s of an outage | Six players and the ExoPlayer model resume after 60 s |
 | [reload-timeout](reload-timeout.md) | A reload that times out gets the present playlist | **Superseded** by encoder-outage, except for Chrome and Firefox |

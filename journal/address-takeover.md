@@ -51,6 +51,15 @@ twice or more in a row, although it never overslept. Both failures of those minu
 late or incompletely. Nothing supported our guess that a first probe had been lost, and the second rate-limited. No program can add an address while the lock is held, so we changed nothing.
 Adding it in advance and only announcing it would avoid the lock, but keepalived cannot do that.
 
+**The lock was not the only cause.** In a third series, 2 of 109 moves failed although no wait for the lock exceeded 50 ms. In one, the neighbor got the IPv4 address on time, and lost all of its addresses 50 ms later.
+With keepalived's log kept, the next series showed why: `exited due to signal 9 (Killed) - has rlimit_rttime been exceeded?` With real-time priority, keepalived limits itself to 10 ms of CPU time without blocking,
+and its restart removes every address. That also fits the incomplete arrivals above. The configuration now sets `vrrp_rlimit_rttime` to 1 s. Both builds ran at the same time, on five cores each:
+
+| Limit | Moves | Kills of keepalived | Failed tests | Reset after |
+|---|---|---|---|---|
+| 10 ms | 390 | 7 | 1 of 40 | 0.45 to 0.67 s |
+| **1 s** | 400 | 0 | 0 of 40 | 0.45 to 0.67 s |
+
 An idle edge with a neighbor uses 1.6% of a core instead of 0.4%, for reading its addresses 40 times a second. A netlink subscription would save that, at the cost of a second code path for lost messages.
 
 ## Failures on the way

@@ -26,7 +26,7 @@ later than its following ones, which mostly begin before the third request. Ever
 | Omit the newest segment from the first playlist | Rejected without a run: it adds a segment of latency, and does nothing for a pause |
 | Hold a reload whose `If-None-Match` matches, which needs no state | Rejected: the browser sent that field only with every second reload |
 | Hold every reload that would list nothing new | Rejected without a run: once one is held, every following one is, and the player loads nothing else meanwhile, such as its audio |
-| **Hold such a reload only if it is early** | Chosen. Periodic reloads were one target duration apart, so one within 0.9 of that is a resume. A switch of variant is not held |
+| **Hold such a reload only if it is early** | Chosen at first, and [replaced](#every-phase). Periodic reloads were one target duration apart, so one within 0.9 of that is a resume. A switch of variant is not held |
 
 The session remembers the last playlist served for a variant and for an alternate rendition, for this player only. The response is the usual playlist, only later.
 
@@ -45,7 +45,26 @@ The first frame took 0.61 s against 0.59 s. In 14 joins per build to an older st
 `TestChromiumResumesAfterShortPause` fails before the change and passes after it.
 A [refused switch](player-identification.md#a-refused-switch) that is redirected to the present variant can look like an early reload. In its test the player still froze for at most 0.1 s.
 
+## Every phase
+
+The test above pauses just after a segment, and failed about once in ten runs with separate audio. Twelve players that each paused every 3 to 4 s for 35 s reproduced that in one run, and showed three causes.
+
+| State at the resume | What the player does | Change |
+|---|---|---|
+| 0.9 to 1 target durations after a reload, and no new segment | It ends with the parse error | Every reload without a new segment is held, and the threshold is deleted |
+| It has loaded one more segment of audio than of video | It loads the next of each, and seeks to the audio. A seek gets one round of requests, which finds no video, and `ManifestDemuxer::OnSeekBuffered` schedules no other | The audio's playlist omits a segment that the video's lacked, unless it would then list nothing new |
+| The video's queue is empty, and the audio's is not | Only the video moves to the live edge, and the seek finds no audio | The video's reload is held until the audio's is due, so that the player requests both playlists and then both segments |
+
+| Build, with separate audio | Players that ended | Players that stopped loading |
+|---|---|---|
+| Before | 4 of 12 | 2 of 12 |
+| The first two changes, which were not measured apart, and 20 ms of delay for each request | 0 of 12 | 1 of 12 |
+| **All three**, and also pauses of 0.6 and 1.5 s (`TestChromiumResumesAtEveryPhase`) | 0 of 36 | 0 of 36 |
+
+**Wrong guess:** we had rejected holding every reload, because the player loads nothing else meanwhile. It has nothing else to load, since the audio appears with the video.
+With `bench players --streams audio --scenarios neighbor-drop`, eight players of each build started in 0.59 s, played 4.0 s behind, and did not freeze.
+
 ## Not covered
 
-These follow from the code and were not run: a playlist from `/cdn/`, which has no session; a resume while the encoder is stopped; and a resume more than
-0.9 target durations after the last reload, if there is still no new segment.
+These follow from the code and were not run: a playlist from `/cdn/`, which has no session; a resume while the encoder is stopped; audio whose MSNs differ from the video's;
+and a resume between the two reloads of a player that reloads its audio first.

@@ -72,8 +72,18 @@ player waited 1.4 s before its retry (1 s, ±50%), and 6 Mbit/s took 0.55 s in t
 | Three segments from the live edge (48a5cfa) | 0 (0-1.04) | 4.16 (3.54-4.38) | 0.52 |
 | **Four** | 0 in all 12 | 5.13 (4.54-5.61) | 0.54 |
 
-One more second is a real cost for a rare fault. We chose it because whole segments are the default for the sake of failovers, and a viewer who needs less latency has parts. Longer segments need no fourth one. With a separate audio
-playlist Shaka Player chooses its own start, and keeps three.
+One more second is a real cost for a rare fault. We chose it because whole segments are the default for the sake of failovers, and a viewer who needs less latency has parts. Longer segments need no fourth one.
+
+Two cases kept three segments at first. A separate audio playlist is complete, so Shaka Player chose its own start; its first playlists now have `HOLD-BACK=4`. Without steering it cannot be told from hls.js,
+which now starts one second further behind too (4.6 s). A session without a backup edge keeps three. Four players in each of two alternating runs of `edge-restart`:
+
+| Stream | Frozen before, s | After | Capture to screen before, s | After |
+|---|---|---|---|---|
+| Separate audio | 0 | 0 | 4.37 (3.92-11.95) | 5.06 (4.46-5.29) |
+| No steering | 0 (0-0.91) | 0 | 4.17 (3.47-4.32) | 4.50 (4.38-5.38) |
+| Both | 0 (0-1.79) | 0 | 4.12 (4.03-4.22) | 5.28 (4.63-5.29) |
+
+The two runs of the first row did not hit the phase that freezes. Its first frame came after 0.47 s instead of 0.79 s.
 
 ## video.js with parts
 
@@ -81,10 +91,11 @@ playlist Shaka Player chooses its own start, and keeps three.
 |---|---|---|
 | | None | 1.47 in one run, and 0.70 to 1.80 before |
 | It counts the open segment as complete, and so started 0.76 to 1.54 s behind. It also moves only with a steering response, and had no request pending 44% of the time | [`EXT-X-START`](startup.md#one-rendition-of-parts), and a `TTL` of 0.1 s after a held request | 0.97 (0.35-1.23) for six players |
-| That start counted the preload hint | The whole hold-back, which is 1.65 s behind | 0.63 (0-1.13) in three runs |
+| That start counted the preload hint | The whole hold-back, which is 1.65 s behind | 0.63 (0-1.13) in three runs, and later 0.83 (0.53-0.98) in six |
+| The steering response came 0.5 s after the kill, because the backup waited for the tree's report | The backup checks `/livez` every 0.3 s while it steers a script of parts. A refused connection to an edge that has answered before needs no report | 0.43 (0-0.63) for 18 players in six runs |
 
-The first two changes were not measured apart. The short `TTL` raises such a viewer's steering requests from 0.44 to 0.74 a second. **The limit of 1 s is still missed in the worst phase.** The backup learns of the kill through the tree, after 0.1 to 0.35 s,
-so the buffer is empty for up to 0.3 s. video.js then loads again from the part that it is playing, and Chromium waits up to 0.85 s for the next keyframe.
+The first two changes were not measured apart. The short `TTL` raises such a viewer's steering requests from 0.44 to 0.74 a second. A freeze remains because
+video.js loads again from the part that it is playing, and Chromium waits up to 0.85 s for the next keyframe.
 
 With a request always pending, a drain more often finds one whose hold ends before the next segment starts. That froze video.js for 0.23 s in one of four drains, so such a request now leaves the move to the next.
 

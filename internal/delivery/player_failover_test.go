@@ -1,10 +1,14 @@
 package delivery
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -124,4 +128,28 @@ func TestSteeringOfPartsLeavesAnExitedEdgeBeforeTheReports(t *testing.T) {
 		waitForCheck(false)
 		requireContains(t, backup.start(path, scriptRequest).finish(200), expectedPriority, `"RELOAD-URI":"http://edge-2.invalid`)
 	}
+}
+
+func TestSteeringLeavesAnEdgeThatRestartedBetweenTwoRequests(t *testing.T) {
+	home, backup := newFixture(t), newColdFixture(t, "edge-2")
+	home.configure(func(s *Settings) { s.OtherEdges = s.OtherEdges[:1] })
+	path := home.join("") + steeringName
+	homeServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer homeServer.Close()
+	var dialCount atomic.Int32
+	backup.handler.prober.client.Transport = &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		if dialCount.Add(1) == 1 {
+			return nil, syscall.ECONNREFUSED
+		}
+		return net.Dial(network, address)
+	}}
+	backup.configure(func(s *Settings) { s.OtherEdges = []routing.Edge{{Name: "edge-1", URL: homeServer.URL}} })
+	backup.reportOtherEdges(loadWithRoom)
+	testutil.WaitUntil(t, 10*time.Second, func() error {
+		if result := backup.handler.prober.getResult(homeServer.URL); !result.isUp {
+			return fmt.Errorf("expected isUp, got %+v", result)
+		}
+		return nil
+	})
+	requireContains(t, backup.start(path, scriptRequest).finishAfter(0, 200), `["backup",`)
 }

@@ -50,9 +50,14 @@ type probe struct {
 	isDown, isUp bool
 	// isDraining is true if the edge is down only because it drains, and so still serves its viewers.
 	isDraining bool
-	// hasExited is true while an edge that wasUp in an earlier check refuses connections. A firewall would refuse the first check too.
-	hasExited, wasUp bool
+	// isRefused is true if the latest check's connection was refused, and wasUp if any check has succeeded.
+	isRefused, wasUp bool
+	// restartedAt is the time of the latest response that followed a refused connection.
+	restartedAt time.Time
 }
+
+// hasExited requires wasUp, because a firewall would refuse the first check too.
+func (p probe) hasExited() bool { return p.wasUp && p.isRefused }
 
 // isOverdue reports whether the check in progress has used half of its timeout.
 func (p probe) isOverdue() bool {
@@ -80,6 +85,14 @@ func newProber(ctx context.Context, options Options) *prober {
 // getResult returns the result of the latest check of the edge at baseURL, and keeps checking it in the background.
 func (p *prober) getResult(baseURL string) probe { return p.extendProbe(baseURL, probeRetention) }
 
+// hasRestarted reports whether the checks of the edge at baseURL have found a restart within maxAge. It starts no check.
+func (p *prober) hasRestarted(baseURL string, maxAge time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	state := p.probes[baseURL]
+	return state != nil && time.Since(state.restartedAt) < maxAge
+}
+
 // extendProbe is getResult with checks for at least retention.
 func (p *prober) extendProbe(baseURL string, retention time.Duration) probe {
 	p.mu.Lock()
@@ -101,11 +114,14 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 		p.mu.Unlock()
 		isUp, isDraining, err := p.fetchHealth(baseURL + "/livez")
 		p.mu.Lock()
-		hasExited := state.wasUp && errors.Is(err, syscall.ECONNREFUSED)
-		if !isUp && !state.isDown || hasExited && !state.hasExited {
+		isRefused := errors.Is(err, syscall.ECONNREFUSED)
+		if state.isRefused && err == nil {
+			state.restartedAt = time.Now()
+		}
+		if !isUp && !state.isDown || isRefused != state.isRefused {
 			p.changed.Notify()
 		}
-		state.hasExited, state.wasUp = hasExited, state.wasUp || isUp
+		state.isRefused, state.wasUp = isRefused, state.wasUp || isUp
 		state.isDown, state.isUp, state.isDraining, state.startedAt = !isUp, isUp, isDraining, time.Time{}
 		isExpired := time.Now().After(state.expiresAt)
 		if isExpired {

@@ -58,10 +58,12 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	other, isOtherHealthy, exists := h.router.Find(otherID)
 	isScriptOfParts := formatLatencyQuery(request) == partSteeringQuery
 	// A buffer of parts does not outlast both the watchdog's timeout and the delay of the reports.
-	hasOtherExited := isScriptOfParts && exists && h.prober.extendProbe(other.URL, extendedHoldTime).hasExited
+	hasOtherExited := isScriptOfParts && exists && h.prober.extendProbe(other.URL, extendedHoldTime).hasExited()
 	isOtherHealthy = isOtherHealthy && !hasOtherExited
 	isOtherDown := func() bool {
-		return hasOtherExited || hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID))
+		// video.js waits for a move after a failure, even if its edge has restarted since its last steering request.
+		return hasOtherExited || h.prober.hasRestarted(other.URL, steeringTTL*time.Second) ||
+			hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID))
 	}
 	prefersSelf := isHealthy && (playsFromHere || isOtherDown())
 	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)

@@ -44,3 +44,8 @@ Four cores are too few for the first frame once a standby encoder runs: it took 
 - In `encoder-crash` with whole segments, video.js showed no frame for 1.00 s in both builds. In the later run that was 10 s after the fault, and it reported no stall. The cause was [a skipped discontinuity](takeover.md#videojs-six-seconds-later).
 - Chromium's native player ended with "Segment queue never had any data" at its second switch, when it joined a packaged ladder that listed four to six segments. With joins at a random phase that happened in 5 of 9 runs at c15e4e7 and 4 of 9 now,
   and in none of 16 joins after the first ten seconds. We first took it for a regression, because the benchmark's fixed timing gave 0 of 5 and 2 of 3. [The cause and the fix](chromium-resume.md) have their own entry.
+
+## Takeovers and drains at c476367
+
+Three runs each of `edge-drain`, `encoder-crash`, `publisher-crash` and `publisher-hang`, with both streams and the three players, had two freezes in 72 observations. Both were of parts and lasted 0.23 s:
+Shaka Player at a publisher's hang, and video.js at a drain. video.js reported no empty buffer; at the move it loads its buffered parts again. No player left its edge at a takeover.

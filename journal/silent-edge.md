@@ -99,6 +99,12 @@ video.js loads again from the part that it is playing, and Chromium waits up to 
 
 With a request always pending, a drain more often finds one whose hold ends before the next segment starts. That froze video.js for 0.23 s in one of four drains, so such a request now leaves the move to the next.
 
+## A restart between two steering requests
+
+In one of three runs of `edge-restart` at c476367, video.js with whole segments froze for 6.17 s. A steering response arrived 0.1 s after the kill, before the report. At the next request, 1 s later, the edge had
+restarted, so the backup never moved the player, which had excluded every rendition and waited. The backup's check now records a response that follows a refused connection, and steering moves players for one `TTL` after that.
+None of 18 players in three runs then froze. Two of them had a response within 0.03 s of their first error, and were moved by the next. The earlier build was not run alternately.
+
 ## Shaka Player where nothing closes the connection
 
 In Shaka 5.3.8, a steering response only reorders the URIs of later requests, and the next reload waits for the present one. Only a completed download triggers a switch, and only DASH sets a playback rate. So nothing that a

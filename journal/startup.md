@@ -151,3 +151,6 @@ Seven joins each, on five cores of a busy Intel Xeon. video.js with one renditio
 | Whole segments, one rendition of 3 Mbit/s (MediaMTX) | 0.51 (0.61) | 0.55 (2.15) | 0.61 (0.60) |
 | Parts, four renditions | 0.55 | 0.49 | 0.52 |
 | Parts, one rendition of 3 Mbit/s (MediaMTX) | 0.55 (0.70) | 0.46 (1.10) | 0.53 (1.43) |
+
+On five cores of their own, without a change, that cell was 0.52 s (MediaMTX 0.56) at d6e277a and 0.55 s (0.59) at c476367, so the miss came from the busy machine. [The manual](../docs/players.md#startup) has the later run.
+In it, video.js with one rendition of parts froze for up to 0.67 s after its first frame, with a median of 0 (MediaMTX: up to 1.90 s). That was not traced.

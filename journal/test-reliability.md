@@ -78,4 +78,4 @@ The default tests ran five times with three packages at once, on 18 cores of a m
 | `TestViewersOfALostZoneContinueElsewhereAndReturn/Crash` | Run 3 | The zone failed again 3 s after a viewer had returned. The other edge took that for a player that cannot follow the redirect, and never returned it again | A player that has advanced by several segments has followed it |
 | `TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses` | `.ci/run`, two cores | The returned edge had media again before the VRRP election, and took its addresses from the neighbor's viewers at once | An edge stays unavailable for 1 s after it recovers. The failure did not recur in 12 runs before that change or 19 after it, so only a unit test shows the difference |
 | `TestOverloadOfProxyBandwidth/RetryingWithoutPause` | Run 5, and a sixth run | One viewer stalled for up to 51 ms at its second segment, because the proxy shares its rate equally among starting viewers | With `max_bandwidth`, the edge paces a surge and orders it itself. 1 of 24 subtests failed before, and 0 of 96 after |
-| `TestChromiumResumesAfterShortPause/separate_audio` | `.ci/run` | The pause fell within the download of an audio segment. Every request succeeded, and the player then made no more. Not traced further | **Open** |
+| `TestChromiumResumesAfterShortPause/separate_audio` | `.ci/run` | The pause fell within the download of an audio segment. Every request succeeded, and the player then made no more | [Its video and audio playlists are served together](chromium-resume.md#every-phase) |

@@ -89,12 +89,21 @@ They now stop at 60% too, which is a looser test. Only the second table above co
 A build that logged each move's reason showed neither: all 56 moves on the link and all 281 on the CPU were of sessions that the edge had selected as its newest.
 The edge selects sessions down to 73% of its capacity, and is on time again at 80%. The selected viewers who have not reloaded by then stay: 1 of 73 and 4 of 74 on the link, and 40 of 255 and 9 of 169 on the CPU.
 
-Moving them too would cost each a handshake on an edge that no longer needs it, so we changed the test. **It is looser:** a fifth of the demand that stays may be newer than a moved viewer. Step-downs must still be in exact order.
-Its cases for a traffic shaper never applied the shaper and so never ended. They are removed.
+Both attempts below failed, so **the test keeps its exact order and both cases still fail.** The cells are the shares of the kept demand that joined over 1 s after a moved viewer. Nobody stalled in any run.
+
+| Attempt | Link | CPU | Verdict |
+|---|---|---|---|
+| Allow a fifth in the test | 8% | 26% | Undone in `c6fb1eb`. The limit had no basis, and the next run exceeded it |
+| Select only down to 80%, at which lateness ends | 0%, 0% | 87%, 10% | Not committed. It corrects the link, but leaves less slack, and did not run against a loss of 75% |
+
+In the run with 87%, 53 viewers left in the last two ticks, when the backlog was 1.9 s old. They probably lacked two segments, a rule that ignores a session's age on purpose. A correct test must exempt those viewers.
+The CPU case also requires 65% of the remaining capacity to stay in use. It was 60, 68 and 73%, and 64 and 90% with the second attempt. The edge expects moved viewers to keep asking it, and this test's viewers do not.
+
+The test's cases for a traffic shaper never applied the shaper and so never ended. They are removed.
 
 ## The remaining stalls
 
-These runs used `d6e277a` with a log of each tick, on AMD EPYC virtual machines with 6 cores. Nothing was changed for them.
+These runs used `d6e277a` with a log of each tick, on AMD EPYC virtual machines with 6 cores.
 
 | Case | Stall seconds | Trace |
 |---|---|---|
@@ -102,6 +111,21 @@ These runs used `d6e277a` with a log of each tick, on AMD EPYC virtual machines 
 | The same in bursts | 0, 0, 0 | |
 | Link less 75%, in bursts | 0, 0.49, 0.26 | One viewer each. Both requested their segment within 20 ms of the fault's start, and that one download took 2.7 and 3.0 s. No redirect can reach such a viewer |
 | All CPUs less 60% | 272, 176, 151, 41 | Not traced |
+
+On `c476367`, with 6 cores of an Intel Xeon virtual machine, the CPU's steady loss cost 0, 1.8 and 0 stall seconds. The five logged stalls were downloads of 3.0 s from the slow edge, promised 0.1 s after the fault began.
+
+**The link's backlog had gaps.** After the loss, most connections wait for retransmissions. In single ticks only 2 or 3 had packets in the interface, and a queue needed 4. That restarted the backlog, so the edge was late after
+1.5 to 1.7 s instead of 0.8 s, and had promised the next segment too. A local queue now lasts while a quarter of that number have packets in it.
+
+| Link less 75% in bursts, on the same machine | Stall seconds |
+|---|---|
+| Before | 0.03, 0.79, 0, 2.07, 0.78 |
+| After | 0, 0.11, 0.15, 0.38, 0 |
+
+Only the last two runs before and the first two after alternated. The sockets still hold up to a second of the slow link, which TCP shares without regard to deadlines, because the send rate
+never falls below 60% of the old capacity. A lower bound was not tried.
+
+A profile of the healthy edge during the joins had 84% of its samples in the event loop and 14% in Go's scheduler. Ingest had under 1% in Go code, and collection did not show. It has only 152 samples, and may omit interrupts.
 
 ## Open
 

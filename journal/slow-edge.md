@@ -112,7 +112,7 @@ These runs used `d6e277a` with a log of each tick, on AMD EPYC virtual machines 
 | Link less 75%, in bursts | 0, 0.49, 0.26 | One viewer each. Both requested their segment within 20 ms of the fault's start, and that one download took 2.7 and 3.0 s. No redirect can reach such a viewer |
 | All CPUs less 60% | 272, 176, 151, 41 | Not traced |
 
-On `c476367`, with 6 cores of an Intel Xeon virtual machine, the CPU's steady loss cost 0, 1.8 and 0 stall seconds. The five logged stalls were downloads of 3.0 s from the slow edge, promised 0.1 s after the fault began.
+On `c476367`, with 6 cores of an Intel Xeon virtual machine, the CPU's steady loss cost 0, 1.8 and 0 stall seconds, and 0.04 in the run with the profile below. The five logged stalls of the second run were downloads of 3.0 s from the slow edge, promised 0.1 s after the fault began.
 
 **The link's backlog had gaps.** After the loss, most connections wait for retransmissions. In single ticks only 2 or 3 had packets in the interface, and a queue needed 4. That restarted the backlog, so the edge was late after
 1.5 to 1.7 s instead of 0.8 s, and had promised the next segment too. A local queue now lasts while a quarter of that number have packets in it.

@@ -31,7 +31,7 @@ No change touched the buffer, the definition of a stall, or its exemptions. Thre
 | `TestNineIdleEdgesAdmitAnAudienceWithSlowReaders` | **It logs the viewers that never started, and does not assert that there are none.** Joins that time out pass it |
 | `TestEdgeLimitsNobodyForTheirOwnSlowLines` | **It passes if nobody joins.** It asserts three counters of refusals, and neither a start nor the bytes |
 
-`689ca56` answered this: the three tests of `room_test.go` now assert that the viewers start, or nine tenths of them on slow lines, and the overload test logs the longest startup. No test there limits it.
+`689ca56` answered this: the three tests of `room_test.go` now assert that the viewers start, or half of them on slow lines (at first nine tenths), and the overload test logs the longest startup. No test there limits it.
 
 ## The promise check
 
@@ -56,5 +56,6 @@ These are the [changes of its previous author](promise-full-load.md#changes-to-t
 | `0d72803` | A periodic reload of Chromium is now held, and Shaka Player gets a hold-back with separate audio | They follow the product, with exact expectations. The new test of every phase asserts playback after the last pause, and not the absence of freezes |
 | `fcfac55`, `05c3b75`, `b4e1b96`, `c476367`, `7ab9e7c` | New tests and benchmark cases | Accepted. No assertion was removed |
 | `c95a73c` | keepalived's real-time limit | Accepted, but the test checks only a line of the configuration |
-| `3bfeb7b` | After a loss of capacity, newer viewers may keep 20% of the demand while older ones move. The limit was none | **Looser.** It replaces a failing test, whose name still says "only the newest". The promises do not state that order, and step-downs keep the old limit |
+| `3bfeb7b` | After a loss of capacity, newer viewers may keep 20% of the demand while older ones move. The limit was none | **Looser, and since reverted.** It had replaced a failing test |
 | `3bfeb7b` | That test skips the two uplinks | Accepted: it never applied them. No case of it takes capacity from an outside traffic shaper |
+| `3fedbbf`, `bc3f96b`, `38b0290` | New tests of the dates after a slow restart, the byte rate, the link's recovery and steering | Accepted. The link's test starts from a low estimate, so it does not assert that a partition leaves the estimate alone |

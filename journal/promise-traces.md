@@ -97,3 +97,33 @@ The estimate rises only with the traffic, and had reached 220 to 620 Mbit/s afte
 
 **A watching viewer got 429 for a listed audio segment.** It had failed over to such an edge, and fetched two video segments of 1.59 MB together before its video was redirected.
 The byte rate follows the session's reserved rendition. The figures fit only if that was the audio: at its 64 KiB/s, those bytes are 24 s, and the burst is 14 s.
+
+## After the fixes, on `8df08ee`
+
+`3fedbbf` aligns the dates, and `bc3f96b` corrects the byte rate and raises the link's estimate sooner. The 30 seeds and the endurance hour did not run again. Six seeds that had violated a rule did, and 14023 twice more, to test starvation as its cause.
+
+| Seed | Steal time | Stalls, seconds | Result |
+|---|---|---|---|
+| 13011 | 4% | 1695, 1955 | Passed |
+| 14002 | 10% | 1500, 2888 | Passed |
+| 14003 | 14% | 3311, 4553 | Passed |
+| 14010 | 9% | 1771, 3844 | **Violated** `hint-is-listed`, `nothing-dropped`; missed `healthy-delay`, `parent-fault-delay` |
+| 14014 | 3% | 2473, 8487 | Missed `no-spurious-failover` |
+| 14023 | 11% | 1177, 2626 | **Violated** `six-seconds`, `no-stall`; missed `edge-hang-delay`, `healthy-delay`, `no-spurious-failover`, `parent-fault-delay` |
+| 14023 | 6% | 777, 2005 | Missed `no-spurious-failover`, `parent-fault-delay` |
+| 14023 | 4% | 771, 1520 | Passed |
+
+Seeds 14010 and 14014 repeated the restart on a slow disk, and kept `aligned-dates`. Both new violations came in the first 15 s, while the machine had at most 10% of idle time:
+
+- In 14010, steal time was 56%. The checker's encoder began a part 1.5 s late, and the standby took over.
+- In 14023, it was 36% when the overload began. **Six deliveries broke P5,** with 6.12 to 6.49 s. For the worst, the encoder needed 1.8 s to store the segment, an origin served it after 2.4 s, and the edges after 3.6 s. The viewer's edge then hung. In the two runs with less steal time, the worst delay of a blocking viewer was 2.09 s.
+
+On real machines, seed 14100 ran again with the same faults, at 0 to 22% steal time. **P1 to P7 held,** with a worst delay of 3.68 s for a blocking viewer, on the narrow edge. There were 593 stalls of 1,443 s, of which 136 s began outside outages, against 148 s before.
+Eleven deliveries missed a target, one join left its zone, and a session returned late. **Two joins were still refused by an edge with room.** That edge reported 27 Mbit/s 9 s after its partition had ended, 180 after 19 s and 646 after 49 s.
+The 429 had occurred once in two runs, so its absence here shows little. A unit test covers it.
+
+## Open
+
+- A partition still lowers the link's estimate.
+- A restarted publisher reports old MSNs as "lost unless an earlier process uploaded them" when it becomes the writer, even minutes later. That happened in 18 of the 21 runs on `c476367` whose logs were kept.
+- The checker does not record when a publisher pulls a file, and on a starved machine its encoder can [overlap two runs](starved-writer.md).

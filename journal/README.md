@@ -145,7 +145,7 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [promise-traces](promise-traces.md) | Keep every failed history with its steal time, and trace each violation | 5 of 30 runs violated a rule; three faults of the product, two of them only on real machines |
 | [promise-test-review](promise-test-review.md) | Review the simulated viewer, the admission tests and the checker itself | The viewer is more lenient than default players in two ways; one exemption was narrowed |
 | [simulation](simulation.md) | Drive the policies from a seeded event queue | 60,000 schedules pass; it found a deposed healthy writer |
-| [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults; the latest hour failed on one stall of 8 ms |
+| [endurance](endurance.md) | Compare quarters' medians, on processes that are never restarted | Flat through an hour with 120 faults; the latest hour passed with polling viewers and every stall asserted |
 | [test-reliability](test-reliability.md) | An expired connection gets one more turn; simulated viewers are tested on a virtual clock | 0 of 40 runs fail on busy cores instead of 3 of 10 |
 | [load-generator](load-generator.md) | An own client that compares with one shared copy | About 126 µs per viewer-second instead of 570 |
 | [viewer-model](viewer-model.md) | Simulated viewers behave as hls.js does | Exposed a rule that had worked only for the load generator |

@@ -106,3 +106,17 @@ a stale playlist, because isolation begins at 1.75 s. The next poll gets 503 wit
 | Hold playlist requests once no parent has been heard for 1.25 s (`c476367`) | **Chosen.** Every viewer gets the 503 after 1.75 to 1.8 s, which leaves at least 0.2 s. It needs no new constant |
 
 A copy of the test with 600 viewers, who all polled, cut an edge off eight times for 3 s. On `d6e277a` two viewers stalled in the same cut, and the one that we looked at did so for 4.6 ms. On `c476367` none did. Each ran once.
+
+## The hour, at c476367
+
+**The test passed all 120 faults** with seed 7, which had failed before, with polling viewers and every stall asserted. It had its own 8-core virtual machine with 4% of steal time, and 11,833 sessions.
+Every series was flat, and P1 to P6 held. No simulated viewer of whole segments stalled. Viewers of parts stalled 45 times for 28.3 s in all, each once and for at most 1 s, in six partitions of an edge.
+Resident MiB in the second and the last quarter:
+
+| publisher-1 | origin-1 | shield-1 | regional-1 | edge-1 |
+|---|---|---|---|---|
+| 66.5, 67.0 | 45.9, 46.8 | 43.2, 43.8 | 43.2, 44.1 | 53.1, 53.7 |
+
+Both observations that the test does not assert remain. The segrelay player stalled 9 times with parts and 5 times without, mostly in faults of an edge.
+Its reported latency with parts fell from 0.62 to 0.18 s, which is less than `PART-HOLD-BACK` and so cannot be true. It fell in two steps of about 0.25 s, each in a cycle that killed the RTMP encoder.
+The stream's dates therefore probably move ahead at such a takeover. That is open.

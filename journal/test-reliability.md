@@ -79,3 +79,8 @@ The default tests ran five times with three packages at once, on 18 cores of a m
 | `TestConnectionsOfALostMachineAreResetAndItsNeighborServesItsAddresses` | `.ci/run`, two cores | The returned edge had media again before the VRRP election, and took its addresses from the neighbor's viewers at once | An edge stays unavailable for 1 s after it recovers. The failure did not recur in 12 runs before that change or 19 after it, so only a unit test shows the difference |
 | `TestOverloadOfProxyBandwidth/RetryingWithoutPause` | Run 5, and a sixth run | One viewer stalled for up to 51 ms at its second segment, because the proxy shares its rate equally among starting viewers | With `max_bandwidth`, the edge paces a surge and orders it itself. 1 of 24 subtests failed before, and 0 of 96 after |
 | `TestChromiumResumesAfterShortPause/separate_audio` | `.ci/run` | The pause fell within the download of an audio segment. Every request succeeded, and the player then made no more | [Its video and audio playlists are served together](chromium-resume.md#every-phase) |
+
+## The same check after those fixes
+
+On 8df08ee the default tests passed five times in a row, with four packages at once on 32 cores. `.ci/run` ran on the same cores beside the first four and part of the fifth, and passed too.
+The load average was 12 to 22, so the cores were shared but not saturated. A few commits earlier, dd31d74 passed on pairs of cores, split into four groups of packages.

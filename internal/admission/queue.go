@@ -10,6 +10,9 @@ const (
 	// queue is only inferred, and a tenth of all mobile lines look the same at any time, so it needs one in remoteQueueDivisor.
 	localQueueDivisor, minLocalQueueSamples   = 10, 4
 	remoteQueueDivisor, minRemoteQueueSamples = 2, 10
+	// A local queue persists with 1/persistenceDivisor of those samples. When it is full it drops packets, so most
+	// connections wait for their timeouts and few have packets in it.
+	persistenceDivisor = 4
 	// maxSurplusTime exceeds the error with which one tick's acknowledgements are sampled.
 	maxSurplusTime = TickInterval / 4
 )
@@ -37,8 +40,8 @@ func (d *queueDetector) detectQueue(increase Usage, capacity float64, sessionCou
 	isNearPeak := rate >= d.peakRate/2
 	isInBurst := isNearPeak || increase.PathSamples > int64(sessionCount/2)
 	minSampleCount := max(increase.PathSamples/localQueueDivisor, minLocalQueueSamples)
-	if d.hasLocalQueue { // A full queue drops packets, so most connections wait for their timeouts and few have packets in it.
-		minSampleCount /= minLocalQueueSamples
+	if d.hasLocalQueue {
+		minSampleCount /= persistenceDivisor
 	}
 	switch d.hasLocalQueue = increase.LocalQueueSamples >= minSampleCount; {
 	case d.hasLocalQueue:

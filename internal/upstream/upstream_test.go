@@ -239,17 +239,21 @@ func TestRenditionIsOfferedBeforeItsFirstSegmentArrives(t *testing.T) {
 		compareValues("result of IsOffered for an unknown rendition", f.upstream.IsOffered(streamName, "other"), false)))
 }
 
-func TestSegmentIsNotDeniedWhileNoParentCanBeAsked(t *testing.T) {
-	f := newFixture(t)
-	f.insertMedia(1, 50)
-	f.followUntilListed(50)
-	// Time passes for the policy faster than heartbeats arrive, so both parents seem silent.
+// runUntilParentsSeemSilent advances the policy's clock faster than heartbeats arrive, until no watch remains.
+func (f *fixture) runUntilParentsSeemSilent(t *testing.T) {
 	now := time.Now()
 	for len(f.upstream.Watches()) > 0 {
 		now = now.Add(failover.UpdateInterval)
 		f.upstream.runPass(t.Context(), now)
 	}
 	f.clockOffset = time.Until(now)
+}
+
+func TestSegmentIsNotDeniedWhileNoParentCanBeAsked(t *testing.T) {
+	f := newFixture(t)
+	f.insertMedia(1, 50)
+	f.followUntilListed(50)
+	f.runUntilParentsSeemSilent(t)
 	testutil.Must(t, compareValues("result of Fetch", f.upstream.Fetch(streamName, renditionName, 5), true))
 	f.runUntil(func() error {
 		return compareValues("MSN 5 is held", f.store.Rendition(streamName, renditionName).Get(5) != nil, true)
@@ -260,13 +264,7 @@ func TestPlaylistsWaitWhileAllParentsAreSilent(t *testing.T) {
 	f := newFixture(t)
 	f.insertMedia(1, 50)
 	f.followUntilListed(50)
-	// Time passes for the policy faster than heartbeats arrive, so both parents seem silent.
-	now := time.Now()
-	for len(f.upstream.Watches()) > 0 {
-		now = now.Add(failover.UpdateInterval)
-		f.upstream.runPass(t.Context(), now)
-	}
-	f.clockOffset = time.Until(now)
+	f.runUntilParentsSeemSilent(t)
 	testutil.Must(t, compareValues("StreamState", f.upstream.StreamState(streamName), cache.StateCatchingUp))
 	f.runUntil(func() error {
 		return compareValues("StreamState", f.upstream.StreamState(streamName), cache.StateServing)

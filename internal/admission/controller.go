@@ -85,11 +85,11 @@ func (c *Controller) AdmitLowest(claim Claim, wasMoved bool) bool {
 // AdmitSwitch replaces previous by the higher claim, if that fits. isStarting is true for a player that has not filled its buffer.
 func (c *Controller) AdmitSwitch(previous, claim Claim, isStarting bool) bool {
 	if isStarting {
-		priority := c.limits.Load().getChangePriority(shortBufferShare)
+		priority := c.limits.Load().getSwitchPriority(shortBufferShare)
 		priority.countsJoins = true // Their first segments compete with this player's second.
 		return c.replaceIfFits(&previous, claim, priority)
 	}
-	return c.replaceIfFits(&previous, claim, c.limits.Load().getChangePriority(switchShare))
+	return c.replaceIfFits(&previous, claim, c.limits.Load().getSwitchPriority(switchShare))
 }
 
 // AdmitStart replaces the claim of a join by that of its first rendition, if that fits. It fails

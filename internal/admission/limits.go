@@ -36,18 +36,35 @@ type priority struct {
 }
 
 func (l *Limits) getJoinPriority() priority {
-	return priority{1, 1, min(joinShare, watchingShare/(1+l.ReserveRatio)), true}
+	return priority{1, 1, l.excludeReserve(joinShare), true}
 }
 
-// getWatchingPriority doubles a small configured reserve, because some of a failed edge's backups may be down.
+// excludeReserve lowers measuredShare, if necessary, so that the viewers of a failed edge fit above it.
+func (l *Limits) excludeReserve(measuredShare float64) float64 {
+	return min(measuredShare, watchingShare/(1+l.ReserveRatio))
+}
+
+// computeReserveFactor returns the multiple of its own audience for which the node keeps room under a configured limit.
+// It doubles a small reserve, because some of a failed edge's backups may be down.
+func (l *Limits) computeReserveFactor() float64 {
+	return 1 + max(l.ReserveRatio, min(2*l.ReserveRatio, 1))
+}
+
 func (l *Limits) getWatchingPriority() priority {
-	factor := 1 + max(l.ReserveRatio, min(2*l.ReserveRatio, 1), minReserveRatio)
+	factor := max(l.computeReserveFactor(), 1+minReserveRatio)
 	return priority{factor, factor, watchingShare, false}
 }
 
 // getChangePriority is for the change of a claim, which adds no viewer.
 func (l *Limits) getChangePriority(measuredShare float64) priority {
 	return priority{math.Inf(1), l.getWatchingPriority().rateFactor, measuredShare, false}
+}
+
+// getSwitchPriority is for a switch to a higher rendition, which must leave the reserve free.
+func (l *Limits) getSwitchPriority(measuredShare float64) priority {
+	priority := l.getChangePriority(l.excludeReserve(measuredShare))
+	priority.rateFactor /= l.computeReserveFactor()
+	return priority
 }
 
 // countRoom returns how many more sessions with demand the configured limits allow beside reserved.

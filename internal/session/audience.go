@@ -34,7 +34,7 @@ func (a *audienceSample) computeSharedRate() float64 {
 // addSession takes an active session, whose lock the caller holds.
 func (a *audienceSample) addSession(session *Session, now time.Time) {
 	t, rate, duration := &session.transfers, session.claim.Demand.ByteRate, session.reserved.Duration
-	if t.requested == nil {
+	if t.requestedAt.IsZero() {
 		return
 	}
 	if a.totalRate += rate; t.openCount > 0 || now.Sub(t.progressedAt) <= 2*duration {

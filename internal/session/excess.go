@@ -22,7 +22,7 @@ func (s *Session) ReserveLowestRendition(now time.Time) bool {
 	if s.isActive || s.isRemoved.Load() || !s.table.controller.AdmitLowest(claim, s.hasMoved && s.playedRendition != "") {
 		return false
 	}
-	s.activate(s.reserved, claim, now)
+	s.activate(&s.reserved, claim, now)
 	s.isArriving, s.hasOnlyLowest = false, true
 	return true
 }

@@ -21,7 +21,8 @@ const (
 	minSegmentDuration = 100 * time.Millisecond
 )
 
-// Media describes a rendition as of one segment. It is immutable.
+// Media describes a rendition as of one segment. It is immutable. A session stores only copies: callers
+// pass pointers into cached windows and segments, which a stored pointer would keep in memory.
 type Media struct {
 	Rendition string
 	MSN       uint64

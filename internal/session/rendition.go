@@ -16,7 +16,7 @@ type renditionState struct {
 	claim admission.Claim
 	// reserved is the highest rendition that the session has requested recently. Since replacedAt,
 	// unless that is zero, it has requested only lower variants.
-	reserved   *Media
+	reserved   Media
 	replacedAt time.Time
 	// playedRendition is that of the latest segment of a variant that the reservation covered.
 	playedRendition string
@@ -61,6 +61,6 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 		s.table.controller.UpdateClaim(s.claim, claim)
 		s.claim = claim
 	}
-	s.reserved, s.replacedAt, s.hasOnlyLowest = media, time.Time{}, false
+	s.reserved, s.replacedAt, s.hasOnlyLowest = *media, time.Time{}, false
 	return true
 }

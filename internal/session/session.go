@@ -86,7 +86,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 		s.deactivate() // This is no switch: the viewer's audio, or another variant's playlist, arrived first.
 	}
 	if !s.isActive && !s.resume(media, now) {
-		s.reserved = media
+		s.reserved = *media
 		return admission.RefuseFull
 	}
 	switch {
@@ -137,7 +137,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	isReserved := (s.isActive || !s.hasMoved && s.resume(media, now)) && s.selectRendition(media, now)
 	if !s.isActive {
-		s.reserved = media
+		s.reserved = *media
 	}
 	if s.isWaitingForEncoder && now.Sub(s.buffer.playsAt) > media.Duration && s.lastActiveAt.After(s.table.findResumeTime(now)) {
 		s.buffer.playsAt = now.Add(media.Duration) // The player refills its buffer before it resumes, except after a pause of the node.
@@ -181,7 +181,7 @@ func (s *Session) resume(media *Media, now time.Time) bool {
 func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
 	s.startMSN, s.isArriving, s.isStarting = media.MSN, !claim.IsJoining, claim.IsJoining
-	s.renditionState = renditionState{claim: claim, reserved: media}
+	s.renditionState = renditionState{claim: claim, reserved: *media}
 }
 
 func (s *Session) deactivate() {

@@ -23,7 +23,7 @@ type transferTimer struct {
 
 	// requested is the latest request for a variant, of requestedBytes at requestedAt. peakRate is the highest rate, in
 	// bytes a second, that the time between two such requests has proven. That works behind a proxy too.
-	requested      *Media
+	requested      Media
 	requestedBytes int
 	requestedAt    time.Time
 	wasBehind      bool
@@ -56,7 +56,7 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 	if !media.IsVariant {
 		return
 	}
-	if t.measuredRate = 0; t.requested != nil && media.follows(t.requested) {
+	if t.measuredRate = 0; !t.requestedAt.IsZero() && media.follows(&t.requested) {
 		// The time for which the response waited in the node says nothing about the line.
 		interval := max(min(now.Sub(t.requestedAt), now.Sub(t.latest.StartedAt)), timingError)
 		rate := float64(t.requestedBytes) / interval.Seconds()
@@ -65,7 +65,7 @@ func (t *transferTimer) beginTransfer(media *Media, byteCount int, roundTripTime
 			t.measuredRate = rate
 		}
 	}
-	t.requested, t.requestedBytes, t.requestedAt, t.wasBehind = media, byteCount, now, t.isBehind(media)
+	t.requested, t.requestedBytes, t.requestedAt, t.wasBehind = *media, byteCount, now, t.isBehind(media)
 	if t.ingestedAt = (time.Time{}); media.MSN >= t.listedMSN && !isStarting {
 		t.ingestedAt = media.IngestedAt
 	}

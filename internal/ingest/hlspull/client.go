@@ -56,7 +56,25 @@ func (g *guard) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := g.checkURL(request.URL); err != nil {
 		return nil, err
 	}
-	return g.transport.RoundTrip(request)
+	if user := g.source.User; user != nil && request.URL.User == nil && normalizeHost(request.URL) == normalizeHost(g.source) {
+		password, _ := user.Password()
+		request = request.Clone(request.Context())
+		request.SetBasicAuth(user.Username(), password)
+	}
+	received, err := g.transport.RoundTrip(request)
+	if err == nil && received.Header.Get("Location") != "" {
+		// http.Client would quote a Location that it cannot parse, including its query, in its error.
+		received.Header.Set("Location", resolveURI(request.URL, received.Header.Get("Location")).String())
+	}
+	return received, err
+}
+
+// checkScheme refuses a plaintext target that a response over referrerScheme "https" has named.
+func checkScheme(referrerScheme string, target *url.URL) error {
+	if referrerScheme == "https" && target.Scheme != "https" {
+		return fmt.Errorf("a change from HTTPS to scheme %.20q %w", target.Scheme, errNotAllowed)
+	}
+	return nil
 }
 
 func newGuard(source *url.URL, allowedHosts []string) *guard {
@@ -73,13 +91,15 @@ func checkRedirect(request *http.Request, previous []*http.Request) error {
 	if len(previous) > maxRedirectCount {
 		return fmt.Errorf("more than %d redirects", maxRedirectCount)
 	}
-	return nil
+	return checkScheme(previous[len(previous)-1].URL.Scheme, request.URL)
 }
 
 // location is a file, or length bytes of it from offset if length is not 0.
 type location struct {
 	url            string
 	offset, length int64
+	// referrerScheme is the scheme of the playlist that lists the file, or "".
+	referrerScheme string
 }
 
 // response is a complete body, and its URL after redirects.
@@ -88,9 +108,13 @@ type response struct {
 	url  *url.URL
 }
 
-// redactURL omits the user information and the query, which may hold credentials.
+// redactURL omits what may hold credentials: the user information, the query, and all but the last two path elements.
 func redactURL(target *url.URL) string {
-	return fmt.Sprintf("%.300s", (&url.URL{Scheme: target.Scheme, Host: target.Host, Path: target.Path}).String())
+	redacted := url.URL{Scheme: target.Scheme, Host: target.Host, Path: target.Path}
+	if elements := strings.Split(target.Path, "/"); len(elements) > 3 {
+		redacted.Path = "/.../" + strings.Join(elements[len(elements)-2:], "/")
+	}
+	return fmt.Sprintf("%.300s", redacted.String())
 }
 
 func (g *guard) fetch(ctx context.Context, target location, timeout time.Duration, sizeLimit int64) (response, error) {
@@ -99,6 +123,9 @@ func (g *guard) fetch(ctx context.Context, target location, timeout time.Duratio
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.url, nil)
 	if err != nil {
 		return response{}, fmt.Errorf("a malformed URI %w", errNotAllowed)
+	}
+	if err := checkScheme(target.referrerScheme, request.URL); err != nil {
+		return response{}, fmt.Errorf("GET %s: %w", redactURL(request.URL), err)
 	}
 	if target.length > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", target.offset, target.offset+target.length-1))

@@ -173,7 +173,7 @@ func (f *follower) startPrefetch(ctx context.Context, source *mirror) *prefetch 
 	if hlspush.HasEncryptedParts(source.media.Entries[len(source.media.Entries)-1]) {
 		return nil
 	}
-	started := &prefetch{location: location{url: resolveURI(source.base, hint.Get("URI")).String()}, done: make(chan struct{})}
+	started := &prefetch{location: location{url: resolveURI(source.base, hint.Get("URI")).String(), referrerScheme: source.base.Scheme}, done: make(chan struct{})}
 	if f.hint != nil && f.hint.location == started.location {
 		return f.hint
 	}

@@ -26,7 +26,7 @@ func (p *puller) localizeMultivariant(ctx context.Context, multivariant *playlis
 		}
 		if item.Attributes = item.Attributes.Without("PATHWAY-ID"); item.PlaylistURI() != "" {
 			target := resolveURI(base, item.PlaylistURI())
-			if err := p.client.checkURL(target); err != nil {
+			if err := cmp.Or(p.client.checkURL(target), checkScheme(base.Scheme, target)); err != nil {
 				p.reportError(ctx, fmt.Errorf("%s is not carried: %w", redactURL(target), err))
 				continue
 			}
@@ -72,15 +72,24 @@ func derivePlaylistPath(target *url.URL) string {
 	return strings.TrimPrefix(path.Join(path.Base(directory), cmp.Or(strings.TrimSuffix(name, path.Ext(name)), "index")+".m3u8"), "/")
 }
 
-// resolveURI treats a uri that cannot be parsed as a path without escapes, such as "100%.ts". A colon in a
-// name, as in "T12:00.ts", starts no scheme, because such a URI would name no host.
+// percentPattern matches a percent sign and, if it starts an escape, that escape.
+var percentPattern = regexp.MustCompile(`%([0-9A-Fa-f]{2})?`)
+
+// resolveURI escapes a percent sign that starts no escape, as in "100%.ts". A colon in a name, as in "T12:00.ts",
+// starts no scheme, because such a URI would name no host. An absolute uri that cannot be parsed gives an empty URL,
+// which guard.checkURL refuses.
 func resolveURI(base *url.URL, uri string) *url.URL {
-	if resolved, err := base.Parse(uri); err == nil && resolved.Opaque != "" {
-		return resolveURI(base, "./"+uri)
-	} else if err == nil {
+	uri, _, _ = strings.Cut(uri, "#")
+	name, query, _ := strings.Cut(uri, "?")
+	escaped := percentPattern.ReplaceAllStringFunc(name, func(match string) string { return "%" + cmp.Or(match[1:], "25") }) + uri[len(name):]
+	if resolved, err := base.Parse(escaped); err == nil && resolved.Opaque == "" {
+		return resolved
+	} else if strings.Contains(name, "://") || strings.HasPrefix(name, "//") {
+		return &url.URL{}
+	} else if resolved, err := base.Parse("./" + escaped); err == nil {
 		return resolved
 	}
-	return base.ResolveReference(&url.URL{Path: uri})
+	return base.ResolveReference(&url.URL{Path: name, RawQuery: query})
 }
 
 func isAbsoluteURI(uri string) bool {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -102,6 +103,9 @@ func sleep(ctx context.Context, duration time.Duration) {
 	}
 }
 
+// queryPattern matches the query of a URI that a parser's error quotes. It may hold a token.
+var queryPattern = regexp.MustCompile(`\?[^\s"]*`)
+
 // reportError reports err, unless it is nil or results from ctx.
 func (p *puller) reportError(ctx context.Context, err error) {
 	if err == nil || ctx.Err() != nil {
@@ -110,7 +114,7 @@ func (p *puller) reportError(ctx context.Context, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.reportedAt, func(_ string, reportedAt time.Time) bool { return time.Since(reportedAt) >= reportInterval })
-	if message := "pull: " + err.Error(); p.reportedAt[message].IsZero() {
+	if message := "pull: " + queryPattern.ReplaceAllString(err.Error(), ""); p.reportedAt[message].IsZero() {
 		p.reportedAt[message] = time.Now()
 		p.output.ReportProblem(message)
 	}

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
 	"github.com/segrelay/segrelay/internal/playlist"
 )
@@ -36,27 +34,40 @@ func (f *follower) relayEntries(ctx context.Context, source *mirror) error {
 	}
 	for ; ctx.Err() == nil; start += maxFetchCount {
 		end := min(start+maxFetchCount, len(entries))
-		if f.relayBatch(ctx, source, entries[start:end]); end < min(len(entries), f.listedCount, maxResumedCount) {
+		f.relayBatch(ctx, source, entries[start:end])
+		if err := f.runUploads(f.getBlockingTimeout()); err != nil {
+			return err
+		}
+		if end < min(len(entries), f.listedCount, maxResumedCount) {
 			continue // hlspush would take a shorter playlist without a known entry for a restart.
 		}
 		f.listedCount = end
-		if err := f.puller.output.Upload(f.path, source.formatPlaylist(entries[:end])); err != nil || end == len(entries) {
+		text := source.formatPlaylist(entries[:end])
+		f.uploads = append(f.uploads, queuedUpload{upload: func() error { return f.puller.output.Upload(f.path, text) }})
+		if err := f.runUploads(0); err != nil || end == len(entries) {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// retryFailedFiles makes one more attempt for each of f.failedFiles.
-func (f *follower) retryFailedFiles(ctx context.Context) {
-	f.failedFiles = slices.DeleteFunc(f.failedFiles, func(failed file) bool { return f.relayFile(ctx, failed, 0) })
+// retryFailedFiles starts one more attempt for each of f.failedFiles, unless a later segment is being fetched.
+func (f *follower) retryFailedFiles(ctx context.Context) error {
+	if len(f.uploads) > 0 {
+		return nil
+	}
+	for _, failed := range f.failedFiles {
+		f.queueSegment(ctx, failed, 0)
+	}
+	f.failedFiles = nil
+	return f.runUploads(f.getBlockingTimeout())
 }
 
-// relayBatch uploads the files of batch, which starts at the cursor, and removes the parts that it did not upload.
-// A file that cannot be fetched stays listed, and so becomes a gap or a discontinuity.
+// relayBatch uploads the parts of batch, which starts at the cursor, and removes those that it did not upload. It queues the
+// segments that need to be fetched whole. One that cannot be fetched stays listed, and so becomes a gap or a discontinuity.
 func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playlist.Entry) {
 	var fetches sync.WaitGroup
-	hasFailed, checksums := make([]bool, len(batch)), make([]uint64, len(batch))
+	hasAllParts := make([]bool, len(batch))
 	for index := range batch {
 		entry, relayedCount := &batch[index], 0
 		if index == 0 {
@@ -66,31 +77,25 @@ func (f *follower) relayBatch(ctx context.Context, source *mirror, batch []playl
 			continue
 		}
 		f.relayResources(ctx, source, *entry, entry.Discontinuity && relayedCount == 0)
-		retryTimeout := retryInterval
-		if index < len(batch)-1 && batch[index+1].URI != "" {
-			retryTimeout = backlogRetryTimeout
-		}
 		fetches.Go(func() {
-			if hlspush.MeasureUnlistedParts(*entry) > 0 || !f.relayParts(ctx, source, entry, relayedCount) && entry.URI != "" {
-				entry.Parts = nil
-				body, isUploaded := f.relayBody(ctx, source.getSegmentFile(*entry), retryTimeout)
-				if hasFailed[index] = !isUploaded; isUploaded {
-					checksums[index] = xxhash.Sum64(body)
-				}
-			}
+			hasAllParts[index] = hlspush.MeasureUnlistedParts(*entry) <= 0 && f.relayParts(ctx, source, entry, relayedCount)
 		})
 	}
 	if fetches.Wait(); len(batch) == 0 {
 		return
 	}
 	for index, entry := range batch {
-		if checksums[index] != 0 {
-			f.cursor.checksums[entry.MSN] = checksums[index]
-		}
-		if hasFailed[index] {
-			f.failedFiles = append(f.failedFiles[max(0, len(f.failedFiles)+1-maxFetchCount):], source.getSegmentFile(entry))
-		} else if entry.URI != "" {
-			f.failedFiles = nil
+		switch {
+		case entry.URI == "":
+		case entry.Gap || hasAllParts[index]:
+			f.uploads = append(f.uploads, queuedUpload{upload: func() error { f.failedFiles = nil; return nil }})
+		default:
+			retryTimeout := retryInterval
+			if index < len(batch)-1 && batch[index+1].URI != "" {
+				retryTimeout = backlogRetryTimeout
+			}
+			batch[index].Parts = nil
+			f.queueSegment(ctx, segmentFile{source.getSegmentFile(entry), entry.MSN}, retryTimeout)
 		}
 	}
 	if last := batch[len(batch)-1]; last.URI != "" {
@@ -108,7 +113,7 @@ func (f *follower) relayParts(ctx context.Context, source *mirror, entry *playli
 		isUploaded := make([]bool, min(maxFetchCount, len(entry.Parts)-start))
 		for offset := range isUploaded {
 			if !entry.Parts[start+offset].Gap && !hlspush.HasEncryptedParts(*entry) {
-				fetches.Go(func() { isUploaded[offset] = f.relayFile(ctx, source.getPartFile(*entry, start+offset), 0) })
+				fetches.Go(func() { isUploaded[offset] = f.relayPart(ctx, source.getPartFile(*entry, start+offset)) })
 			}
 		}
 		fetches.Wait()
@@ -126,41 +131,51 @@ func (f *follower) relayResources(ctx context.Context, source *mirror, entry pla
 	_, files := source.localizeResources(entry)
 	uploaded := map[string]bool{}
 	for _, resource := range files {
-		uploaded[resource.localURI] = uploaded[resource.localURI] || f.resources[resource.localURI] && !mayHaveChanged || f.relayFile(ctx, resource, f.getTimeout())
+		uploaded[resource.localURI] = uploaded[resource.localURI] || f.resources[resource.localURI] && !mayHaveChanged || f.relayResource(ctx, resource)
 	}
 	f.resources = uploaded
 }
 
-// relayFile fetches and uploads target, and reports whether it did. It retries for retryTimeout after the first failure.
-func (f *follower) relayFile(ctx context.Context, target file, retryTimeout time.Duration) bool {
-	_, isUploaded := f.relayBody(ctx, target, retryTimeout)
-	return isUploaded
+// relayResource fetches and uploads a key or initialization section, and reports whether it did.
+func (f *follower) relayResource(ctx context.Context, target file) bool {
+	body, err := retryFetch(ctx, f.getTimeout(), func() ([]byte, error) { return f.puller.fetchFile(ctx, target.location, f.getTimeout()) })
+	return f.uploadFile(ctx, target, body, err)
 }
 
-// relayBody is relayFile that also returns the file's bytes.
-func (f *follower) relayBody(ctx context.Context, target file, retryTimeout time.Duration) ([]byte, bool) {
-	body, err := f.fetchFile(ctx, target.location)
-	for deadline := time.Now().Add(retryTimeout); err != nil && !errors.Is(err, errNotAllowed) && ctx.Err() == nil && time.Now().Before(deadline); {
-		sleep(ctx, retryInterval)
-		body, err = f.fetchFile(ctx, target.location)
+// relayPart fetches and uploads a part, and reports whether it did. After a failure, its segment is fetched whole.
+func (f *follower) relayPart(ctx context.Context, target file) bool {
+	deadline := time.Now().Add(f.getBlockingTimeout())
+	if f.hint != nil && f.hint.location == target.location && waitUntilClosed(f.hint.done, deadline) && len(f.hint.body) > 0 {
+		return f.uploadFile(ctx, target, f.hint.body, nil)
 	}
+	body, err := f.puller.fetchFile(ctx, target.location, f.getBlockingTimeout())
+	return f.uploadFile(ctx, target, body, err)
+}
+
+// uploadFile uploads body unless its fetch ended with err, and reports whether it did. It reports either failure.
+func (f *follower) uploadFile(ctx context.Context, target file, body []byte, err error) bool {
 	if localPath := path.Join(path.Dir(f.path), target.localURI); err == nil {
 		if err = f.puller.output.Upload(localPath, body); err != nil {
 			err = fmt.Errorf("%s: %w", localPath, err)
 		}
 	}
 	f.puller.reportError(ctx, err)
-	return body, err == nil
+	return err == nil
 }
 
-func (f *follower) fetchFile(ctx context.Context, target location) ([]byte, error) {
-	if f.hint != nil && f.hint.location == target {
-		if <-f.hint.done; len(f.hint.body) > 0 {
-			return f.hint.body, nil
-		}
-	}
-	fetched, err := f.puller.client.fetch(ctx, target, f.getTimeout(), f.puller.output.GetMaxFileSize())
+func (p *puller) fetchFile(ctx context.Context, target location, timeout time.Duration) ([]byte, error) {
+	fetched, err := p.client.fetch(ctx, target, timeout, p.output.GetMaxFileSize())
 	return fetched.body, err
+}
+
+// retryFetch repeats fetchBody for retryTimeout after its first failure.
+func retryFetch(ctx context.Context, retryTimeout time.Duration, fetchBody func() ([]byte, error)) ([]byte, error) {
+	body, err := fetchBody()
+	for deadline := time.Now().Add(retryTimeout); err != nil && !errors.Is(err, errNotAllowed) && ctx.Err() == nil && time.Now().Before(deadline); {
+		sleep(ctx, retryInterval)
+		body, err = fetchBody()
+	}
+	return body, err
 }
 
 // startPrefetch requests the hinted part, which then arrives together with the playlist that lists it. It returns nil

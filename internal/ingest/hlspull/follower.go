@@ -46,7 +46,8 @@ type follower struct {
 	resources map[string]bool
 	hint      *prefetch
 	// failedFiles holds the listed segments that could not be fetched, and that no fetched segment follows.
-	failedFiles []file
+	failedFiles []segmentFile
+	uploads     []queuedUpload
 	// listedCount is the number of entries in the last local playlist.
 	listedCount int
 }
@@ -55,9 +56,9 @@ func (f *follower) run(ctx context.Context) {
 	target, canBlock := f.newestURL.Load(), false
 	for ctx.Err() == nil {
 		previous := f.cursor
-		err := f.reloadPlaylist(ctx, *target, canBlock)
+		err := cmp.Or(f.runUploads(0), f.reloadPlaylist(ctx, *target, canBlock))
 		f.puller.reportError(ctx, err)
-		canBlock = err == nil && len(f.failedFiles) == 0 && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
+		canBlock = err == nil && len(f.failedFiles) == 0 && len(f.uploads) == 0 && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
 		switch hasAdvanced := f.cursor.nextMSN != previous.nextMSN || f.cursor.partCount != previous.partCount; {
 		case err != nil:
 			target = f.renewURL(ctx, retryInterval)
@@ -81,6 +82,11 @@ func (f *follower) getTimeout() time.Duration {
 	return 3*max(f.media.TargetDuration, time.Second) + time.Second
 }
 
+// getBlockingTimeout bounds how long one part or batch of segments delays the next reload.
+func (f *follower) getBlockingTimeout() time.Duration {
+	return max(f.media.TargetDuration, time.Second)
+}
+
 func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock bool) error {
 	if canBlock {
 		directives := fmt.Sprintf("&_HLS_msn=%d", f.cursor.nextMSN)
@@ -94,8 +100,7 @@ func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock 
 		return err
 	}
 	if len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
-		f.retryFailedFiles(ctx)
-		return nil
+		return f.retryFailedFiles(ctx)
 	}
 	if err := f.relayPlaylist(ctx, fetched); err != nil {
 		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
@@ -122,11 +127,15 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: they expired while the publisher was down", expectedMSN+1, f.cursor.nextMSN-1, f.path))
 	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
 		// A restarted encoder writes new files under the old names.
+		f.puller.reportError(ctx, f.runUploads(f.getTimeout()))
+		if result == progressRestarts {
+			clear(f.cursor.checksums) // The uploads were those of the previous run.
+		}
 		f.resources, f.hint, f.failedFiles = nil, nil, nil
 		wakeup.Send(f.puller.needsJoin)
 	}
 	f.media = *media
-	f.retryFailedFiles(ctx)
+	f.puller.reportError(ctx, f.retryFailedFiles(ctx))
 	translated, err := newMirror(media, fetched.url, fmt.Sprintf("%s-%d/", path.Base(f.path), f.cursor.restartCount))
 	if err != nil {
 		return err
@@ -141,7 +150,7 @@ func (f *follower) compareNewestSegment(ctx context.Context, media *playlist.Med
 		return 0, err
 	}
 	newest := media.Entries[len(media.Entries)-1]
-	body, err := f.fetchFile(ctx, translated.getSegmentFile(newest).location)
+	body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(newest).location, f.getTimeout())
 	if err != nil || xxhash.Sum64(body) == f.cursor.checksums[newest.MSN] {
 		return progressIsStale, err
 	}

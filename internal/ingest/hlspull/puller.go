@@ -78,8 +78,12 @@ type puller struct {
 
 // Run relays options.Source until ctx is done. It reports every failure to output and retries.
 func Run(ctx context.Context, options Options, output Output) {
+	runWithClient(ctx, options, output, newGuard(options.Source, options.AllowedHosts))
+}
+
+func runWithClient(ctx context.Context, options Options, output Output, client *guard) {
 	p := &puller{
-		options: options, output: output, client: newGuard(options.Source, options.AllowedHosts),
+		options: options, output: output, client: client,
 		needsJoin: make(chan struct{}, 1), followers: map[string]*follower{}, reportedAt: map[string]time.Time{},
 	}
 	defer p.client.transport.CloseIdleConnections()

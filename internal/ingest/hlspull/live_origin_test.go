@@ -1,0 +1,82 @@
+package hlspull
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/memorynetwork"
+)
+
+// timedUpload is one call of Output.Upload, with the time since the start of the pull.
+type timedUpload struct {
+	path, body string
+	elapsed    time.Duration
+}
+
+type timedRecorder struct {
+	startedAt time.Time
+	mu        sync.Mutex
+	uploads   []timedUpload
+}
+
+func (r *timedRecorder) Upload(path string, data []byte) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.uploads = append(r.uploads, timedUpload{path, string(data), time.Since(r.startedAt)})
+	return nil
+}
+
+func (r *timedRecorder) ReportProblem(string)  {}
+func (r *timedRecorder) GetMaxFileSize() int64 { return 100 }
+
+// pullOnVirtualTime pulls sourcePath for duration. getBody returns the origin's response, or "" for 404.
+func pullOnVirtualTime(t *testing.T, sourcePath string, duration time.Duration, getBody func(request *http.Request, elapsed time.Duration) string) (uploads []timedUpload) {
+	synctest.Test(t, func(t *testing.T) {
+		var network memorynetwork.Network
+		listener, output := network.Listen(), &timedRecorder{startedAt: time.Now()}
+		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if body := getBody(request, time.Since(output.startedAt)); body == "" {
+				http.NotFound(writer, request)
+			} else {
+				fmt.Fprint(writer, body)
+			}
+		})}
+		go server.Serve(listener)
+		defer server.Close()
+		source, err := ParseSource("http://" + listener.Addr().String() + sourcePath)
+		testutil.Must(t, err)
+		client := newGuard(source, nil)
+		client.transport.DialContext, client.transport.Proxy = network.DialContext, nil
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		runWithClient(ctx, Options{Source: source}, output, client)
+		uploads = output.uploads
+	})
+	return uploads
+}
+
+// formatLivePlaylist lists three segments of 1 s, of which the newest has the number 100 at elapsed 0.
+func formatLivePlaylist(namePrefix string, elapsed time.Duration) string {
+	firstMSN := 98 + int(elapsed.Seconds())
+	text := fmt.Sprintf("%s#EXT-X-MEDIA-SEQUENCE:%d\n", mediaHeader, firstMSN)
+	for msn := firstMSN; msn < firstMSN+3; msn++ {
+		text += fmt.Sprintf("#EXTINF:1,\n%s%d.ts\n", namePrefix, msn)
+	}
+	return text
+}
+
+func selectUploads(uploads []timedUpload, bodyPart string) (selected []timedUpload) {
+	for _, upload := range uploads {
+		if strings.Contains(upload.body, bodyPart) {
+			selected = append(selected, upload)
+		}
+	}
+	return selected
+}

@@ -36,6 +36,7 @@ const (
 
 // identity distinguishes two segments with one MSN. It omits what a session or a signature adds to a URI.
 type identity struct {
+	// fileName is "" if it belongs to an earlier session.
 	fileName string
 	duration time.Duration
 	date     time.Time
@@ -47,7 +48,7 @@ func getIdentity(entry playlist.Entry) identity {
 }
 
 func (i identity) conflictsWith(other identity) bool {
-	return i.fileName != other.fileName || !i.date.IsZero() && !other.date.IsZero() && i.date.Sub(other.date).Abs() > i.duration/2
+	return i.fileName != "" && i.fileName != other.fileName || !i.date.IsZero() && !other.date.IsZero() && i.date.Sub(other.date).Abs() > i.duration/2
 }
 
 // cursor is the position up to which one media playlist has been relayed. It does no I/O.
@@ -65,6 +66,16 @@ type cursor struct {
 	identities map[uint64]identity
 	// checksums holds those of the segments that were fetched whole, by MSN.
 	checksums map[uint64]uint64
+	// fileNames holds the first name under which each listed segment appeared, so that a new session changes no local path.
+	fileNames map[uint64]string
+}
+
+// forgetFileNames lets the next playlist name the known segments differently.
+func (c *cursor) forgetFileNames() {
+	for msn, known := range c.identities {
+		known.fileName = ""
+		c.identities[msn] = known
+	}
 }
 
 // applyPlaylist moves the cursor into media, which has an entry, unless media is stale or repeats.
@@ -85,7 +96,7 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 		if c.isResumed && !hasRestarted {
 			nextMSN = max(c.nextMSN, endMSN-min(endMSN, maxResumedCount))
 		}
-		*c = cursor{nextMSN: nextMSN, restartCount: c.restartCount + 1, identities: map[uint64]identity{}, checksums: map[uint64]uint64{}}
+		*c = cursor{nextMSN: nextMSN, restartCount: c.restartCount + 1, identities: map[uint64]identity{}, checksums: map[uint64]uint64{}, fileNames: map[uint64]string{}}
 	}
 	if c.nextMSN < firstMSN {
 		c.nextMSN, c.partCount = firstMSN, 0
@@ -95,6 +106,12 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 	}
 	maps.DeleteFunc(c.identities, func(msn uint64, _ identity) bool { return msn+maxIdentityCount < endMSN })
 	maps.DeleteFunc(c.checksums, func(msn, _ uint64) bool { return msn+maxChecksumCount < endMSN })
+	for _, entry := range media.Entries {
+		if _, isKnown := c.fileNames[entry.MSN]; !isKnown {
+			c.fileNames[entry.MSN] = getIdentity(entry).fileName
+		}
+	}
+	maps.DeleteFunc(c.fileNames, func(msn uint64, _ string) bool { return msn < firstMSN })
 	c.hasEnded = media.EndList
 }
 

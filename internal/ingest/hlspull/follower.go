@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,7 @@ const (
 	backlogRetryTimeout = 4 * retryInterval
 )
 
-// follower relays one media playlist. Other goroutines use only stop and newestURL.
+// follower relays one media playlist. Other goroutines use only stop, newestURL and isOmitted.
 type follower struct {
 	puller *puller
 	// path is that of the local playlist.
@@ -37,7 +38,11 @@ type follower struct {
 	stop context.CancelFunc
 	// newestURL is from the last multivariant playlist. It replaces the URL in use when that fails.
 	newestURL atomic.Pointer[url.URL]
+	// isOmitted is true while the multivariant playlist does not list this one.
+	isOmitted atomic.Bool
 	cursor    cursor
+	// relayedURL is the URL, without directives, from which media came.
+	relayedURL string
 	// media is the last playlist that was relayed, and text its source, which first appeared at changedAt.
 	media     playlist.Media
 	text      []byte
@@ -55,6 +60,12 @@ type follower struct {
 func (f *follower) run(ctx context.Context) {
 	target, canBlock := f.newestURL.Load(), false
 	for ctx.Err() == nil {
+		if f.isOmitted.Load() {
+			f.puller.reportError(ctx, f.runUploads(0))
+			sleep(ctx, retryInterval)
+			target, canBlock = f.newestURL.Load(), false
+			continue
+		}
 		previous := f.cursor
 		err := cmp.Or(f.runUploads(0), f.reloadPlaylist(ctx, *target, canBlock))
 		f.puller.reportError(ctx, err)
@@ -88,6 +99,7 @@ func (f *follower) getBlockingTimeout() time.Duration {
 }
 
 func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock bool) error {
+	playlistURL := target.String()
 	if canBlock {
 		directives := fmt.Sprintf("&_HLS_msn=%d", f.cursor.nextMSN)
 		if f.media.PartTarget > 0 {
@@ -102,17 +114,22 @@ func (f *follower) reloadPlaylist(ctx context.Context, target url.URL, canBlock 
 	if len(f.text) > 0 && bytes.Equal(fetched.body, f.text) {
 		return f.retryFailedFiles(ctx)
 	}
-	if err := f.relayPlaylist(ctx, fetched); err != nil {
+	if err := f.relayPlaylist(ctx, fetched, playlistURL); err != nil {
 		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
 	}
 	f.text, f.changedAt = fetched.body, time.Now()
 	return nil
 }
 
-func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
+func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlistURL string) error {
 	media, err := playlist.ParseMedia(fetched.body)
 	if err != nil || len(media.Entries) == 0 {
 		return err
+	}
+	if playlistURL != f.relayedURL {
+		if err := f.adoptSessionNames(ctx, media, fetched.url); err != nil {
+			return err
+		}
 	}
 	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
 	result := f.cursor.applyPlaylist(media)
@@ -134,24 +151,50 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response) error {
 		f.resources, f.hint, f.failedFiles = nil, nil, nil
 		wakeup.Send(f.puller.needsJoin)
 	}
-	f.media = *media
+	f.media, f.relayedURL = *media, playlistURL
 	f.puller.reportError(ctx, f.retryFailedFiles(ctx))
 	translated, err := newMirror(media, fetched.url, fmt.Sprintf("%s-%d/", path.Base(f.path), f.cursor.restartCount))
 	if err != nil {
 		return err
 	}
+	translated.fileNames = f.cursor.fileNames
 	return f.relayEntries(ctx, translated)
+}
+
+// adoptSessionNames keeps the file names of a new session from counting as a restart, if the newest segment that media
+// shares with the previous session has the same bytes or, where it was relayed as parts, the same date.
+func (f *follower) adoptSessionNames(ctx context.Context, media *playlist.Media, base *url.URL) (err error) {
+	for _, entry := range slices.Backward(media.Entries) {
+		known, isKnown := f.cursor.identities[entry.MSN]
+		_, hasChecksum := f.cursor.checksums[entry.MSN]
+		if !isKnown || entry.Gap || known.fileName == getIdentity(entry).fileName || !hasChecksum && known.date.IsZero() {
+			continue
+		}
+		isSame := known.date.Equal(entry.ProgramDateTime)
+		if !isSame && hasChecksum {
+			isSame, err = f.hasRelayedBytes(ctx, media, base, entry)
+		}
+		if isSame {
+			f.cursor.forgetFileNames()
+		}
+		break
+	}
+	return err
+}
+
+// hasRelayedBytes fetches entry of media, and reports whether it equals the segment that was relayed with its MSN.
+func (f *follower) hasRelayedBytes(ctx context.Context, media *playlist.Media, base *url.URL, entry playlist.Entry) (bool, error) {
+	translated, err := newMirror(media, base, "")
+	if err != nil {
+		return false, err
+	}
+	body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(entry).location, f.getTimeout())
+	return err == nil && xxhash.Sum64(body) == f.cursor.checksums[entry.MSN], err
 }
 
 // compareNewestSegment resolves progressRepeats, and moves the cursor into media if the origin has restarted.
 func (f *follower) compareNewestSegment(ctx context.Context, media *playlist.Media, base *url.URL) (progress, error) {
-	translated, err := newMirror(media, base, "")
-	if err != nil {
-		return 0, err
-	}
-	newest := media.Entries[len(media.Entries)-1]
-	body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(newest).location, f.getTimeout())
-	if err != nil || xxhash.Sum64(body) == f.cursor.checksums[newest.MSN] {
+	if isSame, err := f.hasRelayedBytes(ctx, media, base, media.Entries[len(media.Entries)-1]); err != nil || isSame {
 		return progressIsStale, err
 	}
 	f.cursor.moveInto(media, true)

@@ -30,6 +30,8 @@ type mirror struct {
 	prefix string
 	// segmentRanges holds the EXT-X-BYTERANGE of each entry, in the fields of a part.
 	segmentRanges []playlist.Part
+	// fileNames is cursor.fileNames, or nil.
+	fileNames map[uint64]string
 }
 
 func newMirror(media *playlist.Media, base *url.URL, prefix string) (*mirror, error) {
@@ -63,7 +65,7 @@ func (m *mirror) buildFile(name string, source playlist.Part) file {
 
 func (m *mirror) getSegmentFile(entry playlist.Entry) file {
 	built := m.buildFile(fmt.Sprint(entry.MSN), m.segmentRanges[entry.MSN-m.media.Entries[0].MSN])
-	if name := strings.Trim(unsafePathPattern.ReplaceAllString(getIdentity(entry).fileName, "_"), "./"); name != "" {
+	if name := strings.Trim(unsafePathPattern.ReplaceAllString(m.fileNames[entry.MSN], "_"), "./"); name != "" {
 		built.localURI = fmt.Sprintf("%.100s/%s", name, built.localURI) // Reports then name the origin's file.
 	}
 	return built

@@ -13,11 +13,10 @@ import (
 	"github.com/segrelay/segrelay/internal/playlist"
 )
 
-// localizeMultivariant gives the media playlists local paths, and returns their URLs by path. It removes what refers
-// to the origin's own delivery: content steering, backup variants, and session files that are not fetched.
-func (p *puller) localizeMultivariant(ctx context.Context, multivariant *playlist.Multivariant, base *url.URL) map[string]*url.URL {
-	urls, items, isListed := map[string]*url.URL{}, removeOtherPathways(multivariant.Items), map[string]bool{}
-	multivariant.Items = nil
+// selectItems returns the items of multivariant that are carried, with absolute URIs, and their distinct media playlists. It omits
+// what refers to the origin's own delivery: content steering, backup variants, and session files that are not fetched.
+func (p *puller) selectItems(ctx context.Context, multivariant *playlist.Multivariant, base *url.URL) (selected []playlist.Item, playlists []*listedPlaylist) {
+	items, isListed, hasURL := removeOtherPathways(multivariant.Items), map[string]bool{}, map[string]bool{}
 	for _, item := range items {
 		isSessionTag := item.Tag == playlist.TagSessionKey || item.Tag == playlist.TagSessionData
 		if isSessionTag && item.Attributes.Has("URI") && !isAbsoluteURI(item.Attributes.Get("URI")) {
@@ -30,20 +29,34 @@ func (p *puller) localizeMultivariant(ctx context.Context, multivariant *playlis
 				p.reportError(ctx, fmt.Errorf("%s is not carried: %w", redactURL(target), err))
 				continue
 			}
-			localPath := derivePlaylistPath(target)
 			// A backup differs from its primary only in its URL's prefix.
-			identity := item.WithPlaylistURI(localPath).String()
+			identity := item.WithPlaylistURI(derivePlaylistPath(target)).String()
 			if isListed[identity] {
 				continue
 			}
-			if holder := urls[localPath]; holder != nil && holder.String() != target.String() {
-				localPath = fmt.Sprintf("%d/%s", len(urls), localPath)
+			if item = item.WithPlaylistURI(target.String()); !hasURL[target.String()] {
+				playlists = append(playlists, &listedPlaylist{item: item, url: target})
 			}
-			urls[localPath], isListed[identity], item = target, true, item.WithPlaylistURI(localPath)
+			isListed[identity], hasURL[target.String()] = true, true
 		}
-		multivariant.Items = append(multivariant.Items, item)
+		selected = append(selected, item)
 	}
-	return urls
+	return selected, playlists
+}
+
+// formatMultivariant returns the local multivariant playlist for a result of selectItems whose playlists have their paths.
+func formatMultivariant(multivariant playlist.Multivariant, playlists []*listedPlaylist) []byte {
+	localPaths := map[string]string{}
+	for _, listed := range playlists {
+		localPaths[listed.item.PlaylistURI()] = listed.localPath
+	}
+	multivariant.Items = slices.Clone(multivariant.Items)
+	for index, item := range multivariant.Items {
+		if item.PlaylistURI() != "" {
+			multivariant.Items[index] = item.WithPlaylistURI(localPaths[item.PlaylistURI()])
+		}
+	}
+	return []byte(multivariant.String())
 }
 
 // removeOtherPathways keeps the pathway of the first variant, and the groups that its variants use.

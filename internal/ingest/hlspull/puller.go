@@ -21,6 +21,8 @@ const (
 	// joinInterval is the least time between two fetches of the source URL, and joinTimeout bounds each.
 	joinInterval = time.Second
 	joinTimeout  = 15 * time.Second
+	// A multivariant playlist is fetched again after ladderPollInterval, or after omissionPollInterval while it omits a playlist that it had.
+	ladderPollInterval, omissionPollInterval = 30 * time.Second, time.Second
 	// reportInterval is the least time between two equal reports.
 	reportInterval = time.Minute
 )
@@ -70,6 +72,7 @@ type puller struct {
 
 	// Only Run uses these fields. followers is keyed by local path.
 	followers map[string]*follower
+	ladder    ladder
 	workers   sync.WaitGroup
 
 	mu         sync.Mutex
@@ -89,10 +92,17 @@ func runWithClient(ctx context.Context, options Options, output Output, client *
 	defer p.client.transport.CloseIdleConnections()
 	defer p.workers.Wait()
 	for ctx.Err() == nil {
-		err := p.joinSource(ctx)
+		isMultivariant, err := p.joinSource(ctx)
 		p.reportError(ctx, err)
 		if sleep(ctx, joinInterval); err == nil {
+			var pollTimer <-chan time.Time
+			if len(p.ladder.omitted) > 0 {
+				pollTimer = time.After(omissionPollInterval)
+			} else if isMultivariant {
+				pollTimer = time.After(ladderPollInterval)
+			}
 			select {
+			case <-pollTimer:
 			case <-p.needsJoin:
 			case <-ctx.Done():
 			}
@@ -124,23 +134,51 @@ func (p *puller) reportError(ctx context.Context, err error) {
 	}
 }
 
-// joinSource fetches the source URL, and makes the followers those of its media playlists.
-func (p *puller) joinSource(ctx context.Context) error {
+// fetchSource returns the media playlists of the source URL, and what is carried of its multivariant playlist if it is one.
+func (p *puller) fetchSource(ctx context.Context) (multivariant *playlist.Multivariant, playlists []*listedPlaylist, err error) {
 	fetched, err := p.client.fetch(ctx, location{url: p.options.Source.String()}, joinTimeout, hlspush.MaxPlaylistSize)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	_, multivariant, err := playlist.Parse(fetched.body)
-	urls := map[string]*url.URL{derivePlaylistPath(p.options.Source): p.options.Source}
-	if multivariant != nil {
-		urls = p.localizeMultivariant(ctx, multivariant, fetched.url)
-		err = p.output.Upload("multivariant.m3u8", []byte(multivariant.String()))
+	if _, multivariant, err = playlist.Parse(fetched.body); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", redactURL(fetched.url), err)
+	} else if multivariant == nil {
+		return nil, []*listedPlaylist{{url: p.options.Source}}, nil
+	}
+	multivariant.Items, playlists = p.selectItems(ctx, multivariant, fetched.url)
+	return multivariant, playlists, nil
+}
+
+// joinSource fetches the source URL, and makes the followers those of its media playlists.
+func (p *puller) joinSource(ctx context.Context) (isMultivariant bool, err error) {
+	multivariant, playlists, err := p.fetchSource(ctx)
+	var otherSession []*listedPlaylist
+	if multivariant != nil && p.ladder.listed == nil {
+		// A URL that is valid only once fails here, and the first response then stands.
+		if second, secondPlaylists, err := p.fetchSource(ctx); err == nil {
+			multivariant, playlists, otherSession = second, secondPlaylists, playlists
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", redactURL(fetched.url), err)
+		return false, err
+	}
+	if p.ladder.assignPaths(playlists, otherSession); multivariant != nil {
+		if err := p.output.Upload("multivariant.m3u8", formatMultivariant(*multivariant, playlists)); err != nil {
+			return false, fmt.Errorf("%s: %w", redactURL(p.options.Source), err)
+		}
+	}
+	p.updateFollowers(ctx)
+	return multivariant != nil, nil
+}
+
+// updateFollowers starts or resumes a follower for each listed playlist. That of an omitted one pauses, and keeps its position.
+func (p *puller) updateFollowers(ctx context.Context) {
+	urls := map[string]*url.URL{}
+	for _, listed := range p.ladder.listed {
+		urls[listed.localPath] = listed.url
 	}
 	for localPath, current := range p.followers {
-		if urls[localPath] == nil {
+		if current.isOmitted.Store(urls[localPath] == nil); urls[localPath] == nil && !p.ladder.hasOmitted(localPath) {
 			current.stop()
 			delete(p.followers, localPath)
 		}
@@ -160,5 +198,4 @@ func (p *puller) joinSource(ctx context.Context) error {
 		p.workers.Go(func() { started.run(followerContext) })
 	}
 	p.options.PublishedMSNs = nil
-	return nil
 }

@@ -27,6 +27,9 @@ func (p *Publisher) OpenInput(name string) (*Input, error) {
 // What it appends is published in the background.
 func (i *Input) Update(apply func(timeline *sequencer.Sequencer, now time.Time) error) (err error) {
 	i.stream.update(func(now time.Time) { err = apply(i.stream.timeline, now) })
+	if i.stream.hasPanicked.Load() {
+		return errStreamPanicked
+	}
 	return err
 }
 

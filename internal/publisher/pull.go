@@ -81,13 +81,18 @@ func (p *Publisher) findPublishedMSNs(owner *stream) map[string]uint64 {
 type pullOutput struct{ *Input }
 
 func (o pullOutput) Upload(path string, data []byte) error {
-	owner := o.stream
+	input, err := o.stream.publisher.OpenInput(o.stream.name) // A panic replaces o.stream.
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	owner := input.stream
 	if err := owner.publisher.checkAllowed(owner.name); err != nil {
 		return err
 	}
 	var upload hlspush.Upload
 	owner.update(func(now time.Time) { upload = owner.uploads.BeginUpload(path, now) })
-	return owner.publisher.completeUpload(o.Input, upload, path, data, nil)
+	return owner.publisher.completeUpload(input, upload, path, data, nil)
 }
 
 func (o pullOutput) ReportProblem(message string) {

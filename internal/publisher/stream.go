@@ -42,6 +42,8 @@ type stream struct {
 	heldBytes atomic.Int64
 	// hasFailed is true from a draft that was not published until the sequencer is reset.
 	hasFailed atomic.Bool
+	// hasPanicked is true once recoverPanic has invalidated the fields that mu guards.
+	hasPanicked atomic.Bool
 	// hasInput is true once the stream holds something. Until then it may be evicted, which closes evicted.
 	hasInput atomic.Bool
 	evicted  chan struct{}
@@ -98,11 +100,14 @@ func newStream(name string, publisher *Publisher) *stream {
 	return created
 }
 
-// update calls apply with s.mu held and wakes run.
+// update calls apply with s.mu held and wakes run. It does nothing after a panic.
 func (s *stream) update(apply func(now time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	apply(time.Now())
+	defer s.recoverPanic()
+	if !s.hasPanicked.Load() {
+		apply(time.Now())
+	}
 	wakeup.Send(s.changed)
 }
 
@@ -129,7 +134,13 @@ func (s *stream) run() {
 	changedAt := time.Now()
 	for {
 		grantChanged := s.publisher.replicator.Changed()
-		s.sealAndPublish()
+		if s.sealAndPublish(); s.hasPanicked.Load() {
+			s.finishUploadPresence()
+			s.sealAndPublish()
+			s.publications.Wait() // The successor's grant must include every record that was published.
+			s.publisher.removeStream(s)
+			return
+		}
 		if timer.Reset(tickInterval); time.Since(changedAt) > activeTimeout {
 			timer.Reset(idleTickInterval)
 			s.requestReceipts() // The file must not name a segment after its spool has expired.
@@ -226,6 +237,10 @@ func (s *stream) runAfterPublications(callback func()) {
 func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.recoverPanic()
+	if s.hasPanicked.Load() {
+		return nil, nil
+	}
 	now := time.Now()
 	s.timeline.EndGracePeriod = s.publisher.cluster.Load().Ingest.EndGracePeriod
 	s.uploads.Tick(now)

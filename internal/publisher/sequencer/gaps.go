@@ -127,7 +127,7 @@ func mergeSegments(segments []sealedSegment, duration time.Duration) (merged []s
 
 // precedes reports whether t ends before the midpoint of other.
 func (t *track) precedes(other sealedSegment) bool {
-	if t.period == nil {
+	if len(t.history) == 0 {
 		return true
 	}
 	if last := t.history[len(t.history)-1]; last.period == other.period && (last.start-other.start).Abs() < other.duration/4 {

@@ -63,7 +63,7 @@ func (s *Sequencer) hasPublishedSegment(owner *track, run *Run) bool {
 func (s *Sequencer) followsHead(owner *track, media *Media) bool {
 	head := owner.head
 	isWholeSegment := head != nil && head.Kind == segment.KindMedia && len(head.Parts) == 0
-	if owner.period != nil || !isWholeSegment || !s.isOwnRecord(head) {
+	if owner.period != nil || media.IsAbsent || !isWholeSegment || !s.isOwnRecord(head) {
 		return false
 	}
 	// An outdated data directory does not know the encoder, but head does.

@@ -28,6 +28,8 @@ type Media struct {
 	MSN       uint64
 	// IsVariant is false for audio, subtitles and I-frames, which players fetch beside a variant.
 	IsVariant bool
+	// isInAudioGroup is true for a rendition that an EXT-X-MEDIA tag lists as audio. It may be a variant too.
+	isInAudioGroup bool
 	// Demand is that of a viewer at the peak rate, the greater of the declared and the measured one. For
 	// a variant it includes audio and subtitles. MinDemand is that of the lowest variant with the same codecs.
 	Demand, MinDemand admission.Demand
@@ -72,6 +74,13 @@ func describeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 	if described.Multivariant == nil {
 		return media
 	}
+	media.isInAudioGroup = slices.ContainsFunc(described.Multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+		if entry.Rendition != media.Rendition {
+			return false
+		}
+		attributes, _ := playlist.ParseAttributes(entry.Attributes) // The publisher has validated the attributes.
+		return attributes.Get("TYPE") == "AUDIO"
+	})
 	variants := listVariants(described.Multivariant, measured)
 	index := slices.IndexFunc(variants, func(candidate variant) bool { return candidate.rendition == media.Rendition })
 	if media.IsVariant = index >= 0; media.IsVariant {

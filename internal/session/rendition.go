@@ -18,10 +18,22 @@ type renditionState struct {
 	// unless that is zero, it has requested only lower variants.
 	reserved   Media
 	replacedAt time.Time
+	// variantRequestedAt is the time of the activation, or of the latest request for a variant outside the audio groups.
+	variantRequestedAt time.Time
 	// playedRendition is that of the latest segment of a variant that the reservation covered.
 	playedRendition string
 	// hasOnlyLowest is true from ReserveLowestRendition until the session requests that rendition.
 	hasOnlyLowest bool
+}
+
+// classifyMedia returns media as this session uses it. An audio-only variant that is also in an audio group
+// is no variant for a session that is requesting another variant beside it.
+func (s *Session) classifyMedia(media *Media, now time.Time) Media {
+	classified := *media
+	if media.isInAudioGroup && s.isActive && s.reserved.IsVariant && !s.reserved.isInAudioGroup && now.Sub(s.variantRequestedAt) <= s.getIdleTimeout() {
+		classified.IsVariant = false
+	}
+	return classified
 }
 
 // selectRendition adjusts the reservation of an active session to a request for media, and reports
@@ -30,6 +42,9 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 	isOther, isLowest := media.Rendition != s.reserved.Rendition, media.Demand.ByteRate <= media.MinDemand.ByteRate
 	isHigher := isOther && media.Demand.ByteRate > s.reserved.Demand.ByteRate
 	mustStepDown := s.mustStepDown()
+	if media.IsVariant && !media.isInAudioGroup {
+		s.variantRequestedAt = now
+	}
 	switch {
 	case !media.IsVariant && s.reserved.IsVariant:
 		return true // A variant's demand includes its audio and subtitles.
@@ -40,7 +55,7 @@ func (s *Session) selectRendition(media *Media, now time.Time) bool {
 		if s.replacedAt.IsZero() && media.MSN > s.reserved.MSN {
 			s.replacedAt = now
 		}
-		if s.replacedAt.IsZero() || now.Sub(s.replacedAt) < 3*media.Duration/2 {
+		if s.replacedAt.IsZero() || now.Sub(s.replacedAt) < 3*max(media.Duration, s.reserved.Duration)/2 {
 			return true
 		}
 	}

@@ -78,6 +78,7 @@ func (s *Session) Release(now time.Time) {
 func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	media = new(s.classifyMedia(media, now))
 	if !s.isActive && s.hasExpired && s.table.controller.GetStatus().SessionRoom > 0 {
 		s.lastActiveAt = now
 		return admission.Admit // A paused player keeps reloading. It is a viewer again with its next segment.
@@ -106,7 +107,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !media.IsVariant {
+	if !s.classifyMedia(media, now).IsVariant {
 		return
 	}
 	s.transfers.listedMSN = media.MSN
@@ -135,6 +136,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if s.isRemoved.Load() {
 		return Schedule{RetryDelay: time.Millisecond} // The caller will find or adopt another session.
 	}
+	media = new(s.classifyMedia(media, now))
 	isReserved := (s.isActive || !s.hasMoved && s.resume(media, now)) && s.selectRendition(media, now)
 	if !s.isActive {
 		s.reserved = *media
@@ -181,13 +183,17 @@ func (s *Session) resume(media *Media, now time.Time) bool {
 func (s *Session) activate(media *Media, claim admission.Claim, now time.Time) {
 	s.isActive, s.hasMoved, s.startedAt, s.lastActiveAt = true, false, now, now
 	s.startMSN, s.isArriving, s.isStarting = media.MSN, !claim.IsJoining, claim.IsJoining
-	s.renditionState = renditionState{claim: claim, reserved: *media}
+	s.renditionState = renditionState{claim: claim, reserved: *media, variantRequestedAt: now}
 }
 
 func (s *Session) deactivate() {
 	s.isActive, s.isWaitingForEncoder = false, false
 	s.action.Store(int32(admission.ActionNone))
 	s.table.controller.Release(s.claim)
+}
+
+func (s *Session) getIdleTimeout() time.Duration {
+	return max(minIdleTimeout, holdBackCount*s.reserved.Duration)
 }
 
 // applyTimeouts does not count a pause of the process as idle time.
@@ -197,7 +203,7 @@ func (s *Session) applyTimeouts(now time.Time) {
 		s.isRemoved.Store(idleTime > inactiveRetention || idleTime > minIdleTimeout*3/2 && s.sentBytes.updatedAt.IsZero())
 		return
 	}
-	timeout := max(minIdleTimeout, holdBackCount*s.reserved.Duration)
+	timeout := s.getIdleTimeout()
 	if !s.claim.IsJoining && now.Sub(s.startedAt) > timeout {
 		s.isStarting = false // The viewer's own line is too slow to fill a buffer.
 	}

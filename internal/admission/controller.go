@@ -34,7 +34,7 @@ const (
 type Controller struct {
 	limits   atomic.Pointer[Limits]
 	capacity atomic.Pointer[capacity]
-	// joinDemand is that of the latest join.
+	// joinDemand is that of the join for which Status.IsFull is computed.
 	joinDemand atomic.Pointer[Demand]
 	reserved   reservations
 	// Only Tick uses estimator.
@@ -46,20 +46,34 @@ func NewController(limits Limits) *Controller {
 	c := &Controller{}
 	c.SetLimits(limits)
 	c.capacity.Store(&capacity{workRate: math.Inf(1), linkRate: math.Inf(1)})
-	c.joinDemand.Store(&Demand{})
 	return c
 }
 
 // SetLimits replaces the limits. Reservations stay.
-func (c *Controller) SetLimits(limits Limits) { c.limits.Store(&limits) }
+func (c *Controller) SetLimits(limits Limits) {
+	if previous := c.limits.Swap(&limits); previous == nil || previous.MaxBitsPerSecond != limits.MaxBitsPerSecond {
+		c.joinDemand.Store(&Demand{}) // It may exceed the whole new limit.
+	}
+}
 
 // SetFixedDemand reserves demand for clients that have no session, in place of the previous amount.
 func (c *Controller) SetFixedDemand(demand Demand) { c.reserved.fixed.store(demand) }
 
 // AdmitJoin reserves the claim of a new viewer, if it fits.
 func (c *Controller) AdmitJoin(claim Claim) bool {
-	c.joinDemand.Store(&claim.Demand)
-	return c.replaceIfFits(nil, claim, c.limits.Load().getJoinPriority())
+	fits := c.replaceIfFits(nil, claim, c.limits.Load().getJoinPriority())
+	// The refusal of a claim that is large beside the reservations describes its stream, and not the node.
+	if fits || minViewerCount*claim.Demand.ByteRate <= c.reserved.load().sumDemand().ByteRate {
+		c.joinDemand.Store(&claim.Demand)
+	}
+	return fits
+}
+
+// ExpectJoin makes Status report room if a join with demand fits, although a larger one does not.
+func (c *Controller) ExpectJoin(demand Demand) {
+	if demand.ByteRate < c.joinDemand.Load().ByteRate {
+		c.joinDemand.Store(&demand)
+	}
 }
 
 // AdmitWatching reserves claim, if it fits, for a session from another edge or one that returns after a pause.

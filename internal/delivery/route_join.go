@@ -85,6 +85,10 @@ func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now 
 	if !isRouted(request) && !h.isDraining.Load() {
 		return h.serveJoin(request, route.stream, route.subject, now)
 	}
+	stream := h.options.Store.Stream(route.stream)
+	if highest, _ := h.inspectRenditions(stream, findMultivariant(stream), now); highest != nil {
+		h.controller.ExpectJoin(highest.Demand)
+	}
 	state := h.options.Source.StreamState(route.stream)
 	isBehind := state != cache.StateServing && state != cache.StateCatchingUp
 	chosen := h.chooseJoinRoute(request, isBehind, now)

@@ -49,6 +49,13 @@ func (h *Handler) lacksSeveralSegments(request *transport.Request, t *target) bo
 	return directives.msn != 0 && directives.msn < h.getListedEnd(t).msn
 }
 
+// canMoveSession reports whether an edge that does not know t's session would accept its token.
+func (h *Handler) canMoveSession(t *target, now time.Time) bool {
+	const maxRedirectDuration = 2 * time.Second
+	_, isValid := h.verifyToken(t.token, t.stream, now.Add(maxRedirectDuration))
+	return isValid
+}
+
 // redirectSession returns a redirect to the same media playlist on another edge, or false if the viewer
 // stays. The segments move with the playlist. They are never redirected: this node has listed them.
 func (h *Handler) redirectSession(request *transport.Request, t *target, now time.Time) (transport.Result, bool) {
@@ -69,6 +76,9 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 	}
 	session, reload := describeSession(request, t), h.describeReload(request, t, now)
 	hop, exists := h.router.FindForward(session, reload, now)
+	if !exists && !h.canMoveSession(t, now) {
+		return transport.Result{}, false
+	}
 	if !exists && mustMove {
 		hop, exists = h.router.Forward(session, t.session.IsActive(), now)
 	} else if !exists && isExcess {
@@ -91,7 +101,7 @@ func (h *Handler) redirectSession(request *transport.Request, t *target, now tim
 
 // forwardOrRefuse answers the playlist request of a watching viewer for whom this edge has no room.
 func (h *Handler) forwardOrRefuse(request *transport.Request, t *target, now time.Time) transport.Result {
-	if h.settings.Load().HasBackupVariants {
+	if h.settings.Load().HasBackupVariants && h.canMoveSession(t, now) {
 		session := describeSession(request, t)
 		if h.IsLate() { // Another slow edge would cost the viewer a handshake, and have no more to offer.
 			if hop, exists := h.router.MoveExcess(session, false, now); exists {

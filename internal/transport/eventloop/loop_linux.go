@@ -365,8 +365,21 @@ func (l *eventLoop) addConnection(fd int, isOverLimit bool) {
 		c.close()
 	} else if isOverLimit {
 		l.counters.EvictedConnections.Add(1)
-		l.idle.Front().Value.(*connection).close() // It is c if no other connection is idle.
+		l.selectEvictedConnection(c).close()
 	}
+}
+
+// selectEvictedConnection returns the longest idle connection that has no transfer in progress, or else added.
+func (l *eventLoop) selectEvictedConnection(added *connection) *connection {
+	const maxCandidateCount = 256 // Each costs a system call.
+	for range min(l.idle.Len(), maxCandidateCount) {
+		c := l.idle.Front().Value.(*connection)
+		if hasTransfer := c.hasSession && c.hasInput || len(c.pendingOutput) > 0 || c.hasUndeliveredBytes(); !hasTransfer {
+			return c
+		}
+		l.idle.MoveToBack(c.idleElement)
+	}
+	return added
 }
 
 // removeConnection forgets c, whose socket is closed.

@@ -1,35 +1,57 @@
 package routing
 
 // ComputeReserveRatio returns the number of viewers that self must be able to take over, as a ratio to
-// its join limit. The reserve covers one edge of its zone, and with coversZone the largest zone.
+// its join limit. The reserve covers one edge to which self is among the nearest, and with coversZone the largest zone.
 // getSize returns an edge's join limit in any unit, which is positive.
-func ComputeReserveRatio(self Edge, others []Edge, coversZone bool, getSize func(Edge) float64) float64 {
+func ComputeReserveRatio(self Edge, others []Edge, coversZone bool, getSize func(Edge) float64) (ratio float64) {
 	if len(others) == 0 {
 		return 0
 	}
-	zoneSizes, nearestProximity := map[string]float64{self.Zone: getSize(self)}, 0
-	for _, edge := range others {
-		zoneSizes[edge.Zone] += getSize(edge)
-		nearestProximity = max(nearestProximity, measureProximity(self.Zone, edge.Zone))
+	zones := map[string]*failureDomains{}
+	for _, edge := range append([]Edge{self}, others...) {
+		if zones[edge.Zone] == nil {
+			zones[edge.Zone] = &failureDomains{}
+		}
+		zones[edge.Zone].add(getSize(edge))
 	}
-	// An edge that is alone in its zone shares the reserve with the nearest other edges.
-	var edges, zones failureDomains
-	edges.add(getSize(self))
-	for _, edge := range others {
-		if measureProximity(self.Zone, edge.Zone) == nearestProximity {
-			edges.add(getSize(edge))
+	var network failureDomains
+	for name, edges := range zones {
+		network.add(edges.totalSize)
+		if isAlone := edges.totalSize == edges.largestSize; !isAlone {
+			if name == self.Zone {
+				ratio = max(ratio, edges.computeReserveRatio())
+			}
+			continue
+		}
+		// An edge that is alone in its zone shares the reserve with the nearest other edges.
+		if nearest, proximity := sumNearestZones(name, zones); name == self.Zone {
+			nearest.add(edges.totalSize)
+			ratio = max(ratio, nearest.computeReserveRatio())
+		} else if measureProximity(name, self.Zone) == proximity {
+			ratio = max(ratio, edges.totalSize/nearest.totalSize)
 		}
 	}
-	if !coversZone || len(zoneSizes) == 1 {
-		return edges.computeReserveRatio()
+	if coversZone && len(zones) > 1 {
+		ratio = max(ratio, network.computeReserveRatio())
 	}
-	for _, size := range zoneSizes {
-		zones.add(size)
-	}
-	return max(edges.computeReserveRatio(), zones.computeReserveRatio())
+	return ratio
 }
 
-// failureDomains sums the sizes of two or more edges or zones, of which one may fail.
+// sumNearestZones returns the edges of the other zones that are nearest to the one called zoneName, and their proximity.
+func sumNearestZones(zoneName string, zones map[string]*failureDomains) (nearest failureDomains, nearestProximity int) {
+	for name, edges := range zones {
+		switch proximity := measureProximity(zoneName, name); {
+		case name == zoneName:
+		case proximity > nearestProximity:
+			nearest, nearestProximity = *edges, proximity
+		case proximity == nearestProximity:
+			nearest = failureDomains{nearest.totalSize + edges.totalSize, max(nearest.largestSize, edges.largestSize)}
+		}
+	}
+	return nearest, nearestProximity
+}
+
+// failureDomains sums the sizes of edges or zones, of which one may fail.
 type failureDomains struct{ totalSize, largestSize float64 }
 
 func (d *failureDomains) add(size float64) {

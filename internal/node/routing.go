@@ -17,16 +17,21 @@ func describeEdge(node config.Node) routing.Edge {
 	return routing.Edge{Name: node.Name, URL: node.URL, Host: host, Zone: node.Zone}
 }
 
+// listEdges includes the disabled edges, which report their health as long as they run.
 func listEdges(cluster *config.Cluster) (edges []routing.Edge) {
-	for _, node := range cluster.ListEnabledNodes(config.TierEdge) {
-		edges = append(edges, describeEdge(node))
+	for _, node := range cluster.Nodes {
+		if node.Tier == config.TierEdge {
+			edge := describeEdge(node)
+			edge.IsDisabled = node.Disabled
+			edges = append(edges, edge)
+		}
 	}
 	return edges
 }
 
 // loadRoutingSettings adds the other edges, the reserve, the CDN and the locator to the settings of an edge.
 func loadRoutingSettings(cluster *config.Cluster, settings *delivery.Settings) (err error) {
-	settings.OtherEdges = slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.Name == settings.Self.Name })
+	settings.OtherEdges = slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.IsDisabled || edge.Name == settings.Self.Name })
 	hasZoneReserve := cluster.Routing.Reserve == config.ReserveZone
 	for index := range settings.OtherEdges {
 		settings.OtherEdges[index].HasZoneReserve = hasZoneReserve

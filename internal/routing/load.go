@@ -130,8 +130,10 @@ type exception struct {
 // do not fit, it lists the edges that are down and those with the most room, and understates the others.
 func summarizeZone(z *zone, loads []Load, version uint64) *summary {
 	s, statusCounts := &summary{version: version}, make([]int, 2*statusSlow)
-	for _, load := range loads {
-		s.addLoad(load)
+	for index, load := range loads {
+		if !z.edges[index].IsDisabled {
+			s.addLoad(load)
+		}
 		statusCounts[load.getStatus()]++
 	}
 	if commonCount := slices.Max(statusCounts); len(loads)-commonCount <= maxExceptionCount {

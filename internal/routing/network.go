@@ -32,6 +32,8 @@ type Edge struct {
 	Zone string
 	// HasZoneReserve is true if the edge's reserve is its share of the largest zone.
 	HasZoneReserve bool
+	// IsDisabled is true for an edge that keeps its viewers and gets no new ones. Only a Table's Network lists such edges.
+	IsDisabled bool
 
 	// NewNetwork sets the remaining fields. index is the edge's index in zone.edges.
 	ID     EdgeID
@@ -54,6 +56,7 @@ type Network struct {
 	zonesByName map[string]*zone
 	edgesByName map[string]*Edge
 	edgesByID   map[EdgeID]*Edge
+	disabled    []*Edge
 }
 
 // NewNetwork gives each of edges, and each of their zones, a distinct ID that does not depend on their order.
@@ -69,6 +72,9 @@ func NewNetwork(edges []Edge) *Network {
 		edge.ID, edge.ZoneID, edge.zone = edgeIDs[edge.Name], zoneIDs[edge.Zone], n.zonesByName[edge.Zone]
 		edge.index, edge.zone.edges = len(edge.zone.edges), append(edge.zone.edges, &edge)
 		n.edgesByName[edge.Name], n.edgesByID[edge.ID] = &edge, &edge
+		if edge.IsDisabled {
+			n.disabled = append(n.disabled, &edge)
+		}
 	}
 	return n
 }

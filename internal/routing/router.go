@@ -49,6 +49,8 @@ type snapshot struct {
 	sentCounts []atomic.Int32
 	// carriedCounts holds the initial values of sentCounts. They decay by a quarter in each update.
 	carriedCounts []int
+	// disabledEdges holds those that the table lists. They are in no zone of the snapshot, so nothing chooses them.
+	disabledEdges map[EdgeID]disabledEdge
 	// rebalanceBudget is the number of sessions that Rebalance may still move before the next snapshot.
 	rebalanceBudget atomic.Int32
 	// network has the sums over all other edges.
@@ -135,8 +137,30 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 		}
 		s.network = zoneTotals{joinRoom: s.network.joinRoom + view.joinRoom, healthyCount: s.network.healthyCount + view.healthyCount, slowCount: s.network.slowCount + view.slowCount}
 	}
+	s.disabledEdges = t.listDisabledEdges(self, now)
 	s.meanJoinLimit, s.digestAt = limitSum/max(own.healthyCount, 1), t.digestAt
 	return s
+}
+
+// disabledEdge is an edge with IsDisabled. Its viewers still need steering if it fails.
+type disabledEdge struct {
+	*Edge
+	isHealthy bool
+}
+
+// listDisabledEdges returns the disabled edges as self sees them. The caller holds t.mu.
+func (t *Table) listDisabledEdges(self *Edge, now time.Time) map[EdgeID]disabledEdge {
+	edges := map[EdgeID]disabledEdge{}
+	for _, edge := range t.network.disabled {
+		var load Load
+		if edge.Zone == self.Zone {
+			load = t.getEntry(edge).load
+		} else if summary := t.refreshSummary(edge.zone, now).summary; summary != nil {
+			load = summary.getLoad(edge.ID)
+		}
+		edges[edge.ID] = disabledEdge{edge, load.IsHealthy}
+	}
+	return edges
 }
 
 // getLoad returns the reported load of another edge.
@@ -186,6 +210,9 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 		hasLostEdge = hasLostEdge || s.views[index].healthyCount < previous.views[index].healthyCount
 		r.assignReturnBudgets(s, &s.views[index], own)
 	}
+	for id, edge := range s.disabledEdges {
+		hasLostEdge = hasLostEdge || !edge.isHealthy && previous.disabledEdges[id].isHealthy
+	}
 	if s.onTimeAt = previous.onTimeAt; own.IsHealthy && !own.IsSlow {
 		s.onTimeAt = now
 	}
@@ -212,11 +239,14 @@ func (r *Router) Update(table *Table, contact Contact, now time.Time) (hasLostEd
 // GetSelf returns this edge with its IDs.
 func (r *Router) GetSelf() Edge { return *r.current.Load().self }
 
-// Find returns the edge with the given ID, and whether it is reported healthy.
+// Find returns the edge with the given ID, which may be disabled, and whether it is reported healthy.
 func (r *Router) Find(id EdgeID) (edge Edge, isHealthy, exists bool) {
 	s := r.current.Load()
 	if found := s.edgesByID[id]; found != nil {
 		return *found, s.getLoad(found).IsHealthy, true
+	}
+	if found, exists := s.disabledEdges[id]; exists {
+		return *found.Edge, found.isHealthy, true
 	}
 	return Edge{}, false, false
 }

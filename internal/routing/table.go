@@ -114,6 +114,9 @@ func (t *Table) SetOwnLoad(name string, load Load, now time.Time) {
 		if entry.reportedAt = now; entry.version > 0 {
 			version = max(version, entry.version+uint64(max(now.Sub(entry.updatedAt).Milliseconds(), 1)))
 		}
+		if edge.IsDisabled { // Edges with an older cluster file do not know that.
+			load = Load{Viewers: load.Viewers, IsHealthy: load.IsHealthy}
+		}
 		t.setRecord(edge, record{version, load}, now)
 	}
 }

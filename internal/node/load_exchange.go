@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// The watch topic loadTopic carries a report. Followed by a slash and a zone, it carries routing.Digest.Records, and
 	// summaryTopic carries routing.Digest.Summary.
 	loadTopic, summaryTopic = "loads", "zones"
+	// urlTopic carries routing.Table.BuildURLReport. Followed by a slash and a zone's ID, it carries a message of BuildURLDigests.
+	urlTopic = "urls"
 	// minExchangeInterval lets the edges of one failed zone share a message.
 	minExchangeInterval = 25 * time.Millisecond
 )
@@ -36,6 +39,9 @@ func newLoadExchange(cluster *config.Cluster) *loadExchange {
 }
 
 func (e *loadExchange) receiveReport(topic string, value json.RawMessage) {
+	if topic == urlTopic {
+		e.table.MergeURLs(decodeBytes(value))
+	}
 	e.sendEarlyIf(topic == loadTopic && e.table.MergeReport(decodeBytes(value), time.Now()))
 }
 
@@ -43,6 +49,8 @@ func (e *loadExchange) receiveDigest(topic string, value json.RawMessage) {
 	switch name, zone, _ := strings.Cut(topic, "/"); name {
 	case loadTopic:
 		e.sendEarlyIf(e.table.MergeDigest(decodeBytes(value), time.Now()))
+	case urlTopic:
+		e.table.MergeURLs(decodeBytes(value))
 	case summaryTopic:
 		e.sendEarlyIf(e.table.MergeSummary(zone, decodeBytes(value), time.Now()))
 	}
@@ -93,7 +101,12 @@ func runAtPhase(ctx context.Context, phase time.Duration, due <-chan struct{}, s
 	}
 }
 
+func formatURLTopic(zone routing.ZoneID) string { return urlTopic + "/" + strconv.Itoa(int(zone)) }
+
 func (n *Node) sendLoadDigests() {
+	for zone, message := range n.loads.table.BuildURLDigests() {
+		n.peers.Publish(formatURLTopic(zone), encodeTopic(message))
+	}
 	for _, digest := range n.loads.table.BuildDigests(time.Now()) {
 		if n.peers.Publish(summaryTopic+"/"+digest.Zone, encodeTopic(digest.Summary)); digest.Records != nil {
 			n.peers.PublishToSubscribers(loadTopic+"/"+digest.Zone, encodeTopic(digest.Records))
@@ -115,6 +128,7 @@ func (n *Node) sendLoadReport() {
 			subscriptions = append(subscriptions, loadTopic+"/"+zone)
 		}
 		n.upstream.Report(peer.SubscriptionTopic, encodeTopic(subscriptions))
+		n.upstream.Report(urlTopic, encodeTopic(table.BuildURLReport(now)))
 		n.upstream.Report(loadTopic, encodeTopic(report))
 	}
 }

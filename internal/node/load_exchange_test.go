@@ -45,6 +45,10 @@ func runLoadExchange(parent *loadExchange, edges ...exchangeEdge) {
 			edge.table.SetOwnLoad(edge.router.GetSelf().Name, edge.router.GetOwnLoad(), time.Now())
 			report, zones := edge.table.BuildReport(time.Now())
 			parent.receiveReport(loadTopic, encodeTopic(report))
+			parent.receiveReport(urlTopic, encodeTopic(edge.table.BuildURLReport(time.Now())))
+			for zone, message := range parent.table.BuildURLDigests() {
+				edge.receiveDigest(formatURLTopic(zone), encodeTopic(message))
+			}
 			for _, digest := range digests {
 				if edge.receiveDigest(summaryTopic+"/"+digest.Zone, encodeTopic(digest.Summary)); slices.Contains(zones, digest.Zone) {
 					edge.receiveDigest(loadTopic+"/"+digest.Zone, encodeTopic(digest.Records))
@@ -80,4 +84,32 @@ func TestDisabledEdgeStaysInTheLoadExchange(t *testing.T) {
 		runLoadExchange(parent, sibling, foreign)
 		requireEdgeHealth(t, disabled, false, sibling, foreign)
 	})
+}
+
+func TestEdgeWithThePreviousFileCountsARemovedOrMovedEdgeAsDown(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		for _, isParentReloaded := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newExchangeCluster()
+				parent, changed, sibling, foreign := newLoadExchange(cluster), newExchangeEdge(t, cluster, 0), newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
+				runLoadExchange(parent, changed, sibling, foreign)
+				requireEdgeHealth(t, changed, true, sibling, foreign)
+				running := []exchangeEdge{sibling, foreign}
+				if cluster.Nodes[0].URL = "http://replacement.invalid"; isRemoved {
+					cluster.Nodes = cluster.Nodes[1:]
+				} else {
+					running = append(running, newExchangeEdge(t, cluster, 0))
+				}
+				if isParentReloaded {
+					parent.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
+				}
+				runLoadExchange(parent, running...)
+				if requireEdgeHealth(t, changed, false, sibling, foreign); !isRemoved {
+					running[0], running[1] = newExchangeEdge(t, cluster, 1), newExchangeEdge(t, cluster, 2)
+					runLoadExchange(parent, running...)
+					requireEdgeHealth(t, changed, true, running[:2]...)
+				}
+			})
+		}
+	}
 }

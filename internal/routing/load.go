@@ -154,8 +154,12 @@ func summarizeZone(z *zone, loads []Load, version uint64) *summary {
 	for _, edge := range listed[:min(len(listed), maxExceptionCount)] {
 		s.exceptions = append(s.exceptions, exception{edge.ID, loads[edge.index].getStatus()})
 	}
-	slices.SortFunc(s.exceptions, func(a, b exception) int { return cmp.Compare(a.id, b.id) })
+	s.sortExceptions()
 	return s
+}
+
+func (s *summary) sortExceptions() {
+	slices.SortFunc(s.exceptions, func(a, b exception) int { return cmp.Compare(a.id, b.id) })
 }
 
 // getLoad returns a load in which each room is 1 if the edge has any.

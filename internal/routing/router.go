@@ -51,6 +51,8 @@ type snapshot struct {
 	carriedCounts []int
 	// disabledEdges holds those that the table lists. They are in no zone of the snapshot, so nothing chooses them.
 	disabledEdges map[EdgeID]disabledEdge
+	// isAtOtherURL is that of the table's urlIndex. Those edges count as down.
+	isAtOtherURL map[EdgeID]bool
 	// rebalanceBudget is the number of sessions that Rebalance may still move before the next snapshot.
 	rebalanceBudget atomic.Int32
 	// network has the sums over all other edges.
@@ -116,10 +118,11 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 	s := &snapshot{
 		Network: network, self: self, takenAt: now, views: make([]zoneView, len(network.zones)),
 		loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount), carriedCounts: make([]int, edgeCount),
+		isAtOtherURL: t.getURLIndex().isAtOtherURL,
 	}
 	own := &s.views[self.zone.index]
 	for index, edge := range self.zone.edges {
-		if known := t.network.edgesByID[edge.ID]; known != nil && edge != self {
+		if known := t.network.edgesByID[edge.ID]; known != nil && edge != self && !s.isAtOtherURL[edge.ID] {
 			s.loads[index] = t.getEntry(known).getLoad(now)
 			if own.addLoad(s.loads[index]); s.loads[index].IsHealthy {
 				limitSum += s.loads[index].getJoinLimit()
@@ -167,6 +170,9 @@ func (t *Table) listDisabledEdges(self *Edge, now time.Time) map[EdgeID]disabled
 func (s *snapshot) getLoad(edge *Edge) Load {
 	if edge.zone == s.self.zone {
 		return s.loads[edge.index]
+	}
+	if s.isAtOtherURL[edge.ID] {
+		return Load{}
 	}
 	return s.views[edge.zone.index].getLoad(edge.ID)
 }

@@ -28,6 +28,8 @@ type edgeEntry struct {
 	record
 	// reportedAt is the last time at which a child, or the edge itself, reported the edge healthy or sent a newer record.
 	updatedAt, reportedAt time.Time
+	// listedAt is the time of the last digest that had a record of the edge.
+	listedAt time.Time
 }
 
 // isBelow reports whether the edge is in this node's subtree, or was until it fell silent.
@@ -67,7 +69,10 @@ type Table struct {
 	// The node has run without a pause from resumedAt until checkedAt, the last call of ExpireSilentEdges.
 	resumedAt, checkedAt time.Time
 	// digestAt is the time of the last MergeDigest.
-	digestAt time.Time
+	digestAt   time.Time
+	urlRecords map[EdgeID]urlRecord
+	// urlIndex is nil after a change of urlRecords or network.
+	urlIndex *urlIndex
 }
 
 // SetNetwork lists the edges of the cluster file. Records of other edges are ignored.
@@ -75,7 +80,7 @@ func (t *Table) SetNetwork(network *Network) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	previous, previousZones := t.network, t.zones
-	t.network, t.zones = network, make([]zoneEntry, len(network.zones))
+	t.network, t.zones, t.urlIndex = network, make([]zoneEntry, len(network.zones)), nil
 	for zoneIndex, entry := range previousZones {
 		if z := network.zonesByName[previous.zones[zoneIndex].name]; z != nil {
 			t.zones[z.index].summary, t.zones[z.index].summarizedAt = entry.summary, entry.summarizedAt
@@ -118,6 +123,7 @@ func (t *Table) SetOwnLoad(name string, load Load, now time.Time) {
 			load = Load{Viewers: load.Viewers, IsHealthy: load.IsHealthy}
 		}
 		t.setRecord(edge, record{version, load}, now)
+		t.setOwnURL(edge, now)
 	}
 }
 
@@ -137,6 +143,7 @@ func (t *Table) mergeRecords(message []byte, isFromChild bool, now time.Time) (h
 	if !isFromChild {
 		t.digestAt = now
 	}
+	var digestZone *zone
 	for ; len(message) >= recordSize; message = message[recordSize:] {
 		id, received := decodeRecord(message)
 		edge := t.network.edgesByID[id]
@@ -146,10 +153,24 @@ func (t *Table) mergeRecords(message []byte, isFromChild bool, now time.Time) (h
 		entry := t.getEntry(edge)
 		if isFromChild && (received.version > entry.version || received.load.IsHealthy) {
 			entry.reportedAt = now
+		} else if !isFromChild {
+			entry.listedAt, digestZone = now, edge.zone
 		}
 		if received.version > entry.version {
 			hasChangedHealth = hasChangedHealth || received.load.IsHealthy != entry.load.IsHealthy
 			t.setRecord(edge, received, now)
+		}
+	}
+	return digestZone != nil && t.expireOmittedEdges(digestZone, now) || hasChangedHealth
+}
+
+// expireOmittedEdges declares the edges of z down that the parents' digests no longer list, because their cluster file
+// lacks them. It reports whether there were any. The caller holds t.mu.
+func (t *Table) expireOmittedEdges(z *zone, now time.Time) (hasChangedHealth bool) {
+	for _, edge := range z.edges {
+		if entry := t.getEntry(edge); entry.load.IsHealthy && min(now.Sub(entry.listedAt), now.Sub(entry.updatedAt)) > silenceTimeout+ExchangeInterval {
+			t.markDown(edge, now)
+			hasChangedHealth = true
 		}
 	}
 	return hasChangedHealth
@@ -184,7 +205,7 @@ func (t *Table) refreshSummary(z *zone, now time.Time) *zoneEntry {
 			loads[index], version = entry.edges[index].getLoad(now), version+entry.edges[index].version
 		}
 		entry.hasNewRecords = false
-		entry.mergeSummary(summarizeZone(z, loads, version), now)
+		entry.mergeSummary(t.listUnlistedAsDown(z, summarizeZone(z, loads, version)), now)
 	}
 	return entry
 }

@@ -85,6 +85,7 @@ func (r *Response) EncodeHeader(majorVersion int, encode func(*Response) []byte)
 
 // NewErrorResponse returns the answer to a request that does not reach the handler.
 func NewErrorResponse(status int) *Response {
-	header := []HeaderField{{"Content-Type", "text/plain; charset=utf-8"}, {"Access-Control-Allow-Origin", "*"}}
+	reason := strings.ToLower(strings.ReplaceAll(http.StatusText(status), " ", "-"))
+	header := []HeaderField{{"Content-Type", "text/plain; charset=utf-8"}, {"Access-Control-Allow-Origin", "*"}, {"Segrelay-Reason", reason}}
 	return NewResponse(status, header, []byte(strconv.Itoa(status)+" "+http.StatusText(status)+"\n"))
 }

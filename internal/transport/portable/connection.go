@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
+
+	"github.com/segrelay/segrelay/internal/transport"
 )
 
 // connectionListener wraps each accepted socket in a connection.
@@ -27,7 +31,7 @@ func (l connectionListener) Accept() (net.Conn, error) {
 }
 
 // connection is the plaintext of a socket. It makes two corrections to HTTP/1.1 for which net/http has no
-// option: it drops empty lines before a request line, and adds CORS to the errors that bypass the handler.
+// option: it drops empty lines before a request line, and replaces the errors that bypass the handler by those of transport.NewErrorResponse.
 type connection struct {
 	net.Conn
 	socket net.Conn
@@ -83,8 +87,23 @@ func (c *connection) Write(data []byte) (int, error) {
 	if c.isHandled.Load() || !bytes.HasPrefix(data, []byte("HTTP/1.")) || c.isHTTP2() {
 		return c.Conn.Write(data)
 	}
-	count, err := c.Conn.Write(bytes.Replace(data, []byte("\r\n"), []byte("\r\nAccess-Control-Allow-Origin: *\r\n"), 1))
+	count, err := c.Conn.Write(rewriteUnhandledResponse(data))
 	return min(count, len(data)), err
+}
+
+// rewriteUnhandledResponse takes a whole HTTP/1 response that net/http has generated. After an error, net/http closes the connection.
+func rewriteUnhandledResponse(data []byte) []byte {
+	var version string
+	var status int
+	if _, err := fmt.Sscan(string(data), &version, &status); err != nil || status < http.StatusBadRequest {
+		return bytes.Replace(data, []byte("\r\n"), []byte("\r\nAccess-Control-Allow-Origin: *\r\n"), 1)
+	}
+	response := transport.NewErrorResponse(status)
+	rewritten := fmt.Appendf(nil, "%s %d %s\r\nConnection: close\r\n", version, status, http.StatusText(status))
+	for _, field := range response.Header() {
+		rewritten = fmt.Appendf(rewritten, "%s: %s\r\n", field.Name, field.Value)
+	}
+	return fmt.Appendf(rewritten, "\r\n%s", response.Body())
 }
 
 // CloseWrite lets net/http deliver a response before it closes a connection that has unread input.

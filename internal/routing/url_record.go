@@ -1,0 +1,128 @@
+package routing
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Nodes may run different versions of the cluster file. Each edge therefore reports the URL at which it runs, and every
+// node forwards that, also for an edge that its own file lacks. The messages change only when an edge starts or changes its URL.
+
+const (
+	// A urlRecord on the wire is the edge's ID (4 bytes), the version (8), the zone (2) and the hash of the URL (4).
+	urlRecordSize = 18
+	// maxUnlistedCount bounds the records of edges that the cluster file lacks. The newest are kept.
+	maxUnlistedCount = 1024
+)
+
+// urlRecord is an edge's report of its URL. The higher version wins.
+type urlRecord struct {
+	version uint64
+	zone    ZoneID
+	urlHash uint32
+}
+
+func (r urlRecord) appendTo(message []byte, id EdgeID) []byte {
+	message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(message, uint32(id)), r.version)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(message, uint16(r.zone)), r.urlHash)
+}
+
+func hashURL(url string) uint32 { return uint32(xxhash.Sum64String(url)) }
+
+// urlIndex is derived from a Table's urlRecords and its Network. It is immutable.
+type urlIndex struct {
+	// isAtOtherURL is true for the edges that run at another URL than that in the Network.
+	isAtOtherURL map[EdgeID]bool
+	// unlistedIDs are those of the edges that the Network lacks.
+	unlistedIDs []EdgeID
+	digests     map[ZoneID][]byte
+}
+
+// getURLIndex builds the index if a record or the Network has changed. The caller holds t.mu.
+func (t *Table) getURLIndex() *urlIndex {
+	if t.urlIndex != nil {
+		return t.urlIndex
+	}
+	index := &urlIndex{isAtOtherURL: map[EdgeID]bool{}, digests: map[ZoneID][]byte{}}
+	compareNewestFirst := func(a, b EdgeID) int {
+		return cmp.Or(cmp.Compare(t.urlRecords[b].version, t.urlRecords[a].version), cmp.Compare(a, b))
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(t.urlRecords), compareNewestFirst) {
+		record := t.urlRecords[id]
+		switch edge := t.network.edgesByID[id]; {
+		case edge == nil && len(index.unlistedIDs) == maxUnlistedCount:
+			delete(t.urlRecords, id)
+			continue
+		case edge == nil:
+			index.unlistedIDs = append(index.unlistedIDs, id)
+		case hashURL(edge.URL) != record.urlHash:
+			index.isAtOtherURL[id] = true
+		}
+		index.digests[record.zone] = record.appendTo(index.digests[record.zone], id)
+	}
+	t.urlIndex = index
+	return index
+}
+
+// setURLRecord keeps the newer of record and the stored one. The caller holds t.mu.
+func (t *Table) setURLRecord(id EdgeID, record urlRecord) {
+	if t.urlRecords == nil {
+		t.urlRecords = map[EdgeID]urlRecord{}
+	}
+	if record.version > t.urlRecords[id].version {
+		t.urlRecords[id], t.urlIndex = record, nil
+	}
+}
+
+// setOwnURL supersedes any record of self that has another URL, whatever the clock of its author. The caller holds t.mu.
+func (t *Table) setOwnURL(self *Edge, now time.Time) {
+	if stored, urlHash := t.urlRecords[self.ID], hashURL(self.URL); stored.urlHash != urlHash || stored.zone != self.ZoneID {
+		t.setURLRecord(self.ID, urlRecord{max(uint64(now.UnixMilli()), stored.version+1), self.ZoneID, urlHash})
+	}
+}
+
+// listUnlistedAsDown adds the edges of z that the cluster file lacks to the exceptions of s. An edge whose file lists them
+// would otherwise give them the default status. The caller holds t.mu.
+func (t *Table) listUnlistedAsDown(z *zone, s *summary) *summary {
+	for _, id := range t.getURLIndex().unlistedIDs {
+		if t.urlRecords[id].zone == z.edges[0].ZoneID && len(s.exceptions) < 2*maxExceptionCount {
+			s.exceptions = append(s.exceptions, exception{id: id})
+		}
+	}
+	s.sortExceptions()
+	return s
+}
+
+// MergeURLs applies a message of BuildURLReport or BuildURLDigests.
+func (t *Table) MergeURLs(message []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for ; len(message) >= urlRecordSize; message = message[urlRecordSize:] {
+		record := urlRecord{binary.BigEndian.Uint64(message[4:]), ZoneID(binary.BigEndian.Uint16(message[12:])), binary.BigEndian.Uint32(message[14:])}
+		t.setURLRecord(EdgeID(binary.BigEndian.Uint32(message)), record)
+	}
+}
+
+// BuildURLReport returns the message for the parents. It holds the edges below this node, and those that the cluster
+// file lacks, of which a parent that has restarted would not learn otherwise.
+func (t *Table) BuildURLReport(now time.Time) (message []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, id := range t.getURLIndex().unlistedIDs {
+		message = t.urlRecords[id].appendTo(message, id)
+	}
+	t.visitEdgesBelow(now, func(edge *Edge, _ *edgeEntry) { message = t.urlRecords[edge.ID].appendTo(message, edge.ID) })
+	return message
+}
+
+// BuildURLDigests returns the messages for the children, one for each zone. The caller must not modify them.
+func (t *Table) BuildURLDigests() map[ZoneID][]byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.getURLIndex().digests
+}

@@ -79,5 +79,8 @@ func (c *encodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if stats.Segments == 0 {
 		return fmt.Errorf("no segment was accepted: %d uploads failed", stats.Failures)
 	}
+	if refused := encoder.ListRefusedRenditions(); len(refused) > 0 {
+		return fmt.Errorf("no segment of %q was accepted", refused)
+	}
 	return nil
 }

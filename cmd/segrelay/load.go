@@ -98,14 +98,19 @@ func (c *loadCommand) playViewers(ctx context.Context) (*report.Report, error) {
 	if c.SwitchToHighestAfter > 0 {
 		defer time.AfterFunc(c.SwitchToHighestAfter, load.SwitchToHighest).Stop()
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Duration)
+	running, cancel := context.WithTimeout(ctx, c.Duration)
 	defer cancel()
 	if term.IsTerminal(int(os.Stderr.Fd())) {
-		c.printProgress(ctx, load)
+		c.printProgress(running, load)
 	}
-	<-ctx.Done()
-	return load.Stop(), nil
+	<-running.Done()
+	stallWait, cancel := context.WithTimeout(ctx, max(stallCauseTimeout, c.MaxDelay))
+	defer cancel()
+	return load.StopAfterStalls(stallWait), nil
 }
+
+// stallCauseTimeout exceeds the default ingest.end_grace_period, for which a relay withholds EXT-X-ENDLIST.
+const stallCauseTimeout = 75 * time.Second
 
 // printProgress rewrites one line of the terminal every second until ctx ends.
 func (c *loadCommand) printProgress(ctx context.Context, load *viewer.Load) {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,8 @@ type Encoder struct {
 	bitrateFraction atomic.Pointer[float64]
 	segmentCount    atomic.Int64
 	failureCount    atomic.Int64
+	// isAccepted maps "STREAM/RENDITION" to whether any of its uploads was accepted together with its playlist.
+	isAccepted sync.Map
 
 	mu      sync.Mutex
 	cancel  context.CancelFunc
@@ -166,6 +169,17 @@ func (e *Encoder) End() {
 // Stats returns the counters of all instances.
 func (e *Encoder) Stats() Stats {
 	return Stats{Segments: e.segmentCount.Load(), Failures: e.failureCount.Load()}
+}
+
+// ListRefusedRenditions returns "STREAM/RENDITION" for each rendition whose uploads have all failed, in sorted order.
+func (e *Encoder) ListRefusedRenditions() (names []string) {
+	for name, isAccepted := range e.isAccepted.Range {
+		if !isAccepted.(bool) {
+			names = append(names, name.(string))
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // startInstance starts every stream. Their segment boundaries are spread evenly

@@ -118,10 +118,15 @@ func (s *streamEncoder) uploadSegment(ctx context.Context, rendition Rendition, 
 	if s.options.OnUpload != nil {
 		s.options.OnUpload(info, body)
 	}
-	if s.uploadFile(ctx, rendition.Name+"/"+fileName, body) && partIndex+1 == s.countUploadsPerSegment() {
+	isAccepted := s.uploadFile(ctx, rendition.Name+"/"+fileName, body)
+	if isAccepted && partIndex+1 == s.countUploadsPerSegment() {
 		s.encoder.segmentCount.Add(1)
 	}
-	s.uploadFile(ctx, rendition.Name+"/index.m3u8", rendition.renderMediaPlaylist(position+1, s.partsPerSegment))
+	if s.uploadFile(ctx, rendition.Name+"/index.m3u8", rendition.renderMediaPlaylist(position+1, s.partsPerSegment)) && isAccepted {
+		s.encoder.isAccepted.Store(s.name+"/"+rendition.Name, true)
+	} else if ctx.Err() == nil {
+		s.encoder.isAccepted.LoadOrStore(s.name+"/"+rendition.Name, false)
+	}
 }
 
 func (s *streamEncoder) uploadEndList() {

@@ -127,6 +127,12 @@ func (h *history) recordSegment(t *track, msn int64, listed *entry, verified *ve
 			h.recordTakeover(verified.firstResponseTime)
 		}
 		h.checkOrder(t, msn, listed, &verified.info)
+	} else if verified != nil && t == &h.viewer.video {
+		// Real video carries neither its encoder nor its upload time, so only a discontinuity shows an outage.
+		if listed.discontinuity && !h.lastUpload.IsZero() {
+			h.recordUpload(verified.firstResponseTime, listed.duration, t.getHoldBack(listed))
+		}
+		h.lastUpload = verified.firstResponseTime
 	}
 	if t == &h.viewer.video {
 		if listed.discontinuity {
@@ -168,11 +174,7 @@ func (h *history) recordDelay(msn int64, listed *entry, verified *verifiedSegmen
 	sample := report.DelaySample{Count: 1, Blocking: h.isBlocking(), UsesParts: v.video.usesParts, FromListing: !verified.synthetic}
 	if verified.synthetic {
 		sample.UploadStart = verified.info.UploadStart.Add(v.options.ClockOffset)
-		holdBack := holdBackCount * listed.duration
-		if listed.isPart {
-			holdBack = v.video.playlist.partHoldBack
-		}
-		h.recordUpload(sample.UploadStart, listed.duration, holdBack)
+		h.recordUpload(sample.UploadStart, listed.duration, v.video.getHoldBack(listed))
 	} else if listed.isPart {
 		sample.UploadStart = verified.firstResponseTime
 	} else {
@@ -296,6 +298,9 @@ func (h *history) recordEnd(endTime time.Time) {
 		h.addCounters(report.Counters{NeverStarted: 1})
 		if !h.joinTime.IsZero() && !v.profile.slow {
 			v.recorder.AddStartup(report.Infinite)
+		}
+		if !h.joinTime.IsZero() && h.failureTime.Sub(h.joinTime) > v.getMaxDelay() {
+			h.addViolation(report.RefusesJoinsOnly, "a viewer was neither refused nor served for %s", report.FormatDelay(h.failureTime.Sub(h.joinTime)))
 		}
 		return
 	}

@@ -28,10 +28,10 @@ type trackSource struct {
 	rendition *renditionState
 }
 
-// buildLevels groups the variants of the playlist at base by rendition, lowest
+// buildLevels groups the variants of the playlist at base, to which requested led, by rendition, lowest
 // bandwidth first. A variant with the same bandwidth on another server is a backup.
-func (l *Load) buildLevels(base location, parsed *playlist) ([]level, error) {
-	path := base.getPath()
+func (l *Load) buildLevels(requested, base location, parsed *playlist) ([]level, error) {
+	path := normalizeJoinPath(requested.getPath(), base.getPath())
 	if len(parsed.variants) == 0 {
 		return []level{{sources: []source{{video: trackSource{base, l.getRendition(path, "media", 0)}}}}}, nil
 	}

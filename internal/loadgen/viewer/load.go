@@ -17,8 +17,19 @@ import (
 	"github.com/segrelay/segrelay/internal/tick"
 )
 
-// joinPath matches the relay's join URLs and captures the stream name.
-var joinPath = regexp.MustCompile(`^/live/([\w.-]+)/master\.m3u8$`)
+// joinPath matches each form of the relay's join URLs, and captures the stream name in one of two groups.
+var joinPath = regexp.MustCompile(`^(?:/live|(?:/jwt/[^/]+)?/cdn)/([\w.-]+)/master\.m3u8$|^/join/([\w.-]+)\.m3u8$`)
+
+// normalizeJoinPath returns the path that identifies the stream at requestedPath, which redirects led to finalPath. For a
+// relay, that is the stream that was requested, in one form, so that all of its viewers compare their bytes.
+func normalizeJoinPath(requestedPath, finalPath string) string {
+	for _, path := range []string{requestedPath, finalPath} {
+		if match := joinPath.FindStringSubmatch(path); match != nil {
+			return "/live/" + match[1] + match[2] + "/master.m3u8"
+		}
+	}
+	return finalPath
+}
 
 // Load is a running set of viewers. Its methods are safe for concurrent use.
 type Load struct {
@@ -39,6 +50,8 @@ type Load struct {
 	running     context.Context
 	stopRunning context.CancelFunc
 	stopTime    time.Time
+	// stallWait is nil, or lasts while stalled viewers may wait for the cause. It is set with stopTime.
+	stallWait   context.Context
 	finalReport *report.Report
 	stopOnce    sync.Once
 	viewers     sync.WaitGroup
@@ -166,8 +179,17 @@ func (l *Load) SwitchToHighest() { l.highestOnly.Store(true) }
 // Stop ends the run and returns its report; later calls return the same one.
 // Viewers first get up to Options.MaxDelay to receive the segments that are
 // already listed, so that the slowest deliveries are not omitted.
-func (l *Load) Stop() *report.Report {
+func (l *Load) Stop() *report.Report { return l.stopViewers(func() {}) }
+
+// StopAfterStalls is Stop, except that a viewer who is stalled because nothing new is listed waits on until ctx ends.
+// Only the next segment or EXT-X-ENDLIST shows whether the encoder or the relay has stopped.
+func (l *Load) StopAfterStalls(ctx context.Context) *report.Report {
+	return l.stopViewers(func() { l.stallWait = ctx })
+}
+
+func (l *Load) stopViewers(prepareStop func()) *report.Report {
 	l.stopOnce.Do(func() {
+		prepareStop()
 		l.stopTime = time.Now()
 		l.stopRunning()
 		l.viewers.Wait()
@@ -177,4 +199,9 @@ func (l *Load) Stop() *report.Report {
 		}
 	})
 	return l.finalReport
+}
+
+// awaitsStallCause reports whether a viewer whose buffer lasted until bufferEnd still waits. The Load has been stopped.
+func (l *Load) awaitsStallCause(bufferEnd time.Time) bool {
+	return l.stallWait != nil && l.stallWait.Err() == nil && !bufferEnd.IsZero() && bufferEnd.Before(l.stopTime)
 }

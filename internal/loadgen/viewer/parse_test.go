@@ -47,7 +47,7 @@ func FuzzParsePlaylist(f *testing.F) {
 		if parsed.getFirstMSN() < 0 || (parsed.findEntry(parsed.getEndMSN()-1) == nil) != (len(parsed.entries) == 0) {
 			t.Fatalf("inconsistent numbering in %+v", parsed)
 		}
-		if levels, err := new(Load).buildLevels(location{target: "/"}, parsed); err == nil && len(levels) == 0 {
+		if levels, err := new(Load).buildLevels(location{}, location{target: "/"}, parsed); err == nil && len(levels) == 0 {
 			t.Fatalf("no level in %+v", parsed)
 		}
 	})

@@ -122,3 +122,11 @@ func (t *track) advancePosition(listed *entry) {
 		t.mediaTime = t.mediaTime.Add(listed.duration)
 	}
 }
+
+// getHoldBack returns the distance from the live edge at which entries like listed are played.
+func (t *track) getHoldBack(listed *entry) time.Duration {
+	if listed.isPart {
+		return t.playlist.partHoldBack
+	}
+	return holdBackCount * listed.duration
+}

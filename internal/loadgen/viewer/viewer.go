@@ -65,6 +65,7 @@ type viewer struct {
 type segmentPosition struct {
 	rendition *renditionState
 	msn       int64
+	bufferEnd time.Time
 }
 
 func newViewer(load *Load, profile viewerProfile, random *rand.Rand) *viewer {
@@ -97,7 +98,12 @@ func (v *viewer) runSession() (isLastSession bool) {
 	v.client = httpclient.NewPool(ctx, clientOptions)
 	defer v.client.Close()
 	defer context.AfterFunc(v.load.running, func() {
-		if waiting := v.idle.Load(); v.profile.slow || waiting != nil && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
+		if v.load.stallWait != nil {
+			context.AfterFunc(v.load.stallWait, abort)
+		}
+		if waiting := v.idle.Load(); !v.profile.slow && waiting != nil && v.load.awaitsStallCause(waiting.bufferEnd) {
+			return
+		} else if v.profile.slow || waiting != nil && waiting.rendition.countListedBefore(waiting.msn, v.load.stopTime) == 0 {
 			abort()
 		}
 	})()
@@ -157,6 +163,9 @@ func (v *viewer) findEndTime(leaveTime time.Time) (endTime time.Time, over bool)
 		return endTime, false
 	}
 	caughtUp := v.video.positioned && v.video.rendition.countListedBefore(v.video.nextMSN, endTime) == 0
+	if v.load.running.Err() != nil && v.load.awaitsStallCause(v.history.bufferEnd) && v.failureCount == 0 && v.ctx.Err() == nil {
+		return endTime, false
+	}
 	hasTimedOut := v.ctx.Err() != nil || time.Since(endTime) > v.getMaxDelay()
 	hasFailedToStart := !v.video.positioned && (v.failureCount > 0 || v.video.playlist != nil)
 	return endTime, caughtUp || v.profile.slow || hasTimedOut || hasFailedToStart
@@ -181,6 +190,9 @@ func (v *viewer) join() bool {
 			v.client.Close()
 		} else if v.ctx.Err() == nil {
 			v.history.recordFailure(err)
+			if isRefusalStatus(getStatus(err)) {
+				v.history.addViolation(report.RefusesJoinsOnly, "join refused without Retry-After: %v", err)
+			}
 		}
 		tick.SleepUntil(v.load.running, time.Now().Add(pause))
 	}
@@ -192,7 +204,7 @@ func (v *viewer) requestJoin() error {
 	if err != nil {
 		return err
 	}
-	if v.levels, err = v.load.buildLevels(base, parsed); err != nil {
+	if v.levels, err = v.load.buildLevels(v.profile.joinURL, base, parsed); err != nil {
 		return err
 	}
 	v.edge = base.server.Host
@@ -292,9 +304,12 @@ func getStatus(err error) int {
 // findRefusal returns the statusError in err if it reports overload, or nil.
 func findRefusal(err error) *statusError {
 	failure, ok := errors.AsType[*statusError](err)
-	if ok && failure.response.HasRetryAfter &&
-		(failure.response.Status == http.StatusServiceUnavailable || failure.response.Status == http.StatusTooManyRequests) {
+	if ok && failure.response.HasRetryAfter && isRefusalStatus(failure.response.Status) {
 		return failure
 	}
 	return nil
+}
+
+func isRefusalStatus(status int) bool {
+	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
 }

@@ -12,9 +12,11 @@ function verifyViewer(request) {
   if (parts.length !== 3 || computeSignature(computeSignature(`${parts[0]}.${parts[1]}`)) !== computeSignature(parts[2])) {
     return false;
   }
+  const header = JSON.parse(Buffer.from(parts[0], 'base64url').toString());
   const claims = JSON.parse(Buffer.from(parts[1], 'base64url').toString());
   const now = Date.now() / 1000;
-  return claims.exp > now && (claims.nbf ?? 0) <= now + 30 &&
+  const leewaySeconds = 30;
+  return !('crit' in header) && Number.isFinite(claims.exp) && claims.exp > now - leewaySeconds && (claims.nbf ?? 0) <= now + leewaySeconds &&
     (claims.stream ?? variables.stream) === variables.stream &&
     (!variables.jwt_issuer || claims.iss === variables.jwt_issuer) &&
     [].concat(claims.aud ?? '').includes(variables.jwt_audience);

@@ -1,16 +1,25 @@
-# Varnish in front of an edge's /cdn/. Replace CDN_TOKEN.
+# Varnish in front of two edges' /cdn/. Replace CDN_TOKEN.
 vcl 4.1;
 
-# Varnish Cache speaks no TLS to a backend, so HAProxy does, with varnish-tls.cfg.
+# Varnish Cache speaks no TLS to a backend, so HAProxy does, with varnish-tls.cfg. It also chooses the edge.
 backend edge { .host = "127.0.0.1:8082"; }
 
 sub vcl_recv {
     if (req.url !~ "^/cdn/") { return (synth(404)); }
     unset req.http.Cookie;
     unset req.http.Authorization;
+    # A player's CMCD parameter differs in every request, and does not change the response.
+    set req.url = regsub(regsub(req.url, "([?&])CMCD=[^&]*&?", "\1"), "[?&]$", "");
 }
 
 sub vcl_backend_fetch { set bereq.http.Authorization = "Bearer CDN_TOKEN"; }
 
 # The default grace period would serve playlists that are 10 s old.
 sub vcl_backend_response { set beresp.grace = 0s; }
+
+# HAProxy closes the requests in flight when it leaves an edge.
+sub vcl_backend_error { return (retry); }
+
+# A browser hides the errors of Varnish and HAProxy from the player without this header, and hls.js then does not retry.
+sub vcl_deliver { set resp.http.Access-Control-Allow-Origin = "*"; }
+sub vcl_synth { set resp.http.Access-Control-Allow-Origin = "*"; }

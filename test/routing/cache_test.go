@@ -38,9 +38,10 @@ http {
 	include %s;
 }`
 
-// startCache runs Varnish or nginx on address, with the file called configName in deploy/cdn and the given upstream.
-func startCache(t *testing.T, configName, address string, upstream *httptest.Server) {
+// startCache runs Varnish or nginx on address, with the file called configName in deploy/cdn and one or two upstreams.
+func startCache(t *testing.T, configName, address string, upstreams ...*httptest.Server) {
 	t.Helper()
+	upstream := upstreams[0]
 	sourceDirectory, err := filepath.Abs("../../deploy/cdn")
 	testutil.Must(t, err)
 	directory, tunnelAddress := t.TempDir(), reserveAddress(t)
@@ -50,6 +51,7 @@ func startCache(t *testing.T, configName, address string, upstream *httptest.Ser
 	}
 	replacer := strings.NewReplacer(
 		"edge-1.example.com:443", upstream.Listener.Addr().String(), "listen 8081", "listen "+address, "127.0.0.1:8082", tunnelAddress,
+		"edge-2.example.com:443", upstreams[len(upstreams)-1].Listener.Addr().String(),
 		"CDN_TOKEN", cdnToken, "JWT_SECRET", jwtSecret, "/var/cache", directory, "/etc/nginx", sourceDirectory,
 		"/etc/ssl/certs/ca-certificates.crt", writeFile("ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: upstream.Certificate().Raw}))),
 	)
@@ -140,7 +142,7 @@ func (r *responseRecorder) requireSentOnce(t *testing.T) {
 		// A polled playlist expires after 1 s, which may be just before the next segment.
 		kind, maxCount := "polled", 2
 		switch {
-		case strings.HasSuffix(response.target, "/master.m3u8"):
+		case strings.HasSuffix(response.target, "/master.m3u8"), response.target == "/livez":
 			continue
 		case response.playlist == "":
 			kind, maxCount = "segment", 1

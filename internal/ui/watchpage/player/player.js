@@ -137,7 +137,7 @@ class SegrelayPlayer {
       return createCondition('paused');
     }
     if (this.#hasMedia() && session.hasAdvanced) {
-      return createCondition(session.isBehind ? 'behind' : 'live');
+      return createCondition(session.isBehind() ? 'behind' : 'live');
     }
     if (session.isLost()) {
       return this.#joinCondition;
@@ -221,6 +221,8 @@ class SegrelayPlayer {
       if (this.#needsJoin()) {
         this.#startSession({ url: response.url, playlist, hasSession: response.headers.has('Segrelay-Session') });
       }
+    } else if (reason === 'invalid-jwt' && this.#session && !this.#session.hasFatalError) {
+      this.#joinCondition = createCondition('unavailable'); // A session outlives its JWT, and this one is still retrying.
     } else if (DENIAL_MESSAGES.has(reason)) {
       this.#closeSession(createCondition('denied', DENIAL_MESSAGES.get(reason)));
     } else if (response.status !== 404) {

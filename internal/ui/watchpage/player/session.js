@@ -29,6 +29,19 @@ const getResponseHeader = (networkDetails, name) => (networkDetails instanceof X
 const getRenditionName = (playlistUrl) => decodeURIComponent(new URL(playlistUrl).pathname.split('/').at(-2));
 
 /**
+ * A CDN has no session to report to, and might cache each query separately. An edge can send a session there at any time.
+ * @param {string} url
+ * @returns {URL} url without its CMCD parameter, unless it belongs to a session.
+ */
+const removeSharedCmcd = (url) => {
+  const parsed = new URL(url);
+  if (!/\/live\/[^/]+\/s\//.test(parsed.pathname)) {
+    parsed.search = parsed.search.slice(1).split('&').filter((parameter) => !parameter.startsWith('CMCD=')).join('&');
+  }
+  return parsed;
+};
+
+/**
  * @param {number} maxTimeToFirstByteMs
  * @returns {import('hls.js').LoadPolicy} A policy that retries edge failures without limit.
  */
@@ -76,7 +89,7 @@ const createPlaylistLoader = (join, loadPolicy, probe) => {
       if (!this.#isPending()) {
         return;
       }
-      const url = new URL(blockingUrl);
+      const url = removeSharedCmcd(blockingUrl);
       url.searchParams.delete('_HLS_msn');
       url.searchParams.delete('_HLS_part');
       const isTimeout = await fetch(url, { method: 'HEAD', signal: AbortSignal.timeout(probe.timeoutMs) })
@@ -153,8 +166,8 @@ class PlaybackSession {
   advanceTime = 0;
   /** Whether an edge has answered without new media although some was due. */
   isInterrupted = false;
-  /** Whether playback is too far from the live edge to catch up by its rate. */
-  isBehind = false;
+  /** Whether hls.js has stopped retrying. */
+  hasFatalError = false;
   /** @type {string[]} Origins of the edges that have failed since a playlist last loaded. */
   failedOrigins = [];
 
@@ -165,7 +178,8 @@ class PlaybackSession {
   #edgeProbe = { delayMs: 0, timeoutMs: 0 };
   #answerTime = performance.now();
   #failoverTime = -Infinity;
-  #hasFatalError = false;
+  /** The end of the playlist at advanceTime, in seconds of the video's timeline. */
+  #advanceEdgeSeconds = 0;
   #head = { rendition: '', msn: 0, partIndex: 0 };
 
   /**
@@ -181,8 +195,8 @@ class PlaybackSession {
       playlistLoadPolicy: this.#playlistPolicy,
       fragLoadPolicy: this.#fragmentPolicy,
       keyLoadPolicy: createLoadPolicy(1500),
-      // A CDN has no session to report to, and might cache each query separately.
-      cmcd: join.hasSession ? { includeKeys: ['bl', 'bs'] } : undefined,
+      cmcd: { includeKeys: ['bl', 'bs'] },
+      xhrSetup: (request, url) => request.open('GET', removeSharedCmcd(url)),
       backBufferLength: 30,
       liveSyncOnStallIncrease: 0,
       // 0 selects PART-HOLD-BACK. With a worker, hls.js sometimes skips a segment's last part: see journal/part-duration.md.
@@ -201,7 +215,13 @@ class PlaybackSession {
   /** @returns {boolean} Whether a new join is needed. The session keeps retrying, and may recover first. */
   isLost() {
     const maxSilenceMs = (EDGES_PER_SESSION + 0.5) * this.#playlistPolicy.default.maxTimeToFirstByteMs;
-    return this.#hasFatalError || this.failedOrigins.length > EDGES_PER_SESSION || performance.now() - this.#answerTime > maxSilenceMs;
+    return this.hasFatalError || this.failedOrigins.length > EDGES_PER_SESSION || performance.now() - this.#answerTime > maxSilenceMs;
+  }
+
+  /** @returns {boolean} Whether playback is too far from the present to catch up by its rate. The present moves on during an outage. */
+  isBehind() {
+    const presentSeconds = this.#advanceEdgeSeconds + (performance.now() - this.advanceTime) / 1000;
+    return presentSeconds - this.#video.currentTime - this.hls.targetLatency > 2 * this.hls.latestLevelDetails?.targetduration;
   }
 
   getRendition() {
@@ -212,7 +232,6 @@ class PlaybackSession {
   seekToLiveEdge() {
     if (!this.endedPlaylistUrl && this.hls.liveSyncPosition > this.#video.currentTime) {
       this.#video.currentTime = this.hls.liveSyncPosition;
-      this.isBehind = false;
     }
   }
 
@@ -236,6 +255,7 @@ class PlaybackSession {
     if (details.live && head.rendition === previous.rendition && (head.msn - previous.msn || head.partIndex - previous.partIndex) > 0) {
       this.hasAdvanced = true;
       this.advanceTime = now;
+      this.#advanceEdgeSeconds = details.edge;
       this.#correctLatency(details);
     }
     this.isInterrupted = now - this.advanceTime > details.targetduration * 1400;
@@ -256,7 +276,6 @@ class PlaybackSession {
   #correctLatency(details) {
     const video = this.#video;
     const excessSeconds = details.edge - video.currentTime - this.hls.targetLatency;
-    this.isBehind = excessSeconds > 2 * details.targetduration;
     if (video.paused || video.played.length === 0) {
       return;
     }
@@ -268,7 +287,6 @@ class PlaybackSession {
     if (excessSeconds > Math.min(4 * unitSeconds, 1.5 * details.targetduration) && isBuffered) {
       video.currentTime = position;
       video.playbackRate = 1;
-      this.isBehind = false;
     } else if (excessSeconds > unitSeconds / 2) {
       video.playbackRate = CATCH_UP_RATE;
     } else if (excessSeconds < -unitSeconds / 2) {
@@ -283,7 +301,7 @@ class PlaybackSession {
     if (error.response?.code === 403) {
       this.refusalReason = getResponseHeader(error.networkDetails, 'Segrelay-Reason');
     }
-    this.#hasFatalError ||= error.fatal;
+    this.hasFatalError ||= error.fatal;
     const { hls } = this;
     const level = hls.loadLevelObj;
     if (error.fatal || !level || !/Load(Error|TimeOut)$/.test(error.details) || !isEdgeFailure(error.response?.code)) {

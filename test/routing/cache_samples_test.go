@@ -1,0 +1,117 @@
+package routing
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/segrelay/segrelay/internal/testutil"
+)
+
+// startMockEdge answers with status, and counts the requests under /cdn/.
+func startMockEdge(t *testing.T, status, requestCount *atomic.Int64) *httptest.Server {
+	status.Store(http.StatusOK)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/cdn/") {
+			requestCount.Add(1)
+		}
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Cache-Control", map[bool]string{true: "public, max-age=3600", false: "no-store"}[status.Load() == http.StatusOK])
+		writer.WriteHeader(int(status.Load()))
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestSampleCachesShareCopiesAndSurviveAnEdge(t *testing.T) {
+	testutil.RunInParallel(t)
+	for _, configName := range []string{"varnish.vcl", "nginx.conf", "nginx-jwt.conf"} {
+		t.Run(configName, func(t *testing.T) {
+			var firstStatus, secondStatus, requestCount atomic.Int64
+			first, second, address := startMockEdge(t, &firstStatus, &requestCount), startMockEdge(t, &secondStatus, &requestCount), reserveAddress(t)
+			startCache(t, configName, address, first, second)
+			baseURL := "http://" + address
+			if strings.Contains(configName, "jwt") {
+				baseURL += "/jwt/" + signJWT(t, jwtSecret, "sub", "viewer")
+			}
+			requireResponse := func(expectedStatus int, fileName string) {
+				t.Helper()
+				response, _ := fetchURL(t, baseURL+"/cdn/"+streamName+"/720p/"+fileName, "")
+				if origins := response.Header.Values("Access-Control-Allow-Origin"); response.StatusCode/100 != expectedStatus/100 || len(origins) != 1 {
+					t.Errorf("%s: expected the class of status %d and one allowed origin, got %d and %q", fileName, expectedStatus, response.StatusCode, origins)
+				}
+			}
+			for index := range 3 {
+				for _, format := range []string{"1.ts?CMCD=bl%%3D%d", "index.m3u8?_HLS_msn=1&CMCD=bl%%3D%d", "index.m3u8?CMCD=bl%%3D%d&_HLS_msn=1"} {
+					requireResponse(http.StatusOK, fmt.Sprintf(format, index))
+				}
+			}
+			if requestCount.Load() != 2 {
+				t.Errorf("expected 2 requests to the edge whatever CMCD says, got %d", requestCount.Load())
+			}
+			firstStatus.Store(http.StatusServiceUnavailable)
+			requireResponse(http.StatusOK, "2.ts")
+			first.Close()
+			requireResponse(http.StatusOK, "3.ts")
+			second.Close()
+			requireResponse(http.StatusBadGateway, "4.ts")
+		})
+	}
+}
+
+func TestSampleCacheVerifiesJWTsAsAnEdgeDoes(t *testing.T) {
+	testutil.RunInParallel(t)
+	address := reserveAddress(t)
+	startCache(t, "nginx-jwt.conf", address, startMockEdge(t, new(atomic.Int64), new(atomic.Int64)))
+	critical := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"exp": time.Now().Add(time.Hour).Unix()})
+	critical.Header["crit"] = []string{"extension"}
+	criticalToken, err := critical.SignedString([]byte(jwtSecret))
+	testutil.Must(t, err)
+	for token, expected := range map[string]int{
+		criticalToken: http.StatusForbidden, signJWT(t, jwtSecret, "exp", "Infinity"): http.StatusForbidden,
+		signJWT(t, jwtSecret, "exp", time.Now().Unix()-1): http.StatusOK,
+	} {
+		requireStatus(t, expected, "http://"+address+"/jwt/"+token+cdnJoinPath, "")
+	}
+}
+
+func TestDocumentedHAProxyLetsFullEdgesAnswerJoins(t *testing.T) {
+	testutil.RunInParallel(t)
+	var healthCheckCount atomic.Int64
+	edge := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz" {
+			healthCheckCount.Add(1)
+		}
+		if request.URL.Path != "/livez" {
+			writer.Header().Set("Retry-After", "3")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(edge.Close)
+	manual, err := os.ReadFile("../../docs/players.md")
+	testutil.Must(t, err)
+	address, edgeAddress, configPath := reserveAddress(t), edge.Listener.Addr().String(), filepath.Join(t.TempDir(), "haproxy.cfg")
+	replacer := strings.NewReplacer("bind :80", "bind "+address, "192.0.2.1:8000", edgeAddress, "192.0.2.2:8000", edgeAddress)
+	documented := regexp.MustCompile("(?s)```haproxy\n(.*?)```").FindStringSubmatch(string(manual))[1]
+	testutil.Must(t, os.WriteFile(configPath, []byte(replacer.Replace(documented)), 0o600))
+	startListener(t, exec.Command(testutil.RequireProgram(t, "/usr/sbin/haproxy"), "-db", "-f", configPath), address)
+	testutil.WaitUntil(t, waitTimeout, func() error {
+		if count := healthCheckCount.Load(); count < 6 {
+			return fmt.Errorf("expected three health checks of each server, got %d in all", count)
+		}
+		return nil
+	})
+	if response, body := fetchURL(t, "http://"+address+"/join/"+streamName+".m3u8", ""); response.Header.Get("Retry-After") == "" {
+		t.Fatalf("expected the edge's Retry-After, got status %d: %s", response.StatusCode, body)
+	}
+}

@@ -33,6 +33,19 @@ func (c *Cluster) validateNodes(report *errorReport) {
 		}
 		firstIndexes[namespace+" "+value] = index
 	}
+	type listener struct{ bindHost, nodeName string }
+	listeners := map[string][]listener{} // by host and port
+	requireFreePort := func(index int, field, host, address string) {
+		bindHost, port, _ := net.SplitHostPort(address)
+		key := net.JoinHostPort(host, port)
+		for _, earlier := range listeners[key] {
+			if earlier.bindHost == bindHost || IsWildcardHost(earlier.bindHost) || IsWildcardHost(bindHost) {
+				report.add(keyPath{"nodes", index, field}, "%q is already used by an earlier entry (%s)", address, earlier.nodeName)
+				return
+			}
+		}
+		listeners[key] = append(listeners[key], listener{bindHost, c.Nodes[index].Name})
+	}
 	for index := range c.Nodes {
 		node := &c.Nodes[index]
 		previousErrorCount := report.errorCount
@@ -47,9 +60,9 @@ func (c *Cluster) validateNodes(report *errorReport) {
 		}
 		// Nodes whose peer addresses have the same host share that host's ports.
 		host, _, _ := net.SplitHostPort(node.PeerAddress)
-		requireUnique(index, "listen", "port "+host, node.Listen)
-		requireUnique(index, "peer_listen", "port "+host, node.PeerListen)
-		requireUnique(index, "admin_listen", "port "+host, node.AdminListen)
+		requireFreePort(index, "listen", host, node.Listen)
+		requireFreePort(index, "peer_listen", host, node.PeerListen)
+		requireFreePort(index, "admin_listen", host, node.AdminListen)
 	}
 	if report.errorCount == 0 {
 		c.validateNeighbors(report)

@@ -56,6 +56,7 @@ func parseInventory(path string, content []byte) (*Inventory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	content = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)))
 	reader := csv.NewReader(bytes.NewReader(content))
 	reader.Comma, reader.Comment, reader.FieldsPerRecord = findDelimiter(content), '#', -1
 	reader.TrimLeadingSpace = reader.Comma != '\t' // It would otherwise remove empty cells.

@@ -51,12 +51,19 @@ func AddNodes(path string, authority *credentials.Authority, inventory *Inventor
 
 // buildNodes fills in the names and addresses that the rows omit, avoiding those of existing.Nodes.
 func (i *Inventory) buildNodes(existing *config.Cluster, basePort int) []config.Node {
-	usedNames, usedPeerAddresses := map[string]bool{}, map[string]bool{}
+	usedNames, usedHostPorts := map[string]bool{}, map[string]bool{}
+	markUsed := func(host string, node config.Node) {
+		usedNames[node.Name] = true
+		for _, address := range []string{node.Listen, node.PeerListen, node.PeerAddress, node.AdminListen} {
+			usedHostPorts[net.JoinHostPort(strings.ToLower(host), getPort(address))] = true
+		}
+	}
 	for _, node := range existing.Nodes {
-		usedNames[node.Name], usedPeerAddresses[node.PeerAddress] = true, true
+		host, _, _ := net.SplitHostPort(node.PeerAddress)
+		markUsed(host, node)
 	}
 	for _, row := range i.rows {
-		usedNames[row.node.Name] = true
+		markUsed(row.host, row.node)
 	}
 	lastNumbers := map[config.Tier]int{}
 	var nodes []config.Node
@@ -68,11 +75,15 @@ func (i *Inventory) buildNodes(existing *config.Cluster, basePort int) []config.
 			}
 		}
 		port := basePort
-		for usedPeerAddresses[joinHostPort(row.host, port+1)] {
+		isUsed := func(cell string, offset int) bool {
+			return cell == "" && usedHostPorts[joinHostPort(row.host, port+offset)]
+		}
+		for isUsed(row.node.Listen+row.node.URL, 0) || isUsed(row.node.PeerListen, 1) || isUsed(row.node.AdminListen, 2) {
 			port += config.LocalPortsPerNode
 		}
-		usedPeerAddresses[joinHostPort(row.host, port+1)] = true
-		nodes = append(nodes, row.buildNode(port, existing.Viewer.TLSCert != ""))
+		node := row.buildNode(port, existing.Viewer.TLSCert != "")
+		markUsed(row.host, node)
+		nodes = append(nodes, node)
 	}
 	return nodes
 }

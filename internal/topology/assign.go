@@ -32,8 +32,7 @@ func assignByZone(children, parents []*member) map[*member]*member {
 	loads := map[*member]int{}
 	for _, zone := range zones {
 		candidates := slices.DeleteFunc(slices.Clone(parents), func(parent *member) bool { return !strings.HasPrefix(parent.zone, zone) })
-		capacities := computeCapacities(candidates, loads, len(childrenByZone[zone]))
-		for parentIndex, accepted := range matchChildren(childrenByZone[zone], candidates, capacities) {
+		for parentIndex, accepted := range matchEvenly(childrenByZone[zone], candidates, loads) {
 			for _, offer := range accepted {
 				assignment[offer.child] = candidates[parentIndex]
 			}
@@ -41,6 +40,29 @@ func assignByZone(children, parents []*member) map[*member]*member {
 		}
 	}
 	return assignment
+}
+
+// matchEvenly returns the children of each parent, which already has loads[parent] others. A first matching has only an upper
+// limit. Its spare capacity is then taken, one each, from the parents that it left emptiest, so that the second fills every parent.
+func matchEvenly(children, parents []*member, loads map[*member]int) [][]proposal {
+	capacities := computeCapacities(parents, loads, len(children))
+	accepted := matchChildren(children, parents, capacities)
+	var indexes []int
+	spareCount := -len(children)
+	for index, capacity := range capacities {
+		if spareCount += capacity; capacity > 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	countSpare := func(index int) int { return capacities[index] - len(accepted[index]) }
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(countSpare(b), countSpare(a)) })
+	if countSpare(indexes[0]) <= 1 {
+		return accepted
+	}
+	for _, index := range indexes[:spareCount] {
+		capacities[index]--
+	}
+	return matchChildren(children, parents, capacities)
 }
 
 // computeCapacities returns how many more children each parent may take under the lowest

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding"
 	"fmt"
 	"reflect"
@@ -48,7 +49,12 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value, key keyPath) {
 	case target.Kind() == reflect.Slice:
 		target.Set(reflect.MakeSlice(target.Type(), len(node.Content), len(node.Content)))
 		for index, element := range node.Content {
-			d.decode(element, target.Index(index), append(key, index))
+			// An element has no default, and its zero value would bypass the checks of its type.
+			if isNull(cmp.Or(element.Alias, element)) {
+				d.report.addAtLine(element.Line, append(key, index), "expected a value, got an empty list entry; remove its dash too")
+			} else {
+				d.decode(element, target.Index(index), append(key, index))
+			}
 		}
 	case node.Kind != yaml.ScalarNode:
 		d.report.addAtLine(node.Line, key, "expected a single value, got %s", describeNode(node))

@@ -72,6 +72,10 @@ func (f logFlags) newLogger(output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, options))
 }
 
+// ignoreBrokenPipes keeps a server running when the reader of its standard output or error exits. Unlike
+// signal.Ignore, it does not affect child processes.
+func ignoreBrokenPipes() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 // notifyReload returns a channel that receives every later SIGHUP.
 func notifyReload() <-chan os.Signal {
 	signals := make(chan os.Signal, 1)

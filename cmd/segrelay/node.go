@@ -17,6 +17,7 @@ type nodeCommand struct {
 }
 
 func (c nodeCommand) Run(ctx context.Context, commands *commandLine, logger *slog.Logger) error {
+	ignoreBrokenPipes()
 	if os.Getenv("GOGC") == "" {
 		gcTuner{}.adjustGCPercent()
 	}

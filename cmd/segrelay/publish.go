@@ -33,6 +33,7 @@ type publishCommand struct {
 }
 
 func (c publishCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	ignoreBrokenPipes()
 	reloads := notifyReload()
 	inherited, err := activation.Listeners()
 	if err != nil {

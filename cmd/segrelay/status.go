@@ -58,6 +58,7 @@ func (c *statusCommand) newCollector() (*status.Collector, error) {
 func (c *statusCommand) servePage(ctx context.Context, first *status.Collector, logger *slog.Logger) error {
 	var current atomic.Pointer[status.Collector]
 	current.Store(first)
+	ignoreBrokenPipes()
 	reloads := notifyReload()
 	server, err := admin.Serve(c.Listen, treepage.NewHandler(ctx, treepage.Options{
 		Collect: func(ctx context.Context) (*status.Tree, error) { return current.Load().Collect(ctx) },

@@ -38,6 +38,7 @@ type upCommand struct {
 }
 
 func (c *upCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	ignoreBrokenPipes()
 	// Closing the terminal also stops the children, on systems without a parent-death signal.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
 	defer stop()

@@ -62,7 +62,7 @@ func (c *statusCommand) servePage(ctx context.Context, first *status.Collector, 
 	reloads := notifyReload()
 	server, err := admin.Serve(c.Listen, treepage.NewHandler(ctx, treepage.Options{
 		Collect: func(ctx context.Context) (*status.Tree, error) { return current.Load().Collect(ctx) },
-	}))
+	}), logger)
 	if err != nil {
 		return err
 	}

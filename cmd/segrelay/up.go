@@ -116,7 +116,7 @@ func (c *upCommand) runCluster(ctx context.Context, cluster *localcluster.Cluste
 		playerOptions.EdgeURLs = append(playerOptions.EdgeURLs, node.URL)
 	}
 	page, err := admin.Serve(pageAddress,
-		treepage.NewHandler(ctx, treepage.Options{Collect: collector.Collect, Cluster: cluster, Player: watchpage.NewHandler(playerOptions)}))
+		treepage.NewHandler(ctx, treepage.Options{Collect: collector.Collect, Cluster: cluster, Player: watchpage.NewHandler(playerOptions)}), logger)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ package admin
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/segrelay/segrelay/internal/listener"
 )
 
 // Options connects the admin port to a node. Its functions are called concurrently.
@@ -47,20 +50,20 @@ func NewHandler(options Options) *http.ServeMux {
 }
 
 // Serve binds address and serves handler in the background until the result is closed.
-func Serve(address string, handler http.Handler) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
+func Serve(address string, handler http.Handler, logger *slog.Logger) (*http.Server, error) {
+	socket, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("serve HTTP: %w", err)
 	}
 	server := &http.Server{
-		Addr:           listener.Addr().String(),
+		Addr:           socket.Addr().String(),
 		Handler:        handler,
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   time.Minute,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: 32 << 10,
 	}
-	go server.Serve(listener)
+	go server.Serve(listener.New(socket, logger))
 	return server, nil
 }
 

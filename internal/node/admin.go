@@ -43,7 +43,7 @@ func (n *Node) startAdmin() error {
 		Gatherer:   prometheus.Gatherers{n.registry, n.monitor.scrapeRegistry},
 		CheckReady: n.CheckReady,
 		GetStatus:  func() any { return n.getStatus() },
-	}))
+	}), n.logger)
 	if err != nil {
 		return fmt.Errorf("admin_listen: %w", err)
 	}

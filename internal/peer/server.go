@@ -18,6 +18,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/listener"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -82,16 +83,16 @@ type Server struct {
 
 // Listen binds the address. Connections wait until Start.
 func Listen(options ServerOptions) (*Server, error) {
-	listener, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", options.Address)
+	socket, err := (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", options.Address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	if err := checkCongestionControl(listener); err != nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if err := checkCongestionControl(socket); err != nil && !socket.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		options.Logger.Warn("BBR is unavailable, so long links with packet loss will fall behind; see the kernel settings in docs/deployment.md", "error", err)
 	}
 	metrics := promauto.With(options.Registerer)
 	s := &Server{
-		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: burstListener{listener},
+		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: listener.New(burstListener{socket}, options.Logger),
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
 		stop: func() {}, onReported: options.OnReported, onChildLost: options.OnChildLost,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
@@ -104,7 +105,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.server = &http.Server{
 		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(maxRequestFrameSize, processTimeout),
 		ReadHeaderTimeout: processTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), ConnContext: listener.AttachConnection,
 	}
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
 	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
@@ -124,6 +125,7 @@ func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.H
 			http.Error(w, fmt.Sprintf("%s requires a certificate with one of the roles %v", pattern, roles), http.StatusForbidden)
 			return
 		}
+		listener.MarkAuthenticated(listener.GetConnection(r.Context()))
 		handler(w, r)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/listener"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -30,7 +31,11 @@ func (p *Publisher) authorizeStream(request *http.Request, name string) error {
 	if err := segment.ValidateName(name); err != nil {
 		return &refusal{http.StatusBadRequest, reasonInvalidName, fmt.Errorf("stream: %w", err)}
 	}
-	return p.authorizeToken(p.requiresToken, getToken(request), name)
+	if err := p.authorizeToken(p.requiresToken, getToken(request), name); err != nil {
+		return err
+	}
+	listener.MarkAuthenticated(listener.GetConnection(request.Context()))
+	return nil
 }
 
 // authorizeToken checks that a client with token may write the stream called name, which is valid.

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
-	"golang.org/x/net/netutil"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/rtmp"
 	"github.com/segrelay/segrelay/internal/ingest/srt"
+	"github.com/segrelay/segrelay/internal/listener"
 )
 
 // acceptRetryInterval is the delay after an error such as the limit on file descriptors.
@@ -115,7 +115,7 @@ func (l *encoderListeners) close() {
 func (l *encoderListeners) serve(p *Publisher, rtmpTLS *tls.Config) {
 	if l.rtmp != nil {
 		scheme := "rtmp"
-		if l.rtmp = netutil.LimitListener(l.rtmp, maxConnectionCount); rtmpTLS != nil {
+		if l.rtmp = listener.New(l.rtmp, p.logger); rtmpTLS != nil {
 			l.rtmp, scheme = tls.NewListener(l.rtmp, rtmpTLS), "rtmps"
 		}
 		p.logger.Info("listening for RTMP", "url", fmt.Sprintf("%s://%s/%s/{stream}", scheme, l.rtmp.Addr(), rtmp.Application))

@@ -16,6 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/ingest/rtmp"
 	"github.com/segrelay/segrelay/internal/ingest/srt"
+	"github.com/segrelay/segrelay/internal/listener"
 )
 
 const (
@@ -34,6 +35,7 @@ func (p *Publisher) serveRTMP(accepted *connection, transport net.Conn) error {
 		return err
 	}
 	if err = accepted.open(client.Path, func(name string) error { return p.authorizeToken(p.exposures.rtmp.isProtected, client.Token, name) }); err == nil {
+		listener.MarkAuthenticated(transport)
 		err = accepted.receive(client.Receive)
 	}
 	if err != nil {

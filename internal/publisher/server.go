@@ -15,19 +15,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"golang.org/x/net/netutil"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/ingest/hlspull"
+	"github.com/segrelay/segrelay/internal/listener"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
 )
 
-const (
-	maxConnectionCount = 8192
-	// shutdownTimeout bounds each step of Close: the requests in flight, then the uploads to the origins.
-	shutdownTimeout = time.Second
-)
+// shutdownTimeout bounds each step of Close: the requests in flight, then the uploads to the origins.
+const shutdownTimeout = time.Second
 
 // Options configure a publisher process.
 type Options struct {
@@ -177,9 +174,10 @@ func (s *Server) listOrigins(cluster *config.Cluster) []spool.Origin {
 	return origins
 }
 
-func (s *Server) serve(listener net.Listener) {
+func (s *Server) serve(socket net.Listener) {
 	s.httpServer = &http.Server{
 		Handler:           s.publisher,
+		ConnContext:       listener.AttachConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       readIdleTimeout,
 		WriteTimeout:      5 * time.Minute,
@@ -187,13 +185,13 @@ func (s *Server) serve(listener net.Listener) {
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
 	}
-	s.url = "http://" + listener.Addr().String()
-	listener = netutil.LimitListener(listener, maxConnectionCount)
+	s.url = "http://" + socket.Addr().String()
+	socket = listener.New(socket, s.options.Logger)
 	if settings := s.buildTLSConfig(s.exposures.http); settings != nil {
-		s.url = "https://" + listener.Addr().String()
-		listener = tls.NewListener(listener, settings)
+		s.url = "https://" + socket.Addr().String()
+		socket = tls.NewListener(socket, settings)
 	}
-	go s.httpServer.Serve(listener)
+	go s.httpServer.Serve(socket)
 }
 
 // buildTLSConfig returns nil if listener does not use TLS.

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/listener"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -26,8 +27,8 @@ type Engine struct {
 	stopped chan struct{}
 }
 
-// Start serves listener in the background.
-func Start(listener net.Listener, options *transport.Options) *Engine {
+// Start serves socket in the background.
+func Start(socket net.Listener, options *transport.Options) *Engine {
 	e := &Engine{options: options, stopped: make(chan struct{})}
 	limiter := newConnectionLimiter(options.MaxConnections, &e.counters)
 	var protocols http.Protocols
@@ -57,11 +58,8 @@ func Start(listener net.Listener, options *transport.Options) *Engine {
 	}
 	go func() {
 		defer close(e.stopped)
-		defer listener.Close()
-		err := e.server.Serve(connectionListener{listener, options.TLS})
-		if !errors.Is(err, http.ErrServerClosed) {
-			options.Logger.Error("viewer listener failed", "address", options.Address, "error", err)
-		}
+		defer socket.Close()
+		_ = e.server.Serve(connectionListener{listener.RetryAccept(socket, options.Logger), options.TLS}) // It returns only at Shutdown.
 	}()
 	return e
 }

@@ -46,6 +46,9 @@ func Load(directory config.Path, name string) (*Bundle, error) {
 // obtained earlier; established connections continue. On an error the old content stays in use.
 func (b *Bundle) Reload() error {
 	content, err := readBundle(b.path, b.name)
+	if previous := b.current.Load(); err == nil && previous != nil && content.identity != previous.identity {
+		err = fmt.Errorf("%s: expected the role %s, got %s", b.path, previous.identity.Role, content.identity.Role)
+	}
 	if err != nil {
 		return fmt.Errorf("load credentials of %s: %w", b.name, err)
 	}

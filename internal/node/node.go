@@ -136,12 +136,15 @@ func (n *Node) Reload() error {
 	if self.Tier != n.self.Tier {
 		return fmt.Errorf("%s: the tier of %s changed from %s to %s, which requires a restart", n.options.ConfigPath, self.Name, n.self.Tier, self.Tier)
 	}
+	applyViewerSettings, err := n.viewer.prepareReload(cluster, self)
+	if err != nil {
+		return err
+	}
+	// The bundle is the last step that can fail, because it applies at once.
 	if err := n.bundle.Reload(); err != nil {
 		return err
 	}
-	if err := n.viewer.reload(cluster, self); err != nil {
-		return err
-	}
+	applyViewerSettings()
 	n.loads.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 	n.cluster.Store(cluster)
 	if keys := config.ListRestartKeys(n.startCluster, cluster, self.Name); len(keys) > 0 {

@@ -139,18 +139,19 @@ func (v *viewerRole) collectIterations(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstHistogram(iterationDescription, totalCount, stats.BusyTime.Seconds(), buckets)
 }
 
-// reload reads the certificate and the JWT keys again. It changes nothing if it returns an error.
-func (v *viewerRole) reload(cluster *config.Cluster, self config.Node) error {
+// prepareReload reads the certificate and the JWT keys again. Nothing changes until the caller calls apply.
+func (v *viewerRole) prepareReload(cluster *config.Cluster, self config.Node) (apply func(), err error) {
 	settings, certificate, err := loadViewerSettings(cluster, self)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if (certificate == nil) != (v.certificate.Load() == nil) {
-		return errors.New("viewer.tls_cert: a change between HTTP and HTTPS requires a restart")
+		return nil, errors.New("viewer.tls_cert: a change between HTTP and HTTPS requires a restart")
 	}
-	v.certificate.Store(certificate)
-	v.handler.Configure(settings, time.Now())
-	return nil
+	return func() {
+		v.certificate.Store(certificate)
+		v.handler.Configure(settings, time.Now())
+	}, nil
 }
 
 // drain returns when the viewers have moved or ctx ends.

@@ -3,7 +3,6 @@ package publisher
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"runtime/debug"
@@ -12,7 +11,6 @@ import (
 
 	gosrt "github.com/datarhei/gosrt"
 
-	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/rtmp"
 	"github.com/segrelay/segrelay/internal/ingest/srt"
 	"github.com/segrelay/segrelay/internal/listener"
@@ -53,33 +51,6 @@ func resolveExposures(options Options) (resolved exposures, err error) {
 	}
 	resolved = exposures{resolve("listen", options.ListenAddress), resolve("rtmp-listen", options.RTMPAddress), resolve("srt-listen", options.SRTAddress)}
 	return resolved, err
-}
-
-func readSRTPassphrase(stream config.Stream) (string, error) {
-	if stream.SRTPassphraseFile == "" {
-		return "", fmt.Errorf("stream %s has no srt_passphrase_file", stream.Name)
-	}
-	passphrase, err := srt.ReadPassphrase(string(stream.SRTPassphraseFile))
-	if err != nil {
-		return "", fmt.Errorf("srt_passphrase_file of stream %s: %w", stream.Name, err)
-	}
-	return passphrase, nil
-}
-
-// checkSRTPassphrases fails if no stream could use a protected SRT listener. Other publishers may hold the other files.
-func checkSRTPassphrases(listener exposure, cluster *config.Cluster) error {
-	if !listener.isProtected {
-		return nil
-	}
-	failure := fmt.Errorf("SRT on %s needs a passphrase, but no stream has a readable srt_passphrase_file", listener.address)
-	for _, stream := range cluster.Streams {
-		if _, err := readSRTPassphrase(stream); err == nil {
-			return nil
-		} else if stream.SRTPassphraseFile != "" {
-			failure = errors.Join(failure, err)
-		}
-	}
-	return failure
 }
 
 // encoderListeners holds the RTMP and SRT listeners, each of which may be nil.

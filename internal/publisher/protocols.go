@@ -62,7 +62,7 @@ func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) er
 // authorizeSRT checks that request may write the stream called name. verified holds the passphrase of its last success.
 func (p *Publisher) authorizeSRT(request gosrt.ConnRequest, name string, verified *string) error {
 	if p.exposures.srt.isProtected || request.IsEncrypted() {
-		passphrase, err := readSRTPassphrase(p.cluster.Load().GetStream(name))
+		passphrase, err := p.passphrases.Load().getPassphrase(name)
 		needsVerification, canVerify := err == nil && passphrase != *verified, *verified == "" && request.IsEncrypted()
 		if needsVerification && (!canVerify || request.SetPassphrase(passphrase) != nil) {
 			err = fmt.Errorf("the connection is not encrypted with the passphrase in srt_passphrase_file of stream %s", name)

@@ -63,6 +63,8 @@ type Publisher struct {
 	requiresToken bool
 	exposures     exposures
 	cluster       atomic.Pointer[config.Cluster]
+	// passphrases is nil until the server has read them.
+	passphrases atomic.Pointer[passphraseTable]
 	// heldBytes is the sum of stream.heldBytes.
 	heldBytes atomic.Int64
 

@@ -45,16 +45,17 @@ type Options struct {
 
 // Server is a running publisher.
 type Server struct {
-	options     Options
-	bundle      *credentials.Bundle
-	certificate atomic.Pointer[tls.Certificate] // nil without TLS
-	exposures   exposures
-	pulls       map[string]*url.URL // by stream name
-	encoders    encoderListeners
-	origins     *spool.Client
-	publisher   *Publisher
-	httpServer  *http.Server
-	url         string
+	options          Options
+	bundle           *credentials.Bundle
+	certificate      atomic.Pointer[tls.Certificate] // nil without TLS
+	exposures        exposures
+	startPassphrases passphraseTable
+	pulls            map[string]*url.URL // by stream name
+	encoders         encoderListeners
+	origins          *spool.Client
+	publisher        *Publisher
+	httpServer       *http.Server
+	url              string
 }
 
 // Start loads the cluster file and the spool, and serves options.ListenAddress in the background.
@@ -83,6 +84,7 @@ func Start(options Options) (*Server, error) {
 		return nil, err
 	}
 	server.publisher.exposures = server.exposures
+	server.publisher.passphrases.Store(&server.startPassphrases)
 	server.serve(listener)
 	server.encoders.serve(server.publisher, server.buildTLSConfig(server.exposures.rtmp))
 	for name, source := range server.pulls {
@@ -115,7 +117,8 @@ func loadServer(options Options) (*Server, *config.Cluster, error) {
 	if strictest := resolved.findStrictestTCP(); strictest.isProtected && !slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return len(stream.IngestTokenSHA256) > 0 }) {
 		return nil, nil, fmt.Errorf("ingest on %s needs a token, but no stream in %s has ingest_token_sha256: generate one with \"segrelay token\"", strictest.address, options.ConfigPath)
 	}
-	if err := checkSRTPassphrases(resolved.srt, cluster); err != nil {
+	server.startPassphrases = readPassphrases(resolved.srt, cluster)
+	if err := server.startPassphrases.checkUsable(resolved.srt); err != nil {
 		return nil, nil, err
 	}
 	if server.pulls, err = parsePulls(options, cluster); err != nil {
@@ -205,7 +208,7 @@ func (s *Server) buildTLSConfig(listener exposure) *tls.Config {
 // URL returns the base URL of the listener.
 func (s *Server) URL() string { return s.url }
 
-// Reload applies the cluster file's ingest settings, tokens and origins, the ingest certificate
+// Reload applies the cluster file's ingest settings, tokens and origins, the SRT passphrases, the ingest certificate
 // and the publisher's credential bundle. After an error, the previous ones stay in use,
 // and the status shows the error until a reload succeeds.
 func (s *Server) Reload() error {
@@ -222,10 +225,16 @@ func (s *Server) applySettings() error {
 	if (certificate == nil) != (s.certificate.Load() == nil) {
 		return errors.New("adding or removing ingest.tls_cert needs a restart")
 	}
+	passphrases := readPassphrases(s.exposures.srt, cluster)
+	if err := passphrases.checkReplacement(*s.publisher.passphrases.Load()); err != nil {
+		return err
+	}
+	// The bundle is the last step that can fail, because it applies at once.
 	if err := s.bundle.Reload(); err != nil {
 		return err
 	}
 	s.certificate.Store(certificate)
+	s.publisher.passphrases.Store(&passphrases)
 	s.publisher.cluster.Store(cluster)
 	s.origins.SetOrigins(s.listOrigins(cluster))
 	return nil

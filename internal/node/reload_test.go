@@ -1,0 +1,47 @@
+package node
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/localcluster"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/cluster"
+)
+
+// createClusterFiles writes the files of a cluster whose nodes run in the test's process.
+func createClusterFiles(t *testing.T, sizes config.TierSizes) *localcluster.Cluster {
+	return cluster.Create(t, localcluster.Options{Binary: "unused", Sizes: sizes})
+}
+
+func startNodeInProcess(t *testing.T, files *localcluster.Cluster, name, dataDirectory string) *Node {
+	t.Helper()
+	started, err := Start(Options{ConfigPath: files.ConfigPath, Name: name, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler)})
+	testutil.Must(t, err)
+	t.Cleanup(started.Close)
+	return started
+}
+
+func TestFailedReloadKeepsTheOldBundle(t *testing.T) {
+	t.Parallel()
+	files := createClusterFiles(t, config.TierSizes{Origins: 1})
+	origin := startNodeInProcess(t, files, "origin-1", t.TempDir())
+	identity := origin.bundle.Identity()
+	authority, err := credentials.LoadAuthority(filepath.Join(filepath.Dir(files.ConfigPath), credentials.AuthorityFileName))
+	testutil.Must(t, err)
+	testutil.Must(t, authority.Rotate(authority.GetNextStep()))
+	expectFailedReload := func(cause string, issued credentials.Identity) {
+		testutil.Must(t, authority.IssueBundles(files.Config().CredentialsDirectory, issued))
+		if err := origin.Reload(); err == nil || origin.bundle.Generations() != "1" {
+			t.Errorf("%s: expected an error and generation 1, got %v and %s", cause, err, origin.bundle.Generations())
+		}
+	}
+	expectFailedReload("bundle of another tier", credentials.Identity{Name: identity.Name, Role: credentials.RoleEdge})
+	testutil.Must(t, files.EditConfig(func(settings *config.Cluster) {
+		settings.Streams = []config.Stream{{Name: "final", JWT: &config.JWT{KeyFiles: []config.Path{"absent.pem"}}}}
+	}))
+	expectFailedReload("absent JWT key", identity)
+}

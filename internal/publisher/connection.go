@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -25,11 +25,9 @@ type connection struct {
 	description string
 	// streamName and label, the optional rendition name, are empty until open has validated them.
 	streamName, label string
-	// authorize is repeated after each reload. authorizedBy is the cluster file of its last success.
-	authorize    func(streamName string) error
-	authorizedBy *config.Cluster
-	input        *Input
-	source       *packager.Source
+	access            *authorization
+	input             *Input
+	source            *packager.Source
 	// endPresence is nil until source has supplied media.
 	endPresence       func()
 	problemsUpdatedAt time.Time
@@ -46,26 +44,19 @@ func (c *connection) open(path string, authorize func(streamName string) error) 
 		// The message omits path, which may hold a misplaced token.
 		return &refusal{http.StatusBadRequest, reasonInvalidName, errors.New("expected STREAM or STREAM/RENDITION, with names of letters, digits, '_', '.' and '-'")}
 	}
-	c.streamName, c.label, c.authorize = name, label, authorize
-	if err := c.checkAuthorization(); err != nil {
+	c.streamName, c.label = name, label
+	if c.access, err = c.publisher.authorizations.addClient(func() error { return authorize(name) }); err != nil {
 		return err
 	}
-	c.input, err = c.publisher.OpenInput(name)
-	return err
-}
-
-func (c *connection) checkAuthorization() error {
-	if cluster := c.publisher.cluster.Load(); cluster != c.authorizedBy {
-		if err := c.authorize(c.streamName); err != nil {
-			return err
-		}
-		c.authorizedBy = cluster
+	if c.input, err = c.publisher.OpenInput(name); err != nil {
+		c.access.release()
 	}
-	return nil
+	return err
 }
 
 // receive packages the frames that readFrames writes, and detaches c. readFrames returns nil if the encoder ended its stream.
 func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
+	defer c.access.release()
 	defer c.input.Close()
 	owner := c.input.stream
 	owner.logger.Info("encoder connected", "connection", c.description)
@@ -79,6 +70,7 @@ func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
 		}
 	})
 	err = readFrames(c)
+	err = cmp.Or(context.Cause(c.access.ctx), err)
 	hasEnded = err == nil
 	owner.waitUntilClosable()
 	return err
@@ -86,7 +78,7 @@ func (c *connection) receive(readFrames func(packager.Sink) error) (err error) {
 
 // WriteFrame implements packager.Sink.
 func (c *connection) WriteFrame(frame packager.Frame) error {
-	if err := c.checkAuthorization(); err != nil {
+	if err := context.Cause(c.access.ctx); err != nil {
 		return err
 	}
 	c.publisher.metrics.uploadedBytes.Add(float64(len(frame.Data)))
@@ -95,20 +87,27 @@ func (c *connection) WriteFrame(frame packager.Frame) error {
 			c.endPresence = c.publisher.replicator.BeginPresence(c.streamName)
 		}
 		settings := c.input.stream.packager
-		settings.PartDuration, settings.MaxSegmentSize = c.authorizedBy.GetStream(c.streamName).GetPartDuration(), int(c.publisher.getSizeLimit(""))
+		settings.PartDuration, settings.MaxSegmentSize = c.publisher.cluster.Load().GetStream(c.streamName).GetPartDuration(), int(c.publisher.getSizeLimit(""))
 		defer c.updateTrackProblems(now)
 		return c.source.WriteFrame(frame, now)
 	})
 }
 
+// updateIfAuthorized discards the input that a revoked connection has already received.
+func (c *connection) updateIfAuthorized(apply func(now time.Time)) {
+	if c.access.ctx.Err() == nil {
+		c.input.stream.update(apply)
+	}
+}
+
 // SetTracks implements packager.Sink.
 func (c *connection) SetTracks(tracks []packager.Track) {
-	c.input.stream.update(func(now time.Time) { c.source.SetTracks(tracks, now) })
+	c.updateIfAuthorized(func(now time.Time) { c.source.SetTracks(tracks, now) })
 }
 
 // WriteCue implements packager.Sink.
 func (c *connection) WriteCue(cue packager.Cue) {
-	c.input.stream.update(func(now time.Time) { c.source.WriteCue(cue, now) })
+	c.updateIfAuthorized(func(now time.Time) { c.source.WriteCue(cue, now) })
 }
 
 // SkipTrack implements packager.Sink.

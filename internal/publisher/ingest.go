@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -72,6 +73,11 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return &refusal{http.StatusBadRequest, reasonInvalidName, err}
 	}
+	access, err := p.authorizations.addClient(func() error { return p.authorizeStream(request, name) })
+	if err != nil {
+		return err
+	}
+	defer access.release()
 	input, err := p.OpenInput(name)
 	if err != nil {
 		return err
@@ -81,7 +87,8 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	adapter := input.stream.uploads
 	var upload hlspush.Upload
 	input.stream.update(func(now time.Time) { upload = adapter.BeginUpload(path, now) })
-	reader := &bodyReader{controller: http.NewResponseController(writer), owner: input.stream}
+	body, stop := newStreamedBody(access.ctx, request.Body, http.NewResponseController(writer))
+	reader := &bodyReader{body: body, owner: input.stream}
 	reader.onProgress = func(prefix []byte) {
 		if adapter.NeedsProgress() {
 			input.stream.update(func(now time.Time) { adapter.ObserveProgress(upload, prefix, now) })
@@ -89,6 +96,10 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	}
 	defer reader.releaseBytes()
 	data, err := reader.readBody(request, p.getSizeLimit(path))
+	if stop(); access.ctx.Err() != nil {
+		writer.Header().Set("Connection", "close")
+		err = context.Cause(access.ctx)
+	}
 	return p.completeUpload(input, upload, path, data, err)
 }
 
@@ -136,12 +147,11 @@ func (p *Publisher) getSizeLimit(path string) int64 {
 	return min(int64(p.cluster.Load().Ingest.MaxSegmentSize), segment.MaxBodySize)
 }
 
-// bodyReader reads one request body within the idle timeout and the memory limit.
+// bodyReader reads one request body within the memory limit.
 type bodyReader struct {
-	body       io.Reader
-	controller *http.ResponseController
-	owner      *stream
-	byteCount  int
+	body      io.Reader
+	owner     *stream
+	byteCount int
 	// onProgress receives each growing prefix of the body.
 	onProgress func(prefix []byte)
 }
@@ -150,7 +160,6 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	if r.owner.publisher.heldBytes.Load() > maxHeldBytes && r.owner.heldBytes.Load() > maxHeldBytes/maxStreamCount*4 {
 		return 0, &refusal{http.StatusTooManyRequests, reasonOverload, fmt.Errorf("the publisher holds more than its limit of %d bytes", maxHeldBytes)}
 	}
-	_ = r.controller.SetReadDeadline(time.Now().Add(readIdleTimeout)) // A closed connection also fails the Read.
 	byteCount, err := r.body.Read(buffer)
 	r.byteCount += byteCount
 	r.owner.addHeldBytes(byteCount)
@@ -187,7 +196,7 @@ func (r *bodyReader) readBody(request *http.Request, sizeLimit int64) ([]byte, e
 	var data []byte
 	var err error
 	if request.ContentLength <= sizeLimit {
-		r.body = io.LimitReader(request.Body, sizeLimit+1)
+		r.body = io.LimitReader(r.body, sizeLimit+1)
 		data, err = r.readAll()
 	}
 	if refused, isRefusal := errors.AsType[*refusal](err); isRefusal {

@@ -36,6 +36,7 @@ func (p *Publisher) serveRTMP(accepted *connection, transport net.Conn) error {
 	}
 	if err = accepted.open(client.Path, func(name string) error { return p.authorizeToken(p.exposures.rtmp.isProtected, client.Token, name) }); err == nil {
 		listener.MarkAuthenticated(transport)
+		defer context.AfterFunc(accepted.access.ctx, func() { transport.Close() })()
 		err = accepted.receive(client.Receive)
 	}
 	if err != nil {
@@ -56,7 +57,21 @@ func (p *Publisher) serveSRT(accepted *connection, request gosrt.ConnRequest) er
 		request.Reject(gosrt.REJX_BAD_REQUEST + gosrt.RejectionReason(asRefusal(err).status-http.StatusBadRequest))
 		return err
 	}
-	return accepted.receive(func(sink packager.Sink) error { return srt.Receive(request, sink) })
+	return accepted.receive(func(sink packager.Sink) error { return srt.Receive(revocableRequest{request, accepted.access}, sink) })
+}
+
+// revocableRequest closes its connection when access is revoked.
+type revocableRequest struct {
+	gosrt.ConnRequest
+	access *authorization
+}
+
+func (r revocableRequest) Accept() (gosrt.Conn, error) {
+	conn, err := r.ConnRequest.Accept()
+	if err == nil {
+		context.AfterFunc(r.access.ctx, func() { conn.Close() })
+	}
+	return conn, err
 }
 
 // authorizeSRT checks that request may write the stream called name. verified holds the passphrase of its last success.
@@ -80,9 +95,13 @@ func (p *Publisher) serveFMP4(writer http.ResponseWriter, request *http.Request)
 	accepted, controller := p.newConnection("fMP4", request.RemoteAddr), http.NewResponseController(writer)
 	err := accepted.open(strings.TrimPrefix(request.URL.Path, fmp4Prefix), func(name string) error { return p.authorizeStream(request, name) })
 	if err == nil {
-		defer context.AfterFunc(p.connections, func() { _ = controller.SetReadDeadline(time.Now()) })()
+		ctx, cancel := context.WithCancel(accepted.access.ctx)
+		defer cancel()
+		defer context.AfterFunc(p.connections, cancel)()
+		body, stop := newStreamedBody(ctx, request.Body, controller)
+		defer stop()
 		err = accepted.receive(func(sink packager.Sink) error {
-			return cmaf.Receive(&streamedBody{p.connections, request.Body, controller}, sink, p.getSizeLimit(""))
+			return cmaf.Receive(body, sink, p.getSizeLimit(""))
 		})
 	}
 	// The request may have outlasted the server's write timeout.
@@ -103,6 +122,11 @@ type streamedBody struct {
 	ctx        context.Context
 	body       io.Reader
 	controller *http.ResponseController
+}
+
+// newStreamedBody returns a reader of body. Until stop is called, the end of ctx interrupts a blocked Read.
+func newStreamedBody(ctx context.Context, body io.Reader, controller *http.ResponseController) (_ io.Reader, stop func() bool) {
+	return &streamedBody{ctx, body, controller}, context.AfterFunc(ctx, func() { _ = controller.SetReadDeadline(time.Now()) })
 }
 
 func (b *streamedBody) Read(buffer []byte) (int, error) {

@@ -64,7 +64,8 @@ type Publisher struct {
 	exposures     exposures
 	cluster       atomic.Pointer[config.Cluster]
 	// passphrases is nil until the server has read them.
-	passphrases atomic.Pointer[passphraseTable]
+	passphrases    atomic.Pointer[passphraseTable]
+	authorizations authorizationTable
 	// heldBytes is the sum of stream.heldBytes.
 	heldBytes atomic.Int64
 

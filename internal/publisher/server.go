@@ -236,6 +236,7 @@ func (s *Server) applySettings() error {
 	s.certificate.Store(certificate)
 	s.publisher.passphrases.Store(&passphrases)
 	s.publisher.cluster.Store(cluster)
+	s.publisher.authorizations.repeatChecks()
 	s.origins.SetOrigins(s.listOrigins(cluster))
 	return nil
 }

@@ -29,6 +29,9 @@ func getToken(request *http.Request) string {
 // authorizeStream checks that request may write the stream called name.
 func (p *Publisher) authorizeStream(request *http.Request, name string) error {
 	if err := segment.ValidateName(name); err != nil {
+		if p.requiresToken { // err quotes name, which may hold a misplaced token.
+			err = errors.New("invalid name: expected letters, digits, '_', '.' and '-'")
+		}
 		return &refusal{http.StatusBadRequest, reasonInvalidName, fmt.Errorf("stream: %w", err)}
 	}
 	if err := p.authorizeToken(p.requiresToken, getToken(request), name); err != nil {
@@ -44,25 +47,41 @@ func (p *Publisher) authorizeToken(isRequired bool, token, name string) error {
 	case isRequired && token == "":
 		return &refusal{http.StatusUnauthorized, reasonUnauthorized, errNoCredentials}
 	case isRequired && !p.cluster.Load().GetStream(name).AcceptsIngestToken(token):
-		return &refusal{http.StatusForbidden, reasonUnauthorized, fmt.Errorf("the token is not in ingest_token_sha256 of stream %s", name)}
+		return &refusal{http.StatusForbidden, reasonUnauthorized, errors.New("the token is not in ingest_token_sha256 of the stream")}
 	}
 	return p.checkAllowed(name)
 }
 
 func (p *Publisher) checkAllowed(name string) error {
+	if p.redactStreamName(name) == "" && p.isIngestToken(name) {
+		return &refusal{http.StatusForbidden, reasonUnauthorized, errors.New("expected the name of a stream, got an ingest token")}
+	}
 	if !p.cluster.Load().Ingest.AllowsStream(name) {
 		return &refusal{http.StatusForbidden, reasonUnauthorized, fmt.Errorf("stream %s is not in ingest.allowed_streams", name)}
 	}
 	return nil
 }
 
+// isIngestToken reports whether any stream accepts text as its token.
+func (p *Publisher) isIngestToken(text string) bool {
+	return slices.ContainsFunc(p.cluster.Load().Streams, func(stream config.Stream) bool { return stream.AcceptsIngestToken(text) })
+}
+
+// redactStreamName returns name if the cluster file lists it, and otherwise "". Tokens and passphrases are valid
+// stream names, and a misconfigured encoder sends one in that position.
+func (p *Publisher) redactStreamName(name string) string {
+	cluster := p.cluster.Load()
+	if slices.Contains(cluster.Ingest.AllowedStreams, name) || slices.ContainsFunc(cluster.Streams, func(stream config.Stream) bool { return stream.Name == name }) {
+		return name
+	}
+	return ""
+}
+
 // requireMonitor admits the requests that come from this machine or have any stream's ingest token.
 func (p *Publisher) requireMonitor(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		peer, _ := netip.ParseAddrPort(request.RemoteAddr) // The zero address is not a loopback address.
-		token := getToken(request)
-		if p.requiresToken && !peer.Addr().Unmap().IsLoopback() &&
-			!slices.ContainsFunc(p.cluster.Load().Streams, func(stream config.Stream) bool { return stream.AcceptsIngestToken(token) }) {
+		if p.requiresToken && !peer.Addr().Unmap().IsLoopback() && !p.isIngestToken(getToken(request)) {
 			writeRefusal(writer, &refusal{http.StatusUnauthorized, reasonUnauthorized, errors.New("this path needs the ingest token of any stream")})
 			return
 		}

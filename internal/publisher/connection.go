@@ -40,14 +40,15 @@ func (p *Publisher) newConnection(protocol, peerAddress string) *connection {
 // open attaches c to path, which is STREAM or STREAM/RENDITION. After success, the caller calls receive.
 func (c *connection) open(path string, authorize func(streamName string) error) (err error) {
 	name, label, hasLabel := strings.Cut(path, "/")
-	if segment.ValidateName(name) != nil || hasLabel && segment.ValidateName(label) != nil {
+	if segment.ValidateName(name) != nil || hasLabel && (segment.ValidateName(label) != nil || c.publisher.isIngestToken(label)) {
 		// The message omits path, which may hold a misplaced token.
 		return &refusal{http.StatusBadRequest, reasonInvalidName, errors.New("expected STREAM or STREAM/RENDITION, with names of letters, digits, '_', '.' and '-'")}
 	}
-	c.streamName, c.label = name, label
 	if c.access, err = c.publisher.authorizations.addClient(func() error { return authorize(name) }); err != nil {
+		c.streamName = c.publisher.redactStreamName(name)
 		return err
 	}
+	c.streamName, c.label = name, label
 	if c.input, err = c.publisher.OpenInput(name); err != nil {
 		c.access.release()
 	}

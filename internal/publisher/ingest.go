@@ -63,6 +63,10 @@ func isHarmless(request *http.Request, refused *refusal) bool {
 }
 
 func (p *Publisher) rejectUpload(writer http.ResponseWriter, stream, path string, refused *refusal) {
+	// The URL of a client that has not passed authorization may hold a misplaced token.
+	if p.requiresToken && (stream == "" || refused.reason == reasonUnauthorized) || p.isIngestToken(stream) {
+		stream, path = p.redactStreamName(stream), ""
+	}
 	p.metrics.rejectedUploads.WithLabelValues(string(refused.reason)).Inc()
 	p.problems.reportRejection(stream, path, refused)
 	writeRefusal(writer, refused)

@@ -37,7 +37,7 @@ func (h *Handler) reserveForCDN(now time.Time) {
 		if copies == 0 {
 			break
 		}
-		highest, _ := h.inspectRenditions(stream, findMultivariant(stream), now)
+		highest := h.inspectRenditions(stream, now).highest
 		if highest == nil {
 			continue
 		}

@@ -113,7 +113,7 @@ type Handler struct {
 	isDraining                 atomic.Bool
 	drain                      drainState
 	steered                    steeredSessions
-	// incompleteSince maps a *cache.Stream to the time at which a join first found a rendition missing.
+	// incompleteSince maps a missingRendition to the time at which a join first found it missing.
 	incompleteSince sync.Map
 }
 
@@ -147,12 +147,7 @@ func (h *Handler) Tick(now time.Time, usage admission.Usage) (sendRate int64) {
 	h.reserveForCDN(now)
 	h.ticked.Notify()
 	h.metrics.tick(now, usage)
-	h.incompleteSince.Range(func(key, _ any) bool {
-		if stream := key.(*cache.Stream); h.options.Store.Stream(stream.Name) != stream {
-			h.incompleteSince.Delete(key)
-		}
-		return true
-	})
+	h.removeRenditionTimeouts(now)
 	return sendRate
 }
 

@@ -38,7 +38,7 @@ func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts, hasBackup b
 	source, fromMSN, mayHaveCaptions := offer.multivariant, uint64(segment.MaxMSN), false
 	for _, entry := range source.Entries {
 		mayHaveCaptions = mayHaveCaptions || strings.Contains(entry.Attributes, "CLOSED-CAPTIONS")
-		window := findWindow(offer.stream, entry.Rendition)
+		window := offer.windows[entry.Rendition]
 		if window == nil || entry.Tag != playlist.TagStreamInf {
 			continue
 		}

@@ -13,12 +13,6 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
-// renditionTimeout is how long joins wait for the remaining renditions of a stream before they omit them.
-const renditionTimeout = 1500 * time.Millisecond
-
-// offeredRenditionTimeout replaces renditionTimeout for a rendition that a parent offers.
-const offeredRenditionTimeout = 15 * time.Second
-
 // loadTimeout is how long one join waits for renditions that the node is loading. Players wait 10 s or more.
 const loadTimeout = 8 * time.Second
 
@@ -26,11 +20,16 @@ const loadTimeout = 8 * time.Second
 type streamOffer struct {
 	stream       *cache.Stream
 	multivariant *segment.Multivariant
-	// highest is the variant with the highest rate.
+	// newest is the record that carries multivariant.
+	newest *segment.Segment
+	// windows holds the playlist of each rendition that may be listed. missing names the renditions that have none yet.
+	windows map[string]*cache.Window
+	missing []string
+	// highest is the variant in windows with the highest rate, or nil.
 	highest *session.Media
 }
 
-func (o *streamOffer) listsRendition(name string) bool { return findWindow(o.stream, name) != nil }
+func (o *streamOffer) listsRendition(name string) bool { return o.windows[name] != nil }
 
 // findStreamOffer returns the offer of the stream called streamName, or nil and the answer to the request.
 func (h *Handler) findStreamOffer(request *transport.Request, streamName string, now time.Time) (*streamOffer, transport.Result) {
@@ -38,33 +37,32 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 	if result, isServing := h.followStream(request, streamName, changed, now); !isServing {
 		return nil, result
 	}
-	stream := h.options.Store.Stream(streamName)
-	multivariant := findMultivariant(stream)
-	highest, isComplete := h.inspectRenditions(stream, multivariant, now)
-	if highest == nil && multivariant != nil && h.awaitsRendition(stream, multivariant) {
+	offer := h.inspectRenditions(h.options.Store.Stream(streamName), now)
+	if offer.highest == nil && slices.ContainsFunc(offer.missing, func(name string) bool { return h.awaitsRendition(offer.stream, name) }) {
 		return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
 	}
-	if highest == nil {
+	if offer.highest == nil {
 		return nil, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
-	if !isComplete {
-		since, _ := h.incompleteSince.LoadOrStore(stream, now)
-		if deadline := since.(time.Time).Add(renditionTimeout); now.Before(deadline) {
-			return nil, transport.Result{Wait: changed, Deadline: deadline}
-		}
-		// A viewer never learns of a rendition that its join omitted, so a slow fetch is worth a retry.
-		if now.Sub(since.(time.Time)) < offeredRenditionTimeout && h.awaitsRendition(stream, multivariant) {
-			return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
-		}
+	if result, isIncomplete := h.waitForRenditions(request, offer, changed, now); isIncomplete {
+		return nil, result
 	}
 	if h.router.IsLoadingReports(now) && h.findUnhealthyReason() == 0 {
 		return nil, transport.Result{Deadline: now.Add(routing.ExchangeInterval / 2)}
 	}
-	return &streamOffer{stream, multivariant, highest}, transport.Result{}
+	return offer, transport.Result{}
 }
 
 // findMultivariant returns the description in the newest record of stream. It returns nil for a nil stream.
 func findMultivariant(stream *cache.Stream) *segment.Multivariant {
+	if newest := findNewestRecord(stream); newest != nil {
+		return newest.Multivariant
+	}
+	return nil
+}
+
+// findNewestRecord returns the newest record of stream that has a description, or nil. stream may be nil.
+func findNewestRecord(stream *cache.Stream) *segment.Segment {
 	if stream == nil {
 		return nil
 	}
@@ -78,10 +76,7 @@ func findMultivariant(stream *cache.Stream) *segment.Multivariant {
 			newest = candidate
 		}
 	}
-	if newest == nil {
-		return nil
-	}
-	return newest.Multivariant
+	return newest
 }
 
 // compareRecency orders the records of two renditions. One epoch has one clock.
@@ -96,28 +91,26 @@ func findWindow(stream *cache.Stream, name string) *cache.Window {
 	return nil
 }
 
-// inspectRenditions returns the listed variant with the highest rate, or nil, and whether the node
-// lists every rendition of multivariant, which may be nil.
-func (h *Handler) inspectRenditions(stream *cache.Stream, multivariant *segment.Multivariant, now time.Time) (highest *session.Media, isComplete bool) {
-	if multivariant == nil {
-		return nil, false
+// inspectRenditions returns what the node can list of stream, which may be nil.
+func (h *Handler) inspectRenditions(stream *cache.Stream, now time.Time) *streamOffer {
+	offer := &streamOffer{stream: stream, newest: findNewestRecord(stream), windows: map[string]*cache.Window{}}
+	if offer.newest == nil {
+		return offer
 	}
-	isComplete = true
-	for _, entry := range multivariant.Entries {
-		if window := findWindow(stream, entry.Rendition); window == nil {
-			isComplete = isComplete && entry.Rendition == ""
-		} else if entry.Tag == playlist.TagStreamInf {
-			if media := &h.prepareWindow(stream.Renditions[entry.Rendition], window, now).media; highest == nil || media.Demand.ByteRate > highest.Demand.ByteRate {
-				highest = media
+	offer.multivariant = offer.newest.Multivariant
+	for _, entry := range offer.multivariant.Entries {
+		if window := findWindow(stream, entry.Rendition); window != nil {
+			offer.windows[entry.Rendition] = window
+		} else if entry.Rendition != "" {
+			offer.missing = append(offer.missing, entry.Rendition)
+		}
+	}
+	for _, entry := range offer.multivariant.Entries {
+		if window := offer.windows[entry.Rendition]; window != nil && entry.Tag == playlist.TagStreamInf {
+			if media := &h.prepareWindow(stream.Renditions[entry.Rendition], window, now).media; offer.highest == nil || media.Demand.ByteRate > offer.highest.Demand.ByteRate {
+				offer.highest = media
 			}
 		}
 	}
-	return highest, isComplete
-}
-
-// awaitsRendition reports whether a rendition of multivariant is offered but not listed yet.
-func (h *Handler) awaitsRendition(stream *cache.Stream, multivariant *segment.Multivariant) bool {
-	return slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
-		return findWindow(stream, entry.Rendition) == nil && h.options.IsRenditionOffered(stream.Name, entry.Rendition)
-	})
+	return offer
 }

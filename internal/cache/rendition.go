@@ -204,7 +204,7 @@ func (r *Rendition) publish(next *snapshot) {
 		startIndex--
 	}
 	next.runStart = next.entries[startIndex].MSN
-	wasListed := next.window != nil
+	previous := next.window
 	if r.isListing {
 		r.slideWindow(next, next.entries[startIndex:headIndex+1])
 	}
@@ -212,7 +212,7 @@ func (r *Rendition) publish(next *snapshot) {
 	r.snapshot.Store(next)
 	r.notifyWaiters()
 	r.store.advanced.Notify()
-	if !wasListed && next.window != nil {
+	if next.window != nil && (previous == nil || previous.Ended != next.window.Ended) {
 		r.store.changed.Notify()
 	}
 }

@@ -73,7 +73,7 @@ func (s *Store) Rendition(stream, rendition string) *Rendition {
 	return nil
 }
 
-// Changed returns a channel that closes when a rendition is added, first listed or removed, and on Notify.
+// Changed returns a channel that closes when a rendition is added, first listed, ended, restarted or removed, and on Notify.
 func (s *Store) Changed() <-chan struct{} { return s.changed.Changed() }
 
 // Advanced returns a channel that closes on any change to any rendition.

@@ -56,6 +56,9 @@ func (h *Handler) waitForRenditions(request *transport.Request, offer *streamOff
 
 // awaitsRendition reports whether the node is loading the missing rendition called name.
 func (h *Handler) awaitsRendition(stream *cache.Stream, name string) bool {
+	if window := findWindow(stream, name); window != nil && window.Ended {
+		return h.isRestartAnnounced(stream.Renditions[name])
+	}
 	return h.options.IsRenditionOffered(stream.Name, name)
 }
 

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -53,37 +52,6 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 	return offer, transport.Result{}
 }
 
-// findMultivariant returns the description in the newest record of stream. It returns nil for a nil stream.
-func findMultivariant(stream *cache.Stream) *segment.Multivariant {
-	if newest := findNewestRecord(stream); newest != nil {
-		return newest.Multivariant
-	}
-	return nil
-}
-
-// findNewestRecord returns the newest record of stream that has a description, or nil. stream may be nil.
-func findNewestRecord(stream *cache.Stream) *segment.Segment {
-	if stream == nil {
-		return nil
-	}
-	var newest *segment.Segment
-	for _, rendition := range stream.Renditions {
-		candidate := rendition.Head()
-		if window := rendition.Window(); candidate.Multivariant == nil && window != nil {
-			candidate = window.Last()
-		}
-		if candidate.Multivariant != nil && (newest == nil || compareRecency(candidate, newest) > 0) {
-			newest = candidate
-		}
-	}
-	return newest
-}
-
-// compareRecency orders the records of two renditions. One epoch has one clock.
-func compareRecency(a, b *segment.Segment) int {
-	return cmp.Or(a.Epoch.Compare(b.Epoch), cmp.Compare(a.MSN, b.MSN), a.IngestedAt.Compare(b.IngestedAt))
-}
-
 func findWindow(stream *cache.Stream, name string) *cache.Window {
 	if rendition := stream.Renditions[name]; rendition != nil {
 		return rendition.Window()
@@ -99,7 +67,7 @@ func (h *Handler) inspectRenditions(stream *cache.Stream, now time.Time) *stream
 	}
 	offer.multivariant = offer.newest.Multivariant
 	for _, entry := range offer.multivariant.Entries {
-		if window := findWindow(stream, entry.Rendition); window != nil {
+		if window := findWindow(stream, entry.Rendition); window != nil && !h.isOutdated(offer, entry.Rendition) {
 			offer.windows[entry.Rendition] = window
 		} else if entry.Rendition != "" {
 			offer.missing = append(offer.missing, entry.Rendition)
@@ -113,4 +81,10 @@ func (h *Handler) inspectRenditions(stream *cache.Stream, now time.Time) *stream
 		}
 	}
 	return offer
+}
+
+// isOutdated reports whether the playlist of the held rendition called name is that of an earlier broadcast.
+func (h *Handler) isOutdated(offer *streamOffer, name string) bool {
+	rendition := offer.stream.Renditions[name]
+	return isFromEarlierBroadcast(offer.stream, rendition, offer.newest) || h.isRestartAnnounced(rendition)
 }

@@ -35,6 +35,9 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		followed.findCachedRendition(u.options.Store, now)
 		u.updateOffer(followed)
 		u.planLiveEdge(ctx, followed, now)
+	}
+	lacksHead := followedStream.lacksHead()
+	for _, followed := range followedStream.renditions {
 		if followed.cachedRendition == nil {
 			continue
 		}
@@ -45,6 +48,9 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
 		if followed.cachedRendition.Window() != nil || !followed.isOffered {
 			continue
+		}
+		if lacksHead && followed.getHead().Ended {
+			continue // The missing head may belong to the next broadcast.
 		}
 		isOfferComplete := followed.firstOffer != nil || age >= liveEdgeTimeout || !u.awaitsWatch(followed, now)
 		if isOfferComplete && followed.checkLiveEdge(age) && isBackfilled {
@@ -96,6 +102,16 @@ func (r *rendition) checkLiveEdge(age time.Duration) bool {
 		return head.NextMSN > offer.Last && (hasNews || age >= liveEdgeTimeout)
 	}
 	return hasReached(*r.firstOffer) || hasReached(r.offer) // The offer falls when the watch that was ahead fails.
+}
+
+// lacksHead reports whether the node has yet to receive the head of an offered rendition.
+func (s *stream) lacksHead() bool {
+	for _, followed := range s.renditions {
+		if followed.isOffered && followed.cachedRendition == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // isLoaded reports whether the stream lists every offered rendition and lacks nothing below their heads.

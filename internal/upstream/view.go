@@ -9,6 +9,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/failover"
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // view is the goroutine's state as requests see it. It is immutable.
@@ -128,6 +129,7 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 	for key := range current.kept {
 		delete(catalog[key.Stream], key.Rendition)
 	}
+	u.removePrematureEnds(catalog, current)
 	for key, offer := range current.offers {
 		announced, isHeld := catalog[key.Stream][key.Rendition]
 		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
@@ -139,6 +141,27 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 		}
 	}
 	return catalog
+}
+
+// removePrematureEnds removes an ended rendition that the node does not list yet from catalog, unless catalog has every offered
+// rendition of its stream. A child would otherwise take the end of an earlier broadcast for the whole stream.
+func (u *Upstream) removePrematureEnds(catalog peer.Catalog, current *view) {
+	incompleteStreams := map[string]bool{}
+	for key := range current.offers {
+		if _, isHeld := catalog[key.Stream][key.Rendition]; !isHeld {
+			incompleteStreams[key.Stream] = true
+		}
+	}
+	for stream, ranges := range catalog {
+		maps.DeleteFunc(ranges, func(name string, _ peer.Range) bool {
+			// A fetch can finish before the view has its offer.
+			if _, isOffered := current.offers[failover.Key{Stream: stream, Rendition: name}]; isOffered && !incompleteStreams[stream] {
+				return false
+			}
+			rendition := u.options.Store.Rendition(stream, name)
+			return rendition != nil && rendition.Window() == nil && rendition.Head().Kind == segment.KindEnd
+		})
+	}
 }
 
 // Parent returns the name of the parent in use, or "".

@@ -54,3 +54,8 @@ func (w *Window) First() *segment.Segment { return w.Segments[0] }
 
 // Last returns the newest listed segment.
 func (w *Window) Last() *segment.Segment { return w.Segments[len(w.Segments)-1] }
+
+// IsStopped reports whether w ends with the gaps of a rendition that has stopped. One lost upload leaves only one gap.
+func (w *Window) IsStopped() bool {
+	return w.Last().Kind == segment.KindGap && w.Segments[max(len(w.Segments)-2, 0)].Kind == segment.KindGap
+}

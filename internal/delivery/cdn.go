@@ -37,6 +37,20 @@ func appendPlayerForm(location string, request *transport.Request) string {
 	return location
 }
 
+// identifyRecipient is identifyPlayer for any route. Under /cdn/ only the URL counts.
+func identifyRecipient(request *transport.Request) player {
+	if !strings.HasPrefix(request.Path, cdnDirectory) {
+		return identifyPlayer(request)
+	}
+	switch name, _ := findQueryValue(request.Query, formParameter); name {
+	case chromiumFormName:
+		return chromiumPlayer
+	case gstreamerFormName:
+		return gstreamerPlayer
+	}
+	return standardPlayer
+}
+
 // CDNSettings configure /cdn/ and the overflow to it. The zero value disables both.
 type CDNSettings struct {
 	// AcceptsToken reports whether a Bearer token is that of a downstream cache.

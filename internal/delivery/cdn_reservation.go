@@ -37,7 +37,7 @@ func (h *Handler) reserveForCDN(now time.Time) {
 		if copies == 0 {
 			break
 		}
-		highest := h.inspectRenditions(stream, now).highest
+		highest := h.inspectRenditions(stream, recentGap, now).highest
 		if highest == nil {
 			continue
 		}

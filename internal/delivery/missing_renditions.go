@@ -66,7 +66,7 @@ func (h *Handler) awaitsRendition(stream *cache.Stream, name string) bool {
 func (h *Handler) removeRenditionTimeouts(now time.Time) {
 	for key := range h.incompleteSince.Range {
 		missing := key.(missingRendition)
-		offer := h.inspectRenditions(h.options.Store.Stream(missing.stream), now)
+		offer := h.inspectRenditions(h.options.Store.Stream(missing.stream), recentGap, now)
 		if offer.highest == nil || !slices.Contains(offer.listMissingRenditions(), missing) {
 			h.incompleteSince.Delete(key)
 		}

@@ -36,7 +36,7 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 	if result, isServing := h.followStream(request, streamName, changed, now); !isServing {
 		return nil, result
 	}
-	offer := h.inspectRenditions(h.options.Store.Stream(streamName), now)
+	offer := h.inspectRenditions(h.options.Store.Stream(streamName), getToleratedGapLevel(request), now)
 	if offer.highest == nil && slices.ContainsFunc(offer.missing, func(name string) bool { return h.awaitsRendition(offer.stream, name) }) {
 		return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
 	}
@@ -59,8 +59,8 @@ func findWindow(stream *cache.Stream, name string) *cache.Window {
 	return nil
 }
 
-// inspectRenditions returns what the node can list of stream, which may be nil.
-func (h *Handler) inspectRenditions(stream *cache.Stream, now time.Time) *streamOffer {
+// inspectRenditions returns what the node can list of stream, which may be nil, for a player that survives toleratedLevel.
+func (h *Handler) inspectRenditions(stream *cache.Stream, toleratedLevel gapLevel, now time.Time) *streamOffer {
 	offer := &streamOffer{stream: stream, newest: findNewestRecord(stream), windows: map[string]*cache.Window{}}
 	if offer.newest == nil {
 		return offer
@@ -73,6 +73,7 @@ func (h *Handler) inspectRenditions(stream *cache.Stream, now time.Time) *stream
 			offer.missing = append(offer.missing, entry.Rendition)
 		}
 	}
+	offer.omitGaps(toleratedLevel)
 	for _, entry := range offer.multivariant.Entries {
 		if window := offer.windows[entry.Rendition]; window != nil && entry.Tag == playlist.TagStreamInf {
 			if media := &h.prepareWindow(stream.Renditions[entry.Rendition], window, now).media; offer.highest == nil || media.Demand.ByteRate > offer.highest.Demand.ByteRate {

@@ -114,6 +114,16 @@ func (r *Rendition) FindResource(fileName string) *segment.Resource {
 			}
 		}
 	}
+	for _, files := range [][]*PartFile{current.openFiles, current.skippedFiles} {
+		if len(files) == 0 {
+			continue
+		}
+		for _, resource := range files[0].Record.Resources() { // The parts of one segment share their resources.
+			if resource.FileName() == fileName {
+				return resource
+			}
+		}
+	}
 	return nil
 }
 

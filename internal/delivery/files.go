@@ -211,6 +211,7 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 func (h *Handler) serveResource(request *transport.Request, t *target, cacheControl string, now time.Time) transport.Result {
 	rendition, changed := h.findRendition(t)
 	if rendition != nil {
+		changed = rendition.PartsChanged()
 		if resource := rendition.FindResource(t.fileName); resource != nil {
 			return respond(newFile(strings.Clone(t.fileName), resource.Data, cacheControl).selectResponse(request))
 		}

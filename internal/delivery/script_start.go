@@ -58,10 +58,19 @@ func (h *Handler) prepareScriptStart(offer *streamOffer, listsParts, hasBackup b
 	if !mayHaveCaptions {
 		source = &segment.Multivariant{Tags: source.Tags, Entries: append([]segment.MultivariantEntry{emptyCaptionGroup}, source.Entries...)}
 	}
-	if fromMSN == 0 {
+	// video.js takes the first entries of all playlists for one media time. Audio and subtitles have their own cuts and numbers,
+	// so fromMSN cannot shorten their playlists equally.
+	if fromMSN == 0 || !listsParts && hasAlternatePlaylist(source) {
 		return source, ""
 	}
 	return source, "?" + fromParameter + "=" + strconv.FormatUint(fromMSN, 10)
+}
+
+// hasAlternatePlaylist reports whether multivariant, which may be nil, has a playlist that a player loads beside its variant's.
+func hasAlternatePlaylist(multivariant *segment.Multivariant) bool {
+	return multivariant != nil && slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+		return entry.Tag == playlist.TagMedia && entry.Rendition != ""
+	})
 }
 
 // mayHaveCaptions reports whether newest has closed captions, or is encrypted or a gap so that it may hide them.
@@ -134,12 +143,8 @@ func (h *Handler) renderShakaStart(reload *reload, hasBackup bool) *transport.Re
 	}
 	last := segments[len(segments)-1]
 	seekRange := sumDurations(segments) - cmp.Or(last.HoldBack, sumDurations(segments[max(len(segments)-playlist.MinHoldBackMultiple, 0):]))
-	// The playlist of separate audio is complete, and extends the seek range.
-	hasAudioPlaylist := last.Multivariant != nil && slices.ContainsFunc(last.Multivariant.Entries, func(entry segment.MultivariantEntry) bool {
-		return entry.Rendition != "" && strings.Contains(entry.Attributes, "TYPE=AUDIO")
-	})
 	holdBack, needsHoldBack := sumDurations(segments)+startMargin, seekRange <= maxUnseekedRange
-	if hasAudioPlaylist {
+	if hasAlternatePlaylist(last.Multivariant) { // The playlists are complete.
 		holdBack, needsHoldBack = max(shakaStartSeconds*time.Second, last.HoldBack), hasBackup && reload.prepared.targetDuration == time.Second
 	}
 	if !needsHoldBack || reload.hasEnded {

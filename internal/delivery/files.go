@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"path"
@@ -175,6 +176,9 @@ func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
 func (h *Handler) findRendition(t *target) (*cache.Rendition, <-chan struct{}) {
 	changed := h.options.Store.Changed()
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
+		if rendition.Head().IsWithdrawn() {
+			rendition = cmp.Or(h.findFileHolder(t), rendition)
+		}
 		return rendition, rendition.Changed()
 	}
 	return nil, changed

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +66,7 @@ type preparedWindow struct {
 	segments       []*segment.Segment
 	media          session.Media
 	targetDuration time.Duration
+	gapLevel       gapLevel
 	// listedAt is the time of the first request that saw the window's last segment.
 	listedAt time.Time
 	forms    *playlistForms
@@ -104,6 +104,7 @@ func (h *Handler) prepareWindow(rendition *cache.Rendition, window *cache.Window
 			segments:       window.Segments,
 			media:          h.describeMedia(&window.Last().Record),
 			targetDuration: time.Duration(playlist.GetTargetDuration(window.Segments)) * time.Second,
+			gapLevel:       computeGapLevel(window),
 			listedAt:       window.LiveEdgeMemo.Load(func() any { return now }).(time.Time),
 			forms:          h.prepareForms(window, playlist.PartOptions{}),
 
@@ -183,6 +184,11 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		return reload{}, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
 	prepared := h.prepareWindow(rendition, window, now)
+	if prepared.gapLevel != noGap {
+		if result, isDiverted := h.divertFromGaps(request, t, rendition, window, now); isDiverted {
+			return reload{}, result
+		}
+	}
 	directives, isValid := parseReloadDirectives(request.Query)
 	if window.Ended {
 		directives = reloadDirectives{fromMSN: directives.fromMSN}
@@ -337,5 +343,5 @@ func (f playlistForm) selectResponse(request *transport.Request) *transport.Resp
 // isUndeclared reports whether the node holds a multivariant playlist of t's stream that omits t's rendition.
 func (h *Handler) isUndeclared(t *target) bool {
 	multivariant := findMultivariant(h.options.Store.Stream(t.stream))
-	return multivariant != nil && !slices.ContainsFunc(multivariant.Entries, func(entry segment.MultivariantEntry) bool { return entry.Rendition == t.rendition })
+	return multivariant != nil && !multivariant.HasRendition(t.rendition)
 }

@@ -54,6 +54,11 @@ func (h *Handler) waitForRenditions(request *transport.Request, offer *streamOff
 	return transport.Result{}, false
 }
 
+// isLoadingLadder reports whether the node is loading any rendition that offer lacks.
+func (h *Handler) isLoadingLadder(offer *streamOffer) bool {
+	return slices.ContainsFunc(offer.missing, func(name string) bool { return h.awaitsRendition(offer.stream, name) })
+}
+
 // awaitsRendition reports whether the node is loading the missing rendition called name.
 func (h *Handler) awaitsRendition(stream *cache.Stream, name string) bool {
 	if window := findWindow(stream, name); window != nil && window.Ended {

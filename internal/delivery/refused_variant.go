@@ -15,7 +15,12 @@ import (
 // and GStreamer end playback on any error, so they are redirected to the next lower variant, where admission decides again.
 func (h *Handler) refuseVariant(request *transport.Request, t *target, cause reason, now time.Time) transport.Result {
 	if kind := identifyPlayer(request); kind == chromiumPlayer || kind == gstreamerPlayer {
-		if lower := findLowerVariant(findMultivariant(h.options.Store.Stream(t.stream)), t.rendition); lower != "" {
+		offer := h.inspectRenditions(h.options.Store.Stream(t.stream), getToleratedGapLevel(request), now)
+		lower := findLowerVariant(offer.multivariant, t.rendition)
+		for lower != "" && !offer.listsRendition(lower) { // A variant with gaps would redirect the player back.
+			lower = findLowerVariant(offer.multivariant, lower)
+		}
+		if lower != "" {
 			h.metrics.refusals[cause].Inc()
 			return respond(newRedirect(appendQuery("../"+lower+"/"+t.fileName, request, nil)))
 		}
@@ -30,7 +35,7 @@ func findLowerVariant(multivariant *segment.Multivariant, rendition string) (low
 	// A rendition may be listed once for each audio group. Its lowest entry keeps redirects from forming a cycle.
 	index := slices.IndexFunc(variants, func(listed variant) bool { return listed.rendition == rendition })
 	for _, candidate := range variants[:max(index, 0)] {
-		if refused := variants[index]; candidate.hasVideo == refused.hasVideo && candidate.hasAudioGroup == refused.hasAudioGroup {
+		if candidate.hasTracksOf(variants[index]) {
 			lower = candidate.rendition
 		}
 	}
@@ -42,6 +47,10 @@ type variant struct {
 	rendition               string
 	bandwidth               int
 	hasVideo, hasAudioGroup bool
+}
+
+func (v variant) hasTracksOf(other variant) bool {
+	return v.hasVideo == other.hasVideo && v.hasAudioGroup == other.hasAudioGroup
 }
 
 // listVariants returns the variants of multivariant, which may be nil, by ascending bandwidth.

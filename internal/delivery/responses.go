@@ -52,6 +52,7 @@ const (
 	reasonInvalidLatency
 	reasonRevoked
 	reasonSessionLimit
+	reasonRenditionStopped
 	reasonCount
 )
 
@@ -83,20 +84,21 @@ func describeReasons() [reasonCount]reasonDescription {
 		reasonNoEdge:           {"no-edge", unavailable, "no edge can take a new viewer now", 3, 12, nil},
 		reasonReserveFull:      {"reserve-full", unavailable, "there is no room for a viewer from another edge", 1, 3, nil},
 		// On 410 every player changes the variant at once. hls.js would retry a 5xx, and ExoPlayer a 429.
-		reasonSwitchHeld:      {"switch-held", http.StatusGone, "there is no room for this rendition now; play a lower one", 5, 15, nil},
-		reasonStepDown:        {"step-down", http.StatusGone, "this edge has lost capacity; play a lower rendition", 5, 15, nil},
-		reasonTokenRate:       {"token-rate", tooMany, "this session exceeds the byte rate of one viewer", 1, 3, nil},
-		reasonDraining:        {"draining", unavailable, "this node is shutting down", 0, 0, nil},
-		reasonCatchingUp:      {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},
-		reasonIsolated:        {"isolated", unavailable, "this node cannot get new segments from a parent", 0, 0, nil},
-		reasonUpstreamTimeout: {"upstream-timeout", unavailable, "the file did not arrive from upstream in time", 0, 0, nil},
-		reasonStalledRequest:  {"stalled-request", http.StatusGone, "a segment request may be waiting at a failed edge; switch to another variant", 0, 0, nil},
-		reasonReloadTimeout:   {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
-		reasonInvalidCDNToken: {"invalid-cdn-token", http.StatusUnauthorized, "expected Authorization: Bearer with a token whose digest is in cdn.token_sha256", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
-		reasonCDNUnverified:   {"cdn-unverified", http.StatusForbidden, "this stream requires a JWT and is not in cdn.verified_streams", 0, 0, nil},
-		reasonHintWithdrawn:   {"hint-withdrawn", http.StatusNotFound, "no such part; the stream has continued with another one", 0, 0, nil},
-		reasonInvalidLatency:  {"invalid-latency", http.StatusBadRequest, "expected latency=low or latency=normal", 0, 0, nil},
-		reasonCDNRate:         {"cdn-rate", unavailable, "the caches fetch more than cdn.copies times the stream's rate", 1, 3, nil},
+		reasonSwitchHeld:       {"switch-held", http.StatusGone, "there is no room for this rendition now; play a lower one", 5, 15, nil},
+		reasonStepDown:         {"step-down", http.StatusGone, "this edge has lost capacity; play a lower rendition", 5, 15, nil},
+		reasonRenditionStopped: {"rendition-stopped", http.StatusGone, "the encoder no longer supplies this rendition; play another one, or join again", 0, 0, nil},
+		reasonTokenRate:        {"token-rate", tooMany, "this session exceeds the byte rate of one viewer", 1, 3, nil},
+		reasonDraining:         {"draining", unavailable, "this node is shutting down", 0, 0, nil},
+		reasonCatchingUp:       {"catching-up", unavailable, "this node has not caught up with the stream", 0, 0, nil},
+		reasonIsolated:         {"isolated", unavailable, "this node cannot get new segments from a parent", 0, 0, nil},
+		reasonUpstreamTimeout:  {"upstream-timeout", unavailable, "the file did not arrive from upstream in time", 0, 0, nil},
+		reasonStalledRequest:   {"stalled-request", http.StatusGone, "a segment request may be waiting at a failed edge; switch to another variant", 0, 0, nil},
+		reasonReloadTimeout:    {"reload-timeout", unavailable, "the requested segment did not appear in time", 0, 0, nil},
+		reasonInvalidCDNToken:  {"invalid-cdn-token", http.StatusUnauthorized, "expected Authorization: Bearer with a token whose digest is in cdn.token_sha256", 0, 0, []transport.HeaderField{{Name: "WWW-Authenticate", Value: "Bearer"}}},
+		reasonCDNUnverified:    {"cdn-unverified", http.StatusForbidden, "this stream requires a JWT and is not in cdn.verified_streams", 0, 0, nil},
+		reasonHintWithdrawn:    {"hint-withdrawn", http.StatusNotFound, "no such part; the stream has continued with another one", 0, 0, nil},
+		reasonInvalidLatency:   {"invalid-latency", http.StatusBadRequest, "expected latency=low or latency=normal", 0, 0, nil},
+		reasonCDNRate:          {"cdn-rate", unavailable, "the caches fetch more than cdn.copies times the stream's rate", 1, 3, nil},
 	}
 }
 
@@ -159,7 +161,7 @@ func (h *Handler) refuse(request *transport.Request, cause reason, now time.Time
 // refuseWith is refuse with a response that the caller has built.
 func (h *Handler) refuseWith(request *transport.Request, cause reason, response *transport.Response, now time.Time) transport.Result {
 	h.metrics.refusals[cause].Inc()
-	isUrgent := slices.Contains([]reason{reasonSwitchHeld, reasonStepDown, reasonIsolated, reasonReserveFull, reasonHintWithdrawn}, cause)
+	isUrgent := slices.Contains([]reason{reasonSwitchHeld, reasonStepDown, reasonIsolated, reasonReserveFull, reasonHintWithdrawn, reasonRenditionStopped}, cause)
 	delay := errorDelay
 	if !h.floodLimiter.AllowN(now, 1) && h.controller.IsConstrained() {
 		delay = floodErrorDelay

@@ -86,7 +86,7 @@ func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now 
 		return h.serveJoin(request, route.stream, route.subject, now)
 	}
 	stream := h.options.Store.Stream(route.stream)
-	if highest, _ := h.inspectRenditions(stream, findMultivariant(stream), now); highest != nil {
+	if highest := h.inspectRenditions(stream, recentGap, now).highest; highest != nil {
 		h.controller.ExpectJoin(highest.Demand)
 	}
 	state := h.options.Source.StreamState(route.stream)

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -37,7 +36,7 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 		return nil, result
 	}
 	offer := h.inspectRenditions(h.options.Store.Stream(streamName), getToleratedGapLevel(request), now)
-	if offer.highest == nil && slices.ContainsFunc(offer.missing, func(name string) bool { return h.awaitsRendition(offer.stream, name) }) {
+	if offer.highest == nil && h.isLoadingLadder(offer) {
 		return nil, h.waitOrRefuse(request, changed, loadTimeout, reasonUpstreamTimeout, now)
 	}
 	if offer.highest == nil {

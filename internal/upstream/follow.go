@@ -87,7 +87,7 @@ func (r *rendition) getHead() failover.Head {
 		open = nil
 	}
 	return failover.Head{
-		NextMSN: next, PartCount: len(open), Epoch: head.Epoch, Ended: head.Kind == segment.KindEnd,
+		NextMSN: next, PartCount: len(open), Epoch: head.Epoch, Ended: head.Kind == segment.KindEnd || head.IsWithdrawn(),
 		TargetDuration: time.Duration(head.TargetDuration) * time.Second, PartTarget: head.PartTarget,
 		PartHoldBack: playlist.ComputePartHoldBack([]*segment.Segment{head}, nil, false),
 	}

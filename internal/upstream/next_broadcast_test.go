@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/failover"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -37,4 +38,16 @@ func TestEndedRenditionIsWithheldUntilEveryOfferedHeadIsHeld(t *testing.T) {
 	testutil.Must(t, err)
 	store.Insert(head)
 	testutil.Must(t, checkEndedRendition(true))
+}
+
+func TestRenditionThatLeftTheLadderIsNotAwaited(t *testing.T) {
+	store := cache.NewStore(testLimits)
+	ladder := &segment.Multivariant{Entries: []segment.MultivariantEntry{{Rendition: "declared"}}}
+	for name, isEnded := range map[string]bool{"declared": false, "removed": true} {
+		gap, err := segment.Seal(segment.Record{Stream: streamName, Rendition: name, MSN: 1, Kind: segment.KindGap, Multivariant: ladder}, nil)
+		testutil.Must(t, err)
+		store.Insert(gap)
+		followed := &rendition{cachedRendition: store.Rendition(streamName, name)}
+		testutil.Must(t, compareValues("Ended of "+name, followed.getHead().Ended, isEnded))
+	}
 }

@@ -152,6 +152,21 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
   }
 };
 
+/**
+ * Switches to the nearest other level if the playlist of levelIndex ends with two gaps. hls.js does not, because
+ * createLoadPolicy makes it retry every error that has no response.
+ * @param {Hls} hls
+ * @param {number} levelIndex
+ */
+const leaveStoppedLevel = (hls, levelIndex) => {
+  const level = hls.levels[levelIndex];
+  const candidates = [...hls.levels.keys()].filter((index) => index !== levelIndex && hls.levels[index].loadError === 0);
+  if (candidates.length > 0 && level?.details?.fragments.slice(-2).every((fragment) => fragment.gap)) {
+    level.loadError++; // hls.js does not switch up to a level with an error.
+    hls.nextLoadLevel = candidates.findLast((index) => index < levelIndex) ?? candidates[0];
+  }
+};
+
 /** All times are values of performance.now. */
 class PlaybackSession {
   hls;
@@ -302,6 +317,9 @@ class PlaybackSession {
       this.refusalReason = getResponseHeader(error.networkDetails, 'Segrelay-Reason');
     }
     this.hasFatalError ||= error.fatal;
+    if (error.details === Hls.ErrorDetails.FRAG_GAP && error.frag.type === 'main') {
+      leaveStoppedLevel(this.hls, error.frag.level);
+    }
     const { hls } = this;
     const level = hls.loadLevelObj;
     if (error.fatal || !level || !/Load(Error|TimeOut)$/.test(error.details) || !isEdgeFailure(error.response?.code)) {

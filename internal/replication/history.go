@@ -14,19 +14,25 @@ import (
 type History []*segment.Segment
 
 // IterateCurrent yields, in MSN order, the segments that no other segment of h supersedes.
-func (h History) IterateCurrent() iter.Seq[*segment.Segment] {
+func (h History) IterateCurrent() iter.Seq[*segment.Segment] { return h.iterateByState(false) }
+
+func (h History) iterateByState(selectsSuperseded bool) iter.Seq[*segment.Segment] {
 	return func(yield func(*segment.Segment) bool) {
 		var highest segment.Epoch
 		for _, record := range h {
-			if record.Epoch.Compare(highest) >= 0 {
+			isSuperseded := record.Epoch.Compare(highest) < 0
+			if !isSuperseded {
 				highest = record.Epoch
-				if !yield(record) {
-					return
-				}
+			}
+			if isSuperseded == selectsSuperseded && !yield(record) {
+				return
 			}
 		}
 	}
 }
+
+// IterateSuperseded yields the segments that IterateCurrent omits.
+func (h History) IterateSuperseded() iter.Seq[*segment.Segment] { return h.iterateByState(true) }
 
 // GetNewest returns the last segment that is not superseded, or nil if h is empty.
 func (h History) GetNewest() (newest *segment.Segment) {
@@ -72,10 +78,23 @@ func (h History) Remove(disk Disk, isRemoved func(*segment.Segment) bool) Histor
 // Find returns the inventory's entry for the record that target describes.
 func (i RenditionInventory) Find(target Entry) (Entry, bool) {
 	index, isFound := slices.BinarySearchFunc(i.Entries, target.MSN, func(entry Entry, msn uint64) int { return cmp.Compare(entry.MSN, msn) })
-	if !isFound || i.Entries[index].FileName != target.FileName {
-		return Entry{}, false
+	if isFound && i.Entries[index].FileName == target.FileName {
+		return i.Entries[index], true
 	}
-	return i.Entries[index], true
+	if index = slices.IndexFunc(i.Superseded, func(entry Entry) bool { return entry.FileName == target.FileName }); index >= 0 {
+		return i.Superseded[index], true
+	}
+	return Entry{}, false
+}
+
+// ListAllEntries returns Entries and Superseded by ascending MSN, then by descending epoch. The result must not be modified.
+func (i RenditionInventory) ListAllEntries() []Entry {
+	if len(i.Superseded) == 0 {
+		return i.Entries
+	}
+	return slices.SortedFunc(slices.Values(slices.Concat(i.Entries, i.Superseded)), func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.MSN, b.MSN), b.Epoch.Compare(a.Epoch))
+	})
 }
 
 // HoldsDurably reports whether the node has fsynced the record that target describes.

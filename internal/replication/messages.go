@@ -46,11 +46,14 @@ type Entry struct {
 	IsDurable bool   `json:"durable,omitempty"`
 }
 
-// RenditionInventory lists a rendition's records that no higher epoch has superseded, in MSN order.
+// RenditionInventory lists a rendition's records in MSN order.
 type RenditionInventory struct {
 	// Floor is the lowest MSN that the node still accepts.
-	Floor   uint64  `json:"floor,omitempty"`
+	Floor uint64 `json:"floor,omitempty"`
+	// Entries holds the records that no higher epoch has superseded.
 	Entries []Entry `json:"entries,omitempty"`
+	// Superseded holds all others. No writer continues them, but nodes may list them, so they are replicated too.
+	Superseded []Entry `json:"superseded,omitempty"`
 	// Unchanged stands for entries of the receiver's previous inventory that precede Entries. Inventory.Expand resolves it.
 	Unchanged EntryRange `json:"unchanged,omitzero"`
 }
@@ -100,7 +103,8 @@ func (i *Inventory) Expand(previous Inventory) error {
 		if start < 0 || unchanged.Count > len(knownEntries)-start || knownEntries[start+unchanged.Count-1].MSN != unchanged.LastMSN {
 			return fmt.Errorf("expand inventory of rendition %s: the previous one lacks the range %+v", name, unchanged)
 		}
-		i.Renditions[name] = RenditionInventory{Floor: rendition.Floor, Entries: slices.Concat(knownEntries[start:start+unchanged.Count], rendition.Entries)}
+		rendition.Entries, rendition.Unchanged = slices.Concat(knownEntries[start:start+unchanged.Count], rendition.Entries), EntryRange{}
+		i.Renditions[name] = rendition
 	}
 	return nil
 }

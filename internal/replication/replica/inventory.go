@@ -93,11 +93,18 @@ func (r *Replica) BuildInventoryAfter(streamName string, version uint64) replica
 				built.Unchanged.LastMSN, built.Unchanged.Count = record.MSN, built.Unchanged.Count+1
 				continue
 			}
-			entry := replication.DescribeSegment(record)
-			entry.IsDurable = r.options.Disk.IsDurable(record)
-			built.Entries = append(built.Entries, entry)
+			built.Entries = append(built.Entries, r.buildEntry(record))
+		}
+		for record := range rendition.segments.IterateSuperseded() {
+			built.Superseded = append(built.Superseded, r.buildEntry(record))
 		}
 		inventory.Renditions[name] = built
 	}
 	return inventory
+}
+
+func (r *Replica) buildEntry(record *segment.Segment) replication.Entry {
+	entry := replication.DescribeSegment(record)
+	entry.IsDurable = r.options.Disk.IsDurable(record)
+	return entry
 }

@@ -235,7 +235,7 @@ func (r *Replica) MayReceive(streamName, renditionName string, msn uint64) bool 
 func (r *Replica) ExtendCatalog(catalog peer.Catalog) {
 	pending := map[[2]string][]uint64{}
 	for _, repair := range r.repairs {
-		if repair.isRecovery && r.IsRecovered() {
+		if repair.isRecovery && r.IsRecovered() && !r.isSuperseded(repair) {
 			key := [2]string{repair.Stream, repair.Rendition}
 			pending[key] = append(pending[key], repair.Entry.MSN)
 		}

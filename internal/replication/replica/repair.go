@@ -52,6 +52,8 @@ type pendingRepair struct {
 	rank uint64
 	// isRecovery is true if the first inventory of a surveyed neighbor offered the record.
 	isRecovery bool
+	// isSupersededOnHolder is true if a holder has a record that supersedes this one.
+	isSupersededOnHolder bool
 }
 
 // ObservePosition records that some node holds a record of epoch at position.
@@ -77,7 +79,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 		delay = 0
 	}
 	for renditionName, offered := range inventory.Renditions {
-		for _, entry := range stream.renditions[renditionName].skipHeld(offered.Entries) {
+		for index, entry := range slices.Concat(offered.Superseded, stream.renditions[renditionName].skipHeld(offered.Entries)) {
 			if !stream.renditions[renditionName].needs(entry) ||
 				!stream.progress.IsPlausible(replication.Progress{Epoch: entry.Epoch, Current: entry.GetPosition(renditionName)}) {
 				continue
@@ -89,6 +91,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 				r.repairs[key] = repair
 			}
 			repair.Entry.IsDurable = repair.Entry.IsDurable || entry.IsDurable
+			repair.isSupersededOnHolder = repair.isSupersededOnHolder || index < len(offered.Superseded)
 			repair.dueAt, repair.isRecovery = getEarlierTime(repair.dueAt, now.Add(delay)), repair.isRecovery || isRecovery
 			if !slices.Contains(repair.holders, neighbor) {
 				r.repairScanAt = getEarlierTime(r.repairScanAt, now.Add(delay))
@@ -140,7 +143,7 @@ func (r *Replica) scanRepairs(now time.Time) (started []Repair) {
 		case repair.isFetching:
 		case !r.needsRepair(repair):
 			delete(r.repairs, key)
-		case !repair.dueAt.After(now):
+		case !repair.dueAt.After(now) && !r.awaitsSupersedingRecord(repair):
 			repair.rank, due = r.rankRepair(repair), append(due, repair)
 		}
 	}
@@ -174,6 +177,19 @@ func (r *Replica) assignHolder(repair *pendingRepair) bool {
 
 func (r *Replica) needsRepair(repair *pendingRepair) bool {
 	return r.getRendition(repair.Stream, repair.Rendition).needs(repair.Entry)
+}
+
+// isSuperseded reports whether no writer continues the record of repair.
+func (r *Replica) isSuperseded(repair *pendingRepair) bool {
+	rendition := r.getRendition(repair.Stream, repair.Rendition)
+	return repair.isSupersededOnHolder || rendition != nil && rendition.segments.Supersedes(repair.Entry)
+}
+
+// awaitsSupersedingRecord reports whether another repair supersedes this one. The record that arrives first is listed.
+func (r *Replica) awaitsSupersedingRecord(repair *pendingRepair) bool {
+	return repair.isSupersededOnHolder && r.hasRepair(func(other *pendingRepair) bool {
+		return other.Stream == repair.Stream && other.Rendition == repair.Rendition && other.Entry.Supersedes(repair.Entry)
+	})
 }
 
 // rankRepair returns a lower number for a more urgent repair. Records above the head come first.
@@ -229,6 +245,9 @@ func (r *Replica) HasNewestRecords(streamName string) bool {
 
 func (r *Replica) isBeyondNewest(repair *pendingRepair) bool {
 	rendition := r.getRendition(repair.Stream, repair.Rendition)
+	if r.isSuperseded(repair) {
+		return false
+	}
 	if rendition == nil || len(rendition.segments) == 0 {
 		return true
 	}
@@ -239,7 +258,7 @@ func (r *Replica) isBeyondNewest(repair *pendingRepair) bool {
 // isRepairing reports whether a record of the rendition with an MSN below limit is about to be fetched.
 func (r *Replica) isRepairing(streamName, renditionName string, limit uint64) bool {
 	return r.hasRepair(func(repair *pendingRepair) bool {
-		return repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN < limit
+		return repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN < limit && !r.isSuperseded(repair)
 	})
 }
 
@@ -253,9 +272,10 @@ func (r *Replica) hasRepair(isSelected func(*pendingRepair) bool) bool {
 	return false
 }
 
-// needs reports whether the rendition, which may be nil, lacks a record that belongs to its history.
+// needs reports whether the rendition, which may be nil, lacks a record of its retained range. That includes
+// a superseded record, which other nodes may list.
 func (h *replicaRendition) needs(entry replication.Entry) bool {
-	return h == nil || entry.MSN >= h.floor && h.segments.Find(entry) == nil && !h.segments.Supersedes(entry)
+	return h == nil || entry.MSN >= h.floor && h.segments.Find(entry) == nil
 }
 
 // skipHeld returns entries, which are in MSN order, from the first that h may need. It takes one pass over both.
@@ -284,8 +304,8 @@ func (r *Replica) CountUnsaved(now time.Time) int {
 	for _, stream := range r.streams {
 		for name, rendition := range stream.renditions {
 			newest := rendition.segments.GetNewest()
-			for record := range rendition.segments.IterateCurrent() {
-				isOutsideWindow := newest.MSN-record.MSN >= uint64(r.options.Cache.Limits().ListedSegments)
+			for _, record := range rendition.segments {
+				isOutsideWindow := rendition.segments[len(rendition.segments)-1].MSN-record.MSN >= uint64(r.options.Cache.Limits().ListedSegments)
 				if isOutsideWindow || record == newest && now.Sub(rendition.storedAt) < time.Second {
 					continue
 				}

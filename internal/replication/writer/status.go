@@ -89,16 +89,17 @@ func (s *spooledRendition) markPublished(msn uint64) {
 
 // findSavedMSN returns the highest MSN, up to the spool's newest, that ends windowLength MSNs in which
 // every known record is durable in SavedCopyCount inventories. The window may include records of an
-// earlier writer, which only the inventories know.
+// earlier writer, which only the inventories know. A superseded record counts if an origin holds it, because nodes may list it.
 func findSavedMSN(spool replication.History, inventories []replication.RenditionInventory, windowLength uint64) *uint64 {
 	// The spool and the inventories are sorted, so one pass merges them.
 	remaining := make([][]replication.Entry, 0, replication.SavedCopyCount)
 	for _, inventory := range inventories {
-		remaining = append(remaining, inventory.Entries)
+		remaining = append(remaining, inventory.ListAllEntries())
 	}
-	var savedMSN, firstEligibleMSN uint64
+	// savedEnd is one above the result so far, or 0. previousEnd is its value before the present MSN.
+	var savedEnd, previousEnd, firstEligibleMSN uint64
 	var highestEpoch segment.Epoch
-	isSaved, sealedMSN := false, spool.GetNewest().MSN
+	sealedMSN := spool.GetNewest().MSN
 	for {
 		next := replication.Entry{MSN: sealedMSN + 1}
 		if len(spool) > 0 {
@@ -118,27 +119,31 @@ func findSavedMSN(spool replication.History, inventories []replication.Rendition
 		if len(spool) > 0 && spool[0].FileName() == next.FileName {
 			spool = spool[1:]
 		}
-		copyCount := 0
+		copyCount, isHeld := 0, false
 		for index, entries := range remaining {
 			if len(entries) > 0 && entries[0].FileName == next.FileName {
-				if remaining[index] = entries[1:]; entries[0].IsDurable {
+				if remaining[index], isHeld = entries[1:], true; entries[0].IsDurable {
 					copyCount++
 				}
 			}
 		}
-		if next.Epoch.Compare(highestEpoch) < 0 {
-			continue
+		isCurrent := next.Epoch.Compare(highestEpoch) >= 0
+		if isCurrent {
+			highestEpoch = next.Epoch
 		}
-		if highestEpoch = next.Epoch; copyCount < replication.SavedCopyCount {
-			firstEligibleMSN = next.MSN + windowLength
-		} else if next.MSN >= firstEligibleMSN {
-			savedMSN, isSaved = next.MSN, true
+		switch {
+		case copyCount < replication.SavedCopyCount && (isCurrent || isHeld):
+			if firstEligibleMSN = next.MSN + windowLength; savedEnd > next.MSN {
+				savedEnd = previousEnd
+			}
+		case isCurrent && next.MSN >= firstEligibleMSN:
+			savedEnd, previousEnd = next.MSN+1, savedEnd
 		}
 	}
-	if !isSaved {
+	if savedEnd == 0 {
 		return nil
 	}
-	return &savedMSN
+	return new(savedEnd - 1)
 }
 
 func (s *spooledRendition) isPublished(spooled *segment.Segment) bool {

@@ -158,10 +158,14 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		if response.Refusal == "" {
 			response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)
 		}
+		if response.Refusal == "" {
+			o.replica.BeginGrant(stream)
+		}
 	})
 	if response.Refusal != "" {
 		return response
 	}
+	defer o.update(func(now time.Time) { o.replica.EndGrant(stream, claim, now) })
 	if surveyContext.Err() != nil {
 		neighbors, unreachable = peers, nil
 	}

@@ -18,8 +18,8 @@ import (
 const (
 	// TickInterval is the period at which the owner of a replica or writer runs its timers.
 	TickInterval = 50 * time.Millisecond
-	// ClaimTimeout bounds a claim, as the publisher sees it. It exceeds the sum of the timeouts of an origin's steps in a tree
-	// of 2,000 nodes, or a claim would be cancelled and repeated for as long as one node per tier hangs.
+	// ClaimTimeout bounds a claim, as the publisher sees it. It exceeds the sum of the timeouts of an origin's steps,
+	// or a claim would be cancelled and repeated for as long as one node per tier hangs.
 	ClaimTimeout = 8 * time.Second
 	// RetryDelay is the least time between a refusal or failure and the next request to that origin.
 	RetryDelay = 100 * time.Millisecond

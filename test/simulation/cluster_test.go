@@ -34,6 +34,8 @@ type cluster struct {
 	edgeHosts  []*host
 	edges      map[*host]*edge
 	publishers map[*host]*publisherProcess
+	// configuredNodeCounts holds, by a tier's first host, the size that determines the tier's survey timeout.
+	configuredNodeCounts map[*host]int
 	// encoderPauseCounts holds the number of faults in force that silence each publisher's encoder.
 	encoderPauseCounts map[*host]int
 	encoderDefects     map[*host]encoderDefect

@@ -352,6 +352,11 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 			reply(&response)
 			return
 		}
+		o.replica.BeginGrant(streamName)
+		reply := func(response *replication.ClaimResponse) {
+			o.replica.EndGrant(streamName, claim, o.now())
+			reply(response)
+		}
 		o.surveyTree(peerResponses, func(edges []*host) {
 			holders := []*host{o.peer}
 			if !isSufficient {

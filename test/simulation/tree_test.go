@@ -114,7 +114,7 @@ func (o *originProcess) surveyTree(consents []replication.ClaimResponse, finish 
 func (o *originProcess) surveyTier(tier []*host, finish func(holders []*host, isCovering bool)) {
 	c, answers := o.cluster, map[string]peer.Heads{}
 	askAll(tier, func(asked *host, done func()) {
-		sendRequest(o.process, asked, replica.ClaimSurveyTimeout, func(reply func(*peer.Heads)) {
+		sendRequest(o.process, asked, replica.GetTierTimeout(c.configuredNodeCounts[tier[0]]), func(reply func(*peer.Heads)) {
 			heads := peer.Heads{Uptime: c.elapsed - asked.process.startedAt, Renditions: peer.DescribeStream(c.getStore(asked).Stream(streamName))}
 			if c.plantedFault == plantUptimeIgnored {
 				heads.Uptime = time.Hour

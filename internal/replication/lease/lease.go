@@ -76,6 +76,16 @@ func (l *Lease) Transfer(now time.Time) {
 	*l = Lease{startedAt: now, initialPeriod: l.getLongestPeriod()}
 }
 
+// HasBegun reports whether the source has delivered a segment since Transfer.
+func (l *Lease) HasBegun() bool { return len(l.meters) > 0 }
+
+// PostponeStart makes the silence of a source that has not begun count from now.
+func (l *Lease) PostponeStart(now time.Time) {
+	if !l.HasBegun() {
+		l.startedAt = now
+	}
+}
+
 // Restart records that the owner could not observe the source from unobservedSince until now. It cancels the deficit of
 // each rendition that has had a segment since the previous Restart. In the others only the unobserved time is
 // discounted, so that repeated restarts do not renew a rendition that has stopped.

@@ -14,8 +14,8 @@ import (
 //  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
 //     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
 //  3. CheckUnansweredClaim if there is a tier below and nobody answered, and ConcludeClaim.
-//     From here on every reachable origin rejects the previous writer.
-//  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for about ClaimSurveyTimeout, until
+//     From here on every reachable origin rejects the previous writer. BeginGrant and EndGrant enclose the remaining steps.
+//  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most GetTierTimeout, until
 //     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
 //  5. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
 //  6. Pass the parts of the neighbors and holders to StorePart.
@@ -96,6 +96,9 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 	if stream == nil {
 		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
 	}
+	if stream.pendingGrantCount > 0 {
+		stream.lease.PostponeStart(now)
+	}
 	response := replication.ClaimResponse{
 		Inventory: replication.Inventory{Progress: stream.progress},
 		LateEpoch: stream.lateEpoch, IsWriterBehind: stream.lease.GetCondition(now).IsBehind(), WriterEncoder: stream.writerEncoder,
@@ -109,7 +112,7 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 		// the epoch, or it could accept the previous writer's uploads a moment later.
 	case isChecked && !stream.lease.CanRefute(claim.IsWriterLate):
 		// The peer has observed the writer while this origin was stopped, paused or isolated.
-	case isChecked && claim.LastDelivery.Covers(r.describeDelivery(streamName)):
+	case isChecked && stream.lease.HasBegun() && claim.LastDelivery.Covers(r.describeDelivery(streamName)):
 		// The peer has waited in vain since it received all that this origin has, which may have queued during a pause.
 	case needsExpiry(claim, present) && remaining > 0:
 		response.Refusal, response.RetryAfter = fmt.Sprintf("the writer of epoch %s is active", present), remaining
@@ -179,6 +182,18 @@ func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peer
 		}
 	}
 	return r.AcceptClaim(streamName, claim, now)
+}
+
+// BeginGrant suspends the lease of the epoch that ConcludeClaim has just adopted, because its writer cannot deliver before
+// its grant. Until EndGrant, this origin refuses other publishers' claims, and its consent to them.
+func (r *Replica) BeginGrant(streamName string) { r.streams[streamName].pendingGrantCount++ }
+
+// EndGrant follows every BeginGrant. The claimant gets a whole silence timeout to deliver, or to repeat its claim.
+func (r *Replica) EndGrant(streamName string, claim replication.Claim, now time.Time) {
+	if stream := r.streams[streamName]; stream != nil && stream.progress.Epoch == claim.Epoch {
+		stream.pendingGrantCount--
+		stream.lease.PostponeStart(now)
+	}
 }
 
 // checkWithoutConsent returns why an origin that does not reach its peer refuses claim although the lease has expired, or "".

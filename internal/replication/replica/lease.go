@@ -31,6 +31,7 @@ func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
 	if s.isWriterLate(now) || !s.lease.IsSilent(now) && s.lease.IsPartOverdue(now) {
 		s.lateEpoch = previous
 	}
+	s.pendingGrantCount = 0
 	s.lease.Transfer(now)
 }
 

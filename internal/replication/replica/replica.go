@@ -91,6 +91,8 @@ type replicaStream struct {
 	isSoleOrigin bool
 	// lease belongs to the writer of progress.Epoch.
 	lease lease.Lease
+	// pendingGrantCount is the number of claims for progress.Epoch between BeginGrant and EndGrant.
+	pendingGrantCount int
 	// lateEpoch is the replication.ClaimResponse.LateEpoch.
 	lateEpoch segment.Epoch
 	version   uint64

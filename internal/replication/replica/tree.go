@@ -14,8 +14,19 @@ import (
 // therefore covers the tiers below it if all its nodes answer, and none has restarted since the previous writer was
 // last live. A claim descends the tree to the first such tier, and copies what it finds. See journal/listed-numbers.md.
 
-// holdersPerRendition bounds the nodes from which a claim copies one rendition. A tier may have thousands.
-const holdersPerRendition = 2
+const (
+	// holdersPerRendition bounds the nodes from which a claim copies one rendition. A tier may have thousands.
+	holdersPerRendition = 2
+	// handshakeDuration extends a tier's timeout for each of its nodes, to which the origin usually has no connection yet.
+	handshakeDuration = time.Millisecond
+	// maxTierTimeout keeps the duration of a takeover independent of the size of the tree.
+	maxTierTimeout = 1500 * time.Millisecond
+)
+
+// GetTierTimeout returns how long a claim waits for the heads of a tier with nodeCount nodes.
+func GetTierTimeout(nodeCount int) time.Duration {
+	return min(ClaimSurveyTimeout+time.Duration(nodeCount)*handshakeDuration, maxTierTimeout)
+}
 
 // NeedsTreeSurvey reports whether a node below the origins may hold records that neither origin has. consents holds the
 // answers to AcceptClaim of those among peerCount other origins that gave one.

@@ -70,6 +70,17 @@ func (t publisherTable) addReport(report protocol.Report, now time.Time) {
 	}
 }
 
+// listOtherEncoderStreams returns protocol.ReportResponse.OtherEncoderStreams for publisher. The caller has called removeExpired.
+func (t publisherTable) listOtherEncoderStreams(publisher string) (names []string) {
+	for publisherID, report := range t.reports {
+		if publisherID != (segment.Epoch{Publisher: publisher}).GetPublisherID() {
+			names = slices.AppendSeq(names, maps.Keys(report.Encoders))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // updateSources adds reported to sources. A new source replaces those that have stopped.
 func updateSources(sources []*knownSource, reported knownSource) []*knownSource {
 	index := slices.IndexFunc(sources, func(source *knownSource) bool { return source.publisherID == reported.publisherID })

@@ -33,6 +33,7 @@ const (
 // replicator is the part of spool.Client that a Publisher uses.
 type replicator interface {
 	Claim(stream string) (spool.Grant, bool)
+	WatchOrigins(stream string) spool.OriginState
 	ObserveSupply(stream, rendition string, duration time.Duration, audioVideoRenditions []string)
 	ObservePartSupply(stream string, target time.Duration)
 	BeginPresence(stream string) (endPresence func())

@@ -70,7 +70,7 @@ func (p *Publisher) findPublishedMSNs(owner *stream) map[string]uint64 {
 	defer owner.mu.Unlock()
 	msns := map[string]uint64{}
 	for path, name := range owner.uploads.TakeSnapshot().Names {
-		if head := grant.Heads[name]; head.Source != (segment.Source{}) && head.GetMediaEpoch().GetPublisherID() == grant.Epoch.GetPublisherID() {
+		if head := grant.Heads[name]; head.Kind != segment.KindEnd && head.Source != (segment.Source{}) && head.GetMediaEpoch().GetPublisherID() == grant.Epoch.GetPublisherID() {
 			msns[path] = head.Source.Number
 		}
 	}

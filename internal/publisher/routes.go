@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
 
 const ingestPrefix = "/ingest/"
@@ -74,42 +71,4 @@ func (p *Publisher) serveAction(actionName string, action func(*stream, context.
 		p.logger.Info("operator action", "action", actionName, "stream", name)
 		fmt.Fprintln(writer, "ok")
 	}
-}
-
-// end publishes EXT-X-ENDLIST without the grace period.
-func (s *stream) end(ctx context.Context) error {
-	if len(s.publisher.replicator.Status()[s.name].Renditions) == 0 {
-		return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher has not published stream %s; address the active publisher", s.name)}
-	}
-	var ended <-chan struct{}
-	s.update(func(now time.Time) {
-		s.timeline.RequestEnd(now)
-		if s.ended == nil {
-			s.ended = make(chan struct{})
-		}
-		ended = s.ended
-	})
-	select {
-	case <-ended:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(sequencer.EndTimeout):
-		return &refusal{status: http.StatusConflict, error: fmt.Errorf("this publisher is the standby of stream %s (%s); address the active publisher",
-			s.name, s.publisher.replicator.Status()[s.name].StandbyReason)}
-	}
-}
-
-// takeOver makes this publisher the writer although another one is active.
-func (s *stream) takeOver(ctx context.Context) error {
-	s.mu.Lock()
-	isSupplied := s.timeline.IsSupplied(time.Now())
-	s.mu.Unlock()
-	if !isSupplied {
-		return &refusal{status: http.StatusConflict, error: fmt.Errorf("no encoder is pushing stream %s to this publisher", s.name)}
-	}
-	if err := s.publisher.replicator.Takeover(ctx, s.name); err != nil {
-		return &refusal{status: http.StatusServiceUnavailable, error: err}
-	}
-	return nil
 }

@@ -58,8 +58,6 @@ type stream struct {
 	uploads *hlspush.Adapter
 	// packager is shared by the RTMP, SRT and fMP4 connections.
 	packager *packager.Packager
-	// ended closes when the sequencer has sealed a requested end. It is nil without a request.
-	ended chan struct{}
 	// publishingReceipts holds the whole segments that have left the timeline and not reached the spool.
 	publishingReceipts map[sequencer.Receipt]struct{}
 	// nextReceiptWrite is nil unless a write has been requested and has not begun.
@@ -79,6 +77,7 @@ type stream struct {
 	lastPublication map[string]chan struct{} // by rendition; closes when it has finished
 	bufferedBytes   int
 	hasPendingMedia bool
+	hasPendingEnd   bool
 	// savedRevision and savedTimeline describe the last snapshot that was requested.
 	savedRevision uint64
 	savedTimeline sequencer.Snapshot
@@ -91,7 +90,7 @@ func newStream(name string, publisher *Publisher) *stream {
 	}
 	created := &stream{
 		name: name, publisher: publisher, logger: publisher.logger.With("stream", name),
-		timeline: timeline, uploads: uploads, packager: packager.New(timeline), savedTimeline: timeline.TakeSnapshot(), evicted: make(chan struct{}),
+		timeline: timeline, uploads: uploads, packager: packager.New(timeline.NewInput()), savedTimeline: timeline.TakeSnapshot(), evicted: make(chan struct{}),
 		changed: make(chan struct{}, 1), snapshotChanged: make(chan struct{}, 1), lastPublication: map[string]chan struct{}{},
 		receiptsChanged: make(chan struct{}, 1), publishingReceipts: map[sequencer.Receipt]struct{}{},
 	}
@@ -153,7 +152,7 @@ func (s *stream) run() {
 			changedAt = time.Now()
 		case <-grantChanged:
 		case <-timer.C:
-			if s.publisher.removeIfIdle(s, idleTimeout+s.publisher.cluster.Load().Ingest.EndGracePeriod) {
+			if !s.hasPendingEnd && s.publisher.removeIfIdle(s, idleTimeout+s.publisher.cluster.Load().Ingest.EndGracePeriod) {
 				return
 			}
 		case <-s.evicted:
@@ -244,6 +243,9 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	now := time.Now()
 	s.timeline.EndGracePeriod = s.publisher.cluster.Load().Ingest.EndGracePeriod
 	s.uploads.Tick(now)
+	if s.timeline.NeedsOriginState(now) {
+		s.timeline.ObserveOrigins(s.publisher.replicator.WatchOrigins(s.name))
+	}
 	s.timeline.Tick(now)
 	if s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now) {
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {
@@ -254,10 +256,6 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 					s.publishingReceipts[draft.GetReceipt()] = struct{}{}
 				}
 			}
-			if s.ended != nil && s.timeline.IsEnded() {
-				close(s.ended)
-				s.ended = nil
-			}
 		} else {
 			s.timeline.Suspend(now)
 		}
@@ -265,6 +263,7 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	bufferedBytes := s.uploads.CountBufferedBytes() + s.timeline.CountQueuedBytes()
 	s.addHeldBytes(bufferedBytes - s.bufferedBytes)
 	s.bufferedBytes, s.hasPendingMedia = bufferedBytes, s.uploads.HasPendingEntries() || s.timeline.NeedsEpoch(now)
+	s.hasPendingEnd = s.timeline.HasPendingEnd(now)
 	if revision, timeline := s.uploads.GetRevision(), s.timeline.TakeSnapshot(); revision != s.savedRevision || timeline != s.savedTimeline {
 		s.savedRevision, s.savedTimeline = revision, timeline
 		wakeup.Send(s.snapshotChanged)

@@ -52,6 +52,8 @@ type Record struct {
 	MSN       uint64 `json:"msn"`
 	Epoch     Epoch  `json:"epoch"`
 	Kind      Kind   `json:"kind"`
+	// IsAutomaticEnd is true for an end that the encoder announced, and false for an operator's.
+	IsAutomaticEnd bool `json:"automatic_end,omitempty"`
 
 	Duration time.Duration `json:"duration"`
 	// Title is the text after the comma of EXTINF.

@@ -36,7 +36,7 @@ var ErrUnsupported = errors.New("not supported")
 
 // Adapter holds the uploads of one stream. It is not safe for concurrent use, and shares its sequencer's lock.
 type Adapter struct {
-	output  *sequencer.Sequencer
+	output  *sequencer.Input
 	files   fileStore
 	sources map[string]*source // by media playlist path
 	// names maps media playlist paths to rendition names.
@@ -62,7 +62,7 @@ type Adapter struct {
 
 // New returns an adapter that has received nothing and appends to output.
 func New(output *sequencer.Sequencer) *Adapter {
-	return &Adapter{output: output, files: newFileStore(output.ReportProblem), sources: map[string]*source{}, names: map[string]string{}}
+	return &Adapter{output: output.NewInput(), files: newFileStore(output.ReportProblem), sources: map[string]*source{}, names: map[string]string{}}
 }
 
 // Upload identifies one request from BeginUpload to its completion or failure.
@@ -194,7 +194,7 @@ func (a *Adapter) advanceSources(now time.Time) (err error) {
 	for _, owner := range sources {
 		owner.reviewCandidate(&a.files, now)
 		if current := owner.getHistory(); current != nil {
-			a.assignRun(current)
+			a.assignRun(owner, current)
 			a.pairEntries(owner, current, now)
 		}
 	}

@@ -35,12 +35,13 @@ type run struct {
 // hasJoinedLate reports whether h began well after its run, so that it may be the first sign of the next one.
 func (h *history) hasJoinedLate() bool { return h.startedAt.Sub(h.run.startedAt) > settleDelay }
 
-// assignRun gives started its run, unless it has one.
-func (a *Adapter) assignRun(started *history) {
+// assignRun gives started, a history of owner, its run, unless it has one.
+func (a *Adapter) assignRun(owner *source, started *history) {
 	switch {
 	case started.run != nil:
 	case a.newestRun == nil:
 		a.startRun(started, len(started.entries) > 1)
+		a.dateFirstRun(owner, started)
 	case started.restart != nil && started.restart.run == a.newestRun:
 		a.newestRun.restartTime = started.restart.endTime
 		a.startRun(started, false)

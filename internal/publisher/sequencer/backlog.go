@@ -15,6 +15,7 @@ const (
 // Tick drops the oldest media until the backlog is within its limits. The caller calls it at least once a second.
 func (s *Sequencer) Tick(now time.Time) {
 	s.reportDemotions(now)
+	s.settleEnd(now)
 	for byteCount := s.CountQueuedBytes(); ; {
 		queued := s.listQueuedTracks()
 		if len(queued) == 0 {

@@ -56,7 +56,9 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 			s.restoreHead(name, &head)
 		}
 		s.removeUnusedTracks()
-		if newest := FindNewestHead(grant); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
+		newest := FindNewestHead(grant)
+		s.grant = grant
+		if s.adoptEnd(newest, now); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
 			s.prepareTakeover(newest, grant, now)
 		}
 	} else if s.hasRaisedMinimum(grant) {

@@ -1,7 +1,7 @@
 // Package sequencer places the timed media of one stream on one timeline and numbers it. It knows nothing of the
 // protocol that delivered the media, takes the time as a parameter, and does no I/O.
 //
-// An ingest adapter makes these calls:
+// An ingest adapter makes these calls on its Input:
 //
 //  1. StartRun, once for each encoder process or connection.
 //  2. Describe, before the run's first media and whenever the renditions change.
@@ -31,12 +31,17 @@ type Run struct {
 	// JoinParts, if the adapter sets it, returns what plays from the media time start to the end of parts, which are
 	// the first of a segment. A takeover can then begin between two keyframes.
 	JoinParts func(parts []*Media, start time.Duration) (JoinedPart, error)
+	// StartedAt is the argument of StartRun. Before the first Append, the adapter may lower it to its estimate of the
+	// encoder's start, and set IsContinuation if that encoder supplied the newest run of the restored Snapshot.
+	StartedAt      time.Time
+	IsContinuation bool
 
 	index     int
-	startedAt time.Time
 	isResumed bool
-	// isSuppressed discards the run's media, because the operator ended the stream during it.
-	isSuppressed bool
+	// isEndReported is true while an operator's end discards the run's media.
+	isEndReported bool
+	// substitute takes the run's media after another Input was selected, or is nil.
+	substitute *Run
 	// takeoverTime is the media time from which the run replaces another publisher's, or nil.
 	takeoverTime *time.Duration
 	// publishedSubtitleEnd is the media time at which that publisher's subtitles end, or nil unless they were ahead of its video.

@@ -119,7 +119,7 @@ func (s *Sequencer) startPeriod(first *Media) {
 			current.recordLateness(latestStart - present.Start) // Its first batch may have arrived before any other media.
 		}
 	}
-	s.isEnded, s.isEndedByOperator = false, false
+	s.clearEnd()
 	s.periodCount++
 	s.periods = appendBounded(s.periods, &period{
 		index: s.periodCount, run: run, start: first.Start, end: first.Start,

@@ -38,21 +38,22 @@ type Sequencer struct {
 
 	epochState
 	ending
+	inputSelection
 }
 
 // New returns the sequencer of stream, continued from snapshot. A withheld end gets a whole new grace period,
 // because the encoder could not restart while the publisher was down.
 func New(stream string, snapshot Snapshot, now time.Time) *Sequencer {
 	s := &Sequencer{stream: stream, tracks: map[string]*track{}}
-	s.isEndedByOperator = snapshot.IsEndedByOperator
+	s.wasRunEnded = snapshot.IsEndedByOperator
 	s.SetEncoderEnded(!snapshot.EndListAt.IsZero(), now)
 	return s
 }
 
 // StartRun returns a run that follows all earlier ones. isResumed is true if the encoder was already running when
-// the adapter first heard from it; such a run does not restart a stream that the operator has ended.
+// the adapter first heard from it.
 func (s *Sequencer) StartRun(isResumed bool, now time.Time) *Run {
-	started := &Run{startedAt: now, isResumed: isResumed, isSuppressed: isResumed && s.isEndedByOperator}
+	started := &Run{StartedAt: now, isResumed: isResumed}
 	if s.newestRun != nil {
 		started.index = s.newestRun.index + 1
 	}
@@ -80,10 +81,11 @@ func (s *Sequencer) Append(media Media, now time.Time) (err error) {
 			current.behindSince = time.Time{} // A burst may follow the silence.
 		}
 	}
+	isEnded := s.discardIfEnded(&media, now)
 	if !media.IsAbsent {
 		s.suppliedAt = now
 	}
-	if media.Run.isSuppressed {
+	if isEnded {
 		return nil
 	}
 	owner := s.ensureTrack(media.Rendition)

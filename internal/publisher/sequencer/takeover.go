@@ -38,10 +38,6 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	if s.newestRun == nil {
 		return
 	}
-	if run := s.newestRun; previous.Kind == segment.KindEnd && run.startedAt.Before(grant.ConvertTime(previous.Epoch, previous.IngestedAt)) && now.Sub(run.startedAt) > interval {
-		s.suppressRun() // An operator's end applies to the standby's encoder too.
-		return
-	}
 	shownUntil := grant.ConvertTime(previous.GetMediaEpoch(), s.findLastVideoTime(previous))
 	if !grant.SilentSince.IsZero() && shownUntil.After(grant.SilentSince) {
 		shownUntil = grant.SilentSince

@@ -106,12 +106,14 @@ type Client struct {
 	reservedAt map[[2]string]time.Time
 }
 
-// originLink is the connection to one origin. Client.mu guards status and reservations.
+// originLink is the connection to one origin. Client.mu guards status, reservations and otherEncoderStreams.
 type originLink struct {
 	*protocol.Connection
 	Origin
 	status       OriginStatus
 	reservations map[string]int64
+	// otherEncoderStreams is from the answer to the last report, and empty if that failed.
+	otherEncoderStreams []string
 	// reportConnection is separate, because a report would wait behind the uploads on a slow link.
 	reportConnection *protocol.Connection
 	// ctx ends when the origin leaves the configuration.

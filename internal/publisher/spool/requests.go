@@ -199,6 +199,7 @@ func (c *Client) sendReports(origin *originLink) {
 			origin.reservations = nil
 		}
 		c.refreshLedger()
+		origin.otherEncoderStreams = response.OtherEncoderStreams
 		previous := origin.status
 		origin.status.Reachable, origin.status.LastError = err == nil, ""
 		if err != nil {

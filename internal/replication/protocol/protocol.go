@@ -69,6 +69,8 @@ type InventoryUpdate struct {
 type ReportResponse struct {
 	// Reservations holds the bytes of window.max_bytes that each stream has reserved.
 	Reservations map[string]int64 `json:"reservations,omitempty"`
+	// OtherEncoderStreams names the streams that the encoders of other publishers supply.
+	OtherEncoderStreams []string `json:"other_encoder_streams,omitempty"`
 }
 
 // RecentRejectionPeriod is how long a rejected upload counts as recent.

@@ -1,0 +1,32 @@
+package hlspush
+
+import "time"
+
+// maxProgressErrorIntervals is how far, in target durations, a running encoder's first listing may be from the position
+// that the snapshot predicts. A pull starts three segments from the live edge.
+const maxProgressErrorIntervals = 4
+
+// dateFirstRun tells the sequencer when the encoder process of first, the adapter's first history, started. An operator's
+// end discards the media of an older process, so one that may have restarted counts as new.
+func (a *Adapter) dateFirstRun(owner *source, first *history) {
+	listed, output := first.firstListing, first.run.output
+	var earlierCount uint64
+	if listed.getFirstNumber() < maxCountedNumber {
+		earlierCount = listed.getFirstNumber()
+	}
+	startedAt := estimateEncoderStart(listed, earlierCount)
+	saved, isSaved := a.restored.Anchors[owner.path]
+	output.IsContinuation = isSaved && startedAt.Before(a.restored.ObservedAt) && a.hasRunSinceSnapshot(saved, first)
+	if output.IsContinuation || !isSaved && len(listed.entries) > 1 {
+		output.StartedAt = startedAt
+	}
+}
+
+// hasRunSinceSnapshot reports whether the media from saved, a restored anchor, to the first listing of current lasts as
+// long as the time between them.
+func (a *Adapter) hasRunSinceSnapshot(saved Anchor, current *history) bool {
+	listed := current.firstListing
+	elapsed := listed.receivedAt.Sub(a.restored.ObservedAt)
+	tolerance := observationInterval + maxProgressErrorIntervals*max(saved.Duration, time.Second) + elapsed/10
+	return (current.measureInterval(saved.Number+1, listed.getLastNumber()+1) - elapsed).Abs() <= tolerance
+}

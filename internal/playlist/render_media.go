@@ -168,6 +168,8 @@ type mediaWriter struct {
 	discontinuitySequence uint64
 	init                  *segment.Resource
 	keys                  []segment.Key
+	// areKeysSkipped is true if keys belong to a skipped segment. Some clients carry them over EXT-X-SKIP, and others do not.
+	areKeysSkipped bool
 	// firstPartMSN is the first segment whose parts are listed.
 	firstPartMSN uint64
 	// previous is the last segment that was written, or nil.
@@ -195,6 +197,7 @@ func (w *mediaWriter) writeSkip(skipped []*segment.Segment) {
 		}
 	}
 	fmt.Fprintf(w, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", len(skipped))
+	w.keys, w.areKeysSkipped = skipped[len(skipped)-1].Keys, true
 }
 
 // writeLeadingTags writes the tags that precede a segment and its parts.
@@ -244,7 +247,7 @@ func (w *mediaWriter) writeSegment(listed *segment.Segment) {
 // writeKeys makes keys the set in effect. A key replaces only the key of its
 // own format, so removing a format takes METHOD=NONE.
 func (w *mediaWriter) writeKeys(keys []segment.Key) {
-	if slices.EqualFunc(w.keys, keys, isSameKey) {
+	if !w.areKeysSkipped && slices.EqualFunc(w.keys, keys, isSameKey) {
 		return
 	}
 	for _, previous := range w.keys {
@@ -260,7 +263,7 @@ func (w *mediaWriter) writeKeys(keys []segment.Key) {
 		}
 		w.WriteByte('\n')
 	}
-	w.keys = keys
+	w.keys, w.areKeysSkipped = keys, false
 }
 
 // parseKeyAttributes ignores errors: the publisher wrote the list from a parsed one.

@@ -25,7 +25,7 @@ type Pathway struct {
 type MultivariantOptions struct {
 	// Pathways is not empty. The first is the preferred one.
 	Pathways []Pathway
-	// SteeringURI, if set, adds EXT-X-CONTENT-STEERING and each variant's PATHWAY-ID.
+	// SteeringURI, if set, adds EXT-X-CONTENT-STEERING and the PATHWAY-ID of variants and subtitles.
 	SteeringURI string
 	// IsAvailable reports whether a rendition may be listed.
 	IsAvailable func(rendition string) bool
@@ -88,7 +88,8 @@ func RenderMultivariant(source *segment.Multivariant, options MultivariantOption
 				}
 				item = item.WithPlaylistURI(pathway.Prefix + rendition + "/" + playlistName + query)
 			}
-			if options.SteeringURI != "" && item.Tag != TagMedia {
+			// Shaka Player infers the pathway only of audio and video groups. Other players ignore the attribute on subtitles.
+			if options.SteeringURI != "" && (item.Tag != TagMedia || getGroup(item).mediaType == "SUBTITLES") {
 				item.Attributes = item.Attributes.WithQuoted("PATHWAY-ID", pathway.ID)
 			}
 			text.WriteString(item.String())

@@ -101,6 +101,9 @@ func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.Scrip
 	options, last := w.options, w.listed.Window.Last()
 	options.FromMSN = fromMSN
 	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
+	if options.Target > 0 { // HLS section 4.4.3.8 requires twice the PART-TARGET that renderForm writes.
+		options.HoldBack = max(options.HoldBack, 2*(options.Target+scriptTargetMargin).Round(time.Microsecond))
+	}
 	if fromMSN != 0 {
 		// video.js would count the open segment as complete, and start too late. Shaka Player counts the hint, and may go on doing so.
 		if options.StartOffset = w.computeDuration() - options.HoldBack; !script.IsNotShaka.Load() {

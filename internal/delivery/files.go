@@ -205,7 +205,7 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 		}
 	case rendition == nil && h.isUndeclared(t),
 		rendition != nil && rendition.Get(msn) != nil, // The node holds msn under another file name.
-		rendition != nil && rendition.Window() != nil && msn > rendition.Head().MSN+maxReloadAdvance:
+		rendition != nil && rendition.Window() != nil && h.isBeyondLiveEdge(t, msn, rendition.Head().MSN):
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 	}
 	return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
@@ -223,10 +223,22 @@ func (h *Handler) serveResource(request *transport.Request, t *target, cacheCont
 	if result, isServing := h.followStream(request, t.stream, changed, now); !isServing {
 		return result
 	}
-	if (rendition == nil || rendition.Window() == nil) && h.options.IsRenditionOffered(t.stream, t.rendition) {
+	if h.fetchMissingRecords(t, rendition) {
 		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
 	return h.waitOrRefuse(request, changed, missTimeout, reasonNotFound, now)
+}
+
+// fetchMissingRecords reports whether the node may yet get records of t's rendition, which may be nil, that other nodes hold. The
+// name of a resource does not tell its record, so each call also asks for the next older one.
+func (h *Handler) fetchMissingRecords(t *target, rendition *cache.Rendition) bool {
+	if rendition == nil || rendition.Window() == nil {
+		return h.options.IsRenditionOffered(t.stream, t.rendition)
+	}
+	source := h.options.Source
+	firstMSN, head := rendition.Range()
+	lacksOlder := firstMSN > 0 && rendition.Get(firstMSN-1) == nil && source.Fetch(t.stream, t.rendition, firstMSN-1)
+	return lacksOlder || source.IsAnnounced(t.stream, t.rendition, head.MSN+1) || source.StreamState(t.stream) != cache.StateServing
 }
 
 func (h *Handler) describeMedia(described *segment.Record) session.Media {

@@ -23,15 +23,15 @@ type fakeSource struct {
 	state                                       cache.State
 	mayArrive, hasEmptyCatalog, hasTimelyStream bool
 	isolatedStream, laggingStream               string
-	announcedMSN                                uint64
+	oldestMSN, announcedMSN                     uint64
 }
 
 func (s *fakeSource) Follow(stream string) bool {
 	return !s.hasEmptyCatalog && (stream == "final" || stream == "other")
 }
 
-func (s *fakeSource) Fetch(string, string, uint64) bool { return s.mayArrive }
-func (s *fakeSource) State() cache.State                { return s.state }
+func (s *fakeSource) Fetch(_, _ string, msn uint64) bool { return s.mayArrive && msn >= s.oldestMSN }
+func (s *fakeSource) State() cache.State                 { return s.state }
 
 func (s *fakeSource) StreamState(stream string) cache.State {
 	if stream == s.isolatedStream {
@@ -63,7 +63,7 @@ type fixture struct {
 // newColdFixture returns the handler of the edge called name, one of edge-1 to edge-3, with an empty cache.
 func newColdFixture(t testing.TB, name string) *fixture {
 	f := &fixture{
-		t: t, now: time.Unix(1_800_000_000, 0), source: &fakeSource{state: cache.StateServing}, keys: [][]byte{[]byte("first key")},
+		t: t, now: time.Unix(1_800_000_000, 0), source: &fakeSource{state: cache.StateServing, oldestMSN: 100}, keys: [][]byte{[]byte("first key")},
 		store:    cache.NewStore(cache.Limits{ListedSegments: 30, RetainedSegments: 61}),
 		settings: Settings{SessionLifetime: time.Hour, HasBackupVariants: true, HasContentSteering: true, ReloadTimeout: 1.5},
 	}
@@ -77,7 +77,7 @@ func newColdFixture(t testing.TB, name string) *fixture {
 	f.handler = NewHandler(t.Context(), Options{
 		Audience: audience.NewTracker("edge", slog.New(slog.DiscardHandler)),
 		Store:    f.store, Source: f.source, GetSessionKeys: func() [][]byte { return f.keys },
-		IsRenditionOffered: func(string, string) bool { return f.source.mayArrive },
+		IsRenditionOffered: func(_, rendition string) bool { return f.source.mayArrive && rendition != "unknown" },
 	}, f.settings, f.now)
 	return f
 }

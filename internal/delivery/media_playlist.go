@@ -177,7 +177,7 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	} else if rendition != nil {
 		window = rendition.Window()
 	}
-	if window == nil {
+	if window == nil || window.Ended && h.isRestartAnnounced(rendition) {
 		if rendition == nil && h.isUndeclared(t) {
 			return reload{}, h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 		}
@@ -192,7 +192,7 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	directives, isValid := parseReloadDirectives(request.Query)
 	if window.Ended {
 		directives = reloadDirectives{fromMSN: directives.fromMSN}
-	} else if !isValid || directives.msn > prepared.media.MSN+maxReloadAdvance {
+	} else if !isValid || h.isBeyondLiveEdge(t, directives.msn, prepared.media.MSN) {
 		return reload{}, h.refuse(request, reasonInvalidReload, now)
 	}
 	isBlocked := directives.msn > prepared.media.MSN // Without parts, a part's index is satisfied by its whole segment.
@@ -204,6 +204,13 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		}
 	}
 	return reload{directives, prepared, window.Ended, isBlocked, changed, end}, transport.Result{}
+}
+
+// isBeyondLiveEdge reports whether msn exceeds both lastMSN and the newest announced MSN of t's rendition by more than maxReloadAdvance.
+// It is false on a node that lags, whose announcements may be late too.
+func (h *Handler) isBeyondLiveEdge(t *target, msn, lastMSN uint64) bool {
+	source := h.options.Source
+	return msn > lastMSN+maxReloadAdvance && !source.IsAnnounced(t.stream, t.rendition, msn-maxReloadAdvance) && source.StreamState(t.stream) == cache.StateServing
 }
 
 // listsAwaitedSegment reports whether request is a blocking reload for a segment that rendition lists and a parent confirms.
@@ -259,7 +266,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			return result
 		}
 	}
-	if result, isHeld := h.waitForListedEnd(request, &reload, now); isHeld {
+	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
 		return result
 	}
 	if identifyPlayer(request) == chromiumPlayer && !reload.hasEnded && !reload.isBlocked {
@@ -340,8 +347,8 @@ func (f playlistForm) selectResponse(request *transport.Request) *transport.Resp
 	return f.whole
 }
 
-// isUndeclared reports whether the node holds a multivariant playlist of t's stream that omits t's rendition.
+// isUndeclared reports whether the node holds a multivariant playlist of t's stream that omits t's rendition, and no parent offers that.
 func (h *Handler) isUndeclared(t *target) bool {
 	multivariant := findMultivariant(h.options.Store.Stream(t.stream))
-	return multivariant != nil && !multivariant.HasRendition(t.rendition)
+	return multivariant != nil && !multivariant.HasRendition(t.rendition) && !h.options.IsRenditionOffered(t.stream, t.rendition)
 }

@@ -63,10 +63,10 @@ func (h *Handler) addListedEnd(request *transport.Request, t *target) *transport
 
 // waitForListedEnd returns true, and a result that holds request, while reload ends before the redirecting edge's playlist did.
 // A node that lags is isolated before the timeout, which therefore applies only to numbers from the other side of a split network.
-func (h *Handler) waitForListedEnd(request *transport.Request, reload *reload, now time.Time) (transport.Result, bool) {
+func (h *Handler) waitForListedEnd(request *transport.Request, t *target, reload *reload, now time.Time) (transport.Result, bool) {
 	awaited := readListedEnd(request.Query)
 	deadline := request.ReceivedAt.Add(standardReloadTimeout * reload.prepared.targetDuration)
-	if awaited.msn == 0 || reload.hasEnded || awaited.msn > reload.end.msn+maxReloadAdvance || !now.Before(deadline) {
+	if awaited.msn == 0 || reload.hasEnded || h.isBeyondLiveEdge(t, awaited.msn, reload.end.msn) || !now.Before(deadline) {
 		return transport.Result{}, false
 	}
 	return transport.Result{Wait: reload.changed, Deadline: deadline}, reload.end.precedes(awaited)

@@ -153,15 +153,15 @@ const createAbrController = () => class extends Hls.DefaultConfig.abrController 
 };
 
 /**
- * Switches to the nearest other level if the playlist of levelIndex ends with two gaps. hls.js does not, because
- * createLoadPolicy makes it retry every error that has no response.
+ * Switches to the nearest other level if the playlist of levelIndex ends with two gaps. hls.js does not: with parts it never
+ * tries to load a gap, and without them createLoadPolicy makes it retry one.
  * @param {Hls} hls
  * @param {number} levelIndex
  */
 const leaveStoppedLevel = (hls, levelIndex) => {
   const level = hls.levels[levelIndex];
   const candidates = [...hls.levels.keys()].filter((index) => index !== levelIndex && hls.levels[index].loadError === 0);
-  if (candidates.length > 0 && level?.details?.fragments.slice(-2).every((fragment) => fragment.gap)) {
+  if (levelIndex === hls.loadLevel && candidates.length > 0 && level?.details?.fragments.slice(-2).every((fragment) => fragment.gap)) {
     level.loadError++; // hls.js does not switch up to a level with an error.
     hls.nextLoadLevel = candidates.findLast((index) => index < levelIndex) ?? candidates[0];
   }
@@ -220,6 +220,7 @@ class PlaybackSession {
       liveMaxLatencyDurationCount: 10,
     });
     this.hls.on(Hls.Events.LEVEL_LOADED, (_event, loaded) => this.#observePlaylist(loaded));
+    this.hls.on(Hls.Events.LEVEL_UPDATED, (_event, { level }) => leaveStoppedLevel(this.hls, level));
     this.hls.on(Hls.Events.ERROR, (_event, error) => this.#handleError(error));
     restorePartsAfterFlushes(this.hls, video);
     restartDecoderAfterOverwrites(this.hls, video);
@@ -317,9 +318,6 @@ class PlaybackSession {
       this.refusalReason = getResponseHeader(error.networkDetails, 'Segrelay-Reason');
     }
     this.hasFatalError ||= error.fatal;
-    if (error.details === Hls.ErrorDetails.FRAG_GAP && error.frag.type === 'main') {
-      leaveStoppedLevel(this.hls, error.frag.level);
-    }
     const { hls } = this;
     const level = hls.loadLevelObj;
     if (error.fatal || !level || !/Load(Error|TimeOut)$/.test(error.details) || !isEdgeFailure(error.response?.code)) {

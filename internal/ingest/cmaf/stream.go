@@ -7,24 +7,30 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
+	"regexp"
 	"slices"
 
 	"github.com/segrelay/segrelay/internal/ingest/packager"
 )
 
 const (
-	// maxMetadataSize bounds every box but mdat.
+	// maxMetadataSize bounds a moov, moof or emsg box.
 	maxMetadataSize = 1 << 20
 	maxEventCount   = 16
 )
 
 var errNotFragmented = errors.New("the MP4 is not fragmented; with ffmpeg, use -movflags delay_moov -frag_duration 100000")
 
-// topLevelBox is a box with the offsets in the stream of its header and its payload.
+// boxTypePattern tells a box from bytes that are no longer MP4.
+var boxTypePattern = regexp.MustCompile(`^[a-z0-9 ]{4}$`)
+
+// topLevelBox is a box with the offsets in the stream of its header, its payload and its end.
 type topLevelBox struct {
-	boxType               string
-	offset, payloadOffset int64
-	payload               []byte
+	boxType                          string
+	offset, payloadOffset, endOffset int64
+	// payload is nil for a box that Receive does not use.
+	payload []byte
 }
 
 // Receive passes the media of input to sink. It returns nil if input ends between two fragments.
@@ -72,7 +78,7 @@ func Receive(input io.Reader, sink packager.Sink, maxFragmentSize int64) error {
 				return err
 			}
 		}
-		offset = box.payloadOffset + int64(len(box.payload))
+		offset = box.endOffset
 	}
 }
 
@@ -118,12 +124,21 @@ func readBox(input io.Reader, offset, maxFragmentSize int64) (box topLevelBox, e
 		}
 		box.payloadOffset += 8
 	}
+	isUsed := slices.Contains([]string{"moov", "moof", "emsg", "mdat"}, box.boxType)
 	if box.boxType == "mdat" {
 		limit = maxFragmentSize
+	} else if !isUsed && boxTypePattern.MatchString(box.boxType) {
+		limit = math.MaxUint32 // An index such as mfra grows with the broadcast.
 	}
 	headerSize := box.payloadOffset - offset
 	if size < headerSize || size > limit {
 		return box, fmt.Errorf("box %+q has %d bytes, expected %d to %d", box.boxType, size, headerSize, limit)
+	}
+	if box.endOffset = offset + size; !isUsed {
+		if _, err = io.CopyN(io.Discard, input, size-headerSize); err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
+		return box, err
 	}
 	// Memory grows with the bytes received, not with the declared size.
 	if box.payload, err = io.ReadAll(io.LimitReader(input, size-headerSize)); err == nil && int64(len(box.payload)) < size-headerSize {

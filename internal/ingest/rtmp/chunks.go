@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Message types (RTMP sections 5.4 and 7.1).
@@ -25,7 +26,7 @@ const (
 const (
 	defaultChunkSize    = 128
 	maxChunkStreamCount = 128
-	// maxControlSize bounds a message other than audio and video, and all incomplete messages before authorization.
+	// maxControlSize bounds a command or control message, and all incomplete messages before authorization.
 	maxControlSize = 64 << 10
 	// maxMediaBytes bounds the incomplete messages after authorization.
 	maxMediaBytes = 32 << 20
@@ -45,8 +46,10 @@ type chunkStream struct {
 	messageType          byte
 	timestamp, delta     uint32
 	hasExtendedTimestamp bool
-	length               int
-	body                 bytes.Buffer
+	// extendedField is the last extended timestamp as it was sent.
+	extendedField uint32
+	length        int
+	body          bytes.Buffer
 }
 
 // chunkReader reassembles messages (RTMP section 5.3). Its memory grows with the bytes received, not with declared lengths.
@@ -56,6 +59,8 @@ type chunkReader struct {
 	streams   map[uint32]*chunkStream
 	// pendingBytes is the declared length of the incomplete messages, which may not exceed maxPendingBytes.
 	pendingBytes, maxPendingBytes int
+	// isTimestampRepeated is the result of repeatsTimestamp, or nil before its first call.
+	isTimestampRepeated *bool
 	// err is the first error of input.
 	err error
 }
@@ -112,6 +117,16 @@ func (r *chunkReader) readNumber(byteCount int) (number uint32) {
 	return number
 }
 
+// repeatsTimestamp reports whether the encoder repeats an extended timestamp in continuation chunks, which the first edition of
+// the specification forbade. Some send zeros. The first such chunk decides, so that later media is never taken for a timestamp.
+func (r *chunkReader) repeatsTimestamp(stream *chunkStream) bool {
+	if r.isTimestampRepeated == nil {
+		field, err := r.input.Peek(4)
+		r.isTimestampRepeated = new(err == nil && slices.Contains([]uint32{stream.extendedField, stream.timestamp, 0}, binary.BigEndian.Uint32(field)))
+	}
+	return *r.isTimestampRepeated
+}
+
 func (r *chunkReader) readHeader() (*chunkStream, error) {
 	first := r.readNumber(1)
 	headerType, id := first>>6, first&0x3f
@@ -146,16 +161,16 @@ func (r *chunkReader) readHeader() (*chunkStream, error) {
 		r.readNumber(4) // The message stream ID is irrelevant, because a connection publishes one stream.
 		stream.timestamp = 0
 	}
-	if stream.hasExtendedTimestamp {
-		if extended := r.readNumber(4); headerType <= 2 {
-			stream.delta = extended
+	if stream.hasExtendedTimestamp && (stream.body.Len() == 0 || r.repeatsTimestamp(stream)) {
+		if stream.extendedField = r.readNumber(4); headerType <= 2 {
+			stream.delta = stream.extendedField
 		}
 	}
 	if r.err != nil || stream.body.Len() > 0 {
 		return stream, r.err
 	}
 	stream.timestamp += stream.delta
-	if stream.messageType != typeAudio && stream.messageType != typeVideo && stream.length > maxControlSize {
+	if !slices.Contains([]byte{typeAudio, typeVideo, typeDataAMF0, typeDataAMF3, typeAggregate}, stream.messageType) && stream.length > maxControlSize {
 		return nil, fmt.Errorf("a message of type %d has %d bytes, which exceeds the limit of %d", stream.messageType, stream.length, maxControlSize)
 	}
 	if r.pendingBytes += stream.length; r.pendingBytes > r.maxPendingBytes {

@@ -133,13 +133,19 @@ func (c *Conn) Receive(sink packager.Sink) error {
 		if name := getValue[string](command, 0); readError != nil || name == "FCUnpublish" || name == "deleteStream" || name == "closeStream" {
 			return readError
 		}
-		switch received.messageType {
-		case typeAudio, typeVideo:
-			err = tags.readMedia(received)
-		case typeDataAMF0, typeDataAMF3:
-			err = tags.readData(bytes.TrimPrefix(received.body, []byte{0}))
-		case typeAggregate:
-			err = errors.New("aggregate messages are unsupported")
+		messages, isComplete := []rawMessage{received}, true
+		if received.messageType == typeAggregate {
+			if messages, isComplete = splitAggregate(received); !isComplete {
+				sink.ReportProblem("the last message of an aggregate message is truncated, and is not published")
+			}
+		}
+		for index := 0; index < len(messages) && err == nil; index++ {
+			switch next := messages[index]; next.messageType {
+			case typeAudio, typeVideo:
+				err = tags.readMedia(next)
+			case typeDataAMF0, typeDataAMF3:
+				err = tags.readData(bytes.TrimPrefix(next.body, []byte{0}))
+			}
 		}
 	}
 	return err

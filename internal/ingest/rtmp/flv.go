@@ -67,6 +67,10 @@ func newDemuxer(sink packager.Sink) *demuxer {
 }
 
 func (d *demuxer) readData(body []byte) error {
+	if len(body) > maxControlSize {
+		d.sink.ReportProblem("a data message is ignored: it exceeds the limit of %d bytes", maxControlSize)
+		return nil
+	}
 	values, err := decodeValues(body)
 	if errors.Is(err, errNestedAMF) {
 		return err

@@ -98,11 +98,12 @@ func TestMalformedInputNamesItsCause(t *testing.T) {
 	formatData := func(body string) string {
 		return string(formatSession(t, rawmessage.Message{Type: typeDataAMF0, Body: []byte(body)}))
 	}
+	largeCommand := string(formatSession(t, rawmessage.Message{Type: typeCommandAMF0, Body: bytes.Repeat([]byte{5}, maxControlSize+1)}))
 	for chunks, expected := range map[string]string{
-		formatData(strings.Repeat("\x03\x00\x01a", 100)):                   "nested more than 16",
-		formatData(strings.Repeat("\x08\x00\x00\x00\x01\x00\x01a", 100)):   "nested more than 16",
-		formatData(strings.Repeat("\x0a\xff\xff\xff\xff", 100)):            "nested more than 16",
-		formatData(strings.Repeat("\x05", maxControlSize+1)):               "exceeds the limit of 65536",
+		formatData(strings.Repeat("\x03\x00\x01a", 100)):                 "nested more than 16",
+		formatData(strings.Repeat("\x08\x00\x00\x00\x01\x00\x01a", 100)): "nested more than 16",
+		formatData(strings.Repeat("\x0a\xff\xff\xff\xff", 100)):          "nested more than 16",
+		largeCommand: "exceeds the limit of 65536",
 		"\x03\x00\x00\x00\xff\xff\xff\x09\x00\x00\x00\x00":                 "exceeds the limit of 65536",
 		"\x02\x00\x00\x00\x00\x00\x04\x01\x00\x00\x00\x00\x00\x00\x00\x00": "the chunk size is 0",
 		"\xc3": "starts with header type 3",

@@ -17,6 +17,7 @@ const (
 	packetSize    = 188
 	syncByte      = 0x47
 	pidMask       = 0x1fff
+	nullPID       = 0x1fff
 	timescale     = 90000
 	timestampBits = 33
 	// counterModulus is that of the continuity counter.
@@ -30,8 +31,10 @@ const maxPictureDelay = 500 * time.Millisecond
 // its last byte, and gives each video frame its duration, which saves the packager one frame of delay.
 type demuxer struct {
 	sink packager.Sink
-	// remainder is the start of a packet.
-	remainder []byte
+	framing
+	// earlyPackets precede the tables that list their PIDs. None is kept once hasPassedStart.
+	earlyPackets   [][]byte
+	hasPassedStart bool
 	// sections holds the incomplete section of the PAT, of each PMT and of each SCTE-35 stream, by PID.
 	sections map[uint16][]byte
 	// programs holds the streams that the PMT of each program of the PAT lists, and streams the carried ones by PID.
@@ -45,34 +48,7 @@ func newDemuxer(sink packager.Sink) *demuxer {
 	return &demuxer{sink: sink, sections: map[uint16][]byte{0: nil}, programs: map[uint16]*program{}, streams: map[uint16]*elementaryStream{}}
 }
 
-// write reads the payload of one SRT packet, which need not end at a packet boundary.
-func (d *demuxer) write(data []byte) error {
-	if len(d.remainder) > 0 {
-		data = append(d.remainder, data...)
-	}
-	for ; len(data) >= packetSize; data = data[packetSize:] {
-		if err := d.readPacket(data[:packetSize]); err != nil {
-			return err
-		}
-	}
-	d.remainder = bytes.Clone(data)
-	return nil
-}
-
-// skipLostBytes tells d that the transport lost up to byteCount bytes. A continuity counter cannot show the loss of a
-// multiple of counterModulus packets, so a loss of that size interrupts every stream.
-func (d *demuxer) skipLostBytes(byteCount int) {
-	if byteCount >= counterModulus*packetSize {
-		for _, pid := range slices.Sorted(maps.Keys(d.streams)) {
-			d.streams[pid].declareLoss()
-		}
-	}
-}
-
 func (d *demuxer) readPacket(packet []byte) error {
-	if packet[0] != syncByte {
-		return fmt.Errorf("a packet starts with 0x%02x, expected MPEG-TS with the sync byte 0x%02x", packet[0], syncByte)
-	}
 	pid, payload := binary.BigEndian.Uint16(packet[1:])&pidMask, packet[4:]
 	isCorrupt, isStart, hasAdaptation, hasPayload := packet[1]&0x80 != 0, packet[1]&0x40 != 0, packet[3]&0x20 != 0, packet[3]&0x10 != 0
 	if isCorrupt || !hasPayload {
@@ -91,6 +67,9 @@ func (d *demuxer) readPacket(packet []byte) error {
 		return d.readTablePayload(pid, isStart, payload)
 	}
 	stream := d.streams[pid]
+	if stream == nil && pid != nullPID {
+		d.keepEarlyPacket(packet)
+	}
 	if stream == nil || bytes.Equal(packet, stream.lastPacket) { // A multiplexer may send a packet twice.
 		return nil
 	}

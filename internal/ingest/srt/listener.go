@@ -64,7 +64,7 @@ func Receive(request gosrt.ConnRequest, sink packager.Sink) error {
 	if caller, isUDP := request.RemoteAddr().(*net.UDPAddr); isUDP && caller.IP.IsLoopback() {
 		request.SetReceiverLatency(loopbackLatency)
 	}
-	conn, err := request.Accept()
+	conn, err := acceptConnection(request)
 	if err != nil {
 		return err
 	}

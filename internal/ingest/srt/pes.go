@@ -37,10 +37,19 @@ type elementaryStream struct {
 	frame        packager.Frame
 	hasTimestamp bool
 	payload      []byte
+	// nextPTS belongs to the first audio frame that starts at nextPTSOffset of payload or later, if that offset is above 0.
+	nextPTS       time.Duration
+	nextPTSOffset int
+	// untimedOffsets holds the positions in payload of video PES packets without a PTS, and pictureInterval the spacing of such pictures.
+	untimedOffsets  []int
+	pictureInterval time.Duration
+	// hasReordering is true once a PTS has differed from its DTS.
+	hasReordering bool
 }
 
 func (s *elementaryStream) discardPayload() {
 	s.header, s.payload, s.hasTimestamp, s.frame.FollowsLoss = nil, nil, false, true
+	s.nextPTSOffset, s.untimedOffsets = 0, nil
 }
 
 func (s *elementaryStream) declareLoss() {
@@ -64,9 +73,8 @@ func (s *elementaryStream) flush() error {
 	if len(s.payload) == 0 || !s.frame.Codec.IsVideo() {
 		return nil
 	}
-	s.frame.MayBeTruncated = !s.isComplete()
-	err := s.emitFrame(s.payload, 0)
-	s.payload, s.frame.MayBeTruncated = nil, false
+	err := s.emitPictures(0, !s.isComplete())
+	s.payload = nil
 	return err
 }
 
@@ -113,6 +121,9 @@ func (s *elementaryStream) readHeader(header []byte) error {
 		return cmp.Or(s.flush(), s.skipPayload("a PES header is malformed"))
 	}
 	if !hasPTS {
+		if count := len(s.untimedOffsets); s.frame.Codec.IsVideo() && len(s.payload) > 0 && (count == 0 || s.untimedOffsets[count-1] < len(s.payload)) {
+			s.untimedOffsets = append(s.untimedOffsets, len(s.payload))
+		}
 		return nil
 	}
 	pts := s.demuxer.readTimestamp(fields)
@@ -120,11 +131,14 @@ func (s *elementaryStream) readHeader(header []byte) error {
 	if hasDTS {
 		dts = s.demuxer.readTimestamp(fields[timestampSize:])
 	}
-	if len(s.payload) > 0 {
-		if !s.frame.Codec.IsVideo() || pts == s.frame.PTS {
+	if s.hasReordering = s.hasReordering || pts != dts; len(s.payload) > 0 {
+		if pts == s.frame.PTS {
+			return nil
+		} else if !s.frame.Codec.IsVideo() {
+			s.nextPTS, s.nextPTSOffset = pts, len(s.payload)
 			return nil
 		}
-		if err := s.emitFrame(s.payload, dts-s.frame.DTS); err != nil {
+		if err := s.emitPictures(dts-s.frame.DTS, false); err != nil {
 			return err
 		}
 	}
@@ -141,7 +155,10 @@ func (s *elementaryStream) emitFrame(data []byte, duration time.Duration) error 
 // emitAudioFrame passes on the first size bytes of the payload without headerSize, and advances the timestamps.
 func (s *elementaryStream) emitAudioFrame(headerSize, size int, duration time.Duration) error {
 	err := s.emitFrame(s.payload[headerSize:size], 0)
-	s.frame.DTS += duration
+	if s.frame.DTS += duration; s.nextPTSOffset > 0 && s.nextPTSOffset <= size {
+		s.frame.DTS = s.nextPTS
+	}
+	s.nextPTSOffset = max(0, s.nextPTSOffset-size)
 	s.frame.PTS, s.payload = s.frame.DTS, s.payload[size:]
 	return err
 }

@@ -23,8 +23,11 @@ var packetReaders sync.Map
 
 type drainingLogger struct{ gosrt.Logger }
 
-// Print blocks at shutdownTopic until the connection socketID has no unread packet, for at most drainTimeout.
+// Print blocks at dataTopic for acceptConnection, and at shutdownTopic until the connection socketID has no unread packet, for at most drainTimeout.
 func (drainingLogger) Print(topic string, socketID uint32, _ int, _ func() string) {
+	if topic == dataTopic {
+		waitForAccept()
+	}
 	if topic != shutdownTopic {
 		return
 	}

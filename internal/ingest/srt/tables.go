@@ -51,7 +51,8 @@ var (
 
 // program is one entry of the PAT.
 type program struct {
-	pid uint16
+	pid    uint16
+	hasPMT bool
 	// tracks and cuePIDs are the carried streams of its newest PMT.
 	tracks  []packager.Track
 	cuePIDs []uint16
@@ -178,7 +179,7 @@ func (d *demuxer) readPMT(owner *program, body cryptobyte.String) error {
 	if !isComplete {
 		return d.sink.SkipTrack("a program map table", "it is truncated")
 	}
-	owner.tracks, owner.cuePIDs = tracks, cuePIDs
+	owner.tracks, owner.cuePIDs, owner.hasPMT = tracks, cuePIDs, true
 	d.updateSectionPIDs()
 	return d.updateStreams()
 }
@@ -212,6 +213,7 @@ func (d *demuxer) updateStreams() error {
 	}
 	if hasChanged {
 		d.sink.SetTracks(slices.Collect(maps.Values(listed)))
+		return d.replayEarlyPackets()
 	}
 	return nil
 }

@@ -56,6 +56,7 @@ func ListTopNodes(cluster *config.Cluster) (topNodes []config.Node) {
 func (c *Collector) Collect(ctx context.Context) (*Tree, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	_ = c.bundle.Reload() // The tree page outlasts a rotation. A failed reload leaves the previous bundle in use.
 	answers, failures := make([][]peer.Summary, len(c.sources)), make([]error, len(c.sources))
 	var group sync.WaitGroup
 	for index, source := range c.sources {
@@ -71,6 +72,7 @@ func (c *Collector) Collect(ctx context.Context) (*Tree, error) {
 	if len(reports) == 0 {
 		return tree, fmt.Errorf("no node answered:\n%w", errors.Join(failures[:min(len(failures), config.MaxOrigins)]...))
 	}
+	tree.checkGenerations(c.bundle.Generations())
 	return tree, nil
 }
 

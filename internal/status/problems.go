@@ -124,6 +124,21 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	return conditions
 }
 
+// checkGenerations adds a problem for the nodes whose generations differ from operatorGenerations. It is critical, because the
+// next step of a rotation would isolate them.
+func (t *Tree) checkGenerations(operatorGenerations string) {
+	var names []string
+	for index := range t.Nodes {
+		if node := &t.Nodes[index]; node.Reporting && node.Health != HealthDisabled && node.Generations != operatorGenerations {
+			node.Health, names = HealthCritical, append(names, node.Name)
+		}
+	}
+	if len(names) > 0 {
+		message := fmt.Sprintf("%s: credential generations differ from the operator's, which are %s", formatNames(names), operatorGenerations)
+		t.Problems = slices.Insert(t.Problems, 0, Problem{Severity: HealthCritical, Message: message, Nodes: names})
+	}
+}
+
 // findMostCommon returns the most frequent value among reports, and the greater one in a tie.
 func findMostCommon(reports map[string]*Report, getValue func(*Report) string) string {
 	counts, mostCommon := map[string]int{}, ""

@@ -51,8 +51,8 @@ func listSourceProblems(stream Stream, sources []origin.Source) (problems []Prob
 	}
 	for _, source := range sources {
 		severity := HealthWarning
-		if source.Publisher == writer.Publisher && !source.IsSupplying {
-			severity = HealthCritical // The stream is live only because the publisher fills in for its tracks.
+		if source.Publisher == writer.Publisher {
+			severity = HealthCritical // Viewers lack the track.
 		}
 		for _, message := range source.TrackProblems {
 			addProblem(severity, "%s: %s", nameSource(source), message)

@@ -23,7 +23,7 @@ func TestFailingSourcesAreNamed(t *testing.T) {
 		expected      string
 	}{
 		{first: []origin.Source{writer}},
-		{first: []origin.Source{{Publisher: "a", IsReporting: true, IsSupplying: true, TrackProblems: []string{"no audio"}}}, expected: "warning publisher a: no audio"},
+		{first: []origin.Source{{Publisher: "a", IsReporting: true, IsSupplying: true, TrackProblems: []string{"no audio"}}}, expected: "critical publisher a: no audio"},
 		{first: []origin.Source{{Publisher: "a", IsReporting: true, TrackProblems: []string{"no video"}}}, expected: "critical publisher a: no video"},
 		{first: []origin.Source{writer, dead}, second: []origin.Source{writer, standby}},
 		{first: []origin.Source{writer, standby}, second: []origin.Source{writer, dead}},

@@ -66,7 +66,8 @@ func (f *file) selectResponse(request *transport.Request) *transport.Response {
 		return f.whole()
 	case start == end:
 		contentRange := transport.HeaderField{Name: "Content-Range", Value: fmt.Sprintf("bytes */%d", len(f.body))}
-		return newResponse(http.StatusRequestedRangeNotSatisfiable, "", "no-store", nil, contentRange)
+		return newResponse(http.StatusRequestedRangeNotSatisfiable, contentTypeText, "no-store", []byte("the range selects no byte of the file\n"),
+			contentRange, transport.HeaderField{Name: "Segrelay-Reason", Value: "invalid-range"})
 	case end-start == len(f.body):
 		return f.wholeRange()
 	default:

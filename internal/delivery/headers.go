@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"strconv"
 	"strings"
@@ -56,7 +57,13 @@ func parseRange(value string, size int) (start, end int, isValid bool) {
 	case lastText == "":
 		return first, size, isFirstValid
 	}
-	return first, min(last+1, size), isFirstValid && isLastValid && first <= last
+	return first, min(last+1, size), isFirstValid && isLastValid && compareDecimals(firstText, lastText) <= 0
+}
+
+// compareDecimals compares two decimal numbers of any length.
+func compareDecimals(a, b string) int {
+	a, b = strings.TrimLeft(a, "0"), strings.TrimLeft(b, "0")
+	return cmp.Or(len(a)-len(b), strings.Compare(a, b))
 }
 
 // parsePosition parses a decimal number of any length, and returns at most limit.

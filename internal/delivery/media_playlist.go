@@ -280,6 +280,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 			t.session.RecordPlaylist(&prepared.media, false, now)
 		}
 		timeout, failsOnTimeout := prepared.getReloadTimeout(request, h.settings.Load())
+		if request.WaitCount == 0 {
+			t.session.HoldPlaylist(&prepared.media, request.ReceivedAt.Add(timeout), now)
+		}
 		if failsOnTimeout || now.Sub(request.ReceivedAt) < timeout {
 			result = h.waitOrRefuse(request, reload.changed, timeout, reasonReloadTimeout, now)
 			result.IsDeferrable = prepared.parts == nil && h.controller.HasOtherEdges()

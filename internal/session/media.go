@@ -26,6 +26,8 @@ const (
 type Media struct {
 	Rendition string
 	MSN       uint64
+	// gapCount is MSN less that of the newest entry with media, or MSN if the node holds none.
+	gapCount uint64
 	// IsVariant is false for audio, subtitles and I-frames, which players fetch beside a variant.
 	IsVariant bool
 	// isInAudioGroup is true for a rendition that an EXT-X-MEDIA tag lists as audio. It may be a variant too.
@@ -36,8 +38,9 @@ type Media struct {
 	// StreamRate is the measured sum over the stream's renditions, in bytes a second.
 	StreamRate float64
 	// Duration is the rendition's mean segment duration. It is positive.
-	Duration   time.Duration
-	IngestedAt time.Time
+	Duration       time.Duration
+	targetDuration time.Duration
+	IngestedAt     time.Time
 	// PartDuration is zero unless the media is one part of segment MSN, that with PartIndex.
 	PartDuration time.Duration
 	PartIndex    int
@@ -58,6 +61,7 @@ func DescribeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 
 func describeMedia(described *segment.Record, renditions map[string]*cache.Rendition, usesParts bool) Media {
 	media := Media{Rendition: described.Rendition, MSN: described.MSN, IsVariant: true, Duration: time.Second, IngestedAt: described.IngestedAt}
+	media.targetDuration = time.Duration(described.TargetDuration) * time.Second
 	measured := make(map[string]admission.Demand, len(renditions))
 	for name, rendition := range renditions {
 		rate, duration := measureRendition(rendition.Entries())
@@ -67,7 +71,7 @@ func describeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 		}
 		measured[name] = admission.Demand{ByteRate: rate, RequestRate: requestsPerSegment / requestInterval.Seconds()}
 		if media.StreamRate += rate; name == media.Rendition {
-			media.Duration = duration
+			media.Duration, media.gapCount = duration, countTrailingGaps(described, rendition.Entries())
 		}
 	}
 	media.Demand, media.MinDemand = measured[media.Rendition], measured[media.Rendition]
@@ -92,6 +96,19 @@ func describeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 		}
 	}
 	return media
+}
+
+// countTrailingGaps returns Media.gapCount for described, which is in the same rendition as entries.
+func countTrailingGaps(described *segment.Record, entries []*cache.Entry) uint64 {
+	if described.Kind != segment.KindGap {
+		return 0
+	}
+	for _, entry := range slices.Backward(entries) {
+		if entry.Kind == segment.KindMedia && entry.MSN < described.MSN {
+			return described.MSN - entry.MSN
+		}
+	}
+	return described.MSN
 }
 
 // variant is one EXT-X-STREAM-INF.

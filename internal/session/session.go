@@ -17,6 +17,8 @@ const (
 	// waitingTimeoutFactor multiplies that timeout for a session that waits for a download, for the
 	// encoder or for a paused node. Players lengthen the intervals between their retries.
 	waitingTimeoutFactor = 4
+	// maxTimerDelay is how long after its deadline a busy node may answer a held request.
+	maxTimerDelay = time.Second
 	// inactiveRetention keeps an inactive session that has fetched media, and with it the byte count of its token.
 	inactiveRetention = 30 * time.Second
 	// initialWindowBytes is what TCP sends in its first round trip.
@@ -46,6 +48,9 @@ type Session struct {
 	isArriving, isStarting  bool
 	startedAt, lastActiveAt time.Time
 	startMSN                uint64
+	// fetchableMSN is the newest listed entry of a variant that is no gap. A reload may be held until heldUntil.
+	fetchableMSN uint64
+	heldUntil    time.Time
 	renditionState
 	buffer    playbackBuffer
 	transfers transferTimer
@@ -110,10 +115,26 @@ func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 	if !s.classifyMedia(media, now).IsVariant {
 		return
 	}
-	s.transfers.listedMSN = media.MSN
-	if s.isActive && media.MSN <= max(s.buffer.requestedMSN, s.startMSN) { // The viewer has nothing to fetch.
+	if s.hasNothingToFetch() && now.Before(s.heldUntil) {
+		s.lastActiveAt = now
+	}
+	s.transfers.listedMSN, s.fetchableMSN = media.MSN, media.MSN-media.gapCount
+	if s.hasNothingToFetch() {
 		s.lastActiveAt, s.isWaitingForEncoder = now, !hasEnded && now.Sub(s.transfers.progressedAt) > 2*media.Duration
 	}
+}
+
+// HoldPlaylist records a blocking reload for what follows media, which the node answers by deadline. Call it once per request.
+func (s *Session) HoldPlaylist(media *Media, deadline, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.classifyMedia(media, now).IsVariant {
+		s.heldUntil = deadline.Add(maxTimerDelay)
+	}
+}
+
+func (s *Session) hasNothingToFetch() bool {
+	return s.isActive && s.fetchableMSN <= max(s.buffer.requestedMSN, s.startMSN)
 }
 
 // Schedule tells when to send a segment.
@@ -152,7 +173,6 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		return Schedule{RetryDelay: retryDelay}
 	}
 	isStarting := s.isActive && s.isStarting
-	dueAt := s.buffer.addSegment(media, isStarting, s.table.findResumeTime(now), s.transfers.estimateReceipt(now), now)
 	if byteCount <= initialWindowBytes && media.PartDuration == 0 {
 		dueAt = dueAt.Add(-media.Duration / 2) // A longer buffer costs the others less than one lost packet would cost this viewer.
 	}
@@ -193,7 +213,7 @@ func (s *Session) deactivate() {
 }
 
 func (s *Session) getIdleTimeout() time.Duration {
-	return max(minIdleTimeout, holdBackCount*s.reserved.Duration)
+	return max(minIdleTimeout, holdBackCount*s.reserved.Duration, 3*s.reserved.targetDuration/2) // A player may poll once in a target duration.
 }
 
 // applyTimeouts does not count a pause of the process as idle time.
@@ -210,7 +230,7 @@ func (s *Session) applyTimeouts(now time.Time) {
 	if s.isWaitingForEncoder || s.transfers.openCount > 0 || s.lastActiveAt.Before(s.table.interruptedUntil) {
 		timeout *= waitingTimeoutFactor
 	}
-	if idleTime > timeout {
+	if isHeld := now.Before(s.heldUntil) && s.hasNothingToFetch(); idleTime > timeout && !isHeld {
 		s.hasExpired = true
 		s.deactivate()
 	}

@@ -19,7 +19,8 @@ const (
 	// speculativeTimeout bounds the wait for a file that probably does not exist, but that a node
 	// with a newer playlist may have listed.
 	speculativeTimeout = time.Second
-	// maxPacingDelay is how long a request may wait for its token's byte rate.
+	// maxPacingDelay is how long a request may wait for its token's byte rate. A longer segment may wait for twice
+	// its duration, which exceeds the delay that the previous one can cause.
 	maxPacingDelay = 2 * time.Second
 
 	// One URL never has two bodies. A session's keys must stay out of shared caches.
@@ -146,7 +147,7 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 		return result
 	}
 	// The minimum keeps the requests of many clients with one token from being examined at every byte that becomes available.
-	if retryAt := now.Add(max(schedule.RetryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= maxPacingDelay {
+	if retryAt := now.Add(max(schedule.RetryDelay, now.Sub(request.ReceivedAt))); retryAt.Sub(request.ReceivedAt) <= max(maxPacingDelay, 2*prepared.media.Duration) {
 		return transport.Result{Deadline: retryAt}
 	}
 	return h.refuse(request, reasonTokenRate, now)

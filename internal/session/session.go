@@ -173,6 +173,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		return Schedule{RetryDelay: retryDelay}
 	}
 	isStarting := s.isActive && s.isStarting
+	dueAt := s.buffer.addSegment(media, isStarting, s.table.findResumeTime(now), s.transfers.estimateReceipt(now), now)
 	if byteCount <= initialWindowBytes && media.PartDuration == 0 {
 		dueAt = dueAt.Add(-media.Duration / 2) // A longer buffer costs the others less than one lost packet would cost this viewer.
 	}

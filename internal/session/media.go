@@ -90,6 +90,9 @@ func describeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 	if media.IsVariant = index >= 0; media.IsVariant {
 		media.Demand, media.MinDemand = variants[index].demand, variants[index].demand
 		for _, other := range variants {
+			if window := renditions[other.rendition].Window(); window != nil && window.IsStopped() {
+				continue // No viewer can step down to it.
+			}
 			if other.codecs == variants[index].codecs && other.demand.ByteRate < media.MinDemand.ByteRate {
 				media.MinDemand = other.demand
 			}

@@ -27,6 +27,9 @@ func (a *Arrival) Publish(msn uint64, prefix []byte) {
 	a.changed.Notify()
 }
 
+// Clear withdraws the prefix of a fetch that has ended, so that no further child begins a frame that may never be completed.
+func (a *Arrival) Clear() { a.prefix.Store(nil) }
+
 // getPrefix returns what has arrived of msn, and a channel that closes when there is more.
 func (a *Arrival) getPrefix(msn uint64) ([]byte, <-chan struct{}) {
 	if a == nil {

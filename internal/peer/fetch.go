@@ -16,6 +16,8 @@ var (
 	ErrNotFound = errors.New("segment not found")
 	// ErrNotYet means that a blocking fetch ended before the segment existed. The caller asks again.
 	ErrNotYet = errors.New("segment does not exist yet")
+	// ErrWithdrawn means that the node began to forward a frame, and its own parent then failed to complete that frame.
+	ErrWithdrawn = errors.New("forwarded frame was withdrawn")
 )
 
 // Span names Count consecutive records of a rendition, from MSN.
@@ -105,6 +107,8 @@ func (c *Conn) readFrames(ctx context.Context, path string, maxCount uint64, rec
 		} else if err == nil {
 			remaining, receiver.HeldParts = remaining-1, nil
 			err = receiver.OnRecord(fetched)
+		} else if response.Trailer.Get(withdrawalTrailer) != "" {
+			err = ErrWithdrawn
 		} else if !errors.Is(err, segment.ErrCorrupt) && ctx.Err() == nil && c.Err() == nil {
 			// A body that ends early on a live connection is as wrong as one with a bad digest.
 			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)

@@ -13,6 +13,9 @@ import (
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
 
+// withdrawalTrailer marks a response that ends inside a forwarded frame which the node itself did not get. The node is not at fault.
+const withdrawalTrailer = "Segrelay-Withdrawn"
+
 // serveSegments sends consecutive records. The response ends early if one does not arrive, if the node is
 // draining, or if the child has moved on, so that a planned switch repeats no byte.
 func (s *Server) serveSegments(w http.ResponseWriter, r *http.Request) {
@@ -34,6 +37,8 @@ func (s *Server) serveSegments(w http.ResponseWriter, r *http.Request) {
 		status := s.sendRecord(r, &response, msn+index)
 		if status != http.StatusOK && index == 0 && len(response.sent) == 0 && !response.hasSentPart {
 			w.WriteHeader(status)
+		} else if status != http.StatusOK && len(response.sent) > 0 {
+			w.Header().Set(http.TrailerPrefix+withdrawalTrailer, "1")
 		}
 		if status != http.StatusOK || s.isDraining.Load() || r.Context().Err() != nil || !s.isParentOf(child.Name, r.PathValue("stream")) {
 			return

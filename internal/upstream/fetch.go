@@ -20,6 +20,8 @@ const (
 	// denialDuration is how long a parent's 404 for a segment below the head answers all requests for it.
 	denialDuration   = time.Second
 	failureRetention = 10 * time.Second
+	// maxForwardingPause is the time without a byte after which a forwarded body no longer counts as arriving.
+	maxForwardingPause = 2 * peer.ProgressInterval
 
 	reasonTimeout failover.Reason = "timeout"
 )
@@ -128,13 +130,30 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, max
 	ctx, cancel := context.WithCancel(ctx)
 	started := &fetch{Span: span, rendition: followed, parent: parent, purpose: purpose, cancel: cancel, startedAt: time.Now()}
 	u.fetches[key] = append(u.fetches[key], started)
-	conn, receiver := u.links[parent].state.Conn, u.newReceiver(started)
+	var arrival *peer.Arrival
+	if u.settings.CutThrough && purpose == purposeLive {
+		arrival = u.options.Arrivals.Open(key.Stream, key.Rendition)
+	}
+	conn, receiver := u.links[parent].state.Conn, u.newReceiver(started, arrival)
 	go func() {
 		defer cancel()
 		result := fetchResult{started, conn.Fetch(ctx, span, receiver)}
+		if arrival != nil {
+			arrival.Clear()
+		}
 		u.post(func() { u.results = append(u.results, result) })
 	}()
 	return started
+}
+
+// awaitsForwardedBytes reports whether the body of msn has stalled because the source of running forwards it without holding it.
+func (u *Upstream) awaitsForwardedBytes(running *fetch, msn uint64) bool {
+	source := u.links[running.parent]
+	if !u.settings.CutThrough || source == nil || running.getIdleTime(time.Now()) < maxForwardingPause {
+		return false
+	}
+	announced := source.state.Announcement.Streams[running.Stream][running.Rendition]
+	return announced.Last < msn
 }
 
 // isMissing reports whether msn is neither held nor being fetched.
@@ -142,12 +161,9 @@ func (u *Upstream) isMissing(followed *rendition, msn uint64) bool {
 	return u.findFetch(fetchKey{followed.key, msn}) == nil && (followed.cachedRendition == nil || followed.cachedRendition.Get(msn) == nil)
 }
 
-func (u *Upstream) newReceiver(running *fetch) peer.Receiver {
-	var arrival *peer.Arrival
+// newReceiver returns the receiver of running. It forwards the frames to arrival unless that is nil.
+func (u *Upstream) newReceiver(running *fetch, arrival *peer.Arrival) peer.Receiver {
 	cachedRendition := running.rendition.cachedRendition
-	if u.settings.CutThrough && running.purpose == purposeLive {
-		arrival = u.options.Arrivals.Open(running.Stream, running.Rendition)
-	}
 	receiver := peer.Receiver{
 		OnBody: func() {
 			running.isReceiving.Store(true)
@@ -258,7 +274,7 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 		return
 	case finished.abortReason != "":
 		reason = finished.abortReason
-	case errors.Is(result.err, errSuperseded):
+	case errors.Is(result.err, errSuperseded), errors.Is(result.err, peer.ErrWithdrawn):
 		reason = failover.ReasonLag
 	case errors.Is(result.err, segment.ErrCorrupt):
 		reason = failover.ReasonCorrupt

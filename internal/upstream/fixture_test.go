@@ -28,9 +28,10 @@ var testLimits = cache.Limits{ListedSegments: 30, RetainedSegments: 61}
 // fakeOrigin is a real peer server whose store the test fills.
 type fakeOrigin struct {
 	Parent
-	t     *testing.T
-	store *cache.Store
-	body  []byte // of each new record
+	t        *testing.T
+	store    *cache.Store
+	arrivals *peer.Arrivals
+	body     []byte // of each new record
 }
 
 func (o *fakeOrigin) Follow(stream string) bool  { return o.store.Stream(stream) != nil }
@@ -85,6 +86,7 @@ func newFixture(t *testing.T) *fixture {
 		testutil.Must(t, err)
 		t.Cleanup(server.Close)
 		server.Start(origin)
+		origin.arrivals = &server.Arrivals
 		origin.Parent = Parent{Name: name, Address: server.Addr().String()}
 		f.origins = append(f.origins, origin)
 	}

@@ -206,6 +206,7 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 		head.IsLoading = followed.isLoading()
 		if running := u.findFetch(fetchKey{followed.key, head.NextMSN}); running != nil {
 			head.Source, head.IsReceiving = running.parent, running.MSN+running.storedCount.Load() == head.NextMSN && running.isReceiving.Load()
+			head.IsReceiving = head.IsReceiving && !u.awaitsForwardedBytes(running, head.NextMSN)
 			if last := running.lastPart.Load(); last != nil && last.MSN == head.NextMSN {
 				head.PartCount = max(head.PartCount, last.Index+1) // After a fork, the store refuses the parts that arrive.
 			}

@@ -24,6 +24,16 @@ func (s State) String() string {
 type LiveStatus struct {
 	// HasTimelyStream is true if a stream advances in real time, and HasLaggingStream if one lags for any of its viewers.
 	HasTimelyStream, HasLaggingStream bool
+	// LacksOrigin is true if no parent leads to a ready origin.
+	LacksOrigin bool
+	Fault       Fault
+}
+
+// Fault is a failure above a node that all other nodes may have too. Viewers gain from leaving the node only if another is free
+// of it, which the node cannot learn from its parents. The zero value is no failure.
+type Fault struct {
+	// IsCutOff is true if the node has lacked an origin for so long that any other node in the same state has noticed it.
+	IsCutOff bool
 }
 
 // Source fills a Store. Its methods never block, and any number of calls cause at most one upstream

@@ -17,12 +17,24 @@ const (
 	forwardCallFormat = "forward/%x/%x"
 )
 
-// serveEdgeCall answers a call of reportLostForwards. path follows edgeCallDirectory.
+// callEdge reports whether edge answers call with 200.
+func (h *Handler) callEdge(edge routing.Edge, call string, now time.Time) bool {
+	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
+	isUp, _, _ := h.prober.fetchHealth(edge.URL + edgeCallDirectory + token + "/" + call)
+	return isUp
+}
+
+// serveEdgeCall answers callEdge. path follows edgeCallDirectory.
 func (h *Handler) serveEdgeCall(request *transport.Request, path string, now time.Time) transport.Result {
-	var forward routing.LostForward
 	token, call, _ := strings.Cut(path, "/")
-	_, err := fmt.Sscanf(call, forwardCallFormat, &forward.Key, &forward.Target)
-	if _, isValid := h.verifyToken(token, edgeCallDirectory+call, now); !isValid || err != nil {
+	if _, isValid := h.verifyToken(token, edgeCallDirectory+call, now); !isValid {
+		return h.refuse(request, reasonNotFound, now)
+	}
+	if call == comparisonCall {
+		return h.serveFaultComparison()
+	}
+	var forward routing.LostForward
+	if _, err := fmt.Sscanf(call, forwardCallFormat, &forward.Key, &forward.Target); err != nil {
 		return h.refuse(request, reasonNotFound, now)
 	}
 	h.router.RecordLostForward(forward, now)
@@ -36,9 +48,7 @@ func (h *Handler) reportLostForwards(now time.Time) {
 	for alternate, forwards := range h.router.TakeLostForwards() {
 		go func() {
 			for _, forward := range forwards {
-				call := fmt.Sprintf(forwardCallFormat, forward.Key, forward.Target)
-				token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
-				if isUp, _, _ := h.prober.fetchHealth(alternate.URL + edgeCallDirectory + token + "/" + call); !isUp {
+				if !h.callEdge(alternate, fmt.Sprintf(forwardCallFormat, forward.Key, forward.Target), now) {
 					return
 				}
 			}

@@ -76,6 +76,7 @@ func (h *Handler) getLoad() routing.Load {
 // ExchangeLoads writes this edge's load to table, and reads those of the others. Call it at least every routing.ExchangeInterval.
 func (h *Handler) ExchangeLoads(table *routing.Table, now time.Time) {
 	table.SetOwnLoad(h.settings.Load().Self.Name, h.router.GetOwnLoad(), now)
+	h.startFaultComparison()
 	contact := routing.Contact{
 		HasLiveMedia:  h.options.Source.GetLiveStatus().HasTimelyStream,
 		IsUnreachable: func(edge routing.Edge) bool { return h.prober.extendProbe(edge.URL, earlyProbeRetention).isDown },

@@ -45,6 +45,8 @@ func (s *fakeSource) StreamState(stream string) cache.State {
 
 func (s *fakeSource) IsAnnounced(_, _ string, msn uint64) bool { return msn <= s.announcedMSN }
 
+func (s *fakeSource) SetLocalFault(cache.Fault) {}
+
 func (s *fakeSource) GetLiveStatus() cache.LiveStatus {
 	return cache.LiveStatus{HasTimelyStream: s.hasTimelyStream, HasLaggingStream: s.laggingStream != ""}
 }

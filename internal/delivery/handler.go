@@ -76,6 +76,8 @@ type Source interface {
 	IsAnnounced(stream, rendition string, msn uint64) bool
 	// GetLiveStatus does not block.
 	GetLiveStatus() cache.LiveStatus
+	// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have, or the zero value. It does not block.
+	SetLocalFault(fault cache.Fault)
 }
 
 // Options are the fixed dependencies of a Handler.
@@ -113,6 +115,8 @@ type Handler struct {
 	isDraining                 atomic.Bool
 	drain                      drainState
 	steered                    steeredSessions
+	// isComparingFault is true while runFaultComparison runs.
+	isComparingFault atomic.Bool
 	// incompleteSince maps a missingRendition to the time at which a join first found it missing.
 	incompleteSince sync.Map
 }

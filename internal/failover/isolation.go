@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/peer"
 )
 
@@ -14,6 +15,8 @@ const (
 	// reconnectTimeout replaces isolationTimeout while a connection attempt is running. A host without the process
 	// refuses at once, but one that has just restarted it has a queue of handshakes.
 	reconnectTimeout = 2500 * time.Millisecond
+	// cutOffTimeout is the most by which two nodes differ in noticing the loss of every origin.
+	cutOffTimeout = reconnectTimeout - isolationTimeout + peer.HeartbeatInterval*3/2
 	// catchUpTimeout is how long a new parent may take to end a lag. Until then a move would cost a viewer more than the wait.
 	catchUpTimeout = 500 * time.Millisecond
 )
@@ -105,7 +108,7 @@ func (p *Policy) addLag(state *progress) {
 func (s *stream) isTimely() bool { return s.lag.isAdvancing && !s.isIsolated }
 
 // updateIsolation sets the fields of decision that describe isolation and lag. It reads decision.Healthy.
-func (p *Policy) updateIsolation(decision *Decision) {
+func (p *Policy) updateIsolation(decision *Decision, localFault cache.Fault) {
 	hasHealthyParent := len(decision.Healthy) > 0
 	timeout := isolationTimeout
 	if slices.ContainsFunc(p.watched, func(watched *parent) bool { return watched.observation.Reconnecting }) {
@@ -113,6 +116,8 @@ func (p *Policy) updateIsolation(decision *Decision) {
 	}
 	p.isDisconnected = !hasHealthyParent && (p.isDisconnected || p.clock-p.contactAt > timeout+p.overloadMargin)
 	decision.AllParentsSilent = !hasHealthyParent && p.clock-p.contactAt >= SilenceTimeout+p.overloadMargin
+	p.updateOriginContact(decision)
+	decision.Disconnected = p.isDisconnected || decision.Fault.IsCutOff && localFault.IsCutOff
 	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.
@@ -120,7 +125,7 @@ func (p *Policy) updateIsolation(decision *Decision) {
 		isLive := state.lag.recordDuration > 0
 		isStale := hasHealthyParent && isLive && !p.hasRecentAnnouncement(state)
 		p.awaitFailover(state, decision)
-		state.isIsolated = p.isDisconnected || state.lag.isBehind || isStale || remainsIsolated
+		state.isIsolated = decision.Disconnected || state.lag.isBehind || isStale || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
 		hasSlowLink = hasSlowLink || state.hasSlowLink
 		if state.isIsolated {
@@ -129,8 +134,21 @@ func (p *Policy) updateIsolation(decision *Decision) {
 			decision.LaggingStreams = addEntry(decision.LaggingStreams, name, state.lag.severity)
 		}
 	}
-	decision.Disconnected, decision.HasTimelyStream = p.isDisconnected, p.hasTimelyStream()
-	decision.Isolated = p.isDisconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
+	decision.HasTimelyStream = p.hasTimelyStream()
+	decision.Isolated = decision.Disconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
+}
+
+// updateOriginContact sets decision.LacksOrigin and decision.Fault.IsCutOff.
+func (p *Policy) updateOriginContact(decision *Decision) {
+	decision.LacksOrigin = !slices.ContainsFunc(p.watched, func(watched *parent) bool {
+		announcement := watched.observation.Announcement
+		return watched.isHealthy && announcement.Ready && !announcement.LacksOrigin
+	})
+	if !decision.LacksOrigin {
+		p.originContactAt = p.clock
+	}
+	// A parent that is not ready may be only late.
+	decision.Fault.IsCutOff = !p.isDisconnected && p.clock-p.originContactAt >= cutOffTimeout+p.overloadMargin && !p.hasTimelyStream()
 }
 
 // awaitFailover withholds LagForParts until another parent has had catchUpTimeout to end it. A parent's short pause would

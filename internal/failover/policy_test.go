@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/peer"
 )
 
@@ -19,13 +20,14 @@ type mockParent struct {
 // harness runs a policy at depth 3 against the parents a, b, c and d on virtual time.
 type harness struct {
 	*testing.T
-	policy   *Policy
-	now      time.Time
-	parents  map[string]*mockParent
-	nextMSN  uint64
-	lateness time.Duration // of each update
-	decision Decision
-	switches []Switch
+	policy     *Policy
+	now        time.Time
+	parents    map[string]*mockParent
+	nextMSN    uint64
+	lateness   time.Duration // of each update
+	localFault cache.Fault
+	decision   Decision
+	switches   []Switch
 	// editInput changes the input of each update. It may be nil.
 	editInput func(Input)
 }
@@ -58,7 +60,7 @@ func (h *harness) run(duration time.Duration) {
 		if h.editInput != nil {
 			h.editInput(input)
 		}
-		h.now, input.Lateness = h.now.Add(h.lateness), h.lateness
+		h.now, input.Lateness, input.LocalFault = h.now.Add(h.lateness), h.lateness, h.localFault
 		if h.decision = h.policy.Update(h.now, input); h.decision.Switch != nil {
 			h.switches = append(h.switches, *h.decision.Switch)
 		}

@@ -9,6 +9,7 @@ package failover
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -105,6 +106,8 @@ type Input struct {
 	Heads map[Key]Head
 	// Lateness is how long after its scheduled time this update runs.
 	Lateness time.Duration
+	// LocalFault is the last Decision.Fault that another edge was found not to have, or the zero value.
+	LocalFault cache.Fault
 }
 
 // Switch describes a change of parent.
@@ -157,7 +160,11 @@ type Decision struct {
 	OverloadMargin time.Duration
 	// FailoverMargin is the greater of OverloadMargin and the margin that Parent announces. The caller announces it.
 	FailoverMargin time.Duration
-	// Disconnected is true if the node reaches no parent. It can then serve no stream.
+	// LacksOrigin is true if no watched node leads to a ready origin. The caller announces it.
+	LacksOrigin bool
+	// Fault isolates the node only once it is also Input.LocalFault.
+	Fault cache.Fault
+	// Disconnected is true if the node reaches no parent, or no origin while another edge does. It can then serve no stream.
 	Disconnected bool
 	// AllParentsSilent is true if no parent has sent anything for SilenceTimeout. It precedes Disconnected.
 	AllParentsSilent bool

@@ -23,6 +23,9 @@ func (o *originRole) IsAnnounced(string, string, uint64) bool { return false }
 // GetLiveStatus implements source. An origin follows no stream.
 func (o *originRole) GetLiveStatus() cache.LiveStatus { return cache.LiveStatus{} }
 
+// SetLocalFault implements source. An origin has no fault above it.
+func (o *originRole) SetLocalFault(cache.Fault) {}
+
 // IsOffered implements source.
 func (o *originRole) IsOffered(stream, rendition string) bool {
 	return o.node.store.Rendition(stream, rendition) != nil

@@ -38,3 +38,10 @@ func (r *uploadReader) Read(buffer []byte) (int, error) {
 	}
 	return count, err
 }
+
+// SetLacksOrigin sets Announcement.LacksOrigin.
+func (s *Server) SetLacksOrigin(lacksOrigin bool) {
+	if s.lacksOrigin.Swap(lacksOrigin) != lacksOrigin {
+		s.Refresh()
+	}
+}

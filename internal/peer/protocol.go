@@ -34,6 +34,8 @@ const (
 type Announcement struct {
 	// Ready is true if the node is caught up and reaches a parent, or is a recovered origin.
 	Ready bool `json:"ready"`
+	// LacksOrigin is true if no watched node leads to a ready origin. The node may still be Ready, because every origin may be down.
+	LacksOrigin bool `json:"lacks_origin,omitempty"`
 	// Draining asks the children to move to another parent.
 	Draining bool `json:"draining,omitempty"`
 	// SchedulingDelay is how late the node's own timers have been in the last seconds, for lack of CPU time.

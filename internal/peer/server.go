@@ -65,6 +65,7 @@ type Server struct {
 	controlBytes prometheus.Counter
 
 	isDraining     atomic.Bool
+	lacksOrigin    atomic.Bool
 	fetchCount     atomic.Int64
 	progressBytes  atomic.Int64
 	failoverMargin atomic.Int64

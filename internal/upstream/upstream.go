@@ -73,6 +73,8 @@ type Options struct {
 	OnProgress func(byteCount int64)
 	// OnMargin receives failover.Decision.FailoverMargin. It must not block.
 	OnMargin func(margin time.Duration)
+	// OnOriginContact receives failover.Decision.LacksOrigin. It must not block.
+	OnOriginContact func(lacksOrigin bool)
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
 	// an insertion into Store. It must not block.
 	OnCatalogChange func()
@@ -96,6 +98,7 @@ type Upstream struct {
 	newSettings  *Settings
 	topics       peer.Topics
 	hasNewTopics bool
+	localFault   cache.Fault
 
 	// Only the goroutine uses the remaining fields.
 	settings     Settings
@@ -149,6 +152,12 @@ func (u *Upstream) Report(topic string, value json.RawMessage) {
 		topics[topic] = value
 		u.topics, u.hasNewTopics = topics, true
 	})
+}
+
+// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have. The zero value withdraws it.
+func (u *Upstream) SetLocalFault(fault cache.Fault) {
+	u.post(func() { u.localFault = fault })
+	u.schedulePass()
 }
 
 // Close ends all watches and fetches of a started Upstream.
@@ -259,7 +268,10 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 	if u.hasMissedPasses(now) {
 		u.resumedAt = now
 	}
-	input := failover.Input{Watches: u.observeLinks()}
+	u.mu.Lock()
+	localFault := u.localFault
+	u.mu.Unlock()
+	input := failover.Input{Watches: u.observeLinks(), LocalFault: localFault}
 	if !u.passDueAt.IsZero() {
 		input.Lateness = now.Sub(u.passDueAt)
 	}
@@ -271,6 +283,7 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 		u.options.Logger.Warn("overload of the parents changed", "is_overloaded", isOverloaded, "timeout_margin", u.decision.OverloadMargin)
 	}
 	u.options.OnMargin(u.decision.FailoverMargin)
+	u.options.OnOriginContact(u.decision.LacksOrigin)
 	if u.decision.ProgressBytes > 0 {
 		u.options.OnProgress(u.decision.ProgressBytes)
 	}

@@ -16,6 +16,8 @@ import (
 type view struct {
 	state                                        cache.State
 	isCatchingUp, isDisconnected, hasReadyParent bool
+	lacksOrigin                                  bool
+	fault                                        cache.Fault
 	areAllParentsSilent                          bool
 	isolatedStreams                              map[string]bool
 	laggingStreams                               map[string]failover.Lag
@@ -109,7 +111,9 @@ func (u *Upstream) IsAnnounced(stream, rendition string, msn uint64) bool {
 // GetLiveStatus summarizes the followed streams.
 func (u *Upstream) GetLiveStatus() cache.LiveStatus {
 	current := u.view.Load()
-	return cache.LiveStatus{HasTimelyStream: current.hasTimelyStream, HasLaggingStream: len(current.laggingStreams) > 0}
+	return cache.LiveStatus{
+		HasTimelyStream: current.hasTimelyStream, HasLaggingStream: len(current.laggingStreams) > 0, LacksOrigin: current.lacksOrigin, Fault: current.fault,
+	}
 }
 
 // IsOffered reports whether the node or a healthy watched node holds any of a followed rendition.
@@ -186,7 +190,7 @@ func (u *Upstream) publishView(now time.Time) {
 		isCatchingUp: u.isCatchingUp(), isDisconnected: u.decision.Disconnected, isolatedStreams: u.decision.IsolatedStreams,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 		kept: maps.Clone(u.kept), laggingStreams: u.decision.LaggingStreams, hasTimelyStream: u.decision.HasTimelyStream,
-		areAllParentsSilent: u.decision.AllParentsSilent,
+		areAllParentsSilent: u.decision.AllParentsSilent, lacksOrigin: u.decision.LacksOrigin, fault: u.decision.Fault,
 	}
 	for name, followedStream := range u.streams {
 		next.demands[name] = followedStream.demand

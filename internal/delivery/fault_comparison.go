@@ -1,0 +1,92 @@
+package delivery
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+// An edge with a cache.Fault asks other edges directly whether they have it too, because their reports travel through the
+// failed part of the tree.
+const (
+	// comparisonCall gets 200 from an edge that reaches an origin.
+	comparisonCall = "upstream/"
+	// comparedEdgeCount edges are asked every comparisonInterval. Others replace them after comparisonRoundCount rounds without a 200.
+	comparedEdgeCount    = 3
+	comparisonInterval   = 500 * time.Millisecond
+	comparisonRoundCount = 4
+)
+
+// startFaultComparison starts runFaultComparison if the node has a fault.
+func (h *Handler) startFaultComparison() {
+	if h.options.Source.GetLiveStatus().Fault != (cache.Fault{}) && h.isComparingFault.CompareAndSwap(false, true) {
+		go h.runFaultComparison()
+	}
+}
+
+// runFaultComparison tells the source whether its fault is local, until it has none.
+func (h *Handler) runFaultComparison() {
+	source := h.options.Source
+	defer h.isComparingFault.Store(false)
+	defer source.SetLocalFault(cache.Fault{})
+	var edges []routing.Edge
+	for remainingRoundCount := 0; ; remainingRoundCount-- {
+		fault := source.GetLiveStatus().Fault
+		if fault == (cache.Fault{}) {
+			return
+		}
+		if remainingRoundCount == 0 { // One lost call does not end an isolation.
+			source.SetLocalFault(cache.Fault{})
+			edges, remainingRoundCount = h.settings.Load().drawComparedEdges(), comparisonRoundCount
+		}
+		if h.callAnyEdge(edges, comparisonCall) {
+			source.SetLocalFault(fault)
+			remainingRoundCount = comparisonRoundCount
+		}
+		select {
+		case <-h.prober.ctx.Done():
+			return
+		case <-time.After(comparisonInterval):
+		}
+	}
+}
+
+// drawComparedEdges returns up to comparedEdgeCount random edges. It prefers those of different zones, which share fewer faults.
+func (s *Settings) drawComparedEdges() []routing.Edge {
+	var firstOfZones, others []routing.Edge
+	drawnZones := map[string]bool{s.Self.Zone: true}
+	for _, index := range rand.Perm(len(s.OtherEdges)) {
+		if edge := s.OtherEdges[index]; drawnZones[edge.Zone] {
+			others = append(others, edge)
+		} else {
+			firstOfZones, drawnZones[edge.Zone] = append(firstOfZones, edge), true
+		}
+	}
+	return slices.Concat(firstOfZones, others)[:min(len(s.OtherEdges), comparedEdgeCount)]
+}
+
+// callAnyEdge sends call to all edges at once, and reports whether any answers 200.
+func (h *Handler) callAnyEdge(edges []routing.Edge, call string) bool {
+	results := make(chan bool, len(edges))
+	for _, edge := range edges {
+		go func() { results <- h.callEdge(edge, call, time.Now()) }()
+	}
+	for range edges {
+		if <-results {
+			return true
+		}
+	}
+	return false
+}
+
+// serveFaultComparison answers comparisonCall.
+func (h *Handler) serveFaultComparison() transport.Result {
+	if h.findUnhealthyReason() != 0 || h.options.Source.GetLiveStatus().LacksOrigin {
+		return respond(h.responses.errors[reasonIsolated].choose())
+	}
+	return respond(h.responses.healthy)
+}

@@ -83,7 +83,7 @@ func (p *Policy) addLag(state *progress) {
 	lag.isLate = lag.isLate || state.dueAge > duration
 	var delay time.Duration
 	if isHeld && state.availableAge >= 0 {
-		delay = max(state.heldAge, state.availableAge)
+		delay = state.getDelay(p.clock)
 		lag.isBehind = lag.isBehind || delay > duration*5/2+p.overloadMargin
 	}
 	if announcementAge := p.clock - p.announcedAt; announcementAge > peer.HeartbeatInterval*3/2 && !head.Ended {
@@ -144,7 +144,9 @@ func (p *Policy) updateOriginContact(decision *Decision) {
 		announcement := watched.observation.Announcement
 		return watched.isHealthy && announcement.Ready && !announcement.LacksOrigin
 	})
-	if !decision.LacksOrigin {
+	if decision.LacksOrigin {
+		p.lackedOriginAt = p.clock
+	} else {
 		p.originContactAt = p.clock
 	}
 	// A parent that is not ready may be only late.

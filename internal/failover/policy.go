@@ -21,8 +21,8 @@ type Policy struct {
 	resumeUntil time.Duration
 	switchedAt  time.Duration
 	contactAt   time.Duration // when a watched node was last heard
-	// originContactAt is when a watched node last led to a ready origin.
-	originContactAt time.Duration
+	// originContactAt is when a watched node last led to a ready origin, and lackedOriginAt when none did.
+	originContactAt, lackedOriginAt time.Duration
 	// announcedAt is when the newest message on a healthy watch was sent. Without a healthy watch it equals clock.
 	announcedAt time.Duration
 	// availableAt is the estimated time since which a parent has held a record that this Update first sees announced.

@@ -33,6 +33,11 @@ type progress struct {
 	advancedAt      time.Duration // when the previous record arrived
 	requestedAt     time.Duration // when the record or its source last changed
 
+	// awaitedAt is the time from which the next record or part counts as delayed, at the earliest. See scheduleBurst.
+	awaitedAt time.Duration
+	// caughtUpAt is when nothing was last due.
+	caughtUpAt time.Duration
+
 	// A deficit is the time for which the record has been due, less the allowed transfer time of the bytes that arrived meanwhile.
 	// repairDeficit counts while source is itself waiting for the record, and deficit otherwise.
 	deficit, repairDeficit time.Duration
@@ -148,6 +153,7 @@ func (p *Policy) trackRenditions(heads map[Key]Head) {
 }
 
 func (p *Policy) trackRendition(key Key, head Head, state *progress) {
+	p.scheduleBurst(head, state)
 	var knownEnd, heldEnd position
 	next := newPosition(head.NextMSN, head.PartCount)
 	state.announcedEnd = 0

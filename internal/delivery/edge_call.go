@@ -30,8 +30,8 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	if _, isValid := h.verifyToken(token, edgeCallDirectory+call, now); !isValid {
 		return h.refuse(request, reasonNotFound, now)
 	}
-	if call == comparisonCall {
-		return h.serveFaultComparison()
+	if stream, isComparison := strings.CutPrefix(call, comparisonCall); isComparison {
+		return h.serveFaultComparison(stream, now)
 	}
 	var forward routing.LostForward
 	if _, err := fmt.Sscanf(call, forwardCallFormat, &forward.Key, &forward.Target); err != nil {

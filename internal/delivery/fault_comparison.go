@@ -13,7 +13,7 @@ import (
 // An edge with a cache.Fault asks other edges directly whether they have it too, because their reports travel through the
 // failed part of the tree.
 const (
-	// comparisonCall gets 200 from an edge that reaches an origin.
+	// comparisonCall gets 200 from an edge that reaches an origin, and serves the stream whose name follows, if any.
 	comparisonCall = "upstream/"
 	// comparedEdgeCount edges are asked every comparisonInterval. Others replace them after comparisonRoundCount rounds without a 200.
 	comparedEdgeCount    = 3
@@ -43,7 +43,7 @@ func (h *Handler) runFaultComparison() {
 			source.SetLocalFault(cache.Fault{})
 			edges, remainingRoundCount = h.settings.Load().drawComparedEdges(), comparisonRoundCount
 		}
-		if h.callAnyEdge(edges, comparisonCall) {
+		if h.callAnyEdge(edges, comparisonCall+fault.OversizedStream) {
 			source.SetLocalFault(fault)
 			remainingRoundCount = comparisonRoundCount
 		}
@@ -83,9 +83,12 @@ func (h *Handler) callAnyEdge(edges []routing.Edge, call string) bool {
 	return false
 }
 
-// serveFaultComparison answers comparisonCall.
-func (h *Handler) serveFaultComparison() transport.Result {
-	if h.findUnhealthyReason() != 0 || h.options.Source.GetLiveStatus().LacksOrigin {
+// serveFaultComparison answers comparisonCall. streamName may be empty. The call causes no demand for the stream.
+func (h *Handler) serveFaultComparison(streamName string, now time.Time) transport.Result {
+	source := h.options.Source
+	lacksStream := streamName != "" &&
+		(source.StreamState(streamName) != cache.StateServing || h.inspectRenditions(h.options.Store.Stream(streamName), recentGap, now).highest == nil)
+	if lacksStream || h.findUnhealthyReason() != 0 || source.GetLiveStatus().LacksOrigin {
 		return respond(h.responses.errors[reasonIsolated].choose())
 	}
 	return respond(h.responses.healthy)

@@ -58,3 +58,15 @@ func TestCutOffIsLocalOnlyWhileAnotherEdgeReachesAnOrigin(t *testing.T) {
 		source.requireLocalFault(t, cache.Fault{})
 	})
 }
+
+func TestOversizedStreamIsALocalFaultOnlyWhileAnotherEdgeServesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, other, fault := newFixture(t), newColdFixture(t, "edge-2"), cache.Fault{OversizedStream: "final"}
+		source := f.useFaultySource(cache.LiveStatus{Fault: fault})
+		f.handler.prober.client.Transport = calledEdge{other.handler}
+		f.handler.startFaultComparison()
+		source.requireLocalFault(t, cache.Fault{})
+		other.publish("low", 100)
+		source.requireLocalFault(t, fault)
+	})
+}

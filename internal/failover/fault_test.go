@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/peer"
 )
 
 func TestNodeBelowCutOffParentsIsIsolatedOnlyIfTheFaultIsLocal(t *testing.T) {
@@ -29,6 +30,36 @@ func TestNodeBelowCutOffParentsIsIsolatedOnlyIfTheFaultIsLocal(t *testing.T) {
 			h.editInput = nil
 			h.run(UpdateInterval)
 			h.expectIsolation(false, nil)
+		})
+	}
+}
+
+func TestStreamThatTheLinkNeverCarriedDoesNotIsolateTheNode(t *testing.T) {
+	const carriedByteRate = 100_000
+	for name, test := range map[string]struct {
+		byteRate       int64
+		localFault     cache.Fault
+		isNodeIsolated bool
+	}{
+		"oversized stream":        {byteRate: 10 * carriedByteRate},
+		"another edge carries it": {byteRate: 10 * carriedByteRate, localFault: cache.Fault{OversizedStream: testKey.Stream}, isNodeIsolated: true},
+		"link has become slow":    {byteRate: carriedByteRate, isNodeIsolated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			h.addLiveStream(new(""))
+			addLiveStream, announced := h.editInput, peer.Range{Last: 10, Newest: 10, ByteRate: carriedByteRate}
+			h.editInput = func(input Input) {
+				addLiveStream(input)
+				for _, observation := range input.Watches {
+					observation.Announcement.Streams[testKey.Stream][testKey.Rendition] = announced
+				}
+				input.Heads[testKey] = Head{NextMSN: 11, IsReceiving: announced.Last == 11}
+			}
+			h.run(UpdateInterval)
+			announced, h.localFault = peer.Range{Last: 11, Newest: 11, ByteRate: test.byteRate}, test.localFault
+			h.run(behindTimeout + 2*UpdateInterval)
+			h.expectIsolation(test.isNodeIsolated, map[string]bool{testKey.Stream: true})
 		})
 	}
 }

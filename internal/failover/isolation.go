@@ -15,8 +15,6 @@ const (
 	// reconnectTimeout replaces isolationTimeout while a connection attempt is running. A host without the process
 	// refuses at once, but one that has just restarted it has a queue of handshakes.
 	reconnectTimeout = 2500 * time.Millisecond
-	// cutOffTimeout is the most by which two nodes differ in noticing the loss of every origin.
-	cutOffTimeout = reconnectTimeout - isolationTimeout + peer.HeartbeatInterval*3/2
 	// catchUpTimeout is how long a new parent may take to end a lag. Until then a move would cost a viewer more than the wait.
 	catchUpTimeout = 500 * time.Millisecond
 )
@@ -118,7 +116,6 @@ func (p *Policy) updateIsolation(decision *Decision, localFault cache.Fault) {
 	decision.AllParentsSilent = !hasHealthyParent && p.clock-p.contactAt >= SilenceTimeout+p.overloadMargin
 	p.updateOriginContact(decision)
 	decision.Disconnected = p.isDisconnected || decision.Fault.IsCutOff && localFault.IsCutOff
-	hasSlowLink := false
 	for name, state := range p.streams {
 		// Isolation ends only when the stream has caught up with a healthy parent.
 		remainsIsolated := state.isIsolated && (!hasHealthyParent || state.lag.isCatchingUp)
@@ -127,7 +124,6 @@ func (p *Policy) updateIsolation(decision *Decision, localFault cache.Fault) {
 		p.awaitFailover(state, decision)
 		state.isIsolated = decision.Disconnected || state.lag.isBehind || isStale || remainsIsolated
 		state.hasSlowLink = state.isIsolated && (state.hasSlowLink || state.lag.isReceivingSlowly)
-		hasSlowLink = hasSlowLink || state.hasSlowLink
 		if state.isIsolated {
 			decision.IsolatedStreams = addEntry(decision.IsolatedStreams, name, true)
 		} else if state.lag.severity != LagNone && !state.lag.isLoading { // A new stream may be loading on every edge.
@@ -135,22 +131,8 @@ func (p *Policy) updateIsolation(decision *Decision, localFault cache.Fault) {
 		}
 	}
 	decision.HasTimelyStream = p.hasTimelyStream()
+	hasSlowLink := p.checkSlowLink(decision, localFault)
 	decision.Isolated = decision.Disconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
-}
-
-// updateOriginContact sets decision.LacksOrigin and decision.Fault.IsCutOff.
-func (p *Policy) updateOriginContact(decision *Decision) {
-	decision.LacksOrigin = !slices.ContainsFunc(p.watched, func(watched *parent) bool {
-		announcement := watched.observation.Announcement
-		return watched.isHealthy && announcement.Ready && !announcement.LacksOrigin
-	})
-	if decision.LacksOrigin {
-		p.lackedOriginAt = p.clock
-	} else {
-		p.originContactAt = p.clock
-	}
-	// A parent that is not ready may be only late.
-	decision.Fault.IsCutOff = !p.isDisconnected && p.clock-p.originContactAt >= cutOffTimeout+p.overloadMargin && !p.hasTimelyStream()
 }
 
 // awaitFailover withholds LagForParts until another parent has had catchUpTimeout to end it. A parent's short pause would

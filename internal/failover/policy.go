@@ -35,6 +35,9 @@ type Policy struct {
 	isDisconnected bool
 	isCorrupt      bool // the current parent sent a wrong segment since the last Update
 
+	// carriedByteRate is the highest rate of all streams with which the node has been current.
+	carriedByteRate int64
+
 	// overloadMargin is added to the timeouts for leaving a parent, for probing another and for isolation.
 	overloadMargin time.Duration
 	// lateness is the decaying maximum of Input.Lateness.

@@ -175,7 +175,7 @@ type Decision struct {
 	// HasTimelyStream is true if a stream advances and is not isolated.
 	HasTimelyStream bool
 	// Isolated is true if the fault is the node's and not a stream's: it is Disconnected, or it has an
-	// isolated stream and either a slow link or no other stream that advances.
+	// isolated stream and either a failed link or no other stream that advances.
 	Isolated bool
 }
 

@@ -1,0 +1,16 @@
+package session
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// FailoverState is what the delivery of playlists remembers so that a viewer can change edges.
+type FailoverState struct {
+	// AdoptedAt is when this process first saw a session that did not join it. It is nil for one that did.
+	AdoptedAt atomic.Pointer[time.Time]
+	// HasPartialWindow is set once the session has got a playlist that the node listed before its backfill ended.
+	HasPartialWindow atomic.Bool
+	// BackupCheckedAt is when the node last checked that the session's backup edge follows its stream, in Unix seconds.
+	BackupCheckedAt atomic.Int64
+}

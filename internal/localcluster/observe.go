@@ -29,7 +29,7 @@ func (n *Node) ReadMetrics(ctx context.Context) (Metrics, error) {
 
 // ReadMetrics scrapes the publisher's /metrics.
 func (p *Publisher) ReadMetrics(ctx context.Context) (Metrics, error) {
-	return fetchMetrics(ctx, p.URL)
+	return fetchMetrics(ctx, p.getMonitorURL())
 }
 
 func fetchMetrics(ctx context.Context, baseURL string) (Metrics, error) {

@@ -87,7 +87,7 @@ func (p *Process) start() error {
 	return nil
 }
 
-// WaitUntilReady waits until a node's /readyz, or a publisher's /v1/status, answers 200.
+// WaitUntilReady waits until a node's /readyz, or a publisher's /healthz, answers 200.
 // It fails with the end of the log if the process exits or ctx ends first.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
 	if p.getChild() == nil {

@@ -3,7 +3,9 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 )
 
 // Publisher is a segrelay publish process on loopback.
@@ -11,6 +13,8 @@ type Publisher struct {
 	Name string
 	// URL is the base URL of the ingest listener.
 	URL string
+	// Token is the ingest token with which ReadStatus and ReadMetrics authenticate, or empty.
+	Token string
 	*Process
 }
 
@@ -24,7 +28,7 @@ func (c *Cluster) AddPublisher(flags ...string) *Publisher {
 	if c.config.Ingest.TLSCert != "" && slices.Contains(flags, "--require-token") {
 		publisher.URL = "https://" + address
 	}
-	publisher.Process = c.newProcess(publisher.Name, publisher.URL+"/v1/status", "publish", "--listen", address)
+	publisher.Process = c.newProcess(publisher.Name, publisher.URL+"/healthz", "publish", "--listen", address)
 	publisher.Arguments = append(publisher.Arguments, flags...)
 	c.publishers = append(c.publishers, publisher)
 	return publisher
@@ -41,5 +45,10 @@ func (p *Publisher) GetIngestURL(stream string) string { return p.URL + "/ingest
 
 // ReadStatus decodes the publisher's /v1/status into status.
 func (p *Publisher) ReadStatus(ctx context.Context, status any) error {
-	return fetchJSON(ctx, p.URL+"/v1/status", status)
+	return fetchJSON(ctx, p.getMonitorURL()+"/v1/status", status)
+}
+
+// getMonitorURL returns URL with Token as the Basic password.
+func (p *Publisher) getMonitorURL() string {
+	return strings.Replace(p.URL, "://", "://"+url.UserPassword("monitor", p.Token).String()+"@", 1)
 }

@@ -77,11 +77,12 @@ func (p *Publisher) redactStreamName(name string) string {
 	return ""
 }
 
-// requireMonitor admits the requests that come from this machine or have any stream's ingest token.
+// requireMonitor admits the requests that are known to come from this machine, or have any stream's ingest token.
 func (p *Publisher) requireMonitor(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		peer, _ := netip.ParseAddrPort(request.RemoteAddr) // The zero address is not a loopback address.
-		if p.requiresToken && !peer.Addr().Unmap().IsLoopback() && !p.isIngestToken(getToken(request)) {
+		isLocal := p.exposures.trustsLoopback && peer.Addr().Unmap().IsLoopback()
+		if p.requiresToken && !isLocal && !p.isIngestToken(getToken(request)) {
 			writeRefusal(writer, &refusal{http.StatusUnauthorized, reasonUnauthorized, errors.New("this path needs the ingest token of any stream")})
 			return
 		}

@@ -27,7 +27,11 @@ type exposure struct {
 }
 
 // exposures describes the listeners of a publisher.
-type exposures struct{ http, rtmp, srt exposure }
+type exposures struct {
+	http, rtmp, srt exposure
+	// trustsLoopback is false with --require-token, because a loopback peer may then be a proxy for remote clients.
+	trustsLoopback bool
+}
 
 // findStrictestTCP returns the listener that determines whether the publisher needs tokens and a certificate.
 func (e exposures) findStrictestTCP() exposure {
@@ -49,7 +53,7 @@ func resolveExposures(options Options) (resolved exposures, err error) {
 		}
 		return exposure{parsed.String(), !parsed.IP.IsLoopback(), options.RequireToken || !parsed.IP.IsLoopback()}
 	}
-	resolved = exposures{resolve("listen", options.ListenAddress), resolve("rtmp-listen", options.RTMPAddress), resolve("srt-listen", options.SRTAddress)}
+	resolved = exposures{resolve("listen", options.ListenAddress), resolve("rtmp-listen", options.RTMPAddress), resolve("srt-listen", options.SRTAddress), !options.RequireToken}
 	return resolved, err
 }
 

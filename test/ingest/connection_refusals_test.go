@@ -72,6 +72,7 @@ func TestProtectedListenersNeedATokenOrAPassphrase(t *testing.T) {
 		setTokens(settings, "secret-token")
 		settings.Streams[0].SRTPassphraseFile = config.Path(passphraseFile)
 	}, "--require-token")
+	f.publisher.Token = "secret-token"
 	plainURL := urls.rtmp
 	urls.rtmp = strings.Replace(urls.rtmp, "rtmp:", "rtmps:", 1)
 	start := func(output string, extraArguments ...string) *ffmpeg {

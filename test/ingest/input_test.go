@@ -94,6 +94,7 @@ func TestFFmpegNamingOptions(t *testing.T) {
 func TestFFmpegSubtitlesWithABearerToken(t *testing.T) {
 	f := startCluster(t, func(settings *config.Cluster) { setTokens(settings, "secret") })
 	f.publisher = f.cluster.AddPublisher("--require-token")
+	f.publisher.Token = "secret"
 	cluster.Restart(t, f.publisher.Process)
 	startFFmpeg(t, liveInput+"-i "+writeCues(t, "cue", 59)+pushOutput,
 		append([]string{"-headers", "Authorization: Bearer secret\r\n"}, listSeparateOutputs(f.publisher.GetIngestURL(streamName))...)...)

@@ -6,21 +6,19 @@ import (
 	"crypto/ed25519"
 	"crypto/rsa"
 	"crypto/x509"
-	"encoding/asn1"
-	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 
 	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/segrelay/segrelay/internal/config"
 )
 
 const (
-	// minSecretSize is the least length of an HMAC secret (RFC 7518, section 3.2).
-	minSecretSize = 32
 	pemMarker     = "-----BEGIN"
 	byteOrderMark = "\ufeff"
 )
@@ -57,7 +55,7 @@ func (v *Verifier) addKeys(paths []config.Path, parse func([]byte) ([]jwt.Verifi
 func parsePublicKeys(content []byte) ([]jwt.VerificationKey, error) {
 	// Splitting first makes a damaged block an error, which pem.Decode would skip, and accepts files that
 	// were concatenated with a byte order mark or without a final newline.
-	blocks := bytes.Split(bytes.ReplaceAll(content, []byte(byteOrderMark), nil), []byte(pemMarker))[1:]
+	blocks := bytes.Split(bytes.ReplaceAll(decodeText(content), []byte(byteOrderMark), nil), []byte(pemMarker))[1:]
 	if len(blocks) == 0 {
 		return nil, errors.New(`expected a public key between "-----BEGIN PUBLIC KEY-----" and "-----END PUBLIC KEY-----" lines; ` +
 			"list the file in secret_files only if it holds a private HMAC secret")
@@ -82,28 +80,8 @@ func parsePublicKeys(content []byte) ([]jwt.VerificationKey, error) {
 	return keys, nil
 }
 
-// parseSecret returns content without its surrounding white space, as one HMAC secret.
-func parseSecret(content []byte) ([]jwt.VerificationKey, error) {
-	secret := bytes.TrimSpace(bytes.TrimPrefix(content, []byte(byteOrderMark)))
-	decoded, _ := base64.StdEncoding.AppendDecode(nil, secret)
-	isTextKey := bytes.Contains(secret, []byte(pemMarker)) || bytes.HasPrefix(secret, []byte("{")) || bytes.HasPrefix(secret, []byte("ssh-"))
-	if isTextKey || isDERKey(content) || isDERKey(decoded) {
-		return nil, errors.New("expected an HMAC secret, got a PEM, DER, JWK or SSH key; list a public key in key_files, in PEM")
-	}
-	if len(secret) < minSecretSize {
-		return nil, fmt.Errorf("expected an HMAC secret of at least %d bytes, got %d bytes", minSecretSize, len(secret))
-	}
-	return []jwt.VerificationKey{secret}, nil
-}
-
-// isDERKey reports whether content starts with a public key or a certificate in DER.
-func isDERKey(content []byte) bool {
-	var value asn1.RawValue
-	if _, err := asn1.Unmarshal(content, &value); err != nil {
-		return false
-	}
-	_, pkixError := x509.ParsePKIXPublicKey(value.FullBytes)
-	_, pkcs1Error := x509.ParsePKCS1PublicKey(value.FullBytes)
-	_, certificateError := x509.ParseCertificate(value.FullBytes)
-	return pkixError == nil || pkcs1Error == nil || certificateError == nil
+// decodeText returns content in UTF-8 without a byte order mark.
+func decodeText(content []byte) []byte {
+	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // The decoders replace invalid input.
+	return decoded
 }

@@ -23,16 +23,24 @@ var (
 	keyMarkerPattern  = regexp.MustCompile(`----[- ]BEGIN|"kty"|KeyValue[ >]|ssh-(rsa|dss|ed)|ecdsa-sha2-`)
 	encodedRunPattern = regexp.MustCompile(`[\w+/-]{40,}`)
 	separatorPattern  = regexp.MustCompile(`[\s:]|\\[rn]`)
+	asciiTextPattern  = regexp.MustCompile(`^[[:print:][:space:]]*$`)
 )
 
-// parseSecret returns the HMAC secret in content, without its surrounding white space.
+// parseSecret returns the HMAC secret in content. White space around ASCII text is no part of it. Around other
+// bytes it may be random or come from an editor, so both readings are returned.
 func parseSecret(content []byte) ([]jwt.VerificationKey, error) {
 	if containsKey(content) {
 		return nil, errors.New("expected an HMAC secret, got a PEM, DER, JWK, XML or SSH key; list a public key in key_files, in PEM")
 	}
-	secret := bytes.TrimSpace(bytes.TrimPrefix(content, []byte(byteOrderMark)))
+	secret := content
+	if text := decodeText(content); asciiTextPattern.Match(text) {
+		secret = bytes.TrimSpace(text)
+	}
 	if len(secret) < minSecretSize {
 		return nil, fmt.Errorf("expected an HMAC secret of at least %d bytes, got %d bytes", minSecretSize, len(secret))
+	}
+	if trimmed := bytes.TrimSpace(bytes.TrimPrefix(secret, []byte(byteOrderMark))); len(trimmed) >= minSecretSize && len(trimmed) < len(secret) {
+		return []jwt.VerificationKey{secret, trimmed}, nil
 	}
 	return []jwt.VerificationKey{secret}, nil
 }

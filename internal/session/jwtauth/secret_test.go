@@ -75,3 +75,24 @@ func TestPublicKeyFileInUTF16Verifies(t *testing.T) {
 	_, err := verifier.Verify(signToken(t, jwt.SigningMethodEdDSA, key, "jti", ""), "final", now)
 	testutil.Must(t, err)
 }
+
+func TestSecretFileVerifiesItsSecret(t *testing.T) {
+	binary := strings.Repeat("\x80\x01", 15)
+	for _, test := range []struct{ content, signingKey string }{
+		{" " + binary + "\n", " " + binary + "\n"},
+		{binary + "ab\t", binary + "ab\t"},
+		{"\xff\xfe" + binary, "\xff\xfe" + binary},
+		{binary + "ab\n", binary + "ab"},
+		{encodeUTF16([]byte(secret + "\r\n")), secret},
+	} {
+		verifier := loadVerifier(t, config.JWT{SecretFiles: writeKeyFile(t, test.content)})
+		if _, err := verifier.Verify(signToken(t, jwt.SigningMethodHS256, []byte(test.signingKey), "jti", ""), "final", now); err != nil {
+			t.Errorf("%q: %v", test.content, err)
+		}
+	}
+	for _, content := range []string{"short" + strings.Repeat(" ", 32), encodeUTF16([]byte("only-twenty-bytes-ab"))} {
+		if _, err := parseSecret([]byte(content)); err == nil {
+			t.Errorf("expected an error for the short secret %q", content)
+		}
+	}
+}

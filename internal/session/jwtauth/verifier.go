@@ -2,6 +2,7 @@
 package jwtauth
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -37,6 +38,25 @@ type Verifier struct {
 type streamClaims struct {
 	jwt.RegisteredClaims
 	Stream string `json:"stream"`
+	// ExpiresAt and NotBefore replace the library's fields, whose conversion to time.Time overflows.
+	ExpiresAt json.Number `json:"exp"`
+	NotBefore json.Number `json:"nbf"`
+}
+
+func (c streamClaims) GetExpirationTime() (*jwt.NumericDate, error) { return parseDate(c.ExpiresAt) }
+func (c streamClaims) GetNotBefore() (*jwt.NumericDate, error)      { return parseDate(c.NotBefore) }
+
+// parseDate returns nil for an absent claim, and clamps any other to about 35,000 years around 1970.
+func parseDate(claim json.Number) (*jwt.NumericDate, error) {
+	const maxSeconds = 1 << 40
+	if claim == "" {
+		return nil, nil
+	}
+	seconds, err := claim.Float64()
+	if err != nil {
+		return nil, jwt.ErrTokenMalformed
+	}
+	return jwt.NewNumericDate(time.Unix(int64(min(max(seconds, -maxSeconds), maxSeconds)), 0)), nil
 }
 
 // Verify returns the sub claim of token if token is valid for stream at now.

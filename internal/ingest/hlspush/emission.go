@@ -62,6 +62,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	if len(current.appended.bodies) == 0 && a.hasOutlivedRun(current, next) {
 		current.run, current.anchor, current.hasChangedRun = a.newestRun, nil, true
 	}
+	a.updateProcessMultivariant(current)
 	a.output.Describe(a.getMultivariant(now))
 	start := a.locateEntry(owner, current, next)
 	if current.anchor != nil {

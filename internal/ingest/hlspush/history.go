@@ -101,6 +101,7 @@ type history struct {
 	// reorderedAt is when an entry last became ready after a later one.
 	reorderedAt time.Time
 
+	process *process
 	// restart describes the previous history. It is nil for the first history of a source.
 	restart *restart
 	// firstBodyOrder is the upload order of the first paired body, or 0, and firstBodyAt its start.

@@ -47,7 +47,18 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, nil
 	}
 	stored := a.files.files[path]
-	precedesRestart := stored != nil && current.restart != nil && max(stored.order, stored.confirmedOrder) < current.restart.lastOrder
+	if stored != nil {
+		own, err := a.chooseResourceVersion(kind, current, pending, stored, now)
+		if err != nil {
+			return nil, err
+		}
+		if own != stored && current.process.hasReturned {
+			a.files.put(own) // The snapshot must hold the file of the process that keeps the source.
+			a.files.revision++
+		}
+		stored = own
+	}
+	precedesRestart := stored != nil && stored != current.process.files[path].file && current.restart != nil && max(stored.order, stored.confirmedOrder) < current.restart.lastOrder
 	if precedesRestart && !a.files.failedAt[path].IsZero() {
 		// The restarted encoder tried to replace the file.
 		a.files.remove(path)
@@ -74,6 +85,7 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		a.output.ReportProblem("the restarted encoder did not send its %s %s; its segments get the previous one", kind, path)
 	}
 	a.files.useAsResource(stored, now)
+	current.process.useFile(stored)
 	stored.confirmedOrder = max(stored.confirmedOrder, current.firstOrder)
 	if stored.resource == nil {
 		stored.resource = &segment.Resource{Extension: getExtension(path), Data: stored.data, Path: path}

@@ -14,6 +14,8 @@ type source struct {
 	path string
 	// histories is ordered oldest first. Listings extend the last, and emitSource consumes the first.
 	histories []*history
+	// superseded holds the last history of each recent encoder process except the current one, oldest first.
+	superseded []*history
 	// candidate is a listing that is either stale or the first after a restart, or nil.
 	candidate               *listing
 	firstListedAt, listedAt time.Time
@@ -78,7 +80,9 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		return // The request began before the restart.
 	}
 	comparison := compareListing(current, received, files)
-	switch {
+	switch continued := s.findContinuedHistory(received, comparison, files); {
+	case continued != nil:
+		s.resumeProcess(continued, received, files)
 	case comparison.isRestart():
 		s.startHistory(received)
 	case comparison.isUnrelated():
@@ -109,12 +113,14 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 
 func (s *source) startHistory(first *listing) *history {
 	started := &history{firstOrder: first.order, firstListing: first, startedAt: first.receivedAt}
+	started.process = &process{first: started, files: map[string]usedFile{}}
 	if previous := s.getHistory(); previous != nil {
 		started.restart = &restart{lastNumber: previous.getLastNumber(), lastOrder: previous.lastOrder, run: previous.run}
 		if previous.anchor != nil {
 			started.restart.endTime = previous.getStart(previous.getLastNumber() + 1)
 		}
 		previous.isClosed = true
+		s.superseded = append(s.superseded[max(0, len(s.superseded)+1-maxSupersededCount):], previous)
 	}
 	started.merge(first)
 	s.histories = append(s.histories, started)

@@ -37,7 +37,19 @@ type cueEvent struct {
 }
 
 // cueList turns events into date ranges (HLS section 4.4.5.1.1).
-type cueList struct{ announced, openBreaks []cueEvent }
+type cueList struct {
+	announced, openBreaks []cueEvent
+	// returns holds the events with scte35.ActionIn since a break last started.
+	returns []cueEvent
+}
+
+// repeatsState reports whether added has the very bytes that started a break which still lasts, or that ended the last one.
+func (l *cueList) repeatsState(added cueEvent) bool {
+	return slices.ContainsFunc(slices.Concat(l.openBreaks, l.returns), func(other cueEvent) bool {
+		hasElapsed := other.Action == scte35.ActionOut && other.Duration > 0 && added.time >= other.time+other.Duration
+		return other.Event == added.Event && bytes.Equal(other.section, added.section) && !hasElapsed
+	})
+}
 
 // WriteCue implements Sink.WriteCue.
 func (s *Source) WriteCue(cue Cue, now time.Time) {
@@ -83,7 +95,7 @@ func (l *cueList) addEvent(added cueEvent, present time.Duration) {
 	hasSameID := func(other cueEvent) bool {
 		return other.ID == added.ID && other.SegmentationType == added.SegmentationType
 	}
-	if slices.ContainsFunc(l.announced, func(other cueEvent) bool {
+	if l.repeatsState(added) || slices.ContainsFunc(l.announced, func(other cueEvent) bool {
 		isRepeated := bytes.Equal(other.section, added.section) || added.Action != scte35.ActionCommand && (other.time-added.time).Abs() < cueTolerance
 		return isRepeated && hasSameID(other) && other.Action == added.Action && other.expiresAt > present
 	}) {
@@ -92,8 +104,9 @@ func (l *cueList) addEvent(added cueEvent, present time.Duration) {
 	start, durationName, duration := added, "PLANNED-DURATION", added.Duration
 	switch added.Action {
 	case scte35.ActionOut:
-		l.openBreaks = appendBounded(slices.DeleteFunc(l.openBreaks, hasSameID), added, maxCueCount)
+		l.openBreaks, l.returns = appendBounded(slices.DeleteFunc(l.openBreaks, hasSameID), added, maxCueCount), nil
 	case scte35.ActionIn:
+		l.returns = appendBounded(l.returns, added, maxCueCount)
 		index := slices.IndexFunc(l.openBreaks, hasSameID)
 		if last := len(l.openBreaks) - 1; index < 0 && last >= 0 && added.SegmentationType == 0 && l.openBreaks[last].SegmentationType == 0 {
 			index = last // Many encoders give the splice_insert that ends a break an ID of its own.

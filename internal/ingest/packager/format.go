@@ -30,8 +30,9 @@ type format struct {
 	codecName string
 	timescale int64
 
-	width, height int
-	videoRange    string
+	width, height    int
+	videoRange       string
+	pixelAspectRatio aspectRatio
 
 	channelCount int
 	// frameTicks is the duration of each audio frame.
@@ -95,12 +96,14 @@ func parseH264Format(sets parameterSets) (*format, error) {
 	}
 	if sps.VUI != nil {
 		parsed.videoRange = videoRanges[sps.VUI.TransferCharacteristics]
+		parsed.pixelAspectRatio = decodeAspectRatio(sps.VUI.AspectRatioIdc, aspectRatio{sps.VUI.SarWidth, sps.VUI.SarHeight})
 	}
 	return parsed, nil
 }
 
 func parseH265Format(sets parameterSets) (*format, error) {
 	var sps h265.SPS
+	sets[unitSPS] = removeSubLayerLevels(sets[unitSPS])
 	if err := sps.Unmarshal(sets[unitSPS]); err != nil {
 		return nil, err
 	}
@@ -117,6 +120,7 @@ func parseH265Format(sets parameterSets) (*format, error) {
 	}
 	if sps.VUI != nil {
 		parsed.videoRange = videoRanges[sps.VUI.TransferCharacteristics]
+		parsed.pixelAspectRatio = decodeAspectRatio(sps.VUI.AspectRatioIdc, aspectRatio{sps.VUI.SarWidth, sps.VUI.SarHeight})
 	}
 	return parsed, nil
 }
@@ -132,6 +136,7 @@ func parseAACFormat(config []byte) (*format, error) {
 	if parsed.ChannelConfig < 1 || parsed.ChannelConfig > 7 {
 		return nil, fmt.Errorf("channel configuration %d is unsupported, expected mono, stereo, 3.0, 4.0, 5.0, 5.1 or 7.1; ffmpeg writes 0 for 5.1(side), so add -channel_layout 5.1", parsed.ChannelConfig)
 	}
+	readSyncExtensions(&parsed, config)
 	result := &format{
 		family: CodecAAC, silence: buildAACSilence(parsed.ChannelConfig),
 		codec: &codecs.MPEG4Audio{Config: parsed}, codecName: fmt.Sprintf("mp4a.40.%d", max(parsed.Type, parsed.ExtensionType)),

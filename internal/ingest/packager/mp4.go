@@ -21,8 +21,10 @@ func marshalInit(tracks []fragmentTrack) (*segment.Resource, error) {
 		section.Tracks = append(section.Tracks, &fmp4.InitTrack{ID: index + 1, TimeScale: uint32(current.format.timescale), Codec: current.format.codec})
 	}
 	var buffer seekablebuffer.Buffer
-	err := section.Marshal(&buffer)
-	return &segment.Resource{Extension: "mp4", Data: buffer.Bytes()}, err
+	if err := section.Marshal(&buffer); err != nil {
+		return nil, err
+	}
+	return &segment.Resource{Extension: "mp4", Data: insertAspectRatio(buffer.Bytes(), tracks[0].format.pixelAspectRatio)}, nil
 }
 
 // marshalFragment returns the moof and mdat boxes of the part that starts at the media time start.
@@ -44,6 +46,9 @@ func marshalFragment(sequenceNumber uint32, start, timestampOrigin time.Duration
 				Duration: uint32(convertToTicks(end, timescale) - dts), PTSOffset: int32(convertToTicks(next.pts, timescale) - dts),
 				IsNonSyncSample: !next.isKeyframe, Payload: next.payload,
 			})
+		}
+		if first := output.Samples[0]; current.format.family == CodecAAC && tracks[0].format.family.IsVideo() {
+			first.Payload = avoidSEIHeader(tracks[0].format.family, current.samples)
 		}
 		fragment.Tracks = append(fragment.Tracks, output)
 	}

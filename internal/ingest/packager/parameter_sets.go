@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -48,6 +49,11 @@ func (t *parameterSetTable) addUnits(codec Codec, units [][]byte) error {
 		if len(unit) > maxParameterSetSize {
 			return fmt.Errorf("a parameter set of %d bytes exceeds the limit of %d", len(unit), maxParameterSetSize)
 		}
+		if added.kind == unitSPS && t.newest[unitSPS] != nil && !bytes.Equal(unit, t.newest[unitSPS]) {
+			if err := checkSPSSyntax(codec, unit); err != nil {
+				return fmt.Errorf("parse the sequence parameter set: %w", err)
+			}
+		}
 		added.id, added.unit = readParameterSetID(codec, added.kind, unit), bytes.Clone(unit)
 		index, isFound := slices.BinarySearchFunc(t.entries, added, func(a, b parameterSet) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id)) })
 		switch {
@@ -62,6 +68,18 @@ func (t *parameterSetTable) addUnits(codec Codec, units [][]byte) error {
 			t.newest[added.kind], t.hasChanged = added.unit, true
 		}
 		hasKind[added.kind] = true
+	}
+	return nil
+}
+
+// checkSPSSyntax refuses a damaged SPS, which must not replace the one in use. It accepts one that is merely unsupported,
+// because the following pictures need that one.
+func checkSPSSyntax(codec Codec, unit []byte) error {
+	if codec == CodecH264 {
+		return new(h264.SPS).Unmarshal(unit)
+	}
+	if err := new(h265.SPS).Unmarshal(removeSubLayerLevels(unit)); err != nil && !strings.Contains(err.Error(), "not supported") {
+		return err
 	}
 	return nil
 }
@@ -87,7 +105,7 @@ func readParameterSetID(codec Codec, kind unitKind, unit []byte) uint32 {
 		return uint32(id)
 	case codec == CodecH265 && kind == unitSPS:
 		var sps h265.SPS
-		_ = sps.Unmarshal(unit) // parseVideoFormat reports the error.
+		_ = sps.Unmarshal(removeSubLayerLevels(unit)) // parseVideoFormat reports the error.
 		return uint32(sps.ID)
 	case codec == CodecH265:
 		position = 16

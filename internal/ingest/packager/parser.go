@@ -42,7 +42,9 @@ type frameParser struct {
 	// config is the last valid Track.Config, and lengthSize is parsed from it.
 	config     []byte
 	lengthSize int
-	sets       parameterSetTable
+	// malformedConfig has been reported, and config stays in use instead.
+	malformedConfig []byte
+	sets            parameterSetTable
 	// prefixUnits holds the parameter sets and SEI messages that arrived without a picture since the last one.
 	prefixUnits [][]byte
 	// hasKeyframe is true if nothing was lost since the last keyframe.
@@ -55,6 +57,9 @@ type frameParser struct {
 func (p *frameParser) parseFrame(frame Frame, now time.Time) (parsed sample, err error) {
 	if frame.Codec != p.codec {
 		*p = frameParser{codec: frame.Codec, captions: p.captions}
+	}
+	if p.config != nil && p.malformedConfig != nil && bytes.Equal(frame.Config, p.malformedConfig) {
+		frame.Config = p.config
 	}
 	parsed = sample{dts: frame.DTS, pts: frame.PTS, duration: max(frame.Duration, 0), arrivedAt: now}
 	switch offset := frame.PTS - frame.DTS; {
@@ -79,7 +84,9 @@ func (p *frameParser) parseAudio(frame Frame, parsed *sample) (err error) {
 	case frame.Codec != CodecAAC:
 		current, err = parseDolbyFormat(frame.Data, current)
 	case current == nil || !bytes.Equal(frame.Config, p.config):
-		current, err = parseAACFormat(frame.Config)
+		if current, err = parseAACFormat(frame.Config); len(frame.Config) < minAACConfigSize {
+			p.malformedConfig = append([]byte{}, frame.Config...)
+		}
 	}
 	if err != nil {
 		return err
@@ -97,6 +104,7 @@ func (p *frameParser) parseVideo(frame Frame, parsed *sample) error {
 			err = p.sets.addUnits(frame.Codec, units)
 		}
 		if err != nil {
+			p.malformedConfig = append([]byte{}, frame.Config...)
 			return err
 		}
 		p.config, p.lengthSize = frame.Config, lengthSize

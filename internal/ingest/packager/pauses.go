@@ -70,7 +70,7 @@ func (s *Source) fillPausedTracks(now time.Time) {
 func (s *Source) fillAudio(owner *track, end time.Duration, now time.Time) {
 	for owner.nextDTS+owner.format.getFrameDuration() <= end {
 		silence := owner.format.buildSilence(owner.nextDTS, now)
-		owner.nextDTS = silence.getEnd()
+		owner.nextDTS, owner.overlapAllowance = silence.getEnd(), 0
 		s.deliverSample(owner, silence, now)
 	}
 }

@@ -48,6 +48,8 @@ type track struct {
 	format *format
 	// nextDTS is the media time at which the next audio sample starts, or the least for the next video sample.
 	nextDTS time.Duration
+	// overlapAllowance is the duration of audio that may still overlap its predecessor before it is dropped.
+	overlapAllowance time.Duration
 	// recentSamples holds the newest samples of multiplexed audio, in media time.
 	recentSamples []sample
 	pause         pause
@@ -73,7 +75,7 @@ func (t *track) observeSample(next sample) {
 }
 
 // convertToMediaTime adds offset to the timestamps of next and makes them increase. Audio becomes contiguous, since
-// RTMP rounds timestamps to milliseconds. isKept is false for audio that overlaps its predecessor.
+// RTMP rounds timestamps to milliseconds. isKept is false for audio that keeps overlapping its predecessor.
 func (t *track) convertToMediaTime(next sample, offset time.Duration) (converted sample, isKept bool) {
 	switch next = next.addOffset(offset); {
 	case t.isVideo():
@@ -82,9 +84,13 @@ func (t *track) convertToMediaTime(next sample, offset time.Duration) (converted
 			next.dts, next.pts = t.nextDTS, max(next.pts, t.nextDTS)
 		}
 		t.nextDTS = next.dts + minFrameDuration
-	case next.dts < t.nextDTS-max(maxAudioDrift, next.duration):
-		return next, false
 	default:
+		// Frames that share the timestamp of their capture buffer overlap too, but only until the next buffer.
+		if overlap := t.nextDTS - next.dts; overlap <= max(maxAudioDrift, next.duration) {
+			t.overlapAllowance = 2 * maxBackwardStep
+		} else if t.overlapAllowance -= next.duration; t.overlapAllowance < 0 || overlap > maxBackwardStep {
+			return next, false
+		}
 		if next.dts <= t.nextDTS+maxAudioDrift {
 			next.dts = t.nextDTS
 		}

@@ -19,6 +19,8 @@ const (
 	maxKnownDateRangeCount = 512
 	// maxDateRangeDuration stands for the duration of a range with END-ON-NEXT.
 	maxDateRangeDuration = 7 * 24 * time.Hour
+	// maxCueSkew bounds the difference between the dates that a writer and its standby give one cue.
+	maxCueSkew = 3 * time.Second
 )
 
 // ValidateDateRange checks an EXT-X-DATERANGE line. The sequencer omits a line that fails.
@@ -50,6 +52,10 @@ type dateRange struct {
 	start, end time.Time // zero without START-DATE; equal without a duration
 	// publishedID differs from ID if a restarted encoder reused ID for another range.
 	publishedID string
+	// publishedStart, if not empty, replaces START-DATE: it is that of the earlier writer's range for the same cue.
+	publishedStart string
+	// isRestored marks a range of an earlier writer, and isDuplicate one that repeats its cue and so is not published.
+	isRestored, isDuplicate bool
 	// lastMSN is the last record to which the range applied.
 	lastMSN uint64
 }
@@ -83,10 +89,23 @@ func parseDateRange(line string) (*dateRange, error) {
 }
 
 func (r *dateRange) formatLine() string {
-	if r.publishedID == r.attributes.Get("ID") {
+	if r.publishedID == r.attributes.Get("ID") && r.publishedStart == "" {
 		return r.line
 	}
-	return "#EXT-X-DATERANGE:" + r.attributes.WithQuoted("ID", r.publishedID).String()
+	attributes := r.attributes.WithQuoted("ID", r.publishedID)
+	if r.publishedStart != "" {
+		attributes = attributes.WithQuoted("START-DATE", r.publishedStart)
+	}
+	return "#EXT-X-DATERANGE:" + attributes.String()
+}
+
+// hasSameCue reports whether r and other announce one SCTE-35 message, as two encoders of one source do.
+func (r *dateRange) hasSameCue(other *dateRange) bool {
+	listSections := func(attributes playlist.Attributes) [3]string {
+		return [3]string{attributes.Get("SCTE35-OUT"), attributes.Get("SCTE35-IN"), attributes.Get("SCTE35-CMD")}
+	}
+	sections := listSections(r.attributes)
+	return sections != [3]string{} && sections == listSections(other.attributes) && r.start.Sub(other.start).Abs() < maxCueSkew
 }
 
 // dateRangeTracker publishes each date range of a track once, and carries it
@@ -98,10 +117,16 @@ type dateRangeTracker struct {
 
 // restore remembers the ranges of the record that an earlier writer sealed last.
 func (t *dateRangeTracker) restore(head *segment.Record) {
+	var restored []*dateRange
 	for _, line := range slices.Concat(head.OpenDateRanges, head.Tags) {
 		if playlist.IsDateRange(line) {
-			t.add(line, head.MSN)
+			if added := t.add(line, head.MSN); added != nil {
+				restored = append(restored, added)
+			}
 		}
+	}
+	for _, added := range restored {
+		added.isRestored = true
 	}
 }
 
@@ -120,7 +145,9 @@ func (t *dateRangeTracker) annotate(record *segment.Record, tags, listed []strin
 	for _, knownRange := range earlier {
 		if knownRange.end.After(record.ProgramDateTime) || slices.Contains(listed, knownRange.line) {
 			knownRange.lastMSN = record.MSN
-			record.OpenDateRanges = append(record.OpenDateRanges, knownRange.formatLine())
+			if !knownRange.isDuplicate {
+				record.OpenDateRanges = append(record.OpenDateRanges, knownRange.formatLine())
+			}
 		}
 	}
 	record.OpenDateRanges = record.OpenDateRanges[max(0, len(record.OpenDateRanges)-maxOpenDateRangeCount):]
@@ -139,7 +166,9 @@ func (t *dateRangeTracker) add(line string, msn uint64) *dateRange {
 		isSameRange := added.start.IsZero() || added.start.Equal(knownRange.start)
 		switch {
 		case knownRange.attributes.Get("ID") == id && isSameRange:
-			added.publishedID = knownRange.publishedID
+			added.publishedID, added.publishedStart = knownRange.publishedID, knownRange.publishedStart
+		case knownRange.isRestored && knownRange.hasSameCue(added):
+			added.publishedID, added.publishedStart, added.isDuplicate = knownRange.publishedID, knownRange.attributes.Get("START-DATE"), true
 		case knownRange.attributes.Get("ID") == id && !knownRange.start.IsZero():
 			// Tags with one ID must not contradict each other (HLS section 4.4.5.1).
 			added.publishedID = id + "-" + strconv.FormatInt(added.start.UnixMilli(), 10)
@@ -151,5 +180,8 @@ func (t *dateRangeTracker) add(line string, msn uint64) *dateRange {
 	}
 	added.lastMSN = msn
 	t.knownRanges = append(t.knownRanges, added)
+	if added.isDuplicate {
+		return nil
+	}
 	return added
 }

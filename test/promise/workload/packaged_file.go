@@ -64,7 +64,7 @@ func decodeSamples(file *history.PackagedFile, body []byte) {
 func computeFrameDigest(payload []byte) uint64 {
 	var units h264.AVCC
 	if units.Unmarshal(payload) != nil {
-		return xxhash.Sum64(payload)
+		return xxhash.Sum64(bytes.TrimPrefix(payload, []byte{0x80, 3, 0, 0, 0})) // Decoders ignore this AAC data_stream_element.
 	}
 	digest := xxhash.New()
 	for _, unit := range units {

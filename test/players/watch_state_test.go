@@ -50,3 +50,21 @@ func TestWatchPageDoesNotCallRewoundVideoLiveInAnOutage(t *testing.T) {
 	browsertest.Evaluate[chromedp.Void](t, page.tab, "void (document.querySelector('video').currentTime -= 2)")
 	waitWithoutLiveState(t, page, "interrupted", 3*time.Second)
 }
+
+func TestWatchPageNamesAnUnsupportedCodecAndJoinsRarely(t *testing.T) {
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{})
+	page := startViewers(t, live.getJoinURL(), watchPage)[0]
+	waitForPageText(t, page, "state", "live")
+	browsertest.Evaluate[chromedp.Void](t, page.tab, `window.joinCount = 0;
+		window.fetch = async () => {
+			joinCount++;
+			const playlist = '#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS="avc1.64001f,dtsc"\nindex.m3u8\n';
+			return Object.defineProperty(new Response(playlist), 'url', { value: location.origin + '/master.m3u8' });
+		};
+		void (window.secondPlayer = new SegrelayPlayer(document.createElement('video'), '/master.m3u8'))`)
+	time.Sleep(4 * time.Second)
+	if actual := browsertest.Evaluate[string](t, page.tab, "`${secondPlayer.getStatus().state} ${joinCount}`"); actual != "unsupported 1" {
+		t.Errorf("expected the state unsupported after 1 join, got %s", actual)
+	}
+}

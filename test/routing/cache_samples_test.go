@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,15 +39,11 @@ func TestSampleCachesShareCopiesAndSurviveAnEdge(t *testing.T) {
 	for _, configName := range []string{"varnish.vcl", "nginx.conf", "nginx-jwt.conf"} {
 		t.Run(configName, func(t *testing.T) {
 			var firstStatus, secondStatus, requestCount atomic.Int64
-			first, second, address := startMockEdge(t, &firstStatus, &requestCount), startMockEdge(t, &secondStatus, &requestCount), reserveAddress(t)
-			startCache(t, configName, address, first, second)
-			baseURL := "http://" + address
-			if strings.Contains(configName, "jwt") {
-				baseURL += "/jwt/" + signJWT(t, jwtSecret, "sub", "viewer")
-			}
+			first, second := startMockEdge(t, &firstStatus, &requestCount), startMockEdge(t, &secondStatus, &requestCount)
+			baseURL := startSampleCache(t, configName, first, second)
 			requireResponse := func(expectedStatus int, fileName string) {
 				t.Helper()
-				response, _ := fetchURL(t, baseURL+"/cdn/"+streamName+"/720p/"+fileName, "")
+				response, _ := fetchURL(t, baseURL+fileName, "")
 				if origins := response.Header.Values("Access-Control-Allow-Origin"); response.StatusCode/100 != expectedStatus/100 || len(origins) != 1 {
 					t.Errorf("%s: expected the class of status %d and one allowed origin, got %d and %q", fileName, expectedStatus, response.StatusCode, origins)
 				}
@@ -114,4 +111,39 @@ func TestDocumentedHAProxyLetsFullEdgesAnswerJoins(t *testing.T) {
 	if response, body := fetchURL(t, "http://"+address+"/join/"+streamName+".m3u8", ""); response.Header.Get("Retry-After") == "" {
 		t.Fatalf("expected the edge's Retry-After, got status %d: %s", response.StatusCode, body)
 	}
+}
+
+func TestSampleCachesCoalesceAReloadOfALongSegment(t *testing.T) {
+	t.Parallel()
+	for _, configName := range []string{"nginx.conf", "nginx-jwt.conf"} {
+		t.Run(configName, func(t *testing.T) {
+			t.Parallel()
+			var requestCount atomic.Int64
+			edge := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				if requestCount.Add(1) == 1 {
+					time.Sleep(6 * time.Second)
+				}
+				writer.Header().Set("Cache-Control", "public, s-maxage=36")
+			}))
+			t.Cleanup(edge.Close)
+			baseURL := startSampleCache(t, configName, edge)
+			var viewers sync.WaitGroup
+			for range 5 {
+				viewers.Go(func() { requireStatus(t, http.StatusOK, baseURL+"index.m3u8?_HLS_msn=1", "") })
+			}
+			if viewers.Wait(); requestCount.Load() != 1 {
+				t.Errorf("expected 1 request to the edge, got %d", requestCount.Load())
+			}
+		})
+	}
+}
+
+// startSampleCache returns the URL of a rendition's directory at the cache.
+func startSampleCache(t *testing.T, configName string, edges ...*httptest.Server) string {
+	address := reserveAddress(t)
+	startCache(t, configName, address, edges...)
+	if strings.Contains(configName, "jwt") {
+		address += "/jwt/" + signJWT(t, jwtSecret, "sub", "viewer")
+	}
+	return "http://" + address + "/cdn/" + streamName + "/720p/"
 }

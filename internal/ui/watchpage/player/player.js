@@ -14,6 +14,10 @@ const STATUS_INTERVAL_MS = 200;
 // An edge may hold a join for 3 s.
 const JOIN_TIMEOUT_MS = 5000;
 const JOIN_RETRY_MS = 1000;
+// Each join counts as a session, so the interval between joins whose sessions never play doubles up to this.
+const MAXIMUM_REJOIN_INTERVAL_MS = 30000;
+// A later broadcast may have other codecs.
+const UNSUPPORTED_REJOIN_INTERVAL_MS = 300000;
 const ENDED_POLL_INTERVAL_MS = 5000;
 // A stall is attributed to the connection once new media has been listed this long after its start.
 const SLOW_CONNECTION_STALL_MS = 1000;
@@ -56,6 +60,9 @@ class SegrelayPlayer {
   /** Why there is no working session. */
   #joinCondition = createCondition('joining', 'Joining.');
   #failedJoinCount = 0;
+  /** The number of consecutive sessions that hls.js gave up before they played, and the start of the present session. */
+  #unplayedSessionCount = 0;
+  #sessionTime = 0;
   /** The viewer's choice. video.paused also becomes true when a session is replaced. */
   #shouldPlay;
   #stallCount = 0;
@@ -133,6 +140,9 @@ class SegrelayPlayer {
     if (!session) {
       return this.#joinCondition;
     }
+    if (session.isUnsupported) {
+      return createCondition('unsupported', 'This browser cannot decode the broadcast.');
+    }
     if (!this.#shouldPlay) {
       return createCondition('paused');
     }
@@ -167,11 +177,23 @@ class SegrelayPlayer {
           this.#closeSession(createCondition('ended'));
           await this.#waitForRestart(session.endedPlaylistUrl);
         }
-      } else if (this.#needsJoin()) {
+      } else if (this.#needsJoin() && performance.now() - this.#sessionTime >= this.#getRejoinIntervalMs()) {
         delayMs = await this.#joinStream();
       }
       await sleep(delayMs);
     }
+  }
+
+  #hasFailedBeforePlaying() {
+    return Boolean(this.#session?.hasFatalError) && this.#video.played.length === 0;
+  }
+
+  /** @returns {number} The least time from the start of the present session to the next join. */
+  #getRejoinIntervalMs() {
+    if (this.#session?.isUnsupported) {
+      return UNSUPPORTED_REJOIN_INTERVAL_MS;
+    }
+    return this.#hasFailedBeforePlaying() ? Math.min(JOIN_RETRY_MS * 2 ** this.#unplayedSessionCount, MAXIMUM_REJOIN_INTERVAL_MS) : 0;
   }
 
   #needsJoin() {
@@ -236,6 +258,8 @@ class SegrelayPlayer {
 
   /** @param {Join} join */
   #startSession(join) {
+    this.#unplayedSessionCount = this.#hasFailedBeforePlaying() ? this.#unplayedSessionCount + 1 : 0;
+    this.#sessionTime = performance.now();
     this.#closeSession(this.#joinCondition);
     const session = this.#session = new PlaybackSession(this.#video, join);
     session.hls.once(Hls.Events.LEVEL_LOADED, () => {

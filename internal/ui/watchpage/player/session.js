@@ -183,6 +183,8 @@ class PlaybackSession {
   isInterrupted = false;
   /** Whether hls.js has stopped retrying. */
   hasFatalError = false;
+  /** Whether the cause is that the browser cannot decode the stream. */
+  isUnsupported = false;
   /** @type {string[]} Origins of the edges that have failed since a playlist last loaded. */
   failedOrigins = [];
 
@@ -318,6 +320,7 @@ class PlaybackSession {
       this.refusalReason = getResponseHeader(error.networkDetails, 'Segrelay-Reason');
     }
     this.hasFatalError ||= error.fatal;
+    this.isUnsupported ||= error.fatal && this.#video.played.length === 0 && /IncompatibleCodecsError$|^bufferAddCodecError$/.test(error.details);
     const { hls } = this;
     const level = hls.loadLevelObj;
     if (error.fatal || !level || !/Load(Error|TimeOut)$/.test(error.details) || !isEdgeFailure(error.response?.code)) {

@@ -28,8 +28,9 @@ const (
 // Session is one token's state on this node. Only the token's own requests and Table.Tick take its lock.
 type Session struct {
 	// Record is the audience's record that receives the session's deliveries.
-	Record atomic.Pointer[audience.Record]
-	Script ScriptState
+	Record   atomic.Pointer[audience.Record]
+	Script   ScriptState
+	Failover FailoverState
 
 	table         *Table
 	token, stream string

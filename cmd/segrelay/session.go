@@ -9,7 +9,6 @@ import (
 	"text/tabwriter"
 
 	"github.com/segrelay/segrelay/internal/audience"
-	"github.com/segrelay/segrelay/internal/status"
 )
 
 type sessionCommand struct {
@@ -74,7 +73,7 @@ func (f subjectFlags) setRevoked(ctx context.Context, isRevoked bool, verb strin
 	if err != nil {
 		return err
 	}
-	nodes := status.ListTopNodes(cluster)
+	nodes := audience.ListRevocationReplicas(cluster)
 	failures, err := client.SetRevoked(ctx, nodes, f.Subject, isRevoked)
 	if err != nil {
 		return err

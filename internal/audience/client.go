@@ -3,8 +3,6 @@ package audience
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -22,7 +20,8 @@ const (
 	SessionsPath = "/v1/sessions"
 	// FiguresPath returns an origin's Figures, for the query parameter "stream" if it is set.
 	FiguresPath = "/v1/audience"
-	// RevocationsPath returns a node's Rules. POST merges Rules, and returns those in force for their subjects once they are on disk.
+	// RevocationsPath returns a node's Rules, or none if the query parameter "digest" is their RuleSet.ComputeDigest.
+	// POST merges Rules, and returns those in force for their subjects once they are on disk.
 	RevocationsPath = "/v1/revocations"
 )
 
@@ -33,8 +32,9 @@ type Client struct {
 	Timeout time.Duration
 }
 
-// callNodes sends one request to all nodes at once. It returns the answers and the failures of the other nodes.
-func callNodes[Answer any](ctx context.Context, c Client, nodes []config.Node, method, path string, body []byte) (answers []Answer, failures []error) {
+// callNodes sends one request to all nodes at once. It returns the answers by node name, and the failures of the other nodes.
+func callNodes[Answer any](ctx context.Context, c Client, nodes []config.Node, method, path string, body []byte) (answers map[string]Answer, failures []error) {
+	answers = map[string]Answer{}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -50,7 +50,7 @@ func callNodes[Answer any](ctx context.Context, c Client, nodes []config.Node, m
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", node.Name, err))
 			} else {
-				answers = append(answers, answer)
+				answers[node.Name] = answer
 			}
 		})
 	}
@@ -77,34 +77,4 @@ func (c Client) FetchFigures(ctx context.Context, origins []config.Node, stream 
 		figures.Merge(answer)
 	}
 	return figures, failures
-}
-
-// FetchRevocations returns the revocations of those nodes that answer.
-func (c Client) FetchRevocations(ctx context.Context, nodes []config.Node) []Rules {
-	answers, _ := callNodes[Rules](ctx, c, nodes, http.MethodGet, RevocationsPath, nil)
-	return answers
-}
-
-// SetRevoked revokes subject on nodes, which pass that down the tree, or lifts its revocation.
-// It returns the failures of single nodes, and an error if no node has stored the rule.
-func (c Client) SetRevoked(ctx context.Context, nodes []config.Node, subject string, isRevoked bool) ([]error, error) {
-	for version := uint64(time.Now().UnixMilli()); ; {
-		body, _ := json.Marshal(NewRevocation(subject, isRevoked, version)) // Rules hold only integers.
-		answers, failures := callNodes[Rules](ctx, c, nodes, http.MethodPost, RevocationsPath, body)
-		var highestVersion uint64
-		for _, answer := range answers {
-			for _, rule := range answer {
-				highestVersion = max(highestVersion, rule.Version)
-			}
-		}
-		switch {
-		case len(answers) == 0:
-			return nil, errors.Join(failures...)
-		case highestVersion < version:
-			return nil, fmt.Errorf("the cluster has reached its limit of about %d revocations", MaxRuleCount)
-		case highestVersion == version:
-			return failures, nil
-		}
-		version = highestVersion + 1 // An earlier rule came from a clock that is ahead of this one.
-	}
 }

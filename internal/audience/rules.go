@@ -1,11 +1,14 @@
 package audience
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -97,6 +100,28 @@ func (s *RuleSet) replaceShard(index int, shard Rules) {
 	if s.shards[index].Store(&shard); s.OnChange != nil {
 		s.OnChange(index, shard)
 	}
+}
+
+// ComputeDigest returns a value that is equal for sets with the same versions of the same subjects' rules.
+func (s *RuleSet) ComputeDigest() string {
+	var sum uint64
+	var buffer [16]byte
+	for index := range shardCount {
+		for key, rule := range s.getShard(index) {
+			sum += xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer[:0], key), rule.Version))
+		}
+	}
+	return formatID(sum)
+}
+
+// IncludesRevocations reports whether s has each rule of rules that is in force, or a later version of it.
+func (s *RuleSet) IncludesRevocations(rules Rules) bool {
+	for key, rule := range rules {
+		if rule.EndsBefore > 0 && rule.Version > s.Get(key).Version {
+			return false
+		}
+	}
+	return true
 }
 
 // List returns every rule.

@@ -21,6 +21,8 @@ const (
 type Tracker struct {
 	// Revocations and Limits end sessions. The owner merges the parents' rules into them.
 	Revocations, Limits RuleSet
+	// revocationSync is nil unless Revocations may lack rules from the time before the node's start.
+	revocationSync atomic.Pointer[chan struct{}]
 
 	edge   string
 	logger *slog.Logger
@@ -93,6 +95,26 @@ const (
 	EndSessionLimit EndReason = "session-limit"
 	endIdle         EndReason = "idle"
 )
+
+// BeginRevocationSync marks Revocations as incomplete until FinishRevocationSync.
+func (t *Tracker) BeginRevocationSync() { t.revocationSync.Store(new(make(chan struct{}))) }
+
+// FinishRevocationSync marks Revocations as complete, and reports whether they were incomplete.
+func (t *Tracker) FinishRevocationSync() bool {
+	finished := t.revocationSync.Swap(nil)
+	if finished != nil {
+		close(*finished)
+	}
+	return finished != nil
+}
+
+// GetRevocationSync returns nil if Revocations are complete, and otherwise a channel that closes when they are.
+func (t *Tracker) GetRevocationSync() <-chan struct{} {
+	if pending := t.revocationSync.Load(); pending != nil {
+		return *pending
+	}
+	return nil
+}
 
 // IsRevoked reports whether subject may not join.
 func (t *Tracker) IsRevoked(subject string) bool {

@@ -59,9 +59,10 @@ type verifiedSubject string
 
 // authorize checks the credential of route and the rules that end a subject's access. It precedes every viewer
 // route, also when a held request is handled again. It changes no session, so a refused request affects nobody
-// else. If it returns false, the result is the refusal.
+// else. If it returns false, the result refuses or holds the request.
 func (h *Handler) authorize(request *transport.Request, route *viewerRoute, now time.Time) (transport.Result, bool) {
 	var cause reason
+	revocationSync := h.options.Audience.GetRevocationSync() // It is read before the rules, which may change in between.
 	switch settings := h.settings.Load(); {
 	case route.kind == sessionRoute:
 		cause = h.checkSessionToken(route, now)
@@ -89,6 +90,9 @@ func (h *Handler) authorize(request *transport.Request, route *viewerRoute, now 
 	}
 	if cause != 0 {
 		return h.refuse(request, cause, now), false
+	}
+	if hasSubject := route.subject != "" || len(route.token) > tokenLength; hasSubject && revocationSync != nil {
+		return h.waitOrRefuse(request, revocationSync, missTimeout, reasonCatchingUp, now), false
 	}
 	return transport.Result{}, true
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/wakeup"
@@ -24,6 +25,7 @@ const revocationTopic, sessionLimitTopic = "revocations", "session-limits"
 // audienceRole connects a node's audience.Tracker to its disk, its parents, its children and operators.
 type audienceRole struct {
 	*audience.Tracker
+	peers          *peer.Server
 	revocationFile *stateFile
 	// revocationsChanged signals that revocationFile is out of date.
 	revocationsChanged chan struct{}
@@ -31,7 +33,9 @@ type audienceRole struct {
 
 // startAudienceRole loads the revocations, so it precedes the viewer port.
 func (n *Node) startAudienceRole() *audienceRole {
-	a := &audienceRole{Tracker: audience.NewTracker(n.self.Name, n.logger), revocationsChanged: make(chan struct{}, 1)}
+	a := &audienceRole{Tracker: audience.NewTracker(n.self.Name, n.logger), peers: n.peers, revocationsChanged: make(chan struct{}, 1)}
+	a.BeginRevocationSync()
+	n.peers.Publish(peer.CompletenessTopic, json.RawMessage("false"))
 	a.revocationFile = n.newStateFile("revocations.json", func() any { return a.Revocations.List() })
 	publishShard := func(topic string, shardIndex int, rules audience.Rules) {
 		encoded, _ := json.Marshal(rules) // Rules hold only integers.
@@ -48,8 +52,12 @@ func (n *Node) startAudienceRole() *audienceRole {
 
 	operators := []credentials.Role{credentials.RoleOperator}
 	n.peers.Handle("POST "+audience.RevocationsPath, operators, a.serveRevocation)
-	n.peers.Handle("GET "+audience.RevocationsPath, []credentials.Role{credentials.RoleOrigin}, func(writer http.ResponseWriter, _ *http.Request) {
-		admin.WriteJSON(writer, a.Revocations.List())
+	n.peers.Handle("GET "+audience.RevocationsPath, []credentials.Role{credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.FormValue("digest") == a.Revocations.ComputeDigest() {
+			admin.WriteJSON(writer, audience.Rules{})
+		} else {
+			admin.WriteJSON(writer, a.Revocations.List())
+		}
 	})
 	n.peers.Handle("GET "+audience.SessionsPath, operators, func(writer http.ResponseWriter, request *http.Request) {
 		admin.WriteJSON(writer, a.Search(request.FormValue("subject"), request.FormValue("id")))
@@ -83,10 +91,19 @@ func (a *audienceRole) waitForFinalReport(ctx context.Context) {
 	}
 }
 
-// receiveRules applies a parent's topic.
+// completeRevocations releases the requests that wait for the revocations, here and on the nodes below.
+func (a *audienceRole) completeRevocations() {
+	if a.FinishRevocationSync() {
+		a.peers.Publish(peer.CompletenessTopic, json.RawMessage("true"))
+	}
+}
+
+// receiveRules applies a topic of a parent, or of the other origin.
 func (a *audienceRole) receiveRules(topic string, value json.RawMessage) {
 	var rules audience.Rules
 	switch name, _, _ := strings.Cut(topic, "/"); {
+	case name == peer.CompletenessTopic && string(value) == "true":
+		a.completeRevocations()
 	case name == revocationTopic && json.Unmarshal(value, &rules) == nil:
 		a.Revocations.Merge(rules)
 	case name == sessionLimitTopic && json.Unmarshal(value, &rules) == nil:

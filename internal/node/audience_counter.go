@@ -100,13 +100,10 @@ func (c *audienceCounter) saveFigures() {
 	}
 }
 
-// copyFromOtherOrigins learns what this origin missed while it was down or cut off.
+// copyFromOtherOrigins learns the figures that this origin missed while it was down or cut off.
 func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
 	others := slices.DeleteFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.node.self.Name })
 	client := audience.Client{Bundle: c.node.bundle, Timeout: figuresCopyInterval}
-	for _, rules := range client.FetchRevocations(ctx, others) {
-		c.node.audience.Revocations.Merge(rules)
-	}
 	figures, _ := client.FetchFigures(ctx, others, "") // The status reports an origin that is down.
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -53,11 +53,12 @@ type Node struct {
 	origin   *originRole        // nil on the other tiers
 	viewer   *viewerRole
 	// isIdleEdge is true for an edge without viewers' connections.
-	isIdleEdge      atomic.Bool
-	loads           *loadExchange
-	monitor         *monitor
-	audience        *audienceRole
-	audienceCounter *audienceCounter // nil below the origins
+	isIdleEdge       atomic.Bool
+	loads            *loadExchange
+	monitor          *monitor
+	audience         *audienceRole
+	audienceCounter  *audienceCounter  // nil below the origins
+	revocationCopier *revocationCopier // nil below the origins
 
 	isDraining atomic.Bool
 	closers    []func()
@@ -106,6 +107,7 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 			return err
 		}
 		n.source, n.audienceCounter = n.origin, n.startAudienceCounter()
+		n.revocationCopier = n.startRevocationCopier()
 	} else {
 		n.upstream = n.newUpstream(cluster)
 		n.source = n.upstream
@@ -194,6 +196,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("draining")
 	case state != cache.StateServing:
 		return errors.New(state.String())
+	case n.isLoadingRevocations():
+		return errors.New("loading revocations")
 	case n.origin != nil:
 		return n.origin.CheckReady()
 	case !n.upstream.IsWarm():

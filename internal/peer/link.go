@@ -151,6 +151,9 @@ func (l *Link) watch(ctx context.Context) error {
 		if message.SentAtMilliseconds != nil {
 			l.sentAt.Store(new(clock.convertTimestamp(time.Duration(*message.SentAtMilliseconds)*time.Millisecond, time.Now())))
 		}
+		if message.Announcement != nil {
+			message.Topics = Topics{CompletenessTopic: json.RawMessage("true")}.apply(message.Topics)
+		}
 		// Topics come first, so that a node knows the revocations before it serves.
 		message.Topics.notify(l.options.OnPublished)
 		state.apply(message.watchMessage)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
+	"slices"
 )
 
 // Topics are named JSON values that a watch carries for other packages, in either direction. The newest
@@ -14,6 +15,10 @@ type Topics map[string]json.RawMessage
 // SubscriptionTopic is the watcher's topic that lists, as a JSON array, the names of the topics that it receives from
 // Server.PublishToSubscribers.
 const SubscriptionTopic = "subscriptions"
+
+// CompletenessTopic is false while a node's other topics may lack state that it is still collecting. A link passes it
+// on after the other topics of its message, and as true if the first message lacks it.
+const CompletenessTopic = "complete"
 
 // removedTopic is the value on the wire of a topic that no longer exists.
 var removedTopic = json.RawMessage("null")
@@ -51,10 +56,11 @@ func (t Topics) apply(changes Topics) Topics {
 	return merged
 }
 
-// notify passes each topic that has a value to receive, which may be nil.
+// notify passes each topic that has a value to receive, which may be nil: by name, and CompletenessTopic last.
 func (t Topics) notify(receive func(topic string, value json.RawMessage)) {
-	for name, value := range t {
-		if receive != nil && !bytes.Equal(value, removedTopic) {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(t)), func(name string) bool { return name == CompletenessTopic })
+	for _, name := range append(names, CompletenessTopic) {
+		if value := t[name]; receive != nil && value != nil && !bytes.Equal(value, removedTopic) {
 			receive(name, value)
 		}
 	}

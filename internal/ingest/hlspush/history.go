@@ -48,10 +48,12 @@ type entry struct {
 	isPaired     bool
 	isRepetition bool // The body is that of an earlier entry.
 	checksum     uint32
-	uploadedAt   time.Time // start of the body's upload
-	readyAt      time.Time
-	body         []byte
-	resources    entryResources
+	// firstPartChecksum is 0 without partBodies.
+	firstPartChecksum uint32
+	uploadedAt        time.Time // start of the body's upload
+	readyAt           time.Time
+	body              []byte
+	resources         entryResources
 	// partBodies make up body. It is nil if body is the upload of the whole segment.
 	partBodies [][]byte
 }

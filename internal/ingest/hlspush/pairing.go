@@ -2,6 +2,7 @@ package hlspush
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math"
 	"time"
 )
@@ -70,6 +71,9 @@ func (a *Adapter) pairEntry(owner *source, current *history, pending *entry, now
 	}
 	if pending.partBodies == nil {
 		pending.partBodies = a.splitSegment(current, pending, body.data, now)
+	}
+	if len(pending.partBodies) > 0 {
+		pending.firstPartChecksum = crc32.ChecksumIEEE(pending.partBodies[0])
 	}
 	a.discardDuplicates(current, pending, now)
 	a.keepPairedBody(current, pending, body)

@@ -1,5 +1,7 @@
 package hlspush
 
+import "time"
+
 // comparison describes how a listing relates to a history.
 //
 // A listing that does not advance is either a delayed upload or the first after
@@ -84,9 +86,9 @@ func compareListing(current *history, received *listing, files *fileStore) compa
 			if len(listed.parts) > 0 && (!knownEntry.isPaired || isDelayedUpload) {
 				continue // The file is delayed, and has arrived only once.
 			}
-			// The same bytes with the same program date-time are a retry.
-			isChanged := knownEntry.isPaired && body.checksum != knownEntry.checksum
-			if isChanged || listed.programDateTime.IsZero() {
+			// The same bytes are a retry if they have the same program date-time, or if the history has advanced since.
+			isChanged := knownEntry.isPaired && body.checksum != knownEntry.checksum && !(isFirstPart && body.checksum == knownEntry.firstPartChecksum)
+			if isChanged || listed.programDateTime.IsZero() && (!knownEntry.isPaired || body.order > current.lastOrder) {
 				result.reuploadCount++
 				if !knownEntry.isPaired {
 					result.lateCount++
@@ -136,6 +138,17 @@ func (c comparison) isRestart() bool {
 	}
 	// Epoch numbering reused the number of an entry whose body the old process did not deliver.
 	return c.hasShrunk && c.listedCount == 1 && c.hasBody && !c.advances
+}
+
+// mayBeOvertaken reports whether received, whose comparison with current is c, may instead be an early upload of the same
+// process that the first listing of current overtook. That process would list another segment by now.
+func (c comparison) mayBeOvertaken(current *history, received *listing, now time.Time) bool {
+	first, last := current.firstListing, received.entries[len(received.entries)-1]
+	hasOnlyFirstUploads := !c.hasConflict && !c.hasChangedBody && !c.followsRestart && c.reuploadCount == c.lateCount
+	precedesFirst := last.number < first.getLastNumber() && !last.programDateTime.After(current.getLastEntry().programDateTime)
+	return hasOnlyFirstUploads && precedesFirst && current.anchor != nil && !current.isEnded &&
+		current.measureInterval(last.number, first.getLastNumber())+received.receivedAt.Sub(first.receivedAt) < maxArrivalError &&
+		now.Sub(current.getLastEntry().listedAt) < 2*received.targetDuration+settleDelay
 }
 
 // mayBeRestart reports whether a body that arrives later can make isRestart true.

@@ -83,9 +83,9 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	switch continued := s.findContinuedHistory(received, comparison, files); {
 	case continued != nil:
 		s.resumeProcess(continued, received, files)
-	case comparison.isRestart():
+	case comparison.isRestart() && !comparison.mayBeOvertaken(current, received, received.receivedAt):
 		s.startHistory(received)
-	case comparison.isUnrelated():
+	case comparison.isRestart(), comparison.isUnrelated():
 		s.candidate = received
 	case comparison.advances && current.isEnded && !received.isEnded:
 		// The encoder resumed its old playlist after EXT-X-ENDLIST.
@@ -106,8 +106,10 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 	case s.candidate == nil:
 	case now.Sub(s.candidate.receivedAt) > candidateTimeout:
 		s.candidate = nil
-	case compareListing(s.getHistory(), s.candidate, files).isRestart():
-		s.startHistory(s.candidate)
+	default:
+		if compared := compareListing(s.getHistory(), s.candidate, files); compared.isRestart() && !compared.mayBeOvertaken(s.getHistory(), s.candidate, now) {
+			s.startHistory(s.candidate)
+		}
 	}
 }
 

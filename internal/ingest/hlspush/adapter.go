@@ -56,6 +56,9 @@ type Adapter struct {
 	hasEnded      bool
 	isDraining    bool
 
+	// listedAt is the time of the newest listing, and resumedAt that of the first after the last pause of all sources.
+	listedAt, resumedAt time.Time
+
 	hasByteRanges atomic.Bool
 	restoration
 }
@@ -120,13 +123,17 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 		a.setUploadedMultivariant(parsed.multivariant)
 		return a.advanceSources(now)
 	}
-	owner := a.ensureSource(trimQuery(upload.path))
+	owner := a.ensureSource(trimQuery(upload.path), now)
 	if owner == nil {
 		return fmt.Errorf("the stream already has the maximum of %d media playlists", MaxRenditionCount)
 	}
 	if a.firstListedAt.IsZero() {
 		a.firstListedAt = now
 	}
+	if now.Sub(a.listedAt) > maxSegmentDuration {
+		a.resumedAt = now
+	}
+	a.listedAt = now
 	received := *parsed.listing
 	received.order, received.receivedAt = upload.order, now
 	owner.isUploaded = true
@@ -152,12 +159,8 @@ func (a *Adapter) HasPendingEntries() bool {
 // Tick applies the timeouts. The caller calls it every few tens of milliseconds while HasPendingEntries is true.
 func (a *Adapter) Tick(now time.Time) {
 	_ = a.advanceSources(now) // The sequencer has reported the error, and no request waits for it.
-	var newestListedAt time.Time
-	for _, owner := range a.sources {
-		newestListedAt = getLaterTime(newestListedAt, owner.listedAt)
-	}
 	for path, owner := range a.sources {
-		if newestListedAt.Sub(owner.listedAt) > sourceTimeout {
+		if a.listedAt.Sub(getLaterTime(owner.listedAt, a.resumedAt)) > sourceTimeout {
 			a.removeSource(path)
 		}
 	}
@@ -231,11 +234,26 @@ func (a *Adapter) isActive(owner *source, now time.Time) bool {
 }
 
 // ensureSource returns the source of path and creates it if necessary, or nil at MaxRenditionCount.
-func (a *Adapter) ensureSource(path string) *source {
-	if a.sources[path] == nil && len(a.sources) < MaxRenditionCount {
+func (a *Adapter) ensureSource(path string, now time.Time) *source {
+	if a.sources[path] == nil && (len(a.sources) < MaxRenditionCount || a.admitSuccessor(path, now)) {
 		a.sources[path] = &source{path: path}
 	}
 	return a.sources[path]
+}
+
+// admitSuccessor removes the inactive sources, and reports whether path fits or may replace a source. The playlists of
+// an encoder that has restarted under other paths exist beside their predecessors until they take their names.
+func (a *Adapter) admitSuccessor(path string, now time.Time) bool {
+	name, _ := deriveNames(path)
+	mayReplace := a.uploaded.lists(path)
+	for _, other := range a.listSources() {
+		if !a.isActive(other, now) {
+			a.removeSource(other.path)
+		} else if otherName, _ := deriveNames(other.path); otherName == name {
+			mayReplace = mayReplace || now.Sub(other.listedAt) > other.targetDuration/2
+		}
+	}
+	return len(a.sources) < MaxRenditionCount || mayReplace && len(a.sources) < 2*MaxRenditionCount
 }
 
 func (a *Adapter) removeSource(path string) {

@@ -37,7 +37,7 @@ func (a *Adapter) deriveSubtitleListing(variantPath string, received *listing) {
 		path := fmt.Sprintf("%s%d.vtt", stem, listed.number)
 		derived.entries = append(derived.entries, listedEntry{number: listed.number, paths: []string{path}, duration: listed.duration, discontinuity: listed.discontinuity})
 		if owner == nil && (a.files.files[path] != nil || a.files.isUploading(path, 0, math.MaxUint64)) {
-			owner = a.ensureSource(subtitlePath)
+			owner = a.ensureSource(subtitlePath, received.receivedAt)
 		}
 	}
 	if owner != nil {

@@ -90,7 +90,10 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 
 	adapter := input.stream.uploads
 	var upload hlspush.Upload
-	input.stream.update(func(now time.Time) { upload = adapter.BeginUpload(path, now) })
+	input.stream.update(func(now time.Time) {
+		upload = adapter.BeginUpload(path, now)
+		adapter.ObserveQuery(upload, request.URL.RawQuery)
+	})
 	body, stop := newStreamedBody(access.ctx, request.Body, http.NewResponseController(writer))
 	reader := &bodyReader{body: body, owner: input.stream}
 	reader.onProgress = func(prefix []byte) {

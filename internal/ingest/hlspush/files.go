@@ -55,6 +55,8 @@ type fileStore struct {
 	// prefixes holds the arguments of ObserveProgress by upload order, and duplicates the times of discardDuplicates by path.
 	prefixes   map[uint64][]byte
 	duplicates map[string]time.Time
+	// queryPaths maps the names that ObserveQuery has found to their upload paths.
+	queryPaths map[string]string
 	byteCount  int
 	// revision increases whenever the persistent state changes.
 	revision      uint64
@@ -65,7 +67,7 @@ type fileStore struct {
 func newFileStore(reportProblem func(format string, arguments ...any)) fileStore {
 	return fileStore{
 		files: map[string]*file{}, inFlight: map[uint64]string{}, failedAt: map[string]time.Time{},
-		prefixes: map[uint64][]byte{}, duplicates: map[string]time.Time{}, reportProblem: reportProblem,
+		prefixes: map[uint64][]byte{}, duplicates: map[string]time.Time{}, queryPaths: map[string]string{}, reportProblem: reportProblem,
 	}
 }
 
@@ -73,6 +75,9 @@ func newFileStore(reportProblem func(format string, arguments ...any)) fileStore
 func (s *fileStore) resolvePath(candidates []string) string {
 	if len(candidates) == 0 {
 		return ""
+	}
+	if uploadingPath := s.adoptQueryName(candidates[0]); uploadingPath != "" {
+		return uploadingPath
 	}
 	if len(candidates) == 1 && hasKnownExtension(candidates[0]) {
 		return candidates[0]
@@ -190,6 +195,7 @@ func (s *fileStore) evict(now time.Time) {
 	isExpired := func(_ string, recordedAt time.Time) bool { return now.Sub(recordedAt) > unlistedTimeout }
 	maps.DeleteFunc(s.failedAt, isExpired)
 	maps.DeleteFunc(s.duplicates, isExpired)
+	maps.DeleteFunc(s.queryPaths, func(_, path string) bool { return s.files[path] == nil && !s.isUploading(path, 0, math.MaxUint64) })
 	resourceCount := 0
 	for path, stored := range s.files {
 		if stored.isResource {

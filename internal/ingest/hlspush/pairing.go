@@ -44,6 +44,9 @@ func (a *Adapter) findBody(current *history, pending *entry, now time.Time) *fil
 		return nil
 	}
 	if pending.isRepetition = false; body == nil {
+		if shared := a.findSharedBody(current, pending, path); shared != nil {
+			return shared
+		}
 		body = a.findRepeatedBody(current, pending, path, now)
 		pending.isRepetition = body != nil
 		return body

@@ -17,9 +17,10 @@ const (
 // pairedFile is a body that an entry has used.
 type pairedFile struct {
 	*file
-	// run and historyOrder are the run and the firstOrder of that entry's history.
-	run          *run
-	historyOrder uint64
+	// run is that of the entry's history.
+	run *run
+	// users holds the histories that have paired the file.
+	users []*history
 	// isRepeated is true once a second entry has used the file, and hasDiscontinuity if its entry had that tag.
 	isRepeated, hasDiscontinuity bool
 }
@@ -53,6 +54,16 @@ func (p *pairedFiles) add(added pairedFile) {
 	p.files, p.byteCount = append(p.files, added), p.byteCount+len(added.data)
 }
 
+// findSharedBody returns the file at path that another playlist has just paired and current has not, or nil.
+func (a *Adapter) findSharedBody(current *history, pending *entry, path string) *file {
+	shared := a.files.paired.find(path)
+	if shared == nil || shared.run != current.run || !a.files.failedAt[path].IsZero() || isEarlyBody(pending, shared.file) ||
+		slices.ContainsFunc(shared.users, func(user *history) bool { return user == current || user.isClosed }) {
+		return nil
+	}
+	return shared.file
+}
+
 // findRepeatedBody returns the paired file at path if pending, which has no upload of its own, lists it again, or nil.
 func (a *Adapter) findRepeatedBody(current *history, pending *entry, path string, now time.Time) *file {
 	earlier := a.files.paired.find(path)
@@ -75,9 +86,12 @@ func (a *Adapter) findRepeatedBody(current *history, pending *entry, path string
 
 // keepPairedBody moves body, which paired of current uses, to the paired files.
 func (a *Adapter) keepPairedBody(current *history, paired *entry, body *file) {
-	if earlier := a.files.paired.find(body.path); earlier != nil && earlier.historyOrder == current.firstOrder && earlier.checksum != body.checksum {
+	users := []*history{current}
+	if earlier := a.files.paired.find(body.path); earlier != nil && earlier.file == body {
+		users = append(users, slices.DeleteFunc(earlier.users, func(user *history) bool { return user == current || user.isClosed })...)
+	} else if earlier != nil && slices.Contains(earlier.users, current) && earlier.checksum != body.checksum {
 		current.reusesNames = true
 	}
 	a.files.remove(body.path)
-	a.files.paired.add(pairedFile{body, current.run, current.firstOrder, paired.isRepetition, paired.discontinuity})
+	a.files.paired.add(pairedFile{body, current.run, users, paired.isRepetition, paired.discontinuity})
 }

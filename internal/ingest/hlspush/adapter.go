@@ -203,6 +203,7 @@ func (a *Adapter) advanceSources(now time.Time) (err error) {
 	}
 	for _, owner := range sources {
 		err = errors.Join(err, a.emitSource(owner, now))
+		a.reportMissedSegments(owner)
 	}
 	a.updateEnd(sources, now)
 	return err

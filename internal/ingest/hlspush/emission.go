@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -79,6 +80,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	if !media.IsAbsent && len(current.appended.bodies) == 0 {
 		media.DateRanges = current.takeDateRanges(next)
 	}
+	owner.firstAppended = cmp.Or(owner.firstAppended, next)
 	if !current.run.hasMedia {
 		current.run.firstTime = start
 	}

@@ -40,6 +40,8 @@ type restoration struct {
 	isUnverified bool
 	// hasHeads is true from the first grant.
 	hasHeads bool
+	// ownHeads holds, by rendition, the heads that reportMissedSegments has yet to compare.
+	ownHeads map[string]segment.Record
 	// lacksResource is true once an entry has named a resource that the stream does not hold.
 	lacksResource bool
 	// multivariantKnownAt is like file.knownAt. It is also zero once an outdated playlist has been reported.
@@ -165,6 +167,7 @@ func (a *Adapter) ObserveGrant(grant sequencer.Grant, now time.Time) {
 	if a.hasHeads {
 		return
 	}
+	a.recordOwnHeads(grant)
 	if a.hasHeads = true; a.isRestored {
 		a.adoptHeads(grant, now)
 	}

@@ -21,6 +21,8 @@ type source struct {
 	firstListedAt, listedAt time.Time
 	targetDuration          time.Duration
 	hasPaired               bool
+	// firstAppended is the first entry that this process appended, or nil.
+	firstAppended *entry
 	// isUploaded is false while all listings come from deriveSubtitleListing.
 	isUploaded bool
 	// isVerified is true after verifyRestoredFiles, which sets the next two fields.

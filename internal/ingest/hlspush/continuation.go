@@ -16,7 +16,7 @@ func (a *Adapter) dateFirstRun(owner *source, first *history) {
 	}
 	startedAt := estimateEncoderStart(listed, earlierCount)
 	saved, isSaved := a.restored.Anchors[owner.path]
-	output.IsContinuation = isSaved && startedAt.Before(a.restored.ObservedAt) && a.hasRunSinceSnapshot(saved, first)
+	output.IsContinuation = startedAt.Before(a.restored.ObservedAt) && (isSaved && a.hasRunSinceSnapshot(saved, first) || len(a.restored.Anchors) == 0 && len(listed.entries) > 1)
 	if output.IsContinuation || !isSaved && len(listed.entries) > 1 {
 		output.StartedAt = startedAt
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // stopTimeouts holds, in segment durations, how long a track may be behind without supplying media before it gets
@@ -65,11 +67,29 @@ func (s *Sequencer) fillStoppedTracks(now time.Time) {
 			if current.filledCount++; current.filledCount == 1 {
 				s.ReportProblem("rendition %s stopped while others continue; it has gaps from MSN %d", current.name, current.head.MSN+1)
 			}
-			gap := Media{Run: other.period.run, Start: other.start, Duration: other.duration, IsAbsent: true}
-			s.sealMedia(current, &gap, other.period, now)
+			s.sealMissedSegment(current, other, now)
 		}
 	}
 	s.removeUnusedTracks()
+}
+
+// sealMissedSegment gives owner a gap for missed, a segment of another track.
+func (s *Sequencer) sealMissedSegment(owner *track, missed sealedSegment, now time.Time) {
+	previous := owner.head
+	s.sealMedia(owner, &Media{Run: missed.period.run, Start: missed.start, Duration: missed.duration, IsAbsent: true}, missed.period, now)
+	coverRemainder(owner.head, previous)
+	s.drafts[len(s.drafts)-1].Record = *owner.head
+}
+
+// coverRemainder starts gap at the end of previous if its track stopped within that segment. It lengthens gap as far as
+// the target duration allows, and leaves the rest to the next one.
+func coverRemainder(gap, previous *segment.Record) {
+	remainder := gap.ProgramDateTime.Sub(getEndDate(previous))
+	if gap.MSN != previous.MSN+1 || gap.DiscontinuitySequence != previous.DiscontinuitySequence || remainder <= maxRoundingError || remainder >= gap.Duration {
+		return
+	}
+	maxDuration := time.Duration(previous.TargetDuration)*time.Second + time.Second/2 - maxRoundingError
+	gap.ProgramDateTime, gap.Duration = getEndDate(previous), max(gap.Duration, min(gap.Duration+remainder, maxDuration))
 }
 
 // getAwaitedLateness returns the lateness of behind or, while no running sibling is ahead of it, the greatest among

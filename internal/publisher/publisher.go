@@ -84,7 +84,7 @@ type Publisher struct {
 // newPublisher resumes the streams that have a snapshot in options.DataDirectory.
 func newPublisher(options Options, cluster *config.Cluster, origins replicator, problems *problemLog, registry *prometheus.Registry) (*Publisher, error) {
 	publisher := &Publisher{
-		replicator: origins, snapshots: snapshotStore{filepath.Join(options.DataDirectory, "encoders"), time.Now()},
+		replicator: origins, snapshots: snapshotStore{filepath.Join(options.DataDirectory, "encoders"), time.Now(), map[string]bool{}},
 		logger: options.Logger, problems: problems, requiresToken: options.RequireToken,
 		closing: make(chan struct{}), streams: map[string]*stream{}, receiptDirectory: filepath.Join(options.DataDirectory, "receipts"),
 	}

@@ -107,6 +107,7 @@ func (p *Publisher) reportLostUploads() error {
 	entries, err := os.ReadDir(p.receiptDirectory)
 	for _, entry := range entries {
 		name, path := strings.TrimSuffix(entry.Name(), receiptSuffix), filepath.Join(p.receiptDirectory, entry.Name())
+		p.snapshots.crashedStreams[name] = true
 		var receipts []sequencer.Receipt
 		if content, err := os.ReadFile(path); err != nil || json.NewDecoder(bytes.NewReader(content)).Decode(&receipts) != nil {
 			p.problems.reportProblem(name, fmt.Sprintf("the uploads that were not in the spool when the publisher crashed are lost; %s, which names them, is damaged", path))

@@ -41,6 +41,8 @@ type snapshotStore struct {
 	directory string
 	// startedAt is the start of this process.
 	startedAt time.Time
+	// crashedStreams holds the streams that the previous process did not stop. It is constant once streams are loaded.
+	crashedStreams map[string]bool
 }
 
 func (s snapshotStore) getPath(stream string) string {
@@ -96,6 +98,9 @@ func (s snapshotStore) load(stream string, now time.Time) (*sequencer.Sequencer,
 	}
 	switch {
 	case err == nil:
+		if s.crashedStreams[stream] {
+			uploads.ObserveCrash()
+		}
 		return timeline, uploads, nil
 	case errors.Is(err, fs.ErrNotExist):
 		return timeline, hlspush.New(timeline), nil

@@ -14,7 +14,21 @@ func TestOvertakenFirstUploadsAreNotARestart(t *testing.T) {
 		for _, isPlaylistFirst := range []bool{false, true} {
 			e := newFixture(t).startEncoder("x", 0, "a", "b")
 			e.put("master.m3u8", e.formatMultivariant())
-			e.runDelayedRounds(delayedCount, isPlaylistFirst)
+			e.next = delayedCount
+			e.run(1)
+			e.advance(900 * time.Millisecond)
+			for number := range delayedCount {
+				for _, rendition := range e.renditions {
+					if isPlaylistFirst {
+						e.putPlaylist(rendition, number)
+						e.putBody(rendition, number)
+					} else {
+						e.putBoth(rendition, number)
+					}
+				}
+			}
+			e.advance(100 * time.Millisecond)
+			e.putRound()
 			e.run(3)
 			e.expect(formatBodies("x", delayedCount, e.next), "a", "b")
 		}

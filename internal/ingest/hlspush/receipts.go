@@ -20,6 +20,9 @@ func (a *Adapter) ListReceipts() (receipts []sequencer.Receipt) {
 	return receipts
 }
 
+// ObserveCrash records that the previous process of the publisher ended without Drain.
+func (a *Adapter) ObserveCrash() { a.followsCrash = true }
+
 // recordOwnHeads keeps the heads of grant, the first, that an earlier process of this publisher numbered from an HLS encoder.
 func (a *Adapter) recordOwnHeads(grant sequencer.Grant) {
 	a.ownHeads = map[string]segment.Record{}
@@ -40,7 +43,7 @@ func (a *Adapter) reportMissedSegments(owner *source) {
 	}
 	delete(a.ownHeads, name)
 	current, firstNumber, endNumber := owner.getHistory(), head.Source.Number+1, owner.firstAppended.number
-	if !owner.hasMissedStart || !owner.encoderStartedAt.Before(head.IngestedAt) || firstNumber > endNumber {
+	if !a.followsCrash || !owner.hasMissedStart || firstNumber > endNumber {
 		return
 	}
 	const reason = "the publisher was down, or crashed after it had received them"

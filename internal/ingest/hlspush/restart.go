@@ -148,7 +148,7 @@ func (c comparison) mayBeOvertaken(current *history, received *listing, now time
 	precedesFirst := last.number < first.getLastNumber() && !last.programDateTime.After(current.getLastEntry().programDateTime)
 	return hasOnlyFirstUploads && precedesFirst && current.anchor != nil && !current.isEnded &&
 		current.measureInterval(last.number, first.getLastNumber())+received.receivedAt.Sub(first.receivedAt) < maxArrivalError &&
-		now.Sub(current.getLastEntry().listedAt) < 2*received.targetDuration+settleDelay
+		now.Sub(current.getLastEntry().listedAt) < received.targetDuration*7/4
 }
 
 // mayBeRestart reports whether a body that arrives later can make isRestart true.

@@ -41,7 +41,8 @@ type restoration struct {
 	// hasHeads is true from the first grant.
 	hasHeads bool
 	// ownHeads holds, by rendition, the heads that reportMissedSegments has yet to compare.
-	ownHeads map[string]segment.Record
+	ownHeads     map[string]segment.Record
+	followsCrash bool
 	// lacksResource is true once an entry has named a resource that the stream does not hold.
 	lacksResource bool
 	// multivariantKnownAt is like file.knownAt. It is also zero once an outdated playlist has been reported.

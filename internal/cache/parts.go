@@ -34,8 +34,8 @@ type PartWindow struct {
 type partState struct {
 	open segment.OpenSegment
 	// openFiles has one element for each part of open. skippedFiles were open when the head jumped over them.
-	openFiles, skippedFiles []*PartFile
-	partWindow              *PartWindow
+	openFiles, skippedFiles    []*PartFile
+	partWindow, fullPartWindow *PartWindow
 }
 
 // HasPart reports whether w lists the given part or a later one. An index beyond a segment's last part stands for the
@@ -166,13 +166,23 @@ func (s *snapshot) countPartBytes() (byteCount int64) {
 	return byteCount
 }
 
-// updatePartWindow replaces s.partWindow if the listing has changed.
+// updatePartWindow replaces s.partWindow and s.fullPartWindow if their listings have changed.
 func (s *snapshot) updatePartWindow() {
-	if s.window == nil {
-		s.partWindow = nil
-	} else if previous := s.partWindow; previous == nil || previous.Window != s.window || len(previous.Open) != len(s.open) {
-		s.partWindow = &PartWindow{Window: s.window, Open: s.open, ListedAt: time.Now()}
+	if s.partWindow = s.derivePartWindow(s.window, s.partWindow); s.fullWindow == s.window {
+		s.fullPartWindow = s.partWindow
 	}
+	s.fullPartWindow = s.derivePartWindow(s.fullWindow, s.fullPartWindow)
+}
+
+// derivePartWindow returns window, which may be nil, with the open segment. It returns previous if that lists the same.
+func (s *snapshot) derivePartWindow(window *Window, previous *PartWindow) *PartWindow {
+	switch {
+	case window == nil:
+		return nil
+	case previous != nil && previous.Window == window && len(previous.Open) == len(s.open):
+		return previous
+	}
+	return &PartWindow{Window: window, Open: s.open, ListedAt: time.Now()}
 }
 
 func (r *Rendition) notifyWaiters() {

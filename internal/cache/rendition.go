@@ -20,12 +20,10 @@ type Rendition struct {
 	partsChanged Notifier
 
 	// store.mu guards the remaining fields.
-	listingFloor uint64 // no lower MSN may be listed, which keeps the playlist append-only
-	// lastMSN and lastDiscontinuitySequence belong to the newest record that was ever listed.
-	lastMSN, lastDiscontinuitySequence uint64
-	isListing                          bool
-	isRemoved                          bool
-	byteCount                          int64
+	// listing derives Window, and fullListing FullWindow.
+	listing, fullListing listing
+	isRemoved            bool
+	byteCount            int64
 	// intervalStart is the start of the present expiry interval, in which the rendition awaits timedMSN.
 	intervalStart time.Time
 	timedMSN      uint64
@@ -33,14 +31,14 @@ type Rendition struct {
 
 // snapshot is a rendition's immutable state.
 type snapshot struct {
-	entries     []*Entry // one per MSN, ascending; may have holes and entries above the head
-	superseded  []*Entry // other records for MSNs in entries
-	head        *Entry
-	runStart    uint64 // the first MSN of the contiguous run that ends at head
-	floor       uint64 // every lower MSN has been evicted and is no longer accepted
-	expiryFloor uint64 // every lower MSN has expired
-	window      *Window
-	declaration *segment.Multivariant // see GetDeclaration
+	entries            []*Entry // one per MSN, ascending; may have holes and entries above the head
+	superseded         []*Entry // other records for MSNs in entries
+	head               *Entry
+	runStart           uint64 // the first MSN of the contiguous run that ends at head
+	floor              uint64 // every lower MSN has been evicted and is no longer accepted
+	expiryFloor        uint64 // every lower MSN has expired
+	window, fullWindow *Window
+	declaration        *segment.Multivariant // see GetDeclaration
 	partState
 }
 
@@ -132,19 +130,6 @@ func (r *Rendition) FindResource(fileName string) *segment.Resource {
 	return nil
 }
 
-// StartListing makes Window return the contiguous run that ends at the head. From then on, the
-// playlist only slides forward: older segments that arrive later are fetchable but not listed.
-func (r *Rendition) StartListing() {
-	if r.Window() != nil {
-		return // A repeated call takes no lock and copies nothing.
-	}
-	r.update(func(*snapshot) bool {
-		wasListing := r.isListing
-		r.isListing = true
-		return !wasListing
-	})
-}
-
 // SkipTo moves the head forward over a hole to the held record msn, and reports whether it did.
 // It refuses a record whose epoch or discontinuity sequence is lower than the head's.
 func (r *Rendition) SkipTo(msn uint64) bool {
@@ -223,9 +208,7 @@ func (r *Rendition) publish(next *snapshot) {
 	}
 	next.runStart = next.entries[startIndex].MSN
 	previous := next.window
-	if r.isListing {
-		r.slideWindow(next, next.entries[startIndex:headIndex+1])
-	}
+	r.slideWindows(next, next.entries[startIndex:headIndex+1])
 	next.updatePartWindow()
 	r.snapshot.Store(next)
 	r.notifyWaiters()
@@ -256,38 +239,6 @@ func (r *Rendition) evict(next *snapshot) {
 	}
 	r.store.byteCount.Add(byteCount - r.byteCount)
 	r.byteCount = byteCount
-}
-
-// slideWindow lists the newest part of run, the contiguous entries that end at the head.
-func (r *Rendition) slideWindow(next *snapshot, run []*Entry) {
-	if r.store.limits.OmitsExpired {
-		r.listingFloor = max(r.listingFloor, next.expiryFloor)
-	}
-	window := &Window{LiveEdgeMemo: &Memo{}}
-	for len(run) > 0 && run[len(run)-1].Kind == segment.KindEnd {
-		run, window.Ended = run[:len(run)-1], true
-	}
-	for _, entry := range slices.Backward(run) {
-		// The head may have jumped over the other side of a fork, whose discontinuity sequence can be lower.
-		isRegression := entry.MSN > r.lastMSN && entry.DiscontinuitySequence < r.lastDiscontinuitySequence
-		if entry.Kind == segment.KindEnd || entry.MSN < r.listingFloor || isRegression || len(window.Segments) == r.store.limits.ListedSegments {
-			break
-		}
-		window.Segments = append(window.Segments, entry.Segment)
-	}
-	slices.Reverse(window.Segments)
-	if len(window.Segments) == 0 {
-		next.window = nil // Only an end marker is held. Backfill brings the segments before it.
-		return
-	}
-	r.listingFloor, r.lastMSN, r.lastDiscontinuitySequence = window.First().MSN, window.Last().MSN, window.Last().DiscontinuitySequence
-	previous := next.window
-	if previous != nil && previous.Last() == window.Last() {
-		window.LiveEdgeMemo = previous.LiveEdgeMemo
-	}
-	if previous == nil || previous.Ended != window.Ended || !slices.Equal(previous.Segments, window.Segments) {
-		next.window = window
-	}
 }
 
 func (s *snapshot) clone() *snapshot {

@@ -206,6 +206,7 @@ func (h *Handler) serveSession(request *transport.Request, route *viewerRoute, n
 		if session = h.sessions.Adopt(strings.Clone(token), strings.Clone(stream), now); session == nil {
 			return h.refuse(request, reasonReserveFull, now)
 		}
+		session.Failover.AdoptedAt.CompareAndSwap(nil, new(now))
 		h.metrics.transfers.Inc()
 	}
 	session.Record.Store(h.recordRequest(request, session.Record.Load(), stream, token, now))

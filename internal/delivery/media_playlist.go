@@ -155,6 +155,8 @@ type reload struct {
 	hasEnded bool
 	// isBlocked is true if the playlist lacks what the directives ask for.
 	isBlocked bool
+	// isPartial is the result of selectWindow.
+	isPartial bool
 	// changed closes when the rendition changes.
 	changed <-chan struct{}
 	end     listedEnd
@@ -168,21 +170,21 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 			return reload{}, result
 		}
 	}
-	var window *cache.Window
-	var partWindow *cache.PartWindow
-	if rendition != nil && t.fileName == playlist.PartPlaylistName {
-		if changed, partWindow = rendition.PartsChanged(), rendition.PartWindow(); partWindow != nil {
-			window = partWindow.Window
+	var listed *cache.PartWindow
+	isPartial, listsParts := false, t.fileName == playlist.PartPlaylistName
+	if rendition != nil {
+		if listsParts {
+			changed = rendition.PartsChanged()
 		}
-	} else if rendition != nil {
-		window = rendition.Window()
+		listed, isPartial = selectWindow(rendition, t.session)
 	}
-	if window == nil || window.Ended && h.isRestartAnnounced(rendition) {
+	if listed == nil || listed.Window.Ended && h.isRestartAnnounced(rendition) {
 		if rendition == nil && h.isUndeclared(t) {
 			return reload{}, h.waitOrRefuse(request, changed, speculativeTimeout, reasonNotFound, now)
 		}
 		return reload{}, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
+	window := listed.Window
 	prepared := h.prepareWindow(rendition, window, now)
 	if prepared.gapLevel != noGap {
 		if result, isDiverted := h.divertFromGaps(request, t, rendition, window, now); isDiverted {
@@ -197,13 +199,13 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	}
 	isBlocked := directives.msn > prepared.media.MSN // Without parts, a part's index is satisfied by its whole segment.
 	end := listedEnd{msn: prepared.media.MSN}
-	if partWindow != nil {
-		end.partCount = len(partWindow.Open)
-		if prepared = h.preparePartWindow(rendition, partWindow, now); directives.hasPart {
-			isBlocked = !partWindow.HasPart(directives.msn, getAwaitedPartIndex(request, directives, partWindow))
+	if listsParts {
+		end.partCount = len(listed.Open)
+		if prepared = h.preparePartWindow(rendition, listed, now); directives.hasPart {
+			isBlocked = !listed.HasPart(directives.msn, getAwaitedPartIndex(request, directives, listed))
 		}
 	}
-	return reload{directives, prepared, window.Ended, isBlocked, changed, end}, transport.Result{}
+	return reload{directives, prepared, window.Ended, isBlocked, isPartial, changed, end}, transport.Result{}
 }
 
 // isBeyondLiveEdge reports whether msn exceeds both lastMSN and the newest announced MSN of t's rendition by more than maxReloadAdvance.
@@ -240,6 +242,11 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	}
 	prepared, directives := reload.prepared, reload.reloadDirectives
 	isScriptOfParts := prepared.parts != nil && isBrowserScript(request) && acceptsGzip(request.AcceptEncoding)
+	if reload.isPartial && !isScriptOfParts { // A script's playlist with parts is shorter than any partial window.
+		if result, isWithheld := h.withholdPartialWindow(request, t, &reload, now); isWithheld {
+			return result
+		}
+	}
 	admitted, isAdmitted := request.State.(admittedReload)
 	if !isAdmitted {
 		admitted.isScriptStart = isBrowserScript(request) && directives.msn == 0 && t.session.IsJoining()

@@ -46,14 +46,24 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		followed.missing = u.findMissing(followed)
 		age := now.Sub(followed.heldAt)
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()
-		if followed.cachedRendition.Window() != nil || !followed.isOffered {
+		if followed.cachedRendition.Window() != nil {
+			if len(followed.missing) == 0 && len(u.decision.Healthy) > 0 {
+				followed.cachedRendition.StartListing()
+			}
+			continue
+		}
+		if !followed.isOffered {
 			continue
 		}
 		if lacksHead && followed.getHead().Ended {
 			continue // The missing head may belong to the next broadcast.
 		}
 		isOfferComplete := followed.firstOffer != nil || age >= liveEdgeTimeout || !u.awaitsWatch(followed, now)
-		if isOfferComplete && followed.checkLiveEdge(age) && isBackfilled {
+		switch {
+		case !isOfferComplete || !followed.checkLiveEdge(age) || !isBackfilled:
+		case len(followed.missing) > 0:
+			followed.cachedRendition.StartPartialListing()
+		default:
 			followed.cachedRendition.StartListing()
 		}
 	}

@@ -50,3 +50,9 @@ type Source interface {
 	Fetch(stream, rendition string, msn uint64) bool
 	State() State
 }
+
+// LiveEdge is the newest segment of a rendition that a node has heard of, and the number of parts after it.
+type LiveEdge struct {
+	MSN       uint64
+	PartCount int
+}

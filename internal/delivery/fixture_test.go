@@ -23,6 +23,7 @@ type fakeSource struct {
 	state                                       cache.State
 	mayArrive, hasEmptyCatalog, hasTimelyStream bool
 	isolatedStream, laggingStream               string
+	pendingPing                                 chan struct{}
 	oldestMSN, announcedMSN                     uint64
 }
 
@@ -44,6 +45,10 @@ func (s *fakeSource) StreamState(stream string) cache.State {
 }
 
 func (s *fakeSource) IsAnnounced(_, _ string, msn uint64) bool { return msn <= s.announcedMSN }
+
+func (s *fakeSource) FindLiveEdge(string, string, time.Time) (cache.LiveEdge, <-chan struct{}) {
+	return cache.LiveEdge{MSN: s.announcedMSN}, s.pendingPing
+}
 
 func (s *fakeSource) SetLocalFault(cache.Fault) {}
 

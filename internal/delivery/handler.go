@@ -74,6 +74,8 @@ type Source interface {
 	StreamState(stream string) cache.State
 	// IsAnnounced reports whether a parent has heard of the whole segment msn. It does not block.
 	IsAnnounced(stream, rendition string, msn uint64) bool
+	// FindLiveEdge returns a rendition's live edge as of since or later, or else a channel that closes when it may be known. It does not block.
+	FindLiveEdge(stream, rendition string, since time.Time) (cache.LiveEdge, <-chan struct{})
 	// GetLiveStatus does not block.
 	GetLiveStatus() cache.LiveStatus
 	// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have, or the zero value. It does not block.

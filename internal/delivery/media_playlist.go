@@ -248,7 +248,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 	}
 	admitted, isAdmitted := request.State.(admittedReload)
-	if !isAdmitted {
+	if _, isArriving := request.State.(arrivingReload); !isAdmitted && !isArriving {
 		admitted.isScriptStart = isBrowserScript(request) && directives.msn == 0 && t.session.IsJoining()
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
@@ -274,6 +274,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		}
 	}
 	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
+		return result
+	}
+	if result, isHeld := h.waitForLiveEdge(request, t, &reload, now); isHeld {
 		return result
 	}
 	if identifyPlayer(request) == chromiumPlayer && !reload.hasEnded && !reload.isBlocked {

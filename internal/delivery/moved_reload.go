@@ -71,3 +71,32 @@ func (h *Handler) waitForListedEnd(request *transport.Request, t *target, reload
 	}
 	return transport.Result{Wait: reload.changed, Deadline: deadline}, reload.end.precedes(awaited)
 }
+
+// pingRetryInterval is the longest that a request waits for one ping before it checks the stream's state again.
+const pingRetryInterval = 250 * time.Millisecond
+
+// arrivingReload replaces admittedReload as the Request.State once waitForLiveEdge knows what to await.
+type arrivingReload struct{ liveEdge listedEnd }
+
+// waitForLiveEdge is waitForListedEnd for a session that has just arrived without a redirect. Its previous edge cannot have listed more
+// than this node's parents have heard of since. The timeout covers a record that never arrives.
+func (h *Handler) waitForLiveEdge(request *transport.Request, t *target, reload *reload, now time.Time) (transport.Result, bool) {
+	adoptedAt := t.session.Failover.AdoptedAt.Load()
+	if adoptedAt == nil || reload.msn != 0 || reload.hasEnded {
+		return transport.Result{}, false
+	}
+	deadline := adoptedAt.Add(standardReloadTimeout * reload.prepared.targetDuration)
+	if !now.Before(deadline) || readListedEnd(request.Query).msn != 0 {
+		return transport.Result{}, false
+	}
+	arriving, isKnown := request.State.(arrivingReload)
+	if !isKnown {
+		liveEdge, answered := h.options.Source.FindLiveEdge(t.stream, t.rendition, *adoptedAt)
+		if answered != nil {
+			return transport.Result{Wait: answered, Deadline: now.Add(pingRetryInterval)}, true
+		}
+		arriving.liveEdge = listedEnd{liveEdge.MSN, liveEdge.PartCount}
+		request.State = arriving
+	}
+	return transport.Result{Wait: reload.changed, Deadline: deadline}, reload.end.precedes(arriving.liveEdge)
+}

@@ -7,6 +7,9 @@ import (
 	"github.com/segrelay/segrelay/internal/peer"
 )
 
+// MaxCutOffDelay is the longest that a node takes to learn that its parent has been cut off.
+const MaxCutOffDelay = reconnectTimeout + peer.HeartbeatInterval
+
 // cutOffTimeout is the most by which two nodes differ in noticing the loss of every origin.
 const cutOffTimeout = reconnectTimeout - isolationTimeout + peer.HeartbeatInterval*3/2
 

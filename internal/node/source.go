@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/delivery"
 	"github.com/segrelay/segrelay/internal/peer"
@@ -25,6 +27,11 @@ func (o *originRole) GetLiveStatus() cache.LiveStatus { return cache.LiveStatus{
 
 // SetLocalFault implements source. An origin has no fault above it.
 func (o *originRole) SetLocalFault(cache.Fault) {}
+
+// FindLiveEdge implements source. An origin lists all that it has heard of.
+func (o *originRole) FindLiveEdge(string, string, time.Time) (cache.LiveEdge, <-chan struct{}) {
+	return cache.LiveEdge{}, nil
+}
 
 // IsOffered implements source.
 func (o *originRole) IsOffered(stream, rendition string) bool {

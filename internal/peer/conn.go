@@ -121,10 +121,17 @@ func (c *Conn) refreshRoundTripTime(ctx context.Context) {
 			return
 		case <-tick.After(roundTripInterval):
 		}
-		if response, err := c.Do(ctx, http.MethodGet, "/v1/ping", nil); err == nil { // An older node's 404 is a sample too.
-			response.Body.Close()
-		}
+		_ = c.Ping(ctx) // A failure gives no sample.
 	}
+}
+
+// Ping returns when the node has answered a trivial request.
+func (c *Conn) Ping(ctx context.Context) error {
+	response, err := c.Do(ctx, http.MethodGet, "/v1/ping", nil)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close() // An older node's 404 is an answer too.
 }
 
 // GetInventory lists what the node holds of one stream, or of all if stream is empty.

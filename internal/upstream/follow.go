@@ -46,7 +46,9 @@ type rendition struct {
 	startMSN        *uint64 // the parent's head when the node asked for its first segment
 	// firstOffer is offer as of the first time at which no watch was awaited. See checkLiveEdge.
 	firstOffer *peer.Range
-	missing    []uint64 // the MSNs of a full window that are offered and not held, ascending
+	// wasOfferDoubted is set if mayPrecedeRestart was true, and isOfferConfirmed once firstOffer has then been replaced.
+	wasOfferDoubted, isOfferConfirmed bool
+	missing                           []uint64 // the MSNs of a full window that are offered and not held, ascending
 	// offer is the newest contiguous part of the union of the healthy watches' ranges, if isOffered.
 	offer     peer.Range
 	isOffered bool

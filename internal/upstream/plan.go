@@ -61,6 +61,10 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		isOfferComplete := followed.firstOffer != nil || age >= liveEdgeTimeout || !u.awaitsWatch(followed, now)
 		switch {
 		case !isOfferComplete || !followed.checkLiveEdge(age) || !isBackfilled:
+		case !followed.isOfferConfirmed && u.mayPrecedeRestart(followed, now):
+			followed.wasOfferDoubted = true
+		case !followed.isOfferConfirmed && followed.wasOfferDoubted:
+			followed.firstOffer, followed.isOfferConfirmed = new(followed.offer), true
 		case len(followed.missing) > 0:
 			followed.cachedRendition.StartPartialListing()
 		default:

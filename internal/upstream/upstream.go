@@ -88,6 +88,7 @@ type Upstream struct {
 
 	view                 atomic.Pointer[view]
 	passedAt             atomic.Int64 // the time from startedAt to the last pass
+	contact              contactCheck
 	passDue, messagesDue chan struct{}
 	stop                 context.CancelFunc
 	stopped              chan struct{}
@@ -111,6 +112,7 @@ type Upstream struct {
 	kept         map[failover.Key]struct{} // see view.kept
 	loading      []*stream                 // the streams that are not loaded, in their order of arrival
 	passDueAt    time.Time
+	answeredAt   *time.Time // see view.answeredAt
 	failures     map[fetchKey]failure
 	state        cache.State
 	resumedAt    time.Time // zero unless the node is filling forward after a pause
@@ -271,6 +273,7 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 	u.mu.Lock()
 	localFault := u.localFault
 	u.mu.Unlock()
+	u.answeredAt = u.contact.answeredAt.Load() // The links that are observed next are at least as recent.
 	input := failover.Input{Watches: u.observeLinks(), LocalFault: localFault}
 	if !u.passDueAt.IsZero() {
 		input.Lateness = now.Sub(u.passDueAt)
@@ -288,6 +291,7 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 		u.options.OnProgress(u.decision.ProgressBytes)
 	}
 	u.applyDecision()
+	u.sendPings(ctx)
 	u.planFetches(ctx, now)
 	u.updateState(now)
 	u.publishView(now)

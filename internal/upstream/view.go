@@ -29,6 +29,8 @@ type view struct {
 	demands                                      map[string]*demand // one per stream in the catalog
 	// offers holds rendition.offer for each followed rendition that is offered.
 	offers map[failover.Key]peer.Range
+	// answeredAt is contactCheck.answeredAt as of offers.
+	answeredAt *time.Time
 	// kept holds the stored renditions whose heads are from an earlier audience.
 	kept map[failover.Key]struct{}
 	// absent holds the segments that a parent has just denied.
@@ -190,7 +192,7 @@ func (u *Upstream) publishView(now time.Time) {
 		isCatchingUp: u.isCatchingUp(), isDisconnected: u.decision.Disconnected, isolatedStreams: u.decision.IsolatedStreams,
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 		kept: maps.Clone(u.kept), laggingStreams: u.decision.LaggingStreams, hasTimelyStream: u.decision.HasTimelyStream,
-		areAllParentsSilent: u.decision.AllParentsSilent, lacksOrigin: u.decision.LacksOrigin, fault: u.decision.Fault,
+		areAllParentsSilent: u.decision.AllParentsSilent, lacksOrigin: u.decision.LacksOrigin, fault: u.decision.Fault, answeredAt: u.answeredAt,
 	}
 	for name, followedStream := range u.streams {
 		next.demands[name] = followedStream.demand
@@ -221,6 +223,9 @@ func (u *Upstream) publishView(now time.Time) {
 	u.passedAt.Store(int64(now.Sub(u.startedAt)))
 	isCatalogChanged := previous.state != next.state || hadMissedPasses || !maps.Equal(previous.demands, next.demands)
 	u.logIsolation(previous, next)
+	if previous.answeredAt != next.answeredAt {
+		u.contact.changed.Notify()
+	}
 	isStreamStateChanged := previous.isCatchingUp != next.isCatchingUp || previous.isDisconnected != next.isDisconnected ||
 		previous.areAllParentsSilent && !next.areAllParentsSilent ||
 		!maps.Equal(previous.isolatedStreams, next.isolatedStreams) || !maps.Equal(previous.laggingStreams, next.laggingStreams)

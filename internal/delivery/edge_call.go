@@ -33,6 +33,10 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	if stream, isComparison := strings.CutPrefix(call, comparisonCall); isComparison {
 		return h.serveFaultComparison(stream, now)
 	}
+	if stream, isFollow := strings.CutPrefix(call, followCall); isFollow {
+		h.options.Source.Follow(stream)
+		return respond(h.responses.healthy)
+	}
 	var forward routing.LostForward
 	if _, err := fmt.Sscanf(call, forwardCallFormat, &forward.Key, &forward.Target); err != nil {
 		return h.refuse(request, reasonNotFound, now)

@@ -117,6 +117,7 @@ type Handler struct {
 	isDraining                 atomic.Bool
 	drain                      drainState
 	steered                    steeredSessions
+	followCalls                followCalls
 	// isComparingFault is true while runFaultComparison runs.
 	isComparingFault atomic.Bool
 	// incompleteSince maps a missingRendition to the time at which a join first found it missing.

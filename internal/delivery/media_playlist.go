@@ -250,6 +250,7 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	admitted, isAdmitted := request.State.(admittedReload)
 	if _, isArriving := request.State.(arrivingReload); !isAdmitted && !isArriving {
 		admitted.isScriptStart = isBrowserScript(request) && directives.msn == 0 && t.session.IsJoining()
+		h.warmBackup(t, prepared.segments[0].Stream, now)
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
 		}

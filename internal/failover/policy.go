@@ -87,6 +87,7 @@ func (p *Policy) Update(now time.Time, input Input) Decision {
 	p.updateAnnouncementTimes()
 	decision := Decision{OverloadMargin: p.overloadMargin, NextUpdate: peer.HeartbeatInterval}
 	p.measureProgress(input.Heads, step, &decision)
+	p.checkBackfillDeadlines()
 	if next, reason := p.chooseParent(); next != nil {
 		decision.Switch = p.switchTo(next, reason)
 	}

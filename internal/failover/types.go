@@ -81,6 +81,10 @@ type Head struct {
 	Source string
 	// IsReceiving is true while the bytes of that record are arriving.
 	IsReceiving bool
+	// BackfillAge is the least time that the running fetches below the head show the parent to need for one record of each rendition, or 0.
+	// IsBackfillArriving is true while the bytes of that fetch are arriving.
+	BackfillAge        time.Duration
+	IsBackfillArriving bool
 }
 
 // Observation is the state of one watch. Its zero value means that the first connection attempt is running.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/failover"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	minBackfillBytes = 64 << 10
 	// blockedIntervalCount is the number of intervals without a byte after which a fetch is not in flight, but waits at the parent.
 	blockedIntervalCount = 5
+	// maxLadderFactor bounds computeLadderFactor, because the time of a small record is mostly round trips.
+	maxLadderFactor = 4
 )
 
 // backfillWindow bounds the fetches below the heads of all streams, as a congestion window does: the bytes in flight
@@ -144,4 +148,34 @@ func (u *Upstream) startBackfill(ctx context.Context, followed *rendition, missi
 		}
 	}
 	return true
+}
+
+// measureBackfill sets head.BackfillAge and head.IsBackfillArriving for the rendition key.
+func (u *Upstream) measureBackfill(key failover.Key, head *failover.Head) {
+	for _, running := range u.fetches[key] {
+		if running.purpose != purposeBackfill || running.parent != u.decision.Parent {
+			continue
+		}
+		age, isArriving := time.Since(running.startedAt)/time.Duration(running.storedCount.Load()+1), running.isReceiving.Load()
+		if isArriving {
+			age = time.Duration(float64(age) * u.backfill.computeLadderFactor(u.streams[key.Stream]))
+		}
+		if age > head.BackfillAge {
+			head.BackfillAge, head.IsBackfillArriving = age, isArriving
+		}
+	}
+}
+
+// computeLadderFactor returns how many times as long as the records in flight one record of each rendition of loaded would take.
+func (w *backfillWindow) computeLadderFactor(loaded *stream) float64 {
+	var ladderBytes, inFlightBytes int64
+	for _, followed := range loaded.renditions {
+		if len(followed.missing) > 0 {
+			ladderBytes += followed.estimateRecordBytes()
+		}
+	}
+	for _, running := range w.fetches {
+		inFlightBytes += running.rendition.estimateRecordBytes()
+	}
+	return min(max(float64(ladderBytes)/float64(max(inFlightBytes, 1)), 1), maxLadderFactor)
 }

@@ -215,6 +215,7 @@ func (u *Upstream) collectHeads() map[failover.Key]failover.Head {
 		} else if running := u.findStartFetch(followed.key); running != nil {
 			head.Source, head.IsReceiving = running.parent, running.MSN >= head.NextMSN && running.isReceiving.Load()
 		}
+		u.measureBackfill(followed.key, &head)
 		heads[followed.key] = head
 	}
 	return heads

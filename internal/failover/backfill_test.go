@@ -18,3 +18,23 @@ func TestSlowBackfillOfAnEndedStreamFailsOverAndBacksOff(t *testing.T) {
 	h.run(backoffFactor*backoffFactor*minDeadline - UpdateInterval)
 	h.expectSwitches()
 }
+
+func TestBackoffOfAFailoverEndsWhileATimelyStreamIsLoading(t *testing.T) {
+	h := startHarness(t)
+	h.editInput = func(input Input) {
+		input.Heads[testKey] = Head{NextMSN: h.nextMSN, TargetDuration: time.Second, IsLoading: true}
+	}
+	for range 2 {
+		h.announce(h.nextMSN)
+		h.run(backoffFactor*minDeadline + 2*UpdateInterval)
+		if len(h.switches) != 1 {
+			t.Fatalf("switches %v, expected one within the deadline of a loading stream", h.switches)
+		}
+		h.switches = nil
+		for range 4 {
+			h.announce(h.nextMSN)
+			h.nextMSN++
+			h.run(time.Second)
+		}
+	}
+}

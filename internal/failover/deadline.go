@@ -68,11 +68,15 @@ func (p *Policy) updateOverloadMargin(observations map[string]Observation) {
 	p.overloadMargin = min(max(delay*schedulingDelaysPerDeadline-minDeadline, 0), maxOverloadMargin)
 }
 
-// settleBackoff raises the backoff of a stream that is loading, and ends it once the stream has been timely for a while.
+// settleBackoff raises the backoff of a stream that is loading, and ends that of its failovers once it has been timely for a while.
 func (p *Policy) settleBackoff(owner *stream) {
-	if owner.lag.isLoading {
+	isSettled := !owner.lag.isLate && p.clock-p.switchedAt >= settleDuration
+	switch {
+	case owner.lag.isLoading && isSettled && owner.lag.isAdvancing:
+		owner.backoff, owner.loadedAt = backoffFactor, p.clock
+	case owner.lag.isLoading:
 		owner.backoff, owner.loadedAt = max(owner.backoff, backoffFactor), p.clock
-	} else if !owner.lag.isLate && p.clock-max(p.switchedAt, owner.loadedAt) >= settleDuration {
+	case isSettled && p.clock-owner.loadedAt >= settleDuration:
 		owner.backoff = 1
 	}
 }

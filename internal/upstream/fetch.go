@@ -121,6 +121,9 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, max
 		return nil
 	}
 	parent := u.chooseSource(followed, msn)
+	if purpose == purposeBackfill {
+		parent = u.avoidRecoveringOrigin(parent, followed, msn)
+	}
 	if failed := u.failures[fetchKey{key, msn}]; parent == "" || failed.parent == parent && now.Before(failed.retryAt) {
 		return nil
 	}

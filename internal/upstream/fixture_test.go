@@ -31,16 +31,26 @@ type fakeOrigin struct {
 	t        *testing.T
 	store    *cache.Store
 	arrivals *peer.Arrivals
-	body     []byte // of each new record
+	// isRecovering makes the origin announce every MSN from 1, and hold the requests for those that it lacks.
+	isRecovering atomic.Bool
+	body         []byte // of each new record
 }
 
-func (o *fakeOrigin) Follow(stream string) bool  { return o.store.Stream(stream) != nil }
-func (o *fakeOrigin) State() cache.State         { return cache.StateServing }
-func (o *fakeOrigin) BuildCatalog() peer.Catalog { return peer.BuildCatalog(o.store) }
+func (o *fakeOrigin) Follow(stream string) bool { return o.store.Stream(stream) != nil }
+func (o *fakeOrigin) State() cache.State        { return cache.StateServing }
+
+func (o *fakeOrigin) BuildCatalog() peer.Catalog {
+	catalog := peer.BuildCatalog(o.store)
+	if announced, exists := catalog[streamName][renditionName]; exists && o.isRecovering.Load() {
+		announced.First = 1
+		catalog[streamName][renditionName] = announced
+	}
+	return catalog
+}
 
 func (o *fakeOrigin) Fetch(stream, rendition string, msn uint64) bool {
 	cachedRendition := o.store.Rendition(stream, rendition)
-	return cachedRendition != nil && msn > cachedRendition.Head().MSN
+	return cachedRendition != nil && (msn > cachedRendition.Head().MSN || o.isRecovering.Load())
 }
 
 // insertRecords stores the MSNs first to last, and moves the head over a hole before them.

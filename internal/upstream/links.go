@@ -19,6 +19,8 @@ type link struct {
 	address  string
 	openedAt time.Time
 	state    peer.LinkState
+	// recoveringAt is when awaitsRecovery was last true for a fetch on this link.
+	recoveringAt time.Time
 }
 
 func (u *Upstream) applySettings(settings Settings) {
@@ -76,6 +78,9 @@ func (u *Upstream) applyDecision() {
 		switch {
 		case running.getIdleTime(now) > peer.FetchTimeout && !u.isCatchingUp():
 			running.abort(reasonTimeout)
+		case u.awaitsRecovery(running, now):
+			u.links[running.parent].recoveringAt = now
+			running.abort(failover.ReasonLag)
 		case running.parent == u.decision.Parent:
 		case change != nil && change.Reason.IsFailure() && change.Reason != failover.ReasonCorrupt:
 			running.abort(change.Reason)

@@ -20,6 +20,8 @@ const (
 	// maxSchedulingDelayRatio is how far the scheduling delays of equally busy machines differ.
 	maxSchedulingDelayRatio = 4
 	maxOverloadMargin       = 8 * time.Second
+	// maxOwnMargin is short because the policy's clock already omits the time in which the node did not run.
+	maxOwnMargin = time.Second
 	// latenessHalfLife is how fast the node forgets that one of its own updates was late.
 	latenessHalfLife = 2 * time.Second
 
@@ -58,14 +60,24 @@ func (p *Policy) computeMaxLag(deadline, recordDuration time.Duration) time.Dura
 
 // updateOverloadMargin sets what every timeout gains from a lack of CPU time. One watched node that lacks it has failed,
 // and its children leave it. If another does too, or this node does, a switch gains nothing and takes more of that time.
+// This node's own lateness adds at most maxOwnMargin while another watched node has CPU time.
 func (p *Policy) updateOverloadMargin(observations map[string]Observation) {
 	largest, second := p.lateness, time.Duration(0)
+	maxMargin, lateCount, timelyCount := maxOverloadMargin, 0, 0
 	for _, observation := range observations {
 		delay := observation.Announcement.SchedulingDelay
 		largest, second = max(largest, delay), max(second, min(largest, delay))
+		if delay*schedulingDelaysPerDeadline > minDeadline {
+			lateCount++
+		} else if observation.Connected {
+			timelyCount++
+		}
+	}
+	if lateCount < 2 && timelyCount > 0 {
+		maxMargin = maxOwnMargin
 	}
 	delay := max(min(largest, second*maxSchedulingDelayRatio), p.lateness)
-	p.overloadMargin = min(max(delay*schedulingDelaysPerDeadline-minDeadline, 0), maxOverloadMargin)
+	p.overloadMargin = min(max(delay*schedulingDelaysPerDeadline-minDeadline, 0), maxMargin)
 }
 
 // settleBackoff raises the backoff of a stream that is loading, and ends that of its failovers once it has been timely for a while.

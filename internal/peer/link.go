@@ -149,7 +149,7 @@ func (l *Link) watch(ctx context.Context) error {
 	l.sentAt.Store(nil)
 	err = readLines(response.Body, func(message watchLine) {
 		if message.SentAtMilliseconds != nil {
-			l.sentAt.Store(new(clock.convertTimestamp(time.Duration(*message.SentAtMilliseconds)*time.Millisecond, time.Now())))
+			l.sentAt.Store(new(clock.receiveTimestamp(ctx, time.Duration(*message.SentAtMilliseconds)*time.Millisecond, conn.Ping)))
 		}
 		if message.Announcement != nil {
 			message.Topics = Topics{CompletenessTopic: json.RawMessage("true")}.apply(message.Topics)

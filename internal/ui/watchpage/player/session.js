@@ -163,7 +163,9 @@ const leaveStoppedLevel = (hls, levelIndex) => {
   const candidates = [...hls.levels.keys()].filter((index) => index !== levelIndex && hls.levels[index].loadError === 0);
   if (levelIndex === hls.loadLevel && candidates.length > 0 && level?.details?.fragments.slice(-2).every((fragment) => fragment.gap)) {
     level.loadError++; // hls.js does not switch up to a level with an error.
-    hls.nextLoadLevel = candidates.findLast((index) => index < levelIndex) ?? candidates[0];
+    const nextIndex = candidates.findLast((index) => index < levelIndex) ?? candidates[0];
+    hls.nextAutoLevel = nextIndex; // Until a fragment has loaded, hls.js's own choice is still levelIndex.
+    hls.nextLoadLevel = nextIndex;
   }
 };
 

@@ -21,8 +21,9 @@ const (
 )
 
 // ResetMovedConnections watches the addresses of own until ctx ends. When one arrives on this machine, it probes
-// the neighbor's connections to it, and when one leaves, this edge's own. onMove is called for each move.
-func ResetMovedConnections(ctx context.Context, own *Table, replica *Replica, onMove func(), logger *slog.Logger) {
+// the neighbor's connections to it, and when one leaves, this edge's own. Before that, onChange is called
+// for each move, and with hasMoved false for the first state of each address.
+func ResetMovedConnections(ctx context.Context, own *Table, replica *Replica, onChange func(address netip.Addr, isLocal, hasMoved bool), logger *slog.Logger) {
 	states := map[netip.Addr]*addressState{}
 	tick.Repeat(ctx, pollInterval, func(now time.Time) {
 		localAddresses, err := listLocalAddresses()
@@ -37,9 +38,10 @@ func ResetMovedConnections(ctx context.Context, own *Table, replica *Replica, on
 			}
 			if states[address] == nil {
 				states[address] = &addressState{isLocal: isLocal}
+				onChange(address, isLocal, false)
 			}
 			if states[address].observe(isLocal, now) {
-				onMove()
+				onChange(address, isLocal, true)
 				logger.Warn("a floating address has moved", "address", address, "is_local", isLocal, "connections", len(listConnections(address)))
 			}
 			if states[address].takeDueProbe(now) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
@@ -30,6 +32,9 @@ type loadExchange struct {
 	table routing.Table
 	// reportDue and digestDue signal that the health of an edge has changed.
 	reportDue, digestDue chan struct{}
+	hasStarted           atomic.Bool
+	// reportMu orders the calls of sendLoadReport.
+	reportMu sync.Mutex
 }
 
 func newLoadExchange(cluster *config.Cluster) *loadExchange {
@@ -80,6 +85,7 @@ func encodeTopic[Element byte | string](elements []Element) json.RawMessage {
 
 // startLoadExchange sends the table's messages until the node closes.
 func (n *Node) startLoadExchange() {
+	n.loads.hasStarted.Store(true)
 	tiers := config.ListTiers()
 	reportPhase, digestPhase := routing.ComputePhases(len(tiers) - 1 - slices.Index(tiers, n.self.Tier))
 	n.runUntilClose(func(ctx context.Context) { runAtPhase(ctx, reportPhase, n.loads.reportDue, n.sendLoadReport) })
@@ -115,6 +121,8 @@ func (n *Node) sendLoadDigests() {
 }
 
 func (n *Node) sendLoadReport() {
+	n.loads.reportMu.Lock()
+	defer n.loads.reportMu.Unlock()
 	table, now := &n.loads.table, time.Now()
 	if n.self.Tier == config.TierEdge {
 		n.viewer.handler.ExchangeLoads(table, now)

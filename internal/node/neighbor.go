@@ -42,7 +42,20 @@ func (n *Node) startNeighborRole(cluster *config.Cluster) (func(local, remote ne
 	replica = neighbor.NewReplica(other.PeerAddress, n.bundle.ClientTLS(other.Name))
 
 	n.runUntilClose(func(ctx context.Context) { replica.Follow(ctx, logger) })
-	n.runUntilClose(func(ctx context.Context) { neighbor.ResetMovedConnections(ctx, own, replica, moves.Inc, logger) })
+	isLocal := map[netip.Addr]bool{}
+	onChange := func(changed netip.Addr, isNowLocal, hasMoved bool) {
+		isLocal[changed] = isNowLocal
+		holdsAddress := func(address netip.Addr) bool { return isLocal[address] }
+		n.loads.table.SetAddressLost(n.self.Name, !slices.ContainsFunc(n.self.ListFloatingAddresses(), holdsAddress))
+		n.loads.table.SetAddressLost(other.Name, slices.ContainsFunc(other.ListFloatingAddresses(), holdsAddress))
+		if hasMoved {
+			moves.Inc()
+		}
+		if hasMoved && n.loads.hasStarted.Load() {
+			n.sendLoadReport() // The router must know before the probes make the viewers reconnect.
+		}
+	}
+	n.runUntilClose(func(ctx context.Context) { neighbor.ResetMovedConnections(ctx, own, replica, onChange, logger) })
 	n.runUntilClose(func(ctx context.Context) {
 		neighbor.UpdateTrackFile(ctx, n.options.DataDirectory, func() bool { return n.source.State() == cache.StateServing }, logger)
 	})

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"path"
 	"regexp"
@@ -68,7 +69,12 @@ func WriteKeepalivedConfig(writer io.Writer, cluster *config.Cluster, name, inte
 		}
 		instances = append(instances, instance)
 	}
+	adminHost, adminPort, _ := net.SplitHostPort(self.AdminListen) // The cluster file is validated.
+	if config.IsWildcardHost(adminHost) {
+		adminHost = "localhost"
+	}
 	return template.Must(template.New("keepalived").Parse(keepalivedTemplate)).Execute(writer, map[string]any{
 		"Self": name, "Interface": interfaceName, "SourceAddress": source.Addr(), "PeerAddress": peer.Addr(), "TrackFile": trackFile, "Instances": instances,
+		"AdminHost": adminHost, "AdminPort": adminPort,
 	})
 }

@@ -51,7 +51,7 @@ type snapshot struct {
 	carriedCounts []int
 	// disabledEdges holds those that the table lists. They are in no zone of the snapshot, so nothing chooses them.
 	disabledEdges map[EdgeID]disabledEdge
-	// isAtOtherURL is that of the table's urlIndex. Those edges count as down.
+	// isAtOtherURL is the result of listEdgesAtOtherURLs. Those edges count as down.
 	isAtOtherURL map[EdgeID]bool
 	// rebalanceBudget is the number of sessions that Rebalance may still move before the next snapshot.
 	rebalanceBudget atomic.Int32
@@ -118,7 +118,7 @@ func (t *Table) buildSnapshot(network *Network, self *Edge, now time.Time) *snap
 	s := &snapshot{
 		Network: network, self: self, takenAt: now, views: make([]zoneView, len(network.zones)),
 		loads: make([]Load, edgeCount), sentCounts: make([]atomic.Int32, edgeCount), carriedCounts: make([]int, edgeCount),
-		isAtOtherURL: t.getURLIndex().isAtOtherURL,
+		isAtOtherURL: t.listEdgesAtOtherURLs(),
 	}
 	own := &s.views[self.zone.index]
 	for index, edge := range self.zone.edges {

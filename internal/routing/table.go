@@ -73,6 +73,8 @@ type Table struct {
 	urlRecords map[EdgeID]urlRecord
 	// urlIndex is nil after a change of urlRecords or network.
 	urlIndex *urlIndex
+	// hasLostAddress holds the arguments of SetAddressLost.
+	hasLostAddress map[string]bool
 }
 
 // SetNetwork lists the edges of the cluster file. Records of other edges are ignored.
@@ -122,6 +124,7 @@ func (t *Table) SetOwnLoad(name string, load Load, now time.Time) {
 		if edge.IsDisabled { // Edges with an older cluster file do not know that.
 			load = Load{Viewers: load.Viewers, IsHealthy: load.IsHealthy}
 		}
+		load.IsHealthy = load.IsHealthy && !t.hasLostAddress[name]
 		t.setRecord(edge, record{version, load}, now)
 		t.setOwnURL(edge, now)
 	}

@@ -94,14 +94,7 @@ func TestDocumentedHAProxyLetsFullEdgesAnswerJoins(t *testing.T) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}))
-	t.Cleanup(edge.Close)
-	manual, err := os.ReadFile("../../docs/players.md")
-	testutil.Must(t, err)
-	address, edgeAddress, configPath := reserveAddress(t), edge.Listener.Addr().String(), filepath.Join(t.TempDir(), "haproxy.cfg")
-	replacer := strings.NewReplacer("bind :80", "bind "+address, "192.0.2.1:8000", edgeAddress, "192.0.2.2:8000", edgeAddress)
-	documented := regexp.MustCompile("(?s)```haproxy\n(.*?)```").FindStringSubmatch(string(manual))[1]
-	testutil.Must(t, os.WriteFile(configPath, []byte(replacer.Replace(documented)), 0o600))
-	startListener(t, exec.Command(testutil.RequireProgram(t, "/usr/sbin/haproxy"), "-db", "-f", configPath), address)
+	address := startDocumentedHAProxy(t, edge)
 	testutil.WaitUntil(t, waitTimeout, func() error {
 		if count := healthCheckCount.Load(); count < 6 {
 			return fmt.Errorf("expected three health checks of each server, got %d in all", count)
@@ -146,4 +139,30 @@ func startSampleCache(t *testing.T, configName string, edges ...*httptest.Server
 		address += "/jwt/" + signJWT(t, jwtSecret, "sub", "viewer")
 	}
 	return "http://" + address + "/cdn/" + streamName + "/720p/"
+}
+
+// startDocumentedHAProxy returns the address of the manual's load balancer, with edge as both of its servers.
+func startDocumentedHAProxy(t *testing.T, edge *httptest.Server) string {
+	t.Cleanup(edge.Close)
+	manual, err := os.ReadFile("../../docs/players.md")
+	testutil.Must(t, err)
+	address, edgeAddress, configPath := reserveAddress(t), edge.Listener.Addr().String(), filepath.Join(t.TempDir(), "haproxy.cfg")
+	replacer := strings.NewReplacer("bind :80", "bind "+address, "192.0.2.1:8000", edgeAddress, "192.0.2.2:8000", edgeAddress)
+	documented := regexp.MustCompile("(?s)```haproxy\n(.*?)```").FindStringSubmatch(string(manual))[1]
+	testutil.Must(t, os.WriteFile(configPath, []byte(replacer.Replace(documented)), 0o600))
+	startListener(t, exec.Command(testutil.RequireProgram(t, "/usr/sbin/haproxy"), "-db", "-f", configPath), address)
+	return address
+}
+
+func TestDocumentedHAProxyWaitsForAReloadOfALongSegment(t *testing.T) {
+	testutil.RunInParallel(t)
+	var reloadCount atomic.Int64
+	address := startDocumentedHAProxy(t, httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.RawQuery != "" && reloadCount.Add(1) == 1 {
+			time.Sleep(6 * time.Second)
+		}
+	})))
+	if requireStatus(t, http.StatusOK, "http://"+address+"/live/final/s/token/720p/index.m3u8?_HLS_msn=1", ""); reloadCount.Load() != 1 {
+		t.Errorf("expected 1 request to the edges, got %d", reloadCount.Load())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,9 @@ import (
 const (
 	// shardCount divides a RuleSet, so that a change resends a small part of it.
 	shardCount = 64
-	// MaxRuleCount bounds a RuleSet.
+	// MaxRuleCount bounds the rules in force of a RuleSet, and separately its lifted revocations.
 	MaxRuleCount = 1 << 16
+	maxShardSize = MaxRuleCount / shardCount
 )
 
 // Rule ends sessions of one subject.
@@ -61,26 +63,47 @@ func (s *RuleSet) Get(key uint64) Rule { return s.getShard(int(key % shardCount)
 
 func (s *RuleSet) endsSession(key, order uint64) bool { return order < s.Get(key).EndsBefore }
 
-// Merge adopts the rules whose versions are higher than the known ones. A full shard takes no new subject.
+// Merge adopts the rules whose versions are higher than the known ones. See trimShard for a full shard.
 func (s *RuleSet) Merge(rules Rules) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	changed := map[int]Rules{}
 	for key, rule := range rules {
-		index, knownVersion := int(key%shardCount), s.Get(key).Version
-		if rule.Version <= knownVersion {
-			continue
-		}
-		if changed[index] == nil {
-			changed[index] = maps.Collect(maps.All(s.getShard(index)))
-		}
-		if knownVersion > 0 || len(changed[index]) < MaxRuleCount/shardCount {
+		if index := int(key % shardCount); rule.Version > s.Get(key).Version {
+			if changed[index] == nil {
+				changed[index] = maps.Collect(maps.All(s.getShard(index)))
+			}
 			changed[index][key] = rule
 		}
 	}
 	for index, shard := range changed {
-		s.replaceShard(index, shard)
+		if trimShard(shard, s.getShard(index)); !maps.Equal(shard, s.getShard(index)) {
+			s.replaceShard(index, shard)
+		}
 	}
+}
+
+// trimShard limits each kind of rule in shard, whose last version was previous, to maxShardSize. It removes the
+// temporary rules that expire first, the oldest lifted revocations, and the revocations that previous lacked.
+func trimShard(shard, previous Rules) {
+	removeExcess := func(isOfKind func(Rule) bool, getRank func(key uint64) uint64) {
+		if len(shard) <= maxShardSize {
+			return
+		}
+		var ranked [][2]uint64
+		for key, rule := range shard {
+			if isOfKind(rule) {
+				ranked = append(ranked, [2]uint64{getRank(key), key})
+			}
+		}
+		slices.SortFunc(ranked, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
+		for _, removed := range ranked[:max(len(ranked)-maxShardSize, 0)] {
+			delete(shard, removed[1])
+		}
+	}
+	removeExcess(func(r Rule) bool { return r.ExpiresAt != 0 }, func(key uint64) uint64 { return uint64(shard[key].ExpiresAt) })
+	removeExcess(func(r Rule) bool { return r.ExpiresAt == 0 && r.EndsBefore == 0 }, func(key uint64) uint64 { return shard[key].Version })
+	removeExcess(func(r Rule) bool { return r.ExpiresAt == 0 && r.EndsBefore != 0 }, func(key uint64) uint64 { return previous[key].EndsBefore })
 }
 
 // Expire removes the rules whose time has passed.

@@ -29,6 +29,8 @@ type Record struct {
 
 	mu                       sync.Mutex
 	startedAt, lastRequestAt time.Time
+	// playingSince is the start of the time in which the session has played here without an interruption.
+	playingSince time.Time
 	// countedUntil is the end of the watch time that the stream's counter includes.
 	countedUntil time.Time
 	// nextEdge is set while the last answer was a redirect to that edge.

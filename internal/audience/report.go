@@ -18,6 +18,14 @@ type Report struct {
 	Streams map[string]StreamReport `json:"streams"`
 }
 
+// AddAge accounts for the time for which other nodes have held r on its way to an origin.
+func (r Report) AddAge(age time.Duration) {
+	for name, stream := range r.Streams {
+		stream.CounterAgeMilliseconds += age.Milliseconds()
+		r.Streams[name] = stream
+	}
+}
+
 // Totals only ever rise.
 type Totals struct {
 	Sessions        int     `json:"sessions"`
@@ -44,6 +52,10 @@ type StreamReport struct {
 	RecentViewers []int `json:"recent"`
 	// Samples describes some of the sessions that have a subject; see sessionSampler.
 	Samples []byte `json:"samples,omitempty"`
+	// Periods holds the other fields of each sessionSample as varints, with times in milliseconds.
+	Periods []byte `json:"periods,omitempty"`
+	// CounterAgeMilliseconds is the time since the creation of the counter, on monotonic clocks.
+	CounterAgeMilliseconds int64 `json:"counter_age_ms,omitempty"`
 	// Subjects names, by key, sampled subjects that have several sessions at the node.
 	Subjects map[uint64]string `json:"subjects,omitempty"`
 }
@@ -61,7 +73,7 @@ type streamCounter struct {
 }
 
 func newStreamCounter(now time.Time) *streamCounter {
-	return &streamCounter{id: rand.Text()[:12], second: now.Unix(), recentViewers: make([]int, recentSecondCount), usedAt: now}
+	return &streamCounter{id: rand.Text()[:12], second: now.Unix(), recentViewers: make([]int, recentSecondCount), usedAt: now, sampler: sessionSampler{startedAt: now}}
 }
 
 // startTick replaces the slice and the map, which the previous report shares.
@@ -79,7 +91,11 @@ func (c *streamCounter) addWatchTime(start, end time.Time) {
 	}
 }
 
-func (c *streamCounter) buildReport() StreamReport {
-	samples, subjects := c.sampler.encode(c.second)
-	return StreamReport{c.id, c.totals, c.viewersByRendition, c.second, c.recentViewers, samples, subjects}
+func (c *streamCounter) buildReport(now time.Time) StreamReport {
+	report := StreamReport{
+		CounterID: c.id, Totals: c.totals, ViewersByRendition: c.viewersByRendition, Second: c.second, RecentViewers: c.recentViewers,
+		CounterAgeMilliseconds: now.Sub(c.sampler.startedAt).Milliseconds(),
+	}
+	c.sampler.encode(&report)
+	return report
 }

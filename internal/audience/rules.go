@@ -20,7 +20,7 @@ const (
 	maxShardSize = MaxRuleCount / shardCount
 )
 
-// Rule ends sessions of one subject.
+// Rule ends sessions of one subject, or one session.
 type Rule struct {
 	// Version decides between two rules for one subject: the higher one applies.
 	Version uint64 `json:"version"`
@@ -30,7 +30,7 @@ type Rule struct {
 	ExpiresAt int64 `json:"expires_at,omitempty"`
 }
 
-// Rules holds one Rule per key of a subject.
+// Rules holds one Rule per key of a subject or session.
 type Rules map[uint64]Rule
 
 // NewRevocation returns the rule that revokes subject, or with isRevoked false lifts that.

@@ -2,67 +2,26 @@ package audience
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// A report samples minSampleCount sessions, or as many as cover all of a node's in maxRotationSeconds.
-	minSampleCount, maxRotationSeconds = 64, 20
-	// sampleSize covers the subject's key (8 bytes), the session's ID (8), and the times of its join (4) and last request (4).
-	sampleSize = 24
 	// sampleRetention outlasts two lost rotations.
 	sampleRetention = 3 * maxRotationSeconds * time.Second
-	// overlapSeconds is how long two sessions must both play to be concurrent. It covers a reloaded page and the edges' clocks.
-	overlapSeconds = 3
+	// minOverlap is how long two sessions must both play to be concurrent. It covers a reloaded page and the error of a counterClock.
+	minOverlap = 3 * time.Second
 	// minSharedSessionCount concurrent sessions are more than one household has.
 	minSharedSessionCount = 10
 	// limitRetention is how long a rule keeps excess sessions from resuming. One that resumes later is ended again.
 	limitRetention = time.Hour
+	// clockDriftDivisor bounds the difference between the rates of two monotonic clocks, as a fraction of the time.
+	clockDriftDivisor = 1000
 
-	maxSubjectCount, maxSessionsPerSubject, maxNamedSubjectCount = 4 << 20, 1000, 5
+	maxSubjectCount, maxPeriodsPerSubject, maxNamedSubjectCount = 4 << 20, 1000, 5
 )
-
-type sessionSample struct {
-	keys          SessionKeys
-	lastRequestAt uint32
-}
-
-// sessionSampler collects a node's sessions for the Samples and Subjects of a StreamReport.
-type sessionSampler struct {
-	samples  []sessionSample
-	subjects []string
-}
-
-// add ignores a record without a subject, and a join that no request has followed: a flood of those would fill
-// the report, and evict the subject's playing sessions from a SubjectTable. The caller holds record.mu.
-func (s *sessionSampler) add(record *Record) {
-	if record.Subject != "" && (!record.arrival.IsJoin || record.lastRequestAt.After(record.startedAt)) {
-		s.samples = append(s.samples, sessionSample{record.Keys, uint32(record.lastRequestAt.Unix())})
-		s.subjects = append(s.subjects, record.Subject)
-	}
-}
-
-func (s *sessionSampler) encode(second int64) (encoded []byte, repeatedSubjects map[uint64]string) {
-	stride := uint64(min(len(s.samples)/minSampleCount+1, maxRotationSeconds))
-	repeatedSubjects, isSeen := map[uint64]string{}, map[uint64]bool{}
-	for index, sample := range s.samples {
-		// Selecting by subject samples all of its sessions in one report.
-		key := sample.keys.streamSubject
-		if key%stride != uint64(second)%stride {
-			continue
-		}
-		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, key), sample.keys.id)
-		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, sample.keys.issuedAt), sample.lastRequestAt)
-		if isSeen[key] && len(repeatedSubjects) < maxNamedSubjectCount {
-			repeatedSubjects[key] = s.subjects[index]
-		}
-		isSeen[key] = true
-	}
-	return encoded, repeatedSubjects
-}
 
 // SharedSubject is a subject with at least minSharedSessionCount concurrent sessions.
 type SharedSubject struct {
@@ -72,89 +31,147 @@ type SharedSubject struct {
 	Sessions  int    `json:"sessions"`
 }
 
+// counterClock converts the times of one StreamReport.CounterID. Its fields count
+// from the SubjectTable's start on the origin's monotonic clock, so the nodes' wall clocks need not agree.
+type counterClock struct{ createdAt, reportedAt time.Duration }
+
+// playingPeriod is a time in which one session has played on one node.
+type playingPeriod struct {
+	sessionID uint64
+	// start and end count from the createdAt of clock, and joinedAt from that of joinClock.
+	clock, joinClock     *counterClock
+	start, end, joinedAt time.Duration
+}
+
+func (p playingPeriod) getStart() time.Duration { return p.clock.createdAt + p.start }
+func (p playingPeriod) getEnd() time.Duration   { return p.clock.createdAt + p.end }
+
+func compareJoins(a, b playingPeriod) int {
+	return cmp.Or(cmp.Compare(a.joinClock.createdAt+a.joinedAt, b.joinClock.createdAt+b.joinedAt), cmp.Compare(a.sessionID, b.sessionID))
+}
+
+func compareEnds(a, b playingPeriod) int { return cmp.Compare(a.getEnd(), b.getEnd()) }
+
 // SubjectTable holds the recent sessions of each subject in the network. It is not safe for concurrent use.
 type SubjectTable struct {
+	startedAt time.Time
+	clocks    map[string]*counterClock
 	// A subject that is in neither generation has had no sample for sampleRetention.
-	current, previous map[uint64][]sessionSample
+	current, previous map[uint64][]playingPeriod
 	rotatedAt         time.Time
 	shared            map[uint64]SharedSubject
 }
 
 // NewSubjectTable returns an empty table.
-func NewSubjectTable() *SubjectTable { return &SubjectTable{shared: map[uint64]SharedSubject{}} }
+func NewSubjectTable() *SubjectTable {
+	return &SubjectTable{clocks: map[string]*counterClock{}, shared: map[uint64]SharedSubject{}}
+}
 
 // AddReports merges the reports' samples, and returns the rules that end each subject's oldest sessions
 // above its limit. getLimit returns a stream's limit, or 0 for none.
 func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string) int, now time.Time) Rules {
+	t.startedAt = cmp.Or(t.startedAt, now)
 	if now.Sub(t.rotatedAt) > sampleRetention {
-		t.current, t.previous, t.rotatedAt = map[uint64][]sessionSample{}, t.current, now
+		t.current, t.previous, t.rotatedAt = map[uint64][]playingPeriod{}, t.current, now
 		maps.DeleteFunc(t.shared, func(key uint64, _ SharedSubject) bool { return t.previous[key] == nil })
+		maps.DeleteFunc(t.clocks, func(_ string, clock *counterClock) bool {
+			return now.Sub(t.startedAt)-clock.reportedAt > sampleRetention
+		})
 	}
 	limits, names := map[uint64]int{}, map[uint64]string{}
 	for _, report := range reports {
 		for stream, streamReport := range report.Streams {
 			maps.Copy(names, streamReport.Subjects)
-			limit := getLimit(stream)
-			for encoded := streamReport.Samples; len(encoded) >= sampleSize; encoded = encoded[sampleSize:] {
-				keys := SessionKeys{streamSubject: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint64(encoded[8:]), issuedAt: binary.BigEndian.Uint32(encoded[16:])}
-				if t.addSample(sessionSample{keys, binary.BigEndian.Uint32(encoded[20:])}) > 1 {
-					limits[keys.streamSubject] = limit
+			limit, clock := getLimit(stream), t.updateClock(streamReport, now.Sub(t.startedAt))
+			for sample := range streamReport.decodeSamples() {
+				if t.addSample(sample, clock) > 1 {
+					limits[sample.keys.streamSubject] = limit
 				}
 			}
 		}
 	}
 	rules := Rules{}
 	for key, limit := range limits {
-		if order := t.evaluateSubject(key, names[key], limit); order > 0 {
-			rules[key] = Rule{Version: order, EndsBefore: order, ExpiresAt: now.Add(limitRetention).Unix()}
+		for _, sessionID := range t.evaluateSubject(key, names[key], limit) {
+			rules[sessionID] = Rule{Version: 1, EndsBefore: math.MaxUint64, ExpiresAt: now.Add(limitRetention).Unix()}
 		}
 	}
 	return rules
 }
 
-// addSample returns the number of sessions of the sample's subject, which it keeps in the order of their joins.
-func (t *SubjectTable) addSample(sample sessionSample) int {
+// updateClock returns the clock of report. The report with the least delay gives the best estimate.
+func (t *SubjectTable) updateClock(report StreamReport, now time.Duration) *counterClock {
+	createdAt := now - time.Duration(report.CounterAgeMilliseconds)*time.Millisecond
+	clock := t.clocks[report.CounterID]
+	if clock == nil {
+		clock = &counterClock{createdAt, now}
+		t.clocks[report.CounterID] = clock
+	}
+	*clock = counterClock{min(createdAt, clock.createdAt+(now-clock.reportedAt)/clockDriftDivisor), now}
+	return clock
+}
+
+// addSample returns the number of periods of the sample's subject.
+func (t *SubjectTable) addSample(sample sessionSample, clock *counterClock) int {
 	key := sample.keys.streamSubject
-	sessions, exists := t.current[key]
+	periods, exists := t.current[key]
 	if !exists {
-		if sessions = t.previous[key]; len(t.current) >= maxSubjectCount {
+		if periods = t.previous[key]; len(t.current) >= maxSubjectCount {
 			return 0
 		}
 		delete(t.previous, key)
 	}
-	index, found := slices.BinarySearchFunc(sessions, sample, func(a, b sessionSample) int { return cmp.Compare(a.keys.getOrder(), b.keys.getOrder()) })
-	if found {
-		sessions[index].lastRequestAt = max(sessions[index].lastRequestAt, sample.lastRequestAt)
-	} else {
-		sessions = slices.Insert(sessions, index, sample)
-	}
-	t.current[key] = sessions[max(len(sessions)-maxSessionsPerSubject, 0):]
-	return len(sessions)
+	added := playingPeriod{sessionID: sample.keys.id, clock: clock, start: sample.start, end: sample.end, joinClock: clock, joinedAt: sample.start - sample.ageAtStart}
+	periods = slices.DeleteFunc(periods, func(known playingPeriod) bool {
+		if known.sessionID != added.sessionID {
+			return false
+		}
+		// The first sample is the closest to the join. Later ones may rely on another edge's issue time.
+		added.joinClock, added.joinedAt = known.joinClock, known.joinedAt
+		return known.clock == clock && known.start == added.start
+	})
+	periods = append(periods, added)
+	t.current[key] = periods[max(len(periods)-maxPeriodsPerSubject, 0):]
+	return len(periods)
 }
 
-// evaluateSubject updates t.shared, and returns the order below which sessions exceed limit, or 0.
-func (t *SubjectTable) evaluateSubject(key uint64, name string, limit int) (endsBefore uint64) {
-	newest := slices.MaxFunc(t.current[key], func(a, b sessionSample) int { return cmp.Compare(a.lastRequestAt, b.lastRequestAt) })
-	t.current[key] = slices.DeleteFunc(t.current[key], func(session sessionSample) bool {
-		return time.Duration(newest.lastRequestAt-session.lastRequestAt)*time.Second > sampleRetention
-	})
-	// concurrent holds the sessions that still played overlapSeconds after the join of the last one.
-	var concurrent []sessionSample
+// mergePeriods sorts periods by their start, and returns a copy in which those of a session that moved without a pause are one.
+func mergePeriods(periods []playingPeriod) (merged []playingPeriod) {
+	slices.SortFunc(periods, func(a, b playingPeriod) int { return cmp.Compare(a.getStart(), b.getStart()) })
+	lastIndexes := map[uint64]int{}
+	for _, period := range periods {
+		if index, exists := lastIndexes[period.sessionID]; exists && period.getStart() < merged[index].getEnd()+minOverlap {
+			merged[index].end += max(period.getEnd()-merged[index].getEnd(), 0)
+		} else {
+			lastIndexes[period.sessionID], merged = len(merged), append(merged, period)
+		}
+	}
+	return merged
+}
+
+// evaluateSubject updates t.shared, and returns the IDs of the sessions that have exceeded limit.
+func (t *SubjectTable) evaluateSubject(key uint64, name string, limit int) (excessIDs []uint64) {
+	newest := slices.MaxFunc(t.current[key], compareEnds)
+	t.current[key] = slices.DeleteFunc(t.current[key], func(period playingPeriod) bool { return newest.getEnd()-period.getEnd() > sampleRetention })
+	// concurrent holds the sessions that still played minOverlap after the start of the last period, in the order of their joins.
+	var concurrent []playingPeriod
 	peakCount := 0
-	for _, joined := range t.current[key] {
-		concurrent = slices.DeleteFunc(append(concurrent, joined), func(session sessionSample) bool {
-			return session.lastRequestAt < joined.keys.issuedAt+overlapSeconds
+	for _, started := range mergePeriods(t.current[key]) {
+		index, _ := slices.BinarySearchFunc(concurrent, started, compareJoins)
+		concurrent = slices.DeleteFunc(slices.Insert(concurrent, index, started), func(period playingPeriod) bool {
+			return period.getEnd() < started.getStart()+minOverlap
 		})
-		if peakCount = max(peakCount, len(concurrent)); limit > 0 && len(concurrent) > limit {
-			endsBefore = max(endsBefore, concurrent[len(concurrent)-limit-1].keys.getOrder()+1)
+		// One more period makes at most one more session excess: its own, or the newest one above the limit.
+		if peakCount = max(peakCount, len(concurrent)); limit > 0 && len(concurrent) > limit && started.end-started.start >= minOverlap {
+			excessIDs = append(excessIDs, slices.MinFunc([]playingPeriod{started, concurrent[len(concurrent)-limit-1]}, compareJoins).sessionID)
 		}
 	}
 	if peakCount >= minSharedSessionCount {
-		t.shared[key] = SharedSubject{cmp.Or(name, t.shared[key].Subject), formatID(newest.keys.id), peakCount}
+		t.shared[key] = SharedSubject{cmp.Or(name, t.shared[key].Subject), formatID(newest.sessionID), peakCount}
 	} else {
 		delete(t.shared, key)
 	}
-	return endsBefore
+	return excessIDs
 }
 
 // ListShared returns the shared subjects with the most sessions.

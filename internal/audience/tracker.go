@@ -74,7 +74,7 @@ type Arrival struct {
 func (t *Tracker) Start(identity Identity, arrival Arrival, now time.Time) *Record {
 	record := &Record{
 		Identity: identity, Keys: identity.ComputeKeys(), arrival: arrival, roundTripTime: arrival.RoundTripTime,
-		startedAt: now, lastRequestAt: now, countedUntil: now, segmentDuration: time.Second, bufferMilliseconds: -1,
+		startedAt: now, lastRequestAt: now, playingSince: now, countedUntil: now, segmentDuration: time.Second, bufferMilliseconds: -1,
 	}
 	if found, exists := t.records.LoadOrStore(identity.Token, record); exists {
 		return found.(*Record)
@@ -126,7 +126,8 @@ func (t *Tracker) FindEndReason(keys SessionKeys) EndReason {
 	switch {
 	case t.Revocations.endsSession(keys.subject, keys.getOrder()):
 		return EndRevoked
-	case t.Limits.endsSession(keys.streamSubject, keys.getOrder()):
+	// Origins are upgraded last, and those of earlier releases address a subject instead of a session.
+	case t.Limits.endsSession(keys.id, 0), t.Limits.endsSession(keys.streamSubject, keys.getOrder()):
 		return EndSessionLimit
 	}
 	return ""
@@ -168,7 +169,7 @@ func (t *Tracker) Tick(now time.Time) {
 	t.counted = slices.DeleteFunc(t.counted, (*Record).IsRemoved)
 	report := Report{Streams: map[string]StreamReport{}}
 	for name, counter := range t.streams {
-		if report.Streams[name] = counter.buildReport(); now.Sub(counter.usedAt) > counterRetention {
+		if report.Streams[name] = counter.buildReport(now); now.Sub(counter.usedAt) > counterRetention {
 			delete(t.streams, name)
 		}
 	}
@@ -209,7 +210,7 @@ func (t *Tracker) advanceRecord(events []event, r *Record, wasPaused bool, now t
 	}
 	isAbsent := reason != "" || r.nextEdge != ""
 	if r.isEndLogged = r.isEndLogged && isAbsent; r.isEndLogged || wasPaused {
-		r.countedUntil = r.lastRequestAt
+		r.playingSince, r.countedUntil = r.lastRequestAt, r.lastRequestAt
 	}
 	if r.isEndLogged {
 		return events

@@ -65,6 +65,7 @@ func (c *audienceCounter) addReports() {
 	for _, summary := range c.node.peers.GetSummaries(true) {
 		var report audience.Report
 		if summary.Audience != nil && !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) && json.Unmarshal(summary.Audience, &report) == nil {
+			report.AddAge(summary.Age)
 			reports, c.reportedAt[summary.Name] = append(reports, report), summary.ReportedAt
 		}
 	}

@@ -13,6 +13,8 @@ type Summary struct {
 	Name string `json:"name"`
 	// ReportedAt is the node's own clock. It orders two summaries of the same node.
 	ReportedAt time.Time `json:"reported_at"`
+	// Age is the sum of the times for which the nodes on its way have held the summary.
+	Age time.Duration `json:"age,omitempty"`
 	// Positions lets an origin continue above everything that any node remembers.
 	Positions map[string]Position `json:"positions,omitempty"`
 	// Status is the node's monitoring data. The tiers in between pass it on without decoding it.

@@ -67,6 +67,7 @@ func (s *Server) GetSummaries(includeOrigins bool) []Summary {
 		}
 		for _, summary := range w.summaries {
 			if !summary.ReportedAt.Before(newest[summary.Name].ReportedAt) {
+				summary.Age += time.Since(w.summariesAt)
 				newest[summary.Name] = summary
 			}
 		}

@@ -33,5 +33,4 @@ had been playing. It got 200: an edge verifies a token once and then knows the s
 behaviour, since an early `retire` then costs only the ability to change edge. The test now presents the old
 token to an edge that has not seen it.
 
-**Left open.** Established connections survive `retire`. Closing them would be a failover on every node at once,
-so the runbook asks for a rolling restart after a leak.
+Established connections at first survived `retire`; see [K16](k16-retired-credential.md).

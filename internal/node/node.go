@@ -146,6 +146,7 @@ func (n *Node) Reload() error {
 	if err := n.bundle.Reload(); err != nil {
 		return err
 	}
+	n.peers.CloseRetiredConnections()
 	applyViewerSettings()
 	n.loads.table.SetNetwork(routing.NewNetwork(listEdges(cluster)))
 	n.cluster.Store(cluster)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -25,13 +26,18 @@ func startNodeInProcess(t *testing.T, files *localcluster.Cluster, name, dataDir
 	return started
 }
 
+func loadAuthority(t *testing.T, files *localcluster.Cluster) *credentials.Authority {
+	authority, err := credentials.LoadAuthority(filepath.Join(filepath.Dir(files.ConfigPath), credentials.AuthorityFileName))
+	testutil.Must(t, err)
+	return authority
+}
+
 func TestFailedReloadKeepsTheOldBundle(t *testing.T) {
 	t.Parallel()
 	files := createClusterFiles(t, config.TierSizes{Origins: 1})
 	origin := startNodeInProcess(t, files, "origin-1", t.TempDir())
 	identity := origin.bundle.Identity()
-	authority, err := credentials.LoadAuthority(filepath.Join(filepath.Dir(files.ConfigPath), credentials.AuthorityFileName))
-	testutil.Must(t, err)
+	authority := loadAuthority(t, files)
 	testutil.Must(t, authority.Rotate(authority.GetNextStep()))
 	expectFailedReload := func(cause string, issued credentials.Identity) {
 		testutil.Must(t, authority.IssueBundles(files.Config().CredentialsDirectory, issued))
@@ -44,4 +50,27 @@ func TestFailedReloadKeepsTheOldBundle(t *testing.T) {
 		settings.Streams = []config.Stream{{Name: "final", JWT: &config.JWT{KeyFiles: []config.Path{"absent.pem"}}}}
 	}))
 	expectFailedReload("absent JWT key", identity)
+}
+
+func TestRetireClosesTheConnectionOfAnOldBundle(t *testing.T) {
+	t.Parallel()
+	files := createClusterFiles(t, config.TierSizes{Origins: 1, Edges: 1})
+	origin := startNodeInProcess(t, files, "origin-1", t.TempDir())
+	startNodeInProcess(t, files, "edge-1", t.TempDir())
+	waitForChildCount := func(expected int) {
+		testutil.WaitUntil(t, revocationTimeout, func() error {
+			if actual := origin.peers.CountChildren(); actual != expected {
+				return fmt.Errorf("expected %d children, got %d", expected, actual)
+			}
+			return nil
+		})
+	}
+	waitForChildCount(1)
+	authority := loadAuthority(t, files)
+	for range 3 {
+		testutil.Must(t, authority.Rotate(authority.GetNextStep()))
+	}
+	testutil.Must(t, authority.IssueBundles(files.Config().CredentialsDirectory, origin.bundle.Identity()))
+	testutil.Must(t, origin.Reload())
+	waitForChildCount(0)
 }

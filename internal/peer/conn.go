@@ -54,6 +54,7 @@ func newHTTP2Config(maxFrameSize int, pingTimeout time.Duration) *http.HTTP2Conf
 type Conn struct {
 	address       string
 	connection    *http.ClientConn
+	credential    serverCredential
 	dialedAt      time.Time
 	byteCount     atomic.Uint64
 	readAt        atomic.Int64 // the time from dialedAt to the last read
@@ -70,6 +71,8 @@ func dialWithTimeouts(ctx context.Context, address string, tlsConfig *tls.Config
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn := &Conn{address: address, dialedAt: time.Now()}
+	conn.credential.tlsConfig = tlsConfig
+	conn.credential.checkedAgainst.Store(conn.credential.getOwnCertificate())
 	transport := &http.Transport{
 		TLSClientConfig:    tlsConfig.Clone(),
 		Protocols:          new(http.Protocols),
@@ -108,6 +111,7 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 	response, err := c.connection.RoundTrip(request)
 	if shortest := c.roundTripTime.Load(); err == nil {
 		c.roundTripTime.CompareAndSwap(shortest, min(shortest, int64(time.Since(sentAt))))
+		c.credential.state.CompareAndSwap(nil, response.TLS)
 	}
 	return response, err
 }
@@ -170,5 +174,6 @@ func (c *countingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.owner.readAt.Store(int64(time.Since(c.owner.dialedAt)))
 	c.owner.byteCount.Add(uint64(count))
+	c.owner.reauthenticateAfterReload()
 	return count, err
 }

@@ -51,12 +51,15 @@ type Server struct {
 	// Arrivals receives the frames that the node is fetching, to forward them as they arrive.
 	Arrivals Arrivals
 
-	startedAt   time.Time
-	store       *cache.Store
-	source      Source
-	mux         *http.ServeMux
-	server      *http.Server
-	listener    net.Listener
+	startedAt time.Time
+	store     *cache.Store
+	source    Source
+	mux       *http.ServeMux
+	server    *http.Server
+	listener  net.Listener
+	tlsConfig *tls.Config
+	// clients maps each open net.Conn to its *clientCredential.
+	clients     sync.Map
 	onReported  func(topic string, value json.RawMessage)
 	onChildLost func(name string)
 
@@ -95,7 +98,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s := &Server{
 		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: listener.New(burstListener{socket}, options.Logger),
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
-		stop: func() {}, onReported: options.OnReported, onChildLost: options.OnChildLost,
+		stop: func() {}, tlsConfig: options.TLS, onReported: options.OnReported, onChildLost: options.OnChildLost,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
 		bytesSent: metrics.NewCounter(prometheus.CounterOpts{
@@ -106,7 +109,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.server = &http.Server{
 		Handler: s.mux, TLSConfig: options.TLS, HTTP2: newHTTP2Config(maxRequestFrameSize, processTimeout),
 		ReadHeaderTimeout: processTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), ConnContext: listener.AttachConnection,
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug), ConnContext: s.trackClient, ConnState: s.untrackClient,
 	}
 	s.Handle("POST /v1/watch", NodeRoles, s.serveWatch)
 	s.Handle("GET /v1/segments/{stream}/{rendition}/{msn}", NodeRoles, s.serveSegments)
@@ -115,6 +118,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("GET /v1/heads/{stream}", NodeRoles, s.serveHeads)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	s.Handle("GET /v1/ping", NodeRoles, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	s.Handle("POST "+proofPath, append([]credentials.Role{credentials.RolePublisher, credentials.RoleOperator}, NodeRoles...), s.serveProof)
 	return s, nil
 }
 
@@ -126,8 +130,9 @@ func (s *Server) Handle(pattern string, roles []credentials.Role, handler http.H
 			http.Error(w, fmt.Sprintf("%s requires a certificate with one of the roles %v", pattern, roles), http.StatusForbidden)
 			return
 		}
-		listener.MarkAuthenticated(listener.GetConnection(r.Context()))
-		handler(w, r)
+		if admitClient(r) {
+			handler(w, r)
+		}
 	})
 }
 

@@ -16,6 +16,8 @@ const (
 	minBackfillBytes = 64 << 10
 	// blockedIntervalCount is the number of intervals without a byte after which a fetch is not in flight, but waits at the parent.
 	blockedIntervalCount = 5
+	// maxAnnouncementBytes exceeds what the watch of an idle parent carries within a deadline.
+	maxAnnouncementBytes = 16 << 10
 	// maxLadderFactor bounds computeLadderFactor, because the time of a small record is mostly round trips.
 	maxLadderFactor = 4
 )
@@ -156,7 +158,9 @@ func (u *Upstream) measureBackfill(key failover.Key, head *failover.Head) {
 		if running.purpose != purposeBackfill || running.parent != u.decision.Parent {
 			continue
 		}
-		age, isArriving := time.Since(running.startedAt)/time.Duration(running.storedCount.Load()+1), running.isReceiving.Load()
+		age := time.Since(running.startedAt) / time.Duration(running.storedCount.Load()+1)
+		// The fetch sees nothing of a small record until its whole HTTP/2 frame has arrived.
+		isArriving := running.isReceiving.Load() || u.links[running.parent].state.ByteCount > running.linkByteCount+maxAnnouncementBytes
 		if isArriving {
 			age = time.Duration(float64(age) * u.backfill.computeLadderFactor(u.streams[key.Stream]))
 		}

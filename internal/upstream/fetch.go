@@ -51,6 +51,8 @@ type fetch struct {
 	cancel      context.CancelFunc
 	abortReason failover.Reason
 	startedAt   time.Time
+	// linkByteCount is the ByteCount of the link to parent at startedAt.
+	linkByteCount uint64
 
 	// The fetch's goroutine writes the remaining fields.
 	isReceiving atomic.Bool // a body is arriving
@@ -132,6 +134,7 @@ func (u *Upstream) startFetch(ctx context.Context, followed *rendition, msn, max
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	started := &fetch{Span: span, rendition: followed, parent: parent, purpose: purpose, cancel: cancel, startedAt: time.Now()}
+	started.linkByteCount = u.links[parent].state.ByteCount
 	u.fetches[key] = append(u.fetches[key], started)
 	var arrival *peer.Arrival
 	if u.settings.CutThrough && purpose == purposeLive {

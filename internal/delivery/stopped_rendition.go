@@ -31,6 +31,8 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 	switch {
 	case canSwitch && !isWithdrawn && recipient == standardPlayer && hasMedia(window):
 		return transport.Result{}, false // Gaps are the standard's way to make a player switch, and it may still need the media.
+	case recipient == gstreamerPlayer && replacement != "" && !declaration.HasRendition(replacement):
+		// GStreamer freezes on a playlist that shares no entry with its previous one, so it gets the error.
 	case replacement != "" && !canSwitch:
 		h.metrics.refusals[reasonRenditionStopped].Inc()
 		// The player has none of the entries that a delta update of the replacement would skip.

@@ -49,6 +49,7 @@ func TestViewersLeaveARenditionThatLeftTheLadder(t *testing.T) {
 		requireHeader(t, f.get(session+name+"/index.m3u8?_HLS_msn=169&_HLS_skip=YES", 302), "Location", "../"+replacement+"/index.m3u8?_HLS_msn=169")
 	}
 	f.get(session+"english/index.m3u8", 410)
+	f.start(session+"high/index.m3u8", transport.Request{UserAgent: "GStreamer"}).finish(410)
 
 	fileName := f.store.Rendition("final", "hd").Head().FileName()
 	f.get(session+"high/"+fileName, 200)

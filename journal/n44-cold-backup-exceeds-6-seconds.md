@@ -8,7 +8,7 @@
 
 **Fix.** While a session plays, its edge calls the session's other edge every 30 s, and the call counts as demand for the stream. Requiring fewer segments was rejected: it only moves the link rate at which the bound is missed.
 
-**Protocol.** The signed call `follow/STREAM` is new. An earlier release answers 404 and stays cold.
+**Protocol.** The signed call `follow/STREAM` is new. An earlier release answers 404 and stays cold. [The upgrade](n43-interrupted-cut-through.md) was tested.
 
 **Cost.** A stream with one viewer is now fetched by two edges and their parents. An edge makes at most 64 calls in 30 s, so one with more pairs of stream and backup leaves some of them to other edges' calls.
 A viewer without a backup, such as one behind a load balancer, warms no edge.

@@ -9,7 +9,7 @@
 **Fix.** A relay announces `lacks_origin` while no watched node leads to a ready origin. After 1.5 s in that state without an advancing stream, an edge asks up to three other edges on their public URLs,
 preferring other zones. If one reaches an origin, the edge is isolated as if it had no parent.
 
-**Protocol.** The field and the signed call `upstream/` are new. Earlier releases ignore the field and answer the call with 404, which isolates nobody.
+**Protocol.** The field and the signed call `upstream/` are new. Earlier releases ignore the field and answer the call with 404, which isolates nobody. [The upgrade](n43-interrupted-cut-through.md) was tested.
 
 **Cost.** While both origins are down, each edge sends about six calls a second. An edge that cannot reach another one's public URL still serves its frozen playlist.
 

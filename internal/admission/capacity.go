@@ -15,6 +15,7 @@ type capacity struct {
 	// isLinkMeasured is false if linkRate is only the interface's speed.
 	isLinkMeasured                                                 bool
 	isLate, isSlow, isOverbooked, isConstrained, hasHandshakeQueue bool
+	evidence                                                       evidence
 }
 
 // computeUtilization returns the greater of the shares of the two capacities that demand takes.

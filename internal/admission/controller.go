@@ -37,6 +37,10 @@ type Controller struct {
 	// joinDemand is that of the join for which Status.IsFull is computed.
 	joinDemand atomic.Pointer[Demand]
 	reserved   reservations
+	// receipts holds only the responses that have arrived, so the path is at least as fast as its peak rate.
+	receipts byteLog
+	// unconfirmedRate is the sum of the arguments of AddUnconfirmedRate.
+	unconfirmedRate atomic.Int64
 	// Only Tick uses estimator.
 	estimator estimator
 }
@@ -141,7 +145,11 @@ func (c *Controller) countRoom(reserved totals, demand Demand, priority priority
 	if priority.countsJoins {
 		counted = reserved.sumExpectedDemand()
 	}
-	return min(room, (priority.measuredShare*capacity.linkRate-counted.ByteRate)/max(demand.ByteRate, 1),
+	linkRate := capacity.linkRate
+	if priority.measuredShare <= switchShare { // A lower bound of the capacity refuses no viewer who has been admitted.
+		linkRate = min(linkRate, capacity.evidence.getRateLimit())
+	}
+	return min(room, (priority.measuredShare*linkRate-counted.ByteRate)/max(demand.ByteRate, 1),
 		(priority.measuredShare*capacity.workRate-counted.computeWork())/max(demand.computeWork(), 1))
 }
 

@@ -62,6 +62,7 @@ type Audience struct {
 	// IsFallingBehind is true if much of the demand receives less than it plays, and IsSlowed if the lines that have been
 	// faster are now as slow. Together they show a shared bottleneck which TCP does not see, such as one behind a proxy.
 	IsFallingBehind, IsSlowed bool
+	Downloads                 Downloads
 	// ReceivedShare is the ratio of the rate that the viewers receive to the reserved one.
 	ReceivedShare float64
 	// SlowReaderShare of the demand cannot be fetched, because the viewers' own lines are slower than their renditions.
@@ -70,8 +71,9 @@ type Audience struct {
 
 // estimator is the state of the measurements.
 type estimator struct {
-	cpu  cpuMeter
-	link linkMeter
+	cpu      cpuMeter
+	link     linkMeter
+	evidence evidence
 	// usage is that of the tick at tickedAt.
 	usage    Usage
 	tickedAt time.Time
@@ -103,7 +105,7 @@ func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, rese
 // buildCapacity ignores the interface's speed for peers that may be on this machine, and prefers
 // evidence to it, because an emulated adapter may be faster than it reports.
 func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
-	measured := &capacity{workRate: e.cpu.getCapacity(), linkRate: e.link.usual.getRate(), hasHandshakeQueue: e.usage.HandshakeDelay > maxHandshakeDelay}
+	measured := &capacity{workRate: e.cpu.getCapacity(), linkRate: e.link.usual.getRate(), hasHandshakeQueue: e.usage.HandshakeDelay > maxHandshakeDelay, evidence: e.evidence}
 	if measured.isLinkMeasured = !math.IsInf(measured.linkRate, 1); !measured.isLinkMeasured && audience.IsDistant {
 		measured.linkRate = convertBitRate(limits.InterfaceBitsPerSecond)
 	}
@@ -116,7 +118,11 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	e, limits, reserved := &c.estimator, c.limits.Load(), c.reserved.load()
 	isEnforced := limits.IsMeasured && reserved.count >= minViewerCount
 	audience.IsFallingBehind = audience.IsFallingBehind && isEnforced
+	if audience.IsDistant {
+		c.RecordReceipt(int(usage.BytesAcknowledged-e.usage.BytesAcknowledged), e.tickedAt, now)
+	}
 	elapsed := e.addUsage(now, usage, audience, reserved)
+	e.evidence.addSample(&c.receipts, audience, reserved.watching.ByteRate, elapsed, now)
 	isFallingBehind := e.detectLateness(reserved.watching, limits.ReserveRatio > 0)
 
 	measured := e.buildCapacity(limits, audience)

@@ -6,6 +6,7 @@ import (
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/routing"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -24,6 +25,12 @@ func (h *Handler) serveJoin(request *transport.Request, streamName, subject stri
 	var backup routing.Edge
 	claims := tokenClaims{issuedAt: now, home: h.router.GetSelf().ID, zone: h.findHomeZone(request), isAuthenticated: subject != ""}
 	media := h.chooseJoinMedia(request, offer)
+	if heldDuration := now.Sub(request.ReceivedAt); h.sessions.ShouldHoldJoin(media, heldDuration) {
+		if delay := session.ComputeJoinDelay(heldDuration); delay > 0 {
+			return transport.Result{Deadline: now.Add(delay)}
+		}
+		return h.forwardJoin(request, streamName, reasonFull, now)
+	}
 	isAdmitted := h.sessions.Join(stream.Name, media, now, func() string {
 		if canFailOver(request) {
 			if chosen, exists := h.router.ChooseBackup(claims.zone); exists && settings.canSendViewersTo(chosen) {

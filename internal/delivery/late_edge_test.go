@@ -19,12 +19,12 @@ type busyFixture struct {
 
 func newBusyFixture(t *testing.T) *busyFixture {
 	f := &busyFixture{fixture: newFixture(t)}
-	f.configure(func(s *Settings) { s.Limits = admission.Limits{IsMeasured: true, ReserveRatio: 0.1} })
 	for range 100 {
 		session := f.join("")
 		f.playlistPaths = append(f.playlistPaths, session+"high/index.m3u8")
 		f.get(f.getSegmentPath(session, "high", 109), 200)
 	}
+	f.configure(func(s *Settings) { s.Limits = admission.Limits{IsMeasured: true, ReserveRatio: 0.1} })
 	f.handler.Tick(f.now, f.usage)
 	return f
 }

@@ -109,7 +109,10 @@ func TestLatencyOfAJoin(t *testing.T) {
 
 func TestEdgeShortOfCPUGivesWholeSegmentsBeforeItRefuses(t *testing.T) {
 	f := newPartFixture(t)
-	f.configure(func(settings *Settings) { settings.Limits.IsMeasured = true })
+	// With a configured limit, no join waits for evidence of room.
+	f.configure(func(settings *Settings) {
+		settings.Limits = admission.Limits{IsMeasured: true, MaxViewers: admission.MaxHeadroom}
+	})
 	var usage admission.Usage
 	var outcomes []string
 	var directories []string

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
@@ -22,8 +23,9 @@ type audienceSample struct {
 
 	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, unfetchableRate float64
 	// receivedRate is the sum of the rates that they receive, and behindReceivedRate that of the ones that are falling behind.
-	receivedRate, behindReceivedRate float64
-	behindCount, slowedCount         int
+	receivedRate, behindReceivedRate    float64
+	behindCount, fastCount, slowedCount int
+	downloads                           downloadSample
 }
 
 // computeSharedRate returns the mean rate of the sessions that are falling behind, which is each one's share of a full link.
@@ -43,6 +45,9 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	if t.isDistant() {
 		a.distantRate += rate
 	}
+	if now.Sub(session.receipts.timedAt) < 2*duration {
+		a.downloads.addDownload(&session.receipts, rate)
+	}
 	// Until its second request, a session's line is no faster than its first transfer so far.
 	byteCount := float64(max(t.requestedBytes, 1))
 	lineRate := cmp.Or(t.peakRate, byteCount/max(now.Sub(t.requestedAt), timingError).Seconds())
@@ -59,17 +64,23 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	}
 	// A viewer who keeps up with a rendition below the shared rate is evidence of nothing.
 	if fastRate := rateMargin * a.sharedRate; t.peakRate > fastRate && (isMeasured || rate > a.sharedRate) {
-		if a.fastRate += rate; isMeasured && measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
+		if a.fastRate, a.fastCount = a.fastRate+rate, a.fastCount+1; isMeasured && measuredRate < min(t.peakRate/rateMargin, max(mediaRate, fastRate)) {
 			a.slowedRate, a.slowedCount = a.slowedRate+rate, a.slowedCount+1
 		}
 	}
+}
+
+// computeMinSlowedShare adds the sampling error to minSlowedShare. Of a few lossy lines, most are often slow at once.
+func (a *audienceSample) computeMinSlowedShare() float64 {
+	return min(minSlowedShare+1.5/math.Sqrt(float64(a.fastCount)), 0.9)
 }
 
 func (a *audienceSample) getAudience() admission.Audience {
 	return admission.Audience{
 		IsPlaying: 2*a.playingRate > a.totalRate, IsDistant: 2*a.distantRate > a.totalRate,
 		IsFallingBehind: a.behindRate > minBehindShare*a.totalRate,
-		IsSlowed:        a.slowedRate > minSlowedShare*a.fastRate && a.slowedCount >= minSlowedCount,
+		IsSlowed:        a.slowedRate > a.computeMinSlowedShare()*a.fastRate && a.slowedCount >= minSlowedCount,
+		Downloads:       a.downloads.getDownloads(a.totalRate),
 		SlowReaderShare: a.unfetchableRate / max(a.totalRate, 1), ReceivedShare: a.receivedRate / max(a.totalRate, 1),
 	}
 }

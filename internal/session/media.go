@@ -35,6 +35,8 @@ type Media struct {
 	// Demand is that of a viewer at the peak rate, the greater of the declared and the measured one. For
 	// a variant it includes audio and subtitles. MinDemand is that of the lowest variant with the same codecs.
 	Demand, MinDemand admission.Demand
+	// MeasuredRate is Demand.ByteRate without regard to the declared rate.
+	MeasuredRate float64
 	// StreamRate is the measured sum over the stream's renditions, in bytes a second.
 	StreamRate float64
 	// Duration is the rendition's mean segment duration. It is positive.
@@ -75,7 +77,7 @@ func describeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 		}
 	}
 	media.Demand, media.MinDemand = measured[media.Rendition], measured[media.Rendition]
-	if described.Multivariant == nil {
+	if media.MeasuredRate = media.Demand.ByteRate; described.Multivariant == nil {
 		return media
 	}
 	media.isInAudioGroup = slices.ContainsFunc(described.Multivariant.Entries, func(entry segment.MultivariantEntry) bool {
@@ -88,7 +90,7 @@ func describeMedia(described *segment.Record, renditions map[string]*cache.Rendi
 	variants := listVariants(described.Multivariant, measured)
 	index := slices.IndexFunc(variants, func(candidate variant) bool { return candidate.rendition == media.Rendition })
 	if media.IsVariant = index >= 0; media.IsVariant {
-		media.Demand, media.MinDemand = variants[index].demand, variants[index].demand
+		media.Demand, media.MinDemand, media.MeasuredRate = variants[index].demand, variants[index].demand, variants[index].measuredRate
 		for _, other := range variants {
 			if window := renditions[other.rendition].Window(); window != nil && window.IsStopped() {
 				continue // No viewer can step down to it.
@@ -118,8 +120,9 @@ func countTrailingGaps(described *segment.Record, entries []*cache.Entry) uint64
 type variant struct {
 	rendition string
 	// codecs is equal among the variants between which any player can switch.
-	codecs string
-	demand admission.Demand
+	codecs       string
+	demand       admission.Demand
+	measuredRate float64
 }
 
 // listVariants takes the measured demand of each rendition.
@@ -145,8 +148,9 @@ func listVariants(multivariant *segment.Multivariant, measured map[string]admiss
 				demand.RequestRate += measured[member].RequestRate
 			}
 		}
+		measuredRate := demand.ByteRate
 		demand.ByteRate = max(demand.ByteRate, attributes.GetDeclaredByteRate())
-		variants = append(variants, variant{entry.Rendition, describeCodecs(attributes), demand})
+		variants = append(variants, variant{entry.Rendition, describeCodecs(attributes), demand, measuredRate})
 	}
 	return variants
 }

@@ -55,6 +55,7 @@ type Session struct {
 	renditionState
 	buffer    playbackBuffer
 	transfers transferTimer
+	receipts  receiptState
 	sentBytes byteCounter
 	// served is nil until SetServedPlaylist, which only one kind of player needs.
 	served *servedPlaylists
@@ -119,7 +120,9 @@ func (s *Session) RecordPlaylist(media *Media, hasEnded bool, now time.Time) {
 	if s.hasNothingToFetch() && now.Before(s.heldUntil) {
 		s.lastActiveAt = now
 	}
-	s.transfers.listedMSN, s.fetchableMSN = media.MSN, media.MSN-media.gapCount
+	if s.fetchableMSN = media.MSN - media.gapCount; media.MSN != s.transfers.listedMSN {
+		s.transfers.listedMSN, s.receipts.listedAt = media.MSN, now
+	}
 	if s.hasNothingToFetch() {
 		s.lastActiveAt, s.isWaitingForEncoder = now, !hasEnded && now.Sub(s.transfers.progressedAt) > 2*media.Duration
 	}
@@ -131,6 +134,7 @@ func (s *Session) HoldPlaylist(media *Media, deadline, now time.Time) {
 	defer s.mu.Unlock()
 	if s.classifyMedia(media, now).IsVariant {
 		s.heldUntil = deadline.Add(maxTimerDelay)
+		s.inferReceiptFromReload(media, now)
 	}
 }
 
@@ -178,6 +182,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	if byteCount <= initialWindowBytes && media.PartDuration == 0 {
 		dueAt = dueAt.Add(-media.Duration / 2) // A longer buffer costs the others less than one lost packet would cost this viewer.
 	}
+	s.inferReceiptFromSegment(media, now)
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
 	if isStarting {
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
@@ -212,6 +217,7 @@ func (s *Session) deactivate() {
 	s.isActive, s.isWaitingForEncoder = false, false
 	s.action.Store(int32(admission.ActionNone))
 	s.table.controller.Release(s.claim)
+	s.confirmJoin()
 }
 
 func (s *Session) getIdleTimeout() time.Duration {
@@ -225,6 +231,7 @@ func (s *Session) applyTimeouts(now time.Time) {
 		s.isRemoved.Store(idleTime > inactiveRetention || idleTime > minIdleTimeout*3/2 && s.sentBytes.updatedAt.IsZero())
 		return
 	}
+	s.applyConfirmationTimeout(now)
 	timeout := s.getIdleTimeout()
 	if !s.claim.IsJoining && now.Sub(s.startedAt) > timeout {
 		s.isStarting = false // The viewer's own line is too slow to fill a buffer.

@@ -105,6 +105,9 @@ func (e *simulatedEdge) runFor(duration time.Duration) {
 		for _, viewer := range e.viewers {
 			if viewer.nextRequest != nil && !e.now.Before(viewer.requestAt) {
 				viewer.nextRequest(viewer)
+			} else if viewer.reloadConcurrently && viewer.remainingBytes > 0 && viewer.listedMSN < e.newestMSN {
+				viewer.listedMSN = e.newestMSN
+				viewer.session.RecordPlaylist(describeVariant(viewer.ladder, viewer.level, e.newestMSN), false, e.now)
 			}
 		}
 		e.startResponses()

@@ -24,6 +24,8 @@ type viewerGroup struct {
 	ladder   []float64
 	// areDisplaced viewers come from another edge. canMove viewers leave when they are shed.
 	arePolling, retryWithoutPause, areDisplaced, canMove bool
+	// reloadConcurrently viewers also keep a blocking reload open during a download, as hls.js does.
+	reloadConcurrently bool
 }
 
 // simulatedViewer makes one request at a time.
@@ -98,7 +100,14 @@ func (v *simulatedViewer) requestJoin() {
 		e.spendCPU(simulatedJoinCost)
 		v.sentAt = e.now
 	}
-	if e.table.Join("final", describeVariant(v.ladder, len(v.ladder)-1, e.newestMSN), e.now, func() string { return v.token }) {
+	highest := describeVariant(v.ladder, len(v.ladder)-1, e.newestMSN)
+	highest.MeasuredRate = e.bitrateFraction * highest.Demand.ByteRate
+	isHeld := e.table.ShouldHoldJoin(highest, e.now.Sub(v.sentAt))
+	if delay := ComputeJoinDelay(e.now.Sub(v.sentAt)); isHeld && delay > 0 {
+		v.requestAt = e.now.Add(delay)
+		return
+	}
+	if !isHeld && e.table.Join("final", highest, e.now, func() string { return v.token }) {
 		v.session, v.joinedAt, v.startupTime = e.table.Find(v.token), e.now, e.now.Sub(v.sentAt)+3*v.line.RoundTrip
 		v.scheduleRequest((*simulatedViewer).requestPlaylist, 0)
 		return
@@ -120,6 +129,9 @@ func (v *simulatedViewer) requestPlaylist() {
 	switch verdict := v.session.RequestPlaylist(describeVariant(v.ladder, v.targetLevel, e.newestMSN), e.now); {
 	case verdict == admission.Admit:
 		v.level, v.nextRequest = v.targetLevel, (*simulatedViewer).receivePlaylist
+		if !v.arePolling && v.nextMSN > e.newestMSN {
+			v.session.HoldPlaylist(describeVariant(v.ladder, v.level, e.newestMSN), v.sentAt.Add(3*time.Second), e.now)
+		}
 	case verdict == admission.RefuseFull: // Another edge takes the viewer.
 		v.nextRequest, v.bufferEnd, v.wasRefused = nil, time.Time{}, true
 	default:
@@ -142,8 +154,12 @@ func (v *simulatedViewer) receivePlaylist() {
 
 func (v *simulatedViewer) continuePlayback() {
 	switch {
+	case v.reloadConcurrently && v.session.mustStepDown() && v.level > 0:
+		v.scheduleRequest((*simulatedViewer).requestPlaylist, 0)
 	case v.nextMSN <= v.listedMSN:
 		v.scheduleRequest((*simulatedViewer).requestSegment, 0)
+	case v.reloadConcurrently: // The reload has been open since the previous playlist.
+		v.nextRequest = (*simulatedViewer).receivePlaylist
 	case v.arePolling:
 		v.scheduleRequest((*simulatedViewer).requestPlaylist, max(v.polledAt.Add(time.Second-v.line.RoundTrip-2*simulationStep).Sub(v.edge.now), 0))
 	default:

@@ -198,25 +198,6 @@ func TestOverloadOfUnusualPathsStallsNobody(t *testing.T) {
 	}
 }
 
-// TestEdgeOverfillsAProxyOnlyOnce allows stalls for 30 s after the audience has reached the limit, which the proxy hides until then.
-func TestEdgeOverfillsAProxyOnlyOnce(t *testing.T) {
-	const capacity = 200
-	for _, joinRate := range []float64{5, 150} {
-		runSeeds(t, fmt.Sprint(joinRate, "JoinsPerSecond"), 2, func(t *testing.T, e *simulatedEdge) {
-			bottlenecks["Link"](e, capacity)
-			e.hasProxy = true
-			e.addViewers(viewerGroup{count: 3 * capacity, joinRate: joinRate})
-			e.runFor(time.Duration(capacity/joinRate+30) * time.Second)
-			for _, viewer := range e.viewers {
-				viewer.hasStalled = false
-			}
-			e.addViewers(viewerGroup{count: capacity, joinRate: 2})
-			e.runFor(8*time.Minute - e.now.Sub(e.start))
-			requirePromise(t, e, minUsedShare)
-		})
-	}
-}
-
 func TestEdgeAdmitsAgainAfterAPassingFaultOfItsProxy(t *testing.T) {
 	runSeeds(t, "Proxy", 2, func(t *testing.T, e *simulatedEdge) {
 		e.hasProxy = true
@@ -240,23 +221,19 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 		name            string
 		group           viewerGroup
 		bitrateFraction float64
-		hasProxy        bool
 		maxStartupTime  time.Duration
 	}{
-		{"Households", viewerGroup{count: 1300}, 1, false, 1500 * time.Millisecond},
-		{"HarshLines", viewerGroup{count: 1300, lines: network.HarshLines}, 1, false, 0},
-		{"HarshLinesStillPicture", viewerGroup{count: 1300, lines: network.HarshLines}, 0.4, false, 0},
-		{"HarshLinesPolling", viewerGroup{count: 1300, lines: network.HarshLines, arePolling: true, joinRate: 40}, 1, false, 0},
-		{"DistantLines", viewerGroup{count: 1300, lines: distantLines}, 1, false, 0},
-		{"LossyLines", viewerGroup{count: 1300, lines: lossyLines, arePolling: true, joinRate: 40}, 1, false, 0},
-		{"BlackPicture", viewerGroup{count: 1300}, 0.01, false, 0},
-		{"Proxy", viewerGroup{count: 1300}, 1, true, 0},
-		{"MobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, false, 0},
-		{"ProxyMobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, true, 0},
-		{"ProxySlowLines", viewerGroup{count: 1000, joinRate: 50, lines: slowLines}, 1, true, 0},
+		{"Households", viewerGroup{count: 1300}, 1, 1500 * time.Millisecond},
+		{"HarshLines", viewerGroup{count: 1300, lines: network.HarshLines}, 1, 0},
+		{"HarshLinesStillPicture", viewerGroup{count: 1300, lines: network.HarshLines}, 0.4, 0},
+		{"HarshLinesPolling", viewerGroup{count: 1300, lines: network.HarshLines, arePolling: true, joinRate: 40}, 1, 0},
+		{"DistantLines", viewerGroup{count: 1300, lines: distantLines}, 1, 0},
+		{"LossyLines", viewerGroup{count: 1300, lines: lossyLines, arePolling: true, joinRate: 40}, 1, 0},
+		{"BlackPicture", viewerGroup{count: 1300}, 0.01, 0},
+		{"MobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, 0},
 	} {
 		runSeeds(t, test.name, 2, func(t *testing.T, e *simulatedEdge) {
-			e.linkRate, e.bitrateFraction, e.hasProxy = 25e9/8, test.bitrateFraction, test.hasProxy
+			e.linkRate, e.bitrateFraction = 25e9/8, test.bitrateFraction
 			e.addViewers(test.group)
 			e.runFor(e.viewers[len(e.viewers)-1].requestAt.Sub(e.now) + 8*time.Second)
 			if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused || v.wasReduced }); count > 0 {

@@ -24,8 +24,8 @@ type Table struct {
 	// A session that has been silent since before interruptedUntil may be retrying, because it has no other edge,
 	// or may still be downloading from a full proxy. Only Tick uses it.
 	interruptedUntil time.Time
-	// sharedRate is the result of the previous Tick's audienceSample.computeSharedRate.
-	sharedRate float64
+	// sharedRate is the result of the previous Tick's audienceSample.computeSharedRate, and downloadRate that of downloadSample.computeMeanRate.
+	sharedRate, downloadRate float64
 	// hasExcess is true if the previous Tick marked sessions.
 	hasExcess bool
 }
@@ -47,6 +47,8 @@ func (t *Table) Join(stream string, highest *Media, now time.Time, issueToken fu
 	}
 	session := &Session{table: t, token: issueToken(), stream: stream}
 	session.activate(highest, claim, now)
+	session.receipts.unconfirmedRate = int64(highest.MeasuredRate)
+	t.controller.AddUnconfirmedRate(session.receipts.unconfirmedRate)
 	t.sessions.add(session)
 	return true
 }
@@ -94,7 +96,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	}
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)
-	sample := audienceSample{sharedRate: t.sharedRate}
+	sample := audienceSample{sharedRate: t.sharedRate, downloads: downloadSample{meanRate: t.downloadRate}}
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()
@@ -105,6 +107,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 		}
 	})
 	audience := sample.getAudience()
+	t.downloadRate = sample.downloads.computeMeanRate()
 	if t.sharedRate = sample.computeSharedRate(); audience.IsFallingBehind && audience.IsSlowed {
 		t.interruptedUntil = now.Add(minIdleTimeout)
 	}

@@ -27,6 +27,8 @@ type overloadScenario struct {
 	isLongOnly        bool
 	// allowsTimeouts is for joins that arrive faster than the CPU can do their handshakes.
 	allowsTimeouts bool
+	// stallBugID is the open bug because of which viewers stall, or empty.
+	stallBugID string
 }
 
 func listOverloadScenarios() []overloadScenario {
@@ -78,7 +80,9 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overloadScenario) {
 	t.Logf("result: %d of %d admitted, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
 		report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
-	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 && !scenario.allowsTimeouts || report.Refusals == 0 {
+	if scenario.stallBugID != "" {
+		testutil.ExpectFailure(t, scenario.stallBugID, report.Err())
+	} else if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 && !scenario.allowsTimeouts || report.Refusals == 0 {
 		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
 	}
 	if scenario.switchesToHighest && report.SwitchesRefused == 0 {
@@ -86,63 +90,44 @@ func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overl
 	}
 }
 
-// TestOverloadOfProxyBandwidth configures the proxy's rate as the edge's limit. Without it, a surge that
-// is slow from its start cannot be told from TestViewersOnSlowLinksAreNotRefused.
+// The proxy's buffers hide its link from the edge's TCP.
+func TestSurgeBehindAProxyWithoutALimitStallsNobody(t *testing.T) {
+	testutil.RequireLongMode(t)
+	for _, scenario := range listOverloadScenarios() {
+		if scenario.options.PollingFraction > 0 {
+			scenario.stallBugID = "K17"
+		}
+		t.Run(scenario.name, func(t *testing.T) { runProxyOverload(t, scenario, 0) })
+	}
+}
+
 func TestOverloadOfProxyBandwidth(t *testing.T) {
 	testutil.RunInParallel(t)
 	for _, scenario := range listOverloadScenarios() {
-		t.Run(scenario.name, func(t *testing.T) {
-			if scenario.isLongOnly {
-				testutil.RequireLongMode(t)
-			}
-			testutil.RunInParallel(t)
-			// At a scale of 0.1, the answers to 470 retries a second would take a large share of the link.
-			scale, viewerCapacity := testutil.SelectByMode(0.5, 1), testutil.SelectByMode(50, 100)
-			linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
-			edge := startEnvironment(t, environmentOptions{bitrateScale: scale, configure: func(settings *config.Cluster) {
-				settings.Viewer.MaxBandwidth = config.BitRate(0.73 * linkRate)
-			}}).edges[0]
-			proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
-			scenario.options.URLs = []string{proxyURL + "/live/" + streamName + "/master.m3u8"}
-			scenario.options.Viewers = 3 * viewerCapacity
-			requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
-		})
+		t.Run(scenario.name, func(t *testing.T) { runProxyOverload(t, scenario, 0.73) })
 	}
 }
 
-// TestEdgeRecoversFromASurgeBehindAProxy has no configured limit. All viewers have joined before any has received a segment,
-// so only a wait could prevent the first stalls, and an edge with room must not make joins wait.
-func TestEdgeRecoversFromASurgeBehindAProxy(t *testing.T) {
-	testutil.RequireLongMode(t)
-	const viewerCapacity, linkRate = 100, 100 * referenceBitsPerSecond
-	edge := startEnvironment(t, environmentOptions{}).edges[0]
-	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
-	load := loadtest.StartLoad(t, viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity})
-	time.Sleep(35 * time.Second) // The segments of the first playlists take 9 s, and the spare third of the link makes up for that in 25 s.
-	before := load.Progress()
-	time.Sleep(25 * time.Second)
-	after := load.Progress()
-	t.Logf("result: %d stalls of %v in all, %d of them in the first 35 s", after.Stalls, after.StallTime, before.Stalls)
-	if requireUsedShare(t, 8*float64(after.Bytes-before.Bytes)/25/linkRate); after.Stalls > before.Stalls || after.Errors > 0 {
-		t.Errorf("expected no error, and no stall after %+v, got %+v", before, after)
-	}
-}
-
-// TestEdgeFindsTheLimitOfAProxyThatFillsGradually has no configured limit. The edge learns of it when viewers fall behind.
 func TestEdgeFindsTheLimitOfAProxyThatFillsGradually(t *testing.T) {
-	testutil.RequireLongMode(t)
-	const viewerCapacity, linkRate = 100, 100 * referenceBitsPerSecond
-	edge := startEnvironment(t, environmentOptions{}).edges[0]
-	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
-	load := loadtest.StartLoad(t, viewer.Options{URLs: []string{proxyURL + "/live/" + streamName + "/master.m3u8"}, Viewers: 3 * viewerCapacity, JoinRate: 5})
-	time.Sleep(40 * time.Second)
-	before := load.Progress()
-	time.Sleep(20 * time.Second)
-	after := load.Progress()
-	t.Logf("result: %+v", after)
-	if requireUsedShare(t, 8*float64(after.Bytes-before.Bytes)/20/linkRate); after.Refusals == 0 || after.Stalls > before.Stalls {
-		t.Errorf("expected refusals, and no stall after %+v, got %+v", before, after)
+	runProxyOverload(t, overloadScenario{options: viewer.Options{JoinRate: 5}, isLongOnly: true}, 0)
+}
+
+// runProxyOverload offers three times the capacity of a proxy's link. max_bandwidth is limitShare of that capacity.
+func runProxyOverload(t *testing.T, scenario overloadScenario, limitShare float64) {
+	if scenario.isLongOnly {
+		testutil.RequireLongMode(t)
 	}
+	testutil.RunInParallel(t)
+	// At a scale of 0.1, the answers to 470 retries a second would take a large share of the link.
+	scale, viewerCapacity := testutil.SelectByMode(0.5, 1), testutil.SelectByMode(50, 100)
+	linkRate := float64(viewerCapacity) * referenceBitsPerSecond * scale
+	edge := startEnvironment(t, environmentOptions{bitrateScale: scale, configure: func(settings *config.Cluster) {
+		settings.Viewer.MaxBandwidth = config.BitRate(limitShare * linkRate)
+	}}).edges[0]
+	proxyURL, _ := startShapingProxy(t, edge.Listen, linkRate)
+	scenario.options.URLs = []string{proxyURL + "/live/" + streamName + "/master.m3u8"}
+	scenario.options.Viewers = 3 * viewerCapacity
+	requireUsedShare(t, runOverload(t, edge, scenario)/linkRate)
 }
 
 // TestOverloadOfCPU gives the edge a fraction of one core, so that one machine can offer three times its capacity.

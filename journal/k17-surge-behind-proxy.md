@@ -1,0 +1,53 @@
+# K17: a surge behind a proxy stalled watching viewers
+
+**Partly fixed.** It comes from [hidden-bottlenecks](hidden-bottlenecks.md) and [traffic-shaper](traffic-shaper.md). An independent tester, a model, repeated it: 140 viewers joined through
+HAProxy at 100 Mbit/s, none was refused, and the 10 earlier viewers stalled for 12 to 20 s.
+
+**Cause.** An edge without a measurement assumed that it had no limit. Behind a proxy, the first measurement was that of viewers who had already fallen behind.
+
+**Fix.** A join needs evidence of room, waits up to 3 s for it, and is otherwise refused.
+
+- A player's next request shows that it has the previous segment. The bytes that were sent and received within one period prove a rate, and joins may fill 73% of it.
+- Beyond that, the joins whose effect is not known yet may add a quarter of the demand, counted at the highest rendition. Slow audiences therefore grow too.
+- When downloads take over half of a segment, and either lines have become twice as slow or the proven rate has stopped growing, that rate is the limit for joins and switches.
+  Every 10 s the edge checks that the fast lines run at the common rate. If not, the audience may grow by a fifth.
+
+| A proxy for 100 viewers, 300 offered, real processes, one run each | Admitted | Stalls | Capacity used |
+|---|---|---|---|
+| At once, honouring `Retry-After` | 73 | 0 | 74% |
+| Retrying without a pause | 76 | 0 | 74% |
+| Switching to the highest rendition | 74 | 0 | 81% |
+| 5 joins a second | 73 | 0 | 73% |
+| **Polling** | 140 | **215** | 72% |
+
+The tester's case now stalls nobody.
+
+**Open.** Players that poll, or that reload beside their download as hls.js does, show the end of a download only once it outlasts its segment. Most real players are of these kinds.
+The edge then reaches 1.1 to 1.4 times the proxy's capacity instead of all that is offered, and viewers of the highest rendition stall until the newest have stepped down.
+
+| Tried for them, in the simulation | Result |
+|---|---|
+| Compare the startup downloads of new viewers with the earlier viewers' lines | Fewer stalls in a surge, and no fewer in a gradual fill. It kept some audiences on lossy or distant lines out of an empty edge for over 400 s |
+| Step down as soon as downloads outlast their segments | Stalls remained in nearly every run, and one audience was kept out |
+| Grow by 15% instead of 25% | Stalls remained, and admission took half as long again |
+
+An HTTP/2 PING after each segment would be exact, but only through a proxy that passes TLS on. It was not built.
+
+**A fault of the first version.** A small audience now lasts longer, and of a few lossy lines most are often slow at once. The older rule took that for a full proxy in 23 of 40 simulated audiences, and kept to it
+for ten minutes. It now allows for the sampling error, and none of those 40 is limited.
+
+**Cost,** on a cold edge with ample room and no configured limit, in the simulation. Before, nobody was refused. `max_viewers` or `max_bandwidth` counts as evidence, and removes the wait.
+
+| Audience | Refused at first | All admitted after |
+|---|---|---|
+| 1,300 households at 1,000 a second, without a proxy | 0 | Startup p99 within 1.5 s |
+| The same behind a proxy | About 1,000 | 18 s |
+| 1,000 that poll or reload beside the download, behind a proxy | About 950 | 39 to 44 s |
+| 1,000 on lines of 1.5 Mbit/s at 50 a second, behind a proxy | About 980 | 140 s |
+
+These segments last 1 s. The times grow with the segment duration.
+
+**Tests.** `TestOverloadOfAProxyStallsNobody` in `internal/session` replaces the test that allowed 30 s of stalls, and passed with 20 seeds. `TestProxyWithRoomAdmitsEveryViewerWhoRetries` replaces the three
+cases that allowed no refusal behind a proxy, because a refusal now ranks below a stall. `TestJoinWaitsForEvidenceOfRoom` is in `internal/delivery`.
+The long tests `TestSurgeBehindAProxyWithoutALimitStallsNobody` and `TestEdgeFindsTheLimitOfAProxyThatFillsGradually` again allow no stall at all.
+`TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently` shows the open part.

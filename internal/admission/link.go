@@ -22,6 +22,8 @@ type linkMeter struct {
 	proxy proxyLimit
 	// wasFull is true if the previous tick ended with a queue in the network or in the transport.
 	wasFull bool
+	// fullRate is the capacity as of the latest such tick, or 0.
+	fullRate float64
 	// previousRate is the bytes a second that were acknowledged in the previous tick.
 	previousRate float64
 	// unmeasuredDuration is the time since the link was full or its capacity rose.
@@ -75,8 +77,17 @@ func (m *linkMeter) addSample(increase Usage, audience Audience, reserved totals
 	default:
 		m.endBacklog()
 	}
-	m.wasFull, m.previousRate = isFull, byteCount/elapsed.Seconds()
+	if m.wasFull, m.previousRate = isFull, byteCount/elapsed.Seconds(); isFull {
+		m.fullRate = m.usual.getRate()
+	}
 	m.updateGain(hasQueue, hasWaiters || isNearlyFull)
+}
+
+// discardRefutedCapacity forgets the capacity if the viewers have received twice as much, provenRate, without a queue.
+func (m *linkMeter) discardRefutedCapacity(provenRate float64) {
+	if !m.wasFull && m.gain == 0 && m.fullRate > 0 && provenRate > 2*m.fullRate {
+		m.resourceMeter, m.fullRate, m.proxy.isInferred, m.proxy.holdDuration = resourceMeter{}, 0, false, 0
+	}
 }
 
 // updateGain takes a tick. One that is not isBusy has not tested the send rate.

@@ -102,6 +102,17 @@ func (e *estimator) addUsage(now time.Time, usage Usage, audience Audience, rese
 	return elapsed
 }
 
+// discardOutdatedRates lets the newer of the proven rate and the link's capacity refute the other. A partition is measured
+// as a very slow link, and an average would take minutes to forget it.
+func (e *estimator) discardOutdatedRates(receipts *byteLog, now time.Time) {
+	if e.isLate && e.onTimeDuration == 0 {
+		receipts.eraseOlderSlots(0, now)
+		e.evidence.provenRate = min(e.evidence.provenRate, e.link.usual.getRate())
+	} else {
+		e.link.discardRefutedCapacity(e.evidence.recentRate)
+	}
+}
+
 // buildCapacity ignores the interface's speed for peers that may be on this machine, and prefers
 // evidence to it, because an emulated adapter may be faster than it reports.
 func (e *estimator) buildCapacity(limits *Limits, audience Audience) *capacity {
@@ -123,6 +134,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	}
 	elapsed := e.addUsage(now, usage, audience, reserved)
 	e.evidence.addSample(&c.receipts, audience, reserved.watching.ByteRate, elapsed, now)
+	e.discardOutdatedRates(&c.receipts, now)
 	isFallingBehind := e.detectLateness(reserved.watching, limits.ReserveRatio > 0)
 
 	measured := e.buildCapacity(limits, audience)

@@ -175,7 +175,7 @@ func (h *Handler) overflowSession(request *transport.Request, t *target, now tim
 		return h.refuse(request, reasonReserveFull, now)
 	}
 	h.metrics.overflows.Inc()
-	// fromParameter would give the viewers of each second their own cache key.
-	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, fromParameter)
+	// fromParameter would give the viewers of each second their own cache key, and CMCD each request.
+	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, "CMCD", fromParameter)
 	return respond(newRedirect(appendPlayerForm(location, request)))
 }

@@ -78,8 +78,9 @@ func (p *Packager) findRunningSource(now time.Time) (found *Source) {
 	return found
 }
 
-// admitSource activates candidate, which is measured, or refuses it, or leaves it to wait.
-func (p *Packager) admitSource(candidate *Source, now time.Time) {
+// admitSource activates candidate, which is measured, or refuses it, or leaves it to wait. With isFinal, it
+// waits only for the holder of its address.
+func (p *Packager) admitSource(candidate *Source, isFinal bool, now time.Time) {
 	for _, holder := range p.sources {
 		if holder.label != candidate.label || !p.isRunning(holder, now) {
 			continue
@@ -94,7 +95,7 @@ func (p *Packager) admitSource(candidate *Source, now time.Time) {
 		p.activateSources([]*Source{candidate}, reference, now)
 	} else if closed := candidate.closedSibling; closed != nil && now.Sub(closed.newestAt) < ladderTimeout {
 		p.activateSources([]*Source{candidate}, closed, now)
-	} else if !slices.ContainsFunc(p.sources, func(other *Source) bool { return candidate.awaitsSource(other, now) }) {
+	} else if isFinal || !slices.ContainsFunc(p.sources, func(other *Source) bool { return candidate.awaitsSource(other, now) }) {
 		p.startRun(now)
 	}
 }

@@ -66,6 +66,10 @@ func (s *Source) rejectTrack(name, reason string, now time.Time) {
 	}
 }
 
+func (s *Source) isRejected(owner *track, now time.Time) bool {
+	return now.Sub(s.rejections[owner.String()].rejectedAt) < rejectionTimeout
+}
+
 // ListTrackProblems returns the standing problems: a message for each track that is not carried at present.
 func (s *Source) ListTrackProblems(now time.Time) (messages []string) {
 	for _, known := range s.rejections {
@@ -74,8 +78,7 @@ func (s *Source) ListTrackProblems(now time.Time) (messages []string) {
 		}
 	}
 	for _, owner := range s.tracks {
-		isRejected := now.Sub(s.rejections[owner.String()].rejectedAt) < rejectionTimeout
-		if hasStopped := owner.pause.isDeclared || !owner.isJoined && !s.isSending(owner, now); s.isActive && hasStopped && !isRejected {
+		if hasStopped := owner.pause.isDeclared || !owner.isJoined && !s.isSending(owner, now); s.isActive && hasStopped && !s.isRejected(owner, now) {
 			messages = append(messages, s.description+": "+owner.describePause())
 		}
 	}

@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,8 +32,8 @@ type Source struct {
 	// newestDTS is the source time of the frame that arrived at newestAt.
 	newestDTS time.Duration
 	newestAt  time.Time
-	// measuredAt is when the probe became complete, or zero.
-	measuredAt time.Time
+	// firstSampleAt is when the first sample arrived, and measuredAt when the probe became complete. Both may be zero.
+	firstSampleAt, measuredAt time.Time
 	// cues wait for the offset.
 	cues   []Cue
 	losses []frameLoss
@@ -78,7 +79,7 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) {
 func (s *Source) acceptSample(owner *track, next sample, now time.Time) {
 	const advice = "set the encoder's keyframe interval to 1 s, and turn intra refresh off"
 	owner.observeSample(next)
-	s.newestDTS, s.newestAt = next.dts, next.arrivedAt
+	s.newestDTS, s.newestAt, s.firstSampleAt = next.dts, next.arrivedAt, cmp.Or(s.firstSampleAt, now)
 	if owner.lacksKeyframes() {
 		reason := fmt.Sprintf("it has no keyframe with parameter sets in %s: %s", maxKeyframeInterval, advice)
 		if next.format = nil; slices.ContainsFunc(s.tracks, func(other *track) bool { return s.isSending(other, now) }) {
@@ -177,8 +178,9 @@ func (s *Source) HasPublished() bool { return s.hasPublished }
 func (s *Source) Close(hasEnded bool, now time.Time) error {
 	p := s.packager
 	s.resolveJumps(true, now)
-	if !s.measuredAt.IsZero() && s.err == nil && p.findRunningSource(now) == nil {
-		p.startRun(now) // It was waiting for other connections.
+	if !s.isActive && s.err == nil && s.isProbeComplete(now) { // It was waiting for a track or for other connections.
+		s.measuredAt = cmp.Or(s.measuredAt, now)
+		p.admitSource(s, true, now)
 	}
 	wasActive := s.isActive
 	s.deactivate(now)

@@ -7,22 +7,33 @@ import (
 	"time"
 )
 
-// maxProbeBytes bounds the samples that a source holds until their tracks have joined.
-const maxProbeBytes = 128 << 20
+const (
+	// maxProbeBytes bounds the samples that a source holds until their tracks have joined.
+	maxProbeBytes = 128 << 20
+	// declaredTrackTimeout is how long after its first sample a source waits for a declared track that has no frame.
+	declaredTrackTimeout = 3 * time.Second
+)
 
 // compareTracks orders video before audio, and then by ID.
 func compareTracks(a, b *track) int {
 	return cmp.Or(convertToBit(b.isVideo())-convertToBit(a.isVideo()), cmp.Compare(a.ID, b.ID))
 }
 
-// ensureTrack returns the track that declared describes, or nil if there are too many.
+// ensureTrack returns the track that declared describes, or nil if there are too many. A new track replaces the first
+// removed one of its kind.
 func (s *Source) ensureTrack(declared Track) *track {
 	created := &track{Track: declared}
 	index, isFound := slices.BinarySearchFunc(s.tracks, created, compareTracks)
+	removedIndex := slices.IndexFunc(s.tracks, func(owner *track) bool { return owner.isRemoved && owner.isVideo() == created.isVideo() })
 	switch {
 	case isFound:
 		s.tracks[index].Track, s.tracks[index].isRemoved = declared, false
 		return s.tracks[index]
+	case removedIndex >= 0:
+		replaced := s.tracks[removedIndex]
+		replaced.Track, replaced.isRemoved, replaced.parser.hasKeyframe = declared, false, false
+		slices.SortFunc(s.tracks, compareTracks)
+		return replaced
 	case len(s.tracks) == MaxTrackCount:
 		return nil
 	}
@@ -45,10 +56,7 @@ func (s *Source) SetTracks(declared []Track, now time.Time) {
 	}
 	slices.SortFunc(added, compareTracks)
 	for _, next := range added {
-		if index := slices.IndexFunc(s.tracks, func(owner *track) bool { return owner.isRemoved && owner.isVideo() == next.isVideo() }); index >= 0 {
-			replaced := s.tracks[index]
-			replaced.Track, replaced.isRemoved, replaced.parser.hasKeyframe = next.Track, false, false
-		}
+		s.ensureTrack(next.Track)
 	}
 	for _, owner := range s.tracks {
 		if owner.isRemoved {
@@ -56,7 +64,6 @@ func (s *Source) SetTracks(declared []Track, now time.Time) {
 		}
 	}
 	s.tracks = slices.DeleteFunc(s.tracks, func(owner *track) bool { return owner.isRemoved && !owner.isJoined && !owner.hasJumped() })
-	slices.SortFunc(s.tracks, compareTracks)
 }
 
 // isSending reports whether owner delivers usable frames, as far as the other tracks show.
@@ -70,24 +77,42 @@ func (s *Source) listMeasuredTracks() []*track {
 	return slices.DeleteFunc(slices.Clone(s.tracks), func(candidate *track) bool { return !candidate.isMeasured() })
 }
 
+func (s *Source) countProbeBytes() (byteCount int) {
+	for _, current := range s.tracks {
+		byteCount += current.probeBytes
+	}
+	return byteCount
+}
+
+// mayExtendProbe reports whether s has the memory to probe for longer than its tracks need.
+func (s *Source) mayExtendProbe() bool { return s.countProbeBytes() < maxProbeBytes/2 }
+
+// awaitsDeclaredTrack reports whether the layout of s should wait for the first frame of a declared track.
+func (s *Source) awaitsDeclaredTrack(now time.Time) bool {
+	return now.Sub(s.firstSampleAt) < declaredTrackTimeout && s.mayExtendProbe() && slices.ContainsFunc(s.tracks, func(candidate *track) bool {
+		return candidate.newestAt.IsZero() && !candidate.isRemoved && !s.isRejected(candidate, now)
+	})
+}
+
+// isProbeComplete reports whether some track is measured, and every track that sends.
+func (s *Source) isProbeComplete(now time.Time) bool {
+	isAwaited := func(candidate *track) bool { return !candidate.isMeasured() && s.isSending(candidate, now) }
+	return slices.ContainsFunc(s.tracks, (*track).isMeasured) && !slices.ContainsFunc(s.tracks, isAwaited)
+}
+
 // probeSample adds next to the probe of owner. It then activates s, or lets owner join it, if enough is measured.
 func (s *Source) probeSample(owner *track, next sample, now time.Time) {
 	owner.appendToProbe(next)
-	probeBytes := 0
-	for _, current := range s.tracks {
-		probeBytes += current.probeBytes
-	}
-	isAwaited := func(candidate *track) bool { return !candidate.isMeasured() && s.isSending(candidate, now) }
 	switch {
-	case probeBytes > maxProbeBytes:
+	case s.countProbeBytes() > maxProbeBytes:
 		s.fail(fmt.Errorf("more than %d bytes arrived before every track had its second keyframe", maxProbeBytes))
 	case s.isActive:
 		s.joinTrack(owner, now)
-	case owner.isMeasured() && !slices.ContainsFunc(s.tracks, isAwaited):
+	case owner.isMeasured() && s.isProbeComplete(now) && !s.awaitsDeclaredTrack(now):
 		if s.measuredAt.IsZero() {
 			s.measuredAt = now
 		}
-		s.packager.admitSource(s, now)
+		s.packager.admitSource(s, false, now)
 	}
 }
 

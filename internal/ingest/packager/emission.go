@@ -183,9 +183,6 @@ func (r *rendition) replaceForeignAudio(samples []sample, now time.Time) (kept [
 			continue
 		}
 		r.source.recordRenditionLoss(r.name, r.audio, convertToBit(!next.isGenerated), reasonNewFormat, now)
-		if r.audioFormat == nil {
-			continue
-		}
 		if (r.audioEnd - next.dts).Abs() > r.audioFormat.getFrameDuration() {
 			r.audioEnd = next.dts
 		}

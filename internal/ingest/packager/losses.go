@@ -62,7 +62,7 @@ func (s *Source) recordPacketLoss(owner *track, frame Frame, now time.Time) {
 
 // discardProbe records the probe of owner as lost, and clears it. s must then be measured again.
 func (s *Source) discardProbe(owner *track, reason string, now time.Time) {
-	s.recordLoss(owner, len(owner.takeProbe()), reason, now)
+	s.recordLoss(owner, countEncodedSamples(owner.takeProbe()), reason, now)
 	s.measuredAt = time.Time{}
 }
 

@@ -8,6 +8,7 @@
 //   - A run is the time during which some source is active. It has one media time, one part target and one list of
 //     segment boundaries. A source that joins a run is shifted onto those boundaries.
 //   - A rendition is one video track, with the connection's audio track if there is exactly one, or any other audio track.
+//     A variant neither gains nor loses its audio during a broadcast.
 //   - Tracks are independent. Each one probes, joins, changes its format, pauses and fails by itself, and the others
 //     lose no frame. Source time is the timeline that the tracks of a connection share.
 //   - Each frame of a source is appended once, or counted in a report.
@@ -31,12 +32,13 @@ const (
 	silenceMargin = 500 * time.Millisecond
 )
 
-// Output is the part of sequencer.Sequencer that a Packager uses.
+// Output is the part of sequencer.Input that a Packager uses.
 type Output interface {
 	StartRun(isResumed bool, now time.Time) *sequencer.Run
 	Describe(*segment.Multivariant)
 	Append(media sequencer.Media, now time.Time) error
 	SetEncoderEnded(hasEnded bool, now time.Time)
+	IsBroadcastOver(now time.Time) bool
 	ReportProblem(format string, arguments ...any)
 }
 
@@ -50,6 +52,8 @@ type Packager struct {
 	output  Output
 	sources []*Source
 	run     *run
+	// audioLayouts belong to the addresses that have had video in this broadcast.
+	audioLayouts []audioLayout
 }
 
 // New returns a packager without sources. The caller sets its exported fields.
@@ -122,6 +126,9 @@ func (p *Packager) startRun(now time.Time) {
 		}
 	}
 	slices.SortStableFunc(measured, func(a, b *Source) int { return compareTracks(a.listMeasuredTracks()[0], b.listMeasuredTracks()[0]) })
+	if p.output.IsBroadcastOver(now) {
+		p.audioLayouts = nil
+	}
 	previous := p.run
 	if p.run = newRun(p.output.StartRun(false, now), measured, p.PartDuration, now); previous != nil {
 		p.run.followRun(previous)
@@ -149,7 +156,7 @@ func (p *Packager) activateSources(sources []*Source, reference *Source, now tim
 		if current.listMeasuredTracks()[0].isVideo() && !slices.ContainsFunc(p.sources, hasRunningVideo) {
 			p.run.measureSegmentDuration(sources)
 		}
-		if current.err = current.createRenditions(p.run); current.err != nil {
+		if current.err = current.createRenditions(p.run, now); current.err != nil {
 			continue
 		}
 		current.hasPublished, current.measuredAt, current.closedSibling, reference = true, time.Time{}, nil, cmp.Or(reference, current)

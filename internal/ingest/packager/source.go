@@ -160,6 +160,7 @@ func (s *Source) fail(err error) {
 
 // deactivate publishes the samples that the renditions of s hold, and returns s to probing.
 func (s *Source) deactivate(now time.Time) {
+	s.recordAudioLayout()
 	s.padAudio(now)
 	for _, current := range s.renditions {
 		current.finish(now)

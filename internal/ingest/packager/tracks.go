@@ -117,12 +117,12 @@ func (s *Source) probeSample(owner *track, next sample, now time.Time) {
 }
 
 // createRenditions decides the layout of s from its measured tracks, and joins them. The caller routes their probes.
-func (s *Source) createRenditions(owner *run) error {
-	measured := s.listMeasuredTracks()
-	lead, videoCount := measured[0], countVideoTracks(measured)
-	if s.hasVideo, s.multiplexed = videoCount > 0, nil; s.hasVideo && len(measured) == videoCount+1 {
-		s.multiplexed = measured[videoCount]
+func (s *Source) createRenditions(owner *run, now time.Time) error {
+	lead := s.listMeasuredTracks()[0]
+	if s.hasVideo, s.multiplexed = lead.isVideo(), nil; s.hasVideo {
+		s.multiplexed = s.applyAudioLayout(lead, now)
 	}
+	measured := s.listMeasuredTracks()
 	for _, current := range s.tracks {
 		current.renditionName, current.pause = "", pause{}
 	}
@@ -150,37 +150,28 @@ func (s *Source) createRenditions(owner *run) error {
 // joinTrack adds late, which has a probe, to the active source without interrupting the other tracks.
 func (s *Source) joinTrack(late *track, now time.Time) {
 	current, clock := s.packager.run, s.getClock()
-	hasAudio := slices.ContainsFunc(s.tracks, func(other *track) bool { return other.isJoined && !other.isVideo() })
-	isMultiplexed := !late.isVideo() && !hasAudio
 	switch {
 	case late.isVideo() && !s.hasVideo:
 		s.deactivate(now) // The source gets the layout that it would have had from the start. Its audio continues in a probe.
 		return
-	case !isMultiplexed && !late.isMeasured():
+	case !late.isMeasured():
 		return
 	}
 	late.alignProbe(clock, clock)
 	late.prepareJoin(current.partDuration)
-	if isMultiplexed {
-		s.multiplexed = late
-		for _, target := range s.renditions {
-			target.audio = late
-		}
-	} else {
-		name, audio := s.chooseRenditionName(late), s.multiplexed
-		if !late.isVideo() {
-			audio = nil
-		}
-		added := newRendition(name, s, current, late, audio)
-		added.audioCursor = late.probe[0].dts + s.offset
-		if err := current.addRenditions([]*rendition{added}, false); err != nil {
-			s.discardProbe(late, reasonUnusable, now)
-			s.rejectTrack(late.String(), err.Error(), now)
-			return
-		}
-		s.renditions, late.renditionName = append(s.renditions, added), name
-		s.packager.describeRun()
+	name, audio := s.chooseRenditionName(late), s.multiplexed
+	if !late.isVideo() {
+		audio = nil
 	}
+	added := newRendition(name, s, current, late, audio)
+	added.audioCursor = late.probe[0].dts + s.offset
+	if err := current.addRenditions([]*rendition{added}, false); err != nil {
+		s.discardProbe(late, reasonUnusable, now)
+		s.rejectTrack(late.String(), err.Error(), now)
+		return
+	}
+	s.renditions, late.renditionName = append(s.renditions, added), name
+	s.packager.describeRun()
 	late.isJoined = true
 	for _, next := range late.takeProbe() {
 		s.routeSample(late, next, now)

@@ -68,7 +68,7 @@ func TestTrackThatStartsLateCostsTheOthersNoFrame(t *testing.T) {
 		codec                  packager.Codec
 		id, audioCount         int
 		expectedRenditionCount int
-	}{{packager.CodecAAC, 0, 1, 2}, {packager.CodecAAC, 1, 2, 3}, {packager.CodecH264, 1, 1, 2}} {
+	}{{packager.CodecAAC, 0, 1, 3}, {packager.CodecAAC, 1, 2, 3}, {packager.CodecH264, 1, 1, 2}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			recorder, e := packagertest.NewRecorder(), newEncoder(0, 8*time.Second)
 			e.videoCount, e.audioCount = 2, test.audioCount
@@ -83,10 +83,9 @@ func TestTrackThatStartsLateCostsTheOthersNoFrame(t *testing.T) {
 			case test.codec == packager.CodecH264:
 				expectSampleCount(t, lateVariant, 1, 100)
 				expectSampleCount(t, lateVariant, 2, 187)
-			case test.id == 0: // The audio enters both variants at their next keyframe, with a discontinuity.
-				if expectSampleCount(t, lateVariant, 2, 187); !lateVariant[20].Discontinuity || !recorder.Media["video"][20].Discontinuity {
-					t.Error("expected a discontinuity at 4 s")
-				}
+			case test.id == 0: // A variant cannot gain a track.
+				expectTrackCount(t, slices.Concat(recorder.Media["video"], lateVariant), 1)
+				expectSampleCount(t, recorder.Media["audio"], 1, 220)
 			default:
 				expectSampleCount(t, lateVariant, 2, 375)
 				expectSampleCount(t, recorder.Media["audio-2"], 1, 220)

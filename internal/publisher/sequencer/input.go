@@ -64,6 +64,12 @@ func (i *Input) SetEncoderEnded(hasEnded bool, now time.Time) {
 	}
 }
 
+// IsBroadcastOver reports whether the stream has ended, or the grace period after the end of the input's encoder.
+// A standby knows only the latter.
+func (i *Input) IsBroadcastOver(now time.Time) bool {
+	return i.output.IsEnded() || i.hasEnded && !now.Before(i.output.GetEndTime())
+}
+
 // ReportProblem is Sequencer.ReportProblem.
 func (i *Input) ReportProblem(format string, arguments ...any) {
 	i.output.ReportProblem(format, arguments...)

@@ -23,6 +23,8 @@ type Recorder struct {
 	Problems     []string
 	RunCount     int
 	HasEnded     bool
+	// IsEnded is the result of IsBroadcastOver until the next run starts.
+	IsEnded bool
 }
 
 // NewRecorder returns a recorder with parts of 200 ms.
@@ -36,6 +38,7 @@ func NewRecorder() *Recorder {
 // StartRun implements packager.Output.
 func (r *Recorder) StartRun(bool, time.Time) *sequencer.Run {
 	r.RunCount++
+	r.IsEnded = false
 	return &sequencer.Run{}
 }
 
@@ -50,6 +53,9 @@ func (r *Recorder) Append(media sequencer.Media, _ time.Time) error {
 
 // SetEncoderEnded implements packager.Output.
 func (r *Recorder) SetEncoderEnded(hasEnded bool, _ time.Time) { r.HasEnded = hasEnded }
+
+// IsBroadcastOver implements packager.Output.
+func (r *Recorder) IsBroadcastOver(time.Time) bool { return r.IsEnded }
 
 // ReportProblem implements packager.Output.
 func (r *Recorder) ReportProblem(format string, arguments ...any) {

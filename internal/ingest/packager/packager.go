@@ -95,6 +95,9 @@ func (p *Packager) admitSource(candidate *Source, isFinal bool, now time.Time) {
 		}
 		return
 	}
+	if !isFinal && slices.ContainsFunc(p.sources, func(other *Source) bool { return candidate.awaitsBacklog(other, now) }) {
+		return
+	}
 	if reference := p.findRunningSource(now); reference != nil {
 		p.activateSources([]*Source{candidate}, reference, now)
 	} else if closed := candidate.closedSibling; closed != nil && now.Sub(closed.newestAt) < ladderTimeout {

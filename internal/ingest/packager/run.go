@@ -19,8 +19,6 @@ const (
 	// boundaryTolerance is the distance within which two keyframes are simultaneous.
 	boundaryTolerance = 8 * time.Millisecond
 	maxBoundaryCount  = 64
-	// maxArrivalSkew is how much later one connection of an encoder may deliver a timestamp than another.
-	maxArrivalSkew = time.Second
 )
 
 // run holds what the renditions of a stream share.
@@ -104,11 +102,10 @@ func (r *run) chooseOffset(joining, reference *Source) time.Duration {
 		return firstKeyframeTime - lead.probe[0].pts
 	}
 	// Frames that arrive together were captured together, unless the timestamps show that the connections share a clock.
-	offset := reference.newestDTS + reference.offset + joining.newestAt.Sub(reference.newestAt) - joining.newestDTS
-	skew := (offset - reference.offset).Abs()
+	offset, skew := reference.offset+joining.measureClockSkew(reference), joining.measureNewestSkew(reference).Abs()
 	// If a shared clock had stepped forward instead of the connection pausing, skew would be that whole step.
 	hasOnlyPaused := joining.hasJumpedForward && joining.offset == reference.offset && skew < maxForwardStep-lead.frameDuration
-	if skew <= maxArrivalSkew || hasOnlyPaused {
+	if joining.sharesClock(reference) || hasOnlyPaused {
 		offset = reference.offset
 	}
 	if !lead.isVideo() {

@@ -32,6 +32,8 @@ type Source struct {
 	// newestDTS is the source time of the frame that arrived at newestAt.
 	newestDTS time.Duration
 	newestAt  time.Time
+	// newestClock is a copy of the clock of that frame's track.
+	newestClock arrivalClock
 	// firstSampleAt is when the first sample arrived, and measuredAt when the probe became complete. Both may be zero.
 	firstSampleAt, measuredAt time.Time
 	// cues wait for the offset.
@@ -79,6 +81,7 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) {
 func (s *Source) acceptSample(owner *track, next sample, now time.Time) {
 	const advice = "set the encoder's keyframe interval to 1 s, and turn intra refresh off"
 	owner.observeSample(next)
+	s.newestClock = owner.clock
 	s.newestDTS, s.newestAt, s.firstSampleAt = next.dts, next.arrivedAt, cmp.Or(s.firstSampleAt, now)
 	if owner.lacksKeyframes() {
 		reason := fmt.Sprintf("it has no keyframe with parameter sets in %s: %s", maxKeyframeInterval, advice)

@@ -30,6 +30,7 @@ type track struct {
 	hasFrame               bool
 	// newestAt is the arrival time of the last frame.
 	newestAt time.Time
+	clock    arrivalClock
 	// probe holds the samples from the first keyframe until the track joins.
 	probe      []sample
 	probeBytes int
@@ -64,8 +65,9 @@ func (t *track) lacksKeyframes() bool { return t.hasFrame && t.keyframeAge > max
 
 func (t *track) observeSample(next sample) {
 	if !t.hasFrame {
-		t.hasFrame, t.newestDTS, t.keyframeAge = true, next.dts, 0
+		t.hasFrame, t.newestDTS, t.keyframeAge, t.clock = true, next.dts, 0, arrivalClock{}
 	}
+	t.clock.observeSample(next)
 	if step := next.dts - t.newestDTS; next.isKeyframe {
 		t.keyframeAge = 0
 	} else if step > 0 && step <= maxForwardStep {
@@ -111,7 +113,7 @@ func (t *track) alignProbe(start, end time.Duration) {
 	for index, current := range t.probe {
 		t.probe[index] = current.addOffset(offset)
 	}
-	t.shift, t.newestDTS = t.shift+offset, end
+	t.shift, t.newestDTS, t.clock = t.shift+offset, end, arrivalClock{}
 }
 
 // prepareJoin derives the fields of a joined track from the probe. Audio need not be measured.

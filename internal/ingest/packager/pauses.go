@@ -10,7 +10,9 @@ const (
 	// for which MPEG-TS may collect audio. It applies to both media time and the time of arrival, because the first
 	// alone would expire within a long fragment, and the second while the whole connection stalls.
 	pauseTimeout = time.Second
-	// maxTrackLag is the media time after which a track counts as paused however fast the others arrive.
+	// maxFragmentDuration is the media time after which a track counts as paused however fast the others arrive.
+	maxFragmentDuration = maxKeyframeInterval
+	// maxTrackLag is how far a track may stay behind the others after it has delivered its frames.
 	maxTrackLag = 5 * time.Second
 	// variantTimeout is the pause after which a variant stops if another has a picture. Its gaps then make players switch.
 	variantTimeout = 10 * time.Second
@@ -21,8 +23,9 @@ type pause struct {
 	// lastDTS is the source time of that sample, and startClock the source's clock then. Both are valid if hasSample.
 	lastDTS, startClock time.Duration
 	hasSample           bool
-	// noticedAt is when the clock first advanced without the track, or zero.
+	// noticedAt is when the clock first advanced without the track, or zero. length is how far it has advanced.
 	noticedAt  time.Time
+	length     time.Duration
 	isDeclared bool
 }
 
@@ -46,11 +49,12 @@ func (s *Source) fillPausedTracks(now time.Time) {
 		if s.err != nil || !owner.isJoined || !state.hasSample || owner.hasJumped() {
 			continue
 		}
-		length, timeout := clock-state.startClock, maxTrackLag
-		if length > 0 && state.noticedAt.IsZero() {
-			state.noticedAt = now
+		length, timeout := clock-state.startClock, maxFragmentDuration
+		// The time in which no track advanced, as between two fragments, does not count.
+		if earliest := now.Add(-state.length); length > 0 && state.noticedAt.Before(earliest) {
+			state.noticedAt = earliest
 		}
-		if length > 0 && now.Sub(state.noticedAt) >= pauseTimeout {
+		if state.length = length; length > 0 && now.Sub(state.noticedAt) >= pauseTimeout {
 			timeout = pauseTimeout
 		}
 		if length > timeout+owner.frameDuration && !state.isDeclared {
@@ -58,9 +62,9 @@ func (s *Source) fillPausedTracks(now time.Time) {
 			s.ReportProblem(now, "%s", owner.describePause())
 		}
 		end := state.lastDTS + length - timeout + s.offset
-		if !owner.isVideo() {
-			s.fillAudio(owner, max(end, clock-maxTrackLag+s.offset), now) // Video waits for audio, so slow audio is filled too.
-		} else if state.isDeclared {
+		if !owner.isVideo() && length > 0 {
+			s.fillAudio(owner, max(end, state.startClock-maxTrackLag+s.offset), now) // Video waits for audio, so slow audio is filled too.
+		} else if owner.isVideo() && state.isDeclared {
 			s.fillVideo(owner, end, length > variantTimeout, now)
 		}
 	}

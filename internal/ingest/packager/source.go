@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// maxRecentSampleCount bounds track.recentSamples. 1024 frames of AAC last 21 s at 48 kHz.
-const maxRecentSampleCount = 1024
+// maxRecentSampleCount bounds track.recentSamples. 2048 frames of AAC exceed maxFragmentDuration even at 96 kHz.
+const maxRecentSampleCount = 2048
 
 // Source is one connection of an encoder. It probes until every track that sends has a whole segment, and is then active.
 type Source struct {
@@ -80,6 +80,7 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) {
 // acceptSample takes next, which is in source time and continues the timeline of owner.
 func (s *Source) acceptSample(owner *track, next sample, now time.Time) {
 	const advice = "set the encoder's keyframe interval to 1 s, and turn intra refresh off"
+	s.excludeStall(next.arrivedAt)
 	owner.observeSample(next)
 	s.newestClock = owner.clock
 	s.newestDTS, s.newestAt, s.firstSampleAt = next.dts, next.arrivedAt, cmp.Or(s.firstSampleAt, now)

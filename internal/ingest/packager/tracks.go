@@ -72,6 +72,19 @@ func (s *Source) isSending(owner *track, now time.Time) bool {
 	return !hasStopped && !owner.isRemoved && !owner.lacksKeyframes()
 }
 
+// excludeStall restarts the timeout of isSending if the whole connection was silent until now, as between two fragments.
+// It applies to the probing tracks that had kept up with the others.
+func (s *Source) excludeStall(now time.Time) {
+	if now.Sub(s.newestAt) < pauseTimeout {
+		return
+	}
+	for _, owner := range s.tracks {
+		if !owner.isJoined && owner.hasFrame && (s.newestDTS-owner.newestDTS).Abs() < pauseTimeout {
+			owner.newestAt = now
+		}
+	}
+}
+
 // listMeasuredTracks returns the tracks with which s can become active. The first has video if any has.
 func (s *Source) listMeasuredTracks() []*track {
 	return slices.DeleteFunc(slices.Clone(s.tracks), func(candidate *track) bool { return !candidate.isMeasured() })

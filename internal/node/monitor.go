@@ -73,8 +73,8 @@ func (m *monitor) registerMetrics() {
 			Name: "segrelay_stalled_streams", Help: "Streams that have not ended and had no new segment for three target durations.",
 		}, func() float64 { return float64(m.sampleIngest(time.Now()).CountStalledStreams()) })
 		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: "segrelay_reported_rejected_uploads_total", Help: "Uploads that this origin and its connected publishers have rejected.",
-		}, func() float64 { return float64(m.node.origin.GetStatus().RejectedUploads) })
+			Name: "segrelay_reported_rejected_uploads_total", Help: "Uploads that this origin and the publishers have rejected while it ran.",
+		}, func() float64 { return float64(m.node.origin.CountRejectedUploads()) })
 	}
 }
 

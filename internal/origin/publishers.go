@@ -48,12 +48,13 @@ type knownSource struct {
 
 // publisherTable holds the publishers' reports and the sources of each stream.
 type publisherTable struct {
-	reports map[string]receivedReport // by publisher ID
-	sources map[string][]*knownSource // by stream
+	reports    map[string]receivedReport // by publisher ID
+	sources    map[string][]*knownSource // by stream
+	rejections *rejectionCounter
 }
 
 func newPublisherTable() publisherTable {
-	return publisherTable{reports: map[string]receivedReport{}, sources: map[string][]*knownSource{}}
+	return publisherTable{reports: map[string]receivedReport{}, sources: map[string][]*knownSource{}, rejections: &rejectionCounter{latest: map[string]reportedCount{}}}
 }
 
 func (t publisherTable) addReport(report protocol.Report, now time.Time) {
@@ -62,6 +63,7 @@ func (t publisherTable) addReport(report protocol.Report, now time.Time) {
 	if _, isKnown := t.reports[publisherID]; !isKnown && len(t.reports) >= maxReportCount {
 		return
 	}
+	t.rejections.addReport(report, now)
 	t.reports[publisherID] = receivedReport{report, now}
 	for _, stream := range slices.Concat(slices.Collect(maps.Keys(report.Encoders)), slices.Collect(maps.Keys(report.TrackProblems))) {
 		if t.sources[stream] != nil || len(t.sources) < replica.MaxStreams {

@@ -141,10 +141,11 @@ func (c *cutter) predictSegmentEnd() (end time.Duration, isPredictable bool) {
 }
 
 // closePartEarly closes the open part, if it is complete, without waiting for the next sample. end is where its last
-// sample ends, and segmentEnd where the segment is expected to.
+// sample ends, and segmentEnd where the segment is expected to. The last part of a video segment waits, because only
+// the next frame shows whether the keyframe is on time.
 func (c *cutter) closePartEarly(end, segmentEnd time.Duration) {
 	isLast := (end - segmentEnd).Abs() <= boundaryTolerance
-	if end <= c.getLatestPartEnd() && (isLast || end < segmentEnd && c.isFullAt(end)) {
+	if end <= c.getLatestPartEnd() && (isLast && c.isAudio || !isLast && end < segmentEnd && c.isFullAt(end)) {
 		c.closePart(end, isLast)
 	}
 }

@@ -97,10 +97,12 @@ func TestEveryFrameOfDyingConnectionsIsPublishedOrCounted(t *testing.T) {
 
 func TestAudioThatResumesDoesNotInterruptTheVideo(t *testing.T) {
 	recorder := packagertest.NewRecorder()
-	arrivals := slices.DeleteFunc(newEncoder(0, 30*time.Second).generateFrames(recorder.AddSource("", "test")), func(next arrival) bool {
+	source := recorder.AddSource("", "test")
+	arrivals := slices.DeleteFunc(newEncoder(0, 30*time.Second).generateFrames(source), func(next arrival) bool {
 		return next.Codec == packager.CodecAAC && next.at > 2*time.Second && next.at < 25500*time.Millisecond
 	})
 	failures := writeFrames(arrivals)
+	testutil.Must(t, source.Close(true, startTime.Add(30*time.Second)))
 	video, _ := readSamples(recorder.Media["video"], 1, 90000)
 	audio, err := readSamples(recorder.Media["video"], 2, sampleRate)
 	if err != nil || len(failures) > 0 || recorder.RunCount != 1 || len(video)+len(audio) != len(arrivals) {

@@ -42,7 +42,7 @@ func TestAudioIsPublishedWhileTheVideoIsPaused(t *testing.T) {
 			t.Fatalf("part %d at %s was published after %s, with IsFiller %v", part.Part, start, delay, part.IsFiller)
 		}
 	}
-	expectSampleCount(t, parts, 1, 5*25+1+29) // The last keyframe is repeated at 3 s, and each second from 8 to 36 s.
+	expectSampleCount(t, parts, 1, 5*25+29) // The last keyframe is repeated each second from 8 to 36 s.
 	expectSampleCount(t, parts, 2, 1875)
 }
 
@@ -60,6 +60,7 @@ func TestVariantWithoutAPictureYieldsToAnotherAndReturns(t *testing.T) {
 		t.Errorf("expected one run and no standing problem, got %d and %q", recorder.RunCount, actual)
 	}
 	expectSegments(t, recorder.Media["video-2"], "0 1 2 3 4 5 6 7 8 9 10 11 - - - - 16 17 18 19")
+	testutil.Must(t, source.Close(true, startTime.Add(e.duration)))
 	expectSampleCount(t, recorder.Media["video"], 1, 500)
 }
 

@@ -117,7 +117,7 @@ func (r *run) chooseOffset(joining, reference *Source) time.Duration {
 	}
 	// The least shift that puts one of the keyframes on a boundary aligns the segments.
 	var shifts []time.Duration
-	for _, probed := range lead.probe[:lead.segmentSampleCount] {
+	for _, probed := range lead.probe[:lead.search.endIndex] {
 		if start := probed.pts + offset; probed.isKeyframe {
 			nearest := slices.MinFunc(r.boundaries, func(a, b time.Duration) int { return cmp.Compare((a - start).Abs(), (b - start).Abs()) })
 			shifts = append(shifts, nearest+(start-nearest).Round(r.segmentDuration)-start)

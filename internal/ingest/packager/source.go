@@ -69,7 +69,11 @@ func (s *Source) acceptFrame(frame Frame, now time.Time) {
 		owner.parser.hasKeyframe = false
 		return
 	}
-	if next, err := owner.parser.parseFrame(frame, now); err != nil {
+	next, err := owner.parser.parseFrame(frame, now)
+	if err != nil || frame.FollowsLoss {
+		owner.markProbeLoss()
+	}
+	if err != nil {
 		s.recordLoss(owner, convertToBit(len(frame.Data) > 0), reasonUnusable, now)
 		s.rejectTrack(owner.String(), err.Error(), now)
 	} else if len(next.payload) > 0 {
@@ -183,6 +187,9 @@ func (s *Source) HasPublished() bool { return s.hasPublished }
 func (s *Source) Close(hasEnded bool, now time.Time) error {
 	p := s.packager
 	s.resolveJumps(true, now)
+	for _, owner := range s.tracks {
+		owner.search.isFinished = owner.search.endIndex > 0 // No intact segment will follow.
+	}
 	if !s.isActive && s.err == nil && s.isProbeComplete(now) { // It was waiting for a track or for other connections.
 		s.measuredAt = cmp.Or(s.measuredAt, now)
 		p.admitSource(s, true, now)

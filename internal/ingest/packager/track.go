@@ -2,7 +2,6 @@ package packager
 
 import (
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -34,8 +33,7 @@ type track struct {
 	// probe holds the samples from the first keyframe until the track joins.
 	probe      []sample
 	probeBytes int
-	// segmentSampleCount is the length of the first segment in probe, or 0 until that is complete.
-	segmentSampleCount int
+	search     segmentSearch
 	// minCompositionOffset is the least PTS minus DTS in a probe, or 0. ffmpeg delays video that has negative offsets.
 	minCompositionOffset time.Duration
 
@@ -124,54 +122,4 @@ func (t *track) prepareJoin(partDuration time.Duration) {
 	if t.isMeasured() {
 		t.frameDuration, t.bitrate = t.measureProbe().frameDuration, t.estimateBitrate(partDuration)
 	}
-}
-
-// measurement describes the first segment of a track.
-type measurement struct {
-	segmentDuration, frameDuration, keyframeInterval time.Duration
-	// bitrate counts the payloads only.
-	bitrate int
-}
-
-// isMeasured reports whether the probe holds a whole segment.
-func (t *track) isMeasured() bool { return t.segmentSampleCount > 0 }
-
-// appendToProbe requires that the first sample of a probe is a keyframe.
-func (t *track) appendToProbe(next sample) {
-	if len(t.probe) == 1 && !t.isVideo() && next.dts == t.probe[0].dts {
-		t.takeProbe() // GStreamer clamps the timestamp of the priming frame, which would delay all later audio.
-	}
-	if count := len(t.probe); count > 0 {
-		next.dts = max(next.dts, t.probe[count-1].dts) // Sorting by DTS must keep the decoding order.
-	}
-	t.probe, t.minCompositionOffset = append(t.probe, next), min(t.minCompositionOffset, next.pts-next.dts)
-	t.probeBytes += len(next.payload) + sampleOverhead
-	if !t.isMeasured() && next.isKeyframe && next.pts-t.probe[0].pts >= minSegmentDuration {
-		t.segmentSampleCount = len(t.probe) - 1
-	}
-}
-
-func (t *track) takeProbe() (taken []sample) {
-	taken, t.probe, t.probeBytes, t.segmentSampleCount = t.probe, nil, 0, 0
-	return taken
-}
-
-// measureProbe requires isMeasured.
-func (t *track) measureProbe() measurement {
-	var steps []time.Duration
-	byteCount := 0
-	for index, current := range t.probe[:t.segmentSampleCount] {
-		steps = append(steps, max(t.probe[index+1].dts-current.dts, minFrameDuration))
-		byteCount += len(current.payload)
-	}
-	// The mean removes the rounding of timestamps. Steps far from the median are dropped frames.
-	median := slices.Sorted(slices.Values(steps))[len(steps)/2]
-	steps = slices.DeleteFunc(steps, func(step time.Duration) bool { return (step - median).Abs() > median/2 })
-	var sum time.Duration
-	for _, step := range steps {
-		sum += step
-	}
-	duration := t.probe[t.segmentSampleCount].pts - t.probe[0].pts
-	second := t.probe[1+slices.IndexFunc(t.probe[1:], func(candidate sample) bool { return candidate.isKeyframe })]
-	return measurement{duration, sum / time.Duration(len(steps)), second.pts - t.probe[0].pts, computeBitrate(byteCount, duration)}
 }

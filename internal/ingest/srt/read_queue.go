@@ -29,10 +29,20 @@ func acceptConnection(request gosrt.ConnRequest) (gosrt.Conn, error) {
 		return nil, err
 	}
 	// Other implementations of gosrt.Conn have no such queue. TestPacketsThatAreDueAtOnceAreAllRead fails if the library renames it.
-	if queue := reflect.Indirect(reflect.ValueOf(conn)).FieldByName("readQueue"); queue.IsValid() {
-		reflect.NewAt(queue.Type(), queue.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(make(chan packet.Packet, readQueueSize)))
+	if queue, isFound := findUnexportedField(conn, "readQueue").(*chan packet.Packet); isFound {
+		*queue = make(chan packet.Packet, readQueueSize)
 	}
+	resetRoundTripEstimate(conn)
 	return conn, nil
+}
+
+// findUnexportedField returns a pointer to the field of conn called name, or nil.
+func findUnexportedField(conn gosrt.Conn, name string) any {
+	field := reflect.Indirect(reflect.ValueOf(conn)).FieldByName(name)
+	if !field.IsValid() {
+		return nil
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface()
 }
 
 // waitForAccept returns when no call of acceptConnection is in progress.

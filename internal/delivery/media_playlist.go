@@ -254,6 +254,9 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if t.fileName == playlist.PartPlaylistName {
 			t.session.UseParts()
 		}
+		if identifyPlayer(request) == libavformatPlayer {
+			t.session.SetFixedRendition()
+		}
 		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
 		} else if verdict == admission.RefuseSwitch {

@@ -35,9 +35,10 @@ type Session struct {
 	table         *Table
 	token, stream string
 	// action holds an admission.Action.
-	action    atomic.Int32
-	usesParts atomic.Bool
-	isRemoved atomic.Bool // no longer in the table
+	action            atomic.Int32
+	usesParts         atomic.Bool
+	hasFixedRendition atomic.Bool
+	isRemoved         atomic.Bool // no longer in the table
 
 	mu sync.Mutex
 	// isActive means that the session has a reservation and counts as a viewer.

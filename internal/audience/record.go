@@ -26,6 +26,9 @@ type Record struct {
 	older          *Record
 	reportedStream *streamCounter
 	isRemoved      atomic.Bool
+	// byteRateUse sums the arguments of ObserveByteRateUse since the last tick.
+	byteRateUse     atomic.Int64
+	byteRateDivisor atomic.Int32
 
 	mu                       sync.Mutex
 	startedAt, lastRequestAt time.Time
@@ -45,6 +48,8 @@ type Record struct {
 	lateCount, stallCount          int
 	stalledAt                      time.Time
 	isStallCounted                 bool
+	// utilization is the recent share of its undivided byte rate that the session has used here.
+	utilization float64
 	// bufferMilliseconds is -1 unless the player sends CMCD.
 	bufferMilliseconds int
 }

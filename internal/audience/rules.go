@@ -20,12 +20,14 @@ const (
 	maxShardSize = MaxRuleCount / shardCount
 )
 
-// Rule ends sessions of one subject, or one session.
+// Rule ends sessions of one subject, or ends or slows one session.
 type Rule struct {
 	// Version decides between two rules for one subject: the higher one applies.
 	Version uint64 `json:"version"`
 	// EndsBefore is the order of joins below which sessions end. It is 0 for a revocation that was lifted.
 	EndsBefore uint64 `json:"ends_before,omitempty"`
+	// ByteRateDivisor is the number of edges among which one session's byte rate is divided, or 0.
+	ByteRateDivisor int `json:"byte_rate_divisor,omitempty"`
 	// ExpiresAt is in Unix seconds. Zero is never.
 	ExpiresAt int64 `json:"expires_at,omitempty"`
 }

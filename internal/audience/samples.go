@@ -13,6 +13,8 @@ const (
 	sampleSize = 24
 	// issueTimeTolerance covers the rounding of a token's issue time, and the time to the first request on another edge.
 	issueTimeTolerance = 2 * time.Second
+	// utilizationScale is the encoding of a utilization of 1.
+	utilizationScale = 8000
 )
 
 // sessionSample describes a time in which a session has played on one node without becoming idle.
@@ -21,7 +23,8 @@ type sessionSample struct {
 	// start and end count from the creation of the stream's counter, on the node's monotonic clock.
 	start, end time.Duration
 	// ageAtStart is the time from the join to start, or 0 if that is within issueTimeTolerance.
-	ageAtStart time.Duration
+	ageAtStart  time.Duration
+	utilization float64
 }
 
 // sessionSampler collects a node's sessions for the Samples, Periods and Subjects of a StreamReport.
@@ -31,13 +34,17 @@ type sessionSampler struct {
 	subjects  []string
 }
 
-// add ignores a record without a subject, and a join that no request has followed: a flood of those would fill
-// the report, and evict the subject's playing sessions from a SubjectTable. The caller holds record.mu.
+// add ignores a record without a subject unless several clients may share it. It also ignores a join that no request has followed:
+// a flood of those would fill the report, and evict the subject's playing sessions from a SubjectTable. The caller holds record.mu.
 func (s *sessionSampler) add(record *Record) {
-	if record.Subject == "" || record.arrival.IsJoin && !record.lastRequestAt.After(record.startedAt) {
+	mayBeShared := record.utilization > minAnonymousUtilization || record.GetByteRateDivisor() > 1
+	if record.Subject == "" && !mayBeShared || record.arrival.IsJoin && !record.lastRequestAt.After(record.startedAt) {
 		return
 	}
-	sample := sessionSample{keys: record.Keys, start: record.playingSince.Sub(s.startedAt), end: record.lastRequestAt.Sub(s.startedAt)}
+	sample := sessionSample{keys: record.Keys, start: record.playingSince.Sub(s.startedAt), end: record.lastRequestAt.Sub(s.startedAt), utilization: record.utilization}
+	if record.Subject == "" {
+		sample.keys.streamSubject = sample.keys.id
+	}
 	if age := record.playingSince.Sub(record.IssuedAt); age > issueTimeTolerance {
 		sample.ageAtStart = age
 	}
@@ -57,7 +64,7 @@ func (s *sessionSampler) encode(report *StreamReport) {
 		}
 		report.Samples = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(report.Samples, key), sample.keys.id)
 		report.Samples = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(report.Samples, sample.keys.issuedAt), uint32(s.startedAt.Add(sample.end).Unix()))
-		for _, value := range []int64{sample.start.Milliseconds(), sample.end.Milliseconds(), sample.ageAtStart.Milliseconds()} {
+		for _, value := range []int64{sample.start.Milliseconds(), sample.end.Milliseconds(), sample.ageAtStart.Milliseconds(), int64(sample.utilization * utilizationScale)} {
 			report.Periods = binary.AppendVarint(report.Periods, value)
 		}
 		if isSeen[key] && len(report.Subjects) < maxNamedSubjectCount {
@@ -79,7 +86,7 @@ func (r StreamReport) decodeSamples() iter.Seq[sessionSample] {
 		readDuration := func() time.Duration { return time.Duration(readValue()) * time.Millisecond }
 		for encoded := r.Samples; len(encoded) >= sampleSize; encoded = encoded[sampleSize:] {
 			keys := SessionKeys{streamSubject: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint64(encoded[8:])}
-			sample := sessionSample{keys, readDuration(), readDuration(), readDuration()}
+			sample := sessionSample{keys, readDuration(), readDuration(), readDuration(), float64(readValue()) / utilizationScale}
 			if !isComplete || !yield(sample) {
 				return
 			}

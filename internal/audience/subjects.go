@@ -41,6 +41,7 @@ type playingPeriod struct {
 	// start and end count from the createdAt of clock, and joinedAt from that of joinClock.
 	clock, joinClock     *counterClock
 	start, end, joinedAt time.Duration
+	utilization          float64
 }
 
 func (p playingPeriod) getStart() time.Duration { return p.clock.createdAt + p.start }
@@ -68,7 +69,7 @@ func NewSubjectTable() *SubjectTable {
 }
 
 // AddReports merges the reports' samples, and returns the rules that end each subject's oldest sessions
-// above its limit. getLimit returns a stream's limit, or 0 for none.
+// above its limit, or divide a byte rate. getLimit returns a stream's limit, or 0 for none.
 func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string) int, now time.Time) Rules {
 	t.startedAt = cmp.Or(t.startedAt, now)
 	if now.Sub(t.rotatedAt) > sampleRetention {
@@ -95,6 +96,7 @@ func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string)
 		for _, sessionID := range t.evaluateSubject(key, names[key], limit) {
 			rules[sessionID] = Rule{Version: 1, EndsBefore: math.MaxUint64, ExpiresAt: now.Add(limitRetention).Unix()}
 		}
+		addByteRateRules(rules, t.current[key], now)
 	}
 	return rules
 }
@@ -121,7 +123,10 @@ func (t *SubjectTable) addSample(sample sessionSample, clock *counterClock) int 
 		}
 		delete(t.previous, key)
 	}
-	added := playingPeriod{sessionID: sample.keys.id, clock: clock, start: sample.start, end: sample.end, joinClock: clock, joinedAt: sample.start - sample.ageAtStart}
+	added := playingPeriod{
+		sessionID: sample.keys.id, clock: clock, start: sample.start, end: sample.end,
+		joinClock: clock, joinedAt: sample.start - sample.ageAtStart, utilization: sample.utilization,
+	}
 	periods = slices.DeleteFunc(periods, func(known playingPeriod) bool {
 		if known.sessionID != added.sessionID {
 			return false

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -157,14 +158,14 @@ func (t *Tracker) GetReport() Report { return *t.report.Load() }
 func (t *Tracker) Tick(now time.Time) {
 	t.tickMu.Lock()
 	defer t.tickMu.Unlock()
-	wasPaused := !t.tickedAt.IsZero() && now.Sub(t.tickedAt) > pauseThreshold
+	elapsed := now.Sub(cmp.Or(t.tickedAt, now))
 	t.tickedAt = now
 	events := t.addNewRecords(now)
 	for _, counter := range t.streams {
 		counter.startTick(now)
 	}
 	for _, record := range t.counted {
-		events = t.advanceRecord(events, record, wasPaused, now)
+		events = t.advanceRecord(events, record, elapsed, now)
 	}
 	t.counted = slices.DeleteFunc(t.counted, (*Record).IsRemoved)
 	report := Report{Streams: map[string]StreamReport{}}
@@ -198,18 +199,19 @@ func (t *Tracker) addNewRecords(now time.Time) (events []event) {
 
 // advanceRecord counts only time between two requests, so a session that has moved or ended is never on
 // two nodes. It appends the record's event, if it has one, to events.
-func (t *Tracker) advanceRecord(events []event, r *Record, wasPaused bool, now time.Time) []event {
+func (t *Tracker) advanceRecord(events []event, r *Record, elapsed time.Duration, now time.Time) []event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	counter, reason := r.reportedStream, t.FindEndReason(r.Keys)
 	counter.usedAt = now
+	r.updateByteRate(elapsed, t.Limits.Get(getByteRateKey(r.Keys.id)))
 	isIdle := now.Sub(r.lastRequestAt) > max(idleSegmentCount*r.segmentDuration, minIdleTimeout)
 	if isIdle {
 		r.isRemoved.Store(true)
 		t.records.Delete(r.Token)
 	}
 	isAbsent := reason != "" || r.nextEdge != ""
-	if r.isEndLogged = r.isEndLogged && isAbsent; r.isEndLogged || wasPaused {
+	if r.isEndLogged = r.isEndLogged && isAbsent; r.isEndLogged || elapsed > pauseThreshold {
 		r.playingSince, r.countedUntil = r.lastRequestAt, r.lastRequestAt
 	}
 	if r.isEndLogged {

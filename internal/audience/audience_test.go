@@ -27,7 +27,7 @@ func requestSegment(tracker *Tracker, identity Identity, now time.Time) *Record 
 		record = tracker.Start(identity, Arrival{IsJoin: now.Equal(identity.IssuedAt)}, now)
 	}
 	record.ObserveRequest(now, 0)
-	record.ObserveVariant("720p", time.Second)
+	record.ObserveVariant("720p", time.Second, MediaPosition{MSN: uint64(now.Unix())})
 	return record
 }
 
@@ -287,7 +287,7 @@ func BenchmarkViewerSecond(b *testing.B) {
 				record := tracker.Find(token)
 				record.ObserveRequest(now, 0, list)
 				tracker.FindEndReason(record.Keys)
-				record.ObserveVariant("720p", time.Second)
+				record.ObserveVariant("720p", time.Second, MediaPosition{})
 				record.ObserveDelivery(1, now, now)
 			}
 			tracker.Tick(now)

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"strings"
@@ -34,8 +35,7 @@ type Record struct {
 	startedAt, lastRequestAt time.Time
 	// playingSince is the start of the time in which the session has played here without an interruption.
 	playingSince time.Time
-	// countedUntil is the end of the watch time that the stream's counter includes.
-	countedUntil time.Time
+	watched      watchTimer
 	// nextEdge is set while the last answer was a redirect to that edge.
 	nextEdge string
 	// isEndLogged is true from the log line of a move or an end until the session plays here again.
@@ -84,13 +84,17 @@ func (r *Record) countStall(now time.Time) {
 	r.stalledAt = now
 }
 
-// ObserveVariant notes a request for media of a variant.
-func (r *Record) ObserveVariant(rendition string, segmentDuration time.Duration) {
+// ObserveVariant notes a request for media of a variant. It follows that request's ObserveRequest.
+func (r *Record) ObserveVariant(rendition string, segmentDuration time.Duration, position MediaPosition) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if rendition != r.rendition && !slices.Contains(r.renditions, rendition) {
 		r.renditions = append(r.renditions, rendition)
 	}
+	if isFirst := r.rendition == ""; isFirst && !r.arrival.IsJoin || !isFirst && position.skipsAfter(r.watched.position) {
+		r.watched.interrupt(cmp.Or(r.watched.position.PartDuration, r.segmentDuration), r.lastRequestAt)
+	}
+	r.watched.position, r.watched.requestedAt = position, r.lastRequestAt
 	r.rendition, r.segmentDuration, r.nextEdge = rendition, segmentDuration, ""
 }
 

@@ -75,7 +75,7 @@ type Arrival struct {
 func (t *Tracker) Start(identity Identity, arrival Arrival, now time.Time) *Record {
 	record := &Record{
 		Identity: identity, Keys: identity.ComputeKeys(), arrival: arrival, roundTripTime: arrival.RoundTripTime,
-		startedAt: now, lastRequestAt: now, playingSince: now, countedUntil: now, segmentDuration: time.Second, bufferMilliseconds: -1,
+		startedAt: now, lastRequestAt: now, playingSince: now, watched: watchTimer{countedUntil: now}, segmentDuration: time.Second, bufferMilliseconds: -1,
 	}
 	if found, exists := t.records.LoadOrStore(identity.Token, record); exists {
 		return found.(*Record)
@@ -154,10 +154,20 @@ func (t *Tracker) Search(subject, id string) []Description {
 // GetReport returns the report of the last Tick, which must not be modified.
 func (t *Tracker) GetReport() Report { return *t.report.Load() }
 
+// CountNewSessions calls Tick if a session has started since the last one. The next GetReport includes every earlier Start.
+func (t *Tracker) CountNewSessions(now time.Time) {
+	t.tickMu.Lock()
+	hasNewSessions := t.newest.Load() != nil
+	if t.tickMu.Unlock(); hasNewSessions {
+		t.Tick(now)
+	}
+}
+
 // Tick counts the watch time, ends idle sessions, builds the report and writes the log. A slow log delays no request.
 func (t *Tracker) Tick(now time.Time) {
 	t.tickMu.Lock()
 	defer t.tickMu.Unlock()
+	now = findLaterTime(now, t.tickedAt)
 	elapsed := now.Sub(cmp.Or(t.tickedAt, now))
 	t.tickedAt = now
 	events := t.addNewRecords(now)
@@ -212,14 +222,13 @@ func (t *Tracker) advanceRecord(events []event, r *Record, elapsed time.Duration
 	}
 	isAbsent := reason != "" || r.nextEdge != ""
 	if r.isEndLogged = r.isEndLogged && isAbsent; r.isEndLogged || elapsed > pauseThreshold {
-		r.playingSince, r.countedUntil = r.lastRequestAt, r.lastRequestAt
+		r.playingSince, r.watched.countedUntil = r.lastRequestAt, r.lastRequestAt
 	}
 	if r.isEndLogged {
 		return events
 	}
 	if r.rendition != "" {
-		counter.addWatchTime(r.countedUntil, r.lastRequestAt)
-		r.countedUntil = r.lastRequestAt
+		r.watched.addToCounter(counter, r.lastRequestAt, isAbsent || isIdle)
 	}
 	if r.stallCount > 0 && !r.isStallCounted {
 		r.isStallCounted = true

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
 	"github.com/segrelay/segrelay/internal/session"
@@ -143,7 +144,8 @@ func (h *Handler) scheduleMedia(request *transport.Request, t *target, prepared 
 		result := transport.Result{Response: response, DueAt: schedule.DueAt, IsStartup: schedule.IsLowPriority, IsFirstSegment: schedule.IsFirstSegment, DeliveryObserver: (*deliveryObserver)(t.session)}
 		t.session.Record.Load().ObserveByteRateUse(session.ComputeByteRateUse(&prepared.media, len(response.Body())))
 		if prepared.media.IsVariant {
-			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration)
+			t.session.Record.Load().ObserveVariant(prepared.media.Rendition, prepared.media.Duration,
+				audience.MediaPosition{MSN: prepared.media.MSN, PartIndex: prepared.media.PartIndex, PartDuration: prepared.media.PartDuration})
 		}
 		return result
 	}

@@ -75,7 +75,10 @@ func (n *Node) collectSummaries() []peer.Summary {
 
 func (n *Node) buildSummary() peer.Summary {
 	report, _ := json.Marshal(n.buildReport()) // A Report holds only strings, integers and booleans.
-	return peer.Summary{Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store), Status: report, Audience: n.audience.encodeReport()}
+	return peer.Summary{
+		Name: n.self.Name, ReportedAt: time.Now(), Positions: peer.BuildPositions(n.store), Status: report,
+		Audience: n.audience.encodeReport(), FinalAudiences: n.peers.ListFinalAudiences(),
+	}
 }
 
 // buildReport adds the values that change at once, such as the parent, to the monitor's last sample.

@@ -83,8 +83,8 @@ func (a *audienceRole) maintainRules(ctx context.Context) {
 	}
 }
 
-// waitForFinalReport gives the last counts of a drained node the time to pass its parent, which
-// forgets a child's summary when the child exits. Each of the two hops takes up to a second.
+// waitForFinalReport gives the last counts of a drained node the time to pass its parent.
+// Each of the two hops takes up to a second.
 func (a *audienceRole) waitForFinalReport(ctx context.Context) {
 	if a.Tick(time.Now()); len(a.GetReport().Streams) > 0 {
 		protocol.Sleep(ctx, 2*time.Second)
@@ -130,6 +130,7 @@ func (a *audienceRole) serveRevocation(writer http.ResponseWriter, request *http
 
 // encodeReport returns the Audience of the node's summary.
 func (a *audienceRole) encodeReport() (encoded json.RawMessage) {
+	a.CountNewSessions(time.Now())
 	if report := a.GetReport(); len(report.Streams) > 0 {
 		encoded, _ = json.Marshal(report) // A Report has only finite numbers.
 	}

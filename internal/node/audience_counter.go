@@ -62,11 +62,20 @@ func (c *audienceCounter) addReports() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reports := []audience.Report{c.node.audience.GetReport()}
+	decodeReports := func(age time.Duration, encodedReports ...json.RawMessage) {
+		for _, encoded := range encodedReports {
+			if report := (audience.Report{}); encoded != nil && json.Unmarshal(encoded, &report) == nil {
+				report.AddAge(age)
+				reports = append(reports, report)
+			}
+		}
+	}
+	decodeReports(0, c.node.peers.ListFinalAudiences()...)
 	for _, summary := range c.node.peers.GetSummaries(true) {
-		var report audience.Report
-		if summary.Audience != nil && !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) && json.Unmarshal(summary.Audience, &report) == nil {
-			report.AddAge(summary.Age)
-			reports, c.reportedAt[summary.Name] = append(reports, report), summary.ReportedAt
+		if !summary.ReportedAt.Equal(c.reportedAt[summary.Name]) {
+			c.reportedAt[summary.Name] = summary.ReportedAt
+			decodeReports(summary.Age, summary.FinalAudiences...)
+			decodeReports(summary.Age, summary.Audience)
 		}
 	}
 	if c.figures.AddReports(reports, time.Now()) {

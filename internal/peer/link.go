@@ -188,7 +188,12 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 		if encoder.Encode(report) != nil {
 			return
 		}
-		timer.Reset(reportInterval)
+		// A report without summaries must not postpone the next one with them.
+		if remaining := reportInterval - time.Since(summariesSentAt); remaining > 0 {
+			timer.Reset(remaining)
+		} else {
+			timer.Reset(reportInterval)
+		}
 	}
 }
 

@@ -81,6 +81,8 @@ type Server struct {
 	mu             sync.Mutex
 	watchers       map[*watcher]struct{}
 	newestWatchers map[string]*watcher // by name
+	// lostSummaries holds the last Audience of each child whose watch has ended, with that time as ReportedAt.
+	lostSummaries []Summary
 	// All watchers receive topics, and only those that subscribe receive subscriberTopics.
 	topics, subscriberTopics Topics
 }

@@ -21,6 +21,8 @@ type Summary struct {
 	Status json.RawMessage `json:"status,omitempty"`
 	// Audience is the node's audience.Report, which only the origins decode.
 	Audience json.RawMessage `json:"audience,omitempty"`
+	// FinalAudiences is the result of Server.ListFinalAudiences.
+	FinalAudiences []json.RawMessage `json:"final_audiences,omitempty"`
 }
 
 // Position holds the highest values among the heads of one stream's renditions.

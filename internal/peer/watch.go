@@ -75,6 +75,18 @@ func (s *Server) GetSummaries(includeOrigins bool) []Summary {
 	return slices.SortedFunc(maps.Values(newest), func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })
 }
 
+// ListFinalAudiences returns the last Summary.Audience of each child that was lost within summaryTimeout. It may not have
+// been passed on yet, and GetSummaries omits it, because the absence of a summary shows that a node is down.
+func (s *Server) ListFinalAudiences() (audiences []json.RawMessage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lostSummaries = slices.DeleteFunc(s.lostSummaries, func(lost Summary) bool { return time.Since(lost.ReportedAt) > summaryTimeout })
+	for _, lost := range s.lostSummaries {
+		audiences = append(audiences, lost.Audience)
+	}
+	return audiences
+}
+
 func (s *Server) forEachWatcher(visit func(*watcher)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -94,6 +106,11 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		s.mu.Lock()
 		delete(s.watchers, self)
+		for _, summary := range self.summaries {
+			if summary.Name == identity.Name && summary.Audience != nil {
+				s.lostSummaries = append(s.lostSummaries, Summary{ReportedAt: time.Now(), Audience: summary.Audience})
+			}
+		}
 		isNewest, wasChild := s.newestWatchers[identity.Name] == self, self.report.IsParent
 		if isNewest {
 			delete(s.newestWatchers, identity.Name)

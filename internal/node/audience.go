@@ -62,9 +62,9 @@ func (n *Node) startAudienceRole() *audienceRole {
 	n.peers.Handle("GET "+audience.SessionsPath, operators, func(writer http.ResponseWriter, request *http.Request) {
 		admin.WriteJSON(writer, a.Search(request.FormValue("subject"), request.FormValue("id")))
 	})
-	n.registry.MustRegister(viewerCollector{a.Tracker, prometheus.NewDesc("segrelay_stream_viewers",
+	n.registry.MustRegister(viewerCollector{n, a.Tracker, prometheus.NewDesc("segrelay_stream_viewers",
 		"Sessions that play from this node, by stream and rendition. The label zone is the node's.",
-		[]string{"stream", "rendition"}, prometheus.Labels{"zone": n.self.Zone})})
+		[]string{"stream", "rendition", "zone"}, nil)})
 	n.onClose(func() { a.Tick(time.Now()) }) // Logs the sessions that have just ended.
 	n.repeatUntilClose(audience.TickInterval, a.Tick)
 	n.runUntilClose(a.maintainRules)
@@ -139,6 +139,7 @@ func (a *audienceRole) encodeReport() (encoded json.RawMessage) {
 
 // viewerCollector exports the viewers of a tracker's last report.
 type viewerCollector struct {
+	node        *Node
 	tracker     *audience.Tracker
 	description *prometheus.Desc
 }
@@ -148,9 +149,10 @@ func (c viewerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c viewerCollector) Collect(metrics chan<- prometheus.Metric) {
+	self, _ := c.node.cluster.Load().FindNode(c.node.self.Name)
 	for stream, report := range c.tracker.GetReport().Streams {
 		for rendition, viewerCount := range report.ViewersByRendition {
-			metrics <- prometheus.MustNewConstMetric(c.description, prometheus.GaugeValue, float64(viewerCount), stream, rendition)
+			metrics <- prometheus.MustNewConstMetric(c.description, prometheus.GaugeValue, float64(viewerCount), stream, rendition, self.Zone)
 		}
 	}
 }

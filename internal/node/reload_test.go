@@ -5,7 +5,10 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/segrelay/segrelay/internal/admin"
+	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/localcluster"
@@ -73,4 +76,18 @@ func TestRetireClosesTheConnectionOfAnOldBundle(t *testing.T) {
 	testutil.Must(t, authority.IssueBundles(files.Config().CredentialsDirectory, origin.bundle.Identity()))
 	testutil.Must(t, origin.Reload())
 	waitForChildCount(0)
+}
+
+func TestViewerMetricHasTheReloadedZone(t *testing.T) {
+	t.Parallel()
+	files := createClusterFiles(t, config.TierSizes{Origins: 1})
+	origin := startNodeInProcess(t, files, "origin-1", t.TempDir())
+	testutil.Must(t, files.EditConfig(func(settings *config.Cluster) { settings.Nodes[0].Zone = "eu/paris" }))
+	testutil.Must(t, origin.Reload())
+	recordJoin(origin).ObserveVariant("720p", time.Minute, audience.MediaPosition{})
+	origin.audience.Tick(time.Now())
+	families, err := origin.registry.Gather()
+	if actual := admin.IndexMetrics(families).Sum("segrelay_stream_viewers", "zone", "eu/paris"); err != nil || actual != 1 {
+		t.Errorf("expected 1 viewer in the zone eu/paris, got %g and %v", actual, err)
+	}
 }

@@ -87,18 +87,27 @@ type file struct {
 	isWritten bool // the content is in the file, but perhaps only in the page cache
 }
 
-// Open locks the directory and starts the background writer. It succeeds on a full device.
-func Open(options Options) (*Store, error) {
-	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+// LockDirectory creates directory if necessary, and keeps other processes from locking it until the result is closed.
+func LockDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	lock, err := os.Open(options.Directory)
+	lock, err := os.Open(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open data directory: %w", err)
 	}
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		lock.Close()
-		return nil, fmt.Errorf("lock data directory %s, which only one process may use: %w", options.Directory, err)
+		return nil, fmt.Errorf("lock data directory %s, which only one process may use: %w", directory, err)
+	}
+	return lock, nil
+}
+
+// Open locks the directory and starts the background writer. It succeeds on a full device.
+func Open(options Options) (*Store, error) {
+	lock, err := LockDirectory(options.Directory)
+	if err != nil {
+		return nil, err
 	}
 	if options.SyncFile == nil {
 		options.SyncFile = (*os.File).Sync

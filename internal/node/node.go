@@ -16,6 +16,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
+	"github.com/segrelay/segrelay/internal/diskstore"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/routing"
 	"github.com/segrelay/segrelay/internal/tick"
@@ -85,6 +86,11 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	if n.bundle, err = loadBundle(cluster, n.self); err != nil {
 		return err
 	}
+	lock, err := diskstore.LockDirectory(n.options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.onClose(func() { lock.Close() })
 	n.store = cache.NewStore(cache.Limits{
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments, MaxBytes: int64(cluster.Window.MaxBytes),
 		OmitsExpired: n.self.Tier == config.TierEdge,
@@ -238,7 +244,7 @@ func (n *Node) repeatForViewers(interval time.Duration, work func(now time.Time)
 }
 
 // CheckFiles returns the error that Start would return for the cluster file, the bundle,
-// the viewer certificate, the JWT keys or the GeoIP database. It binds no port.
+// the viewer certificate, the JWT keys, the TCP settings or the GeoIP database. It binds no port.
 func CheckFiles(options Options) error {
 	cluster, self, err := loadCluster(options)
 	if err != nil {

@@ -8,12 +8,19 @@ import (
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/delivery"
 	"github.com/segrelay/segrelay/internal/session/jwtauth"
+	"github.com/segrelay/segrelay/internal/transport"
+	"github.com/segrelay/segrelay/internal/transport/server"
 )
 
 // loadViewerSettings maps the cluster file onto the handler's settings, and reads the files that it
 // names. The certificate is nil for plain HTTP.
 func loadViewerSettings(cluster *config.Cluster, self config.Node) (delivery.Settings, *tls.Certificate, error) {
 	viewer := cluster.GetViewer(self)
+	if viewer.CongestionControl != "" {
+		if err := server.CheckSocketOptions(transport.Options{CongestionControl: viewer.CongestionControl}); err != nil {
+			return delivery.Settings{}, nil, fmt.Errorf("viewer.congestion_control: %w", err)
+		}
+	}
 	settings := delivery.Settings{
 		Self: describeEdge(self),
 		Limits: admission.Limits{

@@ -63,6 +63,16 @@ func Listen(options transport.Options) (*Server, error) {
 	return &Server{address: listener.Addr(), engineName: transport.EnginePortable, engine: portable.Start(listener, &options)}, nil
 }
 
+// CheckSocketOptions returns the error that Listen would return for the TCP settings in options. It binds no port.
+func CheckSocketOptions(options transport.Options) error {
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return fmt.Errorf("create a socket: %w", err)
+	}
+	defer syscall.Close(fd)
+	return configureListener(fd, &options)
+}
+
 // Engine returns the engine in use: EngineEpoll or EnginePortable.
 func (s *Server) Engine() transport.Engine { return s.engineName }
 

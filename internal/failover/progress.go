@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/peer"
+	"github.com/segrelay/segrelay/internal/segment"
 )
 
 // progress tracks the next record or part of one followed rendition. It is due once a watched node has heard of it.
@@ -22,6 +23,8 @@ type progress struct {
 	// announcedEnd is one more than the highest MSN that a watched node holds. highestEnd is its maximum, reached at highestEndAt.
 	announcedEnd, highestEnd uint64
 	highestEndAt             time.Duration
+	// highestEpoch is the highest that a watched node has announced.
+	highestEpoch segment.Epoch
 
 	knownTimeline, heldTimeline timeline
 	// availableTimeline has the Policy.availableAt of each record or part. availableAge is the time since that of the next one, or -1.
@@ -57,6 +60,12 @@ const (
 func (p *parent) getRange(key Key, head Head) (peer.Range, bool) {
 	announced, ok := p.observation.Announcement.Streams[key.Stream][key.Rendition]
 	return announced, ok && p.isHealthy && announced.Epoch.Compare(head.Epoch) >= 0
+}
+
+// announcesEpoch reports whether a healthy parent has reached epoch.
+func (p *parent) announcesEpoch(key Key, epoch segment.Epoch) bool {
+	_, ok := p.getRange(key, Head{Epoch: epoch})
+	return ok
 }
 
 func (p *parent) getStage(key Key, head Head) stage {
@@ -157,9 +166,12 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 	var knownEnd, heldEnd position
 	next := newPosition(head.NextMSN, head.PartCount)
 	state.announcedEnd = 0
-	source := p.current
+	source, previousEpoch := p.current, state.highestEpoch
 	for _, watched := range slices.Backward(p.watched) {
 		if announced, ok := watched.getRange(key, head); ok {
+			if announced.Epoch.Compare(state.highestEpoch) > 0 {
+				state.highestEpoch = announced.Epoch
+			}
 			knownEnd, heldEnd = max(knownEnd, getKnownEnd(announced)), max(heldEnd, getHeldEnd(announced))
 			state.announcedEnd = max(state.announcedEnd, announced.Last+1)
 			state.byteRate, state.recordDuration = announced.ByteRate, cmp.Or(announced.RecordDuration, head.TargetDuration)
@@ -183,7 +195,12 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 		p.deliveredDueAt = max(p.deliveredDueAt, state.dueAt)
 		state.advancedAt, state.requestedAt = p.clock, p.clock
 	}
-	if source != state.source || state.dueAge < 0 {
+	// A takeover from a late writer gives the stream another path, on which the earlier failovers say nothing.
+	hasNewPath := state.highestEpoch != previousEpoch && state.dueAge > minDeadline
+	if hasNewPath {
+		state.stream.backoff = 1
+	}
+	if source != state.source || state.dueAge < 0 || hasNewPath && source != nil && source.announcesEpoch(key, state.highestEpoch) {
 		state.requestedAt, state.deficit, state.repairDeficit = p.clock, 0, 0
 	}
 	state.head, state.source, state.dueAt = head, source, p.clock-max(state.dueAge, 0)

@@ -115,6 +115,7 @@ func (o *Origin) serveClaim(w http.ResponseWriter, r *http.Request) {
 
 // decideClaim performs the steps that package replica describes at ClaimSurveyTimeout.
 func (o *Origin) decideClaim(ctx context.Context, stream string, claim replication.Claim) (response replication.ClaimResponse) {
+	claim.IsWriterUnreachable = o.checkWriterUnreachable(ctx, stream, claim)
 	o.update(func(now time.Time) {
 		claim.Deficit = claim.Deficit.AddDelay(o.clocks.measureDelay(claim.Epoch.Publisher, claim.SentAt, now))
 		response, claim = o.replica.BeginClaim(stream, claim, now), o.replica.BuildConsentRequest(stream, claim, now)
@@ -170,14 +171,16 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		neighbors, unreachable = peers, nil
 	}
 	holders := slices.DeleteFunc(neighbors, func(asked *neighbor) bool { return slices.Contains(unreachable, asked.Name) })
-	holders = append(holders, o.surveyTree(ctx, stream, peerResponses, unreachable)...)
+	holders = append(holders, o.surveyTree(ctx, stream, claim, peerResponses, unreachable)...)
 	o.disk.WaitForState(statePersistenceTimeout)
-	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(stream) })
+	o.waitUntil(ctx, &o.changed, replica.ClaimRepairTimeout, func() bool { return o.replica.SkipsRecords(stream) || o.replica.HasNewestRecords(stream) })
 	// Parts can be stored only after their preceding segment, so a grant that must wait for it ends here.
 	if o.update(func(now time.Time) { response = o.replica.BuildGrant(stream, claim, now) }); response.Refusal != "" {
 		return response
 	}
-	o.recoverOpenSegments(ctx, stream, holders)
+	if response.Skipped == nil {
+		o.recoverOpenSegments(ctx, stream, holders)
+	}
 	o.update(func(now time.Time) {
 		response = o.replica.BuildGrant(stream, claim, now)
 		response.ClockOffsets = o.clocks.listOffsets()
@@ -185,7 +188,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	if response.Refusal == "" {
 		o.metrics.grants.Inc()
 		o.options.Logger.Info("epoch granted", "stream", stream, "epoch", claim.Epoch, "forced", claim.IsForced,
-			"replaces_late_writer", response.LateEpoch != segment.Epoch{}, "unreachable_neighbors", unreachable)
+			"replaces_late_writer", response.LateEpoch != segment.Epoch{}, "skips_msns", response.Skipped != nil, "unreachable_neighbors", unreachable)
 	}
 	return response
 }

@@ -23,24 +23,39 @@ type tierSurvey struct {
 
 // surveyTree descends the tree to the first tier that covers the rest. It schedules repairs from the nodes beyond the
 // tier below that are ahead of this origin, and returns them. consents and unreachable are the results of the claim's first survey.
-func (o *Origin) surveyTree(ctx context.Context, stream string, consents []replication.ClaimResponse, unreachable []string) (holders []*neighbor) {
+func (o *Origin) surveyTree(ctx context.Context, stream string, claim replication.Claim, consents []replication.ClaimResponse, unreachable []string) (holders []*neighbor) {
 	neighbors := o.listNeighbors(0)
 	tier := slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return other.IsOrigin })
 	var needsSurvey bool
-	o.update(func(time.Time) { needsSurvey = o.replica.NeedsTreeSurvey(stream, consents, len(neighbors)-len(tier)) })
-	if !needsSurvey || len(o.listNeighbors(1)) == 0 {
+	peerCount := len(neighbors) - len(tier)
+	o.update(func(time.Time) {
+		needsSurvey = !o.replica.SkipsRecords(stream) && o.replica.NeedsTreeSurvey(stream, consents, peerCount)
+	})
+	if !needsSurvey {
 		return nil
 	}
+	isComplete := !slices.ContainsFunc(tier, func(other *neighbor) bool { return slices.Contains(unreachable, other.Name) })
 	// The first survey has the inventories of the tier below, so only its uptimes matter, and only if all its nodes answered.
-	firstTierCount := 0
-	if slices.ContainsFunc(tier, func(other *neighbor) bool { return slices.Contains(unreachable, other.Name) }) {
-		firstTierCount = 1
+	switch {
+	case len(o.listNeighbors(1)) == 0:
+	case isComplete:
+		holders, isComplete = o.surveyTiers(ctx, stream, 0)
+	default:
+		holders, isComplete = o.surveyTiers(ctx, stream, 1)
 	}
+	if !isComplete && len(consents) < peerCount {
+		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim) })
+	}
+	return holders
+}
+
+// surveyTiers implements surveyTree from the Neighbor.IntermediateTierCount firstTierCount on. isComplete is true if every
+// node of the last tier that it asked has answered.
+func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount int) (holders []*neighbor, isComplete bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var surveys []tierSurvey
-	for tier = o.listNeighbors(firstTierCount); len(tier) > 0; tier = o.listNeighbors(firstTierCount + len(surveys)) {
-		nodes := tier
+	for nodes := o.listNeighbors(firstTierCount); len(nodes) > 0; nodes = o.listNeighbors(firstTierCount + len(surveys)) {
 		getHeads := sync.OnceValue(func() map[string]peer.Heads { return o.askHeads(ctx, stream, nodes) })
 		defer time.AfterFunc(time.Duration(len(surveys))*tierOverlapDelay, func() { getHeads() }).Stop()
 		surveys = append(surveys, tierSurvey{nodes, getHeads})
@@ -51,22 +66,26 @@ func (o *Origin) surveyTree(ctx context.Context, stream string, consents []repli
 		o.update(func(now time.Time) {
 			names, isCovering = o.replica.EvaluateTier(stream, answers, len(survey.nodes), now)
 		})
+		if index := slices.IndexFunc(survey.nodes, func(asked *neighbor) bool { _, hasAnswered := answers[asked.Name]; return !hasAnswered }); index >= 0 {
+			o.options.Logger.Warn("nodes did not answer before a grant", "stream", stream,
+				"node_count", len(survey.nodes)-len(answers), "tier_size", len(survey.nodes), "example", survey.nodes[index].Name)
+		}
 		tierHolders := slices.DeleteFunc(survey.nodes, func(other *neighbor) bool { return !slices.Contains(names, other.Name) })
 		o.surveyNeighbors(ctx, tierHolders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 			return o.askInventory(ctx, asked, stream)
 		})
 		holders = append(holders, slices.DeleteFunc(tierHolders, func(holder *neighbor) bool { return holder.IntermediateTierCount == 0 })...)
-		if isCovering {
+		if isComplete = len(answers) == len(survey.nodes); isCovering {
 			break
 		}
 	}
-	return holders
+	return holders, isComplete
 }
 
 // askHeads returns, by name, the heads of the nodes of tier that answer in time.
 func (o *Origin) askHeads(ctx context.Context, stream string, tier []*neighbor) map[string]peer.Heads {
 	answers := map[string]peer.Heads{} // guarded by o.mu
-	unreachable := o.surveyNeighbors(ctx, tier, replica.GetTierTimeout(len(tier)), func(ctx context.Context, asked *neighbor) error {
+	o.surveyNeighbors(ctx, tier, replica.GetTierTimeout(len(tier)), func(ctx context.Context, asked *neighbor) error {
 		conn, err := asked.connection.Connect(ctx)
 		if err != nil {
 			return err
@@ -79,8 +98,14 @@ func (o *Origin) askHeads(ctx context.Context, stream string, tier []*neighbor) 
 		}
 		return err
 	})
-	if len(unreachable) > 0 && ctx.Err() == nil {
-		o.options.Logger.Warn("nodes did not answer before a grant", "stream", stream, "node_count", len(unreachable), "tier_size", len(tier), "example", unreachable[0])
-	}
 	return answers
+}
+
+// checkWriterUnreachable returns the value of claim.IsWriterUnreachable.
+func (o *Origin) checkWriterUnreachable(ctx context.Context, stream string, claim replication.Claim) (isUnreachable bool) {
+	if o.update(func(now time.Time) { isUnreachable = o.replica.MayWriterBeUnreachable(stream, claim, now) }); isUnreachable {
+		answers := o.askHeads(ctx, stream, slices.DeleteFunc(o.listNeighbors(0), func(other *neighbor) bool { return other.IsOrigin }))
+		o.update(func(now time.Time) { isUnreachable = o.replica.IsWriterUnreachable(stream, claim, answers, now) })
+	}
+	return isUnreachable
 }

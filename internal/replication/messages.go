@@ -126,6 +126,9 @@ type Claim struct {
 	IsCorroborated bool `json:"corroborated,omitempty"`
 	// IsWriterLate is set in an origin's request for consent if it finds the present writer late, rather than silent.
 	IsWriterLate bool `json:"writer_late,omitempty"`
+	// IsWriterUnreachable is set by an origin that has found that the present writer's segments do not reach the tier below
+	// in time, although another origin receives them. That origin's lease is then no objection.
+	IsWriterUnreachable bool `json:"writer_unreachable,omitempty"`
 	// LastDelivery is set in an origin's request for consent if it finds the present writer's next segment or part overdue.
 	LastDelivery *Delivery `json:"last_delivery,omitempty"`
 	// Progress is what the claimant has learned from all origins.
@@ -191,6 +194,11 @@ type ClaimResponse struct {
 	Heads map[string]segment.Record `json:"heads,omitempty"`
 	// OpenSegments holds the parts that follow Heads. The new writer closes those segments.
 	OpenSegments map[string]segment.OpenSegment `json:"open_segments,omitempty"`
+	// Skipped, if not nil, covers the MSNs after Heads that the previous writer may have used on nodes from which the origin
+	// cannot copy. The new writer continues above them, and leaves no gap records in between.
+	Skipped *Position `json:"skipped,omitempty"`
+	// IsWriterUnreachable is that of the Claim. Skipped then applies even if the publisher reaches the other origin.
+	IsWriterUnreachable bool `json:"writer_unreachable,omitempty"`
 	// HasSeenLiveWriter is true if the origin has run since a writer was live, and so holds everything that it has relayed
 	// of the newest records. Only a consent has it.
 	HasSeenLiveWriter bool `json:"seen_live_writer,omitempty"`

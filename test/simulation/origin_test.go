@@ -237,8 +237,8 @@ func (o *originProcess) fetchRepair(repair replica.Repair) {
 	holder := o.cluster.hosts[repair.Neighbor.Name]
 	sentAt := o.elapsed
 	sendRequest(o.process, holder, repair.Timeout, func(reply func(*segment.Segment)) {
-		if sendNow := reply; o.host.repairDuration > 0 {
-			reply = func(held *segment.Segment) { holder.process.runAfter(o.host.repairDuration, func() { sendNow(held) }) }
+		if sendNow, duration := reply, o.host.repairDuration+holder.sendDuration; duration > 0 {
+			reply = func(held *segment.Segment) { holder.process.runAfter(duration, func() { sendNow(held) }) }
 		}
 		if repair.Neighbor.IsOrigin {
 			reply(o.cluster.origins[holder].replica.FindSegment(streamName, repair.Rendition, repair.Entry.FileName))
@@ -318,6 +318,17 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 		reply(nil)
 		return
 	}
+	if !o.replica.MayWriterBeUnreachable(streamName, claim, o.now()) || o.cluster.plantedFault == plantReachabilityIgnored {
+		o.decideClaim(claim, reply)
+		return
+	}
+	o.askHeads(o.cluster.shieldHosts, func(answers map[string]peer.Heads) {
+		claim.IsWriterUnreachable = o.replica.IsWriterUnreachable(streamName, claim, answers, o.now())
+		o.decideClaim(claim, reply)
+	})
+}
+
+func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replication.ClaimResponse)) {
 	claim.IsForced = claim.IsForced || o.cluster.plantedFault == plantNoSilenceTimeout
 	if o.cluster.plantedFault == plantLateClaimForced && o.replica.CheckClaim(streamName, claim, o.now()).Refusal == "" {
 		claim = replication.Claim{Epoch: claim.Epoch, IsForced: true}
@@ -357,14 +368,14 @@ func (o *originProcess) serveClaim(claim replication.Claim, reply func(*replicat
 			o.replica.EndGrant(streamName, claim, o.now())
 			reply(response)
 		}
-		o.surveyTree(peerResponses, func(edges []*host) {
+		o.surveyTree(claim, peerResponses, func(edges []*host) {
 			holders := []*host{o.peer}
 			if !isSufficient {
 				holders = slices.Concat(holders, o.cluster.shieldHosts, edges)
 			}
 			o.waiters.waitUntil(o.process, statePersistenceTimeout, o.disk.isStateDurable, func() {
-				o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.HasNewestRecords(streamName) }, func() {
-					if early := o.buildGrant(claim); early.Refusal != "" {
+				o.waiters.waitUntil(o.process, replica.ClaimRepairTimeout, func() bool { return o.replica.SkipsRecords(streamName) || o.replica.HasNewestRecords(streamName) }, func() {
+					if early := o.buildGrant(claim); early.Refusal != "" || early.Skipped != nil {
 						reply(early)
 					} else {
 						o.recoverOpenSegments(holders, func() { reply(o.buildGrant(claim)) })
@@ -415,6 +426,9 @@ type fetchResponse struct {
 
 // serveFetch blocks until the head has reached msn, or that segment has parts after heldPartName.
 func (o *originProcess) serveFetch(renditionName string, msn uint64, heldPartName string, reply func(*fetchResponse)) {
+	if sendNow := reply; o.host.sendDuration > 0 {
+		reply = func(response *fetchResponse) { o.runAfter(o.host.sendDuration, func() { sendNow(response) }) }
+	}
 	isReached := func() bool {
 		held := o.store.Rendition(streamName, renditionName)
 		return held != nil && held.Head().MSN >= msn

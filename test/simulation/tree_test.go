@@ -92,18 +92,21 @@ func (s *shieldProcess) relayToEdge() {
 }
 
 // surveyTree does what the method of package origin does, and passes the edges to copy from to finish.
-func (o *originProcess) surveyTree(consents []replication.ClaimResponse, finish func(holders []*host)) {
+func (o *originProcess) surveyTree(claim replication.Claim, consents []replication.ClaimResponse, finish func(holders []*host)) {
 	c := o.cluster
-	if len(c.edgeHosts) == 0 || c.plantedFault == plantNoTreeSurvey || !o.replica.NeedsTreeSurvey(streamName, consents, 1) {
+	if len(c.edgeHosts) == 0 || c.plantedFault == plantNoTreeSurvey || o.replica.SkipsRecords(streamName) || !o.replica.NeedsTreeSurvey(streamName, consents, 1) {
 		finish(nil)
 		return
 	}
-	o.surveyTier(c.shieldHosts, func(_ []*host, isCovering bool) {
+	o.surveyTier(c.shieldHosts, func(_ []*host, isCovering, _ bool) {
 		if isCovering {
 			finish(nil)
 			return
 		}
-		o.surveyTier(c.edgeHosts, func(holders []*host, _ bool) {
+		o.surveyTier(c.edgeHosts, func(holders []*host, _, isComplete bool) {
+			if !isComplete && len(consents) == 0 && c.plantedFault != plantUnreachablePathIgnored {
+				o.replica.ObserveUnreachablePath(streamName, claim)
+			}
 			askAll(holders, func(holder *host, done func()) {
 				o.askShield(holder, replica.ClaimSurveyTimeout, func(replica.Contact) { done() })
 			}, func() { finish(holders) })
@@ -111,7 +114,14 @@ func (o *originProcess) surveyTree(consents []replication.ClaimResponse, finish 
 	})
 }
 
-func (o *originProcess) surveyTier(tier []*host, finish func(holders []*host, isCovering bool)) {
+func (o *originProcess) surveyTier(tier []*host, finish func(holders []*host, isCovering, isComplete bool)) {
+	o.askHeads(tier, func(answers map[string]peer.Heads) {
+		names, isCovering := o.replica.EvaluateTier(streamName, answers, len(tier), o.now())
+		finish(slices.DeleteFunc(slices.Clone(tier), func(other *host) bool { return !slices.Contains(names, other.name) }), isCovering, len(answers) == len(tier))
+	})
+}
+
+func (o *originProcess) askHeads(tier []*host, finish func(answers map[string]peer.Heads)) {
 	c, answers := o.cluster, map[string]peer.Heads{}
 	askAll(tier, func(asked *host, done func()) {
 		sendRequest(o.process, asked, replica.GetTierTimeout(c.configuredNodeCounts[tier[0]]), func(reply func(*peer.Heads)) {
@@ -126,10 +136,7 @@ func (o *originProcess) surveyTier(tier []*host, finish func(holders []*host, is
 			}
 			done()
 		})
-	}, func() {
-		names, isCovering := o.replica.EvaluateTier(streamName, answers, len(tier), o.now())
-		finish(slices.DeleteFunc(slices.Clone(tier), func(other *host) bool { return !slices.Contains(names, other.name) }), isCovering)
-	})
+	}, func() { finish(answers) })
 }
 
 // askAll calls ask for each of hosts, and finish when each has called done.

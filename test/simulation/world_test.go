@@ -50,6 +50,8 @@ type host struct {
 	faultCount  int
 	// repairDuration is the transfer time of each segment that this origin copies.
 	repairDuration time.Duration
+	// sendDuration is the transfer time of each segment that this origin sends.
+	sendDuration time.Duration
 }
 
 // process runs events until it dies, and defers them while it is paused.

@@ -180,9 +180,14 @@ func (l *Lease) setRequired(required []string, period time.Duration, now time.Ti
 	}
 }
 
+// IsRequired reports whether the rendition name counts.
+func (l *Lease) IsRequired(name string) bool {
+	return len(l.required) == 0 || slices.Contains(l.required, name)
+}
+
 // ensureMeter returns nil for a rendition that does not count.
 func (l *Lease) ensureMeter(name string, period time.Duration, now time.Time) *meter {
-	if l.meters[name] == nil && (len(l.required) == 0 || slices.Contains(l.required, name)) {
+	if l.meters[name] == nil && l.IsRequired(name) {
 		if l.meters == nil {
 			l.meters = map[string]*meter{}
 		}

@@ -10,13 +10,14 @@ import (
 
 // An origin handles a publisher's claim in these steps, and stops at the first refusal:
 //
-//  1. BeginClaim and BuildConsentRequest.
+//  1. If MayWriterBeUnreachable: ask the tier below for its heads, and call IsWriterUnreachable. Then BeginClaim and BuildConsentRequest.
 //  2. In parallel: ask each peer origin to AcceptClaim, for at most GetConsentTimeout, and ask the tier below what it holds,
 //     for at most ClaimSurveyTimeout. Pass the answers to ObserveInventory and ObservePosition. Stop once AreConsentsSufficient.
 //  3. CheckUnansweredClaim if there is a tier below and nobody answered, and ConcludeClaim.
 //     From here on every reachable origin rejects the previous writer. BeginGrant and EndGrant enclose the remaining steps.
 //  4. If NeedsTreeSurvey: ask one tier after the other for its heads, each for at most GetTierTimeout, until
-//     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory.
+//     EvaluateTier finds it covering. Pass the inventories of the holders to ObserveInventory. If no tier covers, see ObserveUnreachablePath.
+//     Steps 4 to 6 have nothing to wait for once SkipsRecords.
 //  5. For at most ClaimRepairTimeout, wait until HasNewestRecords and until the epoch is durable.
 //  6. Pass the parts of the neighbors and holders to StorePart.
 //  7. BuildGrant.
@@ -35,6 +36,9 @@ const (
 	// maxUnconsentedWait bounds the wait for a live writer's copies of the records on a failed peer. It is one window of
 	// 1 s segments, after which no viewer needs them.
 	maxUnconsentedWait = 30 * time.Second
+	// maxStallingWait replaces it while relays answer this origin, so that a takeover would reach their viewers. It covers
+	// the time in which a writer gives up a hung origin and says so.
+	maxStallingWait = 1500 * time.Millisecond
 )
 
 // BeginClaim returns a refusal if CheckClaim does, or if the grant's heads could be below a saved record. The
@@ -126,7 +130,7 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 func needsExpiry(claim replication.Claim, present segment.Epoch) bool {
 	isRestart := claim.IsFirstOfProcess && claim.Epoch.GetPublisherID() == present.GetPublisherID()
 	isAdopted := claim.Epoch == present || claim.Epoch == claim.Progress.Epoch
-	return !claim.IsForced && !isRestart && !isAdopted && present != segment.Epoch{}
+	return !claim.IsForced && !claim.IsWriterUnreachable && !isRestart && !isAdopted && present != segment.Epoch{}
 }
 
 // AcceptClaim adopts an epoch that either origin's CheckClaim has permitted, unless this origin objects. The inventory in its answer is taken
@@ -137,7 +141,11 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 		return response
 	}
 	stream := r.streams[streamName]
+	previous := stream.progress.Epoch
 	r.mergeProgress(streamName, stream, replication.Progress{Epoch: claim.Epoch}, now)
+	if claim.IsWriterUnreachable && previous != claim.Epoch {
+		stream.lateEpoch = previous
+	}
 	return replication.ClaimResponse{Inventory: r.BuildInventory(streamName), LateEpoch: stream.lateEpoch, HasSeenLiveWriter: !stream.liveAt.IsZero()}
 }
 
@@ -145,7 +153,7 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 // That origin is probably slow or cut off itself, so it keeps a running writer, whose newer records those nodes may list.
 func (r *Replica) CheckUnansweredClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
 	response, stream := r.CheckClaim(streamName, claim, now), r.streams[streamName]
-	if response.Refusal == "" && needsExpiry(claim, stream.progress.Epoch) && stream.isWriterRunning(now) && stream.awaitConsent(now) {
+	if response.Refusal == "" && needsExpiry(claim, stream.progress.Epoch) && stream.isWriterRunning(now) && stream.awaitConsent(maxUnconsentedWait, now) {
 		response.Refusal = "the writer is running, and no other node has answered this origin"
 	}
 	return response
@@ -155,12 +163,12 @@ func (s *replicaStream) isWriterRunning(now time.Time) bool {
 	return now.Sub(s.reportedAt) < s.lease.GetSilenceTimeout()
 }
 
-// awaitConsent starts the wait of maxUnconsentedWait if necessary, and reports whether it lasts.
-func (s *replicaStream) awaitConsent(now time.Time) bool {
+// awaitConsent starts the wait if necessary, and reports whether it has lasted less than timeout.
+func (s *replicaStream) awaitConsent(timeout time.Duration, now time.Time) bool {
 	if s.unconsentedAt.IsZero() {
 		s.unconsentedAt = now
 	}
-	return now.Sub(s.unconsentedAt) < maxUnconsentedWait
+	return now.Sub(s.unconsentedAt) < timeout
 }
 
 // ConcludeClaim adopts the claimed epoch unless a peer refused or the survey revealed a live writer.
@@ -175,13 +183,18 @@ func (r *Replica) ConcludeClaim(streamName string, claim replication.Claim, peer
 	if response.Refusal != "" {
 		return response
 	}
-	if len(peerResponses) == 0 {
-		if response.Refusal = r.streams[streamName].checkWithoutConsent(claim, now); response.Refusal != "" {
+	stream, mayLackRecords := r.streams[streamName], claim.IsWriterUnreachable
+	if len(peerResponses) == 0 && !claim.IsWriterUnreachable {
+		if response.Refusal = stream.checkWithoutConsent(claim, now); response.Refusal != "" {
 			response.IsExpired = true
 			return response
 		}
+		mayLackRecords = stream.mayWriterBeAhead(claim, now)
 	}
-	return r.AcceptClaim(streamName, claim, now)
+	if response = r.AcceptClaim(streamName, claim, now); mayLackRecords {
+		r.skipUnseenRecords(stream, claim)
+	}
+	return response
 }
 
 // BeginGrant suspends the lease of the epoch that ConcludeClaim has just adopted, because its writer cannot deliver before
@@ -198,20 +211,29 @@ func (r *Replica) EndGrant(streamName string, claim replication.Claim, now time.
 
 // checkWithoutConsent returns why an origin that does not reach its peer refuses claim although the lease has expired, or "".
 func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Time) string {
-	if claim.IsContested {
-		return "the publisher reaches an origin that sees an active writer, and this origin does not reach it"
+	timeout := maxUnconsentedWait
+	if now.Sub(s.relayAnsweredAt) < 2*ClaimSurveyTimeout {
+		timeout = maxStallingWait
 	}
+	switch isWaiting := s.mayWriterBeAhead(claim, now) && s.awaitConsent(timeout, now); {
+	case claim.IsContested:
+		return "the publisher reaches an origin that sees an active writer, and this origin does not reach it"
+	case isWaiting:
+		return "the writer may be further ahead on the other origin, which this origin does not reach"
+	}
+	return ""
+}
+
+// mayWriterBeAhead reports whether a running writer may have delivered more to the peer that has not answered claim.
+func (s *replicaStream) mayWriterBeAhead(claim replication.Claim, now time.Time) bool {
 	if !needsExpiry(claim, s.progress.Epoch) || s.isSoleOrigin || claim.IsCorroborated {
-		return ""
+		return false
 	}
 	// The slow link may be this origin's own. The writer then has the only reachable copies of what the peer listed.
 	timeout := s.lease.GetSilenceTimeout()
 	isDelivering := !s.lease.IsSilent(now) || now.Sub(s.uploadedAt) < timeout
 	hasOnlyCopy := s.isWriterRunning(now) && (s.lacksParts || s.lacksRecordOf(s.progress) || s.lacksRecordOf(claim.Progress))
-	if s.awaitConsent(now) && (isDelivering || hasOnlyCopy) {
-		return "the writer may be further ahead on the other origin, which this origin does not reach"
-	}
-	return ""
+	return isDelivering || hasOnlyCopy
 }
 
 // lacksRecordOf reports whether the present writer's position in knownProgress is above a rendition's newest record.
@@ -235,14 +257,15 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 		return response
 	}
 	stream := r.streams[streamName]
-	if now.Sub(stream.activeAt) < maxCopyWait && !r.HasNewestRecords(streamName) {
+	if now.Sub(stream.activeAt) < maxCopyWait && !r.SkipsRecords(streamName) && !r.HasNewestRecords(streamName) {
 		return replication.ClaimResponse{Refusal: "the origin is copying the previous writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
 	response.IsUnconfirmed = !stream.isConfirmed
 	if !stream.deliveredAt.IsZero() {
 		response.Silence = now.Sub(stream.deliveredAt)
 	}
-	response.Heads, response.OpenSegments = map[string]segment.Record{}, r.listOpenSegments(streamName)
+	response.Heads, response.Skipped, response.IsWriterUnreachable = map[string]segment.Record{}, stream.skip.position, stream.skip.isWriterUnreachable
+	response.OpenSegments = r.listOpenSegments(streamName)
 	for name, rendition := range stream.renditions {
 		if newest := rendition.segments.GetNewest(); newest != nil {
 			response.Heads[name] = newest.Record

@@ -19,7 +19,9 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 	if added.Kind == segment.KindMedia && !added.IsFiller {
 		renewal.Duration = added.Duration
 	}
-	s.lease.Renew(renewal, listAudioVideoRenditions(added.Multivariant), now)
+	required := listAudioVideoRenditions(added.Multivariant)
+	s.lease.Renew(renewal, required, now)
+	s.receivedLease.Renew(renewal, required, now)
 	if added.PartTarget > 0 { // The segment's upload carries its last part.
 		s.lease.ObservePart(added.PartTarget, now)
 	}
@@ -27,12 +29,20 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 
 // transferLease starts the lease of the epoch that has replaced previous.
 func (s *replicaStream) transferLease(previous segment.Epoch, now time.Time) {
+	s.wasSoleOrigin = s.isSoleOrigin && !s.lacksParts && !s.liveAt.IsZero() || s.wasSoleOrigin && !s.lease.HasBegun()
 	s.lateEpoch, s.isSoleOrigin, s.lacksParts, s.unconsentedAt, s.writerEncoder = segment.Epoch{}, false, false, time.Time{}, lease.Condition{}
 	if s.isWriterLate(now) || !s.lease.IsSilent(now) && s.lease.IsPartOverdue(now) {
 		s.lateEpoch = previous
 	}
-	s.pendingGrantCount = 0
+	s.pendingGrantCount, s.skip = 0, skip{}
 	s.lease.Transfer(now)
+	s.receivedLease.Transfer(now)
+}
+
+// restartLease calls lease.Lease.Restart on both leases.
+func (s *replicaStream) restartLease(unobservedSince, now time.Time) {
+	s.lease.Restart(unobservedSince, now)
+	s.receivedLease.Restart(unobservedSince, now)
 }
 
 // isWriterLate reports whether the writer delivers, but does not keep up.

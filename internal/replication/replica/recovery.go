@@ -188,7 +188,7 @@ func (r *Replica) fillCache(now time.Time) {
 	r.tickedAt = now
 	for name, stream := range replication.IterateSorted(r.streams) {
 		// The writer's silence during the downtime is unknown, so it gets a full timeout to reconnect.
-		stream.lease.Restart(time.Time{}, now)
+		stream.restartLease(time.Time{}, now)
 		for renditionName, rendition := range replication.IterateSorted(stream.renditions) {
 			if len(rendition.segments) == 0 {
 				continue

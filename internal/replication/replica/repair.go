@@ -72,6 +72,8 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 	stream.isConfirmed = stream.isConfirmed || inventory.Current != nil || inventory.Earlier != nil
 	if neighbor.IsOrigin && inventory.Renditions != nil {
 		stream.peerInventories[neighbor.Name] = inventory
+	} else if inventory.Renditions != nil {
+		stream.relayAnsweredAt = now
 	}
 	// A node of the tier below that is first heard much later holds nothing that was saved and is missing here.
 	isRecovery := r.isUnanswered(neighbor.Name) && (neighbor.IsOrigin || r.stage < StageCaughtUp)

@@ -89,8 +89,13 @@ type replicaStream struct {
 	unconsentedAt time.Time
 	// isSoleOrigin is the replication.UploadHeader.IsSoleOrigin of the present writer's latest upload.
 	isSoleOrigin bool
-	// lease belongs to the writer of progress.Epoch.
-	lease lease.Lease
+	// wasSoleOrigin is the last isSoleOrigin of the previous writer, if this process saw that writer live.
+	wasSoleOrigin bool
+	// relayAnsweredAt is when a relay last answered this origin with records of the stream.
+	relayAnsweredAt time.Time
+	skip            skip
+	// lease belongs to the writer of progress.Epoch. receivedLease counts only the records that this origin has stored.
+	lease, receivedLease lease.Lease
 	// pendingGrantCount is the number of claims for progress.Epoch between BeginGrant and EndGrant.
 	pendingGrantCount int
 	// lateEpoch is the replication.ClaimResponse.LateEpoch.

@@ -99,7 +99,7 @@ func (r *Replica) restartLeases(unobservedSince, now time.Time) {
 	r.observingSince = now
 	for _, stream := range r.streams {
 		if stream.activeAt.Add(r.options.IdleTimeout).After(now) {
-			stream.lease.Restart(unobservedSince, now)
+			stream.restartLease(unobservedSince, now)
 		}
 	}
 }
@@ -118,11 +118,11 @@ func (r *Replica) resolveHole(streamName, renditionName string, rendition *repli
 		rendition.hole = hole{head: head, since: now}
 	}
 	age := now.Sub(rendition.hole.since)
-	switch {
-	case age >= RepairDelay && !rendition.hole.isSurveyed:
+	switch isSkipped := r.streams[streamName].isSkippedHole(head, target); {
+	case !isSkipped && age >= RepairDelay && !rendition.hole.isSurveyed:
 		rendition.hole.isSurveyed = true
 		return true
-	case age >= RepairTimeout, age >= holeTimeout && !r.isRepairing(streamName, renditionName, target.MSN):
+	case isSkipped, age >= RepairTimeout, age >= holeTimeout && !r.isRepairing(streamName, renditionName, target.MSN):
 		cached.SkipTo(target.MSN)
 		r.dropEvicted(streamName, renditionName, rendition)
 	}

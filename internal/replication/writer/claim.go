@@ -66,7 +66,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 			origin.claimAt = origin.claimedAt.Add(min(max(response.RetryAfter, minClaimInterval), maxClaimRetryDelay))
 		}
 	case claim.Epoch == w.progress.Epoch && claim.Epoch != w.epoch:
-		w.addGrant(claim.Epoch, response, now)
+		w.addGrant(origin, claim.Epoch, response, now)
 		w.resolvePendingGrant(now)
 	}
 }

@@ -21,13 +21,19 @@ type pendingGrant struct {
 	heads map[string]segment.Record
 	// openSegments holds those of all the grants.
 	openSegments []segment.OpenSegment
+	// skipped covers the replication.ClaimResponse.Skipped that apply.
+	skipped *replication.Position
 }
 
-func (w *Writer) addGrant(epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
+func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
 	if w.pending.epoch != epoch {
 		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}}
 	}
 	w.pending.latest = response
+	// An origin that answers this publisher shows what it holds, although the grantor does not reach it.
+	if response.IsWriterUnreachable || slices.ContainsFunc(w.origins, func(other *originView) bool { return other != grantor && !other.isTimely() }) {
+		w.pending.skipped = replication.MergePositions(w.pending.skipped, response.Skipped)
+	}
 	if silentSince := now.Add(-response.Silence); silentSince.After(w.pending.silentSince) {
 		w.pending.silentSince = silentSince
 	}
@@ -51,11 +57,11 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 	if w.pending.latest == nil || w.pending.epoch != w.progress.Epoch {
 		return
 	}
-	if now.Sub(w.pending.receivedAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
-		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && origin.inventory.Epoch != w.pending.epoch
+	if w.pending.skipped == nil && now.Sub(w.pending.receivedAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
+		mayReceiveMore := (w.pending.latest.LateEpoch != segment.Epoch{} || w.pending.latest.Skipped != nil) && origin.inventory.Epoch != w.pending.epoch
 		mayHaveReturned := origin.isClaiming && now.Sub(w.pending.receivedAt) < maxClaimRetryDelay
-		isTimely, mayAnswer := origin.isReachable && !origin.isOverdue, origin.isReachable || mayHaveReturned
-		return isTimely && mayReceiveMore || mayAnswer && w.hasNewerRecord(origin.inventory)
+		mayAnswer := origin.isReachable || mayHaveReturned
+		return origin.isTimely() && mayReceiveMore || mayAnswer && w.hasNewerRecord(origin.inventory)
 	}) {
 		w.standbyReason = "the grant lacks segments that another origin holds"
 		return
@@ -63,6 +69,8 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 	w.acceptGrant(w.pending, now)
 	w.pending = pendingGrant{}
 }
+
+func (o *originView) isTimely() bool { return o.isReachable && !o.isOverdue }
 
 func isNewer(epoch segment.Epoch, msn uint64, other segment.Record) bool {
 	return cmp.Or(epoch.Compare(other.Epoch), cmp.Compare(msn, other.MSN)) > 0
@@ -115,6 +123,10 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	}
 	w.epoch, w.isGranted, w.forcedUntil, w.standbyReason = granted.epoch, true, time.Time{}, ""
 	w.sealed, w.clockMSN = replication.Position{}, 0
+	if w.skipsMSNs = granted.skipped != nil; w.skipsMSNs {
+		w.progress.ObservePosition(segment.Epoch{}, *granted.skipped)
+		granted.openSegments = nil // An unreachable node may list them with more parts.
+	}
 	if w.progress.Earlier == nil || !isConfirmed {
 		w.clockMSN = w.getClockMSN(now)
 	}
@@ -122,7 +134,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 		w.sealed = *w.progress.Earlier
 	}
 	for _, origin := range w.origins {
-		origin.isExpired = false
+		origin.isExpired, origin.hasPassedProbe = false, false
 	}
 	w.minimums = replication.Position{MSN: w.clockMSN}
 	w.raiseMinimums()

@@ -70,9 +70,12 @@ func (w *Writer) StartProbes(now time.Time) (probes []Probe) {
 
 // FinishProbe applies the result of probe.
 func (w *Writer) FinishProbe(probe Probe, hasSucceeded bool, now time.Time) {
+	w.getOrigin(probe.Origin).hasPassedProbe = hasSucceeded
 	switch {
 	case !hasSucceeded:
 		w.isLinkShared = w.isLinkShared || probe.wasSuccessorBehind
+	case slices.ContainsFunc(w.origins, func(origin *originView) bool { return origin.isReachable && !origin.hasPassedProbe }):
+		// The probed origin may be on this side of the slow link.
 	case w.isLinkShared:
 		w.slowLinkUntil = now.Add(min(w.slowLinkUntil.Sub(now), catchUpDuration))
 	default:

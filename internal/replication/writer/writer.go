@@ -44,6 +44,8 @@ type Grant struct {
 	MinimumDiscontinuitySequence uint64
 	// MinimumMSN applies to the renditions that MinimumMSNs lacks. It is at least as high as any of those.
 	MinimumMSN uint64
+	// SkipsMSNs is true if unreachable nodes may list records between Heads and the minimums. No gap may take those MSNs.
+	SkipsMSNs bool
 	// SilentSince is when the previous writer last delivered, on this publisher's clock.
 	SilentSince time.Time
 	// ClockOffsets is replication.ClaimResponse.ClockOffsets. The map is never modified.
@@ -105,6 +107,8 @@ type Writer struct {
 	minimums replication.Position
 	// clockMSN is the lowest minimum if no node could confirm the numbering, and otherwise zero.
 	clockMSN uint64
+	// skipsMSNs is Grant.SkipsMSNs.
+	skipsMSNs bool
 
 	proposal      segment.Epoch
 	demandUntil   time.Time
@@ -135,6 +139,8 @@ type originView struct {
 	isOverdue  bool
 	// probeAt is the earliest time of the next Probe.
 	probeAt time.Time
+	// hasPassedProbe is the result of the latest Probe since this writer was replaced.
+	hasPassedProbe bool
 	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.
 	isExpired bool
 	// writerEncoder is the replication.ClaimResponse.WriterEncoder of the latest answer.
@@ -189,6 +195,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,
 		MinimumDiscontinuitySequence: w.minimums.DiscontinuitySequence,
+		SkipsMSNs:                    w.skipsMSNs,
 		SilentSince:                  w.silentSince,
 		ClockOffsets:                 w.clockOffsets,
 	}, true

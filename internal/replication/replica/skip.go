@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// An origin that cannot get the previous writer's newest records neither waits for them, which would stop the stream, nor
+// lets the new writer use their MSNs again. Its grant skips those MSNs. See journal/k1-msn-used-twice.md.
+
+// maxUnseenDuration covers the media that a writer can deliver elsewhere from its last record on this origin until it
+// learns of its fence. Only in a split network does it deliver more.
+const maxUnseenDuration = 10 * time.Second
+
+// skip describes the grants of the present epoch. The zero value skips nothing.
+type skip struct {
+	// position and isWriterUnreachable are those of replication.ClaimResponse.
+	position            *replication.Position
+	isWriterUnreachable bool
+}
+
+// SkipsRecords reports whether the grants of the present epoch skip MSNs, and therefore need no survey and no copies.
+func (r *Replica) SkipsRecords(streamName string) bool {
+	stream := r.streams[streamName]
+	return stream != nil && stream.skip.position != nil
+}
+
+// ObserveUnreachablePath records that the survey for claim has missed a peer origin and a node of the last tier, and found
+// no covering tier in between. Viewers may then have received records that no reachable node holds.
+func (r *Replica) ObserveUnreachablePath(streamName string, claim replication.Claim) {
+	stream := r.streams[streamName]
+	if stream == nil || stream.wasSoleOrigin {
+		return
+	}
+	for _, rendition := range stream.renditions {
+		// A writer's own spool has every whole segment that it has sent.
+		if newest := rendition.segments.GetNewest(); newest != nil && newest.Kind != segment.KindEnd &&
+			(newest.Epoch.GetPublisherID() != claim.Epoch.GetPublisherID() || newest.PartTarget > 0) {
+			r.skipUnseenRecords(stream, claim)
+			return
+		}
+	}
+}
+
+// skipUnseenRecords sets stream.skip for claim's epoch, unless it is set or that epoch's writer has begun. It skips at least
+// one playlist length, at which a relay continues at the live edge instead of waiting for a slow parent.
+func (r *Replica) skipUnseenRecords(stream *replicaStream, claim replication.Claim) {
+	known := stream.progress
+	if known.IsPlausible(claim.Progress) {
+		known.Merge(claim.Progress)
+	}
+	if known.Epoch != claim.Epoch || known.Current != nil || known.Earlier == nil || stream.skip.position != nil {
+		return
+	}
+	// All renditions skip the same count, so that variants keep equal MSNs.
+	count := uint64(r.options.Cache.Limits().ListedSegments)
+	for _, rendition := range stream.renditions {
+		var longest time.Duration
+		for _, record := range rendition.segments {
+			longest = max(longest, record.Duration)
+		}
+		if longest > 0 {
+			count = max(count, uint64(maxUnseenDuration/longest))
+		}
+	}
+	skipped := &replication.Position{MSN: known.Earlier.MSN + count, MSNs: map[string]uint64{}}
+	for name := range known.Earlier.MSNs {
+		skipped.MSNs[name] = known.Earlier.GetMSN(name) + count
+	}
+	stream.skip = skip{skipped, claim.IsWriterUnreachable}
+}
+
+// isSkippedHole reports whether a grant of this origin has left the hole between head and target.
+func (s *replicaStream) isSkippedHole(head, target *segment.Segment) bool {
+	return s.skip.position != nil && target.Epoch == s.progress.Epoch && head.Epoch != target.Epoch &&
+		(s.skip.isWriterUnreachable || target.MSN > s.skip.position.MSNs[target.Rendition])
+}

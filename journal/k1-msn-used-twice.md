@@ -1,0 +1,24 @@
+# K1: one MSN named two segments when every holder was unreachable
+
+**Found by** the project's own analysis ([listed numbers](listed-numbers.md#what-remains)). An independent tester (a model) then showed it with real processes.
+
+**Symptom.** One origin missed a segment. The writer crashed, and the origin, shield and edge that held the segment were paused. The standby gave its MSN to another segment.
+
+**Cause.** The survey before a grant logged the nodes that did not answer, and then continued as if they held nothing.
+
+**Fix.** A record can be unknown and listed only if the other origin and a node of every tier below it have failed. The grant then skips one playlist length of MSNs, and at least 10 s of them.
+The writer leaves a hole and closes no open segment, and the granting origin moves over the hole at once. Nothing is skipped if the previous writer had said that it sent the other origin nothing more,
+if the claimant reaches that origin, if the stream had ended, or if the claimant's own spool has the whole segments.
+
+| Rejected by reading | Why |
+|---|---|
+| Wait for the unreachable nodes | It stops the stream |
+| Fill the skipped MSNs with gaps | One MSN is then a segment on one edge and a gap on another |
+| Merge the skipped MSNs into the origin's progress | An isolated origin whose grant nobody received would make the stream jump when it returns |
+
+**Cost.** In that combination of failures, viewers skip numbers, though no media, even if the failed nodes held nothing new. The playlist starts again with one segment, and the older ones stay fetchable.
+Grants have the optional field `skipped`, which a publisher of the earlier release ignores.
+
+**Not covered.** A writer that runs on for longer than the skipped range on the other side of a split network, and the loss of the newest record from both origins together with a failed edge.
+
+**Test.** `TestUnreachablePathSchedules` in `test/simulation`, with and without parts, has the old behaviour as a planted fault. `TestSkippedMSNsGetNoGaps` covers the sequencer. The tester's reproduction passes.

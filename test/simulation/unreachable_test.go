@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	plantReachabilityIgnored    plantedFault = "announcements keep the lease of a writer whose segments reach no shield"
+	plantUnreachablePathIgnored plantedFault = "a new writer uses the MSNs that only unreachable nodes hold"
+
+	// maxViewerLag is the promised bound with one failed node per tier.
+	maxViewerLag = 6 * time.Second
+)
+
+func TestSlowSiteSchedules(t *testing.T) { runSchedules(t, selectSlowSite, 40) }
+
+func TestUnreachablePathSchedules(t *testing.T) { runSchedules(t, selectUnreachablePath, 60) }
+
+func TestOriginLossBesideASlowLinkSchedules(t *testing.T) {
+	runSchedules(t, selectOriginLossBesideSlowLink, 40)
+}
+
+func TestPlantedReachabilityFaultsAreDetected(t *testing.T) {
+	requireDetection(t, selectSlowSite, map[plantedFault]invariant{plantReachabilityIgnored: invariantFreshness})
+	requireDetection(t, selectUnreachablePath, map[plantedFault]invariant{plantUnreachablePathIgnored: invariantNoFork})
+}
+
+// selectSlowSite limits the uplink of the writer and one origin, so that messages pass it and segments fall behind.
+func selectSlowSite(seed uint64) scenario {
+	return scenario{name: "the uplink of the writer's site is slow", isDrifting: seed%2 == 0, schedule: func(c *cluster) {
+		index, active, start := c.random.IntN(2), c.findWriter().host, c.drawDuration(8*time.Second, 12*time.Second)
+		local, remote, duration := c.originHosts[index], c.originHosts[1-index], c.drawDuration(3*time.Second, 10*time.Second)
+		c.scheduleFault(start, faultsEnd-start, c.newSlowUploads(active, []*host{remote}, duration, duration), c.originHosts...)
+		c.scheduleFault(start, faultsEnd-start, func() (string, func()) {
+			local.sendDuration = duration
+			return "slow transfers from " + local.name, func() { local.sendDuration = 0 }
+		})
+		c.comparesOrigins, c.maySpoolOverflow = true, true // The takeover skips MSNs.
+		c.requireFreshness(maxViewerLag)
+		c.requireTakeover(start, start+maxViewerLag)
+	}}
+}
+
+// selectUnreachablePath fails the writer with one origin, shield and edge, which alone hold its newest media.
+func selectUnreachablePath(seed uint64) scenario {
+	return scenario{name: "the writer fails with one node per tier", hasParts: seed%2 == 0, schedule: func(c *cluster) {
+		c.addEdges()
+		c.comparesOrigins, c.maySpoolOverflow = true, true // The takeover skips MSNs.
+		index, active, start := c.random.IntN(2), c.findWriter().host, c.drawDuration(10*time.Second, 11*time.Second)
+		path, lead := []*host{c.originHosts[index], c.shieldHosts[index], c.edgeHosts[index]}, c.drawDuration(0, 1200*time.Millisecond)
+		site := append(slices.Clone(path), active)
+		c.scheduleFault(start-lead, 8*time.Second, c.newLinkFault(linkCut, site, c.listOtherHosts(site...)), c.originHosts...)
+		c.scheduleFault(start, 10*time.Second, c.newPowerCut(active))
+		for _, paused := range path {
+			c.scheduleFault(start, 8*time.Second, c.newPause(paused), paused)
+		}
+		c.requireTakeover(start, start+5*time.Second)
+	}}
+}
+
+// selectOriginLossBesideSlowLink fails the only origin to which the writer has a fast link.
+func selectOriginLossBesideSlowLink(uint64) scenario {
+	return scenario{name: "the writer's link to one origin is slow, and the other origin fails", schedule: func(c *cluster) {
+		index, start := c.random.IntN(2), c.drawDuration(10*time.Second, 11*time.Second)
+		slow, failed, lead := c.originHosts[index], c.originHosts[1-index], c.drawDuration(0, 1200*time.Millisecond)
+		c.scheduleFault(start-2*time.Second, faultsEnd-start, c.newSlowUploads(c.findWriter().host, []*host{slow}, 15*time.Second, 15*time.Second), slow)
+		c.scheduleFault(start-lead, 10*time.Second, c.newLinkFault(linkCut, []*host{failed}, append([]*host{slow}, c.shieldHosts...)), failed)
+		c.scheduleFault(start, faultsEnd-start, drawElement(c, []fault{c.newPause(failed), c.newPowerCut(failed)}), failed)
+		c.maySpoolOverflow = true // The takeover skips MSNs.
+		c.requireFreshness(maxViewerLag)
+		c.requireTakeover(start, start+maxViewerLag)
+	}}
+}

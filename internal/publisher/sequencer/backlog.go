@@ -22,7 +22,7 @@ func (s *Sequencer) Tick(now time.Time) {
 			return
 		}
 		oldest := slices.MinFunc(queued, func(a, b *track) int { return a.queue[0].appendedAt.Compare(b.queue[0].appendedAt) })
-		if byteCount <= MaxBacklogBytes && now.Sub(oldest.queue[0].appendedAt) <= backlogTimeout {
+		if byteCount <= MaxBacklogBytes && now.Sub(oldest.queue[0].appendedAt) <= s.getBacklogTimeout() {
 			return
 		}
 		expired := oldest.queue[0]
@@ -35,6 +35,11 @@ func (s *Sequencer) Tick(now time.Time) {
 			s.periods = nil // The next media does not continue the track.
 		}
 	}
+}
+
+// getBacklogTimeout extends backlogTimeout for long segments, so that a standby still holds what it received while the lease ran out.
+func (s *Sequencer) getBacklogTimeout() time.Duration {
+	return max(backlogTimeout, time.Duration(maxTakeoverIntervals*float64(s.getSegmentInterval()))+maxDeliveryDelay)
 }
 
 // reportDemotions calls reportDemotion for the queued media of a standby.
@@ -71,7 +76,7 @@ func (s *Sequencer) CountQueuedBytes() (byteCount int) {
 func (s *Sequencer) reportExpiredMedia() {
 	if s.expiredCount > 0 {
 		s.ReportProblem("%d segments were not published: the backlog exceeded %s or %d bytes before an origin granted the stream",
-			s.expiredCount, backlogTimeout, MaxBacklogBytes)
+			s.expiredCount, s.getBacklogTimeout(), MaxBacklogBytes)
 		s.expiredCount = 0
 	}
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 // starts at the beginning of that segment. See journal/takeover.md.
 
 const (
-	// maxTakeoverIntervals bounds the age of the media with which a takeover starts, in segment intervals.
+	// maxTakeoverIntervals is the lateness of a rendition, in segment intervals, at which a writer's lease ends.
 	maxTakeoverIntervals = 2.5
+	// maxDeliveryDelay covers the further lateness that a writer with a slow link reaches until it is fenced.
+	maxDeliveryDelay = 6 * time.Second
 	// maxTakeoverHole covers the jitter between two encoders that cut their segments at the same times.
 	maxTakeoverHole = 100 * time.Millisecond
 	// maxDateHole is the longest hole that a browser plays through. Shaka Player places media by its date, and freezes
@@ -38,13 +41,12 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	if s.newestRun == nil {
 		return
 	}
-	shownUntil := grant.ConvertTime(previous.GetMediaEpoch(), s.findLastVideoTime(previous))
-	if !grant.SilentSince.IsZero() && shownUntil.After(grant.SilentSince) {
-		shownUntil = grant.SilentSince
+	maxLag := time.Duration(maxTakeoverIntervals * float64(interval))
+	leadingType, leading := typeVideo, s.listLeadingMedia(typeVideo)
+	if audio := s.listLeadingMedia(typeAudio); len(audio) > 0 && (len(leading) == 0 || audio[len(audio)-1].IngestedAt.Sub(leading[len(leading)-1].IngestedAt) > maxLag) {
+		leadingType, leading = typeAudio, audio
 	}
-	lastVideoAt := shownUntil
-	shownUntil = getLaterTime(shownUntil, now.Add(-time.Duration(maxTakeoverIntervals*float64(interval))))
-	leading := s.listLeadingMedia()
+	lastVideoAt, shownUntil := s.findShownTime(previous, grant, leadingType, maxLag, now)
 	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
 		return
 	}
@@ -71,24 +73,46 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	}
 }
 
-// findLastVideoTime returns when the newest video of the previous writer was ingested, or else its last record previous.
-func (s *Sequencer) findLastVideoTime(previous *segment.Record) (latest time.Time) {
-	for _, current := range s.tracks {
-		if head := current.head; head != nil && current.mediaType == typeVideo && head.Kind == segment.KindMedia && head.Epoch == previous.Epoch {
-			latest = getLaterTime(latest, head.IngestedAt)
+// findShownTime returns, on this publisher's clock, when the previous writer's last media of leadingType was ingested, and the
+// arrival time at which this writer continues. That is later only if it would precede the previous writer's last delivery
+// or audio by more than a lease permits. The duration of the takeover itself does not count.
+func (s *Sequencer) findShownTime(previous *segment.Record, grant Grant, leadingType mediaType, maxLag time.Duration, now time.Time) (ingestedAt, shownUntil time.Time) {
+	epoch, silentSince := previous.GetMediaEpoch(), cmp.Or(grant.SilentSince, now)
+	convertTime := func(writerTime time.Time) time.Time {
+		return slices.MinFunc([]time.Time{grant.ConvertTime(epoch, writerTime), silentSince}, time.Time.Compare)
+	}
+	ingestedAt = convertTime(cmp.Or(s.findLastIngestTime(previous.Epoch, leadingType), previous.IngestedAt))
+	shownUntil = ingestedAt
+	if audioAt := s.findLastIngestTime(previous.Epoch, typeAudio); !audioAt.IsZero() {
+		shownUntil = getLaterTime(shownUntil, convertTime(audioAt).Add(-maxLag))
+	}
+	earliest := silentSince.Add(-maxLag)
+	if _, isClockKnown := grant.ClockOffsets[epoch.Publisher]; isClockKnown {
+		earliest = earliest.Add(-maxDeliveryDelay)
+		if slices.ContainsFunc(s.listLeadingMedia(leadingType), func(queued *queuedMedia) bool {
+			return queued.IngestedAt.Sub(shownUntil) > maxTakeoverHole && queued.IngestedAt.Before(earliest)
+		}) {
+			s.ReportProblem("the takeover omitted %s of media, because the previous writer's last segment was that much older than its lease permits", earliest.Sub(shownUntil).Round(time.Millisecond))
 		}
 	}
-	if latest.IsZero() {
-		return previous.IngestedAt
+	return ingestedAt, getLaterTime(shownUntil, earliest)
+}
+
+// findLastIngestTime returns when the newest media of selectedType among the heads of epoch was ingested, or the zero time.
+func (s *Sequencer) findLastIngestTime(epoch segment.Epoch, selectedType mediaType) (latest time.Time) {
+	for _, current := range s.tracks {
+		if head := current.head; head != nil && current.mediaType == selectedType && head.Kind == segment.KindMedia && head.Epoch == epoch {
+			latest = getLaterTime(latest, head.IngestedAt)
+		}
 	}
 	return latest
 }
 
-// listLeadingMedia returns the queued media, without the absent, of the video track that is furthest ahead.
-func (s *Sequencer) listLeadingMedia() (leading []*queuedMedia) {
+// listLeadingMedia returns the queued media, without the absent, of the track of selectedType that is furthest ahead.
+func (s *Sequencer) listLeadingMedia(selectedType mediaType) (leading []*queuedMedia) {
 	for _, current := range s.listQueuedTracks() {
 		present := slices.DeleteFunc(slices.Clone(current.queue), func(queued *queuedMedia) bool { return queued.IsAbsent })
-		if len(present) > 0 && current.mediaType == typeVideo && (leading == nil || compareMedia(present[len(present)-1], leading[len(leading)-1]) > 0) {
+		if len(present) > 0 && current.mediaType == selectedType && (leading == nil || compareMedia(present[len(present)-1], leading[len(leading)-1]) > 0) {
 			leading = present
 		}
 	}

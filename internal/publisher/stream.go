@@ -69,7 +69,7 @@ type stream struct {
 	partSuppliedAt time.Time
 	// closableAt is the earliest time for the last part of a connection. See waitUntilClosable.
 	closableAt time.Time
-	// endUploadPresence is nil unless the stream has had a playlist within activeTimeout.
+	// endUploadPresence is nil unless the stream has had a playlist within activeTimeout, or isSupplied.
 	endUploadPresence func()
 
 	// Only run uses the remaining fields.
@@ -143,7 +143,9 @@ func (s *stream) run() {
 		if timer.Reset(tickInterval); time.Since(changedAt) > activeTimeout {
 			timer.Reset(idleTickInterval)
 			s.requestReceipts() // The file must not name a segment after its spool has expired.
-			s.finishUploadPresence()
+			if !s.isSupplied() {
+				s.finishUploadPresence()
+			}
 		} else if !s.hasPendingMedia {
 			timer.Reset(settledTickInterval)
 		}
@@ -170,6 +172,13 @@ func (s *stream) beginUploadPresence() {
 	if s.endUploadPresence == nil {
 		s.endUploadPresence = s.publisher.replicator.BeginPresence(s.name)
 	}
+}
+
+// isSupplied reports whether the encoder's next segment is still expected. That outlasts the lease's silence timeout.
+func (s *stream) isSupplied() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.timeline.IsSupplied(time.Now())
 }
 
 func (s *stream) finishUploadPresence() {

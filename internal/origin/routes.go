@@ -277,7 +277,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
 	o.publishers.addReport(report, time.Now())
 	o.clocks.addSample(report.Publisher, report.SentAt, time.Now())
-	response := protocol.ReportResponse{Reservations: o.replica.ListReservations()}
+	response := protocol.ReportResponse{Reservations: o.replica.ListReservations(), OtherEncoderStreams: o.publishers.listOtherEncoderStreams(report.Publisher)}
 	o.replica.ObservePublisher(report.Publisher, report.Encoders, report.StreamsLackingParts, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)

@@ -151,7 +151,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantConsentAlwaysNeeded: invariantTakeover,
 		plantReportsIgnored:      invariantNoFork,
 	})
-	requireDetection(t, selectHangDuringTakeover, map[plantedFault]invariant{plantNoAnswerTimeout: invariantTakeover})
+	requireDetection(t, selectHangDuringTakeover, map[plantedFault]invariant{plantNoAnswerTimeout: invariantNoFork})
 	requireDetection(t, selectDrifting, map[plantedFault]invariant{plantCommonMinimum: invariantNoFork})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{
 		plantNoFsync:          invariantSavedIsTrue,

@@ -42,7 +42,7 @@ func TestDelayedTakeoverOmitsNothing(t *testing.T) {
 	}{
 		"the grant takes long":          {time.Second, 5 * time.Second, 5 * time.Second, "a20", ""},
 		"the writer's link was slow":    {time.Second, 5 * time.Second, 0, "a20", ""},
-		"the segments are long":         {40 * time.Second, 80 * time.Second, 80 * time.Second, "a23", ""},
+		"the segments are long":         {40 * time.Second, 80 * time.Second, 80 * time.Second, "a23", "raises EXT-X-TARGETDURATION"},
 		"the head is implausibly early": {time.Second, 20 * time.Second, 0, "a16", "the takeover omitted 11.5s"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -39,6 +39,8 @@ const (
 	// maxStallingWait replaces it while relays answer this origin, so that a takeover would reach their viewers. It covers
 	// the time in which a writer gives up a hung origin and says so.
 	maxStallingWait = 1500 * time.Millisecond
+	// maxRelayAnswerInterval exceeds the interval between the surveys of a standby's repeated claims.
+	maxRelayAnswerInterval = 2 * ClaimSurveyTimeout
 )
 
 // BeginClaim returns a refusal if CheckClaim does, or if the grant's heads could be below a saved record. The
@@ -212,7 +214,8 @@ func (r *Replica) EndGrant(streamName string, claim replication.Claim, now time.
 // checkWithoutConsent returns why an origin that does not reach its peer refuses claim although the lease has expired, or "".
 func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Time) string {
 	timeout := maxUnconsentedWait
-	if now.Sub(s.relayAnsweredAt) < 2*ClaimSurveyTimeout {
+	// A writer that has stopped becomes silent soon, and no MSN need be skipped then.
+	if s.reportedAt.After(s.unconsentedAt) && now.Sub(s.relayAnsweredAt) <= maxRelayAnswerInterval && now.Sub(s.relaysAnswerSince) >= maxStallingWait {
 		timeout = maxStallingWait
 	}
 	switch isWaiting := s.mayWriterBeAhead(claim, now) && s.awaitConsent(timeout, now); {

@@ -49,7 +49,9 @@ func (r *Replica) listUnreceivedMSNs(streamName string, claim replication.Claim,
 		return nil
 	}
 	announced := stream.progress.Current
-	if claim.Progress.Epoch == stream.progress.Epoch {
+	if order := claim.Progress.Epoch.Compare(stream.progress.Epoch); order > 0 {
+		return nil // The finding would concern a writer that has been replaced.
+	} else if order == 0 {
 		announced = replication.MergePositions(announced, claim.Progress.Current)
 	}
 	msns := map[string]uint64{}

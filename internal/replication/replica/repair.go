@@ -73,6 +73,9 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 	if neighbor.IsOrigin && inventory.Renditions != nil {
 		stream.peerInventories[neighbor.Name] = inventory
 	} else if inventory.Renditions != nil {
+		if now.Sub(stream.relayAnsweredAt) > maxRelayAnswerInterval {
+			stream.relaysAnswerSince = now
+		}
 		stream.relayAnsweredAt = now
 	}
 	// A node of the tier below that is first heard much later holds nothing that was saved and is missing here.

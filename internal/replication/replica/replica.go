@@ -91,9 +91,10 @@ type replicaStream struct {
 	isSoleOrigin bool
 	// wasSoleOrigin is the last isSoleOrigin of the previous writer, if this process saw that writer live.
 	wasSoleOrigin bool
-	// relayAnsweredAt is when a relay last answered this origin with records of the stream.
-	relayAnsweredAt time.Time
-	skip            skip
+	// relayAnsweredAt is when a relay last answered this origin with records of the stream. relaysAnswerSince is the first
+	// of those answers that followed each other within maxRelayAnswerInterval.
+	relayAnsweredAt, relaysAnswerSince time.Time
+	skip                               skip
 	// lease belongs to the writer of progress.Epoch. receivedLease counts only the records that this origin has stored.
 	lease, receivedLease lease.Lease
 	// pendingGrantCount is the number of claims for progress.Epoch between BeginGrant and EndGrant.
@@ -279,7 +280,9 @@ func (r *Replica) mergeProgress(name string, stream *replicaStream, observed rep
 		r.saveState()
 	}
 	if current := stream.progress.Current; current != nil && current != previous.Current {
-		stream.deliveredAt = now
+		if stream.deliveredAt = now; !stream.lease.HasBegun() {
+			stream.receivedLease.PostponeStart(now)
+		}
 		for renditionName, msn := range replication.IterateSorted(current.MSNs) {
 			stream.lease.ObserveNumber(renditionName, msn, now)
 		}

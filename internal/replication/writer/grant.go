@@ -21,18 +21,20 @@ type pendingGrant struct {
 	heads map[string]segment.Record
 	// openSegments holds those of all the grants.
 	openSegments []segment.OpenSegment
-	// skipped covers the replication.ClaimResponse.Skipped that apply.
-	skipped *replication.Position
+	// skipped and isWriterUnreachable combine those of the grants, whose origins grantors holds.
+	skipped             *replication.Position
+	isWriterUnreachable bool
+	grantors            map[*originView]bool
 }
 
 func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *replication.ClaimResponse, now time.Time) {
 	if w.pending.epoch != epoch {
-		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}}
+		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}, grantors: map[*originView]bool{}}
 	}
 	w.pending.latest = response
-	// An origin that answers this publisher shows what it holds, although the grantor does not reach it.
-	if response.IsWriterUnreachable || slices.ContainsFunc(w.origins, func(other *originView) bool { return other != grantor && !other.isTimely() }) {
-		w.pending.skipped = replication.MergePositions(w.pending.skipped, response.Skipped)
+	w.pending.grantors[grantor], w.pending.isWriterUnreachable = true, w.pending.isWriterUnreachable || response.IsWriterUnreachable
+	if w.pending.skipped = replication.MergePositions(w.pending.skipped, response.Skipped); len(w.pending.grantors) >= len(w.origins) && !w.pending.isWriterUnreachable {
+		w.pending.skipped = nil // The origins do not reach each other, but their grants together have everything.
 	}
 	if silentSince := now.Add(-response.Silence); silentSince.After(w.pending.silentSince) {
 		w.pending.silentSince = silentSince
@@ -57,8 +59,11 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 	if w.pending.latest == nil || w.pending.epoch != w.progress.Epoch {
 		return
 	}
-	if w.pending.skipped == nil && now.Sub(w.pending.receivedAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
-		mayReceiveMore := (w.pending.latest.LateEpoch != segment.Epoch{} || w.pending.latest.Skipped != nil) && origin.inventory.Epoch != w.pending.epoch
+	if !w.pending.isWriterUnreachable && now.Sub(w.pending.receivedAt) < maxGrantDeferral && slices.ContainsFunc(w.origins, func(origin *originView) bool {
+		if w.pending.skipped != nil {
+			return origin.isTimely() && !w.pending.grantors[origin]
+		}
+		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && origin.inventory.Epoch != w.pending.epoch
 		mayHaveReturned := origin.isClaiming && now.Sub(w.pending.receivedAt) < maxClaimRetryDelay
 		mayAnswer := origin.isReachable || mayHaveReturned
 		return origin.isTimely() && mayReceiveMore || mayAnswer && w.hasNewerRecord(origin.inventory)
@@ -134,7 +139,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 		w.sealed = *w.progress.Earlier
 	}
 	for _, origin := range w.origins {
-		origin.isExpired, origin.hasPassedProbe = false, false
+		origin.isExpired = false
 	}
 	w.minimums = replication.Position{MSN: w.clockMSN}
 	w.raiseMinimums()

@@ -62,6 +62,7 @@ func (w *Writer) StartProbes(now time.Time) (probes []Probe) {
 			}
 		}
 		if probe.Timeout > 0 {
+			origin.awaitsProbe = true
 			probes, origin.probeAt = append(probes, probe), now.Add(probeIntervalTimeouts*probe.Timeout)
 		}
 	}
@@ -70,11 +71,17 @@ func (w *Writer) StartProbes(now time.Time) (probes []Probe) {
 
 // FinishProbe applies the result of probe.
 func (w *Writer) FinishProbe(probe Probe, hasSucceeded bool, now time.Time) {
-	w.getOrigin(probe.Origin).hasPassedProbe = hasSucceeded
+	hasSlowOrigin := false
+	for _, origin := range w.origins {
+		if origin.name == probe.Origin {
+			origin.awaitsProbe = !hasSucceeded
+		}
+		hasSlowOrigin = hasSlowOrigin || origin.isReachable && origin.awaitsProbe
+	}
 	switch {
 	case !hasSucceeded:
 		w.isLinkShared = w.isLinkShared || probe.wasSuccessorBehind
-	case slices.ContainsFunc(w.origins, func(origin *originView) bool { return origin.isReachable && !origin.hasPassedProbe }):
+	case hasSlowOrigin:
 		// The probed origin may be on this side of the slow link.
 	case w.isLinkShared:
 		w.slowLinkUntil = now.Add(min(w.slowLinkUntil.Sub(now), catchUpDuration))

@@ -139,8 +139,8 @@ type originView struct {
 	isOverdue  bool
 	// probeAt is the earliest time of the next Probe.
 	probeAt time.Time
-	// hasPassedProbe is the result of the latest Probe since this writer was replaced.
-	hasPassedProbe bool
+	// awaitsProbe is true from the start of a Probe until one succeeds.
+	awaitsProbe bool
 	// isExpired is the replication.ClaimResponse.IsExpired of the latest claim.
 	isExpired bool
 	// writerEncoder is the replication.ClaimResponse.WriterEncoder of the latest answer.

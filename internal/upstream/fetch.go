@@ -232,6 +232,9 @@ func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 	if !slices.Contains(u.decision.Healthy, u.decision.Parent) {
 		return ""
 	}
+	if u.keepsLiveSource(followed, msn) {
+		return followed.liveSource
+	}
 	atParent, isAtParent := u.links[u.decision.Parent].state.Announcement.Streams[followed.key.Stream][followed.key.Rendition]
 	if !isAtParent {
 		return ""
@@ -251,6 +254,22 @@ func (u *Upstream) chooseSource(followed *rendition, msn uint64) string {
 	return u.decision.Parent
 }
 
+// keepsLiveSource reports whether msn is fetched from followed.liveSource, because the parent has not heard of what that node
+// has already delivered. A node has one parent, but no parent may have every stream, as when the origins are cut off from each other.
+func (u *Upstream) keepsLiveSource(followed *rendition, msn uint64) bool {
+	name := followed.liveSource
+	if followed.cachedRendition == nil || name == u.decision.Parent || !slices.Contains(u.decision.Healthy, name) || u.links[name].state.Announcement.Draining {
+		return false
+	}
+	if atSource, isAtSource := u.getRange(name, followed); !isAtSource || msn < atSource.First || followed.isCorrupt {
+		return false
+	}
+	parentRanges, hasStream := u.links[u.decision.Parent].state.Announcement.Streams[followed.key.Stream]
+	atParent, isAnnounced := parentRanges[followed.key.Rendition]
+	head := followed.cachedRendition.Head()
+	return !hasStream || isAnnounced && (atParent.Epoch.Compare(head.Epoch) < 0 || atParent.Epoch == head.Epoch && atParent.Newest < head.MSN)
+}
+
 func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 	finished := result.fetch
 	key := fetchKey{finished.rendition.key, finished.MSN + finished.storedCount.Load()}
@@ -262,7 +281,9 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 	previous := u.failures[key]
 	delete(u.failures, key)
 	if key.msn > finished.MSN {
-		finished.rendition.isCorrupt = false
+		if finished.rendition.isCorrupt = false; finished.purpose != purposeBackfill {
+			finished.rendition.liveSource = finished.parent
+		}
 		delete(u.failures, fetchKey{key.Key, finished.MSN})
 	}
 	if !result.hasFailed() {

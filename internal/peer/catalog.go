@@ -2,6 +2,7 @@ package peer
 
 import (
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -27,6 +28,8 @@ type Range struct {
 	NewestPartCount int `json:"newest_part_count,omitempty"`
 	// ExpiryFloor is the MSN below which playlist entries have expired in an outage, or 0.
 	ExpiryFloor uint64 `json:"expiry_floor,omitempty"`
+	// ForkedFiles holds, separated by spaces, the file names of the held records that a fetch by MSN does not identify.
+	ForkedFiles string `json:"forked_files,omitempty"`
 	// Epoch is the head's epoch.
 	Epoch segment.Epoch `json:"epoch"`
 	// ByteRate, in frame bytes per second of media, and RecordDuration are means over the newest records.
@@ -78,6 +81,7 @@ func describeRendition(rendition *cache.Rendition) Range {
 	if open := rendition.OpenSegment(); len(open) > 0 && open[0].MSN == head.MSN+1 {
 		described.PartCount, described.NewestPartCount = len(open), len(open)
 	}
+	described.ForkedFiles = strings.Join(rendition.ListForkedFiles(), " ")
 	entries := rendition.Entries()
 	described.SetOldest(entries[0].MSN)
 	entries = entries[max(len(entries)-meanRecordCount, 0):]

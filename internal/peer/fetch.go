@@ -69,11 +69,20 @@ func (c *Conn) Fetch(ctx context.Context, span Span, receiver Receiver) error {
 }
 
 // FetchHeld returns the verified segment of one inventory entry. It is otherwise like Fetch.
-func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (heldSegment *segment.Segment, err error) {
-	err = c.readFrames(ctx, "/v1/held/"+entry.Stream+"/"+entry.Rendition+"/"+entry.FileName, 1, Receiver{
+func (c *Conn) FetchHeld(ctx context.Context, entry InventoryEntry, onBody func()) (*segment.Segment, error) {
+	fetched, err := c.FetchFile(ctx, entry.Stream, entry.Rendition, entry.FileName, onBody)
+	if err == nil && DescribeSegment(fetched) != entry {
+		return nil, newSwapError(&fetched.Record, fetched.FileName())
+	}
+	return fetched, err
+}
+
+// FetchFile returns the verified segment that the node holds under fileName.
+func (c *Conn) FetchFile(ctx context.Context, stream, rendition, fileName string, onBody func()) (heldSegment *segment.Segment, err error) {
+	err = c.readFrames(ctx, "/v1/held/"+stream+"/"+rendition+"/"+fileName, 1, Receiver{
 		OnBody: onBody, OnProgress: func([]byte) {},
 		OnRecord: func(fetched *segment.Segment) error {
-			if DescribeSegment(fetched) != entry {
+			if fetched.Stream != stream || fetched.Rendition != rendition || fetched.FileName() != fileName {
 				return newSwapError(&fetched.Record, fetched.FileName())
 			}
 			heldSegment = fetched

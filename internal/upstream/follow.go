@@ -55,6 +55,7 @@ type rendition struct {
 	isCorrupt bool // a wrong segment has arrived since the last right one
 	// liveSource is the node from which the last finished fetch at the live edge received a record.
 	liveSource string
+	forkCopy   forkCopy
 }
 
 // findCachedRendition sets r.cachedRendition once store has the live edge. Until then it may have segments from an earlier audience.

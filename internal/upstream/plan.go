@@ -43,6 +43,7 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		}
 		delete(u.kept, followed.key)
 		followed.cachedRendition.AdoptExpiryFloor(followed.offer.ExpiryFloor)
+		u.planForkCopy(ctx, followed)
 		followed.missing = u.findMissing(followed)
 		age := now.Sub(followed.heldAt)
 		isBackfilled := len(followed.missing) == 0 || age >= backfillTimeout && slices.Max(followed.missing) < followed.getFirstRequired()

@@ -56,3 +56,15 @@ func TestStreamsOfDifferentOriginsNeedNoRepeatedFailover(t *testing.T) {
 		})
 	}
 }
+
+func TestBothRecordsOfAForkedMSNAreFetchable(t *testing.T) {
+	f := newFixture(t)
+	expected := []*segment.Segment{f.origins[0].insertRecord(streamName, 1, 1)}
+	for msn := uint64(2); msn <= 4; msn++ {
+		expected = append(expected, f.origins[0].insertRecord(streamName, 2, msn), f.origins[0].insertRecord(streamName, 1, msn))
+	}
+	f.runUntilHeld(append(expected, f.origins[0].insertRecord(streamName, 2, 5))...)
+	if actual := f.fetches.count.Load(); actual != 8 {
+		t.Errorf("expected 8 fetches, one for each record, got %d", actual)
+	}
+}

@@ -18,7 +18,8 @@ import (
 const (
 	// SessionsPath returns the []Description that match the query parameter "subject" or "id".
 	SessionsPath = "/v1/sessions"
-	// FiguresPath returns an origin's Figures, for the query parameter "stream" if it is set.
+	// FiguresPath returns an origin's Figures, for the query parameter "stream" if it is set. With "max_age", a duration,
+	// it returns every stream as Figures.CopySince does.
 	FiguresPath = "/v1/audience"
 	// RevocationsPath returns a node's Rules, or none if the query parameter "digest" is their RuleSet.ComputeDigest.
 	// POST merges Rules, and returns those in force for their subjects once they are on disk.
@@ -71,7 +72,16 @@ func (c Client) FindSessions(ctx context.Context, nodes []config.Node, subject, 
 
 // FetchFigures returns what origins know together about stream, or about all streams if it is empty.
 func (c Client) FetchFigures(ctx context.Context, origins []config.Node, stream string) (Figures, []error) {
-	answers, failures := callNodes[Figures](ctx, c, origins, http.MethodGet, FiguresPath+"?stream="+url.QueryEscape(stream), nil)
+	return c.queryFigures(ctx, origins, url.Values{"stream": {stream}})
+}
+
+// FetchRecentFigures is FetchFigures for all streams, with only what has changed within maxAge.
+func (c Client) FetchRecentFigures(ctx context.Context, origins []config.Node, maxAge time.Duration) (Figures, []error) {
+	return c.queryFigures(ctx, origins, url.Values{"max_age": {maxAge.String()}})
+}
+
+func (c Client) queryFigures(ctx context.Context, origins []config.Node, query url.Values) (Figures, []error) {
+	answers, failures := callNodes[Figures](ctx, c, origins, http.MethodGet, FiguresPath+"?"+query.Encode(), nil)
 	figures := Figures{}
 	for _, answer := range answers {
 		figures.Merge(answer)

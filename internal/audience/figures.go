@@ -33,6 +33,9 @@ type StreamFigures struct {
 	// viewersBySecond sums the counters' RecentViewers, and lastReports holds what each has contributed.
 	viewersBySecond map[int64]int
 	lastReports     map[string]StreamReport
+	// unsavedPoints and unsavedCounters hold the keys for Figures.CopyUnsaved.
+	unsavedPoints   map[int64]bool
+	unsavedCounters map[string]bool
 }
 
 // Counter is the state of one StreamReport.CounterID.
@@ -50,7 +53,10 @@ type Point struct {
 
 func (f Figures) ensureStream(name string) *StreamFigures {
 	if f[name] == nil {
-		f[name] = &StreamFigures{Counters: map[string]Counter{}, Curve: map[int64]Point{}, viewersBySecond: map[int64]int{}, lastReports: map[string]StreamReport{}}
+		f[name] = &StreamFigures{
+			Counters: map[string]Counter{}, Curve: map[int64]Point{}, viewersBySecond: map[int64]int{}, lastReports: map[string]StreamReport{},
+			unsavedPoints: map[int64]bool{}, unsavedCounters: map[string]bool{},
+		}
 	}
 	return f[name]
 }
@@ -77,6 +83,7 @@ func (s *StreamFigures) addReport(report StreamReport, now time.Time) (hasChange
 		return false
 	}
 	s.Counters[report.CounterID], s.lastReports[report.CounterID] = Counter{knownTotals.merge(report.Totals), now.Unix()}, report
+	s.unsavedCounters[report.CounterID] = true
 	for index, viewerCount := range report.RecentViewers {
 		second := report.Second - int64(index)
 		if previousIndex := previous.Second - second; previousIndex >= 0 && previousIndex < int64(len(previous.RecentViewers)) {
@@ -92,7 +99,11 @@ func (s *StreamFigures) addReport(report StreamReport, now time.Time) (hasChange
 
 func (s *StreamFigures) mergePoint(second, intervalSeconds int64, point Point) {
 	start := second - second%intervalSeconds
-	s.Curve[start] = Point{max(s.Curve[start].Viewers, point.Viewers), s.Curve[start].merge(point.Totals)}
+	known, exists := s.Curve[start]
+	s.Curve[start] = Point{max(known.Viewers, point.Viewers), known.merge(point.Totals)}
+	if isSavedAsFinePoint := intervalSeconds == coarseSeconds && !s.unsavedPoints[second]; (!exists || s.Curve[start] != known) && !isSavedAsFinePoint {
+		s.unsavedPoints[start] = true
+	}
 }
 
 func (s *StreamFigures) sumTotals() Totals {
@@ -118,6 +129,9 @@ func (f Figures) Merge(other Figures) {
 		for id, counter := range source.Counters {
 			known := stream.Counters[id]
 			stream.Counters[id] = Counter{known.merge(counter.Totals), max(known.ChangedAt, cmp.Or(counter.ChangedAt, newestStart))}
+			if stream.Counters[id] != known {
+				stream.unsavedCounters[id] = true
+			}
 		}
 		stream.Retired, stream.Expired = stream.Retired.merge(source.Retired), stream.Expired.merge(source.Expired)
 		stream.RetiredThrough = max(stream.RetiredThrough, source.RetiredThrough)

@@ -19,12 +19,17 @@ import (
 // An origin saves its figures every figuresSaveInterval, and copies the other origin's every figuresCopyInterval.
 const figuresSaveInterval, figuresCopyInterval = 10 * time.Second, time.Minute
 
+// recentFiguresAge is the time that a copy covers. After a longer interruption, an origin copies each stream's whole history.
+const recentFiguresAge = 5 * figuresCopyInterval
+
 // audienceCounter adds up the whole tree's audience reports on an origin.
 type audienceCounter struct {
 	node       *Node
-	file       *stateFile
 	hasChanged atomic.Bool
 	shared     atomic.Pointer[[]audience.SharedSubject]
+	// Only saveFigures uses unsavedSince, by stream. Only copyFromOtherOrigins uses copiedAt, the time of its last success.
+	unsavedSince map[string]time.Time
+	copiedAt     time.Time
 
 	mu       sync.Mutex
 	figures  audience.Figures
@@ -35,14 +40,15 @@ type audienceCounter struct {
 
 func (n *Node) startAudienceCounter() *audienceCounter {
 	c := &audienceCounter{node: n, figures: audience.Figures{}, subjects: audience.NewSubjectTable(), reportedAt: map[string]time.Time{}}
-	c.file = n.newStateFile("figures.json", func() any { return c.copyFigures("") })
-	var saved audience.Figures
-	c.file.load(&saved)
-	c.figures.Merge(saved)
+	c.loadFigures()
 	c.addReports()
 	n.peers.Handle("GET "+audience.FiguresPath, []credentials.Role{credentials.RoleOperator, credentials.RoleOrigin}, func(writer http.ResponseWriter, request *http.Request) {
 		c.addReports()
-		admin.WriteJSON(writer, c.copyFigures(request.FormValue("stream")))
+		if maxAge, err := time.ParseDuration(request.FormValue("max_age")); err == nil {
+			admin.WriteJSON(writer, c.copyRecentFigures(maxAge))
+		} else {
+			admin.WriteJSON(writer, c.copyFigures(request.FormValue("stream")))
+		}
 	})
 	n.onClose(c.saveFigures)
 	repeat := func(interval time.Duration, work func(context.Context)) {
@@ -92,6 +98,12 @@ func (c *audienceCounter) getSessionLimit(stream string) int {
 	return 0
 }
 
+func (c *audienceCounter) copyRecentFigures(maxAge time.Duration) audience.Figures {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.figures.CopySince(time.Now().Add(-maxAge))
+}
+
 // copyFigures returns the figures of stream, or of all streams if it is empty.
 func (c *audienceCounter) copyFigures(stream string) audience.Figures {
 	c.mu.Lock()
@@ -104,22 +116,33 @@ func (c *audienceCounter) copyFigures(stream string) audience.Figures {
 	return copied
 }
 
-func (c *audienceCounter) saveFigures() {
-	if c.hasChanged.Swap(false) && c.file.save() != nil {
-		c.hasChanged.Store(true)
-	}
-}
-
 // copyFromOtherOrigins learns the figures that this origin missed while it was down or cut off.
 func (c *audienceCounter) copyFromOtherOrigins(ctx context.Context) {
 	others := slices.DeleteFunc(c.node.cluster.Load().ListEnabledNodes(config.TierOrigin), func(node config.Node) bool { return node.Name == c.node.self.Name })
 	client := audience.Client{Bundle: c.node.bundle, Timeout: figuresCopyInterval}
-	figures, _ := client.FetchFigures(ctx, others, "") // The status reports an origin that is down.
+	mergeFigures := func(figures audience.Figures) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.figures.Merge(figures)
+	}
+	recent, failures := client.FetchRecentFigures(ctx, others, recentFiguresAge)
+	mergeFigures(recent)
+	if time.Since(c.copiedAt) > recentFiguresAge-figuresCopyInterval {
+		for stream := range recent {
+			var history audience.Figures
+			if history, failures = client.FetchFigures(ctx, others, stream); len(failures) > 0 {
+				break
+			}
+			mergeFigures(history)
+		}
+	}
+	if len(failures) == 0 { // The status reports an origin that is down.
+		c.copiedAt = time.Now()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.figures.Merge(figures)
-	c.figures.Expire(time.Now())
-	if len(figures) > 0 {
+	if len(c.figures) > 0 {
 		c.hasChanged.Store(true)
 	}
+	c.figures.Expire(time.Now())
 }

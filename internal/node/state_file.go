@@ -31,6 +31,11 @@ func (f *stateFile) load(value any) {
 	if err == nil {
 		err = diskstore.DecodeChecksummed(content, value)
 	}
+	f.logReadError(err)
+}
+
+// logReadError ignores nil and a missing file.
+func (f *stateFile) logReadError(err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.logger.Warn("ignoring an unreadable state file", "file", f.path, "error", err)
 	}

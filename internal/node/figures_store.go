@@ -1,0 +1,94 @@
+package node
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/diskstore"
+)
+
+// An origin keeps each stream's figures in historyDirectory, and all that has changed since in changesFileName. It
+// rewrites a stream's history when that has had changes for historySaveInterval, or has more than maxUnsavedPointCount.
+const (
+	changesFileName, historyDirectory, historyExtension = "figures.json", "history", ".json"
+	historySaveInterval, maxUnsavedPointCount           = 30 * time.Minute, 360
+)
+
+func getHistoryFileName(stream string) string {
+	return filepath.Join(historyDirectory, stream+historyExtension)
+}
+
+// listSavedStreams returns the streams that have a history file.
+func (c *audienceCounter) listSavedStreams() (streams []string) {
+	directory := c.node.newStateFile(historyDirectory, nil)
+	entries, err := os.ReadDir(directory.path)
+	directory.logReadError(err)
+	for _, entry := range entries {
+		if stream, isHistory := strings.CutSuffix(entry.Name(), historyExtension); isHistory {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
+
+// loadFigures reads one stream at a time, because the changes of an earlier release are its whole history.
+func (c *audienceCounter) loadFigures() {
+	loadFile := func(name string) {
+		file := c.node.newStateFile(name, nil)
+		file.logReadError(diskstore.ReadChecksummedMap(file.path, func(stream string, loaded *audience.StreamFigures) {
+			if c.figures.Merge(audience.Figures{stream: loaded}); name != changesFileName {
+				c.figures.MarkSaved(audience.Figures{stream: loaded})
+			} else {
+				c.hasChanged.Store(true)
+			}
+		}))
+	}
+	for _, stream := range c.listSavedStreams() {
+		loadFile(getHistoryFileName(stream))
+	}
+	loadFile(changesFileName)
+}
+
+func (c *audienceCounter) saveFigures() {
+	if !c.hasChanged.Swap(false) {
+		return
+	}
+	savedStreams := c.listSavedStreams()
+	c.mu.Lock()
+	unsavedCounts := c.figures.CountUnsavedPoints()
+	expiredStreams := slices.DeleteFunc(savedStreams, func(stream string) bool { return c.figures[stream] != nil })
+	c.mu.Unlock()
+	for _, stream := range expiredStreams {
+		_ = os.Remove(c.node.newStateFile(getHistoryFileName(stream), nil).path) // The next save tries again.
+	}
+	unsavedSince := map[string]time.Time{}
+	for stream, pointCount := range unsavedCounts {
+		since := cmp.Or(c.unsavedSince[stream], time.Now())
+		if isDue := time.Since(since) >= historySaveInterval || pointCount > maxUnsavedPointCount; !isDue || c.saveHistory(stream) != nil {
+			unsavedSince[stream] = since
+		}
+	}
+	c.unsavedSince = unsavedSince
+	c.mu.Lock()
+	changes := c.figures.CopyUnsaved()
+	c.mu.Unlock()
+	if c.node.newStateFile(changesFileName, func() any { return changes }).save() != nil {
+		c.hasChanged.Store(true)
+	}
+}
+
+func (c *audienceCounter) saveHistory(stream string) error {
+	history := c.copyFigures(stream)
+	if err := c.node.newStateFile(getHistoryFileName(stream), func() any { return history }).save(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.figures.MarkSaved(history)
+	return nil
+}

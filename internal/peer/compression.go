@@ -45,7 +45,7 @@ func (w *reportWriter) Write(line []byte) (int, error) {
 
 // readReports passes the reports that a reportWriter wrote to handle. It always returns an error.
 func readReports(body io.Reader, handle func(Report)) error {
-	buffered := bufio.NewReader(body)
+	buffered, handle := bufio.NewReader(body), joinReportLines(handle)
 	if err := readLines(plainPrefixReader{buffered}, handle); !errors.Is(err, io.EOF) {
 		return err
 	}

@@ -168,7 +168,6 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 	if l.options.BuildReport == nil {
 		return
 	}
-	encoder := json.NewEncoder(writer)
 	var sentTopics Topics
 	var summariesSentAt time.Time
 	timer := time.NewTimer(0)
@@ -185,7 +184,7 @@ func (l *Link) writeReports(ctx context.Context, writer io.Writer) {
 		if len(report.Summaries) > 0 {
 			summariesSentAt = time.Now()
 		}
-		if encoder.Encode(report) != nil {
+		if writeReport(writer, report) != nil {
 			return
 		}
 		// A report without summaries must not postpone the next one with them.

@@ -58,6 +58,8 @@ type Report struct {
 	Topics Topics `json:"topics,omitempty"`
 	// Summaries describe the watcher and its subtree. Empty means unchanged.
 	Summaries []Summary `json:"summaries,omitempty"`
+	// HasMoreSummaries is true if Summaries continue on the next line.
+	HasMoreSummaries bool `json:"more_summaries,omitempty"`
 }
 
 // watchMessage is one line down a watch. It carries the parts that changed. A heartbeat is an empty line.

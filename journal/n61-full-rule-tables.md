@@ -13,7 +13,7 @@ had been revoked and restored, `session revoke` reported a full table although n
 |---|---|
 | Session limit | Drops the rule that expires first. If its session plays again beside another, it is ended again |
 | Lifted revocation | Drops the oldest |
-| Revocation | Refuses the new one, which the command reports |
+| Revocation | Refuses the operator's new one, which the command reports |
 
 Letting lifted revocations expire by time was rejected: a node that returns with an old disk would then revoke the subject again. That now needs about 65,000 later restorations.
 

@@ -85,11 +85,29 @@ func (s *RuleSet) Merge(rules Rules) {
 	}
 }
 
-// trimShard limits each kind of rule in shard, whose last version was previous, to maxShardSize. It removes the
+// MergeWithinLimit is Merge for an operator's new rules. It adds no revocation to a shard that has maxShardSize in force.
+// Merge takes twice as many, because a node may learn of new revocations before the restorations that made room for them.
+func (s *RuleSet) MergeWithinLimit(rules Rules) {
+	accepted := Rules{}
+	for key, rule := range rules {
+		otherCount := 0
+		for otherKey, other := range s.getShard(int(key % shardCount)) {
+			if otherKey != key && other.EndsBefore != 0 {
+				otherCount++
+			}
+		}
+		if otherCount < maxShardSize || rule.EndsBefore == 0 {
+			accepted[key] = rule
+		}
+	}
+	s.Merge(accepted)
+}
+
+// trimShard limits each kind of rule in shard, whose last version was previous. It removes the
 // temporary rules that expire first, the oldest lifted revocations, and the revocations that previous lacked.
 func trimShard(shard, previous Rules) {
-	removeExcess := func(isOfKind func(Rule) bool, getRank func(key uint64) uint64) {
-		if len(shard) <= maxShardSize {
+	removeExcess := func(limit int, isOfKind func(Rule) bool, getRank func(key uint64) uint64) {
+		if len(shard) <= limit {
 			return
 		}
 		var ranked [][2]uint64
@@ -99,13 +117,13 @@ func trimShard(shard, previous Rules) {
 			}
 		}
 		slices.SortFunc(ranked, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
-		for _, removed := range ranked[:max(len(ranked)-maxShardSize, 0)] {
+		for _, removed := range ranked[:max(len(ranked)-limit, 0)] {
 			delete(shard, removed[1])
 		}
 	}
-	removeExcess(func(r Rule) bool { return r.ExpiresAt != 0 }, func(key uint64) uint64 { return uint64(shard[key].ExpiresAt) })
-	removeExcess(func(r Rule) bool { return r.ExpiresAt == 0 && r.EndsBefore == 0 }, func(key uint64) uint64 { return shard[key].Version })
-	removeExcess(func(r Rule) bool { return r.ExpiresAt == 0 && r.EndsBefore != 0 }, func(key uint64) uint64 { return previous[key].EndsBefore })
+	removeExcess(maxShardSize, func(r Rule) bool { return r.ExpiresAt != 0 }, func(key uint64) uint64 { return uint64(shard[key].ExpiresAt) })
+	removeExcess(maxShardSize, func(r Rule) bool { return r.ExpiresAt == 0 && r.EndsBefore == 0 }, func(key uint64) uint64 { return shard[key].Version })
+	removeExcess(2*maxShardSize, func(r Rule) bool { return r.ExpiresAt == 0 && r.EndsBefore != 0 }, func(key uint64) uint64 { return previous[key].EndsBefore })
 }
 
 // Expire removes the rules whose time has passed.

@@ -31,8 +31,8 @@ func TestLiftedRevocationFreesItsSlot(t *testing.T) {
 	buildRevoked := func(index uint64) Rule { return Rule{Version: 2*index + 1, EndsBefore: math.MaxUint64} }
 	for first := uint64(0); first < 3*testShardSize; first += testShardSize {
 		revoked, excess := buildShardRules(first, testShardSize, buildRevoked), buildShardRules(first+testShardSize, 1, buildRevoked)
-		revocations.Merge(revoked)
-		if revocations.Merge(excess); !revocations.IncludesRevocations(revoked) || revocations.IncludesRevocations(excess) {
+		revocations.MergeWithinLimit(revoked)
+		if revocations.MergeWithinLimit(excess); !revocations.IncludesRevocations(revoked) || revocations.IncludesRevocations(excess) {
 			t.Fatalf("from subject %d: expected room for exactly %d revocations", first, testShardSize)
 		}
 		revocations.Merge(buildShardRules(first, testShardSize, func(index uint64) Rule { return Rule{Version: 2*index + 2} }))

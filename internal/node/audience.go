@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 	"github.com/segrelay/segrelay/internal/tick"
 	"github.com/segrelay/segrelay/internal/wakeup"
 )
-
-// These watch topics, followed by a slash and a shard's index, carry audience.Rules down the tree.
-const revocationTopic, sessionLimitTopic = "revocations", "session-limits"
 
 // audienceRole connects a node's audience.Tracker to its disk, its parents, its children and operators.
 type audienceRole struct {
@@ -38,8 +34,7 @@ func (n *Node) startAudienceRole() *audienceRole {
 	n.peers.Publish(peer.CompletenessTopic, json.RawMessage("false"))
 	a.revocationFile = n.newStateFile("revocations.json", func() any { return a.Revocations.List() })
 	publishShard := func(topic string, shardIndex int, rules audience.Rules) {
-		encoded, _ := json.Marshal(rules) // Rules hold only integers.
-		n.peers.Publish(topic+"/"+strconv.Itoa(shardIndex), encoded)
+		n.peers.PublishAll(buildRuleTopics(topic, shardIndex, rules))
 	}
 	a.Limits.OnChange = func(shardIndex int, rules audience.Rules) { publishShard(sessionLimitTopic, shardIndex, rules) }
 	a.Revocations.OnChange = func(shardIndex int, rules audience.Rules) {
@@ -117,7 +112,7 @@ func (a *audienceRole) serveRevocation(writer http.ResponseWriter, request *http
 		http.Error(writer, "decode rules: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	a.Revocations.Merge(rules)
+	a.Revocations.MergeWithinLimit(rules)
 	if err := a.revocationFile.save(); err != nil {
 		http.Error(writer, "the rule applies, but is not saved: "+err.Error(), http.StatusInsufficientStorage)
 		return

@@ -100,7 +100,7 @@ func (n *Node) start(cluster *config.Cluster) (err error) {
 	n.loads = newLoadExchange(cluster)
 	n.peers, err = peer.Listen(peer.ServerOptions{
 		Address: n.self.PeerListen, TLS: n.bundle.ServerTLS(), Store: n.store, Registerer: n.registry, Logger: n.logger,
-		OnReported: n.loads.receiveReport, OnChildLost: n.expireChild,
+		OnReported: n.loads.receiveReport, OnChildLost: n.expireChild, ComputeTopicDigests: n.computeTopicDigests,
 	})
 	if err != nil {
 		return err

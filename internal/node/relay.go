@@ -12,10 +12,11 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 	return upstream.New(upstream.Options{
 		Settings: n.buildUpstreamSettings(cluster), Store: n.store, Arrivals: &n.peers.Arrivals, ClientTLS: n.bundle.ClientTLS,
 		Fetches: n.counters.fetches, Failovers: n.counters.failovers, Registerer: n.registry, Logger: n.logger,
-		OnPublished:  n.receiveTopic,
-		GetSummaries: n.collectSummaries,
-		OnProgress:   n.peers.AnnounceProgress,
-		OnMargin:     n.peers.SetFailoverMargin, OnOriginContact: n.peers.SetLacksOrigin,
+		OnPublished:         n.receiveTopic,
+		ComputeTopicDigests: n.computeTopicDigests,
+		GetSummaries:        n.collectSummaries,
+		OnProgress:          n.peers.AnnounceProgress,
+		OnMargin:            n.peers.SetFailoverMargin, OnOriginContact: n.peers.SetLacksOrigin,
 		OnCatalogChange: n.peers.Refresh,
 	})
 }

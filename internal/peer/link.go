@@ -29,7 +29,8 @@ type LinkOptions struct {
 	// OnChange is called after the link's state has changed. It must not block. It may be nil.
 	OnChange func()
 	// OnPublished receives each changed topic of the node. It must not block. It may be nil.
-	OnPublished func(topic string, value json.RawMessage)
+	OnPublished         func(topic string, value json.RawMessage)
+	ComputeTopicDigests TopicDigester
 }
 
 // LinkState is a snapshot of a Link. Conn and Err are both nil during the first connection attempt.
@@ -136,7 +137,7 @@ func (l *Link) watch(ctx context.Context) error {
 	go l.writeReports(ctx, writer)
 	go conn.refreshRoundTripTime(ctx)
 
-	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch", reports)
+	response, err := conn.Do(ctx, http.MethodPost, "/v1/watch?"+l.options.ComputeTopicDigests.computeDigests().Encode(), reports)
 	if err != nil {
 		return fmt.Errorf("open watch: %w", err)
 	}

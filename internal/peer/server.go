@@ -43,7 +43,8 @@ type ServerOptions struct {
 	// OnReported receives each changed topic of a watcher. It is called concurrently, must not block, and may be nil.
 	OnReported func(topic string, value json.RawMessage)
 	// OnChildLost, if set, receives the name of a child whose watch ended while this node was its parent.
-	OnChildLost func(name string)
+	OnChildLost         func(name string)
+	ComputeTopicDigests TopicDigester
 }
 
 // Server answers other nodes, and on origins publishers and operators.
@@ -59,9 +60,10 @@ type Server struct {
 	listener  net.Listener
 	tlsConfig *tls.Config
 	// clients maps each open net.Conn to its *clientCredential.
-	clients     sync.Map
-	onReported  func(topic string, value json.RawMessage)
-	onChildLost func(name string)
+	clients       sync.Map
+	onReported    func(topic string, value json.RawMessage)
+	onChildLost   func(name string)
+	topicDigester TopicDigester
 
 	segmentsSent prometheus.Counter
 	bytesSent    prometheus.Counter
@@ -100,7 +102,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s := &Server{
 		startedAt: time.Now(), store: options.Store, mux: http.NewServeMux(), listener: listener.New(burstListener{socket}, options.Logger),
 		refreshDue: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}, newestWatchers: map[string]*watcher{},
-		stop: func() {}, tlsConfig: options.TLS, onReported: options.OnReported, onChildLost: options.OnChildLost,
+		stop: func() {}, tlsConfig: options.TLS, onReported: options.OnReported, onChildLost: options.OnChildLost, topicDigester: options.ComputeTopicDigests,
 		segmentsSent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "segrelay_peer_segments_sent_total", Help: "Segment bodies that this node began to send to other nodes."}),
 		bytesSent: metrics.NewCounter(prometheus.CounterOpts{

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
+	"net/url"
 	"slices"
+	"strings"
 )
 
 // Topics are named JSON values that a watch carries for other packages, in either direction. The newest
@@ -56,6 +58,26 @@ func (t Topics) apply(changes Topics) Topics {
 	return merged
 }
 
+// TopicDigester returns a digest of the node's state for each group of topics, which is the first element of their names. A new
+// watch omits the groups in which both ends are equal, because a probe would otherwise transfer them again. It may be nil.
+type TopicDigester func() url.Values
+
+func (d TopicDigester) computeDigests() url.Values {
+	if d == nil {
+		return nil
+	}
+	return d()
+}
+
+func (t Topics) omitEqualGroups(ownDigests, otherDigests url.Values) Topics {
+	remaining := maps.Clone(t)
+	maps.DeleteFunc(remaining, func(name string, _ json.RawMessage) bool {
+		group, _, _ := strings.Cut(name, "/")
+		return ownDigests.Has(group) && ownDigests.Get(group) == otherDigests.Get(group)
+	})
+	return remaining
+}
+
 // notify passes each topic that has a value to receive, which may be nil: by name, and CompletenessTopic last.
 func (t Topics) notify(receive func(topic string, value json.RawMessage)) {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(t)), func(name string) bool { return name == CompletenessTopic })
@@ -68,10 +90,13 @@ func (t Topics) notify(receive func(topic string, value json.RawMessage)) {
 
 // Publish sets the value of a topic for all watchers and sends it at once. value
 // must be valid JSON, or nil to remove the topic.
-func (s *Server) Publish(topic string, value json.RawMessage) {
+func (s *Server) Publish(topic string, value json.RawMessage) { s.PublishAll(Topics{topic: value}) }
+
+// PublishAll is Publish for several topics, which watchers receive in one message.
+func (s *Server) PublishAll(changes Topics) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.topics = s.topics.apply(Topics{topic: value})
+	s.topics = s.topics.apply(changes)
 	s.Refresh()
 }
 

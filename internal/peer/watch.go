@@ -142,7 +142,11 @@ func (s *Server) serveWatch(w http.ResponseWriter, r *http.Request) {
 		}
 		changed = s.feedChanged.Changed()
 		current := s.feed.Load()
-		count, err := fmt.Fprintf(w, "%s%s%s", formatTimestamp(time.Since(startedAt)), current.getLines(sent), s.encodeSubscribedTopics(self))
+		sending := *current
+		if sent == nil {
+			sending.topics = current.topics.omitEqualGroups(s.topicDigester.computeDigests(), r.URL.Query())
+		}
+		count, err := fmt.Fprintf(w, "%s%s%s", formatTimestamp(time.Since(startedAt)), sending.getLines(sent), s.encodeSubscribedTopics(self))
 		sent = current
 		if err != nil || controller.Flush() != nil {
 			return

@@ -113,6 +113,7 @@ func (u *Upstream) openLink(name string) {
 	rank := slices.IndexFunc(u.settings.Parents, func(parent Parent) bool { return parent.Name == name })
 	options := peer.LinkOptions{
 		Address: u.settings.Parents[rank].Address, TLS: u.options.ClientTLS(name), OnChange: u.schedulePass, OnPublished: u.options.OnPublished,
+		ComputeTopicDigests: u.options.ComputeTopicDigests,
 		BuildReport: func(withSummaries bool) peer.Report {
 			current := u.view.Load()
 			report := peer.Report{IsParent: current.parent == name, Follow: current.followed}

@@ -56,9 +56,10 @@ type Settings struct {
 // Options configure an Upstream.
 type Options struct {
 	Settings
-	Store     *cache.Store
-	Arrivals  *peer.Arrivals
-	ClientTLS func(parentName string) *tls.Config
+	Store               *cache.Store
+	Arrivals            *peer.Arrivals
+	ClientTLS           func(parentName string) *tls.Config
+	ComputeTopicDigests peer.TopicDigester
 	// Fetches counts the segment bodies that the node began to receive.
 	Fetches prometheus.Counter
 	// Failovers counts the switches away from a failed parent.

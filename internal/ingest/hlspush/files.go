@@ -39,6 +39,8 @@ type file struct {
 	confirmedOrder uint64
 	// knownAt is the last time at which a restored file was known to be current. It is zero for an upload.
 	knownAt time.Time
+	// hasFailedDecryption is true for a restored key that the segments show to be outdated.
+	hasFailedDecryption bool
 	// resource is shared by the segments that use the file. It is nil before the first.
 	resource *segment.Resource
 	// needsNoReport is true if the file repeats a paired one, or if its loss has been reported.

@@ -35,8 +35,10 @@ func (a *Adapter) collectResources(current *history, pending *entry, body *file,
 	if resources.initKeys, err = findKeys(pending.initKeys); err != nil {
 		return resources, err
 	}
-	resources.keys, err = findKeys(pending.keys)
-	return resources, err
+	if resources.keys, err = findKeys(pending.keys); err != nil {
+		return resources, err
+	}
+	return resources, a.verifyRestoredKeys(resources.keys, body.data)
 }
 
 // findResource returns the file at one of paths if it belongs to the encoder process that listed pending. The result

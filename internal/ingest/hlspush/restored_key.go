@@ -1,0 +1,50 @@
+package hlspush
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+
+	"github.com/segrelay/segrelay/internal/playlist"
+	"github.com/segrelay/segrelay/internal/segment"
+)
+
+// verifyRestoredKeys fails if one of keys is a restored AES-128 key that does not decrypt body, a whole segment.
+func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
+	if len(body) < 2*aes.BlockSize || len(body)%aes.BlockSize != 0 {
+		return nil // It has no last block that can be decrypted without the IV.
+	}
+	for _, key := range keys {
+		if key.Resource == nil {
+			continue
+		}
+		stored := a.files.files[key.Resource.Path]
+		attributes, _ := playlist.ParseAttributes(key.Attributes) // newListedKeys has formatted them.
+		if stored == nil || stored.knownAt.IsZero() || attributes.Get("METHOD") != "AES-128" || playlist.GetKeyFormat(attributes) != playlist.IdentityKeyFormat {
+			continue
+		}
+		block, err := aes.NewCipher(key.Resource.Data)
+		if err != nil {
+			continue // The file is no raw key, so only its player can use it.
+		}
+		// A wrong key gives a padding of one byte in 1 of 256 segments, so that does not refute an earlier failure.
+		if paddingSize := measurePadding(block, body); paddingSize != 1 {
+			stored.hasFailedDecryption = paddingSize == 0
+		}
+		if stored.hasFailedDecryption {
+			return fmt.Errorf("its stored key %s does not decrypt it; restart the encoder or have it resend the file", key.Resource.Path)
+		}
+	}
+	return nil
+}
+
+// measurePadding returns the size of the PKCS #7 padding of ciphertext, which has at least two blocks, or 0 if it is invalid.
+func measurePadding(block cipher.Block, ciphertext []byte) int {
+	tail, plaintext := ciphertext[len(ciphertext)-2*aes.BlockSize:], make([]byte, aes.BlockSize)
+	cipher.NewCBCDecrypter(block, tail[:aes.BlockSize]).CryptBlocks(plaintext, tail[aes.BlockSize:])
+	if size := plaintext[aes.BlockSize-1]; bytes.HasSuffix(plaintext, bytes.Repeat([]byte{size}, int(size))) {
+		return int(size)
+	}
+	return 0
+}

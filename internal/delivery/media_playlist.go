@@ -76,6 +76,9 @@ type preparedWindow struct {
 	findSuffix      func(fromMSN uint64) *playlistForms
 	// parts is nil unless the window is that of a playlist with parts.
 	parts *scriptWindow
+	// isSingleVariant is true if such a playlist's stream has one variant. withoutSwitchMargin returns it with the hold-back for that case.
+	isSingleVariant     bool
+	withoutSwitchMargin func() *preparedWindow
 }
 
 const (
@@ -201,7 +204,7 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 	end := listedEnd{msn: prepared.media.MSN}
 	if listsParts {
 		end.partCount = len(listed.Open)
-		if prepared = h.preparePartWindow(rendition, listed, now); directives.hasPart {
+		if prepared = h.selectHoldBack(h.preparePartWindow(rendition, listed, now), t.session); directives.hasPart {
 			isBlocked = !listed.HasPart(directives.msn, getAwaitedPartIndex(request, directives, listed))
 		}
 	}

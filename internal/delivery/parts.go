@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -56,10 +57,30 @@ func (h *Handler) preparePartWindow(rendition *cache.Rendition, listed *cache.Pa
 		options := h.buildPartOptions(listed)
 		// A player that finds its next part unlisted fetches the whole segment again.
 		options.ExtraListingCount = int(h.sessions.GetPauseBacklog(now) / prepared.media.Duration)
-		prepared.forms = h.prepareForms(listed.Window, options)
-		prepared.parts = h.prepareScriptWindow(listed, options)
-		return &prepared
+		minHoldBack := playlist.ComputeMinPartHoldBack(options.Target)
+		prepared.isSingleVariant = options.HoldBack == minHoldBack && !h.hasSeveralVariants(listed.Window.Last())
+		applyHoldBack := func(holdBack time.Duration) *preparedWindow {
+			window, windowOptions := prepared, options
+			windowOptions.HoldBack = holdBack
+			window.forms, window.parts = h.prepareForms(listed.Window, windowOptions), h.prepareScriptWindow(listed, windowOptions)
+			return &window
+		}
+		prepared.withoutSwitchMargin = sync.OnceValue(func() *preparedWindow { return applyHoldBack(minHoldBack) })
+		return applyHoldBack(options.HoldBack)
 	}).(*preparedWindow)
+}
+
+// selectHoldBack returns prepared, a playlist with parts, for viewer, which may be nil. A player that joined a single variant
+// never learns of a second, so it keeps its PART-HOLD-BACK.
+func (h *Handler) selectHoldBack(prepared *preparedWindow, viewer *session.Session) *preparedWindow {
+	switch {
+	case viewer == nil || viewer.HasSingleVariant.Load() == prepared.isSingleVariant:
+	case !prepared.isSingleVariant:
+		return prepared.withoutSwitchMargin()
+	case !h.hasSeveralVariants(prepared.parts.listed.Window.Last()): // A variant may be newer than prepared.
+		viewer.HasSingleVariant.Store(true)
+	}
+	return prepared
 }
 
 func (h *Handler) buildPartOptions(listed *cache.PartWindow) playlist.PartOptions {
@@ -74,6 +95,16 @@ func (h *Handler) buildPartOptions(listed *cache.PartWindow) playlist.PartOption
 		}
 	}
 	return options
+}
+
+// hasSeveralVariants reports whether a rendition that last lists, or that is as new as last, is one of several variants.
+func (h *Handler) hasSeveralVariants(last *segment.Segment) bool {
+	for name, other := range h.getRenditions(last.Stream) {
+		if window := other.Window(); window != nil && (window.Last().MSN >= last.MSN || isReported(last.Multivariant, name)) && isSwitchable(window.Last().Multivariant, name) {
+			return true
+		}
+	}
+	return false
 }
 
 // isReported reports whether multivariant, which may be nil, lists rendition for playback and not for trick play.

@@ -82,7 +82,7 @@ func GetPartTarget(segments []*segment.Segment, open segment.OpenSegment) (targe
 // for one of several variants. A player that switches loads the new variant from its last keyframe, and Chromium
 // freezes until the next one if it has already decoded that position. See journal/part-hold-back.md.
 func ComputePartHoldBack(segments []*segment.Segment, open segment.OpenSegment, isSwitchable bool) time.Duration {
-	holdBack := partHoldBackMultiple * GetPartTarget(segments, open).Round(time.Microsecond)
+	holdBack := ComputeMinPartHoldBack(GetPartTarget(segments, open))
 	if count := len(segments); count > 0 && segments[count-1].SwitchHoldBack > 0 {
 		return max(holdBack, segments[count-1].SwitchHoldBack)
 	} else if !isSwitchable {
@@ -100,6 +100,11 @@ func ComputePartHoldBack(segments []*segment.Segment, open segment.OpenSegment, 
 		}
 	}
 	return holdBack
+}
+
+// ComputeMinPartHoldBack returns the PART-HOLD-BACK for a player that does not switch.
+func ComputeMinPartHoldBack(partTarget time.Duration) time.Duration {
+	return partHoldBackMultiple * partTarget.Round(time.Microsecond)
 }
 
 // ComputeSwitchHoldBack returns the PART-HOLD-BACK for a switch at a part that starts keyframeAge after its keyframe.

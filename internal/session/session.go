@@ -31,6 +31,8 @@ type Session struct {
 	Record   atomic.Pointer[audience.Record]
 	Script   ScriptState
 	Failover FailoverState
+	// HasSingleVariant is set once the session has played parts of a stream with one variant.
+	HasSingleVariant atomic.Bool
 
 	table         *Table
 	token, stream string

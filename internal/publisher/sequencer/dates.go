@@ -26,7 +26,8 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 			}
 		}
 	}
-	if isFirstPeriod && !run.hasEncoderDates && run.takeoverTime != nil {
+	isTakeover, measuredOrigin := isFirstPeriod && !run.hasEncoderDates && run.takeoverTime != nil, run.dateOrigin
+	if isTakeover {
 		run.dateOrigin = run.dateOrigin.Add(-maxTakeoverHole) // The next loop raises it to the previous writer's end. See maxDateHole.
 	}
 	for _, current := range s.tracks {
@@ -52,7 +53,12 @@ func (s *Sequencer) chooseDateOrigin(first *Media) {
 		} else if first.IsFromPreviousEncoder && s.isOwnRecord(current.head) {
 			continue // The track resumes after its head, however far first trails it.
 		}
-		run.dateOrigin = getLaterTime(run.dateOrigin, getEndDate(current.head).Add(-start))
+		earliestOrigin := getEndDate(current.head).Add(-start)
+		if isTakeover && earliestOrigin.Sub(measuredOrigin) > maxTakeoverHole {
+			// Repeated media repeats its dates. They would otherwise move ahead by its duration at every takeover.
+			earliestOrigin = getLaterTime(measuredOrigin, current.head.ProgramDateTime.Add(time.Millisecond-start))
+		}
+		run.dateOrigin = getLaterTime(run.dateOrigin, earliestOrigin)
 	}
 }
 

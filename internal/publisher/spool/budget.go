@@ -35,13 +35,13 @@ func (c *Client) CheckSize(streamName string, size int64) error {
 
 // refreshLedger applies the origins' reservations and releases idle renditions. The caller holds c.mu.
 func (c *Client) refreshLedger() {
-	reservations := map[string]int64{}
+	var reports []map[string]int64
 	for _, origin := range c.origins {
-		for name, reservedBytes := range origin.reservations {
-			reservations[name] = max(reservations[name], reservedBytes)
+		if origin.reservations != nil {
+			reports = append(reports, origin.reservations)
 		}
 	}
-	c.ledger.SetReported(reservations)
+	c.ledger.SetReported(c.ledger.MergeReports(reports))
 	for names, reservedAt := range c.reservedAt {
 		if time.Since(reservedAt) > spoolIdleTimeout {
 			c.ledger.ReleaseRendition(names[0], names[1])

@@ -132,12 +132,14 @@ func (c *Client) sendUpload(s *stream, origin *originLink, upload writer.Upload)
 	}
 	c.applyResult(s, origin, func() {
 		if response != nil && response.IsOverBudget() {
-			c.options.Logger.Warn("a segment exceeded window.max_bytes and was published; the next one of its size will be refused",
-				"origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition, "msn", upload.Segment.MSN)
-			// The reservation came from an outdated report. Without it, the encoder's next segment is judged by the origins' figures.
-			c.ledger.ReleaseRendition(s.name, upload.Segment.Rendition)
 			origin.reservations = response.Reservations
 			c.refreshLedger()
+			if c.ledger.ExceedsReported(s.name) {
+				c.options.Logger.Warn("a segment exceeded window.max_bytes and was published; the next one of its size will be refused",
+					"origin", upload.Origin, "stream", s.name, "rendition", upload.Segment.Rendition, "msn", upload.Segment.MSN)
+				// The reservation came from an outdated report. Without it, the encoder's next segment is judged by the origins' figures.
+				c.ledger.ReleaseRendition(s.name, upload.Segment.Rendition)
+			}
 		}
 		s.writer.FinishUpload(upload, response, time.Now())
 	})

@@ -101,7 +101,9 @@ type Client struct {
 	mu      sync.Mutex
 	origins []*originLink
 	streams map[string]*stream
-	ledger  *budget.Ledger
+	// presences holds those whose requests have not been cancelled.
+	presences map[*presence]struct{}
+	ledger    *budget.Ledger
 	// reservedAt holds the time of the last ReserveBytes, by stream and rendition.
 	reservedAt map[[2]string]time.Time
 }
@@ -155,7 +157,7 @@ func Open(options Options) (*Client, error) {
 	}
 	c := &Client{
 		ledger: budget.NewLedger(options.WindowBytes, cache.CountReservedSegments(options.ListedSegments)), reservedAt: map[[2]string]time.Time{},
-		options: options, spool: spool, streams: map[string]*stream{},
+		options: options, spool: spool, streams: map[string]*stream{}, presences: map[*presence]struct{}{},
 		publisher: segment.FormatPublisher(state.PublisherID, generateID()),
 		uploads: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "segrelay_publisher_origin_uploads_total", Help: "Uploads to each origin, by outcome: stored, obsolete, conflict, over_budget, missing_parts, fenced, unavailable or error.",
@@ -199,6 +201,9 @@ func (c *Client) SetOrigins(configured []Origin) {
 		c.group.Go(func() { c.sendReports(added) })
 		for _, s := range c.streams {
 			c.attachOrigin(s, added)
+		}
+		for begun := range c.presences {
+			c.startPresence(begun, added)
 		}
 	}
 }

@@ -9,26 +9,47 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
-// BeginPresence shows the present origins that an encoder of a stream is connected. The caller calls endPresence after
+// presence is one request to each origin, including those that are added before ctx ends.
+type presence struct {
+	ctx  context.Context
+	path string
+}
+
+// BeginPresence shows the origins that an encoder of a stream is connected. The caller calls endPresence after
 // it has published that encoder's last media. The requests end once an origin holds that media.
 func (c *Client) BeginPresence(streamName string) (endPresence func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	path := protocol.PresencePath + url.PathEscape(streamName) + "?" + url.Values{"publisher": {c.publisher}}.Encode()
-	var cancellations []context.CancelFunc
+	begun := &presence{path: path}
+	ctx, cancelRequests := context.WithCancel(c.ctx)
+	begun.ctx, c.presences[begun] = ctx, struct{}{}
 	for _, origin := range c.origins {
-		ctx, cancel := context.WithCancel(origin.ctx)
-		if cancellations = append(cancellations, cancel); ctx.Err() == nil {
-			c.group.Go(func() { sendPresence(ctx, origin, path) })
-		}
+		c.startPresence(begun, origin)
 	}
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		ended := c.ensureStream(streamName)
-		ended.presenceCancellations = append(ended.presenceCancellations, cancellations...)
+		ended.presenceCancellations = append(ended.presenceCancellations, func() {
+			cancelRequests()
+			delete(c.presences, begun)
+		})
 		c.dispatch(ended)
 	}
+}
+
+// startPresence keeps a request open until the presence ends or the origin is removed. The caller holds c.mu.
+func (c *Client) startPresence(begun *presence, origin *originLink) {
+	if origin.ctx.Err() != nil {
+		return
+	}
+	c.group.Go(func() {
+		ctx, cancel := context.WithCancel(origin.ctx)
+		defer cancel()
+		defer context.AfterFunc(begun.ctx, cancel)()
+		sendPresence(ctx, origin, begun.path)
+	})
 }
 
 func sendPresence(ctx context.Context, origin *originLink, path string) {

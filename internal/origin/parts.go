@@ -18,8 +18,13 @@ const partCopyTimeout = replica.ClaimSurveyTimeout / 2
 func (o *Origin) servePartUpload(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(protocol.UploadTimeout))
 	var response replication.UploadResponse
+	query := r.URL.Query()
 	err := segment.ReadParts(r.Body, func(part *segment.Part) error {
-		o.update(func(now time.Time) { response = o.replica.AcceptPart(part, now) })
+		o.update(func(now time.Time) {
+			if response = o.replica.AcceptPart(part, now); query.Has("sole") {
+				o.replica.ObserveSoleOrigin(part, query.Get("sole") == "true")
+			}
+		})
 		return nil
 	})
 	if err != nil {

@@ -23,6 +23,9 @@ const (
 	ClaimTimeout = 8 * time.Second
 	// RetryDelay is the least time between a refusal or failure and the next request to that origin.
 	RetryDelay = 100 * time.Millisecond
+	// PartSilenceTimeout is the time without a part, upload or report after which a writer of parts counts as stopped,
+	// whatever the duration of its segments. It is the silence timeout of 1 s segments.
+	PartSilenceTimeout = 2 * time.Second
 	// SavedCopyCount is the number of origins on which a segment must be durable to count as saved.
 	SavedCopyCount = 2
 )

@@ -100,7 +100,7 @@ func (p *publisherProcess) sendParts() {
 		transferDuration := p.getLink(p.host, origin).uploadDurations[upload.Parts[0].Rendition] * time.Duration(len(upload.Parts)) / partsPerSegment
 		sendRequest(p.process, origin, connectionTimeout+transferDuration, func(reply func(*replication.UploadResponse)) {
 			serving := p.cluster.origins[origin]
-			serving.runAfter(transferDuration, func() { reply(serving.serveParts(upload.Parts)) })
+			serving.runAfter(transferDuration, func() { reply(serving.serveParts(upload.Parts, upload.IsSoleOrigin)) })
 		}, func(response *replication.UploadResponse) {
 			p.writer.FinishPartUpload(upload, response)
 			p.dispatch()
@@ -108,12 +108,13 @@ func (p *publisherProcess) sendParts() {
 	}
 }
 
-func (o *originProcess) serveParts(parts []*segment.Part) *replication.UploadResponse {
+func (o *originProcess) serveParts(parts []*segment.Part, isSoleOrigin bool) *replication.UploadResponse {
 	var response replication.UploadResponse
 	o.update(func() {
 		for _, part := range parts {
 			knownEpoch := o.replica.BuildInventory(streamName).Epoch
-			if response = o.replica.AcceptPart(part, o.now()); o.cluster.plantedFault == plantPartsNotFenced && o.store.InsertPart(part) {
+			response = o.replica.AcceptPart(part, o.now())
+			if o.replica.ObserveSoleOrigin(part, isSoleOrigin); o.cluster.plantedFault == plantPartsNotFenced && o.store.InsertPart(part) {
 				response.Outcome = replication.OutcomeStored
 			}
 			if response.Outcome == replication.OutcomeStored && part.Epoch.Compare(knownEpoch) < 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
@@ -39,7 +40,7 @@ func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.Par
 	ctx, cancel := context.WithTimeout(origin.ctx, protocol.UploadTimeout)
 	defer cancel()
 	response := new(replication.UploadResponse)
-	if err := origin.Call(ctx, http.MethodPut, protocol.PartsPath, gatherFrames(upload.Parts), response); err != nil {
+	if err := origin.Call(ctx, http.MethodPut, protocol.PartsPath+"?sole="+strconv.FormatBool(upload.IsSoleOrigin), gatherFrames(upload.Parts), response); err != nil {
 		c.options.Logger.Debug("upload of parts failed", "stream", s.name, "origin", origin.Name, "error", err)
 		response = nil
 	}

@@ -28,6 +28,7 @@ const (
 	// "publisher" and "sole". A remainder also needs "stream" and "rendition". It returns a replication.UploadResponse.
 	UploadPath = "/v1/publish/segments"
 	// PartsPath takes the frames of consecutive parts by PUT, and returns the replication.UploadResponse of the last.
+	// The query parameter "sole" is optional, and that of UploadPath.
 	PartsPath = "/v1/publish/parts"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.

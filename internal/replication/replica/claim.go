@@ -232,6 +232,9 @@ func (s *replicaStream) mayWriterBeAhead(claim replication.Claim, now time.Time)
 	if !needsExpiry(claim, s.progress.Epoch) || s.isSoleOrigin || claim.IsCorroborated {
 		return false
 	}
+	if s.lease.IsPartOverdue(now) && min(now.Sub(s.deliveredAt), now.Sub(s.uploadedAt), now.Sub(s.reportedAt)) >= replication.PartSilenceTimeout {
+		return false
+	}
 	// The slow link may be this origin's own. The writer then has the only reachable copies of what the peer listed.
 	timeout := s.lease.GetSilenceTimeout()
 	isDelivering := !s.lease.IsSilent(now) || now.Sub(s.uploadedAt) < timeout

@@ -34,6 +34,13 @@ func (r *Replica) AcceptPart(part *segment.Part, now time.Time) replication.Uplo
 	return response
 }
 
+// ObserveSoleOrigin records the replication.UploadHeader.IsSoleOrigin that accompanied part, unless its epoch is fenced.
+func (r *Replica) ObserveSoleOrigin(part *segment.Part, isSoleOrigin bool) {
+	if stream := r.streams[part.Stream]; stream != nil && stream.progress.Epoch == part.Epoch {
+		stream.isSoleOrigin = isSoleOrigin
+	}
+}
+
 // StorePart lists a verified part from any source, and reports whether the open segment has it. The progress covers
 // its discontinuity sequence, so that a writer who never learns of the part still continues above it.
 func (r *Replica) StorePart(part *segment.Part, now time.Time) bool {

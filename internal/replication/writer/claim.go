@@ -57,7 +57,11 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 	}
 	w.mergeProgress(response.Inventory.Progress)
 	w.detectSlowLink(response, now)
-	origin.refusedUntil, origin.writerEncoder = now.Add(max(response.RetryAfter, response.SilentAfter)), response.WriterEncoder
+	silentAfter := response.SilentAfter
+	if claim.Deficit.PartInterval > 0 {
+		silentAfter = min(silentAfter, replication.PartSilenceTimeout)
+	}
+	origin.refusedUntil, origin.writerEncoder = now.Add(max(response.RetryAfter, silentAfter)), response.WriterEncoder
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal

@@ -26,6 +26,8 @@ type partQueue struct {
 type PartUpload struct {
 	Origin string
 	Parts  []*segment.Part
+	// IsSoleOrigin is that of replication.UploadHeader.
+	IsSoleOrigin bool
 }
 
 // AppendPart queues a newly sealed part for every origin. With isLast it also closes the part's segment.
@@ -107,7 +109,7 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 			}
 			if unsent := open.ListPartsAfter(queue.heldPartName); len(unsent) > 0 {
 				queue.isUploading, queue.sentPart = true, unsent[len(unsent)-1]
-				uploads = append(uploads, PartUpload{origin.name, unsent})
+				uploads = append(uploads, PartUpload{origin.name, unsent, w.isSoleOrigin(origin)})
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func TestFenceReportsThePartsThatNoOriginConfirmed(t *testing.T) {
 		testutil.Must(t, writer.AppendPart(part, false, startTime))
 		if index == 0 {
 			writer.getOrigin("origin-2").ensureQueue("720p")
-			writer.FinishPartUpload(PartUpload{"origin-2", []*segment.Part{part}}, &replication.UploadResponse{Outcome: replication.OutcomeStored})
+			writer.FinishPartUpload(PartUpload{Origin: "origin-2", Parts: []*segment.Part{part}}, &replication.UploadResponse{Outcome: replication.OutcomeStored})
 		}
 	}
 	writer.ObserveInventory("origin-1", "incarnation", replication.Inventory{Progress: replication.Progress{Epoch: segment.Epoch{Counter: grant.Epoch.Counter + 1, Publisher: "b.1"}}})

@@ -44,6 +44,8 @@ type knownSource struct {
 	suppliedAt        time.Time
 	// hasOverlapped is true if another source has supplied the stream at the same time.
 	hasOverlapped bool
+	// isAwaited is true for reportExpiry after restoreSources, in which the source may not have reconnected yet.
+	isAwaited bool
 }
 
 // publisherTable holds the publishers' reports and the sources of each stream.
@@ -66,10 +68,41 @@ func (t publisherTable) addReport(report protocol.Report, now time.Time) {
 	t.rejections.addReport(report, now)
 	t.reports[publisherID] = receivedReport{report, now}
 	for _, stream := range slices.Concat(slices.Collect(maps.Keys(report.Encoders)), slices.Collect(maps.Keys(report.TrackProblems))) {
-		if t.sources[stream] != nil || len(t.sources) < replica.MaxStreams {
+		if isKnown := t.sources[stream] != nil; isKnown || len(t.sources) < replica.MaxStreams {
 			t.sources[stream] = updateSources(t.sources[stream], knownSource{publisherID: publisherID, host: report.Host, suppliedAt: now})
+			if !isKnown {
+				t.restoreSources(stream, report.RedundantSources, now)
+			}
 		}
 	}
+}
+
+// restoreSources adds the sources that the first source of stream has learned from other origin processes.
+func (t publisherTable) restoreSources(stream string, redundant []protocol.RedundantSource, now time.Time) {
+	for _, restored := range redundant {
+		if sources := t.sources[stream]; restored.Stream == stream && len(sources) < maxSourceCount && findSource(sources, restored.PublisherID) < 0 {
+			sources[0].hasOverlapped = true
+			t.sources[stream] = append(sources, &knownSource{publisherID: restored.PublisherID, host: restored.Host, suppliedAt: now, hasOverlapped: true, isAwaited: true})
+		}
+	}
+}
+
+// listRedundantSources returns protocol.ReportResponse.RedundantSources for publisher.
+func (t publisherTable) listRedundantSources(publisher string) (redundant []protocol.RedundantSource) {
+	for stream, sources := range t.sources {
+		ownIndex := findSource(sources, segment.Epoch{Publisher: publisher}.GetPublisherID())
+		for index, source := range sources {
+			if ownIndex >= 0 && index != ownIndex && source.hasOverlapped {
+				redundant = append(redundant, protocol.RedundantSource{Stream: stream, PublisherID: source.publisherID, Host: source.host})
+			}
+		}
+	}
+	return redundant
+}
+
+// findSource returns the index of publisherID in sources, or -1.
+func findSource(sources []*knownSource, publisherID string) int {
+	return slices.IndexFunc(sources, func(source *knownSource) bool { return source.publisherID == publisherID })
 }
 
 // listOtherEncoderStreams returns protocol.ReportResponse.OtherEncoderStreams for publisher. The caller has called removeExpired.
@@ -85,7 +118,7 @@ func (t publisherTable) listOtherEncoderStreams(publisher string) (names []strin
 
 // updateSources adds reported to sources. A new source replaces those that have stopped.
 func updateSources(sources []*knownSource, reported knownSource) []*knownSource {
-	index := slices.IndexFunc(sources, func(source *knownSource) bool { return source.publisherID == reported.publisherID })
+	index := findSource(sources, reported.publisherID)
 	if index < 0 {
 		sources = slices.DeleteFunc(sources, func(source *knownSource) bool { return reported.suppliedAt.Sub(source.suppliedAt) >= reportExpiry })
 		return append(sources[max(0, len(sources)+1-maxSourceCount):], &reported)
@@ -103,6 +136,9 @@ func updateSources(sources []*knownSource, reported knownSource) []*knownSource 
 func (t publisherTable) removeExpired(now time.Time) {
 	maps.DeleteFunc(t.reports, func(_ string, report receivedReport) bool { return now.Sub(report.receivedAt) >= reportExpiry })
 	maps.DeleteFunc(t.sources, func(_ string, sources []*knownSource) bool {
+		for _, source := range sources {
+			source.isAwaited = source.isAwaited && now.Sub(source.suppliedAt) < reportExpiry
+		}
 		return !slices.ContainsFunc(sources, func(source *knownSource) bool { return now.Sub(source.suppliedAt) < sourceRetention })
 	})
 }
@@ -113,7 +149,7 @@ func (t publisherTable) listSources() map[string][]Source {
 	for stream, sources := range t.sources {
 		for _, source := range sources {
 			report, isReporting := t.reports[source.publisherID]
-			if condition, isSupplying := report.Encoders[stream]; isSupplying || source.hasOverlapped || len(report.TrackProblems[stream]) > 0 {
+			if condition, isSupplying := report.Encoders[stream]; isSupplying || source.hasOverlapped && (isReporting || !source.isAwaited) || len(report.TrackProblems[stream]) > 0 {
 				listed[stream] = append(listed[stream], Source{source.publisherID, source.host, isReporting, isSupplying, condition, report.TrackProblems[stream]})
 			}
 		}

@@ -278,6 +278,7 @@ func (o *Origin) serveReport(w http.ResponseWriter, r *http.Request) {
 	o.publishers.addReport(report, time.Now())
 	o.clocks.addSample(report.Publisher, report.SentAt, time.Now())
 	response := protocol.ReportResponse{Reservations: o.replica.ListReservations(), OtherEncoderStreams: o.publishers.listOtherEncoderStreams(report.Publisher)}
+	response.RedundantSources = o.publishers.listRedundantSources(report.Publisher)
 	o.replica.ObservePublisher(report.Publisher, report.Encoders, report.StreamsLackingParts, time.Now())
 	o.mu.Unlock()
 	writeJSON(w, response)

@@ -116,6 +116,8 @@ type originLink struct {
 	reservations map[string]int64
 	// otherEncoderStreams is from the answer to the last report, and empty if that failed.
 	otherEncoderStreams []string
+	// redundantSources is from the last answer to a report. Client.mu guards it.
+	redundantSources []protocol.RedundantSource
 	// reportConnection is separate, because a report would wait behind the uploads on a slow link.
 	reportConnection *protocol.Connection
 	// ctx ends when the origin leaves the configuration.

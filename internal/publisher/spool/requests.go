@@ -196,9 +196,9 @@ func (c *Client) sendReports(origin *originLink) {
 		c.mu.Lock()
 		// The last figures stay while no origin answers. Every publisher would otherwise take the whole budget for free.
 		if err == nil {
-			origin.reservations = response.Reservations
+			origin.reservations, origin.redundantSources = response.Reservations, response.RedundantSources
 		} else if slices.ContainsFunc(c.origins, func(other *originLink) bool { return other != origin && other.status.Reachable }) {
-			origin.reservations = nil
+			origin.reservations, origin.redundantSources = nil, nil
 		}
 		c.refreshLedger()
 		origin.otherEncoderStreams = response.OtherEncoderStreams
@@ -232,6 +232,9 @@ func (c *Client) buildReport(origin *originLink) (report protocol.Report) {
 		if origin.ctx.Err() == nil && s.writer.LacksParts(origin.Name) {
 			report.StreamsLackingParts = append(report.StreamsLackingParts, name)
 		}
+	}
+	for _, answered := range c.origins {
+		report.RedundantSources = append(report.RedundantSources, answered.redundantSources...)
 	}
 	report.SentAt = time.Now()
 	return report

@@ -72,6 +72,15 @@ type ReportResponse struct {
 	Reservations map[string]int64 `json:"reservations,omitempty"`
 	// OtherEncoderStreams names the streams that the encoders of other publishers supply.
 	OtherEncoderStreams []string `json:"other_encoder_streams,omitempty"`
+	// RedundantSources holds the other sources of the publisher's streams. The publisher returns them in its reports.
+	RedundantSources []RedundantSource `json:"redundant_sources,omitempty"`
+}
+
+// RedundantSource is a publisher that has supplied Stream at the same time as another.
+type RedundantSource struct {
+	Stream      string `json:"stream"`
+	PublisherID string `json:"publisher"`
+	Host        string `json:"host,omitempty"`
 }
 
 // RecentRejectionPeriod is how long a rejected upload counts as recent.
@@ -94,6 +103,8 @@ type Report struct {
 	Encoders map[string]lease.Condition `json:"encoders,omitempty"`
 	// TrackProblems describes, by stream, each track of its encoder that is not carried at present.
 	TrackProblems map[string][]string `json:"track_problems,omitempty"`
+	// RedundantSources is from the origins' last responses. A restarted origin learns from it that a standby is missing.
+	RedundantSources []RedundantSource `json:"redundant_sources,omitempty"`
 	// StreamsLackingParts names the streams of which another origin may have listed parts that the receiver lacks.
 	StreamsLackingParts []string `json:"streams_lacking_parts,omitempty"`
 }

@@ -181,7 +181,23 @@ func (o *Origin) ListSources() (sources map[string][]Source, deliveries map[stri
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.publishers.removeExpired(time.Now())
-	return o.publishers.listSources(), o.replica.ListLateStreams(time.Now())
+	sources = o.publishers.listSources()
+	for name, listed := range sources {
+		for index, source := range listed {
+			listed[index].RenditionsWithoutMap = selectRenditionsWithMap(o.options.Store.Stream(name), source.RenditionsWithoutMap)
+		}
+	}
+	return sources, o.replica.ListLateStreams(time.Now())
+}
+
+// selectRenditionsWithMap returns those of names that stream, which may be nil, lists with an EXT-X-MAP.
+func selectRenditionsWithMap(stream *cache.Stream, names []string) (selected []string) {
+	for _, name := range names {
+		if stream != nil && stream.Renditions[name] != nil && stream.Renditions[name].Head().Init != nil {
+			selected = append(selected, name)
+		}
+	}
+	return selected
 }
 
 // update runs an event on the replica, starts the repairs that are due, and wakes the waiters.

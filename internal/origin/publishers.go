@@ -32,6 +32,9 @@ type Source struct {
 	lease.Condition
 	// TrackProblems describes each track of the encoder that is not carried at present.
 	TrackProblems []string `json:"track_problems,omitempty"`
+	// RenditionsWithoutMap names the encoder's audio and video renditions without an initialization section, if the
+	// stream is listed with one. HLS cannot cancel an EXT-X-MAP, so players could not decode them after a takeover.
+	RenditionsWithoutMap []string `json:"renditions_without_map,omitempty"`
 }
 
 type receivedReport struct {
@@ -150,7 +153,7 @@ func (t publisherTable) listSources() map[string][]Source {
 		for _, source := range sources {
 			report, isReporting := t.reports[source.publisherID]
 			if condition, isSupplying := report.Encoders[stream]; isSupplying || source.hasOverlapped && (isReporting || !source.isAwaited) || len(report.TrackProblems[stream]) > 0 {
-				listed[stream] = append(listed[stream], Source{source.publisherID, source.host, isReporting, isSupplying, condition, report.TrackProblems[stream]})
+				listed[stream] = append(listed[stream], Source{source.publisherID, source.host, isReporting, isSupplying, condition, report.TrackProblems[stream], report.RenditionsWithoutMap[stream]})
 			}
 		}
 	}

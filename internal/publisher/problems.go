@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -79,6 +80,8 @@ type problemLog struct {
 	reloadError string
 	// trackProblems holds the standing problems of each open connection that has any.
 	trackProblems map[*connection][]string
+	// renditionsWithoutMap is protocol.Report.RenditionsWithoutMap. Its slices are never modified.
+	renditionsWithoutMap map[string][]string
 }
 
 type problemHistory struct {
@@ -89,7 +92,7 @@ type problemHistory struct {
 }
 
 func newProblemLog(logger *slog.Logger) *problemLog {
-	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}, trackProblems: map[*connection][]string{}}
+	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}, trackProblems: map[*connection][]string{}, renditionsWithoutMap: map[string][]string{}}
 }
 
 // reportRejection records a refused request for path. stream is empty if its name is invalid.
@@ -144,11 +147,20 @@ func (l *problemLog) setTrackProblems(owner *connection, messages []string) {
 	}
 }
 
+// setRenditionsWithoutMap replaces those of a stream in the report.
+func (l *problemLog) setRenditionsWithoutMap(streamName string, names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.renditionsWithoutMap[streamName] = names[:min(len(names), maxTrackProblemCount)]; len(names) == 0 {
+		delete(l.renditionsWithoutMap, streamName)
+	}
+}
+
 // buildReport returns the number of rejected uploads since the start, the error of the last reload, and the standing problems.
 func (l *problemLog) buildReport() protocol.Report {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	report := protocol.Report{ReloadError: l.reloadError, TrackProblems: map[string][]string{}}
+	report := protocol.Report{ReloadError: l.reloadError, TrackProblems: map[string][]string{}, RenditionsWithoutMap: maps.Clone(l.renditionsWithoutMap)}
 	for owner, messages := range l.trackProblems {
 		merged := slices.Concat(report.TrackProblems[owner.streamName], messages)
 		slices.Sort(merged)

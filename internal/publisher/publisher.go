@@ -177,6 +177,7 @@ func (p *Publisher) removeIfIdle(idle *stream, timeout time.Duration) bool {
 		return false
 	}
 	delete(p.streams, idle.name)
+	p.problems.setRenditionsWithoutMap(idle.name, nil)
 	return true
 }
 

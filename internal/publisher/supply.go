@@ -34,6 +34,7 @@ func (s *stream) completeSegment(last *sequencer.Media, supply sequencer.Supply)
 	if last.IsFiller {
 		supply.Duration = 0 // The lease treats it as a gap, so that a standby replaces an encoder whose picture has stopped.
 	}
+	s.publisher.problems.setRenditionsWithoutMap(s.name, s.timeline.ListRenditionsWithoutMap())
 	s.publisher.replicator.ObserveSupply(s.name, last.Rendition, supply.Duration, s.timeline.ListAudioVideoRenditions())
 }
 

@@ -57,6 +57,10 @@ func listSourceProblems(stream Stream, sources []origin.Source) (problems []Prob
 		for _, message := range source.TrackProblems {
 			addProblem(severity, "%s: %s", nameSource(source), message)
 		}
+		if source.Publisher != writer.Publisher && source.IsSupplying && len(source.RenditionsWithoutMap) > 0 {
+			addProblem(HealthCritical, "the standby encoder at %s cannot continue an fMP4 stream: it sends no initialization section in %s",
+				nameSource(source), formatNames(source.RenditionsWithoutMap))
+		}
 		switch {
 		case source.Publisher == writer.Publisher:
 		case source.IsBehind():

@@ -105,6 +105,8 @@ type Report struct {
 	TrackProblems map[string][]string `json:"track_problems,omitempty"`
 	// RedundantSources is from the origins' last responses. A restarted origin learns from it that a standby is missing.
 	RedundantSources []RedundantSource `json:"redundant_sources,omitempty"`
+	// RenditionsWithoutMap names, by stream, the audio and video renditions whose last media had no initialization section.
+	RenditionsWithoutMap map[string][]string `json:"renditions_without_map,omitempty"`
 	// StreamsLackingParts names the streams of which another origin may have listed parts that the receiver lacks.
 	StreamsLackingParts []string `json:"streams_lacking_parts,omitempty"`
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/budget"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 )
 
 // reason classifies a rejected upload. It is a metric label.
@@ -42,7 +43,7 @@ func asRefusal(err error) *refusal {
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return refused
 	}
-	if errors.Is(err, budget.ErrExceeded) {
+	if errors.Is(err, budget.ErrExceeded) || errors.Is(err, writer.ErrStreamLimit) {
 		return &refusal{http.StatusInsufficientStorage, reasonOverBudget, err}
 	}
 	return &refusal{http.StatusBadRequest, reasonMalformed, err}

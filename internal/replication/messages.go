@@ -183,6 +183,8 @@ type ClaimResponse struct {
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 	// SilentAfter accompanies RetryAfter. It is the time after which that writer counts as silent without a renewal.
 	SilentAfter time.Duration `json:"silent_after,omitempty"`
+	// IsAtStreamLimit is true in a refusal by an origin that has no room for another stream.
+	IsAtStreamLimit bool `json:"stream_limit,omitempty"`
 	// IsExpired is true in a refusal for which only the peer's consent was missing.
 	IsExpired bool `json:"expired,omitempty"`
 	// IsWriterBehind is true if the present writer does not keep up.

@@ -100,7 +100,7 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 	r.detectIsolation(now)
 	stream := r.ensureStream(streamName, now)
 	if stream == nil {
-		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams)}
+		return replication.ClaimResponse{Refusal: fmt.Sprintf("the origin holds its limit of %d streams", MaxStreams), IsAtStreamLimit: true}
 	}
 	if stream.pendingGrantCount > 0 {
 		stream.lease.PostponeStart(now)

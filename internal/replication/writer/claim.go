@@ -56,6 +56,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 		return
 	}
 	w.mergeProgress(response.Inventory.Progress)
+	w.observeStreamLimit(response, now)
 	w.detectSlowLink(response, now)
 	silentAfter := response.SilentAfter
 	if claim.Deficit.PartInterval > 0 {

@@ -115,6 +115,9 @@ type Writer struct {
 	forcedUntil   time.Time
 	standbyReason string
 	pending       pendingGrant
+	// streamLimitError is set if the latest answer to a claim, at streamLimitAt, had IsAtStreamLimit.
+	streamLimitError error
+	streamLimitAt    time.Time
 	// silentSince and clockOffsets are those of Grant.
 	silentSince  time.Time
 	clockOffsets map[string]time.Duration

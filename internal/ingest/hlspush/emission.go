@@ -22,7 +22,8 @@ func (a *Adapter) emitSource(owner *source, now time.Time) (err error) {
 		case next == nil && current.isClosed:
 			a.skipEntries(owner, current, current.getLastNumber()+1)
 			owner.histories = slices.Delete(owner.histories, 0, 1)
-		case next == nil, a.awaitsPredecessor(current, next, now), current.anchor == nil && !a.identifyHistory(owner, current, now):
+		case next == nil, a.awaitsPredecessor(current, next, now),
+			current.anchor == nil && (!a.identifyHistory(owner, current, now) || a.awaitsTimelyListings(owner, current, next, now)):
 			return errors.Join(err, a.emitOpenParts(owner, current, now))
 		default:
 			err = errors.Join(err, a.emitEntry(owner, current, next, now))

@@ -109,43 +109,58 @@ func (a *Adapter) locateEntry(owner *source, current *history, next *entry) time
 	return start
 }
 
-// locateFirstEntry uses the best evidence that it has: the dates, a rendition with the same cuts, the media times
+// locateFirstEntry returns the result of findFirstStart, and relates the run to the restored snapshot by it.
+func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry) time.Duration {
+	start, _ := a.findFirstStart(owner, current, first)
+	if savedStart, isSaved := a.findSavedStart(owner, current, first); isSaved && current.run.snapshotOffset == nil {
+		current.run.snapshotOffset = new(start - savedStart)
+	}
+	return start
+}
+
+// awaitsTimelyListings reports whether only the time of arrival locates first, after a restart of the publisher, and
+// the listings that would show it may have waited in the listen backlog. It waits for one segment at most.
+func (a *Adapter) awaitsTimelyListings(owner *source, current *history, first *entry, now time.Time) bool {
+	backlogEnd := a.firstListedAt.Add(settleDelay)
+	if !a.isRestored || !owner.hasMissedStart || owner.isSubtitles || a.isDraining || current.isFull() || now.Sub(backlogEnd) > min(first.duration, a.restored.LongestDurations[owner.path])+maxFrameDuration {
+		return false
+	}
+	isTimely := func(listed *source) bool { return listed.getHistory().getLastEntry().listedAt.After(backlogEnd) }
+	_, isFromArrival := a.findFirstStart(owner, current, first)
+	return isFromArrival && (!isTimely(owner) || !slices.ContainsFunc(a.listAnchoredSources(current.run), isTimely))
+}
+
+// findFirstStart uses the best evidence that it has: the dates, a rendition with the same cuts, the media times
 // from before a restart of the publisher, the start of the run, and otherwise the time of arrival.
-func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry) (start time.Duration) {
-	savedStart, isSaved := a.findSavedStart(owner, current, first)
-	defer func() {
-		if isSaved && current.run.snapshotOffset == nil {
-			current.run.snapshotOffset = new(start - savedStart)
-		}
-	}()
+func (a *Adapter) findFirstStart(owner *source, current *history, first *entry) (start time.Duration, isFromArrival bool) {
 	others := a.listAnchoredSources(current.run)
 	sinceFirstListed := current.measureInterval(current.entries[0].number, first.number)
 	if len(others) == 0 {
-		return sinceFirstListed
+		return sinceFirstListed, false
 	}
 	estimate := estimateStartFromArrival(current, first, others)
 	for _, other := range others {
 		if datedStart, isDated := other.getHistory().anchor.convertDate(first.programDateTime); isDated && (datedStart-estimate).Abs() < maxSegmentDuration {
-			return datedStart
+			return datedStart, false
 		}
 	}
 	if siblingStart, isFound := a.findSiblingStart(owner, current, first, estimate); isFound {
-		return siblingStart
+		return siblingStart, false
 	}
-	if isSaved && current.run.snapshotOffset != nil {
-		return savedStart + *current.run.snapshotOffset
+	if savedStart, isSaved := a.findSavedStart(owner, current, first); isSaved && current.run.snapshotOffset != nil {
+		return savedStart + *current.run.snapshotOffset, false
 	}
 	for _, other := range others {
 		nearest := min(max(other.getHistory().getLastNumber(), current.entries[0].number), current.getLastNumber())
 		start := other.getHistory().getStart(nearest) + current.measureInterval(nearest, first.number)
 		if a.hadEqualNumbers(owner, other) && (start-estimate).Abs() < maxArrivalError {
-			return start
+			return start, false
 		}
 	}
 	for _, other := range others {
 		if reference := other.getHistory(); current.listsRunStart() && reference.listsRunStart() {
 			if start := reference.getStart(reference.entries[0].number) + sinceFirstListed; (start - estimate).Abs() < maxArrivalError {
-				return start
+				return start, false
 			}
 		}
 	}
@@ -154,10 +169,10 @@ func (a *Adapter) locateFirstEntry(owner *source, current *history, first *entry
 		// a playlist was delayed, as in the listen backlog of a publisher that starts slowly.
 		start, isKnown := a.extrapolateStart(owner, current, first, other)
 		if difference := (start - estimate).Abs(); isKnown && settleDelay < difference && difference < maxArrivalError {
-			return start
+			return start, false
 		}
 	}
-	return estimate
+	return estimate, true
 }
 
 // extrapolateStart locates first, an entry of current, relative to other by the anchors that both had before a restart of

@@ -70,7 +70,9 @@ func (a *Adapter) startRun(first *history, isResumed bool) {
 // identifyHistory decides the run and the rendition name of current before its first segment, and reports whether
 // both are final.
 func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time) bool {
-	awaitsRestart := current.hasJoinedLate() && now.Sub(current.startedAt) < settleDelay
+	awaitsRestart := current.hasJoinedLate() && (now.Sub(current.startedAt) < settleDelay || slices.ContainsFunc(a.listSources(), func(other *source) bool {
+		return other.defersRestart(current.startedAt, &a.files)
+	}))
 	awaitsMultivariant := !a.uploaded.lists(owner.path) && a.adopted == nil && now.Sub(a.firstListedAt) < discoveryDelay
 	if (awaitsRestart || awaitsMultivariant) && !a.isDraining && !current.isFull() {
 		return false
@@ -86,6 +88,11 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 		a.startRun(current, false) // The encoder restarted with other playlist names.
 	}
 	return true
+}
+
+// defersRestart reports whether s has a listing from about listedAt that only comparison.mayBeOvertaken keeps from starting a run.
+func (s *source) defersRestart(listedAt time.Time, files *fileStore) bool {
+	return s.candidate != nil && s.candidate.receivedAt.Sub(listedAt).Abs() <= settleDelay && compareListing(s.getHistory(), s.candidate, files).isRestart()
 }
 
 // hasRunStopped reports whether no source that has supplied the newest run continues beside added.

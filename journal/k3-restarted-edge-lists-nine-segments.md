@@ -12,6 +12,6 @@ another edge, or else held. A reload whose `_HLS_msn` is inside the short playli
 Listing only complete windows was rejected, because new viewers and blocking reloads would wait for segments that they never play.
 
 **Cost.** Without another edge, a polling viewer at the live edge waits for the whole backfill, and gets 503 after 8 s. Nothing changes where the backfill takes under 500 ms.
-`/cdn/` has no sessions, and still gets the short playlist.
+`/cdn/` has no sessions, so its media playlists always wait for the backfill.
 
 **Test.** `TestViewerOfARestartedEdgeGetsTheWholeWindow` in `internal/delivery`.

@@ -11,11 +11,12 @@ In both, a polling viewer's playlist ended one segment earlier than before.
 
 - A relay below another relay that starts without one of its two best-ranked parents lists a rendition only after news of a later record or part. Without news it waits until 3 s after its start, by which time a cut-off parent
   has said so, and then for another 3 s if it [lacks an origin](n92-cut-off-zone-serves-stale-playlist.md).
-- For a session that arrives without a redirect and does not block, the edge pings its watched nodes. The answer follows their announcements, and the request then waits for what those name.
+- For a session that arrives or returns without a redirect and does not block, the edge pings its watched nodes. The answer follows their announcements, and the request then waits for what those name.
   Waiting for the next heartbeat instead would have added up to 500 ms to every failover.
 
 **Cost.** Such a restart lists up to one segment later. Such a first reload takes one more round trip to a parent.
 
 **Not covered.** A relay whose reachable parents all stay cut off, while no edge reaches an origin, lists what it can get. A CDN may answer from its cache.
 
-**Tests.** `TestRestartedRelayWithoutItsUsualWatchesWaitsForNews` and `TestLiveEdgeIsKnownOnlyAfterAParentHasAnswered` in `internal/upstream`; `TestPlaylistDoesNotMoveBackAtALaggingBackup` in `internal/delivery`.
+**Tests.** `TestRestartedRelayWithoutItsUsualWatchesWaitsForNews` and `TestLiveEdgeIsKnownOnlyAfterAParentHasAnswered` in `internal/upstream`; `TestPlaylistDoesNotMoveBackAtALaggingBackup` and
+`TestPlaylistDoesNotMoveBackWhenAViewerReturnsToItsEdge` in `internal/delivery`.

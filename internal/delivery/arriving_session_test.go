@@ -24,3 +24,13 @@ func TestPlaylistDoesNotMoveBackAtALaggingBackup(t *testing.T) {
 	backup.publish("low", 109)
 	requireContains(t, reload.finishAfter(0, 200), home.seal("low", 109, segment.KindMedia).FileName())
 }
+
+func TestPlaylistDoesNotMoveBackWhenAViewerReturnsToItsEdge(t *testing.T) {
+	f := newFixture(t)
+	token := f.get(joinPath, 200).HeaderValue("Segrelay-Session")
+	f.handler.sessions.Find(token).Release(f.now)
+	f.source.announcedMSN = 110
+	reload := f.start("/live/final/s/"+token+"/low/index.m3u8", transport.Request{}).requireHeld()
+	f.publish("low", 110)
+	reload.finishAfter(0, 200)
+}

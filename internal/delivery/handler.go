@@ -218,6 +218,7 @@ func (h *Handler) serveSession(request *transport.Request, route *viewerRoute, n
 	var result transport.Result
 	switch {
 	case fileName == playlist.MediaPlaylistName, fileName == playlist.PartPlaylistName:
+		recordReturn(request, session)
 		result = h.serveMediaPlaylist(request, &parsed, now)
 	case segment.IsResourceFileName(fileName):
 		result = h.serveResource(request, &parsed, resourceCacheControl, now)

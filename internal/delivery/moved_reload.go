@@ -8,6 +8,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/session"
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
@@ -74,6 +75,17 @@ func (h *Handler) waitForListedEnd(request *transport.Request, t *target, reload
 
 // pingRetryInterval is the longest that a request waits for one ping before it checks the stream's state again.
 const pingRetryInterval = 250 * time.Millisecond
+
+// recordReturn marks viewer as arriving if request, for a playlist, does not block and finds it inactive. It may have played from another edge.
+func recordReturn(request *transport.Request, viewer *session.Session) {
+	if _, isBlocking := findQueryValue(request.Query, "_HLS_msn"); isBlocking || viewer.IsActive() {
+		return
+	}
+	if viewer.Failover.AdoptedAt.Load() == nil {
+		viewer.Failover.HasPartialWindow.Store(true) // selectWindow must keep the playlist that it has had since its join.
+	}
+	viewer.Failover.AdoptedAt.Store(new(request.ReceivedAt))
+}
 
 // arrivingReload replaces admittedReload as the Request.State once waitForLiveEdge knows what to await.
 type arrivingReload struct{ liveEdge listedEnd }

@@ -13,7 +13,10 @@ import (
 
 // selectWindow returns the playlist of rendition for viewer, which may be nil. isPartial is true if viewer may need more than that.
 func selectWindow(rendition *cache.Rendition, viewer *session.Session) (listed *cache.PartWindow, isPartial bool) {
-	if viewer == nil || viewer.Failover.AdoptedAt.Load() == nil || viewer.Failover.HasPartialWindow.Load() {
+	if viewer == nil {
+		return rendition.FullWindow(), false // A cache shares one playlist among viewers at every position.
+	}
+	if viewer.Failover.AdoptedAt.Load() == nil || viewer.Failover.HasPartialWindow.Load() {
 		return rendition.PartWindow(), false
 	}
 	if full := rendition.FullWindow(); full != nil {

@@ -19,6 +19,9 @@ func TestViewerOfARestartedEdgeGetsTheWholeWindow(t *testing.T) {
 	backfill(129, 121)
 	rendition := f.store.Rendition("final", "low")
 	rendition.StartPartialListing()
+	if shared, _ := selectWindow(rendition, nil); shared != nil {
+		t.Errorf("a cache got a playlist of %d segments, expected none", len(shared.Window.Segments))
+	}
 	joined := f.join("") + "low/index.m3u8"
 	f.start(joined, transport.Request{}).finishAfter(0, 200)
 	f.start(blocking+"?_HLS_msn=110", transport.Request{}).requireHeld()

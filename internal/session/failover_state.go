@@ -7,7 +7,7 @@ import (
 
 // FailoverState is what the delivery of playlists remembers so that a viewer can change edges.
 type FailoverState struct {
-	// AdoptedAt is when this process first saw a session that did not join it. It is nil for one that did.
+	// AdoptedAt is when the session last came from another edge or process. It is nil for one that has played only here.
 	AdoptedAt atomic.Pointer[time.Time]
 	// HasPartialWindow is set once the session has got a playlist that the node listed before its backfill ended.
 	HasPartialWindow atomic.Bool

@@ -8,6 +8,7 @@ package lease
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -31,6 +32,8 @@ const (
 	clockTolerance = 0.01
 	// minMedianSamples is the least count of which the median ignores one outlier.
 	minMedianSamples = 3
+	// maxCommonPause separates a pause of both sources from the start of another broadcast.
+	maxCommonPause = time.Minute
 	// minPeriod is the least EXT-X-TARGETDURATION, by which players size their buffers.
 	minPeriod = time.Second
 )
@@ -267,12 +270,16 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 	if interval := l.parts.getInterval(); interval > 0 {
 		deficit.PartInterval, deficit.PartWait = max(interval, now.Sub(l.parts.arrivedAt)), l.parts.getWait(now)
 	}
-	deficit.Overdue = historyLength * l.getLongestPeriod()
+	deficit.Overdue = math.MaxInt64
 	for _, rendition := range l.meters {
 		overdue := max(now.Sub(rendition.updatedAt)-rendition.period, 0)
 		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) ||
 			overdue > rendition.scale(maxClaimantOverduePeriods) || rendition.deficit+overdue > rendition.scale(maxClaimantDeficitPeriods)
-		deficit.Overdue = min(deficit.Overdue, max(overdue, rendition.getRecentOverdue()))
+		pastOverdue := max(rendition.getRecentOverdue(), rendition.getPendingOverdue())
+		if overdue > 0 || pastOverdue > maxCommonPause { // Only a source that has just resumed waits for the other one.
+			pastOverdue = min(max(overdue, pastOverdue), historyLength*l.getLongestPeriod())
+		}
+		deficit.Overdue = min(deficit.Overdue, pastOverdue)
 	}
 	return deficit
 }

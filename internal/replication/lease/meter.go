@@ -70,6 +70,14 @@ func (m *meter) getRecentOverdue() (overdue time.Duration) {
 	return overdue
 }
 
+// getPendingOverdue returns how long the next segment was overdue when endSilence restarted the meter, until it arrives.
+func (m *meter) getPendingOverdue() time.Duration {
+	if len(m.arrivals) == 0 {
+		return 0
+	}
+	return m.updatedAt.Sub(m.arrivals[len(m.arrivals)-1].at) - m.period
+}
+
 // isSteady reports whether the last steadyLength segments each arrived one duration after the previous one, and the
 // next is not overdue. Batches are not steady.
 func (m *meter) isSteady(now time.Time) bool {

@@ -44,6 +44,8 @@ type Segment struct {
 	Number    uint64
 	// Duration is zero for a gap, which renews nothing.
 	Duration time.Duration
+	// IsFiller marks a segment without a Duration that holds the last picture. It shows that the source still runs.
+	IsFiller bool
 	// TargetDuration is the period of a rendition whose median is not known yet.
 	TargetDuration time.Duration
 }
@@ -139,7 +141,9 @@ func (l *Lease) Renew(added Segment, required []string, now time.Time) {
 	if rendition == nil {
 		return
 	}
-	rendition.isLastGap = added.Duration == 0
+	if rendition.isLastGap, rendition.filledAt = added.Duration == 0, (time.Time{}); added.IsFiller {
+		rendition.filledAt = now
+	}
 	if added.Number >= rendition.nextNumber {
 		if rendition.nextNumber = added.Number + 1; rendition.isLastGap {
 			return
@@ -165,6 +169,9 @@ func (l *Lease) ObserveNumber(renditionName string, number uint64, now time.Time
 		count = 1
 	}
 	if rendition.nextNumber = number + 1; rendition.isLastGap {
+		if !rendition.filledAt.IsZero() {
+			rendition.filledAt = now
+		}
 		return
 	}
 	l.endSilence(now)
@@ -225,6 +232,16 @@ func (l *Lease) GetSilenceDeadline() (latest time.Time) {
 	return latest
 }
 
+// getFillerDeadline is GetSilenceDeadline for fillers. It is zero unless one is the newest segment of a rendition.
+func (l *Lease) getFillerDeadline() (latest time.Time) {
+	for _, rendition := range l.meters {
+		if candidate := rendition.filledAt.Add(silencePeriods * rendition.period); !rendition.filledAt.IsZero() && candidate.After(latest) {
+			latest = candidate
+		}
+	}
+	return latest
+}
+
 func (l *Lease) getLongestPeriod() (longest time.Duration) {
 	if len(l.meters) == 0 {
 		return max(l.initialPeriod, minPeriod)
@@ -245,6 +262,8 @@ func (l *Lease) IsSilent(now time.Time) bool { return !now.Before(l.GetSilenceDe
 type Deficit struct {
 	// IsBehind restricts the claimant to replacing a silent source.
 	IsBehind bool `json:"behind,omitempty"`
+	// IsFilling is true while the claimant's own source supplies fillers. Those of the writer then count against silence.
+	IsFilling bool `json:"filling,omitempty"`
 	// Overdue is how long the claimant's own next segment is, or has just been, overdue in every rendition. That
 	// part of a silence is common to both sources, as it is during one long segment.
 	Overdue time.Duration `json:"overdue,omitempty"`
@@ -270,7 +289,7 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 	if interval := l.parts.getInterval(); interval > 0 {
 		deficit.PartInterval, deficit.PartWait = max(interval, now.Sub(l.parts.arrivedAt)), l.parts.getWait(now)
 	}
-	deficit.Overdue = math.MaxInt64
+	deficit.Overdue, deficit.IsFilling = math.MaxInt64, now.Before(l.getFillerDeadline())
 	for _, rendition := range l.meters {
 		overdue := max(now.Sub(rendition.updatedAt)-rendition.period, 0)
 		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) ||
@@ -297,6 +316,11 @@ func (l *Lease) IsSteady(now time.Time) bool {
 // GetRemaining returns the time until a claimant with the given deficit may take the lease, or zero if it may now.
 func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 	remaining := l.GetSilenceDeadline().Sub(now)
+	if fillerDeadline := l.getFillerDeadline(); claimant.IsFilling && now.Before(l.releasedUntil) {
+		return 0
+	} else if claimant.IsFilling && !fillerDeadline.IsZero() {
+		return max(remaining, fillerDeadline.Sub(now), 0)
+	}
 	if !claimant.IsBehind {
 		if now.Before(l.releasedUntil) {
 			return 0

@@ -24,6 +24,8 @@ type meter struct {
 	// nextNumber is above every number that was observed. isLastGap tells whether the newest record was a gap.
 	nextNumber uint64
 	isLastGap  bool
+	// filledAt is the arrival of the newest record if that is a filler, and otherwise zero.
+	filledAt time.Time
 	// period is the median segment duration, the unit of every limit.
 	period time.Duration
 	// deficit is the media time that was missing at updatedAt, the time of the last arrival or restart.

@@ -15,7 +15,7 @@ func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
 	if added.Epoch != s.progress.Epoch {
 		return
 	}
-	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
+	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, IsFiller: added.IsFiller, TargetDuration: time.Duration(added.TargetDuration) * time.Second}
 	if added.Kind == segment.KindMedia && !added.IsFiller {
 		renewal.Duration = added.Duration
 	}

@@ -20,12 +20,13 @@ type supply struct {
 }
 
 // ObserveSupply records a complete segment from the encoder. required names its audio and video renditions.
+// duration is zero for a filler.
 func (w *Writer) ObserveSupply(rendition string, duration time.Duration, required []string, now time.Time) {
 	if len(required) > 0 && !slices.Contains(required, rendition) {
 		return
 	}
 	w.supplyCount++
-	w.encoder.Renew(lease.Segment{Rendition: rendition, Number: w.supplyCount, Duration: duration, TargetDuration: duration}, required, now)
+	w.encoder.Renew(lease.Segment{Rendition: rendition, Number: w.supplyCount, Duration: duration, IsFiller: duration == 0, TargetDuration: duration}, required, now)
 	maps.DeleteFunc(w.longestDurations, func(name string, _ time.Duration) bool { return !slices.Contains(required, name) })
 	w.longestDurations[rendition] = max(w.longestDurations[rendition], duration)
 	if w.clockMSN > 0 && len(w.heads) == 0 && w.supplyCount == 1 { // A first part has claimed the stream before any segment showed its duration.

@@ -10,9 +10,10 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// renewLease passes a stored record to the lease if it is the present writer's.
+// renewLease passes a stored record to the lease if it is the present writer's. The segment that a writer closes for its
+// predecessor is cut short, and says nothing about its own encoder.
 func (s *replicaStream) renewLease(added *segment.Segment, now time.Time) {
-	if added.Epoch != s.progress.Epoch {
+	if added.Epoch != s.progress.Epoch || added.GetMediaEpoch() != added.Epoch {
 		return
 	}
 	renewal := lease.Segment{Rendition: added.Rendition, Number: added.MSN, IsFiller: added.IsFiller, TargetDuration: time.Duration(added.TargetDuration) * time.Second}

@@ -267,6 +267,8 @@ type Deficit struct {
 	// Overdue is how long the claimant's own next segment is, or has just been, overdue in every rendition. That
 	// part of a silence is common to both sources, as it is during one long segment.
 	Overdue time.Duration `json:"overdue,omitempty"`
+	// Pace is the time that the claimant's source takes per media time, over minutes. It is zero until that is known.
+	Pace float64 `json:"pace,omitempty"`
 	// PartInterval is the longest that the claimant has recently waited for its own next part. It is zero without parts.
 	PartInterval time.Duration `json:"part_interval,omitempty"`
 	// PartWait is the time since the claimant's last part or, if it has just resumed from a pause, since that began.
@@ -289,7 +291,7 @@ func (l *Lease) GetDeficit(now time.Time) (deficit Deficit) {
 	if interval := l.parts.getInterval(); interval > 0 {
 		deficit.PartInterval, deficit.PartWait = max(interval, now.Sub(l.parts.arrivedAt)), l.parts.getWait(now)
 	}
-	deficit.Overdue, deficit.IsFilling = math.MaxInt64, now.Before(l.getFillerDeadline())
+	deficit.Overdue, deficit.IsFilling, deficit.Pace = math.MaxInt64, now.Before(l.getFillerDeadline()), l.getPace()
 	for _, rendition := range l.meters {
 		overdue := max(now.Sub(rendition.updatedAt)-rendition.period, 0)
 		deficit.IsBehind = deficit.IsBehind || rendition.isBehind(now) ||
@@ -322,7 +324,7 @@ func (l *Lease) GetRemaining(claimant Deficit, now time.Time) time.Duration {
 		return max(remaining, fillerDeadline.Sub(now), 0)
 	}
 	if !claimant.IsBehind {
-		if now.Before(l.releasedUntil) {
+		if now.Before(l.releasedUntil) || l.hasDriftedBehind(claimant) {
 			return 0
 		}
 		for _, rendition := range l.meters {

@@ -37,6 +37,8 @@ type meter struct {
 	expiredAt, expiredUntil time.Time
 	// onTimeSince is the first arrival of the newest whole history that was on time, or zero.
 	onTimeSince time.Time
+	// drift receives the arrivals that leave the history, whose durations are final.
+	drift driftMeter
 }
 
 func (m *meter) hasArrivalSince(start time.Time) bool {
@@ -110,6 +112,7 @@ func (m *meter) addArrival(number uint64, duration time.Duration, now time.Time)
 	}
 	if len(m.arrivals) == historyLength {
 		m.deficitBefore = m.arrivals[0].deficit
+		m.drift.addArrival(m.arrivals[0])
 		m.arrivals = slices.Delete(m.arrivals, 0, 1)
 	}
 	m.arrivals = append(m.arrivals, arrival{number: number, at: now, duration: duration, interval: now.Sub(m.updatedAt)})

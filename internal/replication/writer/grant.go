@@ -133,7 +133,7 @@ func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 		granted.openSegments = nil // An unreachable node may list them with more parts.
 	}
 	if w.progress.Earlier == nil || !isConfirmed {
-		w.clockMSN = w.getClockMSN(now)
+		w.clockMSN = max(w.getClockMSN(now), w.extrapolateMSN(now))
 	}
 	if w.progress.Earlier != nil {
 		w.sealed = *w.progress.Earlier

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,13 @@ import (
 
 // minNominalSecond is 1 s less one audio frame: the shortest segment of a stream that has one per second.
 const minNominalSecond = 970 * time.Millisecond
+
+// The bounds of extrapolateMSN. An encoder that reads a file supplies a burst of segments faster than real time.
+const (
+	minRealTimeInterval = 250 * time.Millisecond
+	minBurstInterval    = 20 * time.Millisecond
+	maxBurstSegments    = 10_000
+)
 
 // supply is what a Writer knows about its own ability to deliver the stream.
 type supply struct {
@@ -56,6 +64,19 @@ func (w *Writer) getClockMSN(now time.Time) uint64 {
 		}
 	}
 	return uint64(max(now.Unix(), 0))
+}
+
+// extrapolateMSN returns an MSN above those that the stream can have reached after w.heads, which may be outdated. The clock
+// alone is too low if that broadcast was ahead of real time, or counted in milliseconds.
+func (w *Writer) extrapolateMSN(now time.Time) (msn uint64) {
+	for _, head := range w.heads {
+		if !head.IngestedAt.IsZero() {
+			elapsed := max(now.Sub(head.IngestedAt), 0)
+			realTimeCount := uint64(elapsed / max(cmp.Or(head.Duration, time.Second), minRealTimeInterval))
+			msn = max(msn, head.MSN+1+min(uint64(elapsed/minBurstInterval), realTimeCount+maxBurstSegments))
+		}
+	}
+	return msn
 }
 
 // getDeficit returns the deficit for a claim against a writer whose encoder is in the condition writerEncoder.

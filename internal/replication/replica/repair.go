@@ -84,6 +84,9 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 		delay = 0
 	}
 	for renditionName, offered := range inventory.Renditions {
+		if neighbor.IsOrigin && isRecovery {
+			r.adoptExpiry(streamName, renditionName, offered)
+		}
 		for index, entry := range slices.Concat(offered.Superseded, stream.renditions[renditionName].skipHeld(offered.Entries)) {
 			if !stream.renditions[renditionName].needs(entry) ||
 				!stream.progress.IsPlausible(replication.Progress{Epoch: entry.Epoch, Current: entry.GetPosition(renditionName)}) {

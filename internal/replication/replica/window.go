@@ -189,3 +189,13 @@ func (r *Replica) expireRendition(streamName, renditionName string, rendition *r
 	r.ledger.ReleaseRendition(streamName, renditionName)
 	r.markChanged(streamName)
 }
+
+// adoptExpiry deletes a rendition that expired on a peer origin while this one was down. offered is that peer's inventory.
+func (r *Replica) adoptExpiry(streamName, renditionName string, offered replication.RenditionInventory) {
+	rendition := r.getRendition(streamName, renditionName)
+	if rendition != nil && len(rendition.segments) > 0 && len(offered.Entries) == 0 && rendition.segments[len(rendition.segments)-1].MSN < offered.Floor {
+		r.expireRendition(streamName, renditionName, rendition)
+		rendition.floor = offered.Floor
+		r.saveState()
+	}
+}

@@ -17,6 +17,7 @@ if the claimant reaches that origin, if the stream had ended, or if the claimant
 | Merge the skipped MSNs into the origin's progress | An isolated origin whose grant nobody received would make the stream jump when it returns |
 
 **Cost.** In that combination of failures, viewers skip numbers, though no media, even if the failed nodes held nothing new. The playlist starts again with one segment, and the older ones stay fetchable.
+An origin that is cut off together with the standby skips too, so all viewers jump when such a split heals within one playlist length.
 Grants have the optional field `skipped`, which a publisher of the earlier release ignores.
 
 **Not covered.** A writer that runs on for longer than the skipped range on the other side of a split network, and the loss of the newest record from both origins together with a failed edge.

@@ -57,8 +57,9 @@ func (t *transferTimer) getTransferStart() time.Time {
 }
 
 // inferReceiptFromSegment takes the request for media, which shows that the player has the preceding segment or part.
+// For a distant peer, TCP reports that.
 func (s *Session) inferReceiptFromSegment(media *Media, now time.Time) {
-	if !media.IsVariant {
+	if !media.IsVariant || s.transfers.isDistant() {
 		return
 	}
 	t, r := &s.transfers, &s.receipts
@@ -103,9 +104,9 @@ func (s *Session) timeDownload(now time.Time) {
 	r.peakRate = max(r.peakRate, r.rate, t.peakRate)
 }
 
-// recordReceipt records that transferTimer.requested has arrived by now. TCP reports that for a distant peer.
+// recordReceipt records that transferTimer.requested has arrived by now.
 func (s *Session) recordReceipt(now time.Time) {
-	if t, r := &s.transfers, &s.receipts; !r.isRecorded && !t.isDistant() {
+	if t, r := &s.transfers, &s.receipts; !r.isRecorded {
 		r.isRecorded, r.receivedDuration = true, r.receivedDuration+cmp.Or(t.requested.PartDuration, t.requested.Duration)
 		s.table.controller.RecordReceipt(t.requestedBytes, t.getTransferStart(), now)
 	}

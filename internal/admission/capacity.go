@@ -12,6 +12,8 @@ const averagingTime, backlogAveragingTime = 4 * time.Second, time.Second
 type capacity struct {
 	// workRate is the CPU's Demand.computeWork a second, and linkRate the link's bytes a second. Each is infinite without evidence.
 	workRate, linkRate float64
+	// joinWorkRate is at most workRate, and replaces it for joins and switches.
+	joinWorkRate float64
 	// isLinkMeasured is false if linkRate is only the interface's speed.
 	isLinkMeasured                                                 bool
 	isLate, isSlow, isOverbooked, isConstrained, hasHandshakeQueue bool

@@ -49,7 +49,7 @@ type Controller struct {
 func NewController(limits Limits) *Controller {
 	c := &Controller{}
 	c.SetLimits(limits)
-	c.capacity.Store(&capacity{workRate: math.Inf(1), linkRate: math.Inf(1)})
+	c.capacity.Store(&capacity{workRate: math.Inf(1), joinWorkRate: math.Inf(1), linkRate: math.Inf(1)})
 	return c
 }
 
@@ -142,15 +142,17 @@ func (c *Controller) countRoom(reserved totals, demand Demand, priority priority
 		room = min(room, -1)
 	}
 	counted := reserved.watching
-	if priority.countsJoins {
+	if priority.countsJoins && capacity.hasHandshakeQueue {
+		counted = reserved.sumDemand() // They start seconds later, and the capacity is measured lower under their load.
+	} else if priority.countsJoins {
 		counted = reserved.sumExpectedDemand()
 	}
-	linkRate := capacity.linkRate
+	linkRate, workRate := capacity.linkRate, capacity.workRate
 	if priority.measuredShare <= switchShare { // A lower bound of the capacity refuses no viewer who has been admitted.
-		linkRate = min(linkRate, capacity.evidence.getRateLimit())
+		linkRate, workRate = min(linkRate, capacity.evidence.getRateLimit()), capacity.joinWorkRate
 	}
 	return min(room, (priority.measuredShare*linkRate-counted.ByteRate)/max(demand.ByteRate, 1),
-		(priority.measuredShare*capacity.workRate-counted.computeWork())/max(demand.computeWork(), 1))
+		(priority.measuredShare*workRate-counted.computeWork())/max(demand.computeWork(), 1))
 }
 
 // HasRoomForParts reports whether a new viewer may have demand, that of a viewer of parts. The end of the capacity

@@ -10,6 +10,8 @@ const (
 	minBusyTime = 20 * time.Millisecond
 	// The first startupBusyTime of a node is mostly for new connections, which cost startupFactor times as much as later.
 	startupBusyTime, startupFactor = 600 * time.Millisecond, 1.3
+	// minSpeedShare of its present speed is the least that a shared CPU is expected to have. Less is a fault.
+	minSpeedShare = 0.75
 	// maxSlowReaderShare bounds the factor by which slow readers raise the measured work.
 	maxSlowReaderShare = 0.9
 	// A byte to a distant viewer costs interruptFactor times its write. The busy time of an idle worker omits those interrupts.
@@ -25,6 +27,8 @@ type cpuMeter struct {
 	// unsent holds the reserved bytes that the encoder has not produced, with the weights of usual.
 	unsent        rateAverage
 	totalBusyTime time.Duration
+	// joinCapacity is the result of updateJoinCapacity, or 0.
+	joinCapacity float64
 }
 
 // addSample takes the increase of the transport's totals during a tick of length elapsed, in which demand was reserved.
@@ -75,4 +79,15 @@ func (m *cpuMeter) getCapacity() float64 {
 		return startupFactor * total.getRate()
 	}
 	return total.getRate()
+}
+
+// updateJoinCapacity returns the lowest recent capacity of a CPU that demand fills by over half. Refused viewers keep
+// retrying, so with the present capacity they would fill the node to its best moment.
+func (m *cpuMeter) updateJoinCapacity(demand Demand, elapsed time.Duration) float64 {
+	capacity := m.getCapacity()
+	if m.joinCapacity == 0 || 2*demand.computeWork() < m.joinCapacity {
+		m.joinCapacity = capacity
+	}
+	m.joinCapacity = min(capacity, max(minSpeedShare*capacity, m.joinCapacity*math.Exp(elapsed.Seconds()/retestInterval.Seconds())))
+	return m.joinCapacity
 }

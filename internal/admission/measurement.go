@@ -138,6 +138,7 @@ func (c *Controller) Tick(now time.Time, usage Usage, audience Audience) (sendRa
 	isFallingBehind := e.detectLateness(reserved.watching, limits.ReserveRatio > 0)
 
 	measured := e.buildCapacity(limits, audience)
+	measured.joinWorkRate = e.cpu.updateJoinCapacity(reserved.watching, elapsed)
 	load := e.addMovedRequests(reserved.watching)
 	e.updateLateness(isFallingBehind, measured.computeUtilization(load), limits.ReserveRatio > 0, elapsed)
 	e.isLate = e.isLate && isEnforced

@@ -157,6 +157,8 @@ func runOverloadCase(t *testing.T, path *network.Path, c overloadCase, capacity 
 	// The handshakes of a surge alone can exceed a small CPU.
 	if c.pause == 0 && bottleneck.edge.CPUShare == 0 && result.joinTimedOut > 0 {
 		t.Error("expected no join to time out on a full link")
+	} else if c.pause == 0 && result.joinTimedOut > 0 {
+		testutil.ExpectIntermittentFailure(t, "K20", fmt.Errorf("expected no join to time out on a full CPU, got %d", result.joinTimedOut))
 	}
 }
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -84,6 +85,9 @@ func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overl
 		testutil.ExpectFailure(t, scenario.stallBugID, report.Err())
 	} else if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 && !scenario.allowsTimeouts || report.Refusals == 0 {
 		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
+	}
+	if scenario.allowsTimeouts && report.Errors != 0 {
+		testutil.ExpectIntermittentFailure(t, "K20", fmt.Errorf("expected no join to time out, got %d errors", report.Errors))
 	}
 	if scenario.switchesToHighest && report.SwitchesRefused == 0 {
 		t.Error("expected the edge to hold back switches")

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -119,6 +120,9 @@ func TestSimulatedSurgeFillsEachZoneBeforeTheNext(t *testing.T) {
 			// Without a held slot, several joins that have used up their redirects may have chosen the same last one.
 			if surge.excessPermille < 0 && s.refusedCount > 0 || s.maxRoomAtRefusal >= permille || s.offeredCount != s.admittedCount+s.refusedCount {
 				t.Error("expected an answer to every join, and no refusal until the network is 99.9% full")
+			}
+			if surge.excessPermille == 0 && s.refusedCount > 0 {
+				testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal in a network with room, got %d", s.refusedCount))
 			}
 			// 1,000 a second on the reference network is 6.4 times an even share of the busiest zone's joins.
 			maxJoinRate := int(6.4 * 0.7 * 20 * float64(len(s.zoneEdges)))

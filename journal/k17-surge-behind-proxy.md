@@ -51,3 +51,6 @@ These segments last 1 s. The times grow with the segment duration.
 cases that allowed no refusal behind a proxy, because a refusal now ranks below a stall. `TestJoinWaitsForEvidenceOfRoom` is in `internal/delivery`.
 The long tests `TestSurgeBehindAProxyWithoutALimitStallsNobody` and `TestEdgeFindsTheLimitOfAProxyThatFillsGradually` again allow no stall at all.
 `TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently` shows the open part.
+
+**Behind a traffic shaper,** four surges of three times the capacity at 1,000 joins a second stepped nobody down. Two had stalls, of 0.2 and 0.4 s in all, as had one of two on the machine's own link (0.1 s).
+The machine was shared, and these were not traced.

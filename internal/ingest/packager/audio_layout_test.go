@@ -97,3 +97,19 @@ func TestNextBroadcastHasItsOwnAudioLayout(t *testing.T) {
 	expectRenditions(t, recorder, "video")
 	expectTrackCount(t, recorder.Media["video"], 1)
 }
+
+// Each recorder is the packager of another publisher process.
+func TestNextPublisherKeepsTheTracksOfEachVariant(t *testing.T) {
+	var trackCounts []int
+	for _, audioCount := range []int{1, 0} {
+		recorder, e := packagertest.NewRecorder(), newEncoder(0, 2*time.Second)
+		e.audioCount = audioCount
+		writeFrames(e.generateFrames(recorder.AddSource("", "test")))
+		trackCounts = append(trackCounts, bytes.Count(recorder.Media["video"][0].Init.Data, []byte("trak")))
+	}
+	var violation error
+	if trackCounts[0] != trackCounts[1] {
+		violation = fmt.Errorf("the variant changed from %d to %d tracks", trackCounts[0], trackCounts[1])
+	}
+	testutil.ExpectFailure(t, "N98", violation)
+}

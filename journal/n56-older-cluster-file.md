@@ -13,3 +13,5 @@ An edge that the digests of its zone omit is declared down, and a summary lists 
 While two files differ in an edge's `url`, it gets no redirects from edges with the other file, even if both addresses work.
 
 **Test.** `TestEdgeWithThePreviousFileCountsARemovedOrMovedEdgeAsDown` in `internal/node`.
+
+**Upgrade.** Three edges, two regionals and two origins were upgraded in that order from ea79850 under 20 viewers. After each step all 24 joins through `/join` succeeded, redirects continued, and every viewer was playing.

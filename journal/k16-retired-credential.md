@@ -19,3 +19,5 @@ direction, or for another name or role.
 
 **Tests.** `TestConnectionOfARetiredCredentialCloses`, `TestRotationOfBothEndsKeepsTheirConnection` and `TestProofIsValidOnlyForItsConnectionDirectionAndSubject` in `internal/peer`,
 and `TestRetireClosesTheConnectionOfAnOldBundle` in `internal/node`.
+
+**Upgrade.** During a live upgrade from ea79850 of seven nodes, a whole rotation with three nodes and the publisher still old caused two failovers. After the upgrade it caused none. A viewer played through both with no promise broken.

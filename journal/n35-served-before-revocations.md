@@ -24,3 +24,5 @@ Two simpler rules were rejected. Waiting for the other origin would stop JWT str
 **Protocol.** A watch has the new topic `complete`. Its absence means true, so an upgraded child works below an older parent.
 
 **Tests.** `TestRequestsWithASubjectWaitForTheRevocations` in `internal/delivery`, and `TestEdgeBelowAnOriginThatMissedARevocationAdmitsNoSubject` in `internal/node`.
+
+**Upgrade.** A live upgrade from ea79850 of seven nodes in four tiers, edges first, was checked at five stages with a JWT stream. At each, every node refused all subjects that had been revoked so far.

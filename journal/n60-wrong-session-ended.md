@@ -27,3 +27,5 @@ A client that downloads in bursts of under 3 s, with idle times between them, no
 **Protocol.** Reports and summaries have new fields beside the old ones, and edges still apply an older origin's rules. An upgraded origin ignores the samples of an older edge.
 
 **Tests.** `TestLimitComparesTheTimesInWhichSessionsReallyPlayed` and `TestSlowReportsDoNotTurnAReloadIntoAnOverlap` in `internal/audience`.
+
+**Upgrade.** A live upgrade from ea79850 of seven nodes in four tiers, edges first, was checked at five stages with a JWT stream. At each, the limit ended the older of two sessions on different edges.

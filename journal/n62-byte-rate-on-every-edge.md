@@ -16,3 +16,5 @@ would cost 2 MB/s at full scale, and its clients could simply join.
 **Cost.** Two bytes for each sample, and one atomic addition for each media response.
 
 **Tests.** `TestSharedSessionHasOneByteRateOnAllEdges` in `internal/delivery`, and `TestByteRateIsDividedOnlyAmongEdgesThatUseItUpTogether` in `internal/audience`.
+
+**Protocol.** Rules have the new field `byte_rate_divisor`. The division begins once the origins, which are upgraded last, send it.

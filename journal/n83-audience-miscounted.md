@@ -28,3 +28,5 @@ A first attempt still gave a peak of 102. It counted the time from a moved sessi
 **Cost.** Up to one more small report a second on the watch of a parent, and one more tick a second while viewers join.
 
 **Tests.** `TestViewersWhoAlternateBetweenEdgesCountOnce` in `internal/audience`, and `TestLastReportOfACrashedEdgeReachesTheOrigin` in `internal/node`. No test isolates the timer.
+
+**Upgrade.** A live upgrade from ea79850 of seven nodes in four tiers, edges first, was checked at five stages with a JWT stream. The number of sessions stayed exact.

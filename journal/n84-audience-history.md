@@ -22,3 +22,5 @@ The same case now peaks at 112 MB. Its 40 s include the one division of the old 
 is started afterwards does not read `history/`. An older origin answers the shorter copy with everything, as before.
 
 **Tests.** `TestReleasedHistoryIsKeptAndCopiedButNotRewrittenWithEachChange` in `internal/node`, and `TestChecksummedMapIsReadWholeOrNotAtAll` in `internal/diskstore`.
+
+**Upgrade.** A live upgrade from ea79850 of seven nodes in four tiers, edges first, was checked at five stages with a JWT stream. The number of sessions stayed exact.

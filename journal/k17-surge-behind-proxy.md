@@ -34,7 +34,8 @@ The edge then reaches 1.1 to 1.4 times the proxy's capacity instead of all that 
 An HTTP/2 PING after each segment would be exact, but only through a proxy that passes TLS on. It was not built.
 
 **A fault of the first version.** A small audience now lasts longer, and of a few lossy lines most are often slow at once. The older rule took that for a full proxy in 23 of 40 simulated audiences, and kept to it
-for ten minutes. It now allows for the sampling error, and none of those 40 is limited.
+for ten minutes. It now allows for the sampling error, and none of those 40 is limited. An audience that was on time until recently keeps the earlier threshold,
+because `TestLateViewersLeaveAnEdgeWhoseLinkDegrades` failed once with the higher one.
 
 **Cost,** on a cold edge with ample room and no configured limit, in the simulation. Before, nobody was refused. `max_viewers` or `max_bandwidth` counts as evidence, and removes the wait.
 

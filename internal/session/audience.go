@@ -20,6 +20,8 @@ const rateMargin = 1.5
 type audienceSample struct {
 	// sharedRate is computeSharedRate of the previous sample.
 	sharedRate float64
+	// wasOnTime is true if no session was behind for a while, until recently.
+	wasOnTime bool
 
 	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, unfetchableRate float64
 	// receivedRate is the sum of the rates that they receive, and behindReceivedRate that of the ones that are falling behind.
@@ -71,7 +73,11 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 }
 
 // computeMinSlowedShare adds the sampling error to minSlowedShare. Of a few lossy lines, most are often slow at once.
+// An audience that was on time has no such lines.
 func (a *audienceSample) computeMinSlowedShare() float64 {
+	if a.wasOnTime {
+		return minSlowedShare
+	}
 	return min(minSlowedShare+1.5/math.Sqrt(float64(a.fastCount)), 0.9)
 }
 

@@ -13,6 +13,9 @@ import (
 // minPauseDuration is the time between two ticks from which the process counts as having been paused.
 const minPauseDuration = 500 * time.Millisecond
 
+// minOnTimeDuration without a session that is behind shows that the audience's lines are steady.
+const minOnTimeDuration = 1500 * time.Millisecond
+
 // Table holds the sessions of one node. It is safe for concurrent use.
 type Table struct {
 	controller *admission.Controller
@@ -26,6 +29,8 @@ type Table struct {
 	interruptedUntil time.Time
 	// sharedRate is the result of the previous Tick's audienceSample.computeSharedRate, and downloadRate that of downloadSample.computeMeanRate.
 	sharedRate, downloadRate float64
+	// behindAt is the latest Tick at which a session was behind, and onTimeAt the latest that was minOnTimeDuration after it.
+	behindAt, onTimeAt time.Time
 	// hasExcess is true if the previous Tick marked sessions.
 	hasExcess bool
 }
@@ -96,7 +101,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 	}
 	t.resumedAt.Store(&resumedAt)
 	t.tickedAt.Store(&now)
-	sample := audienceSample{sharedRate: t.sharedRate, downloads: downloadSample{meanRate: t.downloadRate}}
+	sample := audienceSample{sharedRate: t.sharedRate, wasOnTime: now.Sub(t.onTimeAt) < minIdleTimeout, downloads: downloadSample{meanRate: t.downloadRate}}
 	t.sessions.visitSome(func(session *Session) {
 		session.mu.Lock()
 		defer session.mu.Unlock()
@@ -106,6 +111,11 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 			session.transfers.reportDelay(observeDelay)
 		}
 	})
+	if sample.behindCount > 0 || sample.totalRate == 0 {
+		t.behindAt = now
+	} else if now.Sub(t.behindAt) > minOnTimeDuration {
+		t.onTimeAt = now
+	}
 	audience := sample.getAudience()
 	t.downloadRate = sample.downloads.computeMeanRate()
 	if t.sharedRate = sample.computeSharedRate(); audience.IsFallingBehind && audience.IsSlowed {

@@ -34,6 +34,20 @@ func (o *Origin) servePartUpload(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, response)
 }
 
+func (o *Origin) serveClosure(w http.ResponseWriter, r *http.Request) {
+	var closure replication.Closure
+	if !readJSON(w, r, &closure) {
+		return
+	}
+	var response replication.UploadResponse
+	o.update(func(now time.Time) {
+		response = o.replica.AcceptClosure(r.PathValue("stream"), closure, func(header replication.UploadHeader, closed *segment.Segment) replication.UploadResponse {
+			return o.replica.AcceptUpload(header, closed, now)
+		})
+	})
+	writeJSON(w, response)
+}
+
 // readUpload reads the segment of an upload, which may omit the parts that this origin holds.
 func (o *Origin) readUpload(r *http.Request) (*segment.Segment, error) {
 	query := r.URL.Query()

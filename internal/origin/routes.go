@@ -44,6 +44,7 @@ func (o *Origin) mountRoutes() {
 	server.Handle("PUT "+protocol.UploadPath, publishers, o.requireRecovery(server.AnnounceUploads(o.serveUpload)))
 	server.Handle("PUT "+protocol.PartsPath, publishers, o.requireRecovery(server.AnnounceUploads(o.servePartUpload)))
 	server.Handle("POST "+protocol.ClaimPath+"{stream}", publishers, o.requireRecovery(o.serveClaim))
+	server.Handle("POST "+protocol.ClosurePath+"{stream}", publishers, o.requireRecovery(o.serveClosure))
 	server.Handle("GET "+protocol.InventoriesPath, publishers, o.requireRecovery(o.serveInventories))
 	server.Handle("GET "+protocol.PresencePath+"{stream}", publishers, o.servePresence)
 	server.Handle("PUT "+protocol.ProbePath, publishers, serveProbe)
@@ -183,6 +184,7 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 	}
 	o.update(func(now time.Time) {
 		response = o.replica.BuildGrant(stream, claim, now)
+		response.OmitPartBodies(claim, len(peerResponses) == len(peers))
 		response.ClockOffsets = o.clocks.listOffsets()
 	})
 	if response.Refusal == "" {

@@ -127,6 +127,10 @@ type Claim struct {
 	// IsCorroborated is true if every other origin has just told the publisher that the lease has expired.
 	// It replaces the consent of a peer that only the publisher reaches.
 	IsCorroborated bool `json:"corroborated,omitempty"`
+	// AcceptsOpenRecords permits ClaimResponse.OpenRecords.
+	AcceptsOpenRecords bool `json:"accepts_open_records,omitempty"`
+	// IsSoleOrigin is true if no other origin answers the publisher.
+	IsSoleOrigin bool `json:"sole,omitempty"`
 	// IsWriterLate is set in an origin's request for consent if it finds the present writer late, rather than silent.
 	IsWriterLate bool `json:"writer_late,omitempty"`
 	// IsWriterUnreachable is set by an origin that has found that the present writer's segments do not reach the tier below
@@ -199,6 +203,8 @@ type ClaimResponse struct {
 	Heads map[string]segment.Record `json:"heads,omitempty"`
 	// OpenSegments holds the parts that follow Heads. The new writer closes those segments.
 	OpenSegments map[string]segment.OpenSegment `json:"open_segments,omitempty"`
+	// OpenRecords replaces OpenSegments with the results of their BuildRecord. The new writer answers with a Closure.
+	OpenRecords map[string]segment.Record `json:"open_records,omitempty"`
 	// Skipped, if not nil, covers the MSNs after Heads that the previous writer may have used on nodes from which the origin
 	// cannot copy. The new writer continues above them, and leaves no gap records in between.
 	Skipped *Position `json:"skipped,omitempty"`

@@ -378,7 +378,11 @@ func (o *originProcess) decideClaim(claim replication.Claim, reply func(*replica
 					if early := o.buildGrant(claim); early.Refusal != "" || early.Skipped != nil {
 						reply(early)
 					} else {
-						o.recoverOpenSegments(holders, func() { reply(o.buildGrant(claim)) })
+						o.recoverOpenSegments(holders, func() {
+							grant := o.buildGrant(claim)
+							grant.OmitPartBodies(claim, len(peerResponses) > 0)
+							reply(grant)
+						})
 					}
 				})
 			})

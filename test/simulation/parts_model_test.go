@@ -11,6 +11,7 @@ import (
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/replica"
+	"github.com/segrelay/segrelay/internal/replication/writer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
@@ -91,7 +92,44 @@ func (d assemblingDisk) Put(assembled *segment.Segment) {
 	d.diskWriter.Put(assembled)
 }
 
+func (p *publisherProcess) sendClosures() {
+	for _, request := range p.writer.StartClosures(p.now()) {
+		origin := p.cluster.hosts[request.Origin]
+		sendRequest(p.process, origin, writer.ClosureTimeout, func(reply func(*replication.UploadResponse)) {
+			reply(p.cluster.origins[origin].serveClosure(p, request.Closure))
+		}, func(response *replication.UploadResponse) {
+			p.writer.FinishClosure(request, response, p.now())
+			p.dispatch()
+		})
+	}
+}
+
+func (o *originProcess) serveClosure(sender *publisherProcess, closure replication.Closure) *replication.UploadResponse {
+	var response replication.UploadResponse
+	o.update(func() {
+		response = o.replica.AcceptClosure(streamName, closure, func(header replication.UploadHeader, closed *segment.Segment) replication.UploadResponse {
+			closed = o.cluster.internSegment(closed)
+			result := o.replica.AcceptUpload(header, closed, o.now())
+			o.cluster.checkUpload(o, closed, result, sender)
+			return result
+		})
+	})
+	return &response
+}
+
+// internSegment returns the first segment that was sealed with the digest of assembled, because the checks compare pointers.
+func (c *cluster) internSegment(assembled *segment.Segment) *segment.Segment {
+	for _, other := range c.sealed[recordKey{assembled.Rendition, assembled.MSN}] {
+		if other.Digest == assembled.Digest {
+			return other
+		}
+	}
+	c.recordSealed(assembled)
+	return assembled
+}
+
 func (p *publisherProcess) sendParts() {
+	p.sendClosures()
 	if p.cluster.plantedFault == plantPartsNotSent {
 		return
 	}

@@ -58,7 +58,8 @@ func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 		s.removeUnusedTracks()
 		newest := FindNewestHead(grant)
 		s.grant = grant
-		if s.adoptEnd(newest, now); newest != nil && newest.Epoch.GetPublisherID() != grant.Epoch.GetPublisherID() {
+		publisherID := grant.Epoch.GetPublisherID()
+		if s.adoptEnd(newest, now); newest != nil && (newest.Epoch.GetPublisherID() != publisherID || newest.GetMediaEpoch().GetPublisherID() != publisherID) {
 			s.prepareTakeover(newest, grant, now)
 		}
 	} else if s.hasRaisedMinimum(grant) {

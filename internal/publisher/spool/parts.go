@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -45,6 +46,17 @@ func (c *Client) sendPartUpload(s *stream, origin *originLink, upload writer.Par
 		response = nil
 	}
 	c.applyResult(s, origin, func() { s.writer.FinishPartUpload(upload, response) })
+}
+
+func (c *Client) sendClosure(s *stream, origin *originLink, request writer.ClosureRequest) {
+	ctx, cancel := context.WithTimeout(origin.ctx, writer.ClosureTimeout)
+	defer cancel()
+	response := new(replication.UploadResponse)
+	if err := origin.PostJSON(ctx, protocol.ClosurePath+url.PathEscape(s.name), request.Closure, response); err != nil {
+		c.options.Logger.Debug("closure failed", "stream", s.name, "origin", origin.Name, "error", err)
+		response = nil
+	}
+	c.applyResult(s, origin, func() { s.writer.FinishClosure(request, response, time.Now()) })
 }
 
 // newClaimContext ends replication.ClaimTimeout when the answer begins. A grant with open segments may take as long as an upload.

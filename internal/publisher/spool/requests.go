@@ -46,6 +46,10 @@ func (c *Client) dispatch(s *stream) {
 			c.group.Go(func() { c.sendClaim(s, origin, claim) })
 		}
 	}
+	for _, request := range s.writer.StartClosures(now) {
+		origin := c.findOrigin(request.Origin)
+		c.group.Go(func() { c.sendClosure(s, origin, request) })
+	}
 	s.cancelEndedPresences()
 
 	grant, isActive := s.writer.GetGrant()

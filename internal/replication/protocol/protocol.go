@@ -30,6 +30,8 @@ const (
 	// PartsPath takes the frames of consecutive parts by PUT, and returns the replication.UploadResponse of the last.
 	// The query parameter "sole" is optional, and that of UploadPath.
 	PartsPath = "/v1/publish/parts"
+	// ClosurePath is followed by the stream name. POST sends a replication.Closure and returns a replication.UploadResponse.
+	ClosurePath = "/v1/publish/closures/"
 	// InventoriesPath returns an InventoryUpdate for the query parameter "stream". If the parameters
 	// "incarnation" and "after" name the present version, the GET waits for a change or InventoryWaitTimeout.
 	// With "incremental", the answer omits the entries that the version "after" had too.

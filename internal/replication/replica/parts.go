@@ -41,6 +41,37 @@ func (r *Replica) ObserveSoleOrigin(part *segment.Part, isSoleOrigin bool) {
 	}
 }
 
+// AcceptClosure passes each segment of closure whose parts this origin holds to acceptUpload, which calls AcceptUpload.
+// The outcome is replication.OutcomeStored only if the origin then holds them all.
+func (r *Replica) AcceptClosure(streamName string, closure replication.Closure, acceptUpload func(replication.UploadHeader, *segment.Segment) replication.UploadResponse) replication.UploadResponse {
+	response := replication.UploadResponse{Outcome: replication.OutcomeStored, Incarnation: r.options.Incarnation}
+	header := replication.UploadHeader{Epoch: closure.Epoch, IsSoleOrigin: closure.IsSoleOrigin}
+	for name, lastPartName := range replication.IterateSorted(closure.LastPartNames) {
+		if closed := r.assembleSegment(streamName, name, lastPartName, closure.Epoch); closed == nil {
+			response.Outcome = replication.OutcomeMissingParts
+		} else if result := acceptUpload(header, closed); result.Outcome != replication.OutcomeStored {
+			return result
+		}
+	}
+	return response
+}
+
+// assembleSegment returns the segment of epoch that ends with the part lastPartName, or nil if neither it nor its parts are held.
+func (r *Replica) assembleSegment(streamName, renditionName, lastPartName string, epoch segment.Epoch) *segment.Segment {
+	msn, index, _ := segment.ParsePartName(lastPartName)
+	if rendition := r.getRendition(streamName, renditionName); rendition != nil {
+		if held := rendition.segments.Find(replication.Entry{MSN: msn, Epoch: epoch}); held != nil && len(held.Parts) == index+1 && held.CountPartsThrough(lastPartName) > 0 {
+			return held
+		}
+	}
+	open := r.GetOpenSegment(streamName, renditionName)
+	if open.CountPartsThrough(lastPartName) == 0 {
+		return nil
+	}
+	closed, _ := open[:index+1].Assemble(epoch) // After an error the writer asks for the bodies, and reports its own.
+	return closed
+}
+
 // StorePart lists a verified part from any source, and reports whether the open segment has it. The progress covers
 // its discontinuity sequence, so that a writer who never learns of the part still continues above it.
 func (r *Replica) StorePart(part *segment.Part, now time.Time) bool {

@@ -24,11 +24,13 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 	origin.isClaiming, origin.claimedAt = true, now
 	claim := replication.Claim{
 		Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsForced: isForced, IsCorroborated: true,
+		AcceptsOpenRecords: !w.needsPartBodies, IsSoleOrigin: true,
 		Progress: w.progress, Deficit: w.getDeficit(origin.writerEncoder, now), SentAt: now,
 	}
 	for _, other := range w.origins {
 		if other != origin {
 			claim.IsContested = claim.IsContested || !isForced && other.refusedUntil.Sub(now) > contestMargin
+			claim.IsSoleOrigin = claim.IsSoleOrigin && !other.isTimely()
 			claim.IsCorroborated = claim.IsCorroborated && other.isReachable && other.isExpired
 		}
 	}

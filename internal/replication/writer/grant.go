@@ -20,7 +20,7 @@ type pendingGrant struct {
 	// heads holds each rendition's newest head among the grants.
 	heads map[string]segment.Record
 	// openSegments holds those of all the grants.
-	openSegments []segment.OpenSegment
+	openSegments []abandonedSegment
 	// skipped and isWriterUnreachable combine those of the grants, whose origins grantors holds.
 	skipped             *replication.Position
 	isWriterUnreachable bool
@@ -40,16 +40,26 @@ func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *re
 		w.pending.silentSince = silentSince
 	}
 	for _, open := range replication.IterateSorted(response.OpenSegments) {
-		if len(open) > 0 && !slices.ContainsFunc(w.pending.openSegments, func(known segment.OpenSegment) bool {
-			return known[0].Digest == open[0].Digest && len(known) >= len(open)
-		}) {
-			w.pending.openSegments = append(w.pending.openSegments, open)
+		if len(open) > 0 {
+			w.pending.addOpenSegment(abandonedSegment{open.BuildRecord(), open})
 		}
+	}
+	for _, record := range replication.IterateSorted(response.OpenRecords) {
+		w.pending.addOpenSegment(abandonedSegment{record: record})
 	}
 	for name, head := range response.Heads {
 		if isNewer(head.Epoch, head.MSN, w.pending.heads[name]) {
 			w.pending.heads[name] = head
 		}
+	}
+}
+
+func (g *pendingGrant) addOpenSegment(added abandonedSegment) {
+	if !slices.ContainsFunc(g.openSegments, func(known abandonedSegment) bool {
+		return known.record.Rendition == added.record.Rendition && known.record.FormatPartName(0) == added.record.FormatPartName(0) &&
+			len(known.record.Parts) >= len(added.record.Parts) && len(known.parts) >= len(added.parts)
+	}) {
+		g.openSegments = append(g.openSegments, added)
 	}
 }
 

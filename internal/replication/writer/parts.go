@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -72,26 +71,6 @@ func (w *Writer) closeOpenSegment(renditionName string, now time.Time) {
 	w.spoolSegment(closed, now)
 }
 
-// closeAbandonedSegments closes, in each rendition, the longest open segment that follows the grant's head. It chooses
-// among candidates and those of this writer's earlier epoch.
-func (w *Writer) closeAbandonedSegments(candidates []segment.OpenSegment, now time.Time) {
-	for _, own := range replication.IterateSorted(w.openSegments) {
-		candidates = append(candidates, own)
-	}
-	clear(w.openSegments)
-	for _, candidate := range candidates {
-		first := candidate[0]
-		head, chosen := w.heads[first.Rendition], w.openSegments[first.Rendition]
-		isBetter := len(chosen) == 0 || cmp.Or(first.Epoch.Compare(chosen[0].Epoch), len(candidate)-len(chosen)) > 0
-		if isBetter && first.Continues(&head) && first.Epoch.Compare(w.epoch) < 0 {
-			w.openSegments[first.Rendition] = candidate
-		}
-	}
-	for name := range replication.IterateSorted(w.openSegments) {
-		w.closeOpenSegment(name, now)
-	}
-}
-
 // StartPartUploads returns the uploads of parts to start now. The owner calls it after StartUploads, because an
 // origin needs the earlier segments first.
 func (w *Writer) StartPartUploads() (uploads []PartUpload) {
@@ -104,7 +83,7 @@ func (w *Writer) StartPartUploads() (uploads []PartUpload) {
 				origin.ensureQueue(name).isEmpty = true // After a takeover, the first parts follow another writer's segments.
 			}
 			queue := origin.queues[name]
-			if queue == nil || !origin.isReachable || origin.isOverdue || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
+			if queue == nil || !origin.isReachable || origin.isOverdue || w.isClosing(origin) || queue.isUploading || !queue.isEmpty || queue.skippedPartName == open[0].FileName() {
 				continue
 			}
 			if unsent := open.ListPartsAfter(queue.heldPartName); len(unsent) > 0 {

@@ -118,6 +118,9 @@ type Writer struct {
 	// streamLimitError is set if the latest answer to a claim, at streamLimitAt, had IsAtStreamLimit.
 	streamLimitError error
 	streamLimitAt    time.Time
+	closure          closureState
+	// needsPartBodies is true from a closure that timed out until the next grant.
+	needsPartBodies bool
 	// silentSince and clockOffsets are those of Grant.
 	silentSince  time.Time
 	clockOffsets map[string]time.Duration
@@ -186,9 +189,9 @@ func (w *Writer) IsActive() bool { return w.isGranted && !w.isFenced() }
 
 func (w *Writer) isFenced() bool { return w.progress.Epoch != w.epoch }
 
-// GetGrant returns the writer's grant, and false while it is the standby.
+// GetGrant returns the writer's grant, and false while it is the standby or no origin has confirmed its closure.
 func (w *Writer) GetGrant() (Grant, bool) {
-	if !w.IsActive() {
+	if !w.IsActive() || w.closure.isUnconfirmed {
 		return Grant{}, false
 	}
 	return Grant{

@@ -201,6 +201,8 @@ type ClaimResponse struct {
 	Inventory Inventory `json:"inventory"`
 	// Heads holds each rendition's newest record. Only a grant has it.
 	Heads map[string]segment.Record `json:"heads,omitempty"`
+	// Arrivals holds each rendition's History.ListArrivals. Only a grant has it.
+	Arrivals map[string][]Arrival `json:"arrivals,omitempty"`
 	// OpenSegments holds the parts that follow Heads. The new writer closes those segments.
 	OpenSegments map[string]segment.OpenSegment `json:"open_segments,omitempty"`
 	// OpenRecords replaces OpenSegments with the results of their BuildRecord. The new writer answers with a Closure.

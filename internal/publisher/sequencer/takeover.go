@@ -51,6 +51,10 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 		return
 	}
 	run, start := locateArrivalTime(leading, shownUntil)
+	if shownUntil.Equal(lastVideoAt) {
+		lateness := s.measureWriterLateness(s.findLastHead(previous.Epoch, leadingType), grant, leading, run, start)
+		start, lastVideoAt, shownUntil = start-lateness, lastVideoAt.Add(-lateness), shownUntil.Add(-lateness)
+	}
 	run.publishedSubtitleEnd = s.locateSubtitleEnd(previous.Epoch, leading, run, start, shownUntil.Sub(lastVideoAt))
 	// An encoder that stopped well before the writer has nothing but old media to join.
 	last := leading[len(leading)-1]
@@ -99,13 +103,19 @@ func (s *Sequencer) findShownTime(previous *segment.Record, grant Grant, leading
 }
 
 // findLastIngestTime returns when the newest media of selectedType among the heads of epoch was ingested, or the zero time.
-func (s *Sequencer) findLastIngestTime(epoch segment.Epoch, selectedType mediaType) (latest time.Time) {
-	for _, current := range s.tracks {
-		if head := current.head; head != nil && current.mediaType == selectedType && head.Kind == segment.KindMedia && head.Epoch == epoch {
-			latest = getLaterTime(latest, head.IngestedAt)
+func (s *Sequencer) findLastIngestTime(epoch segment.Epoch, selectedType mediaType) time.Time {
+	return s.findLastHead(epoch, selectedType).IngestedAt
+}
+
+// findLastHead returns the media of selectedType that was ingested last among the heads of epoch, or the zero record.
+func (s *Sequencer) findLastHead(epoch segment.Epoch, selectedType mediaType) *segment.Record {
+	last := &segment.Record{}
+	for _, current := range s.listTracks() {
+		if head := current.head; head != nil && current.mediaType == selectedType && head.Kind == segment.KindMedia && head.Epoch == epoch && head.IngestedAt.After(last.IngestedAt) {
+			last = head
 		}
 	}
-	return latest
+	return last
 }
 
 // listLeadingMedia returns the queued media, without the absent, of the track of selectedType that is furthest ahead.

@@ -271,10 +271,10 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 		response.Silence = now.Sub(stream.deliveredAt)
 	}
 	response.Heads, response.Skipped, response.IsWriterUnreachable = map[string]segment.Record{}, stream.skip.position, stream.skip.isWriterUnreachable
-	response.OpenSegments = r.listOpenSegments(streamName)
+	response.OpenSegments, response.Arrivals = r.listOpenSegments(streamName), map[string][]replication.Arrival{}
 	for name, rendition := range stream.renditions {
 		if newest := rendition.segments.GetNewest(); newest != nil {
-			response.Heads[name] = newest.Record
+			response.Heads[name], response.Arrivals[name] = newest.Record, rendition.segments.ListArrivals()
 		}
 	}
 	return response

@@ -107,7 +107,7 @@ func (w *Writer) hasNewerRecord(inventory replication.Inventory) bool {
 
 func (w *Writer) acceptGrant(granted pendingGrant, now time.Time) {
 	response := granted.latest
-	w.clockOffsets = response.ClockOffsets
+	w.clockOffsets, w.arrivals = response.ClockOffsets, response.Arrivals
 	w.heads, w.spooledSources, w.silentSince = granted.heads, map[string][]segment.Source{}, granted.silentSince
 	// An epoch above the spool's continued from the origins' heads in every rendition, even if it delivered only some.
 	hasSuccessor, spoolEpoch := false, w.getSpoolEpoch()

@@ -35,6 +35,8 @@ type Grant struct {
 	Epoch segment.Epoch
 	// Heads holds the newest record of each rendition, from the origins or the spool.
 	Heads map[string]segment.Record
+	// Arrivals is replication.ClaimResponse.Arrivals. The map is never modified.
+	Arrivals map[string][]replication.Arrival
 	// SpooledSources holds, oldest first, the sources of each rendition's spooled segments at the time of the grant.
 	SpooledSources map[string][]segment.Source
 	// MinimumMSNs and MinimumDiscontinuitySequence are the lowest values that a rendition's next media record may
@@ -100,6 +102,8 @@ type Writer struct {
 	epoch     segment.Epoch
 	isGranted bool
 	heads     map[string]segment.Record
+	// arrivals is Grant.Arrivals.
+	arrivals map[string][]replication.Arrival
 	// spooledSources is Grant.SpooledSources.
 	spooledSources map[string][]segment.Source
 	// sealed covers the heads at the time of the grant and everything appended since.
@@ -197,6 +201,7 @@ func (w *Writer) GetGrant() (Grant, bool) {
 	return Grant{
 		Epoch:                        w.epoch,
 		Heads:                        maps.Clone(w.heads),
+		Arrivals:                     w.arrivals,
 		SpooledSources:               w.spooledSources,
 		MinimumMSNs:                  w.minimums.MSNs,
 		MinimumMSN:                   w.minimums.MSN,

@@ -84,7 +84,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 		delay = 0
 	}
 	for renditionName, offered := range inventory.Renditions {
-		if neighbor.IsOrigin && isRecovery {
+		if neighbor.IsOrigin {
 			r.adoptExpiry(streamName, renditionName, offered)
 		}
 		for index, entry := range slices.Concat(offered.Superseded, stream.renditions[renditionName].skipHeld(offered.Entries)) {

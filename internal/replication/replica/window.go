@@ -190,7 +190,8 @@ func (r *Replica) expireRendition(streamName, renditionName string, rendition *r
 	r.markChanged(streamName)
 }
 
-// adoptExpiry deletes a rendition that expired on a peer origin while this one was down. offered is that peer's inventory.
+// adoptExpiry deletes a rendition that has expired on a peer origin. offered is that peer's inventory.
+// This origin's idle time may be shorter, because it begins again with a restart.
 func (r *Replica) adoptExpiry(streamName, renditionName string, offered replication.RenditionInventory) {
 	rendition := r.getRendition(streamName, renditionName)
 	if rendition != nil && len(rendition.segments) > 0 && len(offered.Entries) == 0 && rendition.segments[len(rendition.segments)-1].MSN < offered.Floor {

@@ -14,3 +14,6 @@ The bodies are also sent if the standby reaches both origins and they do not rea
 Like the previous writer's other segments, the closed one is not in the new writer's spool.
 
 **Tests.** `TestOriginsCloseTheOpenSegmentWithoutSendingItToTheStandby` in `internal/origin`, and `TestWriterSealsNothingUntilAnOriginHasClosedTheOpenSegments` in `internal/replication/writer`. The simulation's schedules with parts use closures.
+
+**Result.** In one run each, the grant took 0.16 s with 4 s segments and 0.3 s with 10 s segments, and new media followed after 1.6 s and 2.8 s. A standby of pushed HLS still has to upload its own segment from the start.
+A live upgrade from ea79850 with parts (edge, origins, publishers, with takeovers between mixed versions) changed or skipped no entry, and no interval between parts exceeded 0.4 s.

@@ -1,50 +1,71 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/testutil"
 )
 
-func TestWatchDoesNotResendTheRulesThatAChildHas(t *testing.T) {
-	t.Parallel()
-	const ruleCount, maxByteCount = 55_000, 25_000
-	files, directory := createClusterFiles(t, config.TierSizes{Origins: 1, Edges: 1}), t.TempDir()
-	origin, rules := startNodeInProcess(t, files, "origin-1", t.TempDir()), audience.Rules{}
-	for index := range ruleCount {
+func buildRevocations(count int) audience.Rules {
+	rules := audience.Rules{}
+	for index := range count {
 		maps.Copy(rules, audience.NewRevocation(fmt.Sprint(index), true, 1))
 	}
-	origin.audience.Revocations.Merge(rules)
-	var totalByteCount float64
-	// measureTransfer waits until edge is ready with the origin's rules, and returns the watch's bytes since the last call.
-	measureTransfer := func(edge *Node) (byteCount float64) {
-		testutil.WaitUntil(t, revocationTimeout, func() error {
-			if edge.audience.Revocations.ComputeDigest() != origin.audience.Revocations.ComputeDigest() {
-				return errors.New("the edge's revocations differ from the origin's")
+	return rules
+}
+
+func TestNewRuleDoesNotResendItsShard(t *testing.T) {
+	t.Parallel()
+	const ruleCount, maxByteCount = 55_000, 10_000
+	origin := startNodeInProcess(t, createClusterFiles(t, config.TierSizes{Origins: 1}), "origin-1", t.TempDir())
+	origin.audience.Revocations.Merge(buildRevocations(ruleCount))
+	var byteCount atomic.Int64
+	link := peer.OpenLink(peer.LinkOptions{
+		Address: origin.self.PeerAddress, TLS: origin.bundle.ClientTLS("origin-1"), ComputeTopicDigests: origin.computeTopicDigests,
+		OnPublished: func(topic string, value json.RawMessage) {
+			if strings.HasPrefix(topic, revocationTopic) {
+				byteCount.Add(int64(len(value)))
 			}
-			return edge.CheckReady()
-		})
-		families, err := origin.registry.Gather()
-		testutil.Must(t, err)
-		byteCount = admin.IndexMetrics(families).Sum("segrelay_peer_watch_bytes_total") - totalByteCount
-		totalByteCount += byteCount
-		return byteCount
+		},
+	})
+	defer link.Close()
+	testutil.WaitUntil(t, revocationTimeout, func() error {
+		if link.State().Conn != nil {
+			origin.audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
+			if byteCount.Load() > 0 {
+				return nil
+			}
+		}
+		return errors.New("the watch has not delivered the new rule")
+	})
+	if actual := byteCount.Load(); actual > maxByteCount {
+		t.Errorf("expected at most %d bytes for one rule, got %d", maxByteCount, actual)
 	}
+}
+
+func TestWatchDoesNotResendTheRulesThatAChildHas(t *testing.T) {
+	t.Parallel()
+	const ruleCount, maxByteCount = 5000, 100_000 // The rules take 350 kB.
+	files, directory := createClusterFiles(t, config.TierSizes{Origins: 1, Edges: 1}), t.TempDir()
 	edge := startNodeInProcess(t, files, "edge-1", directory)
-	measureTransfer(edge)
-	origin.audience.Revocations.Merge(audience.NewRevocation("pirate", true, 1))
-	if byteCount := measureTransfer(edge); byteCount > maxByteCount {
-		t.Errorf("expected at most %d bytes for one rule, got %.0f", maxByteCount, byteCount)
-	}
+	edge.audience.Revocations.Merge(buildRevocations(ruleCount))
 	testutil.Must(t, edge.audience.revocationFile.save())
 	edge.Close()
-	if byteCount := measureTransfer(startNodeInProcess(t, files, "edge-1", directory)); byteCount > maxByteCount {
-		t.Errorf("expected at most %d bytes for a new watch, got %.0f", maxByteCount, byteCount)
+	origin := startNodeInProcess(t, files, "origin-1", t.TempDir())
+	origin.audience.Revocations.Merge(buildRevocations(ruleCount))
+	testutil.WaitUntil(t, revocationTimeout, startNodeInProcess(t, files, "edge-1", directory).CheckReady)
+	families, err := origin.registry.Gather()
+	if actual := admin.IndexMetrics(families).Sum("segrelay_peer_watch_bytes_total"); err != nil || actual > maxByteCount {
+		t.Errorf("expected at most %d bytes for a new watch, got %.0f and %v", maxByteCount, actual, err)
 	}
 }

@@ -1,8 +1,11 @@
 package config
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
-// ListRestartKeys returns the sorted keys that the node called name applies only at its start,
+// ListRestartKeys returns the sorted keys that the node called name, or with PublisherName a publisher, applies only at its start,
 // and whose values differ between started and current.
 func ListRestartKeys(started, current *Cluster, name string) (keys []string) {
 	startedNode, _ := started.FindNode(name)
@@ -20,7 +23,7 @@ func ListRestartKeys(started, current *Cluster, name string) (keys []string) {
 		"peer_listen":               startedNode.PeerListen == currentNode.PeerListen,
 		"admin_listen":              startedNode.AdminListen == currentNode.AdminListen,
 	} {
-		if !isEqual {
+		if !isEqual && (name != PublisherName || !strings.HasPrefix(key, "viewer.")) {
 			keys = append(keys, key)
 		}
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"math"
 	"strings"
 	"sync"
 	"time"
@@ -116,20 +115,20 @@ func (m *monitor) getSample() status.Report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report := m.rates.Report
-	report.ReloadError, report.CertificateDays = m.reloadError, int(math.Floor(time.Until(m.certificateExpiry).Hours()/24))
+	report.ReloadError, report.CertificateDays = m.reloadError, status.CountDaysUntil(m.certificateExpiry)
 	return report
 }
 
 // sampleIngest may be called only on an origin.
 func (m *monitor) sampleIngest(now time.Time) *status.Ingest {
-	origin := m.node.origin.GetStatus()
+	origin, publishers := m.node.origin.GetStatus(), m.node.origin.ListPublisherSettings()
 	sources, deliveries := m.node.origin.ListSources()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	ingest := m.ingest.Observe(now, status.ListHeads(m.node.store), origin.RejectedUploads-origin.PublisherRejections)
 	ingest.AddPublisherRejections(origin)
 	ingest.UnsavedSegments, ingest.DiskError = origin.UnsavedSegments, origin.DiskError
-	ingest.PublisherReloadError = origin.PublisherReloadError
+	ingest.PublisherReloadError, ingest.Publishers = origin.PublisherReloadError, publishers
 	for index, stream := range ingest.Streams {
 		ingest.Streams[index].Sources, ingest.Streams[index].Deliveries = sources[stream.Name], deliveries[stream.Name]
 	}

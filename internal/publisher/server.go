@@ -21,6 +21,7 @@ import (
 	"github.com/segrelay/segrelay/internal/ingest/hlspull"
 	"github.com/segrelay/segrelay/internal/listener"
 	"github.com/segrelay/segrelay/internal/publisher/spool"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
 // shutdownTimeout bounds each step of Close: the requests in flight, then the uploads to the origins.
@@ -50,7 +51,9 @@ type Server struct {
 	certificate      atomic.Pointer[tls.Certificate] // nil without TLS
 	exposures        exposures
 	startPassphrases passphraseTable
-	pulls            map[string]*url.URL // by stream name
+	startCluster     *config.Cluster
+	reloadedCluster  atomic.Pointer[config.Cluster] // nil before the first reload
+	pulls            map[string]*url.URL            // by stream name
 	encoders         encoderListeners
 	origins          *spool.Client
 	publisher        *Publisher
@@ -154,11 +157,18 @@ func (s *Server) loadSettings() (*config.Cluster, *tls.Certificate, error) {
 func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(s.newExpiryCollector())
+	s.startCluster = cluster
 	problems := newProblemLog(options.Logger)
+	buildReport := func() protocol.Report {
+		report := problems.buildReport()
+		report.PublisherSettings = s.describeSettings()
+		return report
+	}
 	s.origins, err = spool.Open(spool.Options{
 		Directory: options.DataDirectory, Origins: s.listOrigins(cluster),
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments, WindowBytes: int64(cluster.Window.MaxBytes),
-		BuildReport: problems.buildReport, ReportLoss: problems.reportProblem, Logger: options.Logger, Registerer: registry,
+		BuildReport: buildReport, ReportLoss: problems.reportProblem, Logger: options.Logger, Registerer: registry,
 	})
 	if err != nil {
 		return err
@@ -236,6 +246,7 @@ func (s *Server) applySettings() error {
 	s.certificate.Store(certificate)
 	s.publisher.passphrases.Store(&passphrases)
 	s.publisher.cluster.Store(cluster)
+	s.reloadedCluster.Store(cluster)
 	s.publisher.authorizations.repeatChecks()
 	s.origins.SetOrigins(s.listOrigins(cluster))
 	return nil

@@ -50,6 +50,7 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	if hasRecentRejections {
 		addProblem(HealthWarning, nil, "a publisher is rejecting uploads (%d so far); its /v1/status has the reasons", t.RejectedUploads)
 	}
+	t.Problems = append(t.Problems, t.listPublisherProblems()...)
 	var reloadErrors []string // Both origins hear from the same publishers.
 	for _, node := range t.Nodes {
 		if node.Reporting && node.Ingest != nil && node.Ingest.PublisherReloadError != "" && !slices.Contains(reloadErrors, node.Ingest.PublisherReloadError) {
@@ -107,7 +108,6 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	if n.Ingest != nil {
 		check(n.Ingest.DiskError != "", HealthCritical, "disk error: "+n.Ingest.DiskError)
 	}
-	check(len(n.RestartKeys) > 0, HealthCritical, "needs a restart to apply "+strings.Join(n.RestartKeys, ", "))
 	check(n.Draining, HealthWarning, "draining")
 	check(n.NotReady != "" && !n.Draining, HealthCritical, "not ready: "+n.NotReady)
 	check(n.DelayMilliseconds != nil && *n.DelayMilliseconds > maxDelayMilliseconds, HealthWarning, "segments arrive more than 1 s after their upload, or the clock is off")
@@ -119,12 +119,10 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	check(n.ReloadError == "" && n.ConfigDigest != expectedDigest, HealthWarning, "cluster file differs from this one")
 	check(n.Generations != commonGenerations, HealthWarning, fmt.Sprintf("credential generations %s, while most nodes have %s", n.Generations, commonGenerations))
 	check(n.Version != commonVersion, HealthWarning, fmt.Sprintf("version %s, while most nodes have %s", n.Version, commonVersion))
-	check(n.CertificateDays < 0, HealthCritical, "a certificate has expired")
-	check(n.CertificateDays >= 0 && n.CertificateDays < minCertificateDays, HealthWarning, fmt.Sprintf("a certificate expires within %d days", minCertificateDays))
-	return conditions
+	return append(conditions, listSettingsConditions(n.RestartKeys, n.CertificateDays)...)
 }
 
-// checkGenerations adds a problem for the nodes whose generations differ from operatorGenerations. It is critical, because the
+// checkGenerations adds a problem for the nodes and publishers whose generations differ from operatorGenerations. It is critical, because the
 // next step of a rotation would isolate them.
 func (t *Tree) checkGenerations(operatorGenerations string) {
 	var names []string
@@ -133,9 +131,15 @@ func (t *Tree) checkGenerations(operatorGenerations string) {
 			node.Health, names = HealthCritical, append(names, node.Name)
 		}
 	}
-	if len(names) > 0 {
+	nodeNames := slices.Clone(names)
+	for name, publisher := range t.mergePublishers() {
+		if publisher.Generations != operatorGenerations {
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names[len(nodeNames):]); len(names) > 0 {
 		message := fmt.Sprintf("%s: credential generations differ from the operator's, which are %s", formatNames(names), operatorGenerations)
-		t.Problems = slices.Insert(t.Problems, 0, Problem{Severity: HealthCritical, Message: message, Nodes: names})
+		t.Problems = slices.Insert(t.Problems, 0, Problem{Severity: HealthCritical, Message: message, Nodes: nodeNames})
 	}
 }
 

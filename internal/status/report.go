@@ -8,6 +8,7 @@ import (
 	"github.com/segrelay/segrelay/internal/audience"
 	"github.com/segrelay/segrelay/internal/origin"
 	"github.com/segrelay/segrelay/internal/replication/lease"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
 // SummariesPath is the peer port's route that returns the []peer.Summary of a node and its subtree to operators.
@@ -71,6 +72,8 @@ type Ingest struct {
 	DiskError string `json:"disk_error,omitempty"`
 	// PublisherReloadError is the error of a connected publisher's last reload, if it failed.
 	PublisherReloadError string `json:"publisher_reload_error,omitempty"`
+	// Publishers is the result of origin.Origin.ListPublisherSettings.
+	Publishers map[string]protocol.PublisherSettings `json:"publishers,omitempty"`
 	// RejectedUploads is the number of uploads that the connected publishers have refused since they started.
 	RejectedUploads uint64 `json:"rejected_uploads"`
 	// HasRecentRejections is true if one of them was within RecentPeriod.

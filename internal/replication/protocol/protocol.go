@@ -99,6 +99,7 @@ type Report struct {
 	HasRecentRejections bool `json:"has_recent_rejections,omitempty"`
 	// ReloadError is the first line of the error of the publisher's last reload, if it failed.
 	ReloadError string `json:"reload_error,omitempty"`
+	PublisherSettings
 	// Host is the name of the publisher's machine.
 	Host string `json:"host,omitempty"`
 	// Encoders holds the condition of each stream's encoder while it supplies segments.

@@ -1,0 +1,21 @@
+package origin
+
+import (
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+)
+
+// ListPublisherSettings returns the settings of each connected publisher, by its ID and host.
+func (o *Origin) ListPublisherSettings() map[string]protocol.PublisherSettings {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.publishers.removeExpired(time.Now())
+	settings := map[string]protocol.PublisherSettings{}
+	for publisherID, report := range o.publishers.reports {
+		if !report.CertificateExpiry.IsZero() { // Publishers are upgraded last, and earlier releases report no settings.
+			settings[publisherID+" on "+report.Host] = report.PublisherSettings
+		}
+	}
+	return settings
+}

@@ -1,0 +1,13 @@
+package protocol
+
+import "time"
+
+// PublisherSettings is the part of a Report that changes only at a publisher's start and reloads.
+type PublisherSettings struct {
+	// RestartKeys lists the reloaded keys of the cluster file that are not in force until a restart.
+	RestartKeys []string `json:"restart_keys,omitempty"`
+	// CertificateExpiry is the earlier expiry of the bundle and the ingest certificate.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// Generations is credentials.Bundle.Generations.
+	Generations string `json:"generations,omitempty"`
+}

@@ -1,0 +1,51 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+)
+
+// CountDaysUntil returns the value of Report.CertificateDays for expiry.
+func CountDaysUntil(expiry time.Time) int { return int(math.Floor(time.Until(expiry).Hours() / 24)) }
+
+// listSettingsConditions returns the conditions that nodes and publishers have in common.
+func listSettingsConditions(restartKeys []string, certificateDays int) (conditions []condition) {
+	if len(restartKeys) > 0 {
+		conditions = append(conditions, condition{HealthCritical, "needs a restart to apply " + strings.Join(restartKeys, ", ")})
+	}
+	if certificateDays < 0 {
+		conditions = append(conditions, condition{HealthCritical, "a certificate has expired"})
+	} else if certificateDays < minCertificateDays {
+		conditions = append(conditions, condition{HealthWarning, fmt.Sprintf("a certificate expires within %d days", minCertificateDays)})
+	}
+	return conditions
+}
+
+// mergePublishers returns the publishers that have reported their settings to any origin, by name.
+func (t *Tree) mergePublishers() map[string]protocol.PublisherSettings {
+	publishers := map[string]protocol.PublisherSettings{}
+	for _, node := range t.Nodes {
+		if node.Reporting && node.Ingest != nil {
+			for name, settings := range node.Ingest.Publishers {
+				publishers["publisher "+name] = settings
+			}
+		}
+	}
+	return publishers
+}
+
+func (t *Tree) listPublisherProblems() (problems []Problem) {
+	publishers := t.mergePublishers()
+	for _, name := range slices.Sorted(maps.Keys(publishers)) {
+		for _, found := range listSettingsConditions(publishers[name].RestartKeys, CountDaysUntil(publishers[name].CertificateExpiry)) {
+			problems = append(problems, Problem{Severity: found.severity, Message: name + ": " + found.text})
+		}
+	}
+	return problems
+}

@@ -1,0 +1,28 @@
+package status
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/replication/protocol"
+)
+
+func TestEachFaultOfAPublishersFilesIsOneProblem(t *testing.T) {
+	nextYear := time.Now().AddDate(1, 0, 0)
+	for expected, settings := range map[string]protocol.PublisherSettings{
+		"critical publisher a: needs a restart to apply window": {Generations: "1", CertificateExpiry: nextYear, RestartKeys: []string{"window"}},
+		"critical publisher a: credential generations differ":   {Generations: "1,2", CertificateExpiry: nextYear},
+		"critical publisher a: a certificate has expired":       {Generations: "1", CertificateExpiry: time.Now().Add(-time.Hour)},
+		"warning publisher a: a certificate expires within":     {Generations: "1", CertificateExpiry: time.Now().AddDate(0, 0, 2)},
+	} {
+		tree := buildEditedTree(func(_ *config.Cluster, reports map[string]*Report) {
+			publishers := map[string]protocol.PublisherSettings{"a": settings, "b": {Generations: "1", CertificateExpiry: nextYear}}
+			reports["origin-1"].Ingest.Publishers, reports["origin-2"].Ingest.Publishers = publishers, publishers
+		})
+		if tree.checkGenerations("1"); len(tree.Problems) != 1 || !strings.HasPrefix(string(tree.Problems[0].Severity)+" "+tree.Problems[0].Message, expected) {
+			t.Errorf("expected only %q, got %v", expected, tree.Problems)
+		}
+	}
+}

@@ -156,3 +156,175 @@ gives their method. The [manual](../README.md#documentation) describes the prese
 | [scale](scale.md) | Remove each bottleneck on the way to 974 nodes | 1.2 million viewers over plain HTTP, with a p99 of 541 ms |
 | [scale-tls](scale-tls.md) | Hand viewers between load generators, and set limits by each machine's speed | 120,000 viewers over TLS, with a p99 of 410 ms instead of 541 |
 | [scale-unconfigured](scale-unconfigured.md) | Sibling zones share their load; optional moves are paced | 1.2 million viewers without configured limits had 12 stalls instead of 290,041 |
+
+## Bugs
+
+One entry for each bug. Independent testers, which are models, found the N bugs, and the K bugs come from the entries above. A lead was a suspicion. The open ones are in the [known issues](../README.md#known-issues).
+
+- [N1: `saved_msn` covered segments that only one origin held](n1-saved-on-one-origin.md)
+- [N2: two publishers fenced each other without end in a large tree](n2-lease-expires-before-grant.md)
+- [N3: a slow uplink at the writer's site prevented any takeover](n3-slow-site-uplink.md)
+- [N4: one of two streams froze when the origins' sites were split](n4-second-stream-freezes.md)
+- [N5: a delayed takeover omitted media that the standby held](n5-delayed-takeover-omits-media.md)
+- [N6: with segments over 10 s, healthy publishers took the stream from each other](n6-long-segments-alternate-publishers.md)
+- [N7: after `stream end`, the next broadcast was discarded](n7-end-outlives-broadcast.md)
+- [N8: after an earlier `stream end`, the standby never took over](n8-standby-stays-ended.md)
+- [N9: a restart of the standby's publisher put an ended stream back on air](n9-standby-revives-ended-stream.md)
+- [N10: a normal end gave no `EXT-X-ENDLIST`](n10-end-never-published.md)
+- [N11: a live stream got `EXT-X-ENDLIST`](n11-live-stream-ended.md)
+- [N12: with clock skew, a normal end suppressed the next broadcast](n12-end-and-clock-skew.md)
+- [N13: a second encoder of another protocol stopped the stream for good](n13-second-protocol.md)
+- [N14: a brief second HLS encoder left its initialization section on the first one's segments](n14-overlapping-encoders.md)
+- [N15: an edge that had been idle answered joins with part of the ladder](n15-partial-ladder-after-idling.md)
+- [N16: joins got the previous, ended broadcast while the next one was live](n16-previous-broadcast-offered.md)
+- [N17: joins were offered a variant of only gaps](n17-variant-of-only-gaps.md)
+- [N18: a rendition that stopped or left the ladder froze its viewers, with status 200](n18-viewers-of-a-stopped-rendition.md)
+- [N19: the open segment's key or initialization section was listed and got 404](n19-resource-of-open-segment.md)
+- [N20: video.js never started on a stream with a separate audio playlist](n20-videojs-separate-audio.md)
+- [N21: a briefly unlisted variant of a pull never returned, or got another variant's bytes](n21-pull-omitted-variant.md)
+- [N22: one 503 stranded every viewer of a pull whose playlist names hold a session ID](n22-pull-session-in-names.md)
+- [N23: upward switches used up the reserve](n23-switches-use-reserve.md)
+- [N24: an empty list entry passed `validate` and panicked every edge](n24-empty-list-entry.md)
+- [N25: paused players kept evicted segments in memory](n25-paused-players-retain-segments.md)
+- [N26: every server died of SIGPIPE when its log reader exited](n26-closed-log-pipe.md)
+- [N27: a refused subtitle segment after a restart crashed the publisher](n27-refused-subtitle-panic.md)
+- [N28: one failed accept closed the ingest port for good](n28-failed-accept.md)
+- [N29: a reload with an unreadable SRT passphrase file stopped the stream](n29-unreadable-passphrase.md)
+- [N30: idle connections without a token locked the encoder out](n30-idle-connections.md)
+- [N31: a revoked ingest token still changed the stream](n31-revoked-ingest-token.md)
+- [N32: a pull logged the origin's tokens](n32-pull-logs-tokens.md)
+- [N32: tokens reached the log and other streams' clients](n32-tokens-in-logs.md)
+- [N33: an OpenSSH or UTF-16 public key acted as an HMAC secret](n33-public-key-as-secret.md)
+- [N34: a confirmed revocation was lost when an origin was replaced](n34-lost-revocation.md)
+- [N35: a restarted node answered a revoked subject before it had the revocations](n35-served-before-revocations.md)
+- [N36: behind a local proxy, the publisher's status and metrics needed no token](n36-status-behind-proxy.md)
+- [N37: a pause of the common source caused a takeover](n37-common-pause-causes-takeover.md)
+- [N38: after an origin had moved, a takeover waited for silence](n38-presence-on-added-origin.md)
+- [N39: two publishers exceeded window.max_bytes for good](n39-disputed-reservations.md)
+- [N40: an idle stream, or one whose publisher was replaced, could not be ended](n40-idle-stream-cannot-end.md)
+- [N41: delta updates omitted `METHOD=NONE`](n41-delta-keeps-old-key.md)
+- [N42: an edge that was loading or catching up answered 404 or 400 for what another listed](n42-lagging-edge-answers-404.md)
+- [N43: with `cut_through`, an interrupted transfer blocked joins, caused second fetches or marked healthy parents corrupt](n43-interrupted-cut-through.md)
+- [N44: a failover to a cold zone behind narrow links took up to 7.6 s](n44-cold-backup-exceeds-6-seconds.md)
+- [N45: a script's first playlist had `PART-HOLD-BACK` below twice `PART-TARGET`](n45-part-hold-back-too-short.md)
+- [N46: Shaka Player could not load subtitles with content steering](n46-shaka-subtitles-with-steering.md)
+- [N47: a 7 s network loss ended the segrelay player with `denied`](n47-player-denied-after-network-loss.md)
+- [N48: the documented HAProxy gave no `Retry-After` and no CDN overflow](n48-haproxy-full-edges.md)
+- [N49: with the sample caches, a 2 s edge crash ended hls.js](n49-sample-caches-one-edge.md)
+- [N50: players that overflowed to the CDN defeated its cache](n50-cmcd-defeats-cache.md)
+- [N51: reservations ended in an encoder outage or during gaps](n51-reservation-ends-early.md)
+- [N52: an audio-only variant released the video's reservation](n52-audio-only-variant.md)
+- [N53: nobody kept a reserve for a larger edge that is alone in its zone](n53-reserve-for-lone-edge.md)
+- [N54: one refused join made empty edges refuse every `/join`](n54-refused-join-blocks-other-streams.md)
+- [N55: a disabled edge drained its viewers to a dead edge, and steering ignored its failure](n55-disabled-edge.md)
+- [N56: an edge with an older cluster file sent joins to a removed or replaced edge](n56-older-cluster-file.md)
+- [N57: a healthy edge redirected sessions to one that answered 403](n57-redirect-to-403.md)
+- [N58: at `max_connections`, a running download was reset instead of an idle connection](n58-eviction-resets-download.md)
+- [N59: a viewer who rewound got 429 for listed 6 s segments](n59-rewind-gets-429.md)
+- [N60: the session limit ended a subject's only session, or the newer one](n60-wrong-session-ended.md)
+- [N61: the session limit stopped after 65,536 accounts, and `session restore` freed no slot](n61-full-rule-tables.md)
+- [N62: a shared session got its byte rate again on every edge](n62-byte-rate-on-every-edge.md)
+- [N63: a binary HMAC secret was trimmed](n63-trimmed-binary-secret.md)
+- [N64: connections with one clock stayed up to 2 s apart](n64-shifted-connections.md)
+- [N65: a lost keyframe in the probe raised the target duration](n65-probe-counts-loss.md)
+- [N65: the publisher dropped SRT packets that it had received](n65-srt-read-queue.md)
+- [N66: the layout ignored tracks that the PMT or the moov box declared](n66-declared-tracks.md)
+- [N67: one unanswered segment stopped a pull for 9.5 s](n67-pull-hung-segment.md)
+- [N68: a slightly late keyframe split a segment](n68-late-keyframe.md)
+- [N69: an fMP4 broadcast of over 46 minutes never ended](n69-fmp4-large-index.md)
+- [N70: one lost SRT packet closed the connection if payloads were not multiples of 188 bytes](n70-srt-unaligned-loss.md)
+- [N71: 64 ms of timestamp jitter lost half of the audio](n71-rtmp-audio-jitter.md)
+- [N71: audio lost sync if its frames straddled PES packets](n71-srt-straddling-audio.md)
+- [N72: one malformed sequence header stopped the video for good](n72-malformed-sequence-header.md)
+- [N72: SRT video never started if its only SPS preceded the first PMT](n72-srt-media-before-pmt.md)
+- [N73: the pixel aspect ratio and HE-AAC signalling were dropped](n73-dropped-signalling.md)
+- [N74: H.265 with sub-layer levels was refused](n74-h265-sub-layers.md)
+- [N74: pictures without a PTS were merged, and valid RTMP messages closed the connection](n74-valid-containers.md)
+- [N75: one cue started several ad breaks](n75-repeated-cues.md)
+- [N75: the loss of an SRT packet with only a cue was not reported](n75-srt-lost-cue.md)
+- [N76: a name in a longer query, or a segment that two playlists list, was not published](n76-push-names.md)
+- [N77: a pull omitted its password for absolute URIs, and followed HTTPS to HTTP](n77-pull-password-and-scheme.md)
+- [N78: `status` missed a rotation that had reached no node](n78-status-misses-rotation.md)
+- [N79: a publisher kept its old `window`, and `status` asked for no restart](n79-publisher-restart-unreported.md)
+- [N80: nothing warned before `publisher.pem` expired](n80-publisher-certificate-expiry.md)
+- [N81: `no standby` disappeared when the origins restarted](n81-forgotten-standby.md)
+- [N82: nothing warned that an MPEG-TS standby cannot follow an fMP4 writer](n82-standby-format.md)
+- [N82: `status --check` passed with an uncarried track](n82-status-uncarried-track.md)
+- [N83: the audience's peak exceeded the viewers, and a crash lost more than a second of joins](n83-audience-miscounted.md)
+- [N84: a month of audience history inflated an origin's memory and writes](n84-audience-history.md)
+- [N85: the `zone` label stayed old after a reload](n85-stale-zone-label.md)
+- [N86: the segrelay player called 23 s old video `live`](n86-player-calls-old-video-live.md)
+- [N87: `segrelay load` passed broken runs, and failed when the encoder stopped](n87-load-verdict.md)
+- [N88: `segrelay encode` exited with 0 when a whole stream was refused](n88-encode-exit-status.md)
+- [N89: `add-nodes` assigned a used port, and `validate` accepted it](n89-add-nodes-used-port.md)
+- [N90: 901 edges gave the regionals 9 to 16 children each](n90-uneven-children.md)
+- [N91: four error statuses lacked `Segrelay-Reason`, and a reversed range got 416](n91-error-responses.md)
+- [N92: the edges of a cut-off zone served a frozen playlist with 200](n92-cut-off-zone-serves-stale-playlist.md)
+- [N93: a standby without current video replayed 30 s of audio](n93-takeover-replays-audio.md)
+- [N94: publishers alternated while the common source had no video](n94-publishers-alternate-without-video.md)
+- [N95: the burst after an outage of the publisher's link isolated every edge](n95-burst-isolates-every-edge.md)
+- [N96: a takeover from a late encoder omitted media](n96-late-encoder.md)
+- [N97: default Shaka Player stopped within seconds on a packaged stream with one audio track](n97-shaka-multiplexed-audio.md)
+- [N98: players ended when a variant gained or lost its audio track](n98-audio-layout-changes.md)
+- [N99: the sample nginx stopped coalescing reloads of segments over 5 s](n99-nginx-lock-timeout.md)
+- [N100: the segrelay player joined once a second if it could not decode the stream](n100-player-rejoin-loop.md)
+- [N101: an encoder with 32 renditions that restarted in a new directory was refused for good](n101-stale-playlists-at-the-limit.md)
+- [N102: a long fragment of one track counted as a pause of the others](n102-long-fragments.md)
+- [N103: a takeover transferred the open segments twice](n103-open-segments-transferred-twice.md)
+- [N104: the short segments of a takeover ended the new writer's lease](n104-short-segments-expire-new-lease.md)
+- [N105: a takeover of parts waited two segments after an origin crash](n105-parts-after-origin-crash.md)
+- [N106: a machine without a running edge kept or took its floating address](n106-dead-edge-keeps-address.md)
+- [N107: joins looped at a neighbor that held the address](n107-joins-loop-at-neighbor.md)
+- [N108: a neighbor forwarded the lost edge's viewers to itself](n108-neighbor-forwards-to-itself.md)
+- [N109: a parent that had been suspended isolated its edges later](n109-suspended-parent-isolates-edges.md)
+- [N110: an unsaved alert after the origins expired a stream at different times](n110-uneven-expiry.md)
+- [N111: the counter of rejected uploads fell and rose](n111-rejection-counter.md)
+- [N112: the documented HAProxy timed out the reloads of segments over 2 s](n112-haproxy-long-reloads.md)
+- [N113: a stream above the origins' limit was discarded silently](n113-stream-limit.md)
+- [N116: viewers of the old names get 410 instead of a redirect](n116-cold-edge-refuses-renamed-rendition.md)
+- [N117: the redirect lowers the last MSN of the viewer's playlist](n117-redirect-lowers-msn.md)
+- [N118: the only audio playlist gets 410 until the audio returns](n118-late-audio-gets-410.md)
+- [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
+- [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
+- [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
+- [K4: numbers fell after a restart with only an outdated disk](k4-numbers-fall-after-restart.md)
+- [K5: a playlist moved back after a relay's restart, or at a player's backup edge](k5-playlist-moves-back.md)
+- [K6: dates moved ahead at each takeover](k6-dates-at-takeover.md)
+- [K7: dates or discontinuities were misaligned after a restart of the publisher](k7-alignment-after-restart.md)
+- [K10: acknowledged uploads were lost without a report](k10-unreported-uploads.md)
+- [K11: a file that changed while the publisher was down was served stale](k11-stale-restored-files.md)
+- [K12: part of the timeline had no entry when a variant stopped within a segment](k12-gap-after-short-segment.md)
+- [K13: playlist parameters changed during a broadcast](k13-playlist-parameters-change.md)
+- [K14: SRT did not recover some losses in a connection's first second](k14-srt-first-second.md)
+- [K15: an origin copies unsigned records from edges](k15-unsigned-records-from-edges.md)
+- [K16: a retired credential kept its open connections](k16-retired-credential.md)
+- [K17: a surge behind a proxy stalled watching viewers](k17-surge-behind-proxy.md)
+- [K18: viewers stall when an edge loses 75% of its CPU or link, and a 410 ends ffmpeg and mpv](k18-lost-capacity.md)
+- [K19: after a partition, an edge with room refused joins](k19-refusals-after-partition.md)
+- [K20: joins time out on a full CPU instead of getting 503](k20-joins-time-out.md)
+- [K21: a takeover waited up to 30 s, and a slightly slow encoder was never replaced](k21-slow-takeovers.md)
+- [K22: held requests of watching viewers get 503 when parents are slow](k22-held-hint-gets-503.md)
+- [K23: native players freeze at a discontinuity, or end after a pause](k23-native-players-at-discontinuities.md)
+- [K24: default Shaka Player freezes on a lost machine without a neighbor](k24-shaka-silent-edge.md)
+- [K25: one oversized stream failed every edge's health check](k25-oversized-stream-fails-health.md)
+- [K26: an edge that its CPU limits admitted too many, and then refused the renditions being played](k26-cpu-overfilled.md)
+- [K27: some joins are refused although there is room](k27-refusals-with-room.md)
+- [Lead: backfill had no deadline](lead-backfill-without-deadline.md)
+- [Lead: the failover backoff never fell while a stream was loading](lead-backoff-while-loading.md)
+- [Lead: the waits for a grant exceed the lease](lead-copy-wait-exceeds-lease.md)
+- [Lead: inventories with CR line ends or an extra column were refused](lead-inventory-line-ends.md)
+- [Lead: an edge accepted `nbf: 1e19`](lead-jwt-date-overflow.md)
+- [Lead: an encoder that pauses for 630 s gets gaps](lead-long-encoder-pause.md)
+- [Lead: parents that hang count more segments sent than their children stored](lead-more-segments-sent-than-stored.md)
+- [Lead: outdated origin disks](lead-outdated-origin-disks.md)
+- [Lead: overlapping encoders swap AES keys](lead-overlapping-encoders-swap-keys.md)
+- [Lead: a viewer got 503 for a segment that only the recovering origin lacked](lead-recovering-origin-blocks-backfill.md)
+- [Lead: relays did not lock their data directory](lead-relay-directory-lock.md)
+- [Lead: an origin's report could exceed the watch's line limit](lead-report-line-limit.md)
+- [Lead: `publish --help` and the manual disagreed on `--require-token`](lead-require-token-help.md)
+- [Lead: RTMP continuation chunks without the extended timestamp closed the connection](lead-rtmp-extended-timestamp.md)
+- [Lead: each rule resent its shard, and each probe all rules](lead-rules-resent.md)
+- [Lead: the sample cache verified JWTs differently from an edge](lead-sample-cache-jwt.md)
+- [Lead: `shared_url` could double the audience figures](lead-shared-url-audience.md)
+- [Lead: a relay that lacked CPU time kept a hung parent](lead-starved-relay-keeps-hung-parent.md)
+- [Lead: `congestion_control: BBR` passed `validate --name`, and the node then failed to start](lead-unknown-congestion-control.md)

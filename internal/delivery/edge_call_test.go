@@ -16,7 +16,9 @@ type edgeNetwork map[string]*fixture
 
 func (n edgeNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 	status := http.StatusBadGateway
-	if f := n[strings.TrimSuffix(request.URL.Host, ".invalid")]; f != nil {
+	if strings.Contains(request.URL.Path, followCall) {
+		status = http.StatusOK // No request waits for this call, so it would race with the test.
+	} else if f := n[strings.TrimSuffix(request.URL.Host, ".invalid")]; f != nil {
 		status = f.get(request.URL.RequestURI(), 0).Status()
 	}
 	return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(""))}, nil

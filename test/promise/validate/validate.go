@@ -131,6 +131,6 @@ func (r *Result) print(output io.Writer) {
 func validateHealth(x *index, result *Result) {
 	result.CheckCounts["no-incident"] = len(x.Nodes)
 	for _, incident := range x.Incidents {
-		result.require("no-incident", false, incident.At, "%s: %s", incident.Process, incident.Message)
+		result.require("no-incident", isOmissionOfStoppedVariant(x, incident), incident.At, "%s: %s", incident.Process, incident.Message)
 	}
 }

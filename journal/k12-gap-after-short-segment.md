@@ -10,4 +10,6 @@
 
 **Failed attempt.** Moving the gap's media time lost the remainder above 0.49 s, so only its record changes.
 
+**Not covered.** A variant that resumes before it counts as stopped, without declaring the absence, gets its gaps from `sealPadding`, which is unchanged.
+
 **Test.** `TestGapsCoverTheRestOfAnInterruptedSegment` in `internal/publisher/sequencer`.

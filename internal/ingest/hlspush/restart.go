@@ -147,7 +147,7 @@ func (c comparison) mayBeOvertaken(current *history, received *listing, now time
 	hasOnlyFirstUploads := !c.hasConflict && !c.hasChangedBody && !c.followsRestart && c.reuploadCount == c.lateCount
 	precedesFirst := last.number < first.getLastNumber() && !last.programDateTime.After(current.getLastEntry().programDateTime)
 	return hasOnlyFirstUploads && precedesFirst && current.anchor != nil && !current.isEnded &&
-		current.measureInterval(last.number, first.getLastNumber())+received.receivedAt.Sub(first.receivedAt) < maxArrivalError &&
+		current.measureInterval(last.number, current.getLastNumber()) < maxArrivalError &&
 		now.Sub(current.getLastEntry().listedAt) < received.targetDuration*7/4
 }
 

@@ -3,6 +3,7 @@ package hlspush
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type source struct {
 	histories []*history
 	// superseded holds the last history of each recent encoder process except the current one, oldest first.
 	superseded []*history
+	// deferred holds the candidates since the last advance for which mayBeOvertaken was true. A restart begins with them.
+	deferred []*listing
 	// candidate is a listing that is either stale or the first after a restart, or nil.
 	candidate               *listing
 	firstListedAt, listedAt time.Time
@@ -87,7 +90,9 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		s.resumeProcess(continued, received, files)
 	case comparison.isRestart() && !comparison.mayBeOvertaken(current, received, received.receivedAt):
 		s.startHistory(received)
-	case comparison.isRestart(), comparison.isUnrelated():
+	case comparison.isRestart():
+		s.candidate, s.deferred = received, append(s.deferred[max(0, len(s.deferred)+1-maxListedCount):], received)
+	case comparison.isUnrelated():
 		s.candidate = received
 	case comparison.advances && current.isEnded && !received.isEnded:
 		// The encoder resumed its old playlist after EXT-X-ENDLIST.
@@ -95,8 +100,8 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	default:
 		current.merge(received)
 		if comparison.advances {
-			s.candidate = nil
-		} else if comparison.mayBeRestart() && !received.isEnded {
+			s.candidate, s.deferred = nil, nil
+		} else if comparison.mayBeRestart() && !received.isEnded && !slices.Contains(s.deferred, s.candidate) {
 			s.candidate = received
 		}
 	}
@@ -115,7 +120,11 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 	}
 }
 
-func (s *source) startHistory(first *listing) *history {
+func (s *source) startHistory(newest *listing) *history {
+	listings := append(slices.DeleteFunc(s.deferred, func(earlier *listing) bool {
+		return earlier.getLastNumber() >= newest.getLastNumber() || newest.receivedAt.Sub(earlier.receivedAt) > candidateTimeout
+	}), newest)
+	first := listings[0]
 	started := &history{firstOrder: first.order, firstListing: first, startedAt: first.receivedAt}
 	started.process = &process{first: started, files: map[string]usedFile{}}
 	if previous := s.getHistory(); previous != nil {
@@ -126,8 +135,10 @@ func (s *source) startHistory(first *listing) *history {
 		previous.isClosed = true
 		s.superseded = append(s.superseded[max(0, len(s.superseded)+1-maxSupersededCount):], previous)
 	}
-	started.merge(first)
+	for _, listed := range listings {
+		started.merge(listed)
+	}
 	s.histories = append(s.histories, started)
-	s.candidate = nil
+	s.candidate, s.deferred = nil, nil
 	return started
 }

@@ -17,3 +17,23 @@ func TestRestartThatContinuesThePlaylistGetsADiscontinuity(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "K8", violation)
 }
+
+func TestSectionThatIsReplacedWhileThePublisherIsDownIsNotUsed(t *testing.T) {
+	e := newFixture(t).startEncoder("x", 0, "a")
+	e.header = "#EXT-X-MAP:URI=\"init.mp4\"\n"
+	e.put("init.mp4", "xinit")
+	e.run(8)
+	snapshot := e.adapter.TakeSnapshot()
+	e.runWithoutPublisher(func() {
+		e.label = "y"
+		e.put("init.mp4", "yinit")
+		e.run(2)
+	})
+	e.restoreSnapshot(snapshot)
+	e.run(3)
+	var violation error
+	if last := e.published["a"][len(e.published["a"])-1]; last.Body[0] != last.Init.Data[0] {
+		violation = fmt.Errorf("segment %s has the section %s", last.Body, last.Init.Data)
+	}
+	testutil.ExpectFailure(t, "K11", violation)
+}

@@ -281,9 +281,13 @@ One entry for each bug. Independent testers, which are models, found the N bugs,
 - [N111: the counter of rejected uploads fell and rose](n111-rejection-counter.md)
 - [N112: the documented HAProxy timed out the reloads of segments over 2 s](n112-haproxy-long-reloads.md)
 - [N113: a stream above the origins' limit was discarded silently](n113-stream-limit.md)
+- [N115: an RTMP ladder whose encoders restart in turn stays ended](n115-restarted-ladder-stays-ended.md)
 - [N116: viewers of the old names get 410 instead of a redirect](n116-cold-edge-refuses-renamed-rendition.md)
 - [N117: the redirect lowers the last MSN of the viewer's playlist](n117-redirect-lowers-msn.md)
 - [N118: the only audio playlist gets 410 until the audio returns](n118-late-audio-gets-410.md)
+- [N119: a second HLS encoder with other names removes the audio group](n119-second-encoder-replaces-ladder.md)
+- [N120: the second of two HLS encoders takes over with the wrong section, or not at all](n120-second-encoder-wrong-section.md)
+- [N121: with two HLS encoders at one URL, an ended stream resumes](n121-ended-stream-resumes.md)
 - [K1: one MSN named two segments when every holder was unreachable](k1-msn-used-twice.md)
 - [K2: saved segments got 404 after forks and below holes](k2-saved-segments-get-404.md)
 - [K3: a restarted edge listed only nine segments](k3-restarted-edge-lists-nine-segments.md)
@@ -291,6 +295,8 @@ One entry for each bug. Independent testers, which are models, found the N bugs,
 - [K5: a playlist moved back after a relay's restart, or at a player's backup edge](k5-playlist-moves-back.md)
 - [K6: dates moved ahead at each takeover](k6-dates-at-takeover.md)
 - [K7: dates or discontinuities were misaligned after a restart of the publisher](k7-alignment-after-restart.md)
+- [K8: delayed uploads were taken for an encoder restart, or a restart was missed](k8-false-and-missed-restarts.md)
+- [K9: a restarted publisher reports published MSNs as lost](k9-false-loss-report.md)
 - [K10: acknowledged uploads were lost without a report](k10-unreported-uploads.md)
 - [K11: a file that changed while the publisher was down was served stale](k11-stale-restored-files.md)
 - [K12: part of the timeline had no entry when a variant stopped within a segment](k12-gap-after-short-segment.md)

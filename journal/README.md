@@ -281,6 +281,7 @@ One entry for each bug. Independent testers, which are models, found the N bugs,
 - [N111: the counter of rejected uploads fell and rose](n111-rejection-counter.md)
 - [N112: the documented HAProxy timed out the reloads of segments over 2 s](n112-haproxy-long-reloads.md)
 - [N113: a stream above the origins' limit was discarded silently](n113-stream-limit.md)
+- [N114: a key that rotated under one name stopped the stream](n114-key-rotation-under-one-name.md)
 - [N115: an RTMP ladder whose encoders restart in turn stays ended](n115-restarted-ladder-stays-ended.md)
 - [N116: viewers of the old names get 410 instead of a redirect](n116-cold-edge-refuses-renamed-rendition.md)
 - [N117: the redirect lowers the last MSN of the viewer's playlist](n117-redirect-lowers-msn.md)

@@ -48,6 +48,8 @@ type entry struct {
 	isPaired     bool
 	isRepetition bool // The body is that of an earlier entry.
 	checksum     uint32
+	// awaitedKeys holds, by path, the replaced keys for whose origin the entry waits. A later upload is not its key.
+	awaitedKeys map[string]*file
 	// firstPartChecksum is 0 without partBodies.
 	firstPartChecksum uint32
 	uploadedAt        time.Time // start of the body's upload

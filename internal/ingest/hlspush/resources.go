@@ -49,8 +49,17 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		return nil, nil
 	}
 	stored := a.files.files[path]
+	if awaited := pending.awaitedKeys[path]; awaited != nil {
+		stored = awaited
+	}
 	if stored != nil {
 		own, err := a.chooseResourceVersion(kind, current, pending, stored, now)
+		if err != nil && kind == kindKey {
+			if pending.awaitedKeys == nil {
+				pending.awaitedKeys = map[string]*file{}
+			}
+			pending.awaitedKeys[path] = stored
+		}
 		if err != nil {
 			return nil, err
 		}

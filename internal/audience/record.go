@@ -91,7 +91,10 @@ func (r *Record) ObserveVariant(rendition string, segmentDuration time.Duration,
 	if rendition != r.rendition && !slices.Contains(r.renditions, rendition) {
 		r.renditions = append(r.renditions, rendition)
 	}
-	if isFirst := r.rendition == ""; isFirst && !r.arrival.IsJoin || !isFirst && position.skipsAfter(r.watched.position) {
+	switch isFirst := r.rendition == ""; {
+	case isFirst && !r.arrival.IsJoin:
+		r.watched.resume(cmp.Or(position.PartDuration, segmentDuration), r.lastRequestAt)
+	case !isFirst && position.skipsAfter(r.watched.position):
 		r.watched.interrupt(cmp.Or(r.watched.position.PartDuration, r.segmentDuration), r.lastRequestAt)
 	}
 	r.watched.position, r.watched.requestedAt = position, r.lastRequestAt

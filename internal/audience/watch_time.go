@@ -51,6 +51,13 @@ func (w *watchTimer) interrupt(duration time.Duration, now time.Time) {
 	w.countedUntil = now
 }
 
+// resume ends the wait of a session from another node for its first media here, which lasts duration. The session
+// played the previous media meanwhile, which is watch time. It adds no viewer, because the other node may still count it.
+func (w *watchTimer) resume(duration time.Duration, now time.Time) {
+	start := findLaterTime(w.countedUntil, now.Add(-duration))
+	w.interrupted, w.countedUntil = append(w.interrupted, watchInterval{start, start, now}), now
+}
+
 // addToCounter counts the time up to the last media request, or to maxCountingDelay before lastRequestAt if that is later.
 // If hasEnded, the rest is added to the watch time but not to the viewers.
 func (w *watchTimer) addToCounter(counter *streamCounter, lastRequestAt time.Time, hasEnded bool) {

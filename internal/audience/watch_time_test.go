@@ -3,6 +3,7 @@ package audience
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -29,11 +30,14 @@ func TestViewersWhoAlternateBetweenEdgesCountOnce(t *testing.T) {
 	}
 }
 
-func TestMovedSessionCountsFromItsFirstMediaRequest(t *testing.T) {
-	edge, identity, now := newTestTracker(), Identity{Token: "token", Stream: "final"}, startTime.Add(3*time.Second)
-	edge.Start(identity, Arrival{}, startTime)
-	requestSegment(edge, identity, now)
-	if edge.Tick(now); edge.GetReport().Streams["final"].WatchSeconds != 0 {
-		t.Errorf("expected no watch time, got %+v", edge.GetReport())
+func TestMovedSessionCountsAtMostOneSegmentBeforeItsFirstMediaRequest(t *testing.T) {
+	for wait, expectedSeconds := range map[time.Duration]float64{0: 0, 500 * time.Millisecond: 0.5, 3 * time.Second: 1} {
+		edge, identity, now := newTestTracker(), Identity{Token: "token", Stream: "final"}, startTime.Add(wait)
+		edge.Start(identity, Arrival{}, startTime)
+		requestSegment(edge, identity, now)
+		edge.Tick(now)
+		if actual := edge.GetReport().Streams["final"]; actual.WatchSeconds != expectedSeconds || slices.Max(actual.RecentViewers[:]) != 0 {
+			t.Errorf("wait of %v: expected %g s of watch time and no viewer, got %+v", wait, expectedSeconds, actual)
+		}
 	}
 }

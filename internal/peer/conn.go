@@ -36,6 +36,9 @@ const (
 	maxRequestFrameSize  = 64 << 10
 
 	maxInventoryBytes = 256 << 20
+
+	// maxRequestCount is below the 2^30 stream IDs of an HTTP/2 client. Without IDs, net/http refuses requests but keeps the connection.
+	maxRequestCount = 1 << 29
 )
 
 // newHTTP2Config lets a whole burst of segments flow without waiting for a window update.
@@ -57,6 +60,7 @@ type Conn struct {
 	credential    serverCredential
 	dialedAt      time.Time
 	byteCount     atomic.Uint64
+	requestCount  atomic.Uint64
 	readAt        atomic.Int64 // the time from dialedAt to the last read
 	roundTripTime atomic.Int64 // the shortest time of the handshakes or of a request
 }
@@ -106,6 +110,9 @@ func (c *Conn) Do(ctx context.Context, method, path string, body io.Reader) (*ht
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+path, body)
 	if err != nil {
 		return nil, err
+	}
+	if c.requestCount.Add(1) > maxRequestCount {
+		c.Close()
 	}
 	sentAt := time.Now()
 	response, err := c.connection.RoundTrip(request)

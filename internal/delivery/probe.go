@@ -67,16 +67,17 @@ func (p probe) isOverdue() bool {
 // newProber returns a prober that stops when ctx ends. It uses options.NewEdgeTLS and options.Logger.
 func newProber(ctx context.Context, options Options) *prober {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
+	tcpDialer := &net.Dialer{Timeout: handshakeTimeout}
 	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
 		host, _, _ := net.SplitHostPort(address) // http.Transport passes a valid address.
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: options.NewEdgeTLS(host)}
+		dialer := tls.Dialer{NetDialer: tcpDialer, Config: options.NewEdgeTLS(host)}
 		connection, err := dialer.DialContext(ctx, network, address)
 		if _, isRejected := errors.AsType[*tls.CertificateVerificationError](err); isRejected {
 			logLimiter.Do(func() { options.Logger.Warn("call to another edge failed", "address", address, "error", err) })
 		}
 		return connection, err
 	}
-	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, DialTLSContext: dialTLS}}
+	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, DialContext: tcpDialer.DialContext, DialTLSContext: dialTLS}}
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	context.AfterFunc(ctx, client.CloseIdleConnections)
 	return &prober{ctx: ctx, client: client, probes: map[string]*probe{}}

@@ -166,3 +166,15 @@ func TestDocumentedHAProxyWaitsForAReloadOfALongSegment(t *testing.T) {
 		t.Errorf("expected 1 request to the edges, got %d", reloadCount.Load())
 	}
 }
+
+func TestVerifyingCacheServesOnlyItsOpenStreamsWithoutAJWT(t *testing.T) {
+	testutil.RunInParallel(t)
+	address := reserveAddress(t)
+	startCache(t, "nginx-jwt.conf", address, startMockEdge(t, new(atomic.Int64), new(atomic.Int64)))
+	for path, expected := range map[string]int{
+		"/cdn/OPEN_STREAM/master.m3u8": http.StatusOK, cdnJoinPath: http.StatusNotFound,
+		"/cdn/OPEN_STREAM/%2e%2e/" + streamName + "/master.m3u8": http.StatusNotFound,
+	} {
+		requireStatus(t, expected, "http://"+address+path, "")
+	}
+}

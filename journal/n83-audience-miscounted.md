@@ -13,6 +13,10 @@ segment or part as watch time, and 90% of that towards the viewers, which leaves
 
 A first attempt still gave a peak of 102. It counted the time from a moved session's arrival to its first media request, and ignored a skip at a change of rendition.
 
+The second attempt dropped that time altogether, although the viewer plays the previous segment meanwhile. With 60 viewers, a crash and a rolling restart, the watch time
+was 104 to 121 s too low in four runs (37 to 62 s at ea79850), and `TestAudienceFiguresSurviveACrashAndARollingRestart` failed now and then. Up to one segment of it now counts
+as watch time, but not towards the viewers. Four runs were then 32 to 51 s too low.
+
 **Cost.** The peak can be low by a tenth of the viewers who change edges at every segment. The time of a gap in the stream is not counted, up to 8 s.
 
 ## The crash
@@ -27,6 +31,6 @@ A first attempt still gave a peak of 102. It counted the time from a moved sessi
 
 **Cost.** Up to one more small report a second on the watch of a parent, and one more tick a second while viewers join.
 
-**Tests.** `TestViewersWhoAlternateBetweenEdgesCountOnce` in `internal/audience`, and `TestLastReportOfACrashedEdgeReachesTheOrigin` in `internal/node`. No test isolates the timer.
+**Tests.** `TestViewersWhoAlternateBetweenEdgesCountOnce` and `TestMovedSessionCountsAtMostOneSegmentBeforeItsFirstMediaRequest` in `internal/audience`, and `TestLastReportOfACrashedEdgeReachesTheOrigin` in `internal/node`. No test isolates the timer.
 
 **Upgrade.** A live upgrade from ea79850 of seven nodes in four tiers, edges first, was checked at five stages with a JWT stream. The number of sessions stayed exact.

@@ -47,6 +47,8 @@ type Options struct {
 	SupervisesEdges bool
 	// WindowMaxBytes, unless 0, is window.max_bytes.
 	WindowMaxBytes int
+	// EndGracePeriod, unless 0, is ingest.end_grace_period.
+	EndGracePeriod time.Duration
 	// RoundTrip is the latency between any two processes. A node's links to all parents but its
 	// first have FallbackRoundTrip more.
 	RoundTrip, FallbackRoundTrip time.Duration
@@ -197,6 +199,12 @@ func (c *Cluster) runCommand(arguments ...string) ([]byte, error) {
 	return output, err
 }
 
+// EndStream runs `segrelay stream end` against publisher.
+func (c *Cluster) EndStream(publisher workload.Publisher, stream string) error {
+	_, err := c.runCommand("stream", "end", stream, "--publisher", publisher.URL)
+	return err
+}
+
 // clusterFile is the YAML document that `segrelay init` writes.
 type clusterFile struct {
 	Nodes []map[string]string `yaml:"nodes"`
@@ -227,6 +235,9 @@ func (c *Cluster) applyOptions(file *clusterFile) error {
 	file.Rest["viewer"].(map[string]any)["measure_saturation"] = !c.options.AdmitsByLimitOnly
 	if c.options.WindowMaxBytes > 0 {
 		file.Rest["window"] = map[string]any{"max_bytes": fmt.Sprint(c.options.WindowMaxBytes>>20, "MiB")}
+	}
+	if c.options.EndGracePeriod > 0 {
+		file.Rest["ingest"] = map[string]any{"end_grace_period": c.options.EndGracePeriod.String()}
 	}
 	if c.CDN != nil {
 		file.Rest["cdn"] = map[string]any{"url": "http://" + c.CDN.Address, "token_sha256": []string{fmt.Sprintf("%x", sha256.Sum256([]byte(c.CDN.Token)))}}

@@ -230,12 +230,36 @@ func (i *Injector) SplitNetwork() {
 			side = append(side, names[index])
 		}
 	}
-	condition := Condition{BlocksInbound: true, BlocksOutbound: true, AppliesTo: func(process string) bool { return !slices.Contains(side, process) }}
-	var steps []step
-	for _, name := range side {
-		steps = append(steps, i.impairLinks(history.FaultPartition, name, "split", condition, 10*time.Second))
-	}
+	steps := i.separateProcesses(side, 10*time.Second)
 	i.recordFault(history.FaultSplit, "", "", func(*history.Fault) { runTogether(steps...) })
+}
+
+// separateProcesses returns the steps that cut side off from all other processes.
+func (i *Injector) separateProcesses(side []string, duration time.Duration) (steps []step) {
+	condition := Condition{BlocksInbound: true, BlocksOutbound: true, AppliesTo: func(process string) bool { return !slices.Contains(side, process) }}
+	for _, name := range side {
+		steps = append(steps, i.impairLinks(history.FaultPartition, name, "split", condition, duration))
+	}
+	return steps
+}
+
+// FailSite kills, pauses or cuts off publisher together with the parents of one edge, up to its origin.
+// Processes that are cut off still reach each other.
+func (i *Injector) FailSite(publisher string, kind history.FaultKind, duration time.Duration) {
+	site := append(i.drawPath()[1:], publisher)
+	if kind == history.FaultPartition {
+		runTogether(i.separateProcesses(site, duration)...)
+		return
+	}
+	var steps []step
+	for _, name := range site {
+		if kind == history.FaultKill {
+			steps = append(steps, i.killProcess(name, diskIntact, duration))
+		} else {
+			steps = append(steps, i.pauseProcess(name, duration))
+		}
+	}
+	runTogether(steps...)
 }
 
 // FailPublisher fails the active publisher or, less often, either publisher.

@@ -43,6 +43,9 @@ const (
 // DetailWithoutAudio is the Fault.Detail of an encoder that loses its audio.
 const DetailWithoutAudio = "without audio"
 
+// DetailWithoutVariants is the Fault.Detail of an encoder that loses every variant but the lowest.
+const DetailWithoutVariants = "without variants"
+
 // Fault is one injected fault. It ends when its cause has been removed and,
 // after a restart, the target reports ready.
 type Fault struct {

@@ -236,7 +236,7 @@ func (c *client) join(ctx context.Context, joinURL *url.URL, stream stream, requ
 	if !result.Succeeded() {
 		return nil, result
 	}
-	found := variants{}
+	found, isComplete := variants{}, true
 	for _, rendition := range stream.listRenditions() {
 		for _, playlistURL := range result.playlistURLs {
 			if namesRendition(playlistURL, rendition) {
@@ -245,8 +245,11 @@ func (c *client) join(ctx context.Context, joinURL *url.URL, stream stream, requ
 		}
 		if found[rendition.name] == nil && rendition != subtitleRendition { // Package validate decides whether subtitles are due.
 			c.workload.recorder.AddIncident(result.Node, fmt.Sprintf("multivariant playlist of %s lacks rendition %s: %q", stream.name, rendition.name, result.body))
-			return nil, result
+			isComplete = false
 		}
+	}
+	if !isComplete {
+		return nil, result
 	}
 	return found, result
 }

@@ -50,7 +50,7 @@ const slowEncoderFactor = 1.7
 func (s EncoderState) endsRun() bool { return s == EncoderTerminated || s == EncoderKilled }
 
 func (s EncoderState) String() string {
-	return [...]string{"running", "paused", "terminated", "killed", "slow", "without variants", history.DetailWithoutAudio, "oversized"}[s]
+	return [...]string{"running", "paused", "terminated", "killed", "slow", history.DetailWithoutVariants, history.DetailWithoutAudio, "oversized"}[s]
 }
 
 // SetEncoderState changes the state of every encoder of the named publisher. A

@@ -1,11 +1,13 @@
-# N116: viewers of the old names get 410 instead of a redirect
+# N116: a restarted edge answered 410 for a renamed rendition
 
-**Open.** Found by an independent tester, which is a model.
+**Found by** an independent tester, which is a model.
 
-**Symptom.** An edge restarts 40 s after the encoder restarted with other playlist names: viewers of the old names get 410 instead of a redirect.
+**Symptom.** The encoder restarted with other playlist names, and the viewers' edge restarted 40 s later. They then got 410 instead of the redirect.
 
-**Cause.** `Rendition.GetDeclaration` comes only from records that the process has held, and a cold edge loads only withdrawn gaps.
+**Cause.** The choice of a replacement needs the old multivariant playlist, which the cache took from records that its process had held. A cold edge loads only the gaps.
 
-**Attempts.** There was no time for a fix. The edge needs the old declaration from its parent.
+**Fix.** A record whose multivariant playlist omits its rendition carries the last one that listed it, in `last_declaration`. The cache no longer keeps it. The tester's scenario then got the redirect in every reload.
 
-**Test.** `TestColdEdgeFindsReplacementOfRenamedVariant` in `internal/delivery` is an expected failure.
+**Cost.** Such a record is larger by one multivariant playlist. Older nodes forward the field unread. Until the publisher is upgraded, the viewers of a renamed rendition get 410.
+
+**Tests.** `TestColdEdgeFindsReplacementOfRenamedVariant` in `internal/delivery`, and `TestGapsOfAWithdrawnRenditionCarryItsLastDeclaration` in `internal/publisher/sequencer`.

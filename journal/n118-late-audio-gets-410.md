@@ -1,11 +1,14 @@
-# N118: the only audio playlist gets 410 until the audio returns
+# N118: the only audio playlist got 410 while its connection was late
 
-**Open.** Found by an independent tester, which is a model.
+**Found by** an independent tester, which is a model. It was a regression of the fix for [N18](n18-viewers-of-a-stopped-rendition.md).
 
-**Symptom.** After a publisher restart, the RTMP audio connection returns 12 s after the video: the only audio playlist gets 410 until the audio returns.
+**Symptom.** After a publisher restart, the RTMP audio connection returned 12 s after the video. Its playlist got 410 until then.
 
-**Cause.** A regression of the fix for N18: the new publisher declares only connected tracks, and `divertFromGaps` refuses a withdrawn rendition without a replacement.
+**Cause.** The new publisher declares only the connected tracks, so the audio counted as withdrawn, and a withdrawn rendition without a replacement was refused.
 
-**Attempts.** There was no time for a fix. An edge could serve the gaps for as long as new ones arrive.
+**Fix.** Such a rendition keeps its playlist while the publisher adds gaps, if the ladder has only lost renditions. A ladder with a new name is another encoder's, and its viewers still get 410 at once.
+The gaps have ended when eight target durations of another rendition follow the last one, so an outage of the whole encoder does not count. The tester's scenario then got no 410.
 
-**Test.** `TestReconnectingAudioKeepsItsPlaylist` in `internal/delivery` is an expected failure.
+**Cost.** The viewers of a rendition that was removed for good get 410 only after its 64 gaps. The playlist does not change during the last eight target durations.
+
+**Test.** `TestReconnectingAudioKeepsItsPlaylist` in `internal/delivery`.

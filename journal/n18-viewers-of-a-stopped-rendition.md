@@ -16,12 +16,14 @@ The segrelay player also switches on two gaps by itself, because an edge cannot 
 
 - An end record for the removed rendition would tell its viewers that the broadcast is over.
 - The redirect alone ended Shaka Player with error 1001. With content steering it resolves segment URIs against the old playlist's URL. A withdrawn rendition's directory therefore also serves the
-  stream's other segments, whose names hold a digest. The names of parts do not, so Shaka Player with parts cannot follow.
-- GStreamer froze after the redirect to a renamed variant. Its log shows a failed search for an entry that both playlists share. It gets 410 there instead.
+  stream's other segments, whose names hold a digest. The names of parts do not, so a script's redirect adds `segrelay-replacement`, and that playlist names each part's directory.
+- GStreamer froze after the redirect to a renamed variant. Its log shows a failed search for an entry that both playlists share. While the old playlist has media, it therefore gets those entries
+  followed by the new ones. After a second change of names there is no such playlist, and it gets 410.
 
 **Result.** In one run with all eight players, each played on after the higher rendition's encoder was killed. After a restart with other names, all but GStreamer did.
+With the joined playlist GStreamer does too, and so do hls.js, Shaka Player and video.js with parts (`TestPlayersFollowARenamedRendition` in `test/players`, long mode, one run). Without the parts' directory, Shaka Player froze.
 The segrelay player's own switch was checked in Chromium with the 410 disabled, and has no automated test.
 
 **Cost.** A redirected player makes two requests for each reload. ffmpeg records the replacement's pictures in place of the stopped variant's.
 
-**Tests.** `TestViewersLeaveAStoppedVariant` and `TestViewersLeaveARenditionThatLeftTheLadder` in `internal/delivery`, and `TestRenditionThatLeftTheLadderIsNotAwaited` in `internal/upstream`.
+**Tests.** `TestGStreamerGetsTheOldEntriesBeforeThoseOfARenamedVariant`, `TestRedirectedScriptGetsPartsWithTheirDirectory`, `TestViewersLeaveAStoppedVariant` and `TestViewersLeaveARenditionThatLeftTheLadder` in `internal/delivery`, and `TestRenditionThatLeftTheLadderIsNotAwaited` in `internal/upstream`.

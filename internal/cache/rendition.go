@@ -12,6 +12,8 @@ import (
 // Rendition holds the segments of one media playlist.
 type Rendition struct {
 	Name string
+	// RedirectedMSN is the highest last MSN of a playlist to which this rendition's viewers were redirected while it had gaps.
+	RedirectedMSN atomic.Uint64
 
 	store    *Store
 	snapshot atomic.Pointer[snapshot]
@@ -38,7 +40,6 @@ type snapshot struct {
 	floor              uint64 // every lower MSN has been evicted and is no longer accepted
 	expiryFloor        uint64 // every lower MSN has expired
 	window, fullWindow *Window
-	declaration        *segment.Multivariant // see GetDeclaration
 	partState
 }
 
@@ -56,10 +57,6 @@ func (r *Rendition) Window() *Window { return r.snapshot.Load().window }
 
 // Head returns the newest record that the node may announce. It is never nil.
 func (r *Rendition) Head() *segment.Segment { return r.snapshot.Load().head.Segment }
-
-// GetDeclaration returns the newest multivariant playlist in the rendition's records that lists it, even if that record has
-// been evicted. It returns nil if there was none.
-func (r *Rendition) GetDeclaration() *segment.Multivariant { return r.snapshot.Load().declaration }
 
 // Range returns the first MSN of the contiguous run that ends at the head, and the head.
 func (r *Rendition) Range() (first uint64, head *segment.Segment) {
@@ -173,9 +170,6 @@ func (r *Rendition) insert(inserted *segment.Segment) bool {
 	}
 	if next.head == nil {
 		next.head = entry
-	}
-	if (next.declaration == nil || inserted.MSN >= next.head.MSN) && inserted.Multivariant.HasRendition(r.Name) {
-		next.declaration = inserted.Multivariant
 	}
 	r.publish(next)
 	return true

@@ -16,6 +16,7 @@ import (
 var ladderAttributes = map[string]string{
 	"low": "BANDWIDTH=800000,RESOLUTION=640x360", "middle": "BANDWIDTH=3000000,RESOLUTION=1280x720", "high": "BANDWIDTH=6000000,RESOLUTION=1920x1080",
 	"sd": "BANDWIDTH=900000,RESOLUTION=640x360", "hd": "BANDWIDTH=5000000,RESOLUTION=1920x1080", "radio": "BANDWIDTH=64000",
+	"picture": `BANDWIDTH=700000,CODECS="mp4a.40.2, avc1.64001e"`, "sound": `BANDWIDTH=64000,CODECS="mp4a.40.2"`,
 	"english": `TYPE=AUDIO,GROUP-ID="audio",NAME="English",LANGUAGE="en"`, "german": `TYPE=AUDIO,GROUP-ID="audio",NAME="German",LANGUAGE="de"`,
 	"deutsch": `TYPE=AUDIO,GROUP-ID="audio",NAME="Deutsch",LANGUAGE="de"`, "subtitles": `TYPE=SUBTITLES,GROUP-ID="text",NAME="English"`,
 }
@@ -48,8 +49,10 @@ func (r *encoderRun) appendRecords(kind segment.Kind, count int, names ...string
 		for _, name := range names {
 			record := r.template
 			record.Rendition, record.Kind, record.IngestedAt = name, kind, r.f.now
+			record.Discontinuity = r.f.store.Rendition("final", name) == nil && record.DiscontinuitySequence > 0
 			if rendition := r.f.store.Rendition("final", name); rendition != nil {
 				record.MSN = rendition.Head().MSN + 1
+				record.InheritDeclaration(&rendition.Head().Record)
 			}
 			sealed, err := segment.Seal(record, nil)
 			testutil.Must(r.f.t, err)

@@ -43,12 +43,12 @@ func getToleratedGapLevel(request *transport.Request) gapLevel {
 // switchingSet identifies the entries of a multivariant playlist among which a player chooses one.
 type switchingSet struct {
 	tag, mediaType, groupID string
-	hasVideo                bool
+	video                   playlist.VideoPresence
 }
 
 func findSwitchingSet(entry segment.MultivariantEntry) switchingSet {
 	attributes, _ := playlist.ParseAttributes(entry.Attributes) // The publisher has validated the attributes.
-	return switchingSet{entry.Tag, attributes.Get("TYPE"), attributes.Get("GROUP-ID"), attributes.Has("RESOLUTION")}
+	return switchingSet{entry.Tag, attributes.Get("TYPE"), attributes.Get("GROUP-ID"), attributes.GetVideoPresence()}
 }
 
 // omitGaps removes each rendition whose level exceeds both toleratedLevel and that of another one in its switching set. The only

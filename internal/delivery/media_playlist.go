@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -194,6 +195,9 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 			return reload{}, result
 		}
 	}
+	if result, isHeld := h.waitForRedirectedMSN(request, rendition, window, changed, now); isHeld {
+		return reload{}, result
+	}
 	directives, isValid := parseReloadDirectives(request.Query)
 	if window.Ended {
 		directives = reloadDirectives{fromMSN: directives.fromMSN}
@@ -309,10 +313,14 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	t.session.RecordPlaylist(&prepared.media, reload.hasEnded, now)
 	// Closing lets a TCP load balancer move the viewer off a draining node.
 	result = transport.Result{Close: h.isDraining.Load(), PrecedesMedia: admitted.isScriptStart}
+	parts := prepared.parts
+	if isScriptOfParts && strings.Contains(request.Query, replacementParameter) {
+		parts = parts.getReplacement()
+	}
 	if isScriptOfParts && admitted.isScriptStart {
-		result.Response = prepared.parts.renderFirstResponse(directives.fromMSN, &t.session.Script, now)
+		result.Response = parts.renderFirstResponse(directives.fromMSN, &t.session.Script, now)
 	} else if isScriptOfParts {
-		result.Response = prepared.parts.selectResponse(request, directives, t.session)
+		result.Response = parts.selectResponse(request, directives, t.session)
 	} else if admitted.isScriptStart && !t.session.Script.IsNotShaka.Load() {
 		result.Response = h.renderShakaStart(&reload, readClaims(t.token).backup != 0)
 	}

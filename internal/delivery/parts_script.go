@@ -43,6 +43,8 @@ type scriptWindow struct {
 	forms []scriptForms
 	// startForms[count] is forms[0] for a fromParameter that names the first of the last count segments.
 	startForms []scriptForms
+	// getReplacement returns the same playlist for a request with replacementParameter.
+	getReplacement func() *scriptWindow
 }
 
 // scriptForms holds a playlist as it is listed, and the same with playlist.PartOptions.OmitsLastSegment.
@@ -58,6 +60,10 @@ func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist
 	for count := range len(segments) - w.firstIndex {
 		w.startForms = append(w.startForms, w.prepareForms(0, last.MSN+1-uint64(count)))
 	}
+	w.getReplacement = sync.OnceValue(func() *scriptWindow {
+		options.URIPrefix = "../" + last.Rendition + "/"
+		return h.prepareScriptWindow(listed, options)
+	})
 	return w
 }
 

@@ -44,13 +44,14 @@ func findLowerVariant(multivariant *segment.Multivariant, rendition string) (low
 
 // variant is an EXT-X-STREAM-INF entry.
 type variant struct {
-	rendition               string
-	bandwidth               int
-	hasVideo, hasAudioGroup bool
+	rendition     string
+	bandwidth     int
+	video         playlist.VideoPresence
+	hasAudioGroup bool
 }
 
 func (v variant) hasTracksOf(other variant) bool {
-	return v.hasVideo == other.hasVideo && v.hasAudioGroup == other.hasAudioGroup
+	return v.video == other.video && v.hasAudioGroup == other.hasAudioGroup
 }
 
 // listVariants returns the variants of multivariant, which may be nil, by ascending bandwidth.
@@ -61,7 +62,7 @@ func listVariants(multivariant *segment.Multivariant) (variants []variant) {
 	for _, entry := range multivariant.Entries {
 		if attributes, err := playlist.ParseAttributes(entry.Attributes); err == nil && entry.Tag == playlist.TagStreamInf {
 			bandwidth, _ := strconv.Atoi(attributes.Get("BANDWIDTH")) // A missing value is 0.
-			variants = append(variants, variant{entry.Rendition, bandwidth, attributes.Has("RESOLUTION"), attributes.Has("AUDIO")})
+			variants = append(variants, variant{entry.Rendition, bandwidth, attributes.GetVideoPresence(), attributes.Has("AUDIO")})
 		}
 	}
 	slices.SortStableFunc(variants, func(a, b variant) int { return cmp.Compare(a.bandwidth, b.bandwidth) })

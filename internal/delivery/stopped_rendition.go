@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,10 +11,18 @@ import (
 	"github.com/segrelay/segrelay/internal/transport"
 )
 
+// gapTimeout is the media, in target durations, that may follow a withdrawn rendition's last gap while the publisher still extends it.
+const gapTimeout = 8
+
+// replacementParameter marks a script's reload of parts that was redirected from another rendition. Shaka Player resolves URIs
+// against the old playlist's, and the name of a part has no digest, so the response names the directory of each part.
+const replacementParameter = "segrelay-replacement"
+
 // divertFromGaps returns true, and the answer to request, if its player should not get window, the playlist of rendition with
 // gaps at its live edge. A player that can change to another variant gets 410, and any other a redirect to a replacement.
 func (h *Handler) divertFromGaps(request *transport.Request, t *target, rendition *cache.Rendition, window *cache.Window, now time.Time) (transport.Result, bool) {
-	isWithdrawn, toleratedLevel := window.Last().IsWithdrawn(), getToleratedGapLevel(request)
+	last := window.Last()
+	isWithdrawn, toleratedLevel := last.IsWithdrawn(), getToleratedGapLevel(request)
 	if !isWithdrawn && (computeGapLevel(window) <= toleratedLevel || window.Ended || len(rendition.OpenSegment()) > 0 && toleratedLevel != noGap) {
 		return transport.Result{}, false
 	}
@@ -22,27 +31,85 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 	if !isWithdrawn && offer.listsRendition(t.rendition) {
 		return transport.Result{}, false // No alternative has fewer gaps.
 	}
-	declaration, recipient := rendition.GetDeclaration(), identifyRecipient(request)
-	replacement := offer.findReplacementVariant(declaration, window.Last())
-	canSwitch := (recipient == standardPlayer || recipient == scriptPlayer) && replacement != "" && declaration.HasRendition(replacement)
-	if isWithdrawn && replacement == "" {
-		replacement = offer.findReplacementAlternate(declaration, window.Last())
+	declaration, recipient := last.GetDeclaration(), identifyRecipient(request)
+	variants := offer.listReplacementVariants(last)
+	canSwitch := !isSingleVariantPlayer(recipient) && slices.ContainsFunc(variants, declaration.HasRendition)
+	candidates := variants
+	if isWithdrawn && len(variants) == 0 {
+		candidates = offer.listReplacementAlternates(last)
 	}
+	index := slices.IndexFunc(candidates, func(name string) bool { return continuesNumbers(offer.windows[name], window) })
 	switch {
-	case canSwitch && !isWithdrawn && recipient == standardPlayer && hasMedia(window):
-		return transport.Result{}, false // Gaps are the standard's way to make a player switch, and it may still need the media.
-	case recipient == gstreamerPlayer && replacement != "" && !declaration.HasRendition(replacement):
-		// GStreamer freezes on a playlist that shares no entry with its previous one, so it gets the error.
-	case replacement != "" && !canSwitch:
-		h.metrics.refusals[reasonRenditionStopped].Inc()
-		// The player has none of the entries that a delta update of the replacement would skip.
-		return respond(newRedirect(appendQuery("../"+replacement+"/"+t.fileName, request, nil, "_HLS_skip"))), true
-	case replacement == "" && (!isWithdrawn || window.Ended):
+	case !canSwitch && index >= 0:
+		return h.redirectToReplacement(request, t, rendition, offer.stream.Renditions[candidates[index]], now)
+	case len(candidates) == 0 && (!isWithdrawn || window.Ended || offer.mayResume(last)):
 		return transport.Result{}, false
-	case replacement == "" && h.isLoadingLadder(offer):
+	case len(candidates) == 0 && h.isLoadingLadder(offer):
 		return h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now), true
+	case !isWithdrawn && hasMedia(window) && !(canSwitch && recipient == scriptPlayer):
+		return transport.Result{}, false // Gaps are the standard's way to make a player switch, and it may still need the media.
 	}
 	return h.refuse(request, reasonRenditionStopped, now), true
+}
+
+// isSingleVariantPlayer is true for the players that do not change the variant after an error.
+func isSingleVariantPlayer(kind player) bool { return kind != standardPlayer && kind != scriptPlayer }
+
+// redirectToReplacement is divertFromGaps for a player that gets the playlist of replacement in place of that of stopped.
+func (h *Handler) redirectToReplacement(request *transport.Request, t *target, stopped, replacement *cache.Rendition, now time.Time) (transport.Result, bool) {
+	changed := replacement.Changed()
+	window, successor := stopped.Window(), replacement.Window()
+	if window == nil || successor == nil {
+		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now), true // The node has stopped listing during the call.
+	}
+	hasNewName := isRenamed(window, successor)
+	if !hasNewName && !successor.Ended && successor.Last().MSN < max(window.Last().MSN, stopped.RedirectedMSN.Load()) {
+		timeout := standardReloadTimeout * h.prepareWindow(replacement, successor, now).targetDuration
+		return h.waitOrRefuse(request, changed, timeout, reasonReloadTimeout, now), true
+	}
+	stopped.RedirectedMSN.Store(successor.Last().MSN)
+	hasJustStarted := successor.First().Discontinuity && 2*sumDurations(successor.Segments) < sumDurations(window.Segments)
+	if hasNewName && (hasMedia(window) || hasJustStarted) && identifyRecipient(request) == gstreamerPlayer {
+		// GStreamer freezes on a playlist that shares no entry with its previous one. findFileHolder serves the new entries.
+		if joined := joinWindows(window, successor); joined != nil {
+			return respond(h.renderForm(joined, playlist.PartOptions{}, formGStreamer).whole), true
+		}
+		return h.refuse(request, reasonRenditionStopped, now), true
+	}
+	h.metrics.refusals[reasonRenditionStopped].Inc()
+	redirected := *request
+	if t.fileName == playlist.PartPlaylistName && identifyRecipient(request) == scriptPlayer {
+		redirected.Query += "&" + replacementParameter + "=1"
+	}
+	// The player has none of the entries that a delta update of the replacement would skip.
+	return respond(newRedirect(appendQuery("../"+replacement.Name+"/"+t.fileName, &redirected, nil, "_HLS_skip"))), true
+}
+
+// waitForRedirectedMSN returns true, and a result that holds request, while the playlist of rendition, which has resumed, ends
+// before that of its replacement did.
+func (h *Handler) waitForRedirectedMSN(request *transport.Request, rendition *cache.Rendition, window *cache.Window, changed <-chan struct{}, now time.Time) (transport.Result, bool) {
+	awaitedMSN, lastMSN := rendition.RedirectedMSN.Load(), window.Last().MSN
+	if lastMSN >= awaitedMSN || lastMSN+maxReloadAdvance < awaitedMSN || window.Ended || !isSingleVariantPlayer(identifyRecipient(request)) {
+		return transport.Result{}, false
+	}
+	deadline := request.ReceivedAt.Add(time.Duration(standardReloadTimeout*playlist.GetTargetDuration(window.Segments)) * time.Second)
+	return transport.Result{Wait: changed, Deadline: deadline}, now.Before(deadline)
+}
+
+// mayResume reports whether last, a withdrawn gap, may belong to a connection that has yet to reconnect: the ladder has no new
+// rendition, and the publisher still adds gaps.
+func (o *streamOffer) mayResume(last *segment.Segment) bool {
+	if o.newest == nil || o.newest.Kind == segment.KindEnd || slices.ContainsFunc(o.multivariant.Entries, func(entry segment.MultivariantEntry) bool {
+		return entry.Rendition != "" && !last.GetDeclaration().HasRendition(entry.Rendition)
+	}) {
+		return false
+	}
+	window := findWindow(o.stream, o.newest.Rendition)
+	if window == nil {
+		return true
+	}
+	reference := window.Segments[playlist.CountSegmentsBefore(window.Segments, gapTimeout)]
+	return cmp.Or(last.Epoch.Compare(reference.Epoch), last.IngestedAt.Compare(reference.IngestedAt)) >= 0
 }
 
 // findFileHolder returns the rendition of t's stream that holds t's segment, initialization section or key, or nil. After a
@@ -57,51 +124,4 @@ func (h *Handler) findFileHolder(t *target) *cache.Rendition {
 	return nil
 }
 
-func hasMedia(window *cache.Window) bool {
-	return slices.ContainsFunc(window.Segments, func(listed *segment.Segment) bool { return !isGap(listed) })
-}
-
-// canContinue reports whether the playlist of the rendition called name may follow last. HLS cannot cancel an EXT-X-MAP.
-func (o *streamOffer) canContinue(name string, last *segment.Segment) bool {
-	window := o.windows[name]
-	return window != nil && name != last.Rendition && !window.IsStopped() && !window.Last().IsWithdrawn() && (window.Last().Init == nil) == (last.Init == nil)
-}
-
-// findReplacementVariant returns the listed variant with the same kinds of tracks as that of last in declaration, which may be nil.
-// It is the highest one that needs no more bandwidth, or else the lowest. It returns "" if there is none.
-func (o *streamOffer) findReplacementVariant(declaration *segment.Multivariant, last *segment.Segment) (replacement string) {
-	declared := listVariants(declaration)
-	index := slices.IndexFunc(declared, func(listed variant) bool { return listed.rendition == last.Rendition })
-	if index < 0 {
-		return ""
-	}
-	for _, candidate := range listVariants(o.multivariant) {
-		if o.canContinue(candidate.rendition, last) && candidate.hasTracksOf(declared[index]) && (replacement == "" || candidate.bandwidth <= declared[index].bandwidth) {
-			replacement = candidate.rendition
-		}
-	}
-	return replacement
-}
-
-// findReplacementAlternate returns the listed EXT-X-MEDIA rendition with the type and language of that of last in declaration,
-// which may be nil. It returns "" if there is none.
-func (o *streamOffer) findReplacementAlternate(declaration *segment.Multivariant, last *segment.Segment) string {
-	if declaration == nil || o.multivariant == nil {
-		return ""
-	}
-	describeContent := func(entry segment.MultivariantEntry) [2]string {
-		attributes, _ := playlist.ParseAttributes(entry.Attributes) // The publisher has validated the attributes.
-		return [2]string{attributes.Get("TYPE"), attributes.Get("LANGUAGE")}
-	}
-	for _, declared := range declaration.Entries {
-		if declared.Rendition != last.Rendition || declared.Tag != playlist.TagMedia {
-			continue
-		}
-		for _, candidate := range o.multivariant.Entries {
-			if o.canContinue(candidate.Rendition, last) && describeContent(candidate) == describeContent(declared) {
-				return candidate.Rendition
-			}
-		}
-	}
-	return ""
-}
+func hasMedia(window *cache.Window) bool { return findLastMediaMSN(window) != 0 }

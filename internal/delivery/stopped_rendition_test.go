@@ -18,10 +18,12 @@ func TestViewersLeaveAStoppedVariant(t *testing.T) {
 	f.start(session+"high/index.m3u8", ffmpeg).finish(200)
 
 	run.appendRecords(segment.KindGap, 1, "high")
+	run.appendRecords(segment.KindMedia, 2, "middle", "low")
 	requireHeader(t, f.start(session+"high/index.m3u8", script).finishAfter(0, 410), "Segrelay-Reason", "rendition-stopped")
 	requireHeader(t, f.start(session+"high/index.m3u8", ffmpeg).finishAfter(0, 302), "Location", "../middle/index.m3u8")
 	requireContains(t, f.get(session+"high/index.m3u8", 200), "#EXT-X-GAP")
 	run.appendRecords(segment.KindGap, 28, "high", "low")
+	run.appendRecords(segment.KindMedia, 28, "middle")
 	f.get(session+"high/index.m3u8", 410)
 	requireHeader(t, f.start(session+"low/index.m3u8", ffmpeg).finish(302), "Location", "../middle/index.m3u8")
 

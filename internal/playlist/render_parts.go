@@ -47,6 +47,8 @@ type PartOptions struct {
 	// KeepsWithdrawnHints lists the preload hint for a segment's first part, with a duration of 1 µs, before the
 	// part that has replaced it.
 	KeepsWithdrawnHints bool
+	// URIPrefix precedes the name of each part and preload hint.
+	URIPrefix string
 	// Open follows the last segment.
 	Open    segment.OpenSegment
 	Reports []RenditionReport
@@ -139,10 +141,10 @@ func (w *mediaWriter) writeParts(record *segment.Record) {
 		return
 	}
 	if w.options.Parts.KeepsWithdrawnHints && w.previous != nil && len(record.Parts) > 0 && record.WithdrawsHint(w.previous) {
-		fmt.Fprintf(w, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\",DURATION=0.000001\n", w.previous.FormatNextPartName())
+		fmt.Fprintf(w, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\",DURATION=0.000001\n", w.options.Parts.URIPrefix+w.previous.FormatNextPartName())
 	}
 	for index, part := range record.Parts {
-		fmt.Fprintf(w, `#EXT-X-PART:DURATION=%s,URI="%s"`, formatSeconds(part.Duration), record.FormatPartName(index))
+		fmt.Fprintf(w, `#EXT-X-PART:DURATION=%s,URI="%s"`, formatSeconds(part.Duration), w.options.Parts.URIPrefix+record.FormatPartName(index))
 		if part.IsIndependent {
 			w.WriteString(",INDEPENDENT=YES")
 		}
@@ -159,7 +161,7 @@ func (w *mediaWriter) writeLiveEdge(last *segment.Segment) {
 		w.writeParts(&record)
 		hint = record.FormatPartName(len(parts.Open))
 	}
-	fmt.Fprintf(w, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\"\n", hint)
+	fmt.Fprintf(w, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s\"\n", parts.URIPrefix+hint)
 	for _, report := range parts.Reports {
 		fmt.Fprintf(w, `#EXT-X-RENDITION-REPORT:URI="../%s/%s",LAST-MSN=%d`, report.Rendition, PartPlaylistName, report.LastMSN)
 		if report.LastPart >= 0 {

@@ -12,3 +12,19 @@ func (m *Multivariant) HasRendition(rendition string) bool {
 func (r *Record) IsWithdrawn() bool {
 	return r.Kind != KindMedia && r.Multivariant != nil && !r.Multivariant.HasRendition(r.Rendition)
 }
+
+// GetDeclaration returns the newest multivariant playlist that lists r's rendition, or nil if there was none.
+func (r *Record) GetDeclaration() *Multivariant {
+	if r.Multivariant.HasRendition(r.Rendition) {
+		return r.Multivariant
+	}
+	return r.LastDeclaration
+}
+
+// InheritDeclaration sets r.LastDeclaration from previous, the preceding record of the rendition, so that a node without the
+// earlier records can choose a replacement.
+func (r *Record) InheritDeclaration(previous *Record) {
+	if r.LastDeclaration = nil; !r.Multivariant.HasRendition(r.Rendition) {
+		r.LastDeclaration = previous.GetDeclaration()
+	}
+}

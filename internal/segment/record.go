@@ -101,6 +101,8 @@ type Record struct {
 	PlaylistTags []string `json:"playlist_tags,omitempty"`
 	// Multivariant is the stream's multivariant playlist when this record was sealed.
 	Multivariant *Multivariant `json:"multivariant,omitempty"`
+	// LastDeclaration is the last multivariant playlist that listed the rendition, if Multivariant does not.
+	LastDeclaration *Multivariant `json:"last_declaration,omitempty"`
 }
 
 // Resource is a small file that a record embeds: an initialization section or a pushed key.

@@ -106,6 +106,9 @@ func (s *Sequencer) appendDraft(owner *track, record segment.Record, media *Medi
 		record.SwitchHoldBack = s.switchHoldBack
 		owner.carriedTags = nil
 	}
+	if owner.head != nil {
+		record.InheritDeclaration(owner.head)
+	}
 	owner.head, owner.next, owner.needsGap = &record, Position{MSN: record.MSN + 1}, false
 	if media.HasMoreParts {
 		owner.next = Position{record.MSN, media.Part + 1}

@@ -33,6 +33,8 @@ type Record struct {
 
 	mu                       sync.Mutex
 	startedAt, lastRequestAt time.Time
+	// lastArrivalAt excludes the time for which a request was held, in which its client may have left.
+	lastArrivalAt time.Time
 	// playingSince is the start of the time in which the session has played here without an interruption.
 	playingSince time.Time
 	watched      watchTimer
@@ -54,11 +56,11 @@ type Record struct {
 	bufferMilliseconds int
 }
 
-// ObserveRequest notes that a request has arrived or is still waiting. cmcdLists are its CMCD values.
+// ObserveRequest notes that a request has arrived. cmcdLists are its CMCD values.
 func (r *Record) ObserveRequest(now time.Time, roundTripTime time.Duration, cmcdLists ...string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lastRequestAt, r.roundTripTime = now, roundTripTime
+	r.lastRequestAt, r.lastArrivalAt, r.roundTripTime = now, now, roundTripTime
 	for _, list := range cmcdLists {
 		if list == "" {
 			continue
@@ -71,6 +73,13 @@ func (r *Record) ObserveRequest(now time.Time, roundTripTime time.Duration, cmcd
 			r.countStall(now)
 		}
 	}
+}
+
+// ObserveWait notes that a request is still waiting.
+func (r *Record) ObserveWait(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastRequestAt = now
 }
 
 // IsRemoved reports whether the Tracker no longer holds r.

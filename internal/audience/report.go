@@ -56,6 +56,8 @@ type StreamReport struct {
 	Periods []byte `json:"periods,omitempty"`
 	// CounterAgeMilliseconds is the time since the creation of the counter, on monotonic clocks.
 	CounterAgeMilliseconds int64 `json:"counter_age_ms,omitempty"`
+	// CounterCreatedAtMilliseconds is the Unix time of that creation, on the node's wall clock.
+	CounterCreatedAtMilliseconds int64 `json:"counter_created_at_ms,omitempty"`
 	// Subjects names, by key, sampled subjects that have several sessions at the node.
 	Subjects map[uint64]string `json:"subjects,omitempty"`
 }
@@ -94,7 +96,7 @@ func (c *streamCounter) addWatchTime(start, end time.Time) {
 func (c *streamCounter) buildReport(now time.Time) StreamReport {
 	report := StreamReport{
 		CounterID: c.id, Totals: c.totals, ViewersByRendition: c.viewersByRendition, Second: c.second, RecentViewers: c.recentViewers,
-		CounterAgeMilliseconds: now.Sub(c.sampler.startedAt).Milliseconds(),
+		CounterAgeMilliseconds: now.Sub(c.sampler.startedAt).Milliseconds(), CounterCreatedAtMilliseconds: c.sampler.startedAt.UnixMilli(),
 	}
 	c.sampler.encode(&report)
 	return report

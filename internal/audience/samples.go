@@ -38,10 +38,11 @@ type sessionSampler struct {
 // a flood of those would fill the report, and evict the subject's playing sessions from a SubjectTable. The caller holds record.mu.
 func (s *sessionSampler) add(record *Record) {
 	mayBeShared := record.utilization > minAnonymousUtilization || record.GetByteRateDivisor() > 1
-	if record.Subject == "" && !mayBeShared || record.arrival.IsJoin && !record.lastRequestAt.After(record.startedAt) {
+	if record.Subject == "" && !mayBeShared || record.arrival.IsJoin && !record.lastArrivalAt.After(record.startedAt) {
 		return
 	}
-	sample := sessionSample{keys: record.Keys, start: record.playingSince.Sub(s.startedAt), end: record.lastRequestAt.Sub(s.startedAt), utilization: record.utilization}
+	end := findLaterTime(record.playingSince, record.lastArrivalAt)
+	sample := sessionSample{keys: record.Keys, start: record.playingSince.Sub(s.startedAt), end: end.Sub(s.startedAt), utilization: record.utilization}
 	if record.Subject == "" {
 		sample.keys.streamSubject = sample.keys.id
 	}

@@ -17,6 +17,8 @@ const (
 	minSharedSessionCount = 10
 	// limitRetention is how long a rule keeps excess sessions from resuming. One that resumes later is ended again.
 	limitRetention = time.Hour
+	// maxClockError exceeds the difference between two origins' estimates of a counterClock, which include their path delays.
+	maxClockError = time.Second
 	// clockDriftDivisor bounds the difference between the rates of two monotonic clocks, as a fraction of the time.
 	clockDriftDivisor = 1000
 
@@ -33,7 +35,14 @@ type SharedSubject struct {
 
 // counterClock converts the times of one StreamReport.CounterID. Its fields count
 // from the SubjectTable's start on the origin's monotonic clock, so the nodes' wall clocks need not agree.
-type counterClock struct{ createdAt, reportedAt time.Duration }
+type counterClock struct {
+	createdAt, reportedAt time.Duration
+	// wallCreatedAt is createdAt as the node's Unix time, which is the same for both origins.
+	wallCreatedAt time.Duration
+	// limit is the stream's session limit since limitChangedAt.
+	limit          int
+	limitChangedAt time.Duration
+}
 
 // playingPeriod is a time in which one session has played on one node.
 type playingPeriod struct {
@@ -47,8 +56,13 @@ type playingPeriod struct {
 func (p playingPeriod) getStart() time.Duration { return p.clock.createdAt + p.start }
 func (p playingPeriod) getEnd() time.Duration   { return p.clock.createdAt + p.end }
 
+// compareJoins orders joins that are within maxClockError by the nodes' wall clocks, so that both origins end the same session.
 func compareJoins(a, b playingPeriod) int {
-	return cmp.Or(cmp.Compare(a.joinClock.createdAt+a.joinedAt, b.joinClock.createdAt+b.joinedAt), cmp.Compare(a.sessionID, b.sessionID))
+	difference := a.joinClock.createdAt + a.joinedAt - b.joinClock.createdAt - b.joinedAt
+	if difference.Abs() < maxClockError {
+		difference = a.joinClock.wallCreatedAt + a.joinedAt - b.joinClock.wallCreatedAt - b.joinedAt
+	}
+	return cmp.Or(cmp.Compare(difference, 0), cmp.Compare(a.sessionID, b.sessionID))
 }
 
 func compareEnds(a, b playingPeriod) int { return cmp.Compare(a.getEnd(), b.getEnd()) }
@@ -83,7 +97,8 @@ func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string)
 	for _, report := range reports {
 		for stream, streamReport := range report.Streams {
 			maps.Copy(names, streamReport.Subjects)
-			limit, clock := getLimit(stream), t.updateClock(streamReport, now.Sub(t.startedAt))
+			limit := getLimit(stream)
+			clock := t.updateClock(streamReport, limit, now.Sub(t.startedAt))
 			for sample := range streamReport.decodeSamples() {
 				if t.addSample(sample, clock) > 1 {
 					limits[sample.keys.streamSubject] = limit
@@ -102,14 +117,20 @@ func (t *SubjectTable) AddReports(reports []Report, getLimit func(stream string)
 }
 
 // updateClock returns the clock of report. The report with the least delay gives the best estimate.
-func (t *SubjectTable) updateClock(report StreamReport, now time.Duration) *counterClock {
+func (t *SubjectTable) updateClock(report StreamReport, limit int, now time.Duration) *counterClock {
 	createdAt := now - time.Duration(report.CounterAgeMilliseconds)*time.Millisecond
 	clock := t.clocks[report.CounterID]
 	if clock == nil {
-		clock = &counterClock{createdAt, now}
+		clock = &counterClock{
+			createdAt: createdAt, reportedAt: now, wallCreatedAt: time.Duration(report.CounterCreatedAtMilliseconds) * time.Millisecond,
+			limit: limit, limitChangedAt: math.MinInt64,
+		}
 		t.clocks[report.CounterID] = clock
 	}
-	*clock = counterClock{min(createdAt, clock.createdAt+(now-clock.reportedAt)/clockDriftDivisor), now}
+	clock.createdAt, clock.reportedAt = min(createdAt, clock.createdAt+(now-clock.reportedAt)/clockDriftDivisor), now
+	if limit != clock.limit {
+		clock.limit, clock.limitChangedAt = limit, now
+	}
 	return clock
 }
 
@@ -158,10 +179,12 @@ func mergePeriods(periods []playingPeriod) (merged []playingPeriod) {
 func (t *SubjectTable) evaluateSubject(key uint64, name string, limit int) (excessIDs []uint64) {
 	newest := slices.MaxFunc(t.current[key], compareEnds)
 	t.current[key] = slices.DeleteFunc(t.current[key], func(period playingPeriod) bool { return newest.getEnd()-period.getEnd() > sampleRetention })
+	// An earlier limit has judged the periods that ended before the present one.
+	periods := slices.DeleteFunc(mergePeriods(t.current[key]), func(period playingPeriod) bool { return period.getEnd() < period.clock.limitChangedAt })
 	// concurrent holds the sessions that still played minOverlap after the start of the last period, in the order of their joins.
 	var concurrent []playingPeriod
 	peakCount := 0
-	for _, started := range mergePeriods(t.current[key]) {
+	for _, started := range periods {
 		index, _ := slices.BinarySearchFunc(concurrent, started, compareJoins)
 		concurrent = slices.DeleteFunc(slices.Insert(concurrent, index, started), func(period playingPeriod) bool {
 			return period.getEnd() < started.getStart()+minOverlap

@@ -34,7 +34,7 @@ func (h *Handler) recordRequest(request *transport.Request, record *audience.Rec
 		queryList, _ := findQueryValue(request.Query, "CMCD")
 		record.ObserveRequest(now, request.RoundTripTime, queryList, request.CMCDRequest, request.CMCDStatus)
 	} else {
-		record.ObserveRequest(now, request.RoundTripTime)
+		record.ObserveWait(now)
 	}
 	return record
 }

@@ -29,7 +29,7 @@ func (n *Node) newOriginRole(cluster *config.Cluster) (*originRole, error) {
 	opened, err := origin.Open(origin.Options{
 		Directory: filepath.Join(n.options.DataDirectory, "origin"), Store: n.store, Server: n.peers,
 		Neighbors: n.listOriginNeighbors(cluster), Fetches: n.counters.fetches, IngestDelay: upstream.RegisterIngestDelay(n.registry),
-		Logger: n.logger, Registerer: n.registry,
+		Verifier: n.bundle, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err

@@ -10,10 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 	"github.com/segrelay/segrelay/internal/replication/replica"
 )
+
+var errUnprovenRecords = errors.New("the node reports newer records that no trusted publisher has signed")
 
 // Neighbor locates another origin or a relay.
 type Neighbor struct {
@@ -89,6 +92,7 @@ func (o *Origin) surveyNeighbors(ctx context.Context, neighbors []*neighbor, tim
 }
 
 // askInventory schedules immediate repairs of what a neighbor holds of one stream, or of all if stream is empty.
+// A relay that reports newer records without a proof counts as unreachable, because viewers may have received them.
 func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream string) error {
 	if asked.IsOrigin {
 		update, err := asked.connection.GetInventories(ctx, peerInventoriesPath, stream, protocol.InventoryUpdate{})
@@ -100,6 +104,7 @@ func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream strin
 		return err
 	}
 	entries, err := conn.GetInventory(ctx, stream)
+	entries, unproven := peer.SelectProvenEntries(entries, o.options.Verifier)
 	inventories := map[string]replication.Inventory{}
 	for _, entry := range entries {
 		// A node further down, which may face the public, can only extend what this origin holds, and supersedes nothing.
@@ -111,6 +116,13 @@ func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream strin
 		inventories[entry.Stream] = inventory
 	}
 	o.observeInventories(asked, inventories)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if slices.ContainsFunc(unproven, func(entry peer.InventoryEntry) bool {
+		return o.replica.IsAhead(entry.Stream, entry.Epoch, getPosition(entry.Proof))
+	}) {
+		return errUnprovenRecords
+	}
 	return err
 }
 

@@ -26,12 +26,8 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-const (
-	// DefaultIdleTimeout is how long a stream without input stays playable.
-	DefaultIdleTimeout = time.Hour
-
-	summaryInterval = 200 * time.Millisecond
-)
+// DefaultIdleTimeout is how long a stream without input stays playable.
+const DefaultIdleTimeout = time.Hour
 
 // Options configure an Origin.
 type Options struct {
@@ -42,6 +38,8 @@ type Options struct {
 	Server *peer.Server
 	// Neighbors are all other nodes.
 	Neighbors []Neighbor
+	// Verifier checks the records, parts and positions that come from a relay.
+	Verifier segment.Verifier
 	// IdleTimeout is the time after a rendition's last segment at which it is deleted. The default is DefaultIdleTimeout.
 	IdleTimeout time.Duration
 	Logger      *slog.Logger
@@ -276,16 +274,4 @@ func (o *Origin) runTimers() {
 			}
 		}
 	}
-}
-
-// observeSummaries tells the replica how far any node of the tree has seen each stream advance.
-func (o *Origin) observeSummaries() {
-	summaries := o.options.Server.GetSummaries(true)
-	o.update(func(now time.Time) {
-		for _, summary := range summaries {
-			for stream, position := range summary.Positions {
-				o.replica.ObservePosition(stream, position.Epoch, replication.Position{MSN: position.MSN, DiscontinuitySequence: position.DiscontinuitySequence, MSNs: position.MSNs}, now)
-			}
-		}
-	})
 }

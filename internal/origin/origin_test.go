@@ -68,7 +68,7 @@ func (f *fixture) openOrigin(name string, neighbors ...Neighbor) testOrigin {
 	testutil.Must(f.t, err)
 	f.t.Cleanup(server.Close)
 	opened, err := Open(Options{
-		Directory: f.t.TempDir(), Store: store, Server: server, Logger: discardLogger, Neighbors: neighbors,
+		Directory: f.t.TempDir(), Store: store, Server: server, Logger: discardLogger, Neighbors: neighbors, Verifier: f.bundles[name],
 		Fetches: prometheus.NewCounter(prometheus.CounterOpts{Name: "fetches"}), IngestDelay: prometheus.ObserverFunc(func(float64) {}),
 	})
 	testutil.Must(f.t, err)

@@ -80,7 +80,9 @@ func (o *Origin) recoverOpenSegments(ctx context.Context, stream string, holders
 			return nil
 		}
 		return conn.FetchOpenParts(ctx, cachedStream, func(part *segment.Part) {
-			o.update(func(now time.Time) { o.replica.StorePart(part, now) })
+			if asked.IsOrigin || part.VerifySignature(o.options.Verifier) == nil {
+				o.update(func(now time.Time) { o.replica.StorePart(part, now) })
+			}
 		})
 	})
 }

@@ -25,6 +25,10 @@ func TestGrantCopiesOpenPartsFromOneOfTheirHolders(t *testing.T) {
 	head.MSN++
 	part, err := segment.SealPart(segment.PartRecord{Record: head}, []byte(strings.Repeat("x", partBytes)))
 	testutil.Must(t, err)
+	sealed, err = sealed.Sign(f.bundles["publisher"])
+	testutil.Must(t, err)
+	part, err = part.Sign(f.bundles["publisher"])
+	testutil.Must(t, err)
 	var shields []Neighbor
 	var registries prometheus.Gatherers
 	for index := range shieldCount {

@@ -26,6 +26,11 @@ func (o *Origin) fetchRepair(holder *neighbor, repair replica.Repair) {
 			o.options.Fetches.Inc()
 		})
 	}
+	if err == nil && !holder.IsOrigin {
+		if err = fetched.VerifySignature(o.options.Verifier); err != nil {
+			fetched = nil
+		}
+	}
 	isSlow := errors.Is(err, errSlowHolder)
 	o.update(func(now time.Time) {
 		if isSlow {
@@ -76,8 +81,8 @@ func fetchSegment(holder *neighbor, repair replica.Repair, onBody func()) (*segm
 func readSegment(ctx context.Context, conn *peer.Conn, repair replica.Repair, onBody func()) (*segment.Segment, error) {
 	if entry := repair.Entry; !repair.Neighbor.IsOrigin {
 		return conn.FetchHeld(ctx, peer.InventoryEntry{
-			Stream: repair.Stream, Rendition: repair.Rendition, MSN: entry.MSN, Epoch: entry.Epoch,
-			DiscontinuitySequence: entry.DiscontinuitySequence, FileName: entry.FileName,
+			Proof:    segment.Proof{Stream: repair.Stream, Rendition: repair.Rendition, MSN: entry.MSN, Epoch: entry.Epoch, DiscontinuitySequence: entry.DiscontinuitySequence},
+			FileName: entry.FileName,
 		}, onBody)
 	}
 	response, err := conn.Do(ctx, http.MethodGet, peerSegmentsPath+repair.Stream+"/"+repair.Rendition+"/"+repair.Entry.FileName, nil)

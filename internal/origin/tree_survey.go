@@ -71,11 +71,11 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 				"node_count", len(survey.nodes)-len(answers), "tier_size", len(survey.nodes), "example", survey.nodes[index].Name)
 		}
 		tierHolders := slices.DeleteFunc(survey.nodes, func(other *neighbor) bool { return !slices.Contains(names, other.Name) })
-		o.surveyNeighbors(ctx, tierHolders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
+		failedHolders := o.surveyNeighbors(ctx, tierHolders, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 			return o.askInventory(ctx, asked, stream)
 		})
 		holders = append(holders, slices.DeleteFunc(tierHolders, func(holder *neighbor) bool { return holder.IntermediateTierCount == 0 })...)
-		if isComplete = len(answers) == len(survey.nodes); isCovering {
+		if isComplete = len(answers) == len(survey.nodes) && len(failedHolders) == 0; isCovering && isComplete {
 			break
 		}
 	}

@@ -10,6 +10,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -75,11 +76,8 @@ type watchMessage struct {
 
 // InventoryEntry describes one held record.
 type InventoryEntry struct {
-	Stream                string        `json:"stream"`
-	Rendition             string        `json:"rendition"`
-	MSN                   uint64        `json:"msn"`
-	Epoch                 segment.Epoch `json:"epoch"`
-	DiscontinuitySequence uint64        `json:"discontinuity_sequence"`
+	// Proof has a signature only for the newest signed record of each rendition and epoch.
+	segment.Proof
 	// FileName contains a digest prefix, so it identifies the record.
 	FileName string `json:"file_name"`
 }
@@ -87,8 +85,8 @@ type InventoryEntry struct {
 // DescribeSegment returns the inventory entry of record.
 func DescribeSegment(record *segment.Segment) InventoryEntry {
 	return InventoryEntry{
-		Stream: record.Stream, Rendition: record.Rendition, MSN: record.MSN, Epoch: record.Epoch,
-		DiscontinuitySequence: record.DiscontinuitySequence, FileName: record.FileName(),
+		Proof:    segment.Proof{Stream: record.Stream, Rendition: record.Rendition, MSN: record.MSN, Epoch: record.Epoch, DiscontinuitySequence: record.DiscontinuitySequence},
+		FileName: record.FileName(),
 	}
 }
 
@@ -101,8 +99,14 @@ func BuildInventory(store *cache.Store, streamName string) []InventoryEntry {
 			continue
 		}
 		for _, rendition := range stream.Renditions {
-			for _, entry := range rendition.Entries() {
-				inventory = append(inventory, DescribeSegment(entry.Segment))
+			entries := rendition.Entries()
+			proofs := listProofs(entries)
+			for _, entry := range entries {
+				described := DescribeSegment(entry.Segment)
+				if index := slices.IndexFunc(proofs, func(proof segment.Proof) bool { return proof.MSN == entry.MSN }); index >= 0 {
+					described.Proof = proofs[index]
+				}
+				inventory = append(inventory, described)
 			}
 		}
 	}

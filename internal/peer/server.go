@@ -120,6 +120,7 @@ func Listen(options ServerOptions) (*Server, error) {
 	s.Handle("GET /v1/held/{stream}/{rendition}/{file}", NodeRoles, s.serveHeld)
 	s.Handle("GET /v1/parts/{stream}", NodeRoles, s.serveOpenParts)
 	s.Handle("GET /v1/heads/{stream}", NodeRoles, s.serveHeads)
+	s.Handle("GET /v1/proofs/{stream}", NodeRoles, s.serveProofs)
 	s.Handle("GET /v1/inventory", NodeRoles, s.serveInventory)
 	s.Handle("GET /v1/ping", NodeRoles, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	s.Handle("POST "+proofPath, append([]credentials.Role{credentials.RolePublisher, credentials.RoleOperator}, NodeRoles...), s.serveProof)

@@ -166,7 +166,7 @@ func (s *Server) openPublisher(options Options, cluster *config.Cluster) (err er
 		return report
 	}
 	s.origins, err = spool.Open(spool.Options{
-		Directory: options.DataDirectory, Origins: s.listOrigins(cluster),
+		Directory: options.DataDirectory, Origins: s.listOrigins(cluster), Signer: s.bundle,
 		ListedSegments: cluster.Window.ListedSegments, RetainedSegments: cluster.Window.RetainedSegments, WindowBytes: int64(cluster.Window.MaxBytes),
 		BuildReport: buildReport, ReportLoss: problems.reportProblem, Logger: options.Logger, Registerer: registry,
 	})

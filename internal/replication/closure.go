@@ -9,6 +9,8 @@ type Closure struct {
 	IsSoleOrigin bool          `json:"sole,omitempty"`
 	// LastPartNames names, by rendition, the last part of the segment.
 	LastPartNames map[string]string `json:"last_parts"`
+	// Signatures holds, by rendition, the argument of segment.Segment.AttachSignature.
+	Signatures map[string]string `json:"signatures,omitempty"`
 }
 
 // OmitPartBodies replaces OpenSegments with OpenRecords if claim permits it. An origin that lacks some of the parts must
@@ -17,9 +19,12 @@ func (r *ClaimResponse) OmitPartBodies(claim Claim, hasAllConsents bool) {
 	if !claim.AcceptsOpenRecords || !hasAllConsents && !claim.IsSoleOrigin {
 		return
 	}
-	r.OpenRecords = map[string]segment.Record{}
+	r.OpenRecords, r.ClosedDigests = map[string]segment.Record{}, map[string]segment.Digest{}
 	for name, open := range r.OpenSegments {
 		r.OpenRecords[name] = open.BuildRecord()
+		if closed, err := open.Assemble(claim.Epoch); err == nil { // After an error the closure fails too, and the writer asks for the bodies.
+			r.ClosedDigests[name] = closed.Digest
+		}
 	}
 	r.OpenSegments = nil
 }

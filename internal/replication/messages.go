@@ -207,6 +207,8 @@ type ClaimResponse struct {
 	OpenSegments map[string]segment.OpenSegment `json:"open_segments,omitempty"`
 	// OpenRecords replaces OpenSegments with the results of their BuildRecord. The new writer answers with a Closure.
 	OpenRecords map[string]segment.Record `json:"open_records,omitempty"`
+	// ClosedDigests holds the digest of each of those segments, assembled for the claimed epoch, which the new writer signs.
+	ClosedDigests map[string]segment.Digest `json:"closed_digests,omitempty"`
 	// Skipped, if not nil, covers the MSNs after Heads that the previous writer may have used on nodes from which the origin
 	// cannot copy. The new writer continues above them, and leaves no gap records in between.
 	Skipped *Position `json:"skipped,omitempty"`

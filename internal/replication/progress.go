@@ -91,6 +91,15 @@ func (p *Progress) ObservePosition(epoch segment.Epoch, position Position) {
 	}
 }
 
+// IsBehind reports whether p lacks anything of position, which covers records of epoch and of lower ones.
+func (p Progress) IsBehind(epoch segment.Epoch, position Position) bool {
+	known := p.Earlier
+	if epoch == p.Epoch {
+		known = MergePositions(known, p.Current)
+	}
+	return epoch.Compare(p.Epoch) > 0 || known == nil || !known.covers(&position)
+}
+
 // IsPlausible reports whether a writer can have produced the numbers in reported, given that p is true. No sequence
 // of plausible reports exhausts the numbers that later writers need.
 func (p Progress) IsPlausible(reported Progress) bool {

@@ -76,14 +76,20 @@ func sealFrame(magic string, record any, bodies ...[]byte) (frame []byte, record
 	if err != nil {
 		return nil, 0, fmt.Errorf("encode record: %w", err)
 	}
+	frame, err = buildFrame(magic, encoded, bodies...)
+	return frame, len(encoded), err
+}
+
+// buildFrame is sealFrame for an encoded record.
+func buildFrame(magic string, encoded []byte, bodies ...[]byte) ([]byte, error) {
 	bodySize := 0
 	for _, body := range bodies {
 		bodySize += len(body)
 	}
 	if err := checkSizes(uint64(len(encoded)), uint64(bodySize)); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	frame = slices.Concat(append([][]byte{make([]byte, preambleSize), encoded}, bodies...)...)
+	frame := slices.Concat(append([][]byte{make([]byte, preambleSize), encoded}, bodies...)...)
 	copy(frame, magic)
 	binary.BigEndian.PutUint32(frame[4:], uint32(len(encoded)))
 	binary.BigEndian.PutUint32(frame[8:], uint32(bodySize))
@@ -91,7 +97,7 @@ func sealFrame(magic string, record any, bodies ...[]byte) (frame []byte, record
 	hash.Write(frame[:digestOffset])
 	hash.Write(frame[preambleSize:])
 	copy(frame[digestOffset:], hash.Sum(nil))
-	return frame, len(encoded), nil
+	return frame, nil
 }
 
 // Read reads and verifies one frame. The error wraps ErrCorrupt if the frame is wrong, and is the

@@ -63,6 +63,8 @@ type Options struct {
 	// Directory holds the publisher ID and the spool.
 	Directory string
 	Origins   []Origin
+	// Signer signs every segment and part. Without it, no origin copies them back from a relay.
+	Signer segment.Signer
 	// ListedSegments and RetainedSegments are the cluster's window limits. The defaults are 30 and 61.
 	ListedSegments   int
 	RetainedSegments int
@@ -268,9 +270,13 @@ func (c *Client) Takeover(ctx context.Context, streamName string) error {
 	}
 }
 
-// Publish fsyncs a segment to the spool and queues it for every origin. A full or slow disk is not an
+// Publish signs a segment, fsyncs it to the spool and queues it for every origin. A full or slow disk is not an
 // error: the segment is then uploaded from memory. Calls for one rendition are made in MSN order.
 func (c *Client) Publish(sealed *segment.Segment) error {
+	sealed, err := sealed.Sign(c.options.Signer)
+	if err != nil {
+		return err
+	}
 	c.spool.Put(sealed)
 	c.spool.WaitForSegment(sealed, spoolTimeout)
 	c.mu.Lock()
@@ -331,7 +337,7 @@ func (c *Client) ensureStream(name string) *stream {
 		return existing
 	}
 	created := &stream{name: name, writer: writer.New(writer.Options{
-		Publisher: c.publisher, Disk: c.spool,
+		Publisher: c.publisher, Disk: c.spool, Signer: c.options.Signer,
 		ListedSegments: c.options.ListedSegments, RetainedSegments: c.options.RetainedSegments,
 		ReportLoss: func(message string) {
 			if c.options.ReportLoss != nil {

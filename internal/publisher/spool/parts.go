@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,9 +15,15 @@ import (
 	"github.com/segrelay/segrelay/internal/segment"
 )
 
-// PublishParts queues consecutive parts of one segment for every origin, without waiting for the disk. With isLast it assembles
+// PublishParts signs and queues consecutive parts of one segment for every origin, without waiting for the disk. With isLast it assembles
 // that segment, and spools and queues it instead. Calls for one rendition are made in order, also relative to Publish.
-func (c *Client) PublishParts(parts []*segment.Part, isLast bool) error {
+func (c *Client) PublishParts(parts []*segment.Part, isLast bool) (err error) {
+	parts = slices.Clone(parts)
+	for index, part := range parts {
+		if parts[index], err = part.Sign(c.options.Signer); err != nil {
+			return err
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	published := c.ensureStream(parts[0].Stream)

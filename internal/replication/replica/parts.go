@@ -47,7 +47,7 @@ func (r *Replica) AcceptClosure(streamName string, closure replication.Closure, 
 	response := replication.UploadResponse{Outcome: replication.OutcomeStored, Incarnation: r.options.Incarnation}
 	header := replication.UploadHeader{Epoch: closure.Epoch, IsSoleOrigin: closure.IsSoleOrigin}
 	for name, lastPartName := range replication.IterateSorted(closure.LastPartNames) {
-		if closed := r.assembleSegment(streamName, name, lastPartName, closure.Epoch); closed == nil {
+		if closed := r.assembleSegment(streamName, name, lastPartName, closure.Signatures[name], closure.Epoch); closed == nil {
 			response.Outcome = replication.OutcomeMissingParts
 		} else if result := acceptUpload(header, closed); result.Outcome != replication.OutcomeStored {
 			return result
@@ -57,7 +57,7 @@ func (r *Replica) AcceptClosure(streamName string, closure replication.Closure, 
 }
 
 // assembleSegment returns the segment of epoch that ends with the part lastPartName, or nil if neither it nor its parts are held.
-func (r *Replica) assembleSegment(streamName, renditionName, lastPartName string, epoch segment.Epoch) *segment.Segment {
+func (r *Replica) assembleSegment(streamName, renditionName, lastPartName, signature string, epoch segment.Epoch) *segment.Segment {
 	msn, index, _ := segment.ParsePartName(lastPartName)
 	if rendition := r.getRendition(streamName, renditionName); rendition != nil {
 		if held := rendition.segments.Find(replication.Entry{MSN: msn, Epoch: epoch}); held != nil && len(held.Parts) == index+1 && held.CountPartsThrough(lastPartName) > 0 {
@@ -68,7 +68,10 @@ func (r *Replica) assembleSegment(streamName, renditionName, lastPartName string
 	if open.CountPartsThrough(lastPartName) == 0 {
 		return nil
 	}
-	closed, _ := open[:index+1].Assemble(epoch) // After an error the writer asks for the bodies, and reports its own.
+	closed, err := open[:index+1].Assemble(epoch)
+	if err == nil {
+		closed, _ = closed.AttachSignature(signature) // After either error the writer asks for the bodies, and reports its own.
+	}
 	return closed
 }
 

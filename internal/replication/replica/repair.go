@@ -61,6 +61,12 @@ func (r *Replica) ObservePosition(streamName string, epoch segment.Epoch, positi
 	r.ObserveInventory(Neighbor{}, streamName, replication.Inventory{Progress: replication.Progress{Epoch: epoch, Current: &position}}, 0, now)
 }
 
+// IsAhead is replication.Progress.IsBehind for the stream's progress.
+func (r *Replica) IsAhead(streamName string, epoch segment.Epoch, position replication.Position) bool {
+	stream := r.streams[streamName]
+	return stream == nil || stream.progress.IsBehind(epoch, position)
+}
+
 // ObserveInventory merges a neighbor's progress, and schedules a repair at now+delay for each of its
 // records that this origin lacks. It ignores implausible numbers.
 func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, inventory replication.Inventory, delay time.Duration, now time.Time) {

@@ -18,12 +18,14 @@ const ClosureTimeout = time.Second
 type abandonedSegment struct {
 	record segment.Record
 	parts  segment.OpenSegment
+	// closedDigest is that of replication.ClaimResponse.ClosedDigests.
+	closedDigest segment.Digest
 }
 
 // closureState belongs to Writer.epoch. It is the zero value after deadline, and if there is nothing to close.
 type closureState struct {
-	lastPartNames map[string]string
-	deadline      time.Time
+	lastPartNames, signatures map[string]string
+	deadline                  time.Time
 	// sendAt holds the earliest time of the next request to each origin that has not confirmed one.
 	sendAt map[*originView]time.Time
 	// isUnconfirmed is true until any origin has stored all the segments.
@@ -40,7 +42,7 @@ type ClosureRequest struct {
 // among candidates and those of this writer's earlier epoch.
 func (w *Writer) closeAbandonedSegments(candidates []abandonedSegment, now time.Time) {
 	for _, own := range replication.IterateSorted(w.openSegments) {
-		candidates = append(candidates, abandonedSegment{own.BuildRecord(), own})
+		candidates = append(candidates, abandonedSegment{record: own.BuildRecord(), parts: own})
 	}
 	clear(w.openSegments)
 	longest := map[string]abandonedSegment{}
@@ -52,10 +54,13 @@ func (w *Writer) closeAbandonedSegments(candidates []abandonedSegment, now time.
 			longest[record.Rendition] = candidate
 		}
 	}
-	lastPartNames := map[string]string{}
+	lastPartNames, signatures := map[string]string{}, map[string]string{}
 	for name, chosen := range replication.IterateSorted(longest) {
 		if len(chosen.parts) == 0 {
 			lastPartNames[name] = chosen.record.FormatPartName(len(chosen.record.Parts) - 1)
+			closed := chosen.record
+			closed.Epoch = w.epoch
+			signatures[name], _ = closed.BuildSignature(w.options.Signer, chosen.closedDigest) // After an error, the origins close it unsigned.
 			w.advanceHead(chosen.record)
 			continue
 		}
@@ -67,7 +72,7 @@ func (w *Writer) closeAbandonedSegments(candidates []abandonedSegment, now time.
 		}
 	}
 	if w.closure, w.needsPartBodies = (closureState{}), false; len(lastPartNames) > 0 {
-		w.closure = closureState{lastPartNames: lastPartNames, deadline: now.Add(ClosureTimeout), sendAt: map[*originView]time.Time{}, isUnconfirmed: true}
+		w.closure = closureState{lastPartNames: lastPartNames, signatures: signatures, deadline: now.Add(ClosureTimeout), sendAt: map[*originView]time.Time{}, isUnconfirmed: true}
 		for _, origin := range w.origins {
 			w.closure.sendAt[origin] = now
 		}
@@ -87,7 +92,7 @@ func (w *Writer) StartClosures(now time.Time) (requests []ClosureRequest) {
 	for _, origin := range w.origins {
 		if sendAt, isPending := w.closure.sendAt[origin]; isPending && !now.Before(sendAt) && (!origin.isOverdue || !w.closure.isUnconfirmed) {
 			w.closure.sendAt[origin] = w.closure.deadline
-			requests = append(requests, ClosureRequest{origin.name, replication.Closure{Epoch: w.epoch, IsSoleOrigin: w.isSoleOrigin(origin), LastPartNames: w.closure.lastPartNames}})
+			requests = append(requests, ClosureRequest{origin.name, replication.Closure{Epoch: w.epoch, IsSoleOrigin: w.isSoleOrigin(origin), LastPartNames: w.closure.lastPartNames, Signatures: w.closure.signatures}})
 		}
 	}
 	return requests

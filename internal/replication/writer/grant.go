@@ -41,11 +41,11 @@ func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *re
 	}
 	for _, open := range replication.IterateSorted(response.OpenSegments) {
 		if len(open) > 0 {
-			w.pending.addOpenSegment(abandonedSegment{open.BuildRecord(), open})
+			w.pending.addOpenSegment(abandonedSegment{record: open.BuildRecord(), parts: open})
 		}
 	}
-	for _, record := range replication.IterateSorted(response.OpenRecords) {
-		w.pending.addOpenSegment(abandonedSegment{record: record})
+	for name, record := range replication.IterateSorted(response.OpenRecords) {
+		w.pending.addOpenSegment(abandonedSegment{record: record, closedDigest: response.ClosedDigests[name]})
 	}
 	for name, head := range response.Heads {
 		if isNewer(head.Epoch, head.MSN, w.pending.heads[name]) {

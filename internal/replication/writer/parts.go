@@ -60,6 +60,9 @@ func (w *Writer) closeOpenSegment(renditionName string, now time.Time) {
 	}
 	delete(w.openSegments, renditionName)
 	closed, err := open.Assemble(w.epoch)
+	if err == nil {
+		closed, err = closed.Sign(w.options.Signer)
+	}
 	if err != nil {
 		if w.options.ReportLoss != nil {
 			w.options.ReportLoss(fmt.Sprintf("rendition %s: %v", renditionName, err))

@@ -78,6 +78,8 @@ type Options struct {
 	Publisher string
 	// Disk is the spool. The Writer adds only the segments that it assembles from parts.
 	Disk replication.Disk
+	// Signer, if set, signs the segments that are assembled from parts.
+	Signer segment.Signer
 	// ListedSegments is the length of the window that must be on two origins to count as saved.
 	ListedSegments int
 	// RetainedSegments bounds the spool of each rendition.

@@ -97,6 +97,11 @@ func (b *broadcast) waitForDiscontinuities(before map[string]Playlist, expectedC
 	var after map[string]Playlist
 	testutil.WaitUntil(b.t, waitTimeout, func() error {
 		after = b.fetchPlaylists()
+		for name := range before {
+			if _, isOffered := after[name]; !isOffered { // A join omits a stopped rendition until its next segment.
+				return fmt.Errorf("the multivariant playlist lacks %s", name)
+			}
+		}
 		for name, playlist := range after {
 			if playlist.DiscontinuityCount != expectedCount {
 				return fmt.Errorf("%s has %d discontinuities, expected %d", name, playlist.DiscontinuityCount, expectedCount)

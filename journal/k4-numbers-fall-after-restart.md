@@ -8,8 +8,17 @@
 
 **Fix.** An unconfirmed head is extrapolated to the present at 50 segments a second, and at most 10,000 segments beyond real time.
 
-**Not fixed.** If no disk and no node knows the stream, only the clock remains. Counting every stream in milliseconds would cover that, but gives every player numbers above 2^31, and was not tried again.
+Two outdated disks still confirmed each other, and so did a restarted relay that had fetched the stream from such a disk. An origin now tells its peer for how long it has been unconfirmed,
+and a relay for how long it has held the stream. Only a relay that held it before both restarts confirms. Both are durations, so no clocks need agree. The fields are optional, and a node without them confirms as before.
 
-**Cost.** After such a restart the numbers are ahead of the clock, so a later loss of all history makes them fall.
+With both disks restored from a copy and a viewer polling the restarted edge, the first new MSN was 8 below the last old one on ea79850, and is now above it.
 
-**Test.** `TestNumbersRiseAboveWhatAnOutdatedDiskHasMissed` in `internal/replication/writer`. `TestNumbersRiseAfterTheLossOfAllHistory` is the expected failure for the rest.
+**Not fixable: the loss of all history.** If no disk and no node knows the stream, the first MSN can depend only on the clock and the new encoder. An earlier broadcast that was pushed fast enough
+has passed any such value. Counting every stream in milliseconds would cover all but that case, but was tried, and stalls GStreamer at a switch ([lease](lease.md#the-first-msn)). It takes the loss of every disk.
+
+**Not covered.** A replaced writer's spool confirms a disk that has also missed the takeover, if the other origin, the other publisher and every relay are lost.
+
+**Cost.** The numbers jump after a restart of the whole cluster in which the last writer does not claim first, even if the disks were current. They are then ahead of the clock, so a later loss of all history makes them fall.
+
+**Tests.** `TestNumbersRiseAboveWhatAnOutdatedDiskHasMissed` in `internal/replication/writer`; `TestOutdatedDisksDoNotConfirmEachOther` and `TestOnlyARelayThatHeldTheStreamBeforeBothRestartsConfirmsADisk` in
+`internal/replication/replica`. `TestNumbersRiseAfterTheLossOfAllHistory` is the expected failure for the rest.

@@ -11,7 +11,9 @@ import (
 
 // Rendition holds the segments of one media playlist.
 type Rendition struct {
-	Name string
+	// CreatedAt is when the store received the first segment.
+	CreatedAt time.Time
+	Name      string
 	// RedirectedMSN is the highest last MSN of a playlist to which this rendition's viewers were redirected while it had gaps.
 	RedirectedMSN atomic.Uint64
 
@@ -44,7 +46,7 @@ type snapshot struct {
 }
 
 func newRendition(store *Store, first *segment.Segment) *Rendition {
-	rendition := &Rendition{Name: first.Rendition, store: store}
+	rendition := &Rendition{Name: first.Rendition, CreatedAt: time.Now(), store: store}
 	rendition.snapshot.Store(&snapshot{})
 	return rendition
 }

@@ -113,6 +113,7 @@ func (o *Origin) askInventory(ctx context.Context, asked *neighbor, stream strin
 		}
 		inventory := inventories[entry.Stream]
 		inventory.AddEntry(entry.Rendition, replication.Entry{MSN: entry.MSN, Epoch: entry.Epoch, FileName: entry.FileName, DiscontinuitySequence: entry.DiscontinuitySequence})
+		inventory.HeldDuration = max(inventory.HeldDuration, entry.HeldDuration)
 		inventories[entry.Stream] = inventory
 	}
 	o.observeInventories(asked, inventories)

@@ -80,6 +80,8 @@ type InventoryEntry struct {
 	segment.Proof
 	// FileName contains a digest prefix, so it identifies the record.
 	FileName string `json:"file_name"`
+	// HeldDuration is that of Heads. It accompanies a signature.
+	HeldDuration time.Duration `json:"held_duration,omitempty"`
 }
 
 // DescribeSegment returns the inventory entry of record.
@@ -104,7 +106,7 @@ func BuildInventory(store *cache.Store, streamName string) []InventoryEntry {
 			for _, entry := range entries {
 				described := DescribeSegment(entry.Segment)
 				if index := slices.IndexFunc(proofs, func(proof segment.Proof) bool { return proof.MSN == entry.MSN }); index >= 0 {
-					described.Proof = proofs[index]
+					described.Proof, described.HeldDuration = proofs[index], getHeldDuration(stream)
 				}
 				inventory = append(inventory, described)
 			}

@@ -74,6 +74,10 @@ type Inventory struct {
 	Renditions map[string]RenditionInventory `json:"renditions,omitempty"`
 	// IsReleased is true if the writer's encoder or process has disconnected, so that a claim may succeed now.
 	IsReleased bool `json:"released,omitempty"`
+	// UnconfirmedDuration is at least the time since an origin's restart if ClaimResponse.IsUnconfirmed applies to it, and otherwise zero.
+	UnconfirmedDuration time.Duration `json:"unconfirmed_duration,omitempty"`
+	// HeldDuration is the peer.Heads.HeldDuration of a relay.
+	HeldDuration time.Duration `json:"-"`
 }
 
 // AddEntry builds the inventory of a node of the tier below, which reports only its records.
@@ -221,7 +225,7 @@ type ClaimResponse struct {
 	Silence time.Duration `json:"silence,omitempty"`
 	// ClockOffsets holds, by segment.Epoch.Publisher, how far each known clock is ahead of the origin's. Only a grant has it.
 	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitempty"`
-	// IsUnconfirmed is true if the origin knows the stream only from its own disk, which may be old.
+	// IsUnconfirmed is true if the origin knows the stream only from the origins' disks, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 

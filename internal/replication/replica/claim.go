@@ -106,7 +106,7 @@ func (r *Replica) checkClaim(streamName string, claim replication.Claim, isCheck
 		stream.lease.PostponeStart(now)
 	}
 	response := replication.ClaimResponse{
-		Inventory: replication.Inventory{Progress: stream.progress},
+		Inventory: r.describeStream(stream),
 		LateEpoch: stream.lateEpoch, IsWriterBehind: stream.lease.GetCondition(now).IsBehind(), WriterEncoder: stream.writerEncoder,
 	}
 	present, remaining := stream.progress.Epoch, stream.lease.GetRemaining(claim.Deficit, now)
@@ -266,7 +266,7 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 	if now.Sub(stream.activeAt) < maxCopyWait && !r.SkipsRecords(streamName) && !r.HasNewestRecords(streamName) {
 		return replication.ClaimResponse{Refusal: "the origin is copying the previous writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
-	response.IsUnconfirmed = !stream.isConfirmed
+	response.IsUnconfirmed = !r.isConfirmed(stream)
 	if !stream.deliveredAt.IsZero() {
 		response.Silence = now.Sub(stream.deliveredAt)
 	}

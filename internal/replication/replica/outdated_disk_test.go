@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/replicationtest"
-	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 // newRestartedReplica returns a replica that has read MSN 100 from its disk, and awaits the inventory of the origin "peer".
@@ -41,9 +39,32 @@ func TestOutdatedDisksDoNotConfirmEachOther(t *testing.T) {
 	if grant.Refusal != "" {
 		t.Fatalf("expected a grant, got %q", grant.Refusal)
 	}
-	var violation error
 	if !grant.IsUnconfirmed {
-		violation = errors.New("the grant continues at MSN 101, although no running node has confirmed that the stream ended at 100")
+		t.Error("the grant continues at MSN 101, although no running node has confirmed that the stream ended at 100")
 	}
-	testutil.ExpectFailure(t, "K4", violation)
+}
+
+func TestOnlyARelayThatHeldTheStreamBeforeBothRestartsConfirmsADisk(t *testing.T) {
+	// The peer restarted 20 s ago, and this origin 1 s ago.
+	for heldDuration, expected := range map[time.Duration]bool{time.Millisecond: false, 10 * time.Second: false, time.Minute: true} {
+		other, r := newRestartedReplica(), newRestartedReplica()
+		other.ObserveContact("peer", ContactRefused, other.now)
+		other.advanceTime(19 * time.Second)
+		r.recoverFrom(other)
+		inventory := replication.Inventory{HeldDuration: heldDuration}
+		inventory.AddEntry("720p", replication.DescribeSegment(replicationtest.SealSegment(epochA, 100)))
+		r.ObserveInventory(Neighbor{Name: "shield"}, "final", inventory, 0, r.now)
+		if grant := r.BuildGrant("final", replication.Claim{Epoch: epochB, IsForced: true}, r.now); grant.Refusal != "" || grant.IsUnconfirmed == expected {
+			t.Errorf("a shield has held the stream for %v: got %+v, expected a confirmed grant: %t", heldDuration, grant, expected)
+		}
+	}
+}
+
+func TestPeerThatHasSeenTheWriterConfirmsADisk(t *testing.T) {
+	running, r := newTestReplica(0, nil), newRestartedReplica()
+	running.uploadSegment(replicationtest.SealSegment(epochA, 100))
+	r.recoverFrom(running)
+	if grant := r.BuildGrant("final", replication.Claim{Epoch: epochB, IsForced: true}, r.now); grant.Refusal != "" || grant.IsUnconfirmed {
+		t.Errorf("expected a confirmed grant, got %+v", grant)
+	}
 }

@@ -64,9 +64,10 @@ const (
 
 // recovery is the part of Replica that decides its Stage.
 type recovery struct {
-	stage          Stage
-	stageStartedAt time.Time
-	advancedAt     time.Time
+	stage           Stage
+	stageStartedAt  time.Time
+	advancedAt      time.Time
+	surveyStartedAt time.Time
 	// surveyed holds the neighbors of StartSurvey by name.
 	surveyed map[string]*surveyedNeighbor
 }
@@ -87,7 +88,7 @@ func (r *Replica) IsRecovered() bool { return r.stage >= StageCatchingUp }
 // again after every failure. It passes a peer's answer to ObservePeerUpdate, any other answer to
 // ObserveInventory, and every other result to ObserveContact.
 func (r *Replica) StartSurvey(neighbors []Neighbor, now time.Time) {
-	r.recovery = recovery{stage: StageSurveying, stageStartedAt: now, advancedAt: now, surveyed: map[string]*surveyedNeighbor{}}
+	r.recovery = recovery{stage: StageSurveying, stageStartedAt: now, advancedAt: now, surveyStartedAt: now, surveyed: map[string]*surveyedNeighbor{}}
 	for _, neighbor := range neighbors {
 		r.surveyed[neighbor.Name] = &surveyedNeighbor{Neighbor: neighbor, changedAt: now}
 	}
@@ -205,7 +206,7 @@ func (r *Replica) fillCache(now time.Time) {
 
 // isListable reports whether a first playlist of the rendition would be neither old nor short.
 func (r *Replica) isListable(streamName, renditionName string) bool {
-	return r.stage == StageCaughtUp || r.streams[streamName].isConfirmed && !r.hasRepair(func(repair *pendingRepair) bool {
+	return r.stage == StageCaughtUp || r.isConfirmed(r.streams[streamName]) && !r.hasRepair(func(repair *pendingRepair) bool {
 		return repair.isRecovery && repair.Stream == streamName && repair.Rendition == renditionName
 	})
 }

@@ -75,7 +75,7 @@ func (r *Replica) ObserveInventory(neighbor Neighbor, streamName string, invento
 		return
 	}
 	r.mergeProgress(streamName, stream, inventory.Progress, now)
-	stream.isConfirmed = stream.isConfirmed || inventory.Current != nil || inventory.Earlier != nil
+	stream.observeInventory(inventory, now)
 	if neighbor.IsOrigin && inventory.Renditions != nil {
 		stream.peerInventories[neighbor.Name] = inventory
 	} else if inventory.Renditions != nil {

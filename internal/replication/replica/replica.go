@@ -102,8 +102,7 @@ type replicaStream struct {
 	// lateEpoch is the replication.ClaimResponse.LateEpoch.
 	lateEpoch segment.Epoch
 	version   uint64
-	// isConfirmed is true once a writer or a neighbor has shown this process a record of the stream.
-	isConfirmed bool
+	confirmation
 }
 
 type replicaRendition struct {

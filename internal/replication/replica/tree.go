@@ -63,7 +63,7 @@ func (r *Replica) EvaluateTier(streamName string, answers map[string]peer.Heads,
 			if order := compareHeads(held, ownRanges[renditionName]); order > 0 {
 				candidates[renditionName] = append(candidates[renditionName], name)
 			} else if order == 0 && held.Last > 0 {
-				stream.isConfirmed = true
+				stream.observeRelay(heads.HeldDuration, now)
 			}
 		}
 	}

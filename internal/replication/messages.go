@@ -225,6 +225,8 @@ type ClaimResponse struct {
 	Silence time.Duration `json:"silence,omitempty"`
 	// ClockOffsets holds, by segment.Epoch.Publisher, how far each known clock is ahead of the origin's. Only a grant has it.
 	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitempty"`
+	// PublishedMSNs holds, by rendition, the newest MSN that the origin has stored from any process of the claimant. Only a grant has it.
+	PublishedMSNs map[string]uint64 `json:"published_msns,omitempty"`
 	// IsUnconfirmed is true if the origin knows the stream only from the origins' disks, which may be old.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }

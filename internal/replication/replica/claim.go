@@ -266,7 +266,7 @@ func (r *Replica) BuildGrant(streamName string, claim replication.Claim, now tim
 	if now.Sub(stream.activeAt) < maxCopyWait && !r.SkipsRecords(streamName) && !r.HasNewestRecords(streamName) {
 		return replication.ClaimResponse{Refusal: "the origin is copying the previous writer's newest segments", Inventory: replication.Inventory{Progress: stream.progress}}
 	}
-	response.IsUnconfirmed = !r.isConfirmed(stream)
+	response.IsUnconfirmed, response.PublishedMSNs = !r.isConfirmed(stream), stream.receipts.getPublishedMSNs(claim.Epoch)
 	if !stream.deliveredAt.IsZero() {
 		response.Silence = now.Sub(stream.deliveredAt)
 	}

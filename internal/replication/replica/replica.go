@@ -36,6 +36,8 @@ type StreamState struct {
 	Progress replication.Progress `json:"progress"`
 	// Floors keeps expired renditions from being copied back from other nodes.
 	Floors map[string]uint64 `json:"floors,omitempty"`
+	// Receipts is the stream's receiptTable.
+	Receipts map[string]*replication.Position `json:"receipts,omitempty"`
 }
 
 // Replica is one origin's state. It starts in recovery: it collects segments from its disk and its
@@ -102,6 +104,7 @@ type replicaStream struct {
 	// lateEpoch is the replication.ClaimResponse.LateEpoch.
 	lateEpoch segment.Epoch
 	version   uint64
+	receipts  receiptTable
 	confirmation
 }
 
@@ -141,6 +144,9 @@ func (r *Replica) RestoreState(state State, now time.Time) {
 			}
 			for renditionName, floor := range saved.Floors {
 				stream.renditions[renditionName] = &replicaRendition{floor: floor}
+			}
+			for publisherID, stored := range replication.IterateSorted(saved.Receipts) {
+				stream.receipts.addReceipt(publisherID, stored)
 			}
 			r.markChanged(name)
 		}
@@ -238,13 +244,15 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 		rendition.createdAt = now
 	}
 	rendition.segments, rendition.storedAt = rendition.segments.Insert(added), now
+	position := replication.DescribeSegment(added).GetPosition(added.Rendition)
+	stream.receipts.addReceipt(added.Epoch.GetPublisherID(), position)
 	if rendition.segments.GetNewest() == added {
 		stream.deliveredAt = now // mergeProgress misses a record that is copied after its writer was fenced.
 	}
 	// The record renews the lease with its exact duration before its position would with an estimate.
 	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch}, now)
 	stream.renewLease(added, now)
-	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: replication.DescribeSegment(added).GetPosition(added.Rendition)}, now)
+	r.mergeProgress(added.Stream, stream, replication.Progress{Epoch: added.Epoch, Current: position}, now)
 	isReserved := rendition.segments[len(rendition.segments)-1].MSN-added.MSN <= uint64(r.options.Cache.Limits().ListedSegments)
 	// The streams of the previous process keep their reservations, even if window.max_bytes was lowered.
 	if added.Kind == segment.KindMedia && isReserved && (!r.IsRecovered() || r.ledger.Check(budget.Describe(added)) == nil) {
@@ -297,7 +305,7 @@ func (r *Replica) saveState() {
 				floors[renditionName] = rendition.floor
 			}
 		}
-		state[name] = StreamState{Progress: stream.progress, Floors: floors}
+		state[name] = StreamState{Progress: stream.progress, Floors: floors, Receipts: maps.Clone(stream.receipts)}
 	}
 	r.options.SaveState(state)
 }
@@ -327,7 +335,7 @@ func (r *Replica) ensureStream(name string, now time.Time) *replicaStream {
 		}
 		delete(r.streams, oldestName)
 	}
-	stream := &replicaStream{renditions: map[string]*replicaRendition{}, peerInventories: map[string]replication.Inventory{}, activeAt: now}
+	stream := &replicaStream{renditions: map[string]*replicaRendition{}, peerInventories: map[string]replication.Inventory{}, receipts: receiptTable{}, activeAt: now}
 	r.streams[name] = stream
 	return stream
 }

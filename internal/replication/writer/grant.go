@@ -32,6 +32,11 @@ func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *re
 		w.pending = pendingGrant{epoch: epoch, receivedAt: now, heads: map[string]segment.Record{}, grantors: map[*originView]bool{}}
 	}
 	w.pending.latest = response
+	for name, msn := range response.PublishedMSNs {
+		if rendition := w.renditions[name]; rendition != nil {
+			rendition.reportableMSN = max(rendition.reportableMSN, msn+1)
+		}
+	}
 	w.pending.grantors[grantor], w.pending.isWriterUnreachable = true, w.pending.isWriterUnreachable || response.IsWriterUnreachable
 	if w.pending.skipped = replication.MergePositions(w.pending.skipped, response.Skipped); len(w.pending.grantors) >= len(w.origins) && !w.pending.isWriterUnreachable {
 		w.pending.skipped = nil // The origins do not reach each other, but their grants together have everything.

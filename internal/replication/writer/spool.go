@@ -18,6 +18,8 @@ type spooledRendition struct {
 	savedMSN     *uint64
 	// nextLossMSN is above every segment that was reported as lost.
 	nextLossMSN uint64
+	// reportableMSN is above the replication.ClaimResponse.PublishedMSNs, which cover segments that no origin holds any longer.
+	reportableMSN uint64
 }
 
 // RestoreSegment adds a segment that an earlier process spooled.
@@ -105,7 +107,8 @@ func (w *Writer) dropOldest(rendition *spooledRendition, reason string) {
 // reportUnpublished reports, once, the media segments among abandoned that no origin has confirmed.
 func (w *Writer) reportUnpublished(rendition *spooledRendition, abandoned replication.History, reason string) {
 	lost := slices.DeleteFunc(slices.Clone(abandoned), func(spooled *segment.Segment) bool {
-		return spooled.Kind != segment.KindMedia || spooled.MSN < rendition.nextLossMSN || rendition.isPublished(spooled)
+		return spooled.Kind != segment.KindMedia || spooled.MSN < rendition.nextLossMSN ||
+			spooled.MSN < rendition.reportableMSN && spooled.Epoch.Publisher != w.options.Publisher || rendition.isPublished(spooled)
 	})
 	if len(lost) == 0 || w.options.ReportLoss == nil {
 		return

@@ -4,7 +4,9 @@
 
 - In a simulated network that is offered exactly its room, 12 of 57,200 joins use up their redirects while other edges have a free slot. No edge holds a slot for a redirected viewer, for the reasons
   in [routing-by-zone](routing-by-zone.md). `TestSimulatedSurgeFillsEachZoneBeforeTheNext` in `internal/routing` shows it.
-- 300 viewers on lines of 5 Mbit/s who join at 250 a second can outrun the [evidence of room](k17-surge-behind-proxy.md). One run had 13 refusals. The long test `TestEdgeLimitsNobodyForTheirOwnSlowLines` shows it,
-  and again checks that 90% start.
+- 300 viewers on lines of 5 Mbit/s who join at 250 a second can outrun the [evidence of room](k17-surge-behind-proxy.md). Two runs had 13 and 18 refusals. The long test `TestEdgeLimitsNobodyForTheirOwnSlowLines` shows it.
+  That test is not restored: it excuses refusals of up to a tenth of the viewers, each once. It requires that all are admitted, and that 90% of those on lines of 1 Mbit/s or more start.
+  Its original 90% of all viewers was wrong for the slowest lines: 47 of 300 had no segment after 25 s, all admitted and on lines of at most 1.01 Mbit/s.
+- Behind a proxy, a cold edge with room at first refuses 500 to 1,100 of a surge of 1,000 to 1,300. The three proxy cases of `TestColdEdgeWithRoomRefusesNobody` in `internal/session` show it.
 
 No fix was tried. Admitting without knowing is what stalled watching viewers.

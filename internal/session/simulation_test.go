@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/admission"
+	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/network"
 	"github.com/segrelay/segrelay/internal/testutil/network/emulator"
 )
@@ -221,23 +222,34 @@ func TestColdEdgeWithRoomRefusesNobody(t *testing.T) {
 		name            string
 		group           viewerGroup
 		bitrateFraction float64
+		hasProxy        bool
 		maxStartupTime  time.Duration
 	}{
-		{"Households", viewerGroup{count: 1300}, 1, 1500 * time.Millisecond},
-		{"HarshLines", viewerGroup{count: 1300, lines: network.HarshLines}, 1, 0},
-		{"HarshLinesStillPicture", viewerGroup{count: 1300, lines: network.HarshLines}, 0.4, 0},
-		{"HarshLinesPolling", viewerGroup{count: 1300, lines: network.HarshLines, arePolling: true, joinRate: 40}, 1, 0},
-		{"DistantLines", viewerGroup{count: 1300, lines: distantLines}, 1, 0},
-		{"LossyLines", viewerGroup{count: 1300, lines: lossyLines, arePolling: true, joinRate: 40}, 1, 0},
-		{"BlackPicture", viewerGroup{count: 1300}, 0.01, 0},
-		{"MobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, 0},
+		{"Households", viewerGroup{count: 1300}, 1, false, 1500 * time.Millisecond},
+		{"HarshLines", viewerGroup{count: 1300, lines: network.HarshLines}, 1, false, 0},
+		{"HarshLinesStillPicture", viewerGroup{count: 1300, lines: network.HarshLines}, 0.4, false, 0},
+		{"HarshLinesPolling", viewerGroup{count: 1300, lines: network.HarshLines, arePolling: true, joinRate: 40}, 1, false, 0},
+		{"DistantLines", viewerGroup{count: 1300, lines: distantLines}, 1, false, 0},
+		{"LossyLines", viewerGroup{count: 1300, lines: lossyLines, arePolling: true, joinRate: 40}, 1, false, 0},
+		{"BlackPicture", viewerGroup{count: 1300}, 0.01, false, 0},
+		{"Proxy", viewerGroup{count: 1300}, 1, true, 0},
+		{"MobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, false, 0},
+		{"ProxyMobileLines", viewerGroup{count: 1000, joinRate: 50, lines: mobileLines}, 1, true, 0},
+		{"ProxySlowLines", viewerGroup{count: 1000, joinRate: 50, lines: slowLines}, 1, true, 0},
 	} {
 		runSeeds(t, test.name, 2, func(t *testing.T, e *simulatedEdge) {
-			e.linkRate, e.bitrateFraction = 25e9/8, test.bitrateFraction
+			e.linkRate, e.bitrateFraction, e.hasProxy = 25e9/8, test.bitrateFraction, test.hasProxy
 			e.addViewers(test.group)
 			e.runFor(e.viewers[len(e.viewers)-1].requestAt.Sub(e.now) + 8*time.Second)
-			if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused || v.wasReduced }); count > 0 {
-				t.Errorf("expected no refusal, got %d", count)
+			requireNobodyReduced(t, e)
+			var violation error
+			if count := countViewers(e.viewers, func(v *simulatedViewer) bool { return v.wasRefused }); count > 0 {
+				violation = fmt.Errorf("expected no refusal, got %d", count)
+			}
+			if test.hasProxy { // TestProxyWithRoomAdmitsEveryViewerWhoRetries limits the duration of these refusals.
+				testutil.ExpectFailure(t, "K27", violation)
+			} else if violation != nil {
+				t.Error(violation)
 			}
 			slices.SortFunc(e.viewers, func(a, b *simulatedViewer) int { return int(a.startupTime - b.startupTime) })
 			startupTime := e.viewers[len(e.viewers)*99/100].startupTime

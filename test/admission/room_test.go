@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
+	"github.com/segrelay/segrelay/internal/loadgen/report"
 	"github.com/segrelay/segrelay/internal/loadgen/viewer"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
@@ -112,11 +114,21 @@ func TestEdgeLimitsNobodyForTheirOwnSlowLines(t *testing.T) {
 				time.Sleep(25 * time.Second)
 				progress := load.Progress()
 				t.Logf("result: %d refusals, %d held switches, %d step-downs", progress.Refusals, progress.SwitchesRefused, progress.StepDowns)
-				if progress.Joins < int64(audience.Viewers/2) { // The slowest lines need over 25 s for a segment.
-					t.Errorf("expected most viewers to start, got %d", progress.Joins)
+				sessions := load.ListSessions()
+				if len(sessions) != audience.Viewers || slices.ContainsFunc(sessions, func(session report.Session) bool { return session.Edge == "" }) {
+					t.Error("expected every viewer to be admitted")
 				}
-				if progress.Refusals > 0 || progress.Joins < int64(audience.Viewers*9/10) {
-					testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal and nearly all viewers to start, got %+v", progress))
+				// A slower line can need over 25 s for the handshake, two playlists and a segment of 9 Mbit.
+				capable := slices.DeleteFunc(slices.Clone(sessions), func(session report.Session) bool { return lines.DrawLine(session.Index).BitsPerSecond < 1e6 })
+				if waiting := slices.DeleteFunc(slices.Clone(capable), report.Session.HasStarted); len(waiting) > len(capable)/10 {
+					t.Errorf("expected nearly all of the %d viewers on lines of 1 Mbit/s or more to start, got %d who did not", len(capable), len(waiting))
+				}
+				// Only the last joins of the surge can outrun the evidence of room, and their first retry must succeed.
+				isRefusedAgain := func(session report.Session) bool { return session.Refusals > 1 }
+				if progress.Refusals > int64(audience.Viewers/10) || slices.ContainsFunc(sessions, isRefusedAgain) {
+					t.Errorf("expected at most a tenth of the viewers to be refused, and none twice, got %d refusals", progress.Refusals)
+				} else if progress.Refusals > 0 {
+					testutil.ExpectIntermittentFailure(t, "K27", fmt.Errorf("expected no refusal, got %d", progress.Refusals))
 				}
 				if cmp.Or(progress.SwitchesRefused, progress.StepDowns) != 0 {
 					t.Error("expected every rendition to be admitted")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/loadgen/loadtest"
 	"github.com/segrelay/segrelay/internal/localcluster"
 	"github.com/segrelay/segrelay/internal/testutil"
 	"github.com/segrelay/segrelay/internal/testutil/cluster"
@@ -157,9 +158,15 @@ func (h *household) checkSlowEdge(b bottleneck, remainingShare float64, isBursty
 	result := h.stopViewers()
 	healthy, settled := result.MergeSeconds(healthyAt, failedAt.Add(-2*time.Second)).Delay, result.MergeSeconds(failedAt.Add(3*time.Second), time.Now()).Delay
 	h.t.Logf("result: delay before the fault %v; from 3 s after its start %v", healthy, settled)
-	if !result.isUndisturbed() || settled.Quantile(0.999) > 2*healthy.Quantile(0.999) {
-		violation := fmt.Errorf("expected no stall, no refusal and at most twice the p99.9 delay; broken promises: %v", result.Err())
-		if remainingShare < 0.5 || b.name == "BusyCPU" {
+	if err := loadtest.CheckPromisesExceptStalls(result.Report); err != nil || result.startedCount != result.Viewers || result.Refusals > 0 {
+		h.t.Errorf("expected every viewer to start without a refusal; broken promises: %v", err)
+	}
+	if settled.Quantile(0.999) > 2*healthy.Quantile(0.999) {
+		h.t.Error("expected at most twice the p99.9 delay")
+	}
+	if result.stallCount > 0 {
+		violation := fmt.Errorf("expected no stall, got %d of %v in all", result.stallCount, result.stallTime)
+		if remainingShare < 0.5 {
 			testutil.ExpectIntermittentFailure(h.t, "K18", violation)
 		} else {
 			h.t.Error(violation)

@@ -22,8 +22,8 @@ HAProxy at 100 Mbit/s, none was refused, and the 10 earlier viewers stalled for 
 
 The tester's case now stalls nobody.
 
-**Open.** Players that poll, or that reload beside their download as hls.js does, show the end of a download only once it outlasts its segment. Most real players are of these kinds.
-The edge then reaches 1.1 to 1.4 times the proxy's capacity instead of all that is offered, and viewers of the highest rendition stall until the newest have stepped down.
+Players that poll, or that reload beside their download as hls.js does, show the end of a download only once it outlasts its segment. Most real players are of these kinds.
+With them the edge still reached 1.1 to 1.4 times the proxy's capacity, until it got [probes](#probes).
 
 | Tried for them, in the simulation | Result |
 |---|---|
@@ -51,7 +51,31 @@ These segments last 1 s. The times grow with the segment duration.
 **Tests.** `TestOverloadOfAProxyStallsNobody` in `internal/session` replaces the test that allowed 30 s of stalls, and passed with 20 seeds. `TestProxyWithRoomAdmitsEveryViewerWhoRetries` replaces the three
 cases that allowed no refusal behind a proxy, because a refusal now ranks below a stall. `TestJoinWaitsForEvidenceOfRoom` is in `internal/delivery`.
 The long tests `TestSurgeBehindAProxyWithoutALimitStallsNobody` and `TestEdgeFindsTheLimitOfAProxyThatFillsGradually` again allow no stall at all.
-`TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently` shows the open part.
 
 **Behind a traffic shaper,** four surges of three times the capacity at 1,000 joins a second stepped nobody down. Two had stalls, of 0.2 and 0.4 s in all, as had one of two on the machine's own link (0.1 s).
 The machine was shared, and these were not traced.
+
+## Probes
+
+Evenly spread polls leave a link without a queue until it is full, so no passive rule can warn in time. The edge now [creates a burst](../docs/admission.md#probes-behind-a-proxy) by delaying one playlist of each viewer.
+It delays the playlist and not the segment, which would lower the player's estimate of its bandwidth. From each timed download it computes what a fair link carried meanwhile, and takes the median.
+In the traces of a simulated proxy for 200 viewers, that was mostly within 10% of the capacity.
+
+| Attempt, in the simulation | Result |
+|---|---|
+| The burst's mean duration as the utilization | Right for blocking reloads. Only a part of the polls is in the burst, so they still reached 1.4 |
+| Growth by 15% after every burst that slowed nobody | Polling audiences crept up to 1.2 in several steps |
+| No growth until the burst's rate has risen | The noise of a dozen downloads kept some audiences at 6% of the capacity |
+| **No such growth once a burst of 12 downloads has shown 1.6 times the demand** | Chosen |
+
+With real processes, the polling case of the first table admitted 68 of 300 without a stall, at 70% of the capacity. The other cases had no stall either, at 73 to 77%, in one run each.
+A sweep of 432 simulated overloads covered six mixes of players, four kinds of lines, proxies for 30 and 200 viewers, and 1.4 to 1,000 joins a second. The constants were chosen on it.
+Audiences of blocking reloads stayed below 90% of the capacity. Of the 216 runs on the larger proxy, one exceeded its capacity.
+
+**Cost.** A probed segment arrives up to 0.75 durations later. On the full proxy, the p99 delay was 1.6 to 1.7 s in three of five runs, and 0.9 s in the others. An edge with room admitted 300 simulated households as fast as before.
+On lossy lines of 8 Mbit/s it needed 60 to 150 s instead of about 60.
+
+**Open.** A probe cannot delay viewers of parts, and times too few of a small audience that polls, above all if the polls have one phase. On the proxy for 30, audiences with such players reached up to 1.3 times its capacity in some runs.
+
+**Tests.** `TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently` in `internal/session` now allows no stall and no step-down, nor does the polling case of `TestSurgeBehindAProxyWithoutALimitStallsNobody`.
+`TestProbeDelaysOnePlaylistOfANearbyViewer` is in `internal/delivery`. `TestOverloadOfASmallProxyStallsNoPlayerThatPolls` shows the open part.

@@ -34,6 +34,7 @@ type evidence struct {
 	provenRate, recentRate float64
 	isDistant              bool
 	contention             contention
+	probed                 probedCapacity
 }
 
 // addSample takes a tick of length elapsed, which is 0 after a pause of the ticks.
@@ -44,6 +45,7 @@ func (e *evidence) addSample(receipts *byteLog, audience Audience, demandRate fl
 	receipts.eraseOlderSlots(maxReceiptAge, now)
 	e.recentRate, e.isDistant = receipts.computePeakRate(minEvidenceDuration, now), audience.IsDistant
 	e.provenRate = max(e.recentRate, e.provenRate*math.Exp(-elapsed.Seconds()/retestInterval.Seconds()))
+	e.probed.addSample(audience, demandRate, elapsed)
 	if e.provenRate <= assumedRate || demandRate <= assumedRate/2 {
 		e.contention = contention{}
 	} else if audience.IsPlaying { // An encoder outage neither confirms nor refutes it.
@@ -53,7 +55,9 @@ func (e *evidence) addSample(receipts *byteLog, audience Audience, demandRate fl
 
 // getRateLimit returns the capacity for joins and switches in bytes a second, or infinity if the path has not been full.
 func (e *evidence) getRateLimit() float64 {
-	if e.contention.holdDuration <= 0 {
+	if e.probed.isLimit {
+		return e.probed.rate
+	} else if e.contention.holdDuration <= 0 {
 		return math.Inf(1)
 	}
 	return e.provenRate / provenShare
@@ -67,9 +71,8 @@ func (c *Controller) AddUnconfirmedRate(byteRate int64) { c.unconfirmedRate.Add(
 func (c *Controller) LacksEvidence(claim Claim, measuredRate float64, heldDuration time.Duration) bool {
 	limits, reserved, evidence := c.limits.Load(), c.reserved.load(), &c.capacity.Load().evidence
 	reserved.count, reserved.joining = reserved.count+1, reserved.joining.add(claim.Demand)
-	isConfigured := limits.MaxViewers > 0 || limits.MaxBitsPerSecond > 0 // The operator has stated that so much fits.
 	isSmall := reserved.count <= 2 || reserved.count <= minViewerCount && heldDuration >= smallAudienceHoldDuration
-	if !limits.IsMeasured || isConfigured || isSmall || c.countRoom(reserved, claim.Demand, limits.getJoinPriority()) < 0 {
+	if !limits.needsEvidence() || isSmall || c.countRoom(reserved, claim.Demand, limits.getJoinPriority()) < 0 {
 		return false
 	}
 	scale, unconfirmedRate := measuredRate/max(claim.Demand.ByteRate, 1), float64(c.unconfirmedRate.Load())
@@ -80,5 +83,11 @@ func (c *Controller) LacksEvidence(claim Claim, measuredRate float64, heldDurati
 	}
 	// A proxy serves a player that fills its buffer like any other, so such a player counts twice.
 	isProven = isProven && totalRate+unconfirmedRate <= evidence.provenRate
-	return !isProven && totalRate > assumedRate && unconfirmedRate > nearbyGrowthRatio*confirmedRate
+	isProbed := reserved.count <= minProbedViewerCount || evidence.probed.allowsDemand(scale*reserved.sumExpectedDemand().ByteRate)
+	return !isProven && totalRate > assumedRate && (unconfirmedRate > nearbyGrowthRatio*confirmedRate || !isProbed)
+}
+
+// needsEvidence is false if the operator has stated how much fits.
+func (l *Limits) needsEvidence() bool {
+	return l.IsMeasured && l.MaxViewers == 0 && l.MaxBitsPerSecond == 0
 }

@@ -63,6 +63,9 @@ type Audience struct {
 	// faster are now as slow. Together they show a shared bottleneck which TCP does not see, such as one behind a proxy.
 	IsFallingBehind, IsSlowed bool
 	Downloads                 Downloads
+	// UntimedShare of the demand is nearby, keeps up, and does not show when its downloads end. Burst is nil unless a probe of it has just ended.
+	UntimedShare float64
+	Burst        *Burst
 	// ReceivedShare is the ratio of the rate that the viewers receive to the reserved one.
 	ReceivedShare float64
 	// SlowReaderShare of the demand cannot be fetched, because the viewers' own lines are slower than their renditions.

@@ -290,6 +290,11 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 	if result, isHeld := h.waitForLiveEdge(request, t, &reload, now); isHeld {
 		return result
 	}
+	if !reload.hasEnded && !reload.isBlocked {
+		if deadline := t.session.FindProbeDeadline(&prepared.media, prepared.listedAt, request.ReceivedAt, now); now.Before(deadline) {
+			return transport.Result{Wait: reload.changed, Deadline: deadline}
+		}
+	}
 	if identifyPlayer(request) == chromiumPlayer && !reload.hasEnded && !reload.isBlocked {
 		if result, isHeld := holdChromiumReload(request, t.session, &reload, now); isHeld {
 			return result

@@ -24,6 +24,8 @@ type audienceSample struct {
 	wasOnTime bool
 
 	totalRate, playingRate, distantRate, behindRate, fastRate, slowedRate, unfetchableRate float64
+	// untimedRate is that of admission.Audience.UntimedShare. measuredRate sums Media.MeasuredRate.
+	untimedRate, measuredRate float64
 	// receivedRate is the sum of the rates that they receive, and behindReceivedRate that of the ones that are falling behind.
 	receivedRate, behindReceivedRate    float64
 	behindCount, fastCount, slowedCount int
@@ -46,7 +48,10 @@ func (a *audienceSample) addSession(session *Session, now time.Time) {
 	}
 	if t.isDistant() {
 		a.distantRate += rate
+	} else if !session.receipts.isSequential && !t.wasBehind && t.requested.PartDuration == 0 {
+		a.untimedRate += rate
 	}
+	a.measuredRate += cmp.Or(session.reserved.MeasuredRate, rate)
 	if now.Sub(session.receipts.timedAt) < 2*duration {
 		a.downloads.addDownload(&session.receipts, rate)
 	}
@@ -81,9 +86,11 @@ func (a *audienceSample) computeMinSlowedShare() float64 {
 	return min(minSlowedShare+1.5/math.Sqrt(float64(a.fastCount)), 0.9)
 }
 
+func (a *audienceSample) isPlaying() bool { return 2*a.playingRate > a.totalRate }
+
 func (a *audienceSample) getAudience() admission.Audience {
 	return admission.Audience{
-		IsPlaying: 2*a.playingRate > a.totalRate, IsDistant: 2*a.distantRate > a.totalRate,
+		IsPlaying: a.isPlaying(), UntimedShare: a.untimedRate / max(a.totalRate, 1), IsDistant: 2*a.distantRate > a.totalRate,
 		IsFallingBehind: a.behindRate > minBehindShare*a.totalRate,
 		IsSlowed:        a.slowedRate > a.computeMinSlowedShare()*a.fastRate && a.slowedCount >= minSlowedCount,
 		Downloads:       a.downloads.getDownloads(a.totalRate),

@@ -24,24 +24,40 @@ func TestOverloadOfAProxyStallsNobody(t *testing.T) {
 	}
 }
 
-// These players' requests do not show when a download ends, until it outlasts its segment.
+// These players' requests do not show when a download ends, until it outlasts its segment or a probe delays it.
 func TestOverloadOfAProxyStallsNoPlayerThatReloadsIndependently(t *testing.T) {
-	for name, group := range map[string]viewerGroup{"Polling": {count: 300, arePolling: true}, "Concurrent": {count: 300, reloadConcurrently: true}} {
+	for name, groups := range map[string][]viewerGroup{
+		"Polling":           {{count: 300, arePolling: true}},
+		"Concurrent":        {{count: 300, reloadConcurrently: true}},
+		"GradualPolling":    {{count: 300, joinRate: 3, arePolling: true}},
+		"GradualConcurrent": {{count: 300, joinRate: 3, reloadConcurrently: true}},
+		"Mixed":             {{count: 100, arePolling: true}, {count: 100, reloadConcurrently: true}, {count: 100}},
+	} {
 		runSeeds(t, name, 1, func(t *testing.T, e *simulatedEdge) {
 			bottlenecks["Link"](e, 100)
 			e.hasProxy = true
-			e.addViewers(group)
-			peakShare := 0.0
-			for range 60 {
-				e.runFor(time.Second)
-				peakShare = max(peakShare, e.computeUsedShare())
+			for _, group := range groups {
+				e.addViewers(group)
 			}
-			if t.Logf("peak share %.2f", peakShare); peakShare > 1.5 {
-				t.Error("expected a demand of at most 1.5 times the capacity")
-			}
-			testutil.ExpectFailure(t, "K17", e.checkPromise(0))
+			e.runFor(60 * time.Second)
+			requirePromise(t, e, minUsedShare)
+			requireNobodyReduced(t, e)
 		})
 	}
+}
+
+// A probe can delay and time too few of these viewers, whose polls all have the same phase.
+func TestOverloadOfASmallProxyStallsNoPlayerThatPolls(t *testing.T) {
+	e := newSimulatedEdge(0, measuredLimits)
+	bottlenecks["Link"](e, 30)
+	e.hasProxy = true
+	e.addViewers(viewerGroup{count: 90, joinRate: 1, arePolling: true})
+	e.runFor(110 * time.Second)
+	var violation error
+	if count := countViewers(e.viewers, hasStalled); count > 0 {
+		violation = fmt.Errorf("expected no stall, got %d", count)
+	}
+	testutil.ExpectFailure(t, "K17", violation)
 }
 
 func TestProxyWithRoomAdmitsEveryViewerWhoRetries(t *testing.T) {

@@ -109,6 +109,7 @@ func (s *Session) recordReceipt(now time.Time) {
 	if t, r := &s.transfers, &s.receipts; !r.isRecorded {
 		r.isRecorded, r.receivedDuration = true, r.receivedDuration+cmp.Or(t.requested.PartDuration, t.requested.Duration)
 		s.table.controller.RecordReceipt(t.requestedBytes, t.getTransferStart(), now)
+		s.endProbedDownload(now)
 	}
 }
 

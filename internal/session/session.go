@@ -59,6 +59,7 @@ type Session struct {
 	buffer    playbackBuffer
 	transfers transferTimer
 	receipts  receiptState
+	probing   probeState
 	sentBytes byteCounter
 	// served is nil until SetServedPlaylist, which only one kind of player needs.
 	served *servedPlaylists
@@ -136,7 +137,7 @@ func (s *Session) HoldPlaylist(media *Media, deadline, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.classifyMedia(media, now).IsVariant {
-		s.heldUntil = deadline.Add(maxTimerDelay)
+		s.heldUntil, s.probing.hasBlocked = deadline.Add(maxTimerDelay), true
 		s.inferReceiptFromReload(media, now)
 	}
 }
@@ -187,6 +188,7 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.inferReceiptFromSegment(media, now)
 	s.transfers.beginTransfer(media, byteCount, roundTripTime, isStarting, now)
+	s.logProbedDownload(media, byteCount, now)
 	if isStarting {
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}

@@ -89,6 +89,9 @@ func describeVariant(ladder []float64, level int, msn uint64) *Media {
 	}
 }
 
+// runFor is excluded from the race detector, which would take most of the time. Each simulation has one goroutine.
+//
+//go:norace
 func (e *simulatedEdge) runFor(duration time.Duration) {
 	for range duration / simulationStep {
 		e.now = e.now.Add(simulationStep)
@@ -105,9 +108,8 @@ func (e *simulatedEdge) runFor(duration time.Duration) {
 		for _, viewer := range e.viewers {
 			if viewer.nextRequest != nil && !e.now.Before(viewer.requestAt) {
 				viewer.nextRequest(viewer)
-			} else if viewer.reloadConcurrently && viewer.remainingBytes > 0 && viewer.listedMSN < e.newestMSN {
-				viewer.listedMSN = e.newestMSN
-				viewer.session.RecordPlaylist(describeVariant(viewer.ladder, viewer.level, e.newestMSN), false, e.now)
+			} else if viewer.reloadConcurrently && viewer.remainingBytes > 0 && viewer.listedMSN < e.newestMSN && !viewer.isReloadDelayed() {
+				viewer.recordPlaylist()
 			}
 		}
 		e.startResponses()

@@ -128,7 +128,7 @@ func (v *simulatedViewer) requestPlaylist() {
 	}
 	switch verdict := v.session.RequestPlaylist(describeVariant(v.ladder, v.targetLevel, e.newestMSN), e.now); {
 	case verdict == admission.Admit:
-		v.level, v.nextRequest = v.targetLevel, (*simulatedViewer).receivePlaylist
+		v.level, v.nextRequest, v.polledAt = v.targetLevel, (*simulatedViewer).receivePlaylist, e.now.Add(simulationStep)
 		if !v.arePolling && v.nextMSN > e.newestMSN {
 			v.session.HoldPlaylist(describeVariant(v.ladder, v.level, e.newestMSN), v.sentAt.Add(3*time.Second), e.now)
 		}
@@ -146,10 +146,25 @@ func (v *simulatedViewer) receivePlaylist() {
 	if !v.arePolling && v.nextMSN > e.newestMSN && e.now.Sub(v.sentAt) < 3*time.Second {
 		return
 	}
-	v.session.RecordPlaylist(describeVariant(v.ladder, v.level, e.newestMSN), false, e.now)
-	v.listedMSN, v.nextMSN = e.newestMSN, cmp.Or(v.nextMSN, e.newestMSN+1-holdBackCount)
-	v.polledAt = e.now
+	if v.isReloadDelayed() {
+		return
+	}
+	v.recordPlaylist()
+	v.nextMSN = cmp.Or(v.nextMSN, e.newestMSN+1-holdBackCount)
 	v.continuePlayback()
+}
+
+func (v *simulatedViewer) recordPlaylist() {
+	e, media := v.edge, describeVariant(v.ladder, v.level, v.edge.newestMSN)
+	v.session.RecordPlaylist(media, false, e.now)
+	if v.listedMSN = e.newestMSN; v.reloadConcurrently {
+		v.session.HoldPlaylist(media, e.now.Add(3*time.Second), e.now)
+	}
+}
+
+func (v *simulatedViewer) isReloadDelayed() bool {
+	e := v.edge
+	return e.table.probe.Load() != nil && e.now.Before(v.session.FindProbeDeadline(describeVariant(v.ladder, v.level, e.newestMSN), e.nextSegmentAt.Add(-time.Second), v.sentAt, e.now))
 }
 
 func (v *simulatedViewer) continuePlayback() {

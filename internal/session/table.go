@@ -31,6 +31,10 @@ type Table struct {
 	sharedRate, downloadRate float64
 	// behindAt is the latest Tick at which a session was behind, and onTimeAt the latest that was minOnTimeDuration after it.
 	behindAt, onTimeAt time.Time
+	// probe is nil between two probes.
+	probe atomic.Pointer[burstProbe]
+	// probesPolls is burstProbe.timesPolls of the next one.
+	probesPolls bool
 	// hasExcess is true if the previous Tick marked sessions.
 	hasExcess bool
 }
@@ -117,6 +121,7 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 		t.onTimeAt = now
 	}
 	audience := sample.getAudience()
+	audience.Burst = t.advanceProbe(&sample, now)
 	t.downloadRate = sample.downloads.computeMeanRate()
 	if t.sharedRate = sample.computeSharedRate(); audience.IsFallingBehind && audience.IsSlowed {
 		t.interruptedUntil = now.Add(minIdleTimeout)

@@ -28,8 +28,6 @@ type overloadScenario struct {
 	isLongOnly        bool
 	// allowsTimeouts is for joins that arrive faster than the CPU can do their handshakes.
 	allowsTimeouts bool
-	// stallBugID is the open bug because of which viewers stall, or empty.
-	stallBugID string
 }
 
 func listOverloadScenarios() []overloadScenario {
@@ -81,9 +79,7 @@ func runOverload(t *testing.T, edge *localcluster.Node, scenario overloadScenari
 func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overloadScenario) {
 	t.Logf("result: %d of %d admitted, %d refusals, %d switches, %d held back, %d stalls, delay %v", report.Joins, report.Viewers,
 		report.Refusals, report.Switches, report.SwitchesRefused, report.Stalls, report.Delay)
-	if scenario.stallBugID != "" {
-		testutil.ExpectFailure(t, scenario.stallBugID, report.Err())
-	} else if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 && !scenario.allowsTimeouts || report.Refusals == 0 {
+	if err := report.Err(); err != nil || report.Stalls != 0 || report.Errors != 0 && !scenario.allowsTimeouts || report.Refusals == 0 {
 		t.Errorf("expected refusals and no violation, stall or error, got %v\n%v", err, report)
 	}
 	if scenario.allowsTimeouts && report.Errors != 0 {
@@ -98,9 +94,6 @@ func requireOnlyJoinsRefused(t *testing.T, report *report.Report, scenario overl
 func TestSurgeBehindAProxyWithoutALimitStallsNobody(t *testing.T) {
 	testutil.RequireLongMode(t)
 	for _, scenario := range listOverloadScenarios() {
-		if scenario.options.PollingFraction > 0 {
-			scenario.stallBugID = "K17"
-		}
 		t.Run(scenario.name, func(t *testing.T) { runProxyOverload(t, scenario, 0) })
 	}
 }

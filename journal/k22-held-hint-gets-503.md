@@ -1,15 +1,17 @@
-# K22: held requests of watching viewers get 503 when parents are slow
+# K22: held requests of watching viewers got 503 when parents were slow
 
-**Found in** [the promise check's seed 13011](promise-traces.md). It is still open.
+**Found in** [the promise check's seed 13011](promise-traces.md).
 
 **Symptom.** The checker paused for 0.9 s on a starved machine. One edge then answered five held preload hints with `503 isolated`.
 
-**Cause,** from the code and a unit test; the seed was not replayed. While a stream lags, `waitForSegment` refuses a held request if the session has a backup and another edge reports room. That is deliberate:
-a player that waits for a hint follows no redirect of its reload, and parts are never redirected. If the lag is brief or common to all edges, the error gains nothing.
+**Cause,** from the code and a unit test; the seed was not replayed. While a stream lagged, `waitForSegment` refused a held request if the session had a backup and any edge reported room. A player that waits
+for a hint follows no redirect of its reload, so only an error moves it. But the reports travel through the same late parents, and if the lag is common, the backup refuses the player too.
 
-**Options,** none of which was built, for lack of time.
+**Fix.** The edge first asks the session's other edge, with the signed call `lag/`, whether its playlist ends any later. It holds the request while the answer is no, and asks again every 0.1 s.
+All requests for a rendition share one call. Without an answer in 0.2 s it refuses as before, because its own link may have failed. Earlier releases answer 404, which counts the same.
 
-- Holding the request would leave the viewers of parts on an edge whose link has really failed, until it is isolated.
-- The edge could first [ask the backup](n92-cut-off-zone-serves-stale-playlist.md) whether it serves the stream in time. That adds a handshake to a move for which such a viewer has under a second.
+**Rejected.** Always holding the request would leave the viewers of parts on a failed edge until it is isolated. Comparing states instead of playlists fails when both edges notice the lag at different times.
 
-**Test.** `TestHeldPreloadHintSurvivesABriefLagOfTheParents` in `internal/delivery` is expected to fail.
+**Cost.** The move off an edge that really lags takes one call longer, and at most 0.2 s.
+
+**Tests.** `TestHeldPreloadHintSurvivesABriefLagOfTheParents`, `TestHeldPreloadHintEndsOnceTheOtherEdgeIsAhead` and `TestHeldPreloadHintEndsIfTheOtherEdgeIsUnreachable` in `internal/delivery`.

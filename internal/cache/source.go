@@ -34,8 +34,10 @@ type LiveStatus struct {
 type Fault struct {
 	// IsCutOff is true if the node has lacked an origin for so long that any other node in the same state has noticed it.
 	IsCutOff bool
-	// OversizedStream names a stream that arrives too slowly while another is timely, at a rate that the node's link has never carried.
+	// OversizedStream names a stream that arrives too slowly, at a rate that the node's link has never carried.
 	OversizedStream string
+	// IsCommon is set only in the result of a comparison, if no compared edge can fetch OversizedStream.
+	IsCommon bool
 }
 
 // Source fills a Store. Its methods never block, and any number of calls cause at most one upstream

@@ -55,14 +55,19 @@ func (h *Handler) warmBackup(t *target, stream string, now time.Time) {
 		return
 	}
 	checkedAt.Store(now.Unix())
-	claims := readClaims(t.token)
-	otherID := claims.backup
-	if otherID == h.router.GetSelf().ID {
-		otherID = claims.home
-	}
+	otherID := h.getOtherEdgeID(t.token)
 	// A stream that this edge cannot carry must not congest the backup's link too.
 	backup, isHealthy, _ := h.router.Find(otherID)
 	if isHealthy && h.options.Source.StreamState(stream) == cache.StateServing && h.followCalls.reserveCall(backupStream{otherID, stream}, now) {
 		go h.callEdge(backup, followCall+stream, now)
 	}
+}
+
+// getOtherEdgeID returns the backup edge of token's session, or its home edge if this is the backup.
+func (h *Handler) getOtherEdgeID(token string) routing.EdgeID {
+	claims := readClaims(token)
+	if claims.backup == h.router.GetSelf().ID {
+		return claims.home
+	}
+	return claims.backup
 }

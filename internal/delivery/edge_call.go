@@ -33,6 +33,12 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	if stream, isComparison := strings.CutPrefix(call, comparisonCall); isComparison {
 		return h.serveFaultComparison(stream, now)
 	}
+	if stream, isComparison := strings.CutPrefix(call, isolationCall); isComparison {
+		return h.serveIsolationCall(stream)
+	}
+	if arguments, isComparison := strings.CutPrefix(call, lagCall); isComparison {
+		return h.serveLagComparison(arguments)
+	}
 	if stream, isFollow := strings.CutPrefix(call, followCall); isFollow {
 		h.options.Source.Follow(stream)
 		return respond(h.responses.healthy)

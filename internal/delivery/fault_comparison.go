@@ -15,6 +15,8 @@ import (
 const (
 	// comparisonCall gets 200 from an edge that reaches an origin, and serves the stream whose name follows, if any.
 	comparisonCall = "upstream/"
+	// isolationCall gets 200 from an edge that reaches an origin, but is isolated for the stream whose name follows.
+	isolationCall = "isolated/"
 	// comparedEdgeCount edges are asked every comparisonInterval. Others replace them after comparisonRoundCount rounds without a 200.
 	comparedEdgeCount    = 3
 	comparisonInterval   = 500 * time.Millisecond
@@ -43,8 +45,11 @@ func (h *Handler) runFaultComparison() {
 			source.SetLocalFault(cache.Fault{})
 			edges, remainingRoundCount = h.settings.Load().drawComparedEdges(), comparisonRoundCount
 		}
-		if h.callAnyEdge(edges, comparisonCall+fault.OversizedStream) {
+		if h.callEdges(edges, comparisonCall+fault.OversizedStream, true) {
 			source.SetLocalFault(fault)
+			remainingRoundCount = comparisonRoundCount
+		} else if fault.OversizedStream != "" && len(edges) > 0 && !h.callEdges(edges, isolationCall+fault.OversizedStream, false) {
+			source.SetLocalFault(cache.Fault{OversizedStream: fault.OversizedStream, IsCommon: true})
 			remainingRoundCount = comparisonRoundCount
 		}
 		select {
@@ -69,14 +74,14 @@ func (s *Settings) drawComparedEdges() []routing.Edge {
 	return slices.Concat(firstOfZones, others)[:min(len(s.OtherEdges), comparedEdgeCount)]
 }
 
-// callAnyEdge sends call to all edges at once, and reports whether any answers 200.
-func (h *Handler) callAnyEdge(edges []routing.Edge, call string) bool {
+// callEdges sends call to all edges at once, and reports whether callEdge returns awaitedResult for any.
+func (h *Handler) callEdges(edges []routing.Edge, call string, awaitedResult bool) bool {
 	results := make(chan bool, len(edges))
 	for _, edge := range edges {
 		go func() { results <- h.callEdge(edge, call, time.Now()) }()
 	}
 	for range edges {
-		if <-results {
+		if <-results == awaitedResult {
 			return true
 		}
 	}
@@ -90,6 +95,14 @@ func (h *Handler) serveFaultComparison(streamName string, now time.Time) transpo
 		(source.StreamState(streamName) != cache.StateServing || h.inspectRenditions(h.options.Store.Stream(streamName), recentGap, now).highest == nil)
 	if lacksStream || h.findUnhealthyReason() != 0 || source.GetLiveStatus().LacksOrigin {
 		return respond(h.responses.errors[reasonIsolated].choose())
+	}
+	return respond(h.responses.healthy)
+}
+
+// serveIsolationCall answers isolationCall.
+func (h *Handler) serveIsolationCall(streamName string) transport.Result {
+	if source := h.options.Source; source.StreamState(streamName) != cache.StateIsolated || source.GetLiveStatus().LacksOrigin {
+		return respond(h.responses.errors[reasonNotFound].choose())
 	}
 	return respond(h.responses.healthy)
 }

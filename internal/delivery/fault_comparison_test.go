@@ -70,3 +70,16 @@ func TestOversizedStreamIsALocalFaultOnlyWhileAnotherEdgeServesIt(t *testing.T) 
 		source.requireLocalFault(t, fault)
 	})
 }
+
+func TestOversizedStreamIsACommonFaultOnlyWhileTheOtherEdgesAreIsolatedForIt(t *testing.T) {
+	for isolatedStream, expected := range map[string]cache.Fault{"final": {OversizedStream: "final", IsCommon: true}, "other": {}} {
+		synctest.Test(t, func(t *testing.T) {
+			f, other := newFixture(t), newColdFixture(t, "edge-2")
+			other.source.isolatedStream = isolatedStream
+			source := f.useFaultySource(cache.LiveStatus{Fault: cache.Fault{OversizedStream: "final"}})
+			f.handler.prober.client.Transport = calledEdge{other.handler}
+			f.handler.startFaultComparison()
+			source.requireLocalFault(t, expected)
+		})
+	}
+}

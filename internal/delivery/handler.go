@@ -78,7 +78,7 @@ type Source interface {
 	FindLiveEdge(stream, rendition string, since time.Time) (cache.LiveEdge, <-chan struct{})
 	// GetLiveStatus does not block.
 	GetLiveStatus() cache.LiveStatus
-	// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have, or the zero value. It does not block.
+	// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have, one with IsCommon, or the zero value. It does not block.
 	SetLocalFault(fault cache.Fault)
 }
 
@@ -120,6 +120,8 @@ type Handler struct {
 	followCalls                followCalls
 	// isComparingFault is true while runFaultComparison runs.
 	isComparingFault atomic.Bool
+	// lagComparisons maps a lagKey to its *lagComparison.
+	lagComparisons sync.Map
 	// incompleteSince maps a missingRendition to the time at which a join first found it missing.
 	incompleteSince sync.Map
 }

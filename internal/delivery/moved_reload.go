@@ -31,6 +31,15 @@ func (e listedEnd) precedes(other listedEnd) bool {
 // readListedEnd returns the zero value if query has no valid listedParameter.
 func readListedEnd(query string) listedEnd {
 	text, _ := findQueryValue(query, listedParameter)
+	return parseListedEnd(text)
+}
+
+func (e listedEnd) String() string {
+	return strconv.FormatUint(e.msn, 10) + "." + strconv.Itoa(e.partCount)
+}
+
+// parseListedEnd is the inverse of listedEnd.String. An invalid number is 0.
+func parseListedEnd(text string) listedEnd {
 	msnText, partText, _ := strings.Cut(text, ".")
 	msn, _ := parsePosition(msnText, segment.MaxMSN)
 	partCount, _ := parsePosition(partText, segment.MaxPartCount)
@@ -58,7 +67,7 @@ func (h *Handler) addListedEnd(request *transport.Request, t *target) *transport
 	}
 	pairs := slices.DeleteFunc(strings.Split(request.Query, "&"), func(pair string) bool { return strings.HasPrefix(pair, listedParameter+"=") })
 	extended := *request
-	extended.Query = strings.Join(append(pairs, listedParameter+"="+strconv.FormatUint(end.msn, 10)+"."+strconv.Itoa(end.partCount)), "&")
+	extended.Query = strings.Join(append(pairs, listedParameter+"="+end.String()), "&")
 	return &extended
 }
 
@@ -107,7 +116,9 @@ func (h *Handler) waitForLiveEdge(request *transport.Request, t *target, reload 
 		if answered != nil {
 			return transport.Result{Wait: answered, Deadline: now.Add(pingRetryInterval)}, true
 		}
-		arriving.liveEdge = listedEnd{liveEdge.MSN, liveEdge.PartCount}
+		if arriving.liveEdge.msn = liveEdge.MSN; t.fileName == playlist.PartPlaylistName {
+			arriving.liveEdge.partCount = liveEdge.PartCount
+		}
 		request.State = arriving
 	}
 	return transport.Result{Wait: reload.changed, Deadline: deadline}, reload.end.precedes(arriving.liveEdge)

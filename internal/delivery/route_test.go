@@ -215,6 +215,7 @@ func TestShorterLagForwardsOnlyViewersOfParts(t *testing.T) {
 	reload := f.start(partViewer+"low/parts.m3u8?_HLS_msn=111&_HLS_part=0", transport.Request{}).requireHeld()
 	hint := f.start(partViewer+"low/"+f.sealPart("low", 111, 0).FileName(), transport.Request{}).requireHeld()
 	f.source.state = cache.StateLaggingForParts
+	f.recordLocalLag("low")
 	f.store.Notify()
 	hint.finishAfter(0, 503)
 	reload.finishAfter(0, 302)
@@ -226,6 +227,7 @@ func TestLaggingEdgeEndsTheWaitForMediaThatItLacks(t *testing.T) {
 	f.reportOtherEdges(loadWithRoom)
 	session := f.join("")
 	f.source.laggingStream, f.source.mayArrive = "final", true
+	f.recordLocalLag("low")
 	f.get(f.getSegmentPath(session, "low", 109), 200)
 	f.get(f.getSegmentPath(session, "low", 110), 503)
 	f.reportOtherEdges(routing.Load{IsHealthy: true})

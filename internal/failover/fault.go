@@ -43,7 +43,7 @@ func (p *Policy) checkSlowLink(decision *Decision, localFault cache.Fault) bool 
 	if isCurrent {
 		p.carriedByteRate = max(p.carriedByteRate, p.sumDeliveredRates())
 	}
-	if slowStream == "" || !decision.HasTimelyStream || float64(byteRate) <= requiredSpeed*float64(p.carriedByteRate) {
+	if slowStream == "" || float64(byteRate) <= requiredSpeed*float64(p.carriedByteRate) {
 		return slowStream != ""
 	}
 	decision.Fault.OversizedStream = slowStream

@@ -63,3 +63,19 @@ func TestStreamThatTheLinkNeverCarriedDoesNotIsolateTheNode(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyStreamIsolatesTheNodeUnlessNoEdgeCanFetchIt(t *testing.T) {
+	h := startHarness(t)
+	h.editInput = func(input Input) {
+		for _, observation := range input.Watches {
+			observation.Announcement.Streams[testKey.Stream][testKey.Rendition] = peer.Range{Last: 11, Newest: 11, ByteRate: 1e9}
+		}
+		input.Heads[testKey] = Head{NextMSN: 11, IsReceiving: true}
+	}
+	isolatedStreams := map[string]bool{testKey.Stream: true}
+	h.run(behindTimeout + 2*UpdateInterval)
+	h.expectIsolation(true, isolatedStreams)
+	h.localFault = cache.Fault{OversizedStream: testKey.Stream, IsCommon: true}
+	h.run(UpdateInterval)
+	h.expectIsolation(false, isolatedStreams)
+}

@@ -132,7 +132,9 @@ func (p *Policy) updateIsolation(decision *Decision, localFault cache.Fault) {
 	}
 	decision.HasTimelyStream = p.hasTimelyStream()
 	hasSlowLink := p.checkSlowLink(decision, localFault)
-	decision.Isolated = decision.Disconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream
+	// Without a timely stream, only the other edges can show that the link works. A failed link may keep them from answering.
+	isCommon := localFault.IsCommon && localFault.OversizedStream == decision.Fault.OversizedStream
+	decision.Isolated = decision.Disconnected || hasSlowLink || len(decision.IsolatedStreams) > 0 && !decision.HasTimelyStream && !isCommon
 }
 
 // awaitFailover withholds LagForParts until another parent has had catchUpTimeout to end it. A parent's short pause would

@@ -110,7 +110,7 @@ type Input struct {
 	Heads map[Key]Head
 	// Lateness is how long after its scheduled time this update runs.
 	Lateness time.Duration
-	// LocalFault is the last Decision.Fault that another edge was found not to have, or the zero value.
+	// LocalFault is the last Decision.Fault that another edge was found not to have, one with IsCommon, or the zero value.
 	LocalFault cache.Fault
 }
 
@@ -179,7 +179,7 @@ type Decision struct {
 	// HasTimelyStream is true if a stream advances and is not isolated.
 	HasTimelyStream bool
 	// Isolated is true if the fault is the node's and not a stream's: it is Disconnected, or it has an
-	// isolated stream and either a failed link or no other stream that advances.
+	// isolated stream and either a failed link or no other stream that advances, unless that stream is too large for every edge.
 	Isolated bool
 }
 

@@ -157,7 +157,7 @@ func (u *Upstream) Report(topic string, value json.RawMessage) {
 	})
 }
 
-// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have. The zero value withdraws it.
+// SetLocalFault records a cache.LiveStatus.Fault that another edge does not have, or one with IsCommon. The zero value withdraws it.
 func (u *Upstream) SetLocalFault(fault cache.Fault) {
 	u.post(func() { u.localFault = fault })
 	u.schedulePass()

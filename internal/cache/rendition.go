@@ -212,6 +212,20 @@ func (r *Rendition) publish(next *snapshot) {
 	if next.window != nil && (previous == nil || previous.Ended != next.window.Ended) {
 		r.store.changed.Notify()
 	}
+	if next.window != nil && (previous == nil || previous.Last().IsWithdrawn() && !next.window.Last().IsWithdrawn()) {
+		r.notifyOtherRenditions(next.head.Stream)
+	}
+}
+
+// notifyOtherRenditions wakes the waiters of the other renditions of streamName, which r may replace.
+func (r *Rendition) notifyOtherRenditions(streamName string) {
+	if stream := r.store.Stream(streamName); stream != nil {
+		for _, other := range stream.Renditions {
+			if other != r {
+				other.notifyWaiters()
+			}
+		}
+	}
 }
 
 // evict keeps at most RetainedSegments entries up to the head, as many above it, and as many superseded ones.

@@ -66,3 +66,14 @@ func (h *Handler) isRestartAnnounced(rendition *cache.Rendition) bool {
 	head := rendition.Head()
 	return head.Kind == segment.KindEnd && h.options.Source.IsAnnounced(head.Stream, head.Rendition, head.MSN+1)
 }
+
+// isSuperseded reports whether last, the newest media of its rendition, is from before an encoder restart that has removed that
+// rendition. Its gaps follow only after a timeout. The time between the records excludes an encoder that runs beside another.
+func isSuperseded(stream *cache.Stream, last *segment.Segment) bool {
+	newest := findNewestRecord(stream)
+	if newest == nil || last.Kind != segment.KindMedia || last.LastDeclaration != nil || newest.Multivariant.HasRendition(last.Rendition) {
+		return false
+	}
+	epochOrder := newest.Epoch.Compare(last.Epoch)
+	return epochOrder > 0 || epochOrder == 0 && newest.DiscontinuitySequence > last.DiscontinuitySequence && newest.IngestedAt.Sub(last.IngestedAt) >= last.Duration
+}

@@ -181,7 +181,7 @@ func (o *deliveryObserver) ObserveDelivery(delivery transport.Delivery) {
 func (h *Handler) findRendition(t *target) (*cache.Rendition, <-chan struct{}) {
 	changed := h.options.Store.Changed()
 	if rendition := h.options.Store.Rendition(t.stream, t.rendition); rendition != nil {
-		if rendition.Head().IsWithdrawn() {
+		if head := rendition.Head(); head.IsWithdrawn() || isSuperseded(h.options.Store.Stream(t.stream), head) {
 			rendition = cmp.Or(h.findFileHolder(t), rendition)
 		}
 		return rendition, rendition.Changed()
@@ -198,7 +198,7 @@ func (h *Handler) waitForSegment(request *transport.Request, t *target, msn uint
 	case state == cache.StateCatchingUp:
 		return h.waitOrRefuse(request, changed, missTimeout, reasonCatchingUp, now)
 	case t.session != nil && h.isLaggingFor(t) && readClaims(t.token).backup != 0 && h.canRedirect() && h.router.HasSessionRoom():
-		return h.refuse(request, reasonIsolated, now) // A player that waits for a preload hint follows no redirect of its reload.
+		return h.refuseIfLagIsLocal(request, t, changed, now)
 	case state == cache.StateIsolated:
 		return h.waitOrRefuse(request, changed, speculativeTimeout, reasonIsolated, now)
 	case !mayArrive:

@@ -195,6 +195,11 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 			return reload{}, result
 		}
 	}
+	if !window.Ended && isSuperseded(h.options.Store.Stream(t.stream), window.Last()) {
+		if result, isDiverted := h.followRename(request, t, rendition, window, now); isDiverted {
+			return reload{}, result
+		}
+	}
 	if result, isHeld := h.waitForRedirectedMSN(request, rendition, window, changed, now); isHeld {
 		return reload{}, result
 	}

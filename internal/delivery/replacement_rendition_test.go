@@ -155,3 +155,28 @@ func TestRedirectedScriptGetsPartsWithTheirDirectory(t *testing.T) {
 	renamed.appendRecords(segment.KindGap, 2, "high")
 	requireHeader(t, f.start(session+"high/parts.m3u8?_HLS_msn=105", scriptRequest).finish(302), "Location", "../hd/parts.m3u8?_HLS_msn=105&segrelay-replacement=1")
 }
+
+func TestViewersFollowARenameBeforeTheGaps(t *testing.T) {
+	f := newColdFixture(t, "edge-1")
+	f.startRun(0, 100, "high", "german").appendRecords(segment.KindMedia, 5, "high", "german")
+	session := f.join("")
+	video := f.start(session+"high/index.m3u8?_HLS_msn=105", transport.Request{}).requireHeld()
+	audio := f.start(session+"german/index.m3u8?_HLS_msn=105", transport.Request{}).requireHeld()
+	restartedAt := f.now.Add(time.Second)
+	f.startRun(1, 105, "hd", "deutsch").appendRecords(segment.KindMedia, 1, "hd", "deutsch")
+	requireHeader(t, video.finish(302), "Location", "../hd/index.m3u8?_HLS_msn=105")
+	requireHeader(t, audio.finish(302), "Location", "../deutsch/index.m3u8?_HLS_msn=105")
+	if f.now.After(restartedAt) {
+		t.Errorf("expected the redirects with the first new segment, got them %v later", f.now.Sub(restartedAt))
+	}
+	f.get(session+"high/"+f.store.Rendition("final", "hd").Head().FileName(), 200)
+}
+
+func TestViewersOfAConnectionThatIsLateAfterARestartStay(t *testing.T) {
+	f := newColdFixture(t, "edge-1")
+	f.startRun(0, 100, "high", "low").appendRecords(segment.KindMedia, 5, "high", "low")
+	path := f.join("") + "high/index.m3u8"
+	f.startRun(1, 105, "low").appendRecords(segment.KindMedia, 2, "low")
+	f.start(path, ffmpegRequest).finishAfter(0, 200)
+	f.start(path, transport.Request{FetchDestination: "empty"}).finishAfter(0, 200)
+}

@@ -52,6 +52,18 @@ func (h *Handler) divertFromGaps(request *transport.Request, t *target, renditio
 	return h.refuse(request, reasonRenditionStopped, now), true
 }
 
+// followRename is divertFromGaps for a rendition for which isSuperseded is true. It redirects only if every candidate has a new name.
+func (h *Handler) followRename(request *transport.Request, t *target, rendition *cache.Rendition, window *cache.Window, now time.Time) (transport.Result, bool) {
+	offer := h.inspectRenditions(h.options.Store.Stream(t.stream), getToleratedGapLevel(request), now)
+	candidates := slices.Concat(offer.listReplacementVariants(window.Last()), offer.listReplacementAlternates(window.Last()))
+	index := slices.IndexFunc(candidates, func(name string) bool { return continuesNumbers(offer.windows[name], window) })
+	// A player may remember the redirect, so it must not lead to the second best only because the best is a moment later.
+	if index < 0 || h.isLoadingLadder(offer) || slices.ContainsFunc(candidates, window.Last().GetDeclaration().HasRendition) {
+		return transport.Result{}, false
+	}
+	return h.redirectToReplacement(request, t, rendition, offer.stream.Renditions[candidates[index]], now)
+}
+
 // isSingleVariantPlayer is true for the players that do not change the variant after an error.
 func isSingleVariantPlayer(kind player) bool { return kind != standardPlayer && kind != scriptPlayer }
 

@@ -16,7 +16,13 @@ In both, a polling viewer's playlist ended one segment earlier than before.
 
 **Cost.** Such a restart lists up to one segment later. Such a first reload takes one more round trip to a parent.
 
-**Not covered.** A relay whose reachable parents all stay cut off, while no edge reaches an origin, lists what it can get. A CDN may answer from its cache.
+**What remains in the guarantees.** The redirect to a CDN is [fixed too](row-w7-playlist-at-backup-or-cdn.md).
+
+| Case | Why it stays |
+|---|---|
+| Every parent that a restarted relay can reach stays cut off, and no edge reaches an origin | It takes several failures in one tier |
+| The writer fails with every holder of an unsaved segment in the two upper tiers | No reachable node above has the segment or knows of it, so nothing tells this from an outage of the encoder. The only alternative is to list nothing during every such outage. A standby ends it with its takeover |
+| A node is more than 30 segments behind | Its numbers jump forward, and so still increase |
 
 **Tests.** `TestRestartedRelayWithoutItsUsualWatchesWaitsForNews` and `TestLiveEdgeIsKnownOnlyAfterAParentHasAnswered` in `internal/upstream`; `TestPlaylistDoesNotMoveBackAtALaggingBackup` and
 `TestPlaylistDoesNotMoveBackWhenAViewerReturnsToItsEdge` in `internal/delivery`.

@@ -16,6 +16,9 @@ import (
 
 const cdnDirectory = "/cdn/"
 
+// listedKeyRetention is the number of segments after which every cached playlist has passed a listedParameter.
+const listedKeyRetention = 10
+
 // A cache shares a response among all players, so the URL names the form that a player needs. The edge
 // adds formParameter when it redirects the player.
 const formParameter, chromiumFormName, gstreamerFormName = "player", "chromium", "gstreamer"
@@ -113,6 +116,14 @@ func (h *Handler) serveSharedMediaPlaylist(request *transport.Request, t *target
 	if reload.prepared == nil {
 		return result
 	}
+	if result, isHeld := h.waitForListedEnd(request, t, &reload, now); isHeld {
+		return result
+	}
+	if awaitedMSN := readListedEnd(request.Query).msn; awaitedMSN != 0 && awaitedMSN+listedKeyRetention < reload.end.msn {
+		// A player that remembers the redirect would otherwise keep a cache key of its own.
+		location := transport.HeaderField{Name: "Location", Value: appendQuery(t.fileName, request, nil, listedParameter, "CMCD")}
+		return respond(newResponse(http.StatusFound, "", formatSharedLifetime(time.Minute), nil, location))
+	}
 	// The lifetimes are those of HLS appendix B.1.
 	prepared, lifetime := reload.prepared, reload.prepared.targetDuration/2
 	if reload.isBlocked {
@@ -175,6 +186,9 @@ func (h *Handler) overflowSession(request *transport.Request, t *target, now tim
 		return h.refuse(request, reasonReserveFull, now)
 	}
 	h.metrics.overflows.Inc()
+	if _, isBlocking := findQueryValue(request.Query, "_HLS_msn"); !isBlocking {
+		request = h.addListedEnd(request, t) // The cached playlist may end before the player's.
+	}
 	// fromParameter would give the viewers of each second their own cache key, and CMCD each request.
 	location := appendQuery(settings.CDN.URL+cdnDirectory+t.stream+"/"+t.rendition+"/"+t.fileName, request, nil, "CMCD", fromParameter)
 	return respond(newRedirect(appendPlayerForm(location, request)))

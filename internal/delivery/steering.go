@@ -94,16 +94,26 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	}
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
+	// Shaka Player avoids a host for 60 s after an error, and uses any other listed pathway instead, even a failed one. If none is
+	// left it returns to the home pathway, and it takes an absolute domain name for another host.
+	listsOnlySelf := prefersSelf && isBrowserScript(request) && (hasOtherExited || hasCurrentReports && h.isEdgeDown(otherID))
 	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request), now.Sub(claims.issuedAt)) {
 		edge := other
 		if listed.isBackup != isHome {
 			edge = h.settings.Load().Self
+		} else if listsOnlySelf {
+			continue
 		}
 		if manifest.PathwayPriority = append(manifest.PathwayPriority, listed.String()); listed.cloneNumber != 0 {
 			manifest.PathwayClones = append(manifest.PathwayClones, listed.describeClone(edge.URL))
 		}
 	}
 	nextServer := h.settings.Load().Self
+	if listsOnlySelf && !isHome {
+		if clone, isDomainName := describeAbsoluteClone(nextServer.URL); isDomainName {
+			manifest.PathwayPriority, manifest.PathwayClones = append(manifest.PathwayPriority, clone.ID), append(manifest.PathwayClones, clone)
+		}
+	}
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
 		if isOtherHealthy || exists && isHome && !hasOtherExited && !h.isEdgeDown(otherID) {

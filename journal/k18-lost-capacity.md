@@ -1,13 +1,29 @@
 # K18: viewers stall when an edge loses 75% of its CPU or link, and a 410 ends ffmpeg and mpv
 
-**Mostly open.** It comes from [slow-edge](slow-edge.md).
+**Partly fixed.** It comes from [slow-edge](slow-edge.md).
 
-**Fixed in part.** A late edge chose its newest sessions for a step-down whatever their player. ffmpeg and mpv cannot switch, so they now follow all other viewers.
-`TestPlayerThatCannotSwitchStepsDownLast` in `internal/delivery` shows that. They still get 410 if the others do not suffice, because everybody would stall otherwise.
-The cost is that older viewers move or step down in their place.
+## ffmpeg and mpv
 
-**Open.** The edge has promised a burst before it can know of the loss. At 70% full and a quarter of the speed, that burst takes 2.8 s, and a player's buffer has 2 s to spare.
-[slow-edge](slow-edge.md#options-that-lost) lists what was tried. No further attempt was made. `TestSuddenLossOfMostCapacityStallsNobody` in `internal/session` shows it.
+**Cause.** A late edge refused the rendition being played with 410, whatever the player. These two cannot switch, and end on any failed reload. So did a full backup that had room only for the lowest rendition.
 
-`TestViewersLeaveASlowEdgeDuringASurge` again has the cases in which the other edges fill with the slow one, as `BusyCPU`, marked as failing now and then. They were not run.
-Three slow edges among eight wait 1.6 s before they move anybody, because they take that for a slowdown of all edges. `TestSlowMachineOfASmallNetworkMovesSessionsAtOnce` in `internal/routing` restores that case.
+**Fix.** They are the last to be selected, and then still get every playlist that they have opened. The edge sends those segments after all others, so the player waits instead of ending.
+Only the first request for a variant can get 410, on which they skip it.
+
+A redirect to a lower variant lost: against a mock server, ffmpeg 5.1 played on with MPEG-TS, but reported 106 corrupt frames in 6 s of fMP4.
+
+Twelve ffmpeg and two mpv players had reserved 46 Mbit/s on a lone edge, whose link fell to 22 Mbit/s for 22 s. Before, 10 of them ended. With the fix none did, in one run each.
+
+**Cost.** Older viewers move or step down in their place. The selected ones stall, and the edge stays late until its capacity returns. Behind a proxy their low priority has no effect, so they slow the others too.
+
+**Tests.** `TestPlayerThatCannotSwitchStepsDownLast`, `TestPlayerThatCannotSwitchKeepsItsPlaylistOnALateEdge` and `TestPlayerThatCannotSwitchKeepsItsPlaylistOnAFullBackup` in `internal/delivery`.
+
+## One slow machine in a small network
+
+Three slow edges among eight waited 1.6 s before they moved anybody, because they took that for a slowdown of all edges. They now move sessions at once if they share one machine.
+`TestSlowMachineOfASmallNetworkMovesSessionsAtOnce` in `internal/routing` used to give its three edges three machines, which its name contradicts. It now checks both cases.
+Three slow machines are three failures, and waiting for them prevented [needless moves](slow-edge.md#options-that-lost).
+
+## Open: the burst that was promised
+
+The edge has promised a burst before it can know of the loss. At 70% full and a quarter of the speed, that burst takes 2.8 s, and a player's buffer has 2 to 3 s to spare.
+`TestSuddenLossOfMostCapacityStallsNobody` in `internal/session` shows it.

@@ -57,13 +57,25 @@ func (r *Router) MoveExcess(session Session, isPlaying bool, now time.Time) (Hop
 	}
 	filters := []edgeFilter{hasFewArrivals, isOnOtherHost, (*snapshot).hasSlack}
 	// If several edges and a fifth of the network are slow, the cause may be common, and the others must first have served a burst and reported it.
-	isInDoubt := s.network.slowCount > 1 && 5*s.network.slowCount >= s.network.healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay
+	isInDoubt := s.network.slowCount > 1 && 5*s.network.slowCount >= s.network.healthyCount && now.Sub(s.onTimeAt) < silenceTimeout+reportDelay &&
+		!s.isOnlyOwnHostSlow()
 	if isAlone := s.views[s.self.zone.index].slowCount == 0; isInDoubt || !isAlone && s.network.joinRoom <= 0 {
 		return Hop{}, false
 	} else if isAlone {
 		filters = append(filters, (*snapshot).isOnTime)
 	}
 	return r.forwardTo(session, isPlaying, now, filters...)
+}
+
+// isOnlyOwnHostSlow reports whether the other slow edges all share this edge's machine, and an edge of another machine is healthy.
+func (s *snapshot) isOnlyOwnHostSlow() bool {
+	var host zoneTotals
+	for _, edge := range s.edgesByID {
+		if edge.Host == s.self.Host && edge != s.self {
+			host.addLoad(s.getLoad(edge))
+		}
+	}
+	return host.slowCount == s.network.slowCount && host.healthyCount < s.network.healthyCount
 }
 
 // SendBack returns a session for which no edge has room to its Primary, if that is slow and so has probably moved it.

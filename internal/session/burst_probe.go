@@ -122,7 +122,8 @@ func (s *Session) FindProbeDeadline(media *Media, listedAt, receivedAt, now time
 	if state.probeStartedAt.Equal(probe.startedAt) || delay <= 0 || delay > maxDelay || burstAt.Sub(receivedAt) > maxProbedReloadDuration || !s.canDelayUntil(media, burstAt) {
 		return time.Time{}
 	}
-	isTimed := (probe.timesPolls || now.Sub(listedAt) < media.Duration/4) && s.estimateDownloadTime() < media.Duration/2
+	// ffmpeg and mpv, which have a fixed rendition, request the next segment without waiting for the present one.
+	isTimed := (probe.timesPolls || now.Sub(listedAt) < media.Duration/4) && s.estimateDownloadTime() < media.Duration/2 && !s.hasFixedRendition.Load()
 	*state = probeState{probeStartedAt: probe.startedAt, heldMSN: media.MSN, heldUntil: burstAt, isTimed: isTimed}
 	if probe.timesPolls {
 		state.heldUntil = burstAt.Add(media.Duration / 8) // The next segment ends the wait.

@@ -33,9 +33,6 @@ func (s *Session) mustStepDown() bool {
 
 func (s *Session) getAction() admission.Action { return admission.Action(s.action.Load()) }
 
-// SetFixedRendition records that the session's player ends playback if its rendition is refused.
-func (s *Session) SetFixedRendition() { s.hasFixedRendition.Store(true) }
-
 // markExcess selects the newest of sessions, which holds the oldest first, until they cover excess. It clears the other marks.
 // Sessions with a fixed rendition follow all others.
 func markExcess(sessions []*Session, excess admission.Excess) {

@@ -61,6 +61,8 @@ type Session struct {
 	receipts  receiptState
 	probing   probeState
 	sentBytes byteCounter
+	// openedRenditions holds those whose playlists a session with hasFixedRendition has received.
+	openedRenditions []string
 	// served is nil until SetServedPlaylist, which only one kind of player needs.
 	served *servedPlaylists
 }
@@ -103,10 +105,13 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 	}
 	switch {
 	case s.selectRendition(media, now):
+		s.recordOpenedRendition(media)
 		return admission.Admit
 	case s.claim.IsJoining && media.Demand.ByteRate <= media.MinDemand.ByteRate:
 		s.deactivate()
 		return admission.RefuseFull
+	case s.keepFixedRendition(media):
+		return admission.Admit
 	case s.mustStepDown():
 		return admission.StepDown
 	}
@@ -193,9 +198,8 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 		s.isStarting = !media.IsVariant || media.MSN < s.transfers.listedMSN
 	}
 	// A player fetches the listed media before it acts on the reload that moves it or steps it down, even if that is answered first.
-	isAwaitingReload := s.getAction() != admission.ActionNone
 	return Schedule{
-		DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !isAwaitingReload,
+		DueAt: dueAt, IsLowPriority: !isReserved && !s.hasMoved && !s.isAwaitingReload(),
 		IsFirstSegment: isStarting && s.buffer.segmentCount <= 1 && media.PartDuration == 0,
 	}
 }

@@ -1,0 +1,40 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/segrelay/segrelay/internal/admission"
+)
+
+// maxOpenedCount bounds Session.openedRenditions. It exceeds the renditions of a stream.
+const maxOpenedCount = 64
+
+// SetFixedRendition records that the session's player ends playback if a reload is refused.
+func (s *Session) SetFixedRendition() { s.hasFixedRendition.Store(true) }
+
+// recordOpenedRendition takes an admitted request for the playlist of media.
+func (s *Session) recordOpenedRendition(media *Media) {
+	if s.hasFixedRendition.Load() && len(s.openedRenditions) < maxOpenedCount && !slices.Contains(s.openedRenditions, media.Rendition) {
+		s.openedRenditions = append(s.openedRenditions, media.Rendition)
+	}
+}
+
+// keepFixedRendition reports whether the playlist of media, which the reservation does not cover, must be served because the
+// player would end without it. The segments then have a low priority, until the reservation covers them again.
+func (s *Session) keepFixedRendition(media *Media) bool {
+	isReload := slices.Contains(s.openedRenditions, media.Rendition) || s.Failover.AdoptedAt.Load() != nil
+	if !s.hasFixedRendition.Load() || !isReload {
+		return false
+	}
+	claim := admission.Claim{Demand: media.Demand}
+	if s.hasOnlyLowest && s.getAction() == admission.ActionNone && s.table.controller.AdmitSwitch(s.claim, claim, false) {
+		s.claim, s.reserved, s.hasOnlyLowest = claim, *media, false
+	}
+	return true
+}
+
+// isAwaitingReload reports whether the session's next reload moves it or steps it down.
+func (s *Session) isAwaitingReload() bool {
+	action := s.getAction()
+	return action == admission.ActionMove || action == admission.ActionStepDown && !s.hasFixedRendition.Load()
+}

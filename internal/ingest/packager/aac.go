@@ -5,6 +5,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
 
 // minAACConfigSize is the size of an AudioSpecificConfig of AAC-LC with a standard sample rate.
@@ -31,17 +32,16 @@ func readSyncExtensions(parsed *mpeg4audio.AudioSpecificConfig, config []byte) {
 	}
 }
 
-// avoidSEIHeader returns the payload for the first of samples, the AAC of a fragment of videoCodec. Shaka Player's caption
+// avoidSEIHeader edits the first of samples, the AAC of a fragment of videoCodec. Shaka Player's caption
 // parser reads their first bytes as a NAL unit. It skips the track at the impossible length, but ends playback if the header
 // is that of an SEI unit or is incomplete. Such a frame gets a leading data_stream_element, which decoders ignore.
-func avoidSEIHeader(videoCodec Codec, samples []sample) []byte {
+func avoidSEIHeader(videoCodec Codec, samples []*fmp4.Sample) {
 	const lengthSize, prefixSize = 4, 6
 	var prefix []byte
 	for _, next := range samples {
-		prefix = append(prefix, next.payload[:min(len(next.payload), prefixSize-len(prefix))]...)
+		prefix = append(prefix, next.Payload[:min(len(next.Payload), prefixSize-len(prefix))]...)
 	}
-	if len(prefix) == prefixSize && !isSEI(videoCodec, prefix[lengthSize:]) {
-		return samples[0].payload
+	if len(prefix) < prefixSize || isSEI(videoCodec, prefix[lengthSize:]) {
+		samples[0].Payload = slices.Concat([]byte{0x80, 3, 0, 0, 0}, samples[0].Payload)
 	}
-	return slices.Concat([]byte{0x80, 3, 0, 0, 0}, samples[0].payload)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
@@ -58,6 +59,14 @@ func (r *run) joinParts(parts []*sequencer.Media, start time.Duration) (result s
 			return result, fmt.Errorf("join parts: %s has no sample from the takeover on", parts[len(parts)-1].Label)
 		case declared.Codec.IsVideo():
 			compressSamples(merged, countTicks(start+keyframeDelay), countTicks(start+prerollDuration))
+		}
+		if _, isAAC := declared.Codec.(*codecs.MPEG4Audio); isAAC && len(merged.Samples) > 0 {
+			switch section.Tracks[0].Codec.(type) {
+			case *codecs.H264:
+				avoidSEIHeader(CodecH264, merged.Samples)
+			case *codecs.H265:
+				avoidSEIHeader(CodecH265, merged.Samples)
+			}
 		}
 		if index == 0 || len(merged.Samples) > 0 {
 			joined.Tracks = append(joined.Tracks, merged)

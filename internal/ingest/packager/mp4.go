@@ -47,8 +47,8 @@ func marshalFragment(sequenceNumber uint32, start, timestampOrigin time.Duration
 				IsNonSyncSample: !next.isKeyframe, Payload: next.payload,
 			})
 		}
-		if first := output.Samples[0]; current.format.family == CodecAAC && tracks[0].format.family.IsVideo() {
-			first.Payload = avoidSEIHeader(tracks[0].format.family, current.samples)
+		if current.format.family == CodecAAC && tracks[0].format.family.IsVideo() {
+			avoidSEIHeader(tracks[0].format.family, output.Samples)
 		}
 		fragment.Tracks = append(fragment.Tracks, output)
 	}

@@ -52,11 +52,13 @@ func (s *Sequencer) Reset() {
 func (s *Sequencer) applyGrant(grant Grant, now time.Time) {
 	if grant.Epoch != s.grant.Epoch {
 		s.Reset()
+		newest := FindNewestHead(grant)
 		for name, head := range grant.Heads {
-			s.restoreHead(name, &head)
+			if !isAbandoned(&head, newest) {
+				s.restoreHead(name, &head)
+			}
 		}
 		s.removeUnusedTracks()
-		newest := FindNewestHead(grant)
 		s.grant = grant
 		publisherID := grant.Epoch.GetPublisherID()
 		if s.adoptEnd(newest, now); newest != nil && (newest.Epoch.GetPublisherID() != publisherID || newest.GetMediaEpoch().GetPublisherID() != publisherID) {
@@ -109,6 +111,11 @@ func (s *Sequencer) precedesHealing(owner *track, media *Media) bool {
 // mayContinue reports whether the grant lets the next record of owner follow its head without a gap or discontinuity.
 func (s *Sequencer) mayContinue(owner *track) bool {
 	return s.getLowestMSN(owner) == owner.head.MSN+1 && s.grant.MinimumDiscontinuitySequence <= owner.head.DiscontinuitySequence
+}
+
+// isAbandoned reports whether head is the last gap of a track that removeUnusedTracks forgot well before newest.
+func isAbandoned(head, newest *segment.Record) bool {
+	return head.Kind == segment.KindGap && newest.IngestedAt.Sub(head.IngestedAt) > historyLength/2*head.Duration && newest.MSN > head.MSN+historyLength/2
 }
 
 // restoreHead continues the track name from head, which an earlier epoch sealed.

@@ -25,7 +25,7 @@ func (t *track) isSiblingOf(other *track) bool {
 		return false
 	}
 	var distance uint64
-	if t.head != nil && other.head != nil {
+	if t.isOpen() && other.head != nil { // The end of an earlier broadcast says nothing about this one.
 		distance = max(t.head.MSN, other.head.MSN) - min(t.head.MSN, other.head.MSN)
 		missingCount := t.head.ProgramDateTime.Sub(other.head.ProgramDateTime).Abs() / max(t.getMedianDuration(), minSegmentDuration)
 		if distance > min(2*uint64(missingCount)+maxSiblingSkew, historyLength) { // Doubled, because durations may vary.

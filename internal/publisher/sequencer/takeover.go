@@ -46,6 +46,7 @@ func (s *Sequencer) prepareTakeover(previous *segment.Record, grant Grant, now t
 	if audio := s.listLeadingMedia(typeAudio); len(audio) > 0 && (len(leading) == 0 || audio[len(audio)-1].IngestedAt.Sub(leading[len(leading)-1].IngestedAt) > maxLag) {
 		leadingType, leading = typeAudio, audio
 	}
+	leading = s.prependEarlierMedia(s.prependEarlierMedia(leading, leadingType), typeAudio)
 	lastVideoAt, shownUntil := s.findShownTime(previous, grant, leadingType, maxLag, now)
 	if len(leading) == 0 || leading[0].IngestedAt.Add(-leading[0].Duration).After(shownUntil) {
 		return
@@ -119,12 +120,31 @@ func (s *Sequencer) findLastHead(epoch segment.Epoch, selectedType mediaType) *s
 }
 
 // listLeadingMedia returns the queued media, without the absent, of the track of selectedType that is furthest ahead.
-func (s *Sequencer) listLeadingMedia(selectedType mediaType) (leading []*queuedMedia) {
+func (s *Sequencer) listLeadingMedia(selectedType mediaType) []*queuedMedia {
+	return s.listLeadingMediaBefore(selectedType, nil)
+}
+
+// listLeadingMediaBefore is listLeadingMedia for the media that precedes limit, unless that is nil.
+func (s *Sequencer) listLeadingMediaBefore(selectedType mediaType, limit *queuedMedia) (leading []*queuedMedia) {
 	for _, current := range s.listQueuedTracks() {
-		present := slices.DeleteFunc(slices.Clone(current.queue), func(queued *queuedMedia) bool { return queued.IsAbsent })
+		present := slices.DeleteFunc(slices.Clone(current.queue), func(queued *queuedMedia) bool {
+			return queued.IsAbsent || limit != nil && cmp.Or(cmp.Compare(queued.Run.index, limit.Run.index), cmp.Compare(queued.getMidpoint(), limit.Start)) >= 0
+		})
 		if len(present) > 0 && current.mediaType == selectedType && (leading == nil || compareMedia(present[len(present)-1], leading[len(leading)-1]) > 0) {
 			leading = present
 		}
+	}
+	return leading
+}
+
+// prependEarlierMedia extends leading, whose track may be new, with what the tracks of selectedType hold from before its start.
+func (s *Sequencer) prependEarlierMedia(leading []*queuedMedia, selectedType mediaType) []*queuedMedia {
+	for len(leading) > 0 {
+		earlier := s.listLeadingMediaBefore(selectedType, leading[0])
+		if len(earlier) == 0 {
+			break
+		}
+		leading = append(earlier, leading...)
 	}
 	return leading
 }

@@ -29,6 +29,8 @@ type StreamFigures struct {
 	Expired Totals `json:"expired,omitzero"`
 	// Curve holds the intervals in which something was counted, by their start in Unix seconds.
 	Curve map[int64]Point `json:"curve"`
+	// CoarseBefore is the Unix time before which the intervals last coarseSeconds.
+	CoarseBefore int64 `json:"coarse_before,omitzero"`
 
 	// viewersBySecond sums the counters' RecentViewers, and lastReports holds what each has contributed.
 	viewersBySecond map[int64]int
@@ -134,7 +136,7 @@ func (f Figures) Merge(other Figures) {
 			}
 		}
 		stream.Retired, stream.Expired = stream.Retired.merge(source.Retired), stream.Expired.merge(source.Expired)
-		stream.RetiredThrough = max(stream.RetiredThrough, source.RetiredThrough)
+		stream.RetiredThrough, stream.CoarseBefore = max(stream.RetiredThrough, source.RetiredThrough), max(stream.CoarseBefore, source.CoarseBefore)
 		maps.DeleteFunc(stream.Counters, func(_ string, counter Counter) bool { return counter.ChangedAt <= stream.RetiredThrough })
 	}
 }
@@ -143,6 +145,7 @@ func (f Figures) Merge(other Figures) {
 func (f Figures) Expire(now time.Time) {
 	for name, stream := range f {
 		getAge := func(second int64) time.Duration { return now.Sub(time.Unix(second, 0)) }
+		stream.CoarseBefore = max(stream.CoarseBefore, now.Add(-fineRetention).Unix())
 		for start, point := range stream.Curve {
 			if getAge(start) > retention {
 				delete(stream.Curve, start)
@@ -188,8 +191,11 @@ func (f Figures) Summarize(name string, since time.Time) Summary {
 	stream, summary := f.ensureStream(name), Summary{Stream: name, Curve: []TimedPoint{}}
 	earlier, latest := stream.Expired, stream.Expired
 	for _, start := range slices.Sorted(maps.Keys(stream.Curve)) {
-		point := stream.Curve[start]
-		if latest = latest.merge(point.Totals); start+fineSeconds <= since.Unix() {
+		point, end := stream.Curve[start], start+fineSeconds
+		if start < stream.CoarseBefore && start%coarseSeconds == 0 {
+			end = start + coarseSeconds
+		}
+		if latest = latest.merge(point.Totals); end <= since.Unix() {
 			earlier = latest
 			continue
 		}

@@ -60,6 +60,7 @@ type Record struct {
 func (r *Record) ObserveRequest(now time.Time, roundTripTime time.Duration, cmcdLists ...string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.watched.mayHaveLeft = r.watched.mayHaveLeft || now.Sub(r.lastRequestAt) > max(r.segmentDuration*3/2, minAbsence)
 	r.lastRequestAt, r.lastArrivalAt, r.roundTripTime = now, now, roundTripTime
 	for _, list := range cmcdLists {
 		if list == "" {
@@ -106,7 +107,7 @@ func (r *Record) ObserveVariant(rendition string, segmentDuration time.Duration,
 	case !isFirst && position.skipsAfter(r.watched.position):
 		r.watched.interrupt(cmp.Or(r.watched.position.PartDuration, r.segmentDuration), r.lastRequestAt)
 	}
-	r.watched.position, r.watched.requestedAt = position, r.lastRequestAt
+	r.watched.position, r.watched.requestedAt, r.watched.mayHaveLeft = position, r.lastRequestAt, false
 	r.rendition, r.segmentDuration, r.nextEdge = rendition, segmentDuration, ""
 }
 

@@ -228,7 +228,7 @@ func (t *Tracker) advanceRecord(events []event, r *Record, elapsed time.Duration
 		return events
 	}
 	if r.rendition != "" {
-		r.watched.addToCounter(counter, r.lastRequestAt, isAbsent || isIdle)
+		r.watched.addToCounter(counter, r.lastArrivalAt, isAbsent || isIdle)
 	}
 	if r.stallCount > 0 && !r.isStallCounted {
 		r.isStallCounted = true

@@ -6,6 +6,8 @@ const (
 	// maxCountingDelay bounds the wait for the next media request, which shows whether a session has stayed on this node.
 	// It is below recentSecondCount, so that viewers who wait for the encoder still count.
 	maxCountingDelay = 8 * time.Second
+	// minAbsence exceeds the reload interval of a player that waits for short segments.
+	minAbsence = 2 * time.Second
 	// countedShare of a segment's time counts as presence if the next segment came from elsewhere. The rest covers the requests' jitter.
 	countedShare = 0.9
 )
@@ -31,6 +33,8 @@ type watchTimer struct {
 	position    MediaPosition
 	requestedAt time.Time
 	interrupted []watchInterval
+	// mayHaveLeft is true from a pause between two requests until the next media request.
+	mayHaveLeft bool
 }
 
 type watchInterval struct{ start, presenceEnd, end time.Time }
@@ -58,7 +62,7 @@ func (w *watchTimer) resume(duration time.Duration, now time.Time) {
 	w.interrupted, w.countedUntil = append(w.interrupted, watchInterval{start, start, now}), now
 }
 
-// addToCounter counts the time up to the last media request, or to maxCountingDelay before lastRequestAt if that is later.
+// addToCounter counts the time up to the last media request, or to maxCountingDelay before lastRequestAt if that is later and the session has stayed.
 // If hasEnded, the rest is added to the watch time but not to the viewers.
 func (w *watchTimer) addToCounter(counter *streamCounter, lastRequestAt time.Time, hasEnded bool) {
 	for _, interval := range w.interrupted {
@@ -66,7 +70,11 @@ func (w *watchTimer) addToCounter(counter *streamCounter, lastRequestAt time.Tim
 		counter.totals.WatchSeconds += interval.end.Sub(interval.presenceEnd).Seconds()
 	}
 	w.interrupted = nil
-	if end := findLaterTime(w.requestedAt, lastRequestAt.Add(-maxCountingDelay)); end.After(w.countedUntil) {
+	end := w.requestedAt
+	if !w.mayHaveLeft {
+		end = findLaterTime(end, lastRequestAt.Add(-maxCountingDelay))
+	}
+	if end.After(w.countedUntil) {
 		counter.addWatchTime(w.countedUntil, end)
 		w.countedUntil = end
 	}

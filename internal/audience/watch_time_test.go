@@ -41,3 +41,28 @@ func TestMovedSessionCountsAtMostOneSegmentBeforeItsFirstMediaRequest(t *testing
 		}
 	}
 }
+
+func TestViewerWhoReturnsWithAHeldReloadCountsOnce(t *testing.T) {
+	const segmentSeconds = 6
+	figures, edges, identity := Figures{}, []*Tracker{newTestTracker(), newTestTracker()}, Identity{Token: "token", Stream: "final"}
+	for second := range 60 {
+		now, index := startTime.Add(time.Duration(second)*time.Second), second/segmentSeconds
+		edge := edges[map[int]int{2: 1, 3: 1, 4: 1}[index]]
+		if second%segmentSeconds == 0 {
+			record := edge.Start(identity, Arrival{}, now)
+			record.ObserveRequest(now, 0)
+			record.ObserveVariant("720p", segmentSeconds*time.Second, MediaPosition{MSN: uint64(index)})
+		} else if second == 4*segmentSeconds+1 {
+			edges[0].Find("token").ObserveRequest(now, 0)
+		} else if index == 4 {
+			edges[0].Find("token").ObserveWait(now)
+		}
+		for _, edge := range edges {
+			edge.Tick(now)
+			figures.AddReports([]Report{edge.GetReport()}, now)
+		}
+	}
+	if actual := figures.Summarize("final", time.Time{}); actual.PeakViewers != 1 {
+		t.Errorf("expected a peak of 1, got %d", actual.PeakViewers)
+	}
+}

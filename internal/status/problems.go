@@ -127,7 +127,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 func (t *Tree) checkGenerations(operatorGenerations string) {
 	var names []string
 	for index := range t.Nodes {
-		if node := &t.Nodes[index]; node.Reporting && node.Health != HealthDisabled && node.Generations != operatorGenerations {
+		if node := &t.Nodes[index]; node.Reporting && node.Generations != operatorGenerations {
 			node.Health, names = HealthCritical, append(names, node.Name)
 		}
 	}

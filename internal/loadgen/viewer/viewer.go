@@ -138,9 +138,10 @@ func (v *viewer) runSession() (isLastSession bool) {
 		case errors.Is(err, errStreamEnded):
 			v.history.recordEnd(time.Time{})
 			return true
+		case ctx.Err() != nil: // The stop has judged the rendition that the viewer waits for, so a switch is not reverted.
 		case v.stepDown(err), v.revertSwitch(err), errors.Is(err, errAbandoned):
 			v.failureCount = 0
-		case ctx.Err() == nil:
+		default:
 			v.handleFailure(err)
 		}
 	}

@@ -37,6 +37,10 @@ func TestPromisesHoldOverSuccessiveBroadcasts(t *testing.T) {
 			{Ladder: []string{"360p", "1080p", "audio"}, SegmentDuration: time.Second, Event: broadcast.EventSitePaused, EndsByCommand: true},
 		},
 		{
+			{Ladder: []string{"360p"}, SegmentDuration: time.Second, Event: broadcast.EventNone},
+			{Ladder: []string{"360p"}, SegmentDuration: time.Second, Event: broadcast.EventSiteCutOff, IdleDuration: 6 * time.Second},
+		},
+		{
 			{Ladder: []string{"360p", "audio"}, SegmentDuration: time.Second, Event: broadcast.EventSiteCutOff, EndsByCommand: true},
 			{Ladder: []string{"720p", "audio"}, SegmentDuration: time.Second, Event: broadcast.EventNone},
 		},

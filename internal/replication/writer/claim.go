@@ -29,7 +29,8 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 	}
 	for _, other := range w.origins {
 		if other != origin {
-			claim.IsContested = claim.IsContested || !isForced && other.refusedUntil.Sub(now) > contestMargin
+			endedPause := max(other.pauseAllowance-claim.Deficit.Overdue, 0)
+			claim.IsContested = claim.IsContested || !isForced && other.refusedUntil.Sub(now)-endedPause > contestMargin
 			claim.IsSoleOrigin = claim.IsSoleOrigin && !other.isTimely()
 			claim.IsCorroborated = claim.IsCorroborated && other.isReachable && other.isExpired
 		}
@@ -65,6 +66,7 @@ func (w *Writer) FinishClaim(originName string, claim replication.Claim, respons
 		silentAfter = min(silentAfter, replication.PartSilenceTimeout)
 	}
 	origin.refusedUntil, origin.writerEncoder = now.Add(max(response.RetryAfter, silentAfter)), response.WriterEncoder
+	origin.pauseAllowance = min(claim.Deficit.Overdue, max(response.RetryAfter-silentAfter, 0))
 	switch {
 	case response.Refusal != "":
 		w.standbyReason = response.Refusal

@@ -145,7 +145,9 @@ type originView struct {
 	claimedAt, claimAt time.Time
 	// refusedUntil is when the origin's latest refusal stops showing that the present writer is active.
 	refusedUntil time.Time
-	queues       map[string]*uploadQueue
+	// pauseAllowance is the part of that time which the origin added for this publisher's own lease.Deficit.Overdue.
+	pauseAllowance time.Duration
+	queues         map[string]*uploadQueue
 	// answeredAt is the time of the last ObserveAnswer. isOverdue is true if only another origin has answered for answerTimeout.
 	answeredAt time.Time
 	isOverdue  bool

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/transport"
 )
@@ -15,7 +16,8 @@ import (
 // connectionListener wraps each accepted socket in a connection.
 type connectionListener struct {
 	net.Listener
-	tlsConfig *tls.Config // Nil without TLS.
+	tlsConfig     *tls.Config // Nil without TLS.
+	headerTimeout time.Duration
 }
 
 func (l connectionListener) Accept() (net.Conn, error) {
@@ -23,7 +25,7 @@ func (l connectionListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, socket: socket}
+	c := &connection{Conn: socket, socket: socket, headerTimer: headerTimer{socket: socket, timeout: l.headerTimeout}}
 	if l.tlsConfig != nil {
 		c.Conn = tls.Server(socket, l.tlsConfig)
 	}
@@ -41,6 +43,7 @@ type connection struct {
 	isHandled atomic.Bool
 	// isInHeader is set from the first byte of a request line to the next empty line.
 	isInHeader, isLineEmpty bool
+	headerTimer             headerTimer
 }
 
 type connectionKey struct{}
@@ -58,6 +61,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	for {
 		count, err := c.Conn.Read(buffer)
 		if count == 0 || c.isHTTP2() {
+			c.headerTimer.observeInput(buffer[:count])
 			return count, err
 		}
 		if count = c.dropEmptyLines(buffer[:count]); count > 0 || err != nil {

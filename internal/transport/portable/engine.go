@@ -59,7 +59,7 @@ func Start(socket net.Listener, options *transport.Options) *Engine {
 	go func() {
 		defer close(e.stopped)
 		defer socket.Close()
-		_ = e.server.Serve(connectionListener{listener.RetryAccept(socket, options.Logger), options.TLS}) // It returns only at Shutdown.
+		_ = e.server.Serve(connectionListener{listener.RetryAccept(socket, options.Logger), options.TLS, options.HeaderTimeout}) // It returns only at Shutdown.
 	}()
 	return e
 }

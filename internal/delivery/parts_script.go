@@ -45,6 +45,8 @@ type scriptWindow struct {
 	startForms []scriptForms
 	// getReplacement returns the same playlist for a request with replacementParameter.
 	getReplacement func() *scriptWindow
+	// getNumbered returns the same playlist with playlist.PartOptions.NumbersMaps.
+	getNumbered func() *scriptWindow
 }
 
 // scriptForms holds a playlist as it is listed, and the same with playlist.PartOptions.OmitsLastSegment.
@@ -61,10 +63,25 @@ func (h *Handler) prepareScriptWindow(listed *cache.PartWindow, options playlist
 		w.startForms = append(w.startForms, w.prepareForms(0, last.MSN+1-uint64(count)))
 	}
 	w.getReplacement = sync.OnceValue(func() *scriptWindow {
-		options.URIPrefix = "../" + last.Rendition + "/"
-		return h.prepareScriptWindow(listed, options)
+		prefixed := options
+		prefixed.URIPrefix = "../" + last.Rendition + "/"
+		return h.prepareScriptWindow(listed, prefixed)
+	})
+	w.getNumbered = sync.OnceValue(func() *scriptWindow {
+		numbered := options
+		numbered.NumbersMaps = true
+		return h.prepareScriptWindow(listed, numbered)
 	})
 	return w
+}
+
+// selectMaps returns the window for script. After a change of pathway, Shaka Player may lack the timescale of its initialization
+// section, and then cannot adjust the timestamps at a discontinuity. Another URI makes it load that again, together with the first part.
+func (w *scriptWindow) selectMaps(script *session.ScriptState) *scriptWindow {
+	if script.IsNotShaka.Load() {
+		return w
+	}
+	return w.getNumbered()
 }
 
 func (w *scriptWindow) prepareForms(extensionCount int, fromMSN uint64) scriptForms {
@@ -104,6 +121,7 @@ func (w *scriptWindow) shouldDelayStart(fromMSN uint64) bool {
 // the age of the last part. It suggests no higher bitrate, because Shaka Player would switch before it plays, load its first
 // segment again, and keep the delay as latency.
 func (w *scriptWindow) renderFirstResponse(fromMSN uint64, script *session.ScriptState, now time.Time) *transport.Response {
+	w = w.selectMaps(script)
 	options, last := w.options, w.listed.Window.Last()
 	options.FromMSN = fromMSN
 	options.HoldBack -= min(max(now.Sub(w.listed.ListedAt), 0), options.Target).Round(time.Millisecond)
@@ -136,6 +154,7 @@ func (w *scriptWindow) computeDuration() time.Duration {
 
 // selectResponse keeps the segment before the requested one listed, so that a player skips none when several arrive at once.
 func (w *scriptWindow) selectResponse(request *transport.Request, directives reloadDirectives, viewer *session.Session) *transport.Response {
+	w = w.selectMaps(&viewer.Script)
 	firstMSN, nextMSN := w.listed.Window.Segments[w.firstIndex].MSN, w.listed.Window.Last().MSN+1
 	forms := w.forms[0]
 	if directives.msn != 0 && directives.msn <= firstMSN {

@@ -206,7 +206,9 @@ func (w *mediaWriter) writeLeadingTags(listed *segment.Record) {
 		for range min(listed.DiscontinuitySequence-w.discontinuitySequence, maxDiscontinuityTagCount) {
 			w.writeLines("#EXT-X-DISCONTINUITY")
 		}
-		w.discontinuitySequence = listed.DiscontinuitySequence
+		if w.discontinuitySequence = listed.DiscontinuitySequence; w.options.Parts.NumbersMaps {
+			w.init = nil
+		}
 	}
 	if listed.Init != nil && !isSameResource(listed.Init, w.init) {
 		// An AES-128 key in effect at EXT-X-MAP encrypts the initialization section (section 4.4.4.5).
@@ -216,7 +218,11 @@ func (w *mediaWriter) writeLeadingTags(listed *segment.Record) {
 		} else {
 			w.writeKeys(listed.Keys)
 		}
-		fmt.Fprintf(w, "#EXT-X-MAP:URI=\"%s\"\n", listed.Init.FileName())
+		uri := listed.Init.FileName()
+		if w.options.Parts.NumbersMaps && listed.DiscontinuitySequence > 0 {
+			uri += "?d=" + strconv.FormatUint(listed.DiscontinuitySequence, 10)
+		}
+		fmt.Fprintf(w, "#EXT-X-MAP:URI=\"%s\"\n", uri)
 		w.init = listed.Init
 	}
 	w.writeKeys(listed.Keys)

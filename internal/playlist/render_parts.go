@@ -47,6 +47,8 @@ type PartOptions struct {
 	// KeepsWithdrawnHints lists the preload hint for a segment's first part, with a duration of 1 µs, before the
 	// part that has replaced it.
 	KeepsWithdrawnHints bool
+	// NumbersMaps repeats EXT-X-MAP at each discontinuity, with the discontinuity sequence number as the query of its URI.
+	NumbersMaps bool
 	// URIPrefix precedes the name of each part and preload hint.
 	URIPrefix string
 	// Open follows the last segment.

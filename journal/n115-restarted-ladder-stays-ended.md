@@ -1,9 +1,13 @@
-# N115: an RTMP ladder whose encoders restart in turn stays ended
+# N115: an RTMP ladder whose encoders restarted in turn stayed ended
 
 **Found by** independent testers, which are models.
 
-**Open.** No fix was tried, and it has no test yet.
-
 **Symptom.** After `stream end`, each of two connections was restarted in turn, and all their media was discarded.
 
-**Cause, inferred from the code.** A new connection joins the run that the other keeps alive, and `isRunEnded` judges by the start of that run.
+**Cause.** A new connection joined the run that the other kept alive, and an end applies to a run by its start time.
+
+**Fix.** A joining connection raises the run's start time to that of its first frame. The first new connection therefore restarts the stream, with the renditions of the connections that still run.
+
+**Cost.** None.
+
+**Test.** `TestConnectionThatJoinsAnEndedLadderRestartsTheStream` in `internal/ingest/packager`. The reproduction with ffmpeg passes.

@@ -85,10 +85,14 @@ func (e encoder) generateFrames(source *packager.Source) (arrivals []arrival) {
 	return arrivals
 }
 
+func mergeArrivals(connections ...[]arrival) []arrival {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(connections...)), func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+}
+
 // writeFrames writes the frames in the order of arrival, and returns the error of each source that has one.
 func writeFrames(connections ...[]arrival) map[*packager.Source]error {
 	failures := map[*packager.Source]error{}
-	for _, next := range slices.SortedStableFunc(slices.Values(slices.Concat(connections...)), func(a, b arrival) int { return cmp.Compare(a.at, b.at) }) {
+	for _, next := range mergeArrivals(connections...) {
 		if err := next.source.WriteFrame(next.Frame, startTime.Add(next.at)); err != nil {
 			failures[next.source] = err
 		}

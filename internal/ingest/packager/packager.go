@@ -162,6 +162,7 @@ func (p *Packager) activateSources(sources []*Source, reference *Source, now tim
 		if current.err = current.createRenditions(p.run, now); current.err != nil {
 			continue
 		}
+		p.run.output.AddEncoder(current.firstSampleAt)
 		current.hasPublished, current.measuredAt, current.closedSibling, reference = true, time.Time{}, nil, cmp.Or(reference, current)
 		for _, owner := range current.listMeasuredTracks() {
 			for _, probed := range owner.takeProbe() {

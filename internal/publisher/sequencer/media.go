@@ -51,6 +51,14 @@ type Run struct {
 	hasEncoderDates bool
 }
 
+// AddEncoder records that an encoder which started at startedAt has joined r. If that is after an operator's end, it
+// counts as a restart, and the end no longer applies to r.
+func (r *Run) AddEncoder(startedAt time.Time) {
+	if r.StartedAt = getLaterTime(r.StartedAt, startedAt); r.substitute != nil {
+		r.substitute.AddEncoder(startedAt)
+	}
+}
+
 // Media is one segment, or one part of a segment.
 type Media struct {
 	Run *Run

@@ -43,6 +43,10 @@ type Adapter struct {
 	names map[string]string
 	// uploaded is the encoder's multivariant playlist, or nil.
 	uploaded *uploadedMultivariant
+	// unassigned is zero once the encoder process of the last multivariant playlist is known.
+	unassigned unassignedMultivariant
+	// standby is nil without a second encoder with other playlist names.
+	standby *standbyLadder
 	// adopted replaces uploaded after adoptHeads found a newer playlist in a record. It is otherwise nil.
 	adopted *segment.Multivariant
 	// multivariant caches the result of getMultivariant, and isMultivariantUploaded tells where it came from.
@@ -120,7 +124,7 @@ func ParsePlaylist(stream, path string, data []byte) (Playlist, error) {
 func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time) error {
 	a.files.finish(upload)
 	if parsed.multivariant != nil {
-		a.setUploadedMultivariant(parsed.multivariant)
+		a.receiveMultivariant(parsed.multivariant, now)
 		return a.advanceSources(now)
 	}
 	owner := a.ensureSource(trimQuery(upload.path), now)
@@ -140,7 +144,9 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	if received.hasByteRanges() {
 		a.hasByteRanges.Store(true)
 	}
-	owner.applyListing(&received, &a.files)
+	if !a.separateRestoredEncoders(owner, &received) {
+		owner.applyListing(&received, &a.files)
+	}
 	a.deriveSubtitleListing(owner.path, &received)
 	defer a.recordObservation(now)
 	return a.advanceSources(now)
@@ -195,12 +201,15 @@ func (a *Adapter) CountBufferedBytes() int {
 func (a *Adapter) advanceSources(now time.Time) (err error) {
 	sources := a.listSources()
 	for _, owner := range sources {
+		owner.discardRejectedBodies(&a.files)
 		owner.reviewCandidate(&a.files, now)
 		if current := owner.getHistory(); current != nil {
 			a.assignRun(owner, current)
 			a.pairEntries(owner, current, now)
 		}
 	}
+	a.selectLadder(now)
+	a.selectProcessMultivariant(sources, now)
 	for _, owner := range sources {
 		err = errors.Join(err, a.emitSource(owner, now))
 		a.reportMissedSegments(owner)
@@ -290,6 +299,9 @@ func (a *Adapter) getTargetDuration() time.Duration {
 func (a *Adapter) getReorderTimeout() time.Duration {
 	return min(a.getTargetDuration()*3/2, 3*time.Second)
 }
+
+// getOverlapTimeout returns the time within which a live encoder lists its next segment.
+func (a *Adapter) getOverlapTimeout() time.Duration { return a.getTargetDuration()*3/2 + settleDelay }
 
 func getLaterTime(a, b time.Time) time.Time {
 	if b.After(a) {

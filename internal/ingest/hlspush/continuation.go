@@ -6,19 +6,22 @@ import "time"
 // that the snapshot predicts. A pull starts three segments from the live edge.
 const maxProgressErrorIntervals = 4
 
-// dateFirstRun tells the sequencer when the encoder process of first, the adapter's first history, started. An operator's
+// dateFirstRun estimates when the encoder process of first, the adapter's first history, started. An operator's
 // end discards the media of an older process, so one that may have restarted counts as new.
 func (a *Adapter) dateFirstRun(owner *source, first *history) {
-	listed, output := first.firstListing, first.run.output
+	listed, own := first.firstListing, first.process
+	if own.isContinuation {
+		return
+	}
 	var earlierCount uint64
 	if listed.getFirstNumber() < maxCountedNumber {
 		earlierCount = listed.getFirstNumber()
 	}
 	startedAt := estimateEncoderStart(listed, earlierCount)
 	saved, isSaved := a.restored.Anchors[owner.path]
-	output.IsContinuation = startedAt.Before(a.restored.ObservedAt) && (isSaved && a.hasRunSinceSnapshot(saved, first) || len(a.restored.Anchors) == 0 && len(listed.entries) > 1)
-	if output.IsContinuation || !isSaved && len(listed.entries) > 1 {
-		output.StartedAt = startedAt
+	own.isContinuation = startedAt.Before(a.restored.ObservedAt) && (isSaved && a.hasRunSinceSnapshot(saved, first) || len(a.restored.Anchors) == 0 && len(listed.entries) > 1)
+	if own.isContinuation || !isSaved && len(listed.entries) > 1 {
+		own.startedAt = startedAt
 	}
 }
 

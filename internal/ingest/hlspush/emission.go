@@ -14,6 +14,9 @@ import (
 func (a *Adapter) emitSource(owner *source, now time.Time) (err error) {
 	for len(owner.histories) > 0 {
 		current := owner.histories[0]
+		if a.withholdStandbyMedia(owner, current, now) {
+			return err
+		}
 		next := current.findFirstReady()
 		if declared := current.findEntry(current.floor); declared != nil && declared.isGap && current.anchor != nil {
 			next = declared
@@ -64,7 +67,7 @@ func (a *Adapter) emitEntry(owner *source, current *history, next *entry, now ti
 	if len(current.appended.bodies) == 0 && a.hasOutlivedRun(current, next) {
 		current.run, current.anchor, current.hasChangedRun = a.newestRun, nil, true
 	}
-	a.updateProcessMultivariant(current)
+	current.process.multivariant = cmp.Or(current.process.multivariant, a.uploaded)
 	a.output.Describe(a.getMultivariant(now))
 	start := a.locateEntry(owner, current, next)
 	if current.anchor != nil {

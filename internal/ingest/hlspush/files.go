@@ -41,6 +41,10 @@ type file struct {
 	knownAt time.Time
 	// hasFailedDecryption is true for a restored key that the segments show to be outdated.
 	hasFailedDecryption bool
+	// isContested is true for a resource under whose path two overlapping encoders have uploaded different bytes.
+	// selected is then the file of the encoder that is published, which the snapshot holds, or nil if that is this one.
+	isContested bool
+	selected    *file
 	// resource is shared by the segments that use the file. It is nil before the first.
 	resource *segment.Resource
 	// needsNoReport is true if the file repeats a paired one, or if its loss has been reported.
@@ -189,6 +193,17 @@ func (s *fileStore) useAsResource(stored *file, now time.Time) {
 		s.revision++
 	}
 	stored.isResource, stored.usedAt = true, now
+}
+
+// selectVersion records that the encoder that is published uses own, which is stored or a file that stored has replaced.
+func (s *fileStore) selectVersion(stored, own *file) {
+	if own == stored {
+		own = nil
+	}
+	if stored.selected != own {
+		stored.selected, stored.isContested = own, true
+		s.revision++
+	}
 }
 
 // evict applies the timeouts and the limits on count and size, least recently used first.

@@ -81,6 +81,7 @@ func (e *entry) update(listed listedEntry) {
 
 // history holds what one source listed between two encoder restarts.
 type history struct {
+	path                 string   // of its source
 	entries              []*entry // ascending by number; not empty
 	playlistTags         []string
 	holdBack, partTarget time.Duration

@@ -80,6 +80,19 @@ func (m *uploadedMultivariant) lists(path string) bool {
 	return m != nil && slices.Contains(m.paths, path)
 }
 
+// listPaths returns the media playlist paths. m may be nil.
+func (m *uploadedMultivariant) listPaths() []string {
+	if m == nil {
+		return nil
+	}
+	return m.paths
+}
+
+// equals reports whether m, which may be nil, has the path and the text of other.
+func (m *uploadedMultivariant) equals(other *uploadedMultivariant) bool {
+	return m != nil && m.path == other.path && m.text == other.text
+}
+
 // getMediaType returns the TYPE of the media playlist path, or "" for a variant stream. m may be nil.
 func (m *uploadedMultivariant) getMediaType(path string) string {
 	if m == nil {
@@ -99,7 +112,7 @@ func (m *uploadedMultivariant) describe(names map[string]string) *segment.Multiv
 
 func (a *Adapter) setUploadedMultivariant(uploaded *uploadedMultivariant) {
 	a.adopted, a.multivariantKnownAt = nil, time.Time{}
-	if a.uploaded == nil || a.uploaded.path != uploaded.path || a.uploaded.text != uploaded.text {
+	if !a.uploaded.equals(uploaded) {
 		a.uploaded, a.multivariant = uploaded, nil
 		a.files.revision++
 	}

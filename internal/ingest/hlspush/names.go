@@ -25,7 +25,7 @@ func (a *Adapter) assignNames(now time.Time) {
 	if len(a.names) > 2*MaxRenditionCount {
 		maps.DeleteFunc(a.names, func(namedPath, _ string) bool { return !slices.Contains(paths, namedPath) })
 	}
-	unnamed := slices.DeleteFunc(slices.Compact(paths), func(candidate string) bool { return a.names[candidate] != "" })
+	unnamed := slices.DeleteFunc(slices.Compact(paths), func(candidate string) bool { return a.names[candidate] != "" || a.isStandby(candidate) })
 	for _, unnamedPath := range unnamed {
 		name, longName := deriveNames(unnamedPath)
 		// An encoder that restarts in a new directory keeps its renditions.
@@ -121,8 +121,9 @@ func sanitiseName(name string) string {
 func (a *Adapter) ListRenditionNames() []string {
 	var names []string
 	for playlistPath := range a.sources {
-		shortName, _ := deriveNames(playlistPath)
-		names = append(names, cmp.Or(a.names[playlistPath], shortName))
+		if shortName, _ := deriveNames(playlistPath); !a.isStandby(playlistPath) {
+			names = append(names, cmp.Or(a.names[playlistPath], shortName))
+		}
 	}
 	return names
 }

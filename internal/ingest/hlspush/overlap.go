@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 )
 
 // Two encoder processes may upload under the same names at once. The second looks like a restart until the first lists
@@ -15,6 +17,8 @@ import (
 const (
 	// maxSupersededCount bounds source.superseded.
 	maxSupersededCount = 3
+	// maxRejectedCount is the number of newest entries of a rejected process whose segments may still be stored.
+	maxRejectedCount = 4
 	// maxProcessFileCount bounds process.files. It covers two segments with a section and 16 keys each.
 	maxProcessFileCount = 34
 )
@@ -25,20 +29,44 @@ type process struct {
 	first *history
 	// files holds the resources that its segments last used, by path.
 	files map[string]usedFile
-	// multivariant was the uploaded one when its last segment was appended.
+	// multivariant is the one that it uploaded, or else the one with which its first segment was appended.
 	multivariant *uploadedMultivariant
 	// hasReturned is true once it has continued after another process, and isReported once its uploads were rejected.
 	hasReturned, isReported bool
+	// startedAt and isContinuation become the fields of each sequencer.Run that it starts.
+	startedAt      time.Time
+	isContinuation bool
+	// mayBeStandby is true if it may be the encoder of the restored Snapshot.Standby.
+	mayBeStandby bool
+}
+
+// dateRun gives started the age of p, so that an operator's end applies to p however often it returns.
+func (p *process) dateRun(started *run) {
+	started.output.StartedAt, started.output.IsContinuation = p.startedAt, p.isContinuation
+}
+
+// followsEnd reports whether an operator's end discards the media of previous, and would not discard that of next.
+func (a *Adapter) followsEnd(next *process, previous *run) bool {
+	return a.output.IsRunEnded(previous.output) && !a.output.IsRunEnded(&sequencer.Run{StartedAt: next.startedAt, IsContinuation: next.isContinuation})
 }
 
 type usedFile struct {
 	*file
 	// foreignChecksum is that of the last file that another process sent under this path, or 0.
 	foreignChecksum uint32
+	// previous is the file that this one replaced for the process, or nil.
+	previous *file
 }
 
 func (p *process) useFile(used *file) {
-	p.files[used.path] = usedFile{used, p.files[used.path].foreignChecksum}
+	entry := p.files[used.path]
+	if entry.file != nil && entry.checksum != used.checksum {
+		entry.previous = entry.file
+	} else if entry.file != used {
+		entry.previous = nil // Two uploads had these bytes, so the second may be another process's.
+	}
+	entry.file = used
+	p.files[used.path] = entry
 	if len(p.files) > maxProcessFileCount {
 		delete(p.files, slices.MinFunc(slices.Collect(maps.Values(p.files)), func(a, b usedFile) int {
 			return cmp.Or(a.usedAt.Compare(b.usedAt), cmp.Compare(a.order, b.order))
@@ -48,7 +76,13 @@ func (p *process) useFile(used *file) {
 
 // measureLead returns how much earlier received arrived than the live encoder of h would send it.
 func (h *history) measureLead(received *listing) time.Duration {
-	return h.measureInterval(h.getLastNumber()+1, received.getLastNumber()+1) - received.receivedAt.Sub(h.getLastEntry().listedAt)
+	lead := h.measureInterval(h.getLastNumber()+1, received.getLastNumber()+1) - received.receivedAt.Sub(h.getLastEntry().listedAt)
+	if received.open != nil {
+		for _, part := range received.open.parts {
+			lead += part.duration
+		}
+	}
+	return lead
 }
 
 // findContinuedHistory returns the superseded history that received continues rather than the current one, or nil.
@@ -56,13 +90,15 @@ func (h *history) measureLead(received *listing) time.Duration {
 func (s *source) findContinuedHistory(received *listing, withCurrent comparison, files *fileStore) (found *history) {
 	current := s.getHistory()
 	fitsCurrent := !withCurrent.isUnrelated() && !withCurrent.hasConflict && !withCurrent.isRestart()
-	if fitsCurrent && !current.isOvertakenBy(received, files) {
+	// A listing that does not advance fits until its body arrives, which is often a moment later.
+	if fitsCurrent && withCurrent.advances && !current.isOvertakenBy(received, files) {
 		return nil
 	}
 	for _, candidate := range s.superseded {
 		compared, lead := compareListing(candidate, received, files), candidate.measureLead(received).Abs()
 		isTimely := lead < candidate.getLastEntry().duration*3/4
-		continues := compared.advances && len(received.entries) > 1 && !compared.hasConflict && !compared.hasShrunk && !candidate.isEnded
+		addsParts := received.open != nil && !compared.regresses && isTimely
+		continues := (compared.advances && len(received.entries) > 1 || addsParts) && !compared.hasConflict && !compared.hasShrunk && !candidate.isEnded
 		wasPaused := !fitsCurrent && compared.lacksReupload && received.getFirstNumber() > candidate.process.first.firstListing.getFirstNumber()
 		addsEnd := received.isEnded && current.process.hasReturned && received.getLastNumber() == candidate.getLastNumber() && !compared.hasConflict
 		if (addsEnd || continues && (isTimely || wasPaused)) && (found == nil || lead < found.measureLead(received).Abs()) {
@@ -72,7 +108,7 @@ func (s *source) findContinuedHistory(received *listing, withCurrent comparison,
 	return found
 }
 
-// isOvertakenBy reports whether received is too early for the encoder of h, and skips a segment that was not uploaded.
+// isOvertakenBy reports whether received is too early for the encoder of h, and skips a segment that was not uploaded since h began.
 func (h *history) isOvertakenBy(received *listing, files *fileStore) bool {
 	nextNumber := h.getLastNumber() + 1
 	if received.getLastNumber() <= nextNumber || h.measureLead(received) < h.getLastEntry().duration {
@@ -81,76 +117,133 @@ func (h *history) isOvertakenBy(received *listing, files *fileStore) bool {
 	if received.getFirstNumber() > nextNumber {
 		return true
 	}
-	path := files.resolvePath(received.entries[nextNumber-received.getFirstNumber()].paths)
-	return files.files[path] == nil && !files.isUploading(path, 0, math.MaxUint64)
+	return slices.ContainsFunc(received.entries[nextNumber-received.getFirstNumber():len(received.entries)-1], func(skipped listedEntry) bool {
+		path := files.resolvePath(skipped.paths)
+		return (files.files[path] == nil || files.files[path].order < h.firstOrder) && !files.isUploading(path, 0, math.MaxUint64)
+	})
 }
 
 // resumeProcess applies received, which continues the superseded history continued.
 func (s *source) resumeProcess(continued *history, received *listing, files *fileStore) {
 	current := s.getHistory()
-	if current.process.hasReturned && !current.isEnded && received.receivedAt.Sub(current.getLastEntry().listedAt) < 2*max(s.targetDuration, time.Second) {
-		continued.merge(received)
-		continued.raiseFloor(received.getLastNumber() + 1)
-		if !continued.process.isReported {
-			continued.process.isReported = true
-			files.reportProblem("two encoders upload %s, and the segments of one are not published; use a second publisher for a standby", s.path)
-		}
+	if (current.process.hasReturned || current.run.followsEnd) && !current.isEnded && received.receivedAt.Sub(current.getLastEntry().listedAt) < 2*max(s.targetDuration, time.Second) {
+		s.rejectListing(continued, received, files)
 		return
 	}
 	s.superseded = slices.DeleteFunc(s.superseded, func(other *history) bool { return other == continued })
 	resumed := s.startHistory(received)
 	resumed.raiseFloor(continued.getLastNumber() + 1)
+	if last := continued.getLastEntry(); last.number == resumed.getLastNumber() {
+		resumed.getLastEntry().listedAt = last.listedAt // measureLead counts from it.
+	}
 	resumed.process = continued.process
 	resumed.process.hasReturned = true
 }
 
-// updateProcessMultivariant gives a process that has returned its own multivariant playlist again, and otherwise records the present one.
-func (a *Adapter) updateProcessMultivariant(current *history) {
-	own := current.process
-	if own.first != current && current.anchor == nil && own.multivariant != nil {
-		a.setUploadedMultivariant(own.multivariant)
+// rejectListing adds received to continued, a superseded history, without publishing its segments.
+func (s *source) rejectListing(continued *history, received *listing, files *fileStore) {
+	continued.merge(received)
+	continued.raiseFloor(received.getLastNumber() + 1)
+	if !continued.process.isReported {
+		continued.process.isReported = true
+		files.revision++
+		files.reportProblem("two encoders upload %s, and the segments of one are not published; use a second publisher for a standby", s.path)
 	}
-	own.multivariant = a.uploaded
+}
+
+// findRejectedHistory returns the history of a live process whose uploads to owner are rejected, or nil.
+func (a *Adapter) findRejectedHistory(owner *source, now time.Time) *history {
+	for _, other := range owner.superseded {
+		if other.process.isReported && !other.isEnded && now.Sub(other.getLastEntry().listedAt) < a.getOverlapTimeout() {
+			return other
+		}
+	}
+	return nil
+}
+
+// discardRejectedBodies removes the segments that a rejected process sent with its newest listings. The process that
+// keeps the source may reach their names later.
+func (s *source) discardRejectedBodies(files *fileStore) {
+	for _, other := range s.superseded {
+		for _, listed := range other.entries[max(0, len(other.entries)-maxRejectedCount):] {
+			if !other.process.isReported || listed.isPaired {
+				continue
+			}
+			discard := func(paths []string, maxLead time.Duration) {
+				if body := files.files[files.resolvePath(paths)]; body != nil && !body.isResource && listed.listedAt.Sub(body.completedAt) < maxLead && !isLateBody(listed, body) {
+					files.remove(body.path)
+				}
+			}
+			discard(listed.paths, listed.followingDuration+listed.duration*3/4)
+			for _, part := range listed.parts {
+				discard(part.paths, listed.followingDuration+listed.duration*5/4)
+			}
+		}
+	}
 }
 
 // chooseResourceVersion returns stored, or the file that it has replaced for the process of current if another process sent it.
 func (a *Adapter) chooseResourceVersion(kind string, current *history, pending *entry, stored *file, now time.Time) (*file, error) {
 	own, isKnown := current.process.files[stored.path]
 	switch {
+	case stored.isContested && !stored.knownAt.IsZero() && current.process.mayBeStandby:
+		return nil, fmt.Errorf("its stored %s %s may be that of another encoder; restart the encoder or have it resend the file", kind, stored.path)
+	case kind == kindSection && own.file == stored && own.previous != nil && a.assignToLaterProcess(kind, current, stored):
+		// The other process took longer than the timeout to list a segment.
+		current.process.files[stored.path] = usedFile{file: own.previous, foreignChecksum: stored.checksum}
+		return own.previous, nil
 	case !stored.knownAt.IsZero(), isKnown && own.checksum == stored.checksum:
-	case kind == kindKey && current.hasChangedRun && !current.process.hasReturned: // Only another source has shown the restart.
+	case !isKnown && stored.selected != nil && current.process.first.startedAt.Sub(stored.completedAt) > a.getReplacementTimeout(kindSection):
+		return stored.selected, nil // The process has sent no file, and stored is that of a rejected one.
 	case !isKnown:
-		if current.process.hasReturned && kind == kindSection && a.assignToOtherProcess(kind, current, stored) {
+		if current.process.hasReturned && kind == kindSection && a.isUsedByOverlappingProcess(current, stored) {
 			return nil, fmt.Errorf("another encoder has replaced its %s %s; restart the encoder or have it resend the file", kind, stored.path)
 		}
-	case own.foreignChecksum == stored.checksum || a.assignToOtherProcess(kind, current, stored):
-		current.process.files[stored.path] = usedFile{own.file, stored.checksum}
+	case own.foreignChecksum == stored.checksum || a.assignToLaterProcess(kind, current, stored) || a.isUsedByOverlappingProcess(current, stored):
+		current.process.files[stored.path] = usedFile{file: own.file, foreignChecksum: stored.checksum}
 		return own.file, nil
-	case now.Sub(stored.completedAt) < a.getTargetDuration()*3/2+settleDelay && !pending.discontinuity && !a.isDraining:
+	case now.Sub(stored.completedAt) < a.getReplacementTimeout(kind) && !pending.discontinuity && !a.isDraining:
 		return nil, fmt.Errorf("its %s %s was replaced, perhaps by another encoder process", kind, stored.path)
 	}
 	return stored, nil
 }
 
-// assignToOtherProcess reports whether a process that overlaps that of current sent stored, and records it there.
-func (a *Adapter) assignToOtherProcess(kind string, current *history, stored *file) (isAssigned bool) {
-	_, hasOwnFile := current.process.files[stored.path]
+// getReplacementTimeout returns how long after a replaced resource of kind the first segment of another process is awaited.
+// Only keys are replaced in ordinary use, so a section can wait for an encoder that first waits for a keyframe.
+func (a *Adapter) getReplacementTimeout(kind string) time.Duration {
+	if kind == kindSection {
+		return 3*a.getTargetDuration() + settleDelay
+	}
+	return a.getOverlapTimeout()
+}
+
+// assignToLaterProcess reports whether a process that began after that of current sent stored, and records it there.
+func (a *Adapter) assignToLaterProcess(kind string, current *history, stored *file) (isAssigned bool) {
 	for _, owner := range a.sources {
 		for _, other := range slices.Concat(owner.superseded, owner.histories) {
-			if other.process == current.process {
-				continue
-			}
-			first, used := other.process.first, other.process.files[stored.path]
+			first := other.process.first
 			// A late rendition of the same encoder may begin with a rotated key.
-			isLaterProcess := first.startedAt.Sub(current.process.first.startedAt) > settleDelay && (first.restart != nil || kind == kindSection)
+			isLaterProcess := first.startedAt.Sub(current.process.first.startedAt) > settleDelay && (first.restart != nil || kind == kindSection || a.isStandby(owner.path))
 			listsFile := slices.Contains(first.entries[0].initPaths, stored.path) || first.entries[0].usesKey(stored.path)
-			if hasOwnFile && isLaterProcess && listsFile && stored.startedAt.Sub(first.startedAt) < settleDelay {
+			if lead := first.startedAt.Sub(stored.startedAt); isLaterProcess && listsFile && -settleDelay < lead && lead < maxSegmentDuration {
 				other.process.useFile(stored)
 				isAssigned = true
 			}
-			haveOverlapped := current.process.hasReturned && other.process.hasReturned && slices.Contains(owner.histories, current)
-			isAssigned = isAssigned || haveOverlapped && used.file == stored
 		}
 	}
 	return isAssigned
+}
+
+// isUsedByOverlappingProcess reports whether the process of another encoder than that of current uses the bytes of stored.
+func (a *Adapter) isUsedByOverlappingProcess(current *history, stored *file) bool {
+	for _, owner := range a.sources {
+		for _, other := range slices.Concat(owner.superseded, owner.histories) {
+			sharesSource := owner.path == current.path && current.process.hasReturned && other.process.hasReturned
+			haveOverlapped := other.process != current.process && (sharesSource || a.isStandby(owner.path) != a.isStandby(current.path))
+			if used := other.process.files[stored.path]; haveOverlapped && used.file != nil && used.checksum == stored.checksum {
+				return true
+			}
+		}
+	}
+	return false
 }

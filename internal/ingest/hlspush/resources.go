@@ -1,6 +1,7 @@
 package hlspush
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,6 +55,9 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 	}
 	if stored != nil {
 		own, err := a.chooseResourceVersion(kind, current, pending, stored, now)
+		if decrypting := findDecryptingKey(pending, body.data, stored, cmp.Or(current.process.files[path].file, stored.selected)); kind == kindKey && decrypting != nil {
+			own, err = decrypting, nil
+		}
 		if err != nil && kind == kindKey {
 			if pending.awaitedKeys == nil {
 				pending.awaitedKeys = map[string]*file{}
@@ -63,9 +67,8 @@ func (a *Adapter) findResource(kind string, paths []string, current *history, pe
 		if err != nil {
 			return nil, err
 		}
-		if own != stored && current.process.hasReturned {
-			a.files.put(own) // The snapshot must hold the file of the process that keeps the source.
-			a.files.revision++
+		if !a.isStandby(current.path) && (own != stored || current.process.hasReturned || a.standby != nil) {
+			a.files.selectVersion(stored, own)
 		}
 		stored = own
 	}

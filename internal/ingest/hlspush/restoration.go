@@ -32,6 +32,8 @@ type restoration struct {
 	// restored is the snapshot from which the adapter continues, if isRestored.
 	restored   Snapshot
 	isRestored bool
+	// restoredUploaded and restoredStandby are the multivariant playlists of restored and of its Standby. Both may be nil.
+	restoredUploaded, restoredStandby *uploadedMultivariant
 	// isBurst becomes Snapshot.IsBurst.
 	isBurst bool
 	// wasIdle is true if this process took the snapshot, and so has missed no upload since.
@@ -208,7 +210,7 @@ func (a *Adapter) adoptHeads(grant sequencer.Grant, now time.Time) {
 // adoptResource stores adopted, which was current at knownAt, unless the stream holds a newer file under its path.
 func (a *Adapter) adoptResource(adopted *segment.Resource, knownAt, now time.Time) {
 	previous := a.files.files[adopted.Path]
-	if previous != nil && (previous.knownAt.IsZero() || previous.knownAt.After(knownAt)) {
+	if previous != nil && (previous.knownAt.IsZero() || previous.knownAt.After(knownAt) || previous.isContested) {
 		return
 	}
 	a.files.restore(adopted.Path, adopted.Data, knownAt, now)

@@ -5,6 +5,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"fmt"
+	"slices"
 
 	"github.com/segrelay/segrelay/internal/playlist"
 	"github.com/segrelay/segrelay/internal/segment"
@@ -12,8 +13,8 @@ import (
 
 // verifyRestoredKeys fails if one of keys is a restored AES-128 key that does not decrypt body, a whole segment.
 func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
-	if len(body) < 2*aes.BlockSize || len(body)%aes.BlockSize != 0 {
-		return nil // It has no last block that can be decrypted without the IV.
+	if !hasLastBlock(body) {
+		return nil
 	}
 	for _, key := range keys {
 		if key.Resource == nil {
@@ -37,6 +38,27 @@ func (a *Adapter) verifyRestoredKeys(keys []segment.Key, body []byte) error {
 		}
 	}
 	return nil
+}
+
+// findDecryptingKey returns the one of two uploads of the AES-128 key of pending that decrypts body, its segment. It
+// returns nil if the padding does not decide, or if replaced is nil.
+func findDecryptingKey(pending *entry, body []byte, stored, replaced *file) *file {
+	if replaced == nil || !pending.hasEncryptedParts || len(pending.keys) != 1 || !slices.Contains(pending.keys[0].paths, stored.path) || !hasLastBlock(body) {
+		return nil
+	}
+	decrypting := slices.DeleteFunc([]*file{stored, replaced}, func(key *file) bool {
+		block, err := aes.NewCipher(key.data)
+		return err != nil || measurePadding(block, body) == 0
+	})
+	if len(decrypting) != 1 {
+		return nil
+	}
+	return decrypting[0]
+}
+
+// hasLastBlock reports whether the last AES block of ciphertext can be decrypted without the IV.
+func hasLastBlock(ciphertext []byte) bool {
+	return len(ciphertext) >= 2*aes.BlockSize && len(ciphertext)%aes.BlockSize == 0
 }
 
 // measurePadding returns the size of the PKCS #7 padding of ciphertext, which has at least two blocks, or 0 if it is invalid.

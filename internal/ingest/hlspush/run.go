@@ -18,6 +18,8 @@ type run struct {
 	hasMedia  bool
 	// restartedAt is the estimated start of an encoder process that replaced another, or zero.
 	restartedAt time.Time
+	// followsEnd is true if its encoder started after an operator's end of the previous run, whose encoder is then its standby.
+	followsEnd bool
 	// successor is the next run, or nil.
 	successor *run
 	// isReplaced is true once a source under another path has taken the name of one of its renditions.
@@ -37,14 +39,20 @@ func (h *history) hasJoinedLate() bool { return h.startedAt.Sub(h.run.startedAt)
 
 // assignRun gives started, a history of owner, its run, unless it has one.
 func (a *Adapter) assignRun(owner *source, started *history) {
-	switch {
-	case started.run != nil:
+	if started.run != nil {
+		return
+	}
+	switch a.identifyRestoredProcess(started); {
 	case a.newestRun == nil:
 		a.startRun(started, len(started.entries) > 1)
 		a.dateFirstRun(owner, started)
-	case started.restart != nil && started.restart.run == a.newestRun:
-		a.newestRun.restartTime = started.restart.endTime
+		started.process.dateRun(started.run)
+	case started.restart != nil && started.restart.run == a.newestRun && !a.isStandby(owner.path):
+		previous := a.newestRun
+		previous.restartTime = started.restart.endTime
 		a.startRun(started, false)
+		started.process.dateRun(started.run)
+		started.run.followsEnd = a.followsEnd(started.process, previous)
 		started.run.restartedAt = estimateEncoderStart(started.firstListing, 0)
 	default:
 		started.run = a.newestRun

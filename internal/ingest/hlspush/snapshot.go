@@ -1,8 +1,10 @@
 package hlspush
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
@@ -31,6 +33,8 @@ type Snapshot struct {
 	Resources map[string][]byte `json:"resources,omitempty"`
 	// Names maps media playlist paths to rendition names.
 	Names map[string]string `json:"names,omitempty"`
+	// Standby is zero without a second encoder.
+	Standby StandbySnapshot `json:"standby,omitzero"`
 }
 
 // GetRevision returns a number that changes whenever the result of TakeSnapshot should be persisted.
@@ -39,7 +43,7 @@ func (a *Adapter) GetRevision() uint64 { return a.files.revision }
 // TakeSnapshot returns the persistent state. It shares only immutable data with a.
 func (a *Adapter) TakeSnapshot() Snapshot {
 	snapshot := Snapshot{
-		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst,
+		AdoptedMultivariant: a.adopted, ObservedAt: a.observedAt, Names: maps.Clone(a.names), IsBurst: a.isBurst, Standby: a.takeStandbySnapshot(),
 		ListedCounts: map[string]int{}, LongestDurations: map[string]time.Duration{}, Anchors: map[string]Anchor{}, Resources: map[string][]byte{},
 	}
 	for path := range a.names {
@@ -67,7 +71,7 @@ func (a *Adapter) TakeSnapshot() Snapshot {
 	}
 	for path, stored := range a.files.files {
 		if stored.isResource {
-			snapshot.Resources[path] = stored.data
+			snapshot.Resources[path] = cmp.Or(stored.selected, stored).data
 		}
 	}
 	return snapshot
@@ -87,7 +91,16 @@ func Restore(stream string, output *sequencer.Sequencer, snapshot Snapshot, star
 		if err != nil {
 			return nil, fmt.Errorf("multivariant playlist: %w", err)
 		}
-		a.uploaded = parsed.multivariant
+		a.uploaded, a.restoredUploaded = parsed.multivariant, parsed.multivariant
+	}
+	if saved := snapshot.Standby; saved.MultivariantText != "" {
+		parsed, err := ParsePlaylist(stream, saved.MultivariantPath, []byte(saved.MultivariantText))
+		if err != nil {
+			return nil, fmt.Errorf("multivariant playlist of the second encoder: %w", err)
+		}
+		if a.restoredStandby = parsed.multivariant; len(saved.Numbers) == 0 {
+			a.standby = &standbyLadder{uploaded: a.restoredStandby, listedAt: now, hasLostMedia: true}
+		}
 	}
 	for path, renditionName := range snapshot.Names {
 		if err := segment.ValidateName(renditionName); err != nil {
@@ -97,6 +110,7 @@ func Restore(stream string, output *sequencer.Sequencer, snapshot Snapshot, star
 	}
 	for path, data := range snapshot.Resources {
 		a.files.restore(path, data, snapshot.ObservedAt, now)
+		a.files.files[path].isContested = slices.Contains(snapshot.Standby.ContestedPaths, path)
 	}
 	return a, nil
 }

@@ -100,7 +100,10 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 	default:
 		current.merge(received)
 		if comparison.advances {
-			s.candidate, s.deferred = nil, nil
+			// The body that shows a second encoder may follow a listing of the first.
+			if s.candidate == nil || len(s.deferred) > 0 || received.receivedAt.Sub(s.candidate.receivedAt) > settleDelay {
+				s.candidate, s.deferred = nil, nil
+			}
 		} else if comparison.mayBeRestart() && !received.isEnded && !slices.Contains(s.deferred, s.candidate) {
 			s.candidate = received
 		}
@@ -120,13 +123,22 @@ func (s *source) reviewCandidate(files *fileStore, now time.Time) {
 	}
 }
 
+// newHistory returns the history of a new process that has sent listings, which is not empty.
+func (s *source) newHistory(listings ...*listing) *history {
+	first := listings[0]
+	created := &history{path: s.path, firstOrder: first.order, firstListing: first, startedAt: first.receivedAt}
+	created.process = &process{first: created, startedAt: first.receivedAt, files: map[string]usedFile{}}
+	for _, listed := range listings {
+		created.merge(listed)
+	}
+	return created
+}
+
 func (s *source) startHistory(newest *listing) *history {
 	listings := append(slices.DeleteFunc(s.deferred, func(earlier *listing) bool {
 		return earlier.getLastNumber() >= newest.getLastNumber() || newest.receivedAt.Sub(earlier.receivedAt) > candidateTimeout
 	}), newest)
-	first := listings[0]
-	started := &history{firstOrder: first.order, firstListing: first, startedAt: first.receivedAt}
-	started.process = &process{first: started, files: map[string]usedFile{}}
+	started := s.newHistory(listings...)
 	if previous := s.getHistory(); previous != nil {
 		started.restart = &restart{lastNumber: previous.getLastNumber(), lastOrder: previous.lastOrder, run: previous.run}
 		if previous.anchor != nil {
@@ -134,9 +146,6 @@ func (s *source) startHistory(newest *listing) *history {
 		}
 		previous.isClosed = true
 		s.superseded = append(s.superseded[max(0, len(s.superseded)+1-maxSupersededCount):], previous)
-	}
-	for _, listed := range listings {
-		started.merge(listed)
 	}
 	s.histories = append(s.histories, started)
 	s.candidate, s.deferred = nil, nil

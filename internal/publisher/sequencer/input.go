@@ -70,6 +70,9 @@ func (i *Input) IsBroadcastOver(now time.Time) bool {
 	return i.output.IsEnded() || i.hasEnded && !now.Before(i.output.GetEndTime())
 }
 
+// IsRunEnded reports whether an operator's end discards the media of run.
+func (i *Input) IsRunEnded(run *Run) bool { return i.output.isRunEnded(cmp.Or(run.substitute, run)) }
+
 // ReportProblem is Sequencer.ReportProblem.
 func (i *Input) ReportProblem(format string, arguments ...any) {
 	i.output.ReportProblem(format, arguments...)

@@ -11,9 +11,9 @@ import (
 
 // describeSettings returns what the cluster's status checks of this publisher's files.
 func (s *Server) describeSettings() protocol.PublisherSettings {
-	settings := protocol.PublisherSettings{CertificateExpiry: s.findCertificateExpiry(), Generations: s.bundle.Generations()}
+	settings := protocol.PublisherSettings{ConfigDigest: s.startCluster.Digest, CertificateExpiry: s.findCertificateExpiry(), Generations: s.bundle.Generations()}
 	if reloaded := s.reloadedCluster.Load(); reloaded != nil {
-		settings.RestartKeys = config.ListRestartKeys(s.startCluster, reloaded, config.PublisherName)
+		settings.ConfigDigest, settings.RestartKeys = reloaded.Digest, config.ListRestartKeys(s.startCluster, reloaded, config.PublisherName)
 	}
 	return settings
 }

@@ -50,7 +50,7 @@ func (t *Tree) findProblems(cluster *config.Cluster, reports map[string]*Report,
 	if hasRecentRejections {
 		addProblem(HealthWarning, nil, "a publisher is rejecting uploads (%d so far); its /v1/status has the reasons", t.RejectedUploads)
 	}
-	t.Problems = append(t.Problems, t.listPublisherProblems()...)
+	t.Problems = append(t.Problems, t.listPublisherProblems(cluster.Digest)...)
 	var reloadErrors []string // Both origins hear from the same publishers.
 	for _, node := range t.Nodes {
 		if node.Reporting && node.Ingest != nil && node.Ingest.PublisherReloadError != "" && !slices.Contains(reloadErrors, node.Ingest.PublisherReloadError) {
@@ -116,7 +116,7 @@ func (n Node) listConditions(expectedDigest, commonGenerations, commonVersion st
 	check(n.isOnFallback(), HealthWarning, "on a fallback instead of "+n.PreferredParent)
 	check(n.RecentFailover != "" && !n.isOnFallback(), HealthWarning, "failed over in the last minute: "+n.RecentFailover)
 	check(n.ReloadError != "", HealthWarning, "reload failed: "+n.ReloadError)
-	check(n.ReloadError == "" && n.ConfigDigest != expectedDigest, HealthWarning, "cluster file differs from this one")
+	check(n.ReloadError == "" && n.ConfigDigest != expectedDigest, HealthWarning, textClusterFileDiffers)
 	check(n.Generations != commonGenerations, HealthWarning, fmt.Sprintf("credential generations %s, while most nodes have %s", n.Generations, commonGenerations))
 	check(n.Version != commonVersion, HealthWarning, fmt.Sprintf("version %s, while most nodes have %s", n.Version, commonVersion))
 	return append(conditions, listSettingsConditions(n.RestartKeys, n.CertificateDays)...)

@@ -11,6 +11,8 @@ import (
 	"github.com/segrelay/segrelay/internal/replication/protocol"
 )
 
+const textClusterFileDiffers = "cluster file differs from this one"
+
 // CountDaysUntil returns the value of Report.CertificateDays for expiry.
 func CountDaysUntil(expiry time.Time) int { return int(math.Floor(time.Until(expiry).Hours() / 24)) }
 
@@ -40,10 +42,14 @@ func (t *Tree) mergePublishers() map[string]protocol.PublisherSettings {
 	return publishers
 }
 
-func (t *Tree) listPublisherProblems() (problems []Problem) {
+func (t *Tree) listPublisherProblems(expectedDigest string) (problems []Problem) {
 	publishers := t.mergePublishers()
 	for _, name := range slices.Sorted(maps.Keys(publishers)) {
-		for _, found := range listSettingsConditions(publishers[name].RestartKeys, CountDaysUntil(publishers[name].CertificateExpiry)) {
+		conditions := listSettingsConditions(publishers[name].RestartKeys, CountDaysUntil(publishers[name].CertificateExpiry))
+		if digest := publishers[name].ConfigDigest; digest != "" && digest != expectedDigest {
+			conditions = append(conditions, condition{HealthWarning, textClusterFileDiffers})
+		}
+		for _, found := range conditions {
 			problems = append(problems, Problem{Severity: found.severity, Message: name + ": " + found.text})
 		}
 	}

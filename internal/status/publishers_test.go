@@ -14,11 +14,12 @@ func TestEachFaultOfAPublishersFilesIsOneProblem(t *testing.T) {
 	for expected, settings := range map[string]protocol.PublisherSettings{
 		"critical publisher a: needs a restart to apply window": {Generations: "1", CertificateExpiry: nextYear, RestartKeys: []string{"window"}},
 		"critical publisher a: credential generations differ":   {Generations: "1,2", CertificateExpiry: nextYear},
+		"warning publisher a: cluster file differs":             {Generations: "1", CertificateExpiry: nextYear, ConfigDigest: "old"},
 		"critical publisher a: a certificate has expired":       {Generations: "1", CertificateExpiry: time.Now().Add(-time.Hour)},
 		"warning publisher a: a certificate expires within":     {Generations: "1", CertificateExpiry: time.Now().AddDate(0, 0, 2)},
 	} {
 		tree := buildEditedTree(func(_ *config.Cluster, reports map[string]*Report) {
-			publishers := map[string]protocol.PublisherSettings{"a": settings, "b": {Generations: "1", CertificateExpiry: nextYear}}
+			publishers := map[string]protocol.PublisherSettings{"a": settings, "b": {ConfigDigest: "new", Generations: "1", CertificateExpiry: nextYear}}
 			reports["origin-1"].Ingest.Publishers, reports["origin-2"].Ingest.Publishers = publishers, publishers
 		})
 		if tree.checkGenerations("1"); len(tree.Problems) != 1 || !strings.HasPrefix(string(tree.Problems[0].Severity)+" "+tree.Problems[0].Message, expected) {

@@ -4,6 +4,8 @@ import "time"
 
 // PublisherSettings is the part of a Report that changes only at a publisher's start and reloads.
 type PublisherSettings struct {
+	// ConfigDigest is config.Cluster.Digest of the file in use.
+	ConfigDigest string `json:"config,omitempty"`
 	// RestartKeys lists the reloaded keys of the cluster file that are not in force until a restart.
 	RestartKeys []string `json:"restart_keys,omitempty"`
 	// CertificateExpiry is the earlier expiry of the bundle and the ingest certificate.

@@ -16,7 +16,11 @@ import (
 	"github.com/segrelay/segrelay/test/promise/hls"
 )
 
-const pollInterval = 200 * time.Millisecond
+const (
+	pollInterval = 200 * time.Millisecond
+	// standbyLiveSegmentCount segment durations after its last segment, the standby's encoder no longer postpones the end.
+	standbyLiveSegmentCount = 4
+)
 
 var viewerClient = &http.Client{Timeout: 10 * time.Second}
 
@@ -99,7 +103,7 @@ func (v *viewer) playBroadcast(edge history.Node) error {
 		}
 		dueAt := v.getUploadTime(v.playedIndex + 1)
 		if lastIndex := int(v.lastIndex.Load()); lastIndex > 0 && v.playedIndex >= lastIndex {
-			dueAt = dueAt.Add(EndGracePeriod)
+			dueAt = dueAt.Add(max(EndGracePeriod, standbyLiveSegmentCount*v.SegmentDuration))
 		}
 		if delay := min(time.Since(dueAt), time.Since(v.resumedAt)); delay > v.getDelayLimit() {
 			return fmt.Errorf("nothing followed segment %d for %v after it was due; last reload: %v\n%s", v.playedIndex, delay, reloadErr, trimPlaylist(body))

@@ -31,13 +31,14 @@ func listEdges(cluster *config.Cluster) (edges []routing.Edge) {
 
 // loadRoutingSettings adds the other edges, the reserve, the CDN and the locator to the settings of an edge.
 func loadRoutingSettings(cluster *config.Cluster, settings *delivery.Settings) (err error) {
-	settings.OtherEdges = slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.IsDisabled || edge.Name == settings.Self.Name })
+	others := slices.DeleteFunc(listEdges(cluster), func(edge routing.Edge) bool { return edge.Name == settings.Self.Name })
+	settings.OtherEdges = slices.DeleteFunc(slices.Clone(others), func(edge routing.Edge) bool { return edge.IsDisabled })
 	hasZoneReserve := cluster.Routing.Reserve == config.ReserveZone
 	for index := range settings.OtherEdges {
 		settings.OtherEdges[index].HasZoneReserve = hasZoneReserve
 	}
 	sizes := listEdgeSizes(cluster)
-	settings.Limits.ReserveRatio = routing.ComputeReserveRatio(settings.Self, settings.OtherEdges, hasZoneReserve,
+	settings.Limits.ReserveRatio = routing.ComputeReserveRatio(settings.Self, others, hasZoneReserve,
 		func(edge routing.Edge) float64 { return cmp.Or(sizes[edge.Name], 1) })
 	if cdn := cluster.CDN; len(cdn.TokenSHA256) > 0 {
 		settings.CDN = delivery.CDNSettings{AcceptsToken: cdn.AcceptsToken, URL: cdn.URL, Copies: cdn.Copies, VerifiedStreams: cdn.VerifiedStreams}

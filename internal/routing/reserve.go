@@ -1,18 +1,24 @@
 package routing
 
+import "cmp"
+
 // ComputeReserveRatio returns the number of viewers that self must be able to take over, as a ratio to
 // its join limit. The reserve covers one edge to which self is among the nearest, and with coversZone the largest zone.
-// getSize returns an edge's join limit in any unit, which is positive.
+// A disabled edge in others is covered like any other, but holds no reserve. getSize returns an edge's join limit in any unit, which is positive.
 func ComputeReserveRatio(self Edge, others []Edge, coversZone bool, getSize func(Edge) float64) (ratio float64) {
 	if len(others) == 0 {
 		return 0
 	}
-	zones := map[string]*failureDomains{}
+	zones, disabledZones := map[string]*failureDomains{}, map[string]*failureDomains{}
 	for _, edge := range append([]Edge{self}, others...) {
-		if zones[edge.Zone] == nil {
-			zones[edge.Zone] = &failureDomains{}
+		sums := zones
+		if edge.IsDisabled && edge.Name != self.Name {
+			sums = disabledZones
 		}
-		zones[edge.Zone].add(getSize(edge))
+		if sums[edge.Zone] == nil {
+			sums[edge.Zone] = &failureDomains{}
+		}
+		sums[edge.Zone].add(getSize(edge))
 	}
 	var network failureDomains
 	for name, edges := range zones {
@@ -24,15 +30,26 @@ func ComputeReserveRatio(self Edge, others []Edge, coversZone bool, getSize func
 			continue
 		}
 		// An edge that is alone in its zone shares the reserve with the nearest other edges.
-		if nearest, proximity := sumNearestZones(name, zones); name == self.Zone {
+		if nearest, proximity := sumNearestZones(name, zones); name == self.Zone && len(zones) > 1 {
 			nearest.add(edges.totalSize)
 			ratio = max(ratio, nearest.computeReserveRatio())
-		} else if measureProximity(name, self.Zone) == proximity {
+		} else if name != self.Zone && measureProximity(name, self.Zone) == proximity {
 			ratio = max(ratio, edges.totalSize/nearest.totalSize)
 		}
 	}
 	if coversZone && len(zones) > 1 {
 		ratio = max(ratio, network.computeReserveRatio())
+	}
+	for name, disabled := range disabledZones {
+		enabled := *cmp.Or(zones[name], &failureDomains{})
+		if nearest, proximity := sumNearestZones(name, zones); name == self.Zone {
+			ratio = max(ratio, disabled.largestSize/enabled.totalSize)
+		} else if enabled.totalSize == 0 && measureProximity(name, self.Zone) == proximity {
+			ratio = max(ratio, disabled.largestSize/nearest.totalSize)
+		}
+		if coversZone && name != self.Zone {
+			ratio = max(ratio, (enabled.totalSize+disabled.totalSize)/(network.totalSize-enabled.totalSize))
+		}
 	}
 	return ratio
 }

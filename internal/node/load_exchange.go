@@ -23,6 +23,8 @@ const (
 	loadTopic, summaryTopic = "loads", "zones"
 	// urlTopic carries routing.Table.BuildURLReport. Followed by a slash and a zone's ID, it carries a message of BuildURLDigests.
 	urlTopic = "urls"
+	// zoneListTopic carries routing.Table.BuildZoneList.
+	zoneListTopic = "zone-list"
 	// minExchangeInterval lets the edges of one failed zone share a message.
 	minExchangeInterval = 25 * time.Millisecond
 )
@@ -56,6 +58,8 @@ func (e *loadExchange) receiveDigest(topic string, value json.RawMessage) {
 		e.sendEarlyIf(e.table.MergeDigest(decodeBytes(value), time.Now()))
 	case urlTopic:
 		e.table.MergeURLs(decodeBytes(value))
+	case zoneListTopic:
+		e.sendEarlyIf(e.table.MergeZoneList(decodeBytes(value), time.Now()))
 	case summaryTopic:
 		e.sendEarlyIf(e.table.MergeSummary(zone, decodeBytes(value), time.Now()))
 	}
@@ -110,6 +114,7 @@ func runAtPhase(ctx context.Context, phase time.Duration, due <-chan struct{}, s
 func formatURLTopic(zone routing.ZoneID) string { return urlTopic + "/" + strconv.Itoa(int(zone)) }
 
 func (n *Node) sendLoadDigests() {
+	n.peers.Publish(zoneListTopic, encodeTopic(n.loads.table.BuildZoneList(time.Now())))
 	for zone, message := range n.loads.table.BuildURLDigests() {
 		n.peers.Publish(formatURLTopic(zone), encodeTopic(message))
 	}

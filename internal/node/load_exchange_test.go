@@ -46,6 +46,7 @@ func runLoadExchange(parent *loadExchange, edges ...exchangeEdge) {
 			report, zones := edge.table.BuildReport(time.Now())
 			parent.receiveReport(loadTopic, encodeTopic(report))
 			parent.receiveReport(urlTopic, encodeTopic(edge.table.BuildURLReport(time.Now())))
+			edge.receiveDigest(zoneListTopic, encodeTopic(parent.table.BuildZoneList(time.Now())))
 			for zone, message := range parent.table.BuildURLDigests() {
 				edge.receiveDigest(formatURLTopic(zone), encodeTopic(message))
 			}

@@ -36,11 +36,14 @@ func hashURL(url string) uint32 { return uint32(xxhash.Sum64String(url)) }
 
 // urlIndex is derived from a Table's urlRecords and its Network. It is immutable.
 type urlIndex struct {
-	// isAtOtherURL is true for the edges that run at another URL than that in the Network.
+	// isAtOtherURL is true for the edges that run at another URL, or in another zone, than that in the Network. The summary
+	// of the Network's zone may not describe such an edge.
 	isAtOtherURL map[EdgeID]bool
 	// unlistedIDs are those of the edges that the Network lacks.
 	unlistedIDs []EdgeID
-	digests     map[ZoneID][]byte
+	// unlistedByZone holds, by the zone that they report, the edges that the Network lacks in that zone.
+	unlistedByZone map[ZoneID][]EdgeID
+	digests        map[ZoneID][]byte
 }
 
 // getURLIndex builds the index if a record or the Network has changed. The caller holds t.mu.
@@ -48,20 +51,23 @@ func (t *Table) getURLIndex() *urlIndex {
 	if t.urlIndex != nil {
 		return t.urlIndex
 	}
-	index := &urlIndex{isAtOtherURL: map[EdgeID]bool{}, digests: map[ZoneID][]byte{}}
+	index := &urlIndex{isAtOtherURL: map[EdgeID]bool{}, unlistedByZone: map[ZoneID][]EdgeID{}, digests: map[ZoneID][]byte{}}
 	compareNewestFirst := func(a, b EdgeID) int {
 		return cmp.Or(cmp.Compare(t.urlRecords[b].version, t.urlRecords[a].version), cmp.Compare(a, b))
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(t.urlRecords), compareNewestFirst) {
-		record := t.urlRecords[id]
-		switch edge := t.network.edgesByID[id]; {
+		record, edge := t.urlRecords[id], t.network.edgesByID[id]
+		switch {
 		case edge == nil && len(index.unlistedIDs) == maxUnlistedCount:
 			delete(t.urlRecords, id)
 			continue
 		case edge == nil:
 			index.unlistedIDs = append(index.unlistedIDs, id)
-		case hashURL(edge.URL) != record.urlHash:
+		case hashURL(edge.URL) != record.urlHash || edge.ZoneID != record.zone:
 			index.isAtOtherURL[id] = true
+		}
+		if edge == nil || edge.ZoneID != record.zone {
+			index.unlistedByZone[record.zone] = append(index.unlistedByZone[record.zone], id)
 		}
 		index.digests[record.zone] = record.appendTo(index.digests[record.zone], id)
 	}
@@ -86,11 +92,11 @@ func (t *Table) setOwnURL(self *Edge, now time.Time) {
 	}
 }
 
-// listUnlistedAsDown adds the edges of z that the cluster file lacks to the exceptions of s. An edge whose file lists them
+// listUnlistedAsDown adds the edges that report the zone z, and that the cluster file lacks there, to the exceptions of s. An edge whose file lists them
 // would otherwise give them the default status. The caller holds t.mu.
 func (t *Table) listUnlistedAsDown(z *zone, s *summary) *summary {
-	for _, id := range t.getURLIndex().unlistedIDs {
-		if t.urlRecords[id].zone == z.edges[0].ZoneID && len(s.exceptions) < 2*maxExceptionCount {
+	for _, id := range t.getURLIndex().unlistedByZone[z.edges[0].ZoneID] {
+		if len(s.exceptions) < 2*maxExceptionCount {
 			s.exceptions = append(s.exceptions, exception{id: id})
 		}
 	}

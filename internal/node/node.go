@@ -144,6 +144,11 @@ func (n *Node) Reload() error {
 	if self.Tier != n.self.Tier {
 		return fmt.Errorf("%s: the tier of %s changed from %s to %s, which requires a restart", n.options.ConfigPath, self.Name, n.self.Tier, self.Tier)
 	}
+	if self.Listen != n.self.Listen { // The file's url may lead to the new address, on which nothing listens until a restart.
+		running, _ := n.cluster.Load().FindNode(self.Name)
+		self.URL = running.URL
+		cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node config.Node) bool { return node.Name == self.Name })] = self
+	}
 	applyViewerSettings, err := n.viewer.prepareReload(cluster, self)
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	gosrt "github.com/datarhei/gosrt"
+	"golang.org/x/time/rate"
 
 	"github.com/segrelay/segrelay/internal/ingest/rtmp"
 	"github.com/segrelay/segrelay/internal/ingest/srt"
@@ -18,6 +18,9 @@ import (
 
 // acceptRetryInterval is the delay after an error such as the limit on file descriptors.
 const acceptRetryInterval = 100 * time.Millisecond
+
+// listenerWarningInterval is the least time between two warnings about the SRT port.
+const listenerWarningInterval = 10 * time.Second
 
 // exposure holds a listener's address, which is empty if it is disabled, and what follows from it.
 type exposure struct {
@@ -60,7 +63,7 @@ func resolveExposures(options Options) (resolved exposures, err error) {
 // encoderListeners holds the RTMP and SRT listeners, each of which may be nil.
 type encoderListeners struct {
 	rtmp    net.Listener
-	srt     gosrt.Listener
+	srt     *srt.ReopeningListener
 	workers sync.WaitGroup
 }
 
@@ -70,7 +73,7 @@ func (l *encoderListeners) listen(addresses exposures) (err error) {
 		l.rtmp, err = net.Listen("tcp", addresses.rtmp.address)
 	}
 	if addresses.srt.address != "" && err == nil {
-		l.srt, err = srt.Listen(addresses.srt.address)
+		l.srt, err = srt.NewReopeningListener(addresses.srt.address)
 	}
 	return err
 }
@@ -105,11 +108,14 @@ func (l *encoderListeners) serve(p *Publisher, rtmpTLS *tls.Config) {
 	}
 	if l.srt != nil {
 		p.logger.Info("listening for SRT", "url", fmt.Sprintf("srt://%s?streamid={stream}", l.srt.Addr()))
+		warnings := rate.Sometimes{Interval: listenerWarningInterval}
 		l.startAccepting(p.connections, func() error {
-			request, err := l.srt.Accept2()
+			request, err := l.srt.Accept()
 			if err == nil {
 				accepted := p.newConnection("SRT", request.RemoteAddr().String())
 				l.startConnection(accepted, func() error { return p.serveSRT(accepted, request) })
+			} else if p.connections.Err() == nil {
+				warnings.Do(func() { p.logger.Warn("the SRT port failed", "error", err, "retry_in", acceptRetryInterval) })
 			}
 			return err
 		})

@@ -85,8 +85,8 @@ func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now 
 	if !isRouted(request) && !h.isDraining.Load() {
 		return h.serveJoin(request, route.stream, route.subject, now)
 	}
-	stream := h.options.Store.Stream(route.stream)
-	if highest := h.inspectRenditions(stream, recentGap, now).highest; highest != nil {
+	highest := h.inspectRenditions(h.options.Store.Stream(route.stream), recentGap, now).highest
+	if highest != nil {
 		h.controller.ExpectJoin(highest.Demand)
 	}
 	state := h.options.Source.StreamState(route.stream)
@@ -97,6 +97,12 @@ func (h *Handler) routeJoin(request *transport.Request, route *viewerRoute, now 
 	}
 	if chosen.IsLocal {
 		return h.serveJoin(request, route.stream, route.subject, now)
+	}
+	if isRefused := chosen.Hop.Via == nil && chosen.RetryDelay == 0; isRefused && highest == nil && !isBehind && h.controller.HasRoomForSmallerJoin() {
+		// The edge is full only for the latest join's stream, and must load this one to learn its demand.
+		if offer, result := h.findStreamOffer(request, route.stream, now); offer == nil && result.Wait != nil {
+			return result
+		}
 	}
 	return h.followJoinRoute(request, route.stream, chosen, reasonNoEdge, now)
 }

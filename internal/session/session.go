@@ -181,7 +181,9 @@ func (s *Session) RequestSegment(media *Media, byteCount int, roundTripTime time
 	}
 	s.lastActiveAt, s.isWaitingForEncoder = now, false
 	if isReserved && media.IsVariant {
-		s.isArriving, s.playedRendition = false, media.Rendition
+		// An audio-only variant may be the audio of a video whose first request is still on its way.
+		mayPrecedeVideo := media.isInAudioGroup && now.Sub(s.startedAt) <= s.getIdleTimeout()
+		s.isArriving, s.playedRendition = s.isArriving && mayPrecedeVideo, media.Rendition
 	}
 	if retryDelay := s.sentBytes.chargeBytes(byteCount, computeByteLimit(s, media), now); retryDelay > 0 {
 		return Schedule{RetryDelay: retryDelay}

@@ -10,7 +10,7 @@ import (
 )
 
 // An edge calls another at /edge/TOKEN/CALL on its public URL. TOKEN is a session token that was signed for the
-// call instead of a stream, so a request reveals no secret and permits nothing else.
+// call instead of a stream, so it permits nothing else.
 const (
 	edgeCallDirectory = "/edge/"
 	// forwardCallFormat has a session's key and the ID of the edge that it was forwarded to.
@@ -19,9 +19,13 @@ const (
 
 // callEdge reports whether edge answers call with 200.
 func (h *Handler) callEdge(edge routing.Edge, call string, now time.Time) bool {
-	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
-	isUp, _, _ := h.prober.fetchHealth(edge.URL + edgeCallDirectory + token + "/" + call)
+	isUp, _, _ := h.prober.fetchHealth(h.formatCallURL(edge, call, now))
 	return isUp
+}
+
+func (h *Handler) formatCallURL(edge routing.Edge, call string, now time.Time) string {
+	token := signToken(tokenClaims{issuedAt: now}, "", edgeCallDirectory+call, h.options.GetSessionKeys()[0])
+	return edge.URL + edgeCallDirectory + token + "/" + call
 }
 
 // serveEdgeCall answers callEdge. path follows edgeCallDirectory.
@@ -38,6 +42,9 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	}
 	if arguments, isComparison := strings.CutPrefix(call, lagCall); isComparison {
 		return h.serveLagComparison(arguments)
+	}
+	if arguments, isCoverage := strings.CutPrefix(call, coverageCall); isCoverage {
+		return h.serveCoverageCall(request, arguments, now)
 	}
 	if stream, isFollow := strings.CutPrefix(call, followCall); isFollow {
 		h.options.Source.Follow(stream)

@@ -122,6 +122,8 @@ type Handler struct {
 	isComparingFault atomic.Bool
 	// lagComparisons maps a lagKey to its *lagComparison.
 	lagComparisons sync.Map
+	// coverageCallCount is the number of coverageCall requests in progress.
+	coverageCallCount atomic.Int32
 	// incompleteSince maps a missingRendition to the time at which a join first found it missing.
 	incompleteSince sync.Map
 }

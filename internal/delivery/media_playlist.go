@@ -269,7 +269,11 @@ func (h *Handler) serveMediaPlaylist(request *transport.Request, t *target, now 
 		if identifyPlayer(request) == libavformatPlayer {
 			t.session.SetFixedRendition()
 		}
-		if verdict := t.session.RequestPlaylist(t.session.SelectMedia(&prepared.media), now); verdict == admission.RefuseFull {
+		media := t.session.SelectMedia(&prepared.media)
+		if result, isHandled := h.refuseSwitchAtArrival(request, t, media, now); isHandled {
+			return result
+		}
+		if verdict := t.session.RequestPlaylist(media, now); verdict == admission.RefuseFull {
 			return h.forwardOrRefuse(request, t, now)
 		} else if verdict == admission.RefuseSwitch {
 			return h.refuseVariant(request, t, reasonSwitchHeld, now)

@@ -142,15 +142,21 @@ func (p *prober) runProbe(baseURL string, state *probe) {
 
 // fetchHealth reports whether a request for url gets 200 within probeTimeout, or else the refusal of a draining edge.
 func (p *prober) fetchHealth(url string) (isUp, isDraining bool, err error) {
+	status, reasonName, err := p.fetchStatus(url)
+	return status == http.StatusOK, reasonName == describeReasons()[reasonDraining].name, err
+}
+
+// fetchStatus returns the status and the Segrelay-Reason that a request for url gets within probeTimeout.
+func (p *prober) fetchStatus(url string) (status int, reasonName string, err error) {
 	request, err := http.NewRequestWithContext(p.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false, false, err
+		return 0, "", err
 	}
 	response, err := p.client.Do(request)
 	if err != nil {
-		return false, false, err
+		return 0, "", err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // Reading the body only permits reuse of the connection.
-	return response.StatusCode == http.StatusOK, response.Header.Get("Segrelay-Reason") == describeReasons()[reasonDraining].name, nil
+	return response.StatusCode, response.Header.Get("Segrelay-Reason"), nil
 }

@@ -74,6 +74,18 @@ func (r *Router) HasPlacement(key uint64) bool {
 	return exists
 }
 
+// FindForwardTarget returns the edge to which this one has forwarded the session with key, or 0.
+func (r *Router) FindForwardTarget(key uint64) EdgeID {
+	stored, exists := r.placements.byKey.Load(key)
+	if !exists {
+		return 0
+	}
+	placed := stored.(*placement)
+	placed.mu.Lock()
+	defer placed.mu.Unlock()
+	return placed.target
+}
+
 // LostForward is a session that was forwarded to an edge that is now reported down. The session's alternate
 // serves its content steering, and learns of the target only from the edge that forwarded it.
 type LostForward struct {

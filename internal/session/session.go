@@ -56,6 +56,8 @@ type Session struct {
 	fetchableMSN uint64
 	heldUntil    time.Time
 	renditionState
+	// expiredVariant is what the session had reserved when its idle timeout last ended it. Release clears it.
+	expiredVariant VariantRate
 	buffer    playbackBuffer
 	transfers transferTimer
 	receipts  receiptState
@@ -81,7 +83,7 @@ func (s *Session) IsActive() bool {
 func (s *Session) Release(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.hasMoved, s.hasExpired, s.lastActiveAt = true, false, now
+	s.hasMoved, s.hasExpired, s.lastActiveAt, s.expiredVariant = true, false, now, VariantRate{}
 	if s.isActive {
 		s.deactivate()
 	}
@@ -96,7 +98,7 @@ func (s *Session) RequestPlaylist(media *Media, now time.Time) admission.Verdict
 		s.lastActiveAt = now
 		return admission.Admit // A paused player keeps reloading. It is a viewer again with its next segment.
 	}
-	if s.isActive && s.isArriving && media.IsVariant && media.Demand.ByteRate > s.claim.Demand.ByteRate && media.Rendition != s.reserved.Rendition {
+	if s.exceedsArrivalClaim(media) {
 		s.deactivate() // This is no switch: the viewer's audio, or another variant's playlist, arrived first.
 	}
 	if !s.isActive && !s.resume(media, now) {
@@ -252,6 +254,7 @@ func (s *Session) applyTimeouts(now time.Time) {
 	}
 	if isHeld := now.Before(s.heldUntil) && s.hasNothingToFetch(); idleTime > timeout && !isHeld {
 		s.hasExpired = true
+		s.recordExpiredVariant()
 		s.deactivate()
 	}
 }

@@ -35,6 +35,11 @@ type Rule struct {
 // Rules holds one Rule per key of a subject or session.
 type Rules map[uint64]Rule
 
+// DeleteExpired removes the rules whose time has passed.
+func (r Rules) DeleteExpired(now time.Time) {
+	maps.DeleteFunc(r, func(_ uint64, rule Rule) bool { return rule.ExpiresAt != 0 && rule.ExpiresAt < now.Unix() })
+}
+
 // NewRevocation returns the rule that revokes subject, or with isRevoked false lifts that.
 func NewRevocation(subject string, isRevoked bool, version uint64) Rules {
 	rule := Rule{Version: version}
@@ -132,8 +137,7 @@ func (s *RuleSet) Expire(now time.Time) {
 	defer s.mu.Unlock()
 	for index := range shardCount {
 		shard := maps.Clone(s.getShard(index))
-		maps.DeleteFunc(shard, func(_ uint64, rule Rule) bool { return rule.ExpiresAt != 0 && rule.ExpiresAt < now.Unix() })
-		if len(shard) < len(s.getShard(index)) {
+		if shard.DeleteExpired(now); len(shard) < len(s.getShard(index)) {
 			s.replaceShard(index, shard)
 		}
 	}

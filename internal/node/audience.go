@@ -11,6 +11,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/admin"
 	"github.com/segrelay/segrelay/internal/audience"
+	"github.com/segrelay/segrelay/internal/config"
 	"github.com/segrelay/segrelay/internal/credentials"
 	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication/protocol"
@@ -22,6 +23,7 @@ import (
 type audienceRole struct {
 	*audience.Tracker
 	peers          *peer.Server
+	isOrigin       bool
 	revocationFile *stateFile
 	// revocationsChanged signals that revocationFile is out of date.
 	revocationsChanged chan struct{}
@@ -29,7 +31,7 @@ type audienceRole struct {
 
 // startAudienceRole loads the revocations, so it precedes the viewer port.
 func (n *Node) startAudienceRole() *audienceRole {
-	a := &audienceRole{Tracker: audience.NewTracker(n.self.Name, n.logger), peers: n.peers, revocationsChanged: make(chan struct{}, 1)}
+	a := &audienceRole{Tracker: audience.NewTracker(n.self.Name, n.logger), peers: n.peers, isOrigin: n.self.Tier == config.TierOrigin, revocationsChanged: make(chan struct{}, 1)}
 	a.BeginRevocationSync()
 	n.peers.Publish(peer.CompletenessTopic, json.RawMessage("false"))
 	a.revocationFile = n.newStateFile("revocations.json", func() any { return a.Revocations.List() })
@@ -102,6 +104,9 @@ func (a *audienceRole) receiveRules(topic string, value json.RawMessage) {
 	case name == revocationTopic && json.Unmarshal(value, &rules) == nil:
 		a.Revocations.Merge(rules)
 	case name == sessionLimitTopic && json.Unmarshal(value, &rules) == nil:
+		if a.isOrigin { // The origins would otherwise restore each other's expired rules. No other node's clock may cancel a rule.
+			rules.DeleteExpired(time.Now())
+		}
 		a.Limits.Merge(rules)
 	}
 }

@@ -65,8 +65,10 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		return hasOtherExited || h.prober.hasRestarted(other.URL, steeringTTL*time.Second) ||
 			hasCurrentReports && (h.isEdgeDown(otherID) || h.isEdgeDown(servingID))
 	}
-	prefersSelf := isHealthy && (playsFromHere || isOtherDown())
-	isReturning := isHealthy && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
+	// The other edge would answer 403 to the media and the steering requests of a session that cannot move.
+	canMove := h.canMoveSession(&target{stream: stream, token: token}, now)
+	prefersSelf := playsFromHere && !canMove || isHealthy && (playsFromHere || isOtherDown())
+	isReturning := isHealthy && canMove && !prefersSelf && h.router.ShouldSteerHere(claims.zone, otherID)
 	holdTime := steeringHoldTime
 	serving, isServingHealthy, isKnown := h.router.Find(servingID)
 	if !isOtherHealthy || !isServingHealthy {
@@ -116,7 +118,7 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	}
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
-		if isOtherHealthy || exists && isHome && !hasOtherExited && !h.isEdgeDown(otherID) {
+		if canMove && (isOtherHealthy || exists && isHome && !hasOtherExited && !h.isEdgeDown(otherID)) {
 			nextServer = other
 		} else {
 			manifest.TTL = singleEdgeTTL

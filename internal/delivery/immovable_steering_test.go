@@ -1,0 +1,28 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSteeringKeepsASessionThatOtherEdgesRefuse(t *testing.T) {
+	for name, changeState := range map[string]func(*fixture){
+		"RetiredKey":      func(f *fixture) { f.keys = [][]byte{[]byte("second key")} },
+		"ExpiredLifetime": func(f *fixture) { f.now = f.now.Add(2 * time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.reportOtherEdges(loadWithRoom)
+			directory := f.join("")
+			f.get(directory+"low/index.m3u8", 200)
+			path := directory + steeringName + "?_HLS_pathway=home"
+			f.handler.isDraining.Store(true)
+			requireContains(t, f.get(path, 200), `"PATHWAY-PRIORITY":["backup"`)
+			changeState(f)
+			for _, isDraining := range []bool{true, false} {
+				f.handler.isDraining.Store(isDraining)
+				requireContains(t, f.get(path, 200), `"PATHWAY-PRIORITY":["home"`, `"RELOAD-URI":"http://edge-1.invalid/`)
+			}
+		})
+	}
+}

@@ -45,14 +45,23 @@ func (l *connectionLimiter) trackState(connection net.Conn, state http.ConnState
 		delete(l.open, connection)
 	}
 	if len(l.open) > l.limit {
-		l.evictLongestIdle()
+		l.evictLongestIdle(connection)
 	}
 	l.counters.Connections.Store(int64(len(l.open)))
 }
 
-// evictLongestIdle closes the first idle connection. The caller holds l.mu and has just added one.
-func (l *connectionLimiter) evictLongestIdle() {
-	evicted := l.idle.Remove(l.idle.Front()).(*connection)
+// evictLongestIdle closes the first idle connection whose client has received everything, or else added, which is idle. The caller holds l.mu.
+func (l *connectionLimiter) evictLongestIdle(added net.Conn) {
+	const maxCandidateCount = 256 // Each costs a system call.
+	element := l.open[added]
+	for range min(l.idle.Len(), maxCandidateCount) {
+		if !hasUndeliveredBytes(l.idle.Front().Value.(*connection).socket) {
+			element = l.idle.Front()
+			break
+		}
+		l.idle.MoveToBack(l.idle.Front())
+	}
+	evicted := l.idle.Remove(element).(*connection)
 	delete(l.open, evicted)
 	evicted.socket.Close() // tls.Conn.Close can block on its alert.
 	l.counters.EvictedConnections.Add(1)

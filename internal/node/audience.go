@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +29,10 @@ type audienceRole struct {
 	revocationFile *stateFile
 	// revocationsChanged signals that revocationFile is out of date.
 	revocationsChanged chan struct{}
+
+	// completenessMu guards the argument of the last setLacksOrigin, and the published value of peer.CompletenessTopic.
+	completenessMu                   sync.Mutex
+	lacksOrigin, isPublishedComplete bool
 }
 
 // startAudienceRole loads the revocations, so it precedes the viewer port.
@@ -91,7 +97,26 @@ func (a *audienceRole) waitForFinalReport(ctx context.Context) {
 // completeRevocations releases the requests that wait for the revocations, here and on the nodes below.
 func (a *audienceRole) completeRevocations() {
 	if a.FinishRevocationSync() {
-		a.peers.Publish(peer.CompletenessTopic, json.RawMessage("true"))
+		a.completenessMu.Lock()
+		defer a.completenessMu.Unlock()
+		a.publishCompleteness()
+	}
+}
+
+// setLacksOrigin records whether this relay has no path to an origin, and so may be missing new revocations.
+// It keeps serving, but a child that starts must not take its revocations for complete.
+func (a *audienceRole) setLacksOrigin(lacksOrigin bool) {
+	a.completenessMu.Lock()
+	defer a.completenessMu.Unlock()
+	a.lacksOrigin = lacksOrigin
+	a.publishCompleteness()
+}
+
+// publishCompleteness publishes peer.CompletenessTopic if it has changed. The caller holds a.completenessMu.
+func (a *audienceRole) publishCompleteness() {
+	if isComplete := a.GetRevocationSync() == nil && !a.lacksOrigin; isComplete != a.isPublishedComplete {
+		a.isPublishedComplete = isComplete
+		a.peers.Publish(peer.CompletenessTopic, json.RawMessage(strconv.FormatBool(isComplete)))
 	}
 }
 

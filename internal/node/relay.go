@@ -16,7 +16,11 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 		ComputeTopicDigests: n.computeTopicDigests,
 		GetSummaries:        n.collectSummaries,
 		OnProgress:          n.peers.AnnounceProgress,
-		OnMargin:            n.peers.SetFailoverMargin, OnOriginContact: n.peers.SetLacksOrigin,
+		OnMargin:            n.peers.SetFailoverMargin,
+		OnOriginContact: func(lacksOrigin bool) {
+			n.audience.setLacksOrigin(lacksOrigin)
+			n.peers.SetLacksOrigin(lacksOrigin)
+		},
 		OnCatalogChange: n.peers.Refresh,
 	})
 }

@@ -31,10 +31,12 @@ const (
 func (p *Publisher) serveIngest(writer http.ResponseWriter, request *http.Request) {
 	name, path, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, ingestPrefix), "/")
 	err := p.authorizeStream(request, name)
-	switch {
+	switch isUpload := request.Method == http.MethodPut || request.Method == http.MethodPost; {
 	case err != nil:
 	case request.Method == http.MethodDelete:
-	case request.Method == http.MethodPut || request.Method == http.MethodPost:
+	case isUpload && p.redactPath(request, path) != path: // An element of the path may become a rendition's public name.
+		err = &refusal{http.StatusBadRequest, reasonInvalidName, errTokenInPath}
+	case isUpload:
 		err = p.acceptUpload(writer, request, name, path)
 	case serveWebDAV(writer, request, path):
 	default:
@@ -49,7 +51,7 @@ func (p *Publisher) serveIngest(writer http.ResponseWriter, request *http.Reques
 	} else if segment.ValidateName(name) != nil {
 		p.rejectUpload(writer, "", request.URL.Path, refused)
 	} else {
-		p.rejectUpload(writer, name, path, refused)
+		p.rejectUpload(writer, name, p.redactPath(request, path), refused)
 	}
 }
 

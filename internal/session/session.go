@@ -58,11 +58,11 @@ type Session struct {
 	renditionState
 	// expiredVariant is what the session had reserved when its idle timeout last ended it. Release clears it.
 	expiredVariant VariantRate
-	buffer    playbackBuffer
-	transfers transferTimer
-	receipts  receiptState
-	probing   probeState
-	sentBytes byteCounter
+	buffer         playbackBuffer
+	transfers      transferTimer
+	receipts       receiptState
+	probing        probeState
+	sentBytes      byteCounter
 	// openedRenditions holds those whose playlists a session with hasFixedRendition has received.
 	openedRenditions []string
 	// served is nil until SetServedPlaylist, which only one kind of player needs.

@@ -87,6 +87,8 @@ type failure struct {
 	retryAt    time.Time
 	isAbsent   bool
 	isCorrupt  bool
+	// isSuperseded is true if the parent sent a record that got errSuperseded.
+	isSuperseded bool
 }
 
 func (f failure) isDenied(now time.Time) bool { return f.isAbsent && now.Before(f.retryAt) }
@@ -290,7 +292,7 @@ func (u *Upstream) finishFetch(result fetchResult, now time.Time) {
 		return
 	}
 	retryDelay := min(max(2*previous.retryDelay, minRetryDelay), maxRetryDelay)
-	failed := failure{parent: finished.parent, retryDelay: retryDelay, retryAt: now.Add(retryDelay)}
+	failed := failure{parent: finished.parent, retryDelay: retryDelay, retryAt: now.Add(retryDelay), isSuperseded: errors.Is(result.err, errSuperseded)}
 	reason := failover.ReasonConnection
 	switch {
 	case errors.Is(result.err, peer.ErrNotFound):

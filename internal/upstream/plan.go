@@ -171,10 +171,21 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 				u.startFetch(ctx, followed, atParent.Last, 1, purposeStart, now)
 			}
 		}
+	case isAtParent && atParent.Last > next && u.isSupersededForGood(followed, next, atParent):
+		if !isStarting && !followed.cachedRendition.SkipTo(atParent.Last) {
+			u.startFetch(ctx, followed, atParent.Last, 1, purposeStart, now)
+		}
 	default:
 		// The span ends well before the record at which a node that falls a window behind starts again.
 		u.startFetch(ctx, followed, next, max(listedCount/2, 1), purposeLive, now)
 	}
+}
+
+// isSupersededForGood reports whether msn has only had records of a lower epoch than followed's, through the whole backoff, while the
+// parent has continued. A writer that starts after an end, or skips numbers, replaces none of the records that it passes over.
+func (u *Upstream) isSupersededForGood(followed *rendition, msn uint64, atParent peer.Range) bool {
+	failed := u.failures[fetchKey{followed.key, msn}]
+	return failed.isSuperseded && failed.retryDelay == maxRetryDelay && atParent.Epoch.Compare(followed.cachedRendition.GetNewestEpoch()) >= 0
 }
 
 // planStart makes msn the head of a cold rendition, unless the segments kept from an earlier audience reach it.

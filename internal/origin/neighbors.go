@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,13 +74,13 @@ func (o *Origin) listNeighbors(intermediateTierCount int) []*neighbor {
 }
 
 // surveyNeighbors calls ask for each of neighbors in parallel, and returns the names of those for which it
-// failed or did not finish within timeout.
+// failed or did not finish within timeout, as newSurveyContext counts it.
 func (o *Origin) surveyNeighbors(ctx context.Context, neighbors []*neighbor, timeout time.Duration, ask func(context.Context, *neighbor) error) (unreachable []string) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	var group sync.WaitGroup
 	for _, asked := range neighbors {
 		group.Go(func() {
+			ctx, cancel := newSurveyContext(ctx, timeout)
+			defer cancel()
 			if ask(ctx, asked) != nil {
 				o.mu.Lock()
 				defer o.mu.Unlock()
@@ -89,6 +90,22 @@ func (o *Origin) surveyNeighbors(ctx context.Context, neighbors []*neighbor, tim
 	}
 	group.Wait()
 	return unreachable
+}
+
+// newSurveyContext returns a context for one node that ends after timeout. Each completed handshake restarts the timeout, for at most
+// replica.ClaimSurveyTimeout in all, because a new connection triples the round trips. A hung or lost node completes none late.
+func newSurveyContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, timeout+replica.ClaimSurveyTimeout)
+	timer := time.AfterFunc(timeout, cancel)
+	restartTimeout := func(err error) {
+		if err == nil {
+			timer.Reset(timeout)
+		}
+	}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone:      func(_, _ string, err error) { restartTimeout(err) },
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { restartTimeout(err) },
+	}), func() { timer.Stop(); cancel() }
 }
 
 // askInventory schedules immediate repairs of what a neighbor holds of one stream, or of all if stream is empty.

@@ -50,7 +50,7 @@ func classifyResult(err error, onSuccess replica.Contact) replica.Contact {
 	switch {
 	case err == nil:
 		return onSuccess
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return replica.ContactSilent
 	}
 	return replica.ContactRefused

@@ -255,6 +255,7 @@ func (s *stream) advanceTimeline() (drafts []sequencer.Draft, problems []string)
 	if s.timeline.NeedsOriginState(now) {
 		s.timeline.ObserveOrigins(s.publisher.replicator.WatchOrigins(s.name))
 	}
+	s.timeline.IsMemoryScarce = s.publisher.heldBytes.Load() > maxHeldBytes/4*3
 	s.timeline.Tick(now)
 	if s.timeline.NeedsEpoch(now) || s.uploads.NeedsHeads(now) {
 		if grant, isGranted := s.publisher.replicator.Claim(s.name); isGranted {

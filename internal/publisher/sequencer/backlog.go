@@ -39,7 +39,11 @@ func (s *Sequencer) Tick(now time.Time) {
 
 // getBacklogTimeout extends backlogTimeout for long segments, so that a standby still holds what it received while the lease ran out.
 func (s *Sequencer) getBacklogTimeout() time.Duration {
-	return max(backlogTimeout, time.Duration(maxTakeoverIntervals*float64(s.getSegmentInterval()))+maxDeliveryDelay)
+	takeoverDuration := time.Duration(maxTakeoverIntervals*float64(s.getSegmentInterval())) + maxDeliveryDelay
+	if s.IsMemoryScarce && !s.isWriter {
+		return takeoverDuration
+	}
+	return max(backlogTimeout, takeoverDuration)
 }
 
 // reportDemotions calls reportDemotion for the queued media of a standby.

@@ -18,6 +18,8 @@ type Sequencer struct {
 	AdmitMedia func(media *Media, supply Supply) error
 	// CompleteSegment, if set, is called by Append once for each segment of which media was admitted, when it has ended.
 	CompleteSegment func(last *Media, supply Supply)
+	// IsMemoryScarce limits a standby's backlog to what a prompt takeover needs.
+	IsMemoryScarce bool
 
 	stream       string
 	tracks       map[string]*track // by rendition name

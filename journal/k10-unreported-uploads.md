@@ -9,8 +9,11 @@ receives, and the unpublished parts of the last published one. That includes seg
 
 **Failed attempt.** Reporting after every restart broke `TestUnequalRenditionsSurviveAFault`, because a clean restart loses nothing that was acknowledged.
 
-**Still open.** If the receipt is lost and the encoder does not continue its playlist, nothing knows of the upload. Only withholding each answer until an fsync or an origin has its name would close that.
-That was rejected by reading: an encoder that uploads one file at a time would fall behind on a slow disk, and stall every viewer. Parts from RTMP, SRT and fMP4 connections have no receipts.
+If the encoder has not continued its playlist 30 s after the start, the process reports that the uploads after the last published segment may be lost.
+
+**Still open: the name.** That last report names no upload, and also follows a crash that lost nothing. With the receipt lost and the encoder gone, the next process has the same state whether or not the upload was answered,
+so no rule of its own can do better. The name would have to be on a disk or an origin before each answer. That was rejected by reading: on a blocked disk an fsync stops the stream, and an origin's round trip
+delays every later rendition of an encoder that uploads one file at a time. Parts from RTMP, SRT and fMP4 connections have no receipts.
 The reports of seeds 14003 (fencing) and 12017, and of the last SRT segments, were not reproduced. The journal attributes the first and the last to the checker and its encoder.
 
-**Tests.** `TestUploadWithoutAReceiptIsNamedFromTheEncodersPlaylist`, and the expected failure `TestUploadWithoutAReceiptIsNamedAfterItsEncoderStopped`, in `internal/publisher`.
+**Tests.** `TestUploadWithoutAReceiptIsNamedFromTheEncodersPlaylist`, `TestPossibleLossIsReportedOnlyIfTheEncoderDoesNotContinue`, and the expected failure `TestUploadWithoutAReceiptIsNamedAfterItsEncoderStopped`, in `internal/publisher`.

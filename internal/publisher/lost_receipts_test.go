@@ -51,3 +51,18 @@ func TestUploadWithoutAReceiptIsNamedAfterItsEncoderStopped(t *testing.T) {
 		testutil.ExpectFailure(t, "K10", f.checkProblem("3.ts"))
 	})
 }
+
+func TestPossibleLossIsReportedOnlyIfTheEncoderDoesNotContinue(t *testing.T) {
+	for _, isContinued := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := restartWithoutLastReceipt(t)
+			if isContinued {
+				f.pushSegment(4)
+			}
+			time.Sleep(time.Minute)
+			if err := f.checkProblem("the uploads after the last published segment are lost"); (err != nil) != isContinued {
+				t.Errorf("the encoder continues: %t, but the problems are %v", isContinued, f.problems.listProblems())
+			}
+		})
+	}
+}

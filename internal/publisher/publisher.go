@@ -105,6 +105,7 @@ func newPublisher(options Options, cluster *config.Cluster, origins replicator, 
 			publisher.releaseStream(resumed)
 		}
 	}
+	publisher.workers.Go(publisher.reportLostEncoders)
 	return publisher, nil
 }
 

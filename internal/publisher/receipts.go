@@ -25,6 +25,8 @@ const (
 	receiptSuffix = ".json"
 	// receiptTimeout bounds how long one blocked write delays responses.
 	receiptTimeout = 200 * time.Millisecond
+	// continuationTimeout is how long after a crash an encoder may take to show, by its playlist, which uploads are missing.
+	continuationTimeout = 30 * time.Second
 )
 
 // receiptWrite is shared by the requests that wait for one write. ctx ends with it, or after receiptTimeout.
@@ -120,4 +122,27 @@ func (p *Publisher) reportLostUploads() error {
 		os.Remove(path)
 	}
 	return err
+}
+
+// reportLostEncoders reports each crashed stream whose encoder has not continued its playlist within continuationTimeout.
+// Nothing else can show the uploads whose receipts a power cut or a blocked disk has lost.
+func (p *Publisher) reportLostEncoders() {
+	select {
+	case <-time.After(continuationTimeout):
+	case <-p.closing:
+		return
+	}
+	for name := range p.snapshots.crashedStreams {
+		crashed, err := p.acquireStream(name)
+		if err != nil {
+			continue
+		}
+		crashed.update(func(time.Time) {
+			if crashed.uploads.HasLostEncoder() {
+				p.problems.reportProblem(name, "the publisher crashed, and the encoder has not continued its playlist: "+
+					"if the power failed or the disk was blocked, the uploads after the last published segment are lost, and cannot be named")
+			}
+		})
+		p.releaseStream(crashed)
+	}
 }

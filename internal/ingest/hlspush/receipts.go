@@ -1,6 +1,8 @@
 package hlspush
 
 import (
+	"slices"
+
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -22,6 +24,11 @@ func (a *Adapter) ListReceipts() (receipts []sequencer.Receipt) {
 
 // ObserveCrash records that the previous process of the publisher ended without Drain.
 func (a *Adapter) ObserveCrash() { a.followsCrash = true }
+
+// HasLostEncoder reports whether the restored snapshot had an encoder, and no playlist since has shown that it ran on.
+func (a *Adapter) HasLostEncoder() bool {
+	return len(a.restored.Names) > 0 && !slices.ContainsFunc(a.listSources(), func(owner *source) bool { return owner.hasMissedStart })
+}
 
 // recordOwnHeads keeps the heads of grant, the first, that an earlier process of this publisher numbered from an HLS encoder.
 func (a *Adapter) recordOwnHeads(grant sequencer.Grant) {

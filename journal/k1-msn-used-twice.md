@@ -17,8 +17,8 @@ if the claimant reaches that origin, if the stream had ended, or if the claimant
 | Merge the skipped MSNs into the origin's progress | An isolated origin whose grant nobody received would make the stream jump when it returns |
 
 **Cost.** In that combination of failures, viewers skip numbers, though no media, even if the failed nodes held nothing new. The playlist starts again with one segment, and the older ones stay fetchable.
-An origin that is cut off together with the standby skips too, so all viewers jump when such a split heals within one playlist length.
-Grants have the optional field `skipped`, which a publisher of the earlier release ignores.
+An origin that is cut off together with the standby and some relays skips too, so all viewers jump when such a split heals ([N133](n133-healed-site-replays-outage.md)).
+Grants have the optional field `skipped`, which only a publisher that [knows it](n140-old-standby-ignores-skip.md) gets.
 
 **Not covered.** A writer that runs on for longer than the skipped range on the other side of a split network, and the loss of the newest record from both origins together with a failed edge.
 

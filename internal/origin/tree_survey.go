@@ -35,15 +35,18 @@ func (o *Origin) surveyTree(ctx context.Context, stream string, claim replicatio
 		return nil
 	}
 	isComplete := !slices.ContainsFunc(tier, func(other *neighbor) bool { return slices.Contains(unreachable, other.Name) })
+	hasAnswer := slices.ContainsFunc(tier, func(other *neighbor) bool { return !slices.Contains(unreachable, other.Name) })
+	var answerCount int
 	// The first survey has the inventories of the tier below, so only its uptimes matter, and only if all its nodes answered.
 	switch {
 	case len(o.listNeighbors(1)) == 0:
 	case isComplete:
-		holders, isComplete = o.surveyTiers(ctx, stream, 0)
+		holders, answerCount, isComplete = o.surveyTiers(ctx, stream, 0)
 	default:
-		holders, isComplete = o.surveyTiers(ctx, stream, 1)
+		holders, answerCount, isComplete = o.surveyTiers(ctx, stream, 1)
 	}
-	if !isComplete && len(consents) < peerCount {
+	// An origin that no relay answers is cut off itself. Its skip would make all viewers repeat the time until it returns.
+	if !isComplete && len(consents) < peerCount && (hasAnswer || answerCount > 0) {
 		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim) })
 	}
 	return holders
@@ -51,7 +54,7 @@ func (o *Origin) surveyTree(ctx context.Context, stream string, claim replicatio
 
 // surveyTiers implements surveyTree from the Neighbor.IntermediateTierCount firstTierCount on. isComplete is true if every
 // node of the last tier that it asked has answered.
-func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount int) (holders []*neighbor, isComplete bool) {
+func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount int) (holders []*neighbor, answerCount int, isComplete bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var surveys []tierSurvey
@@ -63,6 +66,7 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 	for _, survey := range surveys {
 		var names []string
 		answers, isCovering := survey.getHeads(), false
+		answerCount += len(answers)
 		o.update(func(now time.Time) {
 			names, isCovering = o.replica.EvaluateTier(stream, answers, len(survey.nodes), now)
 		})
@@ -79,7 +83,7 @@ func (o *Origin) surveyTiers(ctx context.Context, stream string, firstTierCount 
 			break
 		}
 	}
-	return holders, isComplete
+	return holders, answerCount, isComplete
 }
 
 // askHeads returns, by name, the heads of the nodes of tier that answer in time.

@@ -133,6 +133,8 @@ type Claim struct {
 	IsCorroborated bool `json:"corroborated,omitempty"`
 	// AcceptsOpenRecords permits ClaimResponse.OpenRecords.
 	AcceptsOpenRecords bool `json:"accepts_open_records,omitempty"`
+	// AcceptsSkips permits ClaimResponse.Skipped. Without it, the origin waits for the records that it would skip.
+	AcceptsSkips bool `json:"accepts_skips,omitempty"`
 	// IsSoleOrigin is true if no other origin answers the publisher.
 	IsSoleOrigin bool `json:"sole,omitempty"`
 	// IsWriterLate is set in an origin's request for consent if it finds the present writer late, rather than silent.
@@ -295,6 +297,12 @@ func compareSegments(a, b *segment.Segment) int {
 // every record of a lower epoch from that MSN on.
 func (e Entry) Supersedes(other Entry) bool {
 	return e.MSN <= other.MSN && e.Epoch.Compare(other.Epoch) > 0
+}
+
+// IsPlaylistAhead reports whether e is of a later epoch than head, and more than listedSegments above it. A node with that head
+// gets the newest record first and continues there: after a split network, the others repeat what it has listed.
+func (e Entry) IsPlaylistAhead(head Entry, listedSegments int) bool {
+	return e.Epoch.Compare(head.Epoch) > 0 && e.MSN > head.MSN+uint64(listedSegments)
 }
 
 // DescribeSegment returns the entry of record, without its durability.

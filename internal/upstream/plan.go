@@ -165,6 +165,9 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 	case isAtParent && (atParent.Last >= next+listedCount || next < followed.offer.First):
 		if !isStarting {
 			target := max(atParent.First, subtractSaturating(atParent.Last+1, cache.MinListedSegments), next)
+			if atParent.Epoch.Compare(followed.getHead().Epoch) > 0 {
+				target = max(atParent.Last, next) // After a split network, the earlier records repeat what this node has listed.
+			}
 			if followed.cachedRendition.Get(target) == nil {
 				u.startFetch(ctx, followed, target, 1, purposeStart, now)
 			} else if !followed.cachedRendition.SkipTo(target) {
@@ -181,11 +184,11 @@ func (u *Upstream) planLiveEdge(ctx context.Context, followed *rendition, now ti
 	}
 }
 
-// isSupersededForGood reports whether msn has only had records of a lower epoch than followed's, through the whole backoff, while the
+// isSupersededForGood reports whether msn has only had records of a lower epoch than followed's, in several attempts, while the
 // parent has continued. A writer that starts after an end, or skips numbers, replaces none of the records that it passes over.
 func (u *Upstream) isSupersededForGood(followed *rendition, msn uint64, atParent peer.Range) bool {
 	failed := u.failures[fetchKey{followed.key, msn}]
-	return failed.isSuperseded && failed.retryDelay == maxRetryDelay && atParent.Epoch.Compare(followed.cachedRendition.GetNewestEpoch()) >= 0
+	return failed.isSuperseded && failed.retryDelay >= maxRetryDelay/2 && atParent.Epoch.Compare(followed.cachedRendition.GetNewestEpoch()) >= 0
 }
 
 // planStart makes msn the head of a cold rendition, unless the segments kept from an earlier audience reach it.

@@ -20,3 +20,20 @@ func TestRelayPassesOverRecordsOfALowerEpochThatNoWriterReplaces(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRelayJoinsALaterEpochAtTheParentsHead(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilHeld(f.origins[0].insertRecord(streamName, 1, 1))
+	f.store.Rendition(streamName, renditionName).StartListing()
+	const firstMSN, lastMSN = 40, 52
+	for msn := uint64(firstMSN); msn <= lastMSN; msn++ {
+		f.origins[0].insertRecord(streamName, 2, msn)
+	}
+	f.origins[0].store.Rendition(streamName, renditionName).SkipTo(lastMSN)
+	f.runUntil(func() error {
+		if window := f.store.Rendition(streamName, renditionName).Window(); window == nil || window.First().MSN != lastMSN {
+			return fmt.Errorf("expected a playlist that starts at MSN %d", lastMSN)
+		}
+		return nil
+	})
+}

@@ -215,7 +215,7 @@ func (r *Replica) EndGrant(streamName string, claim replication.Claim, now time.
 func (s *replicaStream) checkWithoutConsent(claim replication.Claim, now time.Time) string {
 	timeout := maxUnconsentedWait
 	// A writer that has stopped becomes silent soon, and no MSN need be skipped then.
-	if s.reportedAt.After(s.unconsentedAt) && now.Sub(s.relayAnsweredAt) <= maxRelayAnswerInterval && now.Sub(s.relaysAnswerSince) >= maxStallingWait {
+	if claim.AcceptsSkips && s.reportedAt.After(s.unconsentedAt) && now.Sub(s.relayAnsweredAt) <= maxRelayAnswerInterval && now.Sub(s.relaysAnswerSince) >= maxStallingWait {
 		timeout = maxStallingWait
 	}
 	switch isWaiting := s.mayWriterBeAhead(claim, now) && s.awaitConsent(timeout, now); {

@@ -44,7 +44,7 @@ func (r *Replica) listUnreceivedMSNs(streamName string, claim replication.Claim,
 	r.detectPause(now)
 	r.detectIsolation(now)
 	stream := r.streams[streamName]
-	if stream == nil || r.stage < StageCaughtUp || claim.Deficit.IsBehind || claim.Epoch.Compare(stream.progress.Epoch) <= 0 ||
+	if stream == nil || !claim.AcceptsSkips || r.stage < StageCaughtUp || claim.Deficit.IsBehind || claim.Epoch.Compare(stream.progress.Epoch) <= 0 ||
 		stream.receivedLease.GetRemaining(lease.Deficit{Overdue: claim.Deficit.Overdue}, now) > 0 {
 		return nil
 	}

@@ -206,11 +206,17 @@ func (r *Replica) awaitsSupersedingRecord(repair *pendingRepair) bool {
 	})
 }
 
-// rankRepair returns a lower number for a more urgent repair. Records above the head come first.
+// rankRepair returns a lower number for a more urgent repair. Records above the head come first, unless the writer is a playlist ahead.
 func (r *Replica) rankRepair(repair *pendingRepair) uint64 {
 	msn := repair.Entry.MSN
 	if cached := r.options.Cache.Rendition(repair.Stream, repair.Rendition); cached != nil && cached.Window() != nil && msn > cached.Head().MSN {
-		return msn - cached.Head().MSN
+		newest := repair.Entry
+		if stream := r.streams[repair.Stream]; stream != nil && stream.progress.Current != nil && stream.progress.Epoch == newest.Epoch {
+			newest.MSN = stream.progress.Current.MSNs[repair.Rendition]
+		}
+		if !r.isPlaylistAhead(newest, cached) {
+			return msn - cached.Head().MSN
+		}
 	}
 	return 2*segment.MaxMSN - msn
 }

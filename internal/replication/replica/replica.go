@@ -262,6 +262,7 @@ func (r *Replica) storeSegment(added *segment.Segment, now time.Time) replicatio
 	r.MarkSegmentChanged(added)
 	if r.IsRecovered() {
 		r.options.Cache.Insert(added)
+		r.skipToLiveEdge(added)
 		r.dropEvicted(added.Stream, added.Rendition, rendition)
 		if !rendition.isListed && !r.isRepairing(added.Stream, added.Rendition, segment.MaxMSN) {
 			r.startListing(added.Stream, added.Rendition, rendition)

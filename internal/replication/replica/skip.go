@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -44,18 +45,18 @@ func (r *Replica) ObserveUnreachablePath(streamName string, claim replication.Cl
 	}
 }
 
-// skipUnseenRecords sets stream.skip for claim's epoch, unless it is set or that epoch's writer has begun. It skips at least
-// one playlist length, at which a relay continues at the live edge instead of waiting for a slow parent.
+// skipUnseenRecords sets stream.skip for claim's epoch, unless it is set or that epoch's writer has begun. It skips more than
+// one playlist length, at which a node continues at the live edge instead of waiting for a slow parent or listing old media.
 func (r *Replica) skipUnseenRecords(stream *replicaStream, claim replication.Claim) {
 	known := stream.progress
 	if known.IsPlausible(claim.Progress) {
 		known.Merge(claim.Progress)
 	}
-	if known.Epoch != claim.Epoch || known.Current != nil || known.Earlier == nil || stream.skip.position != nil {
+	if !claim.AcceptsSkips || known.Epoch != claim.Epoch || known.Current != nil || known.Earlier == nil || stream.skip.position != nil {
 		return
 	}
 	// All renditions skip the same count, so that variants keep equal MSNs.
-	count := uint64(r.options.Cache.Limits().ListedSegments)
+	count := uint64(r.options.Cache.Limits().ListedSegments + cache.MinListedSegments)
 	for _, rendition := range stream.renditions {
 		var longest time.Duration
 		for _, record := range rendition.segments {
@@ -76,4 +77,17 @@ func (r *Replica) skipUnseenRecords(stream *replicaStream, claim replication.Cla
 func (s *replicaStream) isSkippedHole(head, target *segment.Segment) bool {
 	return s.skip.position != nil && target.Epoch == s.progress.Epoch && head.Epoch != target.Epoch &&
 		(s.skip.isWriterUnreachable || target.MSN > s.skip.position.MSNs[target.Rendition])
+}
+
+// isPlaylistAhead is replication.Entry.IsPlaylistAhead relative to the head of cached.
+func (r *Replica) isPlaylistAhead(entry replication.Entry, cached *cache.Rendition) bool {
+	return entry.IsPlaylistAhead(replication.DescribeSegment(cached.Head()), r.options.Cache.Limits().ListedSegments)
+}
+
+// skipToLiveEdge makes added, which is in the cache, the head if it is a playlist ahead.
+func (r *Replica) skipToLiveEdge(added *segment.Segment) {
+	cached := r.options.Cache.Rendition(added.Stream, added.Rendition)
+	if cached != nil && r.isPlaylistAhead(replication.DescribeSegment(added), cached) && added.DiscontinuitySequence > cached.Head().DiscontinuitySequence {
+		cached.SkipTo(added.MSN)
+	}
 }

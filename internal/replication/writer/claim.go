@@ -24,7 +24,7 @@ func (w *Writer) StartClaim(originName string, now time.Time) (replication.Claim
 	origin.isClaiming, origin.claimedAt = true, now
 	claim := replication.Claim{
 		Epoch: w.proposal, IsFirstOfProcess: !w.isGranted, IsForced: isForced, IsCorroborated: true,
-		AcceptsOpenRecords: !w.needsPartBodies, IsSoleOrigin: true,
+		AcceptsOpenRecords: !w.needsPartBodies, AcceptsSkips: true, IsSoleOrigin: true,
 		Progress: w.progress, Deficit: w.getDeficit(origin.writerEncoder, now), SentAt: now,
 	}
 	for _, other := range w.origins {

@@ -103,7 +103,7 @@ func (w *Writer) StartUploads(now time.Time) []Upload {
 			if !origin.isReachable || queue.isUploading || queue.isEmpty || now.Before(queue.retryAt) {
 				continue
 			}
-			next := origin.findNextUpload(name, rendition)
+			next := origin.findNextUpload(name, rendition, w.options.ListedSegments)
 			if queue.isEmpty = next == nil; !queue.isEmpty && (!origin.isOverdue || rendition.isPublished(next)) {
 				queue.isUploading = true
 				if next.MSN > queue.newestSent.MSN || next.Epoch.Compare(queue.newestSent.Epoch) > 0 {
@@ -142,9 +142,15 @@ func getNewestMSN(inventory replication.RenditionInventory) uint64 {
 	return inventory.Entries[len(inventory.Entries)-1].MSN
 }
 
-func (o *originView) findNextUpload(renditionName string, rendition *spooledRendition) *segment.Segment {
+func (o *originView) findNextUpload(renditionName string, rendition *spooledRendition, listedSegments int) *segment.Segment {
 	inventory, queue := o.inventory.Renditions[renditionName], o.queues[renditionName]
-	remaining := inventory.Entries
+	remaining, newest := inventory.Entries, rendition.segments.GetNewest()
+	// The last entry may come from an upload that a split network has held up.
+	for _, head := range remaining[max(len(remaining)-2, 0):] {
+		if replication.DescribeSegment(newest).IsPlaylistAhead(head, listedSegments) && newest.MSN > getNewestMSN(inventory) && queue.answeredBy[newest.Digest] != o.incarnation {
+			return newest
+		}
+	}
 	for spooled := range rendition.segments.IterateCurrent() {
 		for len(remaining) > 0 && remaining[0].MSN < spooled.MSN {
 			remaining = remaining[1:]

@@ -82,7 +82,7 @@ func (u *Upstream) planStream(ctx context.Context, followedStream *stream, now t
 		if cached == nil {
 			return false
 		}
-		return cached.Get(key.msn) != nil || u.failures[key].isDenied(now) || key.msn < u.getFirstFetchable(cached, followed.offer.GetOldest())
+		return cached.Get(key.msn) != nil || u.failures[key].isDenied(now) || !u.isFetchable(cached, followed.offer, key.msn)
 	})
 	if !followedStream.isLoading && !followedStream.isLoaded() {
 		followedStream.isLoading, u.loading = true, append(u.loading, followedStream)

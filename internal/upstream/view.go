@@ -69,7 +69,7 @@ func (u *Upstream) Fetch(stream, renditionName string, msn uint64) bool {
 	// Until a parent is ready to say what exists, or the node gives up on all of them, the request waits.
 	_, isKept := current.kept[key.Key]
 	isWithdrawn := !isOffered && !isKept && (current.hasReadyParent || current.isDisconnected)
-	if _, isAbsent := current.absent[key]; isAbsent || isWithdrawn || msn < u.getFirstFetchable(rendition, offer.GetOldest()) {
+	if _, isAbsent := current.absent[key]; isAbsent || isWithdrawn || !u.isFetchable(rendition, offer, msn) {
 		return false
 	}
 	u.post(func() { u.requested[key] = struct{}{} })
@@ -139,7 +139,7 @@ func (u *Upstream) BuildCatalog() peer.Catalog {
 	for key, offer := range current.offers {
 		announced, isHeld := catalog[key.Stream][key.Rendition]
 		if rendition := u.options.Store.Rendition(key.Stream, key.Rendition); isHeld && rendition != nil {
-			oldest := min(announced.GetOldest(), u.getFirstFetchable(rendition, offer.GetOldest()))
+			oldest := min(announced.GetOldest(), max(offer.GetOldest(), rendition.Floor()))
 			announced.First = min(announced.First, u.getFirstFetchable(rendition, offer.First))
 			announced.SetOldest(oldest)
 			announced.MergeNews(offer)
@@ -179,10 +179,18 @@ func (u *Upstream) Watches() []string { return u.view.Load().watches }
 // IsWarm reports whether the node lists every rendition of the prewarmed streams that exist.
 func (u *Upstream) IsWarm() bool { return u.view.Load().isWarm }
 
-// getFirstFetchable returns the lowest MSN, from firstOffered on, that rendition would retain.
+// getFirstFetchable returns the lowest MSN, from firstOffered on, that rendition would retain if there is no hole in between.
 func (u *Upstream) getFirstFetchable(rendition *cache.Rendition, firstOffered uint64) uint64 {
 	retained := uint64(u.options.Store.Limits().RetainedSegments)
 	return max(firstOffered, rendition.Floor(), subtractSaturating(rendition.Head().MSN+1, retained))
+}
+
+// isFetchable reports whether offer may include msn, and rendition would retain it. Skipped MSNs take no space, so the distance to the
+// head decides nothing. But the MSNs deep in a large hole are left out, or requests for guessed ones would reach every tier.
+func (u *Upstream) isFetchable(rendition *cache.Rendition, offer peer.Range, msn uint64) bool {
+	const maxHoleCount = 4
+	oldest, retained := offer.GetOldest(), uint64(u.options.Store.Limits().RetainedSegments)
+	return msn >= max(oldest, rendition.Floor()) && (msn < oldest+retained || msn+(maxHoleCount+1)*retained > rendition.Head().MSN)
 }
 
 // publishView replaces the view, and wakes whoever depends on a part that changed.

@@ -223,12 +223,11 @@ func (r *Replica) MayReceive(streamName, renditionName string, msn uint64) bool 
 		return r.MayReceiveStream(streamName)
 	}
 	headMSN := cached.Head().MSN
-	isRetained := msn >= cached.Floor() && msn+uint64(r.options.Cache.Limits().RetainedSegments) > headMSN
 	isOrigin := func(neighbor *surveyedNeighbor) bool { return neighbor.IsOrigin }
 	fetchesSegment := func(repair *pendingRepair) bool {
 		return repair.Stream == streamName && repair.Rendition == renditionName && repair.Entry.MSN == msn
 	}
-	return msn > headMSN || (isRetained && r.hasUnanswered(isOrigin)) || r.hasRepair(fetchesSegment)
+	return msn > headMSN || (msn >= cached.Floor() && r.hasUnanswered(isOrigin)) || r.hasRepair(fetchesSegment)
 }
 
 // ExtendCatalog adds to catalog, which describes the cache, what the recovery has yet to copy. The tier below

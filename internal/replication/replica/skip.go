@@ -84,10 +84,10 @@ func (r *Replica) isPlaylistAhead(entry replication.Entry, cached *cache.Renditi
 	return entry.IsPlaylistAhead(replication.DescribeSegment(cached.Head()), r.options.Cache.Limits().ListedSegments)
 }
 
-// skipToLiveEdge makes added, which is in the cache, the head if it is a playlist ahead.
+// skipToLiveEdge makes added, which is in the cache, the head if it is a playlist ahead. A recovery lists from the live edge anyway.
 func (r *Replica) skipToLiveEdge(added *segment.Segment) {
 	cached := r.options.Cache.Rendition(added.Stream, added.Rendition)
-	if cached != nil && r.isPlaylistAhead(replication.DescribeSegment(added), cached) && added.DiscontinuitySequence > cached.Head().DiscontinuitySequence {
+	if r.stage == StageCaughtUp && cached != nil && r.isPlaylistAhead(replication.DescribeSegment(added), cached) && added.DiscontinuitySequence > cached.Head().DiscontinuitySequence {
 		cached.SkipTo(added.MSN)
 	}
 }

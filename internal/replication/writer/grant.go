@@ -59,6 +59,15 @@ func (w *Writer) addGrant(grantor *originView, epoch segment.Epoch, response *re
 	}
 }
 
+func (g *pendingGrant) hasParts() bool {
+	for _, head := range g.heads {
+		if head.PartTarget > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *pendingGrant) addOpenSegment(added abandonedSegment) {
 	if !slices.ContainsFunc(g.openSegments, func(known abandonedSegment) bool {
 		return known.record.Rendition == added.record.Rendition && known.record.FormatPartName(0) == added.record.FormatPartName(0) &&
@@ -78,7 +87,9 @@ func (w *Writer) resolvePendingGrant(now time.Time) {
 		if w.pending.skipped != nil {
 			return origin.isTimely() && !w.pending.grantors[origin]
 		}
-		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && origin.inventory.Epoch != w.pending.epoch
+		// Only an origin's own grant shows the parts that it received before its fence.
+		mayHoldParts := w.pending.hasParts() && origin.isClaiming && !w.pending.grantors[origin]
+		mayReceiveMore := w.pending.latest.LateEpoch != segment.Epoch{} && (origin.inventory.Epoch != w.pending.epoch || mayHoldParts)
 		mayHaveReturned := origin.isClaiming && now.Sub(w.pending.receivedAt) < maxClaimRetryDelay
 		mayAnswer := origin.isReachable || mayHaveReturned
 		return origin.isTimely() && mayReceiveMore || mayAnswer && w.hasNewerRecord(origin.inventory)

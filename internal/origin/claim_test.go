@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/segrelay/segrelay/internal/cache"
+	"github.com/segrelay/segrelay/internal/peer"
 	"github.com/segrelay/segrelay/internal/replication"
 	"github.com/segrelay/segrelay/internal/replication/replica"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
 )
 
 var writerEpoch, standbyEpoch = segment.Epoch{Counter: 1, Publisher: "writer"}, segment.Epoch{Counter: 2, Publisher: "standby"}
@@ -52,7 +55,17 @@ func TestOriginThatNobodyAnswersKeepsARunningWriter(t *testing.T) {
 	if refusal := target.decideClaim(t.Context(), "final", claim).Refusal; !strings.Contains(refusal, "the writer") {
 		t.Fatalf("expected a refusal while the writer reports, got %q", refusal)
 	}
-	f.waitUntil("the stream is granted once the writer's reports have stopped", func() bool {
-		return target.decideClaim(t.Context(), "final", claim).Refusal == ""
-	})
+	// The writer's reports cross the same slow link, so their absence shows nothing.
+	time.Sleep(2 * time.Second)
+	if refusal := target.decideClaim(t.Context(), "final", claim).Refusal; !strings.Contains(refusal, "no other node has answered") {
+		t.Fatalf("expected a refusal after the writer's reports have stopped, got %q", refusal)
+	}
+	shield, err := peer.Listen(peer.ServerOptions{Address: "127.0.0.1:0", TLS: f.bundles["shield"].ServerTLS(), Store: cache.NewStore(target.options.Store.Limits()), Logger: discardLogger})
+	testutil.Must(t, err)
+	t.Cleanup(shield.Close)
+	shield.Start(target)
+	target.SetNeighbors([]Neighbor{{Neighbor: replica.Neighbor{Name: "shield"}, Address: shield.Addr().String(), TLS: f.bundles[target.name].ClientTLS("shield")}})
+	if refusal := target.decideClaim(t.Context(), "final", claim).Refusal; refusal != "" {
+		t.Errorf("expected a grant as soon as a relay answers, got %q", refusal)
+	}
 }

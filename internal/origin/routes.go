@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/credentials"
@@ -125,13 +126,18 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		return response
 	}
 	var peerResponses []replication.ClaimResponse // guarded by o.mu
+	var hasRelayAnswered atomic.Bool
 	neighbors := o.listNeighbors(0)
 	peers := slices.DeleteFunc(slices.Clone(neighbors), func(other *neighbor) bool { return !other.IsOrigin })
 	surveyContext, endSurvey := context.WithCancel(ctx)
 	defer endSurvey()
 	unreachable := o.surveyNeighbors(surveyContext, neighbors, replica.ClaimSurveyTimeout, func(ctx context.Context, asked *neighbor) error {
 		if !asked.IsOrigin {
-			return o.askInventory(ctx, asked, stream)
+			err := o.askInventory(ctx, asked, stream)
+			if err == nil || errors.Is(err, errUnprovenRecords) {
+				hasRelayAnswered.Store(true)
+			}
+			return err
 		}
 		o.mu.Lock()
 		ctx, cancel := context.WithTimeout(ctx, o.replica.GetConsentTimeout(asked.Name, time.Now()))
@@ -153,9 +159,10 @@ func (o *Origin) decideClaim(ctx context.Context, stream string, claim replicati
 		// The survey was cut short, so the neighbors' silence proves nothing.
 		return replication.ClaimResponse{Refusal: "the request was cancelled"}
 	}
+	hasChildren := o.options.Server.CountChildren() > 0
 	o.update(func(now time.Time) {
-		if len(neighbors) > len(peers) && len(unreachable) == len(neighbors) {
-			response = o.replica.CheckUnansweredClaim(stream, claim, now)
+		if len(neighbors) > len(peers) && len(peerResponses) == 0 && !hasRelayAnswered.Load() {
+			response = o.replica.CheckUnansweredClaim(stream, claim, hasChildren, now)
 		}
 		if response.Refusal == "" {
 			response = o.replica.ConcludeClaim(stream, claim, peerResponses, now)

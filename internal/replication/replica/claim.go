@@ -152,11 +152,12 @@ func (r *Replica) AcceptClaim(streamName string, claim replication.Claim, now ti
 }
 
 // CheckUnansweredClaim is CheckClaim for an origin that neither its peer nor any node of the tier below has answered.
-// That origin is probably slow or cut off itself, so it keeps a running writer, whose newer records those nodes may list.
-func (r *Replica) CheckUnansweredClaim(streamName string, claim replication.Claim, now time.Time) replication.ClaimResponse {
+// That origin is slow or cut off itself, so it cannot tell whether the writer runs, and its grant would reach no viewer. If hasChildren,
+// relays do fetch from it, and it refuses only for maxUnconsentedWait.
+func (r *Replica) CheckUnansweredClaim(streamName string, claim replication.Claim, hasChildren bool, now time.Time) replication.ClaimResponse {
 	response, stream := r.CheckClaim(streamName, claim, now), r.streams[streamName]
-	if response.Refusal == "" && needsExpiry(claim, stream.progress.Epoch) && stream.isWriterRunning(now) && stream.awaitConsent(maxUnconsentedWait, now) {
-		response.Refusal = "the writer is running, and no other node has answered this origin"
+	if response.Refusal == "" && needsExpiry(claim, stream.progress.Epoch) && (stream.awaitConsent(maxUnconsentedWait, now) || !hasChildren) {
+		response.Refusal = "the writer may be running, and no other node has answered this origin"
 	}
 	return response
 }

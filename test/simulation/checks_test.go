@@ -233,7 +233,7 @@ func (c *cluster) checkFreshness(broken invariant, owner *host, store *cache.Sto
 }
 
 func (c *cluster) checkConvergence() {
-	const maxAge = 1500 * time.Millisecond
+	maxAge := c.getSegmentDuration() + 500*time.Millisecond
 	writer := c.findWriter()
 	if writer == nil || c.publishers[c.publisherHosts[0]].writer.IsActive() == c.publishers[c.publisherHosts[1]].writer.IsActive() {
 		c.reportViolation(invariantConvergence, "expected one active publisher and one standby")
@@ -245,9 +245,9 @@ func (c *cluster) checkConvergence() {
 	for _, shield := range c.shieldHosts {
 		c.checkFreshness(invariantConvergence, shield, c.shields[shield].store, maxAge)
 	}
-	for _, name := range c.renditionNames {
-		if status := writer.writer.BuildStatus().Renditions[name]; status.SavedMSN == nil || *status.SavedMSN+1 < *status.SealedMSN {
-			c.reportViolation(invariantConvergence, "the saved MSN of %s trails the sealed MSN", name)
+	for _, entry := range c.multivariant.Entries {
+		if status := writer.writer.BuildStatus().Renditions[entry.Rendition]; status.SavedMSN == nil || *status.SavedMSN+1 < *status.SealedMSN {
+			c.reportViolation(invariantConvergence, "the saved MSN of %s trails the sealed MSN", entry.Rendition)
 		}
 	}
 }

@@ -31,9 +31,11 @@ type cluster struct {
 	origins                                  map[*host]*originProcess
 	shields                                  map[*host]*shieldProcess
 	// edgeHosts is empty unless the scenario has called addEdges.
-	edgeHosts  []*host
-	edges      map[*host]*edge
-	publishers map[*host]*publisherProcess
+	edgeHosts []*host
+	// regionalHosts is empty unless it has called addFullTree.
+	regionalHosts []*host
+	edges         map[*host]*edge
+	publishers    map[*host]*publisherProcess
 	// configuredNodeCounts holds, by a tier's first host, the size that determines the tier's survey timeout.
 	configuredNodeCounts map[*host]int
 	// encoderPauseCounts holds the number of faults in force that silence each publisher's encoder.
@@ -64,11 +66,15 @@ func newCluster(seed uint64, planted plantedFault) *cluster {
 	return c
 }
 
-// startHosts starts both encoders within a second of each other, and often at the same instant.
 func (c *cluster) startHosts() {
 	for _, started := range c.listHosts() {
 		started.start()
 	}
+	c.startEncoders()
+}
+
+// startEncoders starts both encoders within a second of each other, and often at the same instant.
+func (c *cluster) startEncoders() {
 	for _, publisher := range c.publisherHosts {
 		delay := 500*time.Millisecond + time.Duration(c.random.IntN(2))*c.drawDuration(0, time.Second)
 		for _, group := range c.groups {

@@ -80,6 +80,9 @@ type encodedSegment struct {
 
 // pushSegments uploads the segments of group that have just ended, and schedules the next.
 func (c *cluster) pushSegments(publisher *host, group *renditionGroup, duration time.Duration) {
+	if !slices.Contains(c.groups, group) {
+		return // Its broadcast has ended.
+	}
 	defect := c.encoderDefects[publisher]
 	nextDuration := cmp.Or(defect.longDuration, group.duration)
 	encoded, interval := encodedSegment{duration: duration, stoppedNames: defect.stoppedNames, endsAt: c.elapsed}, time.Duration(float64(nextDuration)*(1+defect.slowdown))

@@ -168,7 +168,7 @@ func (p *publisherProcess) sealSegments(grant writer.Grant, group *renditionGrou
 			TargetDuration: p.targetDuration, Duration: encoded.duration, Multivariant: p.cluster.multivariant,
 		}
 		var records []segment.Record
-		if head, hasHead := grant.Heads[name]; hasHead && (!grant.SkipsMSNs || head.MSN+1 >= minimumMSN) && (msn-head.MSN <= listedSegments || msn == groupNextMSN && msn-head.MSN <= retainedSegments) {
+		if head, hasHead := grant.Heads[name]; hasHead && head.Kind != segment.KindEnd && (!grant.SkipsMSNs || head.MSN+1 >= minimumMSN) && (msn-head.MSN <= listedSegments || msn == groupNextMSN && msn-head.MSN <= retainedSegments) {
 			for record.MSN, record.DiscontinuitySequence = head.MSN+1, head.DiscontinuitySequence; record.MSN < msn; record.MSN++ {
 				records = append(records, record)
 			}

@@ -25,6 +25,8 @@ type scenario struct {
 	// isDrifting adds audio and subtitles with MSNs of their own.
 	isDrifting bool
 	hasParts   bool
+	// segmentDuration, unless zero, replaces that of videoGroup.
+	segmentDuration time.Duration
 }
 
 var scenarios = []scenario{
@@ -133,6 +135,11 @@ func (c *cluster) runScenario(selected scenario) {
 	if selected.isDrifting {
 		c.ladder = c.drawDriftingLadder()
 	}
+	// saved_msn needs a whole window after the faults.
+	runEnd := faultsEnd + settlingTime
+	if selected.segmentDuration > 0 {
+		c.ladder, runEnd = newLadder(&renditionGroup{names: videoGroup.names, duration: selected.segmentDuration}), runEnd+2*listedSegments*selected.segmentDuration
+	}
 	c.hasParts = selected.hasParts
 	c.startHosts()
 	c.runUntil(faultsStart - 100*time.Millisecond)
@@ -141,7 +148,7 @@ func (c *cluster) runScenario(selected scenario) {
 		return
 	}
 	selected.schedule(c)
-	for end := faultsStart; end <= faultsEnd+settlingTime; end += time.Second {
+	for end := faultsStart; end <= runEnd; end += time.Second {
 		c.runUntil(end)
 		for _, origin := range c.originHosts {
 			c.checkSavedSegments(c.origins[origin])

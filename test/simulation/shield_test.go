@@ -28,6 +28,8 @@ type shieldProcess struct {
 	watches   map[string]failover.Observation
 	fetches   map[string]*shieldFetch // by rendition
 	playlists playlistChecker
+	// supersededMSNs holds, by rendition, the last MSN for which the parent sent a record of too low an epoch.
+	supersededMSNs map[string]uint64
 }
 
 type shieldFetch struct {
@@ -45,7 +47,7 @@ func (c *cluster) startShield(self *host) {
 		ranking = ranking[:1]
 	}
 	s := &shieldProcess{
-		process: c.newProcess(self), cluster: c, store: newStore(), watches: map[string]failover.Observation{}, fetches: map[string]*shieldFetch{},
+		process: c.newProcess(self), cluster: c, store: newStore(), watches: map[string]failover.Observation{}, fetches: map[string]*shieldFetch{}, supersededMSNs: map[string]uint64{},
 		policy: failover.New(failover.Options{Ranking: ranking, Depth: 1, FailbackJitter: c.drawDuration(0, 2*time.Second)}),
 	}
 	c.shields[self] = s
@@ -82,7 +84,7 @@ func (s *shieldProcess) update() {
 	for _, name := range s.cluster.renditionNames {
 		var position failover.Head
 		if held := s.store.Rendition(streamName, name); held != nil {
-			position = failover.Head{NextMSN: held.Head().MSN + 1, Epoch: held.Head().Epoch, TargetDuration: time.Second}
+			position = failover.Head{NextMSN: held.Head().MSN + 1, Epoch: held.Head().Epoch, TargetDuration: max(s.cluster.getSegmentDuration().Round(time.Second), time.Second), Ended: held.Head().Kind == segment.KindEnd}
 			for held.Get(position.NextMSN) != nil {
 				position.NextMSN++
 			}
@@ -112,6 +114,8 @@ func (s *shieldProcess) planFetch(renditionName string, position failover.Head) 
 		return
 	}
 	fetch, isSkip := &shieldFetch{parent: s.decision.Parent, msn: position.NextMSN}, position.NextMSN < offered.First
+	// No writer replaces what a cut-off one has numbered beyond an end.
+	isSkip = isSkip || position.Ended && s.supersededMSNs[renditionName] == position.NextMSN && offered.Last > position.NextMSN && s.cluster.plantedFault != plantSupersededRunAwaited
 	if isSkip {
 		fetch.msn = offered.Last
 		if s.cluster.plantedFault == plantCacheReset {
@@ -144,6 +148,9 @@ func (s *shieldProcess) continueFetch(renditionName string, fetch *shieldFetch, 
 		}
 		delete(s.fetches, renditionName)
 		fetched := response.segment
+		if fetched != nil && fetched.Epoch.Compare(minEpoch) < 0 {
+			s.supersededMSNs[renditionName] = fetched.MSN
+		}
 		if fetched == nil || fetched.Epoch.Compare(minEpoch) < 0 || !s.cluster.receiveRemainder(s.host, fetched, heldParts.GetLastName(), heldParts, true) {
 			return
 		}

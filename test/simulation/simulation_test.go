@@ -151,6 +151,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		plantConsentAlwaysNeeded: invariantTakeover,
 		plantReportsIgnored:      invariantNoFork,
 	})
+	// The origin then skips MSNs, which it need not, instead of delaying the takeover.
 	requireDetection(t, selectHangDuringTakeover, map[plantedFault]invariant{plantNoAnswerTimeout: invariantNoFork})
 	requireDetection(t, selectDrifting, map[plantedFault]invariant{plantCommonMinimum: invariantNoFork})
 	requireDetection(t, selectScenario, map[plantedFault]invariant{

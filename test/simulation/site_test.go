@@ -17,6 +17,27 @@ var siteScenarios = []scenario{
 	}},
 }
 
+func TestWholeSiteSchedules(t *testing.T) { runSchedules(t, selectWholeSite, 80) }
+
+// selectWholeSite cuts off, pauses or switches off an origin together with either publisher, and then lets them return.
+func selectWholeSite(seed uint64) scenario {
+	return scenario{name: "a whole site fails and returns", hasParts: seed%3 == 1, schedule: func(c *cluster) {
+		c.addEdges()
+		c.requireFreshness(maxViewerLag)
+		site := []*host{drawElement(c, c.originHosts), drawElement(c, c.publisherHosts)}
+		start, duration := c.drawDuration(8*time.Second, 9*time.Second), c.drawDuration(3*time.Second, 24*time.Second)
+		if seed%3 == 0 {
+			c.isEnabled[invariantNoFork] = false // Both sides number segments.
+			c.scheduleFault(start, duration, c.newLinkFault(linkCut, site, append(c.listOtherHosts(site...), c.edgeHosts...)), c.listHosts()...)
+			return
+		}
+		inject := drawElement(c, []func(*host) fault{c.newPause, c.newPowerCut})
+		for _, failed := range site {
+			c.scheduleFault(start, duration+c.drawDuration(0, time.Second), inject(failed), failed)
+		}
+	}}
+}
+
 func selectSiteFault(seed uint64) scenario { return siteScenarios[seed%uint64(len(siteScenarios))] }
 
 func scheduleStandbySiteLoss(c *cluster) {

@@ -98,26 +98,33 @@ func (o *originProcess) surveyTree(claim replication.Claim, consents []replicati
 		finish(nil)
 		return
 	}
-	o.surveyTier(c.shieldHosts, func(_ []*host, isCovering, _ bool) {
-		if isCovering {
-			finish(nil)
-			return
+	tiers := slices.DeleteFunc([][]*host{c.shieldHosts, c.regionalHosts, c.edgeHosts}, func(tier []*host) bool { return len(tier) == 0 })
+	o.surveyTiers(tiers, nil, false, func(holders []*host, isPathUnreachable bool) {
+		if isPathUnreachable && len(consents) == 0 && c.plantedFault != plantUnreachablePathIgnored {
+			o.replica.ObserveUnreachablePath(streamName, claim)
 		}
-		o.surveyTier(c.edgeHosts, func(holders []*host, _, isComplete bool) {
-			if !isComplete && len(consents) == 0 && c.plantedFault != plantUnreachablePathIgnored {
-				o.replica.ObserveUnreachablePath(streamName, claim)
-			}
-			askAll(holders, func(holder *host, done func()) {
-				o.askShield(holder, replica.ClaimSurveyTimeout, func(replica.Contact) { done() })
-			}, func() { finish(holders) })
-		})
+		askAll(holders, func(holder *host, done func()) {
+			o.askShield(holder, replica.ClaimSurveyTimeout, func(replica.Contact) { done() })
+		}, func() { finish(holders) })
 	})
 }
 
-func (o *originProcess) surveyTier(tier []*host, finish func(holders []*host, isCovering, isComplete bool)) {
+// surveyTiers asks one of tiers after the other, and adds the nodes below the shields that are ahead to holders. hasAnswer is
+// true if a node of an earlier tier has answered.
+func (o *originProcess) surveyTiers(tiers [][]*host, holders []*host, hasAnswer bool, finish func(holders []*host, isPathUnreachable bool)) {
+	tier := tiers[0]
 	o.askHeads(tier, func(answers map[string]peer.Heads) {
 		names, isCovering := o.replica.EvaluateTier(streamName, answers, len(tier), o.now())
-		finish(slices.DeleteFunc(slices.Clone(tier), func(other *host) bool { return !slices.Contains(names, other.name) }), isCovering, len(answers) == len(tier))
+		for _, asked := range tier {
+			if slices.Contains(names, asked.name) && o.cluster.edges[asked] != nil {
+				holders = append(holders, asked)
+			}
+		}
+		if hasAnswer = hasAnswer || len(answers) > 0; isCovering || len(tiers) == 1 {
+			finish(holders, hasAnswer && len(answers) < len(tier))
+		} else {
+			o.surveyTiers(tiers[1:], holders, hasAnswer, finish)
+		}
 	})
 }
 

@@ -46,8 +46,8 @@ func (o *Origin) surveyTree(ctx context.Context, stream string, claim replicatio
 		holders, answerCount, isComplete = o.surveyTiers(ctx, stream, 1)
 	}
 	// An origin that no relay answers is cut off itself. Its skip would make all viewers repeat the time until it returns.
-	if !isComplete && len(consents) < peerCount && (hasAnswer || answerCount > 0) {
-		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim) })
+	if !isComplete && (hasAnswer || answerCount > 0) {
+		o.update(func(time.Time) { o.replica.ObserveUnreachablePath(stream, claim, len(consents) == peerCount) })
 	}
 	return holders
 }

@@ -218,7 +218,7 @@ type ClaimResponse struct {
 	// Skipped, if not nil, covers the MSNs after Heads that the previous writer may have used on nodes from which the origin
 	// cannot copy. The new writer continues above them, and leaves no gap records in between.
 	Skipped *Position `json:"skipped,omitempty"`
-	// IsWriterUnreachable is that of the Claim. Skipped then applies even if the publisher reaches the other origin.
+	// IsWriterUnreachable is that of the Claim, and is also true if neither origin has the records. Skipped then applies even if the publisher reaches the other origin.
 	IsWriterUnreachable bool `json:"writer_unreachable,omitempty"`
 	// HasSeenLiveWriter is true if the origin has run since a writer was live, and so holds everything that it has relayed
 	// of the newest records. Only a consent has it.

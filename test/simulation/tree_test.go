@@ -100,8 +100,8 @@ func (o *originProcess) surveyTree(claim replication.Claim, consents []replicati
 	}
 	tiers := slices.DeleteFunc([][]*host{c.shieldHosts, c.regionalHosts, c.edgeHosts}, func(tier []*host) bool { return len(tier) == 0 })
 	o.surveyTiers(tiers, nil, false, func(holders []*host, isPathUnreachable bool) {
-		if isPathUnreachable && len(consents) == 0 && c.plantedFault != plantUnreachablePathIgnored {
-			o.replica.ObserveUnreachablePath(streamName, claim)
+		if isPathUnreachable && c.plantedFault != plantUnreachablePathIgnored {
+			o.replica.ObserveUnreachablePath(streamName, claim, len(consents) > 0)
 		}
 		askAll(holders, func(holder *host, done func()) {
 			o.askShield(holder, replica.ClaimSurveyTimeout, func(replica.Contact) { done() })

@@ -73,3 +73,24 @@ func selectOriginLossBesideSlowLink(uint64) scenario {
 		c.requireTakeover(start, start+maxViewerLag)
 	}}
 }
+
+func TestRestartedPathSchedules(t *testing.T) { runSchedules(t, selectRestartedPath, 40) }
+
+// selectRestartedPath is selectUnreachablePath with an origin that returns before the takeover, without the newest media.
+func selectRestartedPath(seed uint64) scenario {
+	return scenario{name: "the writer fails with one node per tier, and that origin restarts", hasParts: seed%2 == 0, schedule: func(c *cluster) {
+		c.addEdges()
+		c.maySpoolOverflow = true // The takeover skips MSNs.
+		index, active, start := c.random.IntN(2), c.findWriter().host, c.drawDuration(10*time.Second, 11*time.Second)
+		origin, relays, lead := c.originHosts[index], []*host{c.shieldHosts[index], c.edgeHosts[index]}, c.drawDuration(0, 1200*time.Millisecond)
+		site := append([]*host{origin, active}, relays...)
+		c.scheduleFault(start-lead, lead, c.newLinkFault(linkCut, site, c.listOtherHosts(site...)), c.originHosts...)
+		c.scheduleFault(start-lead, lead, c.newFullDisk(origin), origin)
+		c.scheduleFault(start-time.Millisecond, 100*time.Millisecond, c.newPowerCut(origin), origin)
+		c.scheduleFault(start-time.Millisecond, 10*time.Second, c.newPowerCut(active))
+		for _, paused := range relays {
+			c.scheduleFault(start-time.Millisecond, 8*time.Second, c.newPause(paused), paused)
+		}
+		c.requireTakeover(start, start+5*time.Second)
+	}}
+}

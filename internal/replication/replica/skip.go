@@ -28,9 +28,9 @@ func (r *Replica) SkipsRecords(streamName string) bool {
 	return stream != nil && stream.skip.position != nil
 }
 
-// ObserveUnreachablePath records that the survey for claim has missed a peer origin and a node of the last tier, and found
-// no covering tier in between. Viewers may then have received records that no reachable node holds.
-func (r *Replica) ObserveUnreachablePath(streamName string, claim replication.Claim) {
+// ObserveUnreachablePath records that the survey for claim has missed a node of the last tier, and found no covering tier
+// above it. Viewers may then have received records that no reachable node holds. If hasAllConsents, an origin has lost them in a restart.
+func (r *Replica) ObserveUnreachablePath(streamName string, claim replication.Claim, hasAllConsents bool) {
 	stream := r.streams[streamName]
 	if stream == nil || stream.wasSoleOrigin {
 		return
@@ -39,6 +39,7 @@ func (r *Replica) ObserveUnreachablePath(streamName string, claim replication.Cl
 		// A writer's own spool has every whole segment that it has sent.
 		if newest := rendition.segments.GetNewest(); newest != nil && newest.Kind != segment.KindEnd &&
 			(newest.Epoch.GetPublisherID() != claim.Epoch.GetPublisherID() || newest.PartTarget > 0) {
+			claim.IsWriterUnreachable = claim.IsWriterUnreachable || hasAllConsents // The other origin's grant does not replace the skip.
 			r.skipUnseenRecords(stream, claim)
 			return
 		}

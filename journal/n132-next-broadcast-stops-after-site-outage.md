@@ -12,6 +12,6 @@ refused the record for its epoch, and asked again until the parent was a whole p
 **Fix.** If that refusal has lasted for 0.7 s, and the parent has continued in the relay's epoch or a later one, the relay continues at the parent's head.
 The wait gives a parent the time to copy a record of the higher epoch that does exist.
 
-**Cost.** None known. In the three modes of the tester's reproduction, the viewer got the next broadcast from its first segment.
+**Result.** In the three modes of the tester's reproduction, the next broadcast was delivered. A viewer can miss its first segment.
 
 **Test.** `TestRelayPassesOverRecordsOfALowerEpochThatNoWriterReplaces` in `internal/upstream`.

@@ -64,6 +64,13 @@ func (l *listing) slideWindow(next *snapshot, run []*Entry, limits Limits) *Wind
 		l.floor = max(l.floor, next.expiryFloor)
 	}
 	window := &Window{LiveEdgeMemo: &Memo{}}
+	if end := next.findPassedEnd(); end != nil {
+		if index := slices.IndexFunc(run, func(entry *Entry) bool { return entry.Epoch.Compare(end.Epoch) >= 0 }); index >= 0 {
+			run = run[index:] // The next broadcast has begun.
+		} else {
+			window.Ended = true
+		}
+	}
 	for len(run) > 0 && run[len(run)-1].Kind == segment.KindEnd {
 		run, window.Ended = run[:len(run)-1], true
 	}
@@ -81,6 +88,19 @@ func (l *listing) slideWindow(next *snapshot, run []*Entry, limits Limits) *Wind
 	}
 	l.floor, l.lastMSN, l.lastDiscontinuitySequence = window.First().MSN, window.Last().MSN, window.Last().DiscontinuitySequence
 	return window
+}
+
+// findPassedEnd returns an operator's end whose MSN the node has listed as a record of an earlier epoch, or nil. An automatic end does not
+// count, because the other encoder may be live.
+func (s *snapshot) findPassedEnd() *Entry {
+	for _, entry := range slices.Backward(s.superseded) {
+		if entry.Kind == segment.KindEnd && !entry.IsAutomaticEnd {
+			if index, isHeld := s.search(entry.MSN); isHeld && entry.Epoch.Compare(s.entries[index].Epoch) > 0 {
+				return entry
+			}
+		}
+	}
+	return nil
 }
 
 // reuseWindow returns the first of existing that lists the same as window, or else window. Any of them may be nil.

@@ -4,7 +4,8 @@
 
 **Symptom.** Half of the failures asked for one of two records of an MSN, and the others for a record below a skipped hole. The first class was reproduced without starvation:
 once [N1](n1-saved-on-one-origin.md) was fixed, its reproduction still got 404 for the one listed segment whose MSN the isolated origin had used too.
-The second class was fixed earlier by `Range.OlderCount`, and a tester's five runs with a hole did not show it. The starved runs were not repeated.
+`Range.OlderCount` had fixed the second class for small holes. With a hole of 78 MSNs from damaged spool files, a restarted edge of ea79850 still denied all eight saved segments below it,
+and serves them since the fix of [N149](n149-saved-segments-below-skip.md). The starved runs were not repeated.
 
 **Cause.** Relays fetch by MSN, which gives only the record of the higher epoch.
 

@@ -1,0 +1,5 @@
+# W8: numbers could fall when only a disk knew the stream
+
+**Found by** a model's reading of the guarantees, which judged it a bug wherever a disk still has the old numbers.
+
+**Result: fixed** as [K4](k4-numbers-fall-after-restart.md), for one outdated disk and for two. What remains needs the loss of every disk and every node's memory, and has no fix.

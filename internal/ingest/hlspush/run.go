@@ -90,10 +90,11 @@ func (a *Adapter) identifyHistory(owner *source, current *history, now time.Time
 	}
 	_, isKnown := a.restored.ListedCounts[owner.path]
 	isNewPlaylist := !isKnown && !current.isEnded
-	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart())
+	isNewProcess := current.restart == nil && (len(current.firstListing.entries) == 1 || isNewPlaylist && current.listsRunStart()) ||
+		current.restart != nil && current.process.first == current
 	isLateInNewestRun := current.run == a.newestRun && current.hasJoinedLate()
 	if isNewProcess && isLateInNewestRun && !owner.isSubtitles && a.hasRunStopped(owner, now) {
-		a.startRun(current, false) // The encoder restarted with other playlist names.
+		a.startRun(current, false) // The encoder restarted with other playlist names than the newest run's.
 	}
 	return true
 }

@@ -48,7 +48,7 @@ the old process's. It now runs from each file's first use.
 ## What cannot be detected
 
 A process that lists exactly one segment, followed by one that starts at the next number, sends the uploads of a
-single healthy encoder.
+single healthy encoder. K8 later told them apart by the next playlist.
 
 ## Wrong guess: TLS session tickets
 

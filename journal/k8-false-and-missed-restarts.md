@@ -13,6 +13,27 @@ missed the restart of an encoder that is faster than real time, which `TestHours
 
 **Cost.** The restart of an encoder that is under 10 s old, and whose start the publisher missed, is noticed up to 0.75 target durations later.
 
-**Still open.** A process that lists one segment, followed by one that starts at the next number, sends the uploads of one healthy encoder. The cases of a pulled origin were not tried, for lack of time.
+## A restart at the next number
 
-**Tests.** `TestOvertakenFirstUploadsAreNotARestart`, `TestDelayedAndRepeatedPartsAreNotARestart`, and the expected failure `TestRestartThatContinuesThePlaylistGetsADiscontinuity`, in `internal/ingest/hlspush`.
+A process that lists one segment, followed by one that starts at the next number, sends the uploads of an encoder whose playlist has one entry. Their next playlists differ, so the second segment now waits for that,
+at most 1.5 durations, unless its date continues the first. That delays one segment of an encoder whose playlist has one entry. If the second process also stops after one segment, every request equals that encoder's,
+so no rule can tell them apart.
+
+## A pulled origin
+
+| Case | Before | Fix |
+|---|---|---|
+| A restart within the first three segments, or during an outage of the origin | No discontinuity, and the old section | A short playlist that goes back, and the first playlist after a pause, are checked by the bytes of a relayed segment |
+| A restart to numbers from before the pull began | A stall until it reached the first relayed number | A playlist that is behind and advances is a restart |
+| A cache returns one of the first two playlists, or one over 30 segments old | A restart, and repeated media | A playlist that is behind and stands still is a copy |
+| ffmpeg's `single_file`, whose `EXT-X-MEDIA-SEQUENCE` stays 0 | The pull stopped once the window slid | Segments are numbered by their byte ranges |
+
+With ffmpeg behind nginx, four restarts of a single-file origin gave three discontinuities before, and four after.
+
+**Cost.** One more request after each pause of an undated origin. A restart that neither bytes nor dates prove is noticed one segment later, and loses none.
+
+**Limits.** An undated encoder whose constant input repeats its bytes, and whose first two playlists the pull has missed, sends what a trailing backup origin sends. It is ignored for up to 30 segments.
+ffmpeg's single file has no numbers that survive the publisher, so a restarted publisher can repeat up to three of its segments.
+
+**Tests.** `TestOvertakenFirstUploadsAreNotARestart`, `TestDelayedAndRepeatedPartsAreNotARestart`, `TestRestartThatContinuesThePlaylistGetsADiscontinuity` and `TestPlaylistWithOneEntryGetsNoDiscontinuity` in `internal/ingest/hlspush`;
+`TestPullTellsRestartsFromOldCopies` in `internal/ingest/hlspull`.

@@ -20,6 +20,8 @@ Only the last was built. Two cases have no bytes to compare, or misleading ones:
 - A segment from before the pull began, or one that was fetched as parts, has no checksum. Such a copy is ignored if it is at most 30 segments old. If it was a restart,
   the first segment with a checksum shows that, and streams with parts have dates.
 
+K8 later replaced both rules: such a playlist is a restart once it advances.
+
 The test alternates current windows with copies 3 and 6 segments old, and then repeats that with changed bytes.
 
 ## Names with a colon

@@ -29,8 +29,7 @@ const (
 	progressContinues progress = iota
 	progressIsStale
 	progressRestarts
-	// progressRepeats is a playlist that ends with a segment that was relayed. If that has the same bytes, the playlist
-	// is from a cache. Otherwise it is from an encoder that restarted with the same file names.
+	// progressRepeats is a playlist that is either from a cache, or from an encoder that restarted with the same file names.
 	progressRepeats
 )
 
@@ -68,6 +67,9 @@ type cursor struct {
 	checksums map[uint64]uint64
 	// fileNames holds the first name under which each listed segment appeared, so that a new session changes no local path.
 	fileNames map[uint64]string
+	// rangeMSNs and newestRange describe the newest segments of a playlist for which listByteRanges has a result.
+	rangeMSNs   map[byteRange]uint64
+	newestRange byteRange
 }
 
 // forgetFileNames lets the next playlist name the known segments differently.
@@ -96,7 +98,10 @@ func (c *cursor) moveInto(media *playlist.Media, hasRestarted bool) {
 		if c.isResumed && !hasRestarted {
 			nextMSN = max(c.nextMSN, endMSN-min(endMSN, maxResumedCount))
 		}
-		*c = cursor{nextMSN: nextMSN, restartCount: c.restartCount + 1, identities: map[uint64]identity{}, checksums: map[uint64]uint64{}, fileNames: map[uint64]string{}}
+		*c = cursor{
+			nextMSN: nextMSN, restartCount: c.restartCount + 1,
+			identities: map[uint64]identity{}, checksums: map[uint64]uint64{}, fileNames: map[uint64]string{}, rangeMSNs: map[byteRange]uint64{},
+		}
 	}
 	if c.nextMSN < firstMSN {
 		c.nextMSN, c.partCount = firstMSN, 0
@@ -123,18 +128,12 @@ func (c *cursor) classifyPlaylist(media *playlist.Media) progress {
 		}
 	}
 	_, regresses := c.identities[endMSN]
-	_, hasChecksum := c.checksums[endMSN-1]
+	newestDate, isFarBehind := c.identities[c.nextMSN-1].date, endMSN+maxStaleCount < c.nextMSN
 	switch {
-	case endMSN+maxStaleCount < c.nextMSN:
-		switch {
-		case c.isResumed, len(media.Entries) <= maxInitialCount:
-			return progressRestarts // An encoder with a constant input repeats its bytes too.
-		case hasChecksum:
-			return progressRepeats
-		case endMSN+maxResumedCount < c.nextMSN:
-			return progressRestarts
-		}
-		return progressIsStale
+	case isFarBehind && (c.isResumed || !newestDate.IsZero() && media.Entries[len(media.Entries)-1].ProgramDateTime.After(newestDate)):
+		return progressRestarts
+	case isFarBehind, regresses && len(media.Entries) <= maxInitialCount:
+		return progressRepeats
 	case regresses, c.isResumed && endMSN <= c.nextMSN, c.hasEnded && !media.EndList && endMSN == c.nextMSN:
 		return progressIsStale
 	}

@@ -47,6 +47,9 @@ type follower struct {
 	media     playlist.Media
 	text      []byte
 	changedAt time.Time
+	// advancedAt is when a playlist last had a new segment. regression is nil unless the last playlist went back.
+	advancedAt time.Time
+	regression *regression
 	// resources holds the local URIs of the uploaded keys and initialization sections that the last segment uses.
 	resources map[string]bool
 	hint      *prefetch
@@ -69,7 +72,7 @@ func (f *follower) run(ctx context.Context) {
 		previous := f.cursor
 		err := cmp.Or(f.runUploads(0), f.reloadPlaylist(ctx, *target, canBlock))
 		f.puller.reportError(ctx, err)
-		canBlock = err == nil && len(f.failedFiles) == 0 && len(f.uploads) == 0 && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
+		canBlock = err == nil && f.regression == nil && len(f.failedFiles) == 0 && len(f.uploads) == 0 && f.media.ServerControl.Get("CAN-BLOCK-RELOAD") == "YES" && !f.media.EndList
 		switch hasAdvanced := f.cursor.nextMSN != previous.nextMSN || f.cursor.partCount != previous.partCount; {
 		case err != nil:
 			target = f.renewURL(ctx, retryInterval)
@@ -126,7 +129,8 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 	if err != nil || len(media.Entries) == 0 {
 		return err
 	}
-	if playlistURL != f.relayedURL {
+	ranges := listByteRanges(media)
+	if f.cursor.renumberEntries(media, ranges); playlistURL != f.relayedURL {
 		if err := f.adoptSessionNames(ctx, media, fetched.url); err != nil {
 			return err
 		}
@@ -134,13 +138,21 @@ func (f *follower) relayPlaylist(ctx context.Context, fetched response, playlist
 	expectedMSN, isResumed := f.cursor.nextMSN, f.cursor.isResumed
 	result := f.cursor.applyPlaylist(media)
 	if result == progressRepeats {
-		if result, err = f.compareNewestSegment(ctx, media, fetched.url); err != nil {
-			return err
+		if result, err = f.resolveRegression(ctx, media, fetched.url); result == progressRestarts {
+			f.cursor.moveInto(media, true)
 		}
+	} else if result == progressContinues && f.hasRestartedDuringPause(ctx, media, fetched.url) {
+		result = progressRestarts
+		f.cursor.moveInto(media, true)
 	}
 	if result == progressIsStale {
-		return nil
-	} else if isResumed && f.cursor.nextMSN > expectedMSN+1 {
+		return err
+	}
+	f.cursor.recordRanges(media, ranges)
+	if f.regression = nil; result == progressRestarts || getEndMSN(media) > expectedMSN {
+		f.advancedAt = time.Now()
+	}
+	if isResumed && f.cursor.nextMSN > expectedMSN+1 {
 		f.puller.reportError(ctx, fmt.Errorf("segments %d to %d of %s were not published: they expired while the publisher was down", expectedMSN+1, f.cursor.nextMSN-1, f.path))
 	} else if f.text != nil && (result == progressRestarts || f.cursor.nextMSN != expectedMSN || f.media.EndList) {
 		// A restarted encoder writes new files under the old names.
@@ -190,13 +202,4 @@ func (f *follower) hasRelayedBytes(ctx context.Context, media *playlist.Media, b
 	}
 	body, err := f.puller.fetchFile(ctx, translated.getSegmentFile(entry).location, f.getTimeout())
 	return err == nil && xxhash.Sum64(body) == f.cursor.checksums[entry.MSN], err
-}
-
-// compareNewestSegment resolves progressRepeats, and moves the cursor into media if the origin has restarted.
-func (f *follower) compareNewestSegment(ctx context.Context, media *playlist.Media, base *url.URL) (progress, error) {
-	if isSame, err := f.hasRelayedBytes(ctx, media, base, media.Entries[len(media.Entries)-1]); err != nil || isSame {
-		return progressIsStale, err
-	}
-	f.cursor.moveInto(media, true)
-	return progressRestarts, nil
 }

@@ -44,6 +44,8 @@ func pullOnVirtualTime(t *testing.T, sourcePath string, duration time.Duration, 
 		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if body := getBody(request, time.Since(output.startedAt)); body == "" {
 				http.NotFound(writer, request)
+			} else if request.Header.Get("Range") != "" {
+				http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(body))
 			} else {
 				fmt.Fprint(writer, body)
 			}

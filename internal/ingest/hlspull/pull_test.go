@@ -157,7 +157,7 @@ func TestCursorSeparatesStalePlaylistsFromRestarts(t *testing.T) {
 		"new session":  {buildPlaylist("other/%d.ts?signature", 6, 11), progressContinues, 10},
 		"long outage":  {buildPlaylist("%d.ts", 20, 25), progressContinues, 20},
 		"stale":        {buildPlaylist("%d.ts", 4, 9), progressIsStale, 10},
-		"same names":   {buildPlaylist("%d.ts", 0, 1), progressRestarts, 0},
+		"same names":   {buildPlaylist("%d.ts", 0, 1), progressRepeats, 10},
 		"same numbers": {buildPlaylist("new%d.ts", 9, 10), progressRestarts, 9},
 	} {
 		var position cursor

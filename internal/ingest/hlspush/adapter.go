@@ -155,7 +155,7 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 // HasPendingEntries reports whether a listed segment or part may still be appended.
 func (a *Adapter) HasPendingEntries() bool {
 	for _, owner := range a.sources {
-		if slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
+		if owner.successor != nil || slices.ContainsFunc(owner.histories, func(current *history) bool { return current.floor <= current.getLastNumber() || current.open != nil }) {
 			return true
 		}
 	}
@@ -201,6 +201,9 @@ func (a *Adapter) CountBufferedBytes() int {
 func (a *Adapter) advanceSources(now time.Time) (err error) {
 	sources := a.listSources()
 	for _, owner := range sources {
+		if held := owner.successor; held != nil && (a.isDraining || now.Sub(held.receivedAt) > held.entries[0].duration*3/2) {
+			owner.mergeSuccessor()
+		}
 		owner.discardRejectedBodies(&a.files)
 		owner.reviewCandidate(&a.files, now)
 		if current := owner.getHistory(); current != nil {

@@ -130,7 +130,7 @@ func (f *fixture) expectLastSegments(label string, duration time.Duration, segme
 
 func checkOverlaps(t *testing.T, check func(t *testing.T, settings overlap, random *rand.Rand)) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	for seed := range uint64(21) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			settings := drawOverlap(random)

@@ -156,3 +156,14 @@ func (c comparison) mayBeOvertaken(current *history, received *listing, now time
 func (c comparison) mayBeRestart() bool {
 	return c.regresses || c.hasConflict || c.listedCount == 1 || c.followsRestart
 }
+
+// mayPrecedeAnotherProcess reports whether h and received have one segment each, with consecutive numbers and nothing else
+// that connects them. Either the encoder's playlist has one entry, or it has restarted and its next playlist has two.
+func (h *history) mayPrecedeAnotherProcess(received *listing) bool {
+	if len(h.entries) != 1 || len(received.entries) != 1 || h.isEnded || received.isEnded || h.open != nil {
+		return false
+	}
+	previous, next := h.entries[0], received.entries[0]
+	continuesDate := !previous.programDateTime.IsZero() && (next.programDateTime.Sub(previous.programDateTime)-previous.duration).Abs() < maxFrameDuration
+	return next.number == previous.number+1 && !continuesDate && !next.discontinuity
+}

@@ -19,6 +19,8 @@ type source struct {
 	superseded []*history
 	// deferred holds the candidates since the last advance for which mayBeOvertaken was true. A restart begins with them.
 	deferred []*listing
+	// successor is a listing for which mayPrecedeAnotherProcess is true, until the next one shows its process, or nil.
+	successor *listing
 	// candidate is a listing that is either stale or the first after a restart, or nil.
 	candidate               *listing
 	firstListedAt, listedAt time.Time
@@ -71,6 +73,16 @@ func (s *source) hasReady() bool {
 func (s *source) applyListing(received *listing, files *fileStore) {
 	s.listedAt, s.targetDuration = received.receivedAt, received.targetDuration
 	s.firstListedAt = cmp.Or(s.firstListedAt, s.listedAt)
+	if held := s.successor; held != nil && len(received.entries) > 0 && received.getFirstNumber() == held.getFirstNumber() {
+		if len(received.entries) > 1 {
+			s.successor = nil
+			s.startHistory(held).merge(received)
+			return
+		} else if !received.isEnded {
+			return
+		}
+	}
+	s.mergeSuccessor()
 	current := s.getHistory()
 	switch {
 	case len(received.entries) == 0:
@@ -94,6 +106,8 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		s.candidate, s.deferred = received, append(s.deferred[max(0, len(s.deferred)+1-maxListedCount):], received)
 	case comparison.isUnrelated():
 		s.candidate = received
+	case current.mayPrecedeAnotherProcess(received):
+		s.successor, s.candidate = received, nil
 	case comparison.advances && current.isEnded && !received.isEnded:
 		// The encoder resumed its old playlist after EXT-X-ENDLIST.
 		s.startHistory(received).raiseFloor(current.getLastNumber() + 1)
@@ -107,6 +121,14 @@ func (s *source) applyListing(received *listing, files *fileStore) {
 		} else if comparison.mayBeRestart() && !received.isEnded && !slices.Contains(s.deferred, s.candidate) {
 			s.candidate = received
 		}
+	}
+}
+
+// mergeSuccessor extends the current history with s.successor, if any.
+func (s *source) mergeSuccessor() {
+	if s.successor != nil {
+		s.getHistory().merge(s.successor)
+		s.successor = nil
 	}
 }
 

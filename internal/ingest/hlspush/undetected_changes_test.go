@@ -3,6 +3,7 @@ package hlspush
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/segrelay/segrelay/internal/testutil"
 )
@@ -10,12 +11,22 @@ import (
 func TestRestartThatContinuesThePlaylistGetsADiscontinuity(t *testing.T) {
 	e := newFixture(t).startEncoder("x", 0, "a")
 	e.run(1)
-	e.startEncoder("y", 1, "a").run(2)
-	var violation error
-	if !e.findPublished("a", "ya1").Discontinuity {
-		violation = fmt.Errorf("expected a discontinuity before ya1, got %s", e.describe("a"))
+	e.startEncoder("y", 1, "a").run(3)
+	e.expect("xa0 | ya1 ya2 ya3", "a")
+}
+
+func TestPlaylistWithOneEntryGetsNoDiscontinuity(t *testing.T) {
+	for _, segmentCount := range []int{2, 5} {
+		e := newFixture(t).startEncoder("x", 0, "a", "b")
+		for range segmentCount {
+			e.runRound(func(rendition string, number int) {
+				e.first = number
+				e.putBoth(rendition, number)
+			})
+		}
+		e.advance(2 * time.Second)
+		e.expect(formatBodies("x", 0, segmentCount), "a", "b")
 	}
-	testutil.ExpectFailure(t, "K8", violation)
 }
 
 func TestSectionThatIsReplacedWhileThePublisherIsDownIsNotUsed(t *testing.T) {

@@ -151,10 +151,7 @@ func (c *Conn) Close() error {
 // MarkAuthenticated records that the client of connection, a *Conn or TLS over one, has shown valid credentials.
 // It ignores any other value.
 func MarkAuthenticated(connection net.Conn) {
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
-	}
-	if c, isConn := connection.(*Conn); isConn && !c.isAuthenticated.Swap(true) {
+	if c := unwrapConn(connection); c != nil && !c.isAuthenticated.Swap(true) {
 		c.recordUse()
 		c.owner.mu.Lock()
 		defer c.owner.mu.Unlock()
@@ -162,6 +159,15 @@ func MarkAuthenticated(connection net.Conn) {
 			c.owner.addConnection(c.owner.authenticated, c)
 		}
 	}
+}
+
+// unwrapConn returns the *Conn that connection is or encrypts, or nil.
+func unwrapConn(connection net.Conn) *Conn {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		connection = encrypted.NetConn()
+	}
+	c, _ := connection.(*Conn)
+	return c
 }
 
 type connectionKey struct{}

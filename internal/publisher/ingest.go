@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/segrelay/segrelay/internal/ingest/hlspush"
+	"github.com/segrelay/segrelay/internal/listener"
 	"github.com/segrelay/segrelay/internal/publisher/sequencer"
 	"github.com/segrelay/segrelay/internal/segment"
 )
@@ -93,6 +94,7 @@ func (p *Publisher) acceptUpload(writer http.ResponseWriter, request *http.Reque
 	adapter := input.stream.uploads
 	var upload hlspush.Upload
 	input.stream.update(func(now time.Time) {
+		adapter.ObserveQueueDelay(listener.GetQueueDelay(request.Context()), now)
 		upload = adapter.BeginUpload(path, now)
 		adapter.ObserveQuery(upload, request.URL.RawQuery)
 	})

@@ -199,7 +199,7 @@ func (s *Server) serve(socket net.Listener) {
 		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
 	}
 	s.url = "http://" + socket.Addr().String()
-	socket = listener.New(socket, s.options.Logger)
+	socket = listener.New(listener.OrderBacklog(socket), s.options.Logger)
 	if settings := s.buildTLSConfig(s.exposures.http); settings != nil {
 		s.url = "https://" + socket.Addr().String()
 		socket = tls.NewListener(socket, settings)

@@ -140,6 +140,9 @@ func (a *Adapter) CompletePlaylist(upload Upload, parsed Playlist, now time.Time
 	a.listedAt = now
 	received := *parsed.listing
 	received.order, received.receivedAt = upload.order, now
+	if owner.getHistory() == nil && now.Sub(a.dequeuedAt) < maxArrivalError {
+		received.queueDelay = now.Sub(a.queuedAt)
+	}
 	owner.isUploaded = true
 	if received.hasByteRanges() {
 		a.hasByteRanges.Store(true)

@@ -29,7 +29,7 @@ func (a *Adapter) dateFirstRun(owner *source, first *history) {
 // long as the time between them.
 func (a *Adapter) hasRunSinceSnapshot(saved Anchor, current *history) bool {
 	listed := current.firstListing
-	elapsed := listed.receivedAt.Sub(a.restored.ObservedAt)
+	elapsed := listed.getWriteTime().Sub(a.restored.ObservedAt)
 	tolerance := observationInterval + maxProgressErrorIntervals*max(saved.Duration, time.Second) + elapsed/10
 	return (current.measureInterval(saved.Number+1, listed.getLastNumber()+1) - elapsed).Abs() <= tolerance
 }

@@ -34,6 +34,8 @@ type listing struct {
 	isEnded                              bool
 	order                                uint64
 	receivedAt                           time.Time
+	// queueDelay is how long before receivedAt the encoder may have written it.
+	queueDelay time.Duration
 }
 
 // listedEntry is a playlist entry with its URIs resolved to upload paths.
@@ -77,8 +79,9 @@ func (e *listedEntry) getPath() string {
 	return e.paths[0]
 }
 
-func (l *listing) getFirstNumber() uint64 { return l.entries[0].number }
-func (l *listing) getLastNumber() uint64  { return l.entries[len(l.entries)-1].number }
+func (l *listing) getWriteTime() time.Time { return l.receivedAt.Add(-l.queueDelay) }
+func (l *listing) getFirstNumber() uint64  { return l.entries[0].number }
+func (l *listing) getLastNumber() uint64   { return l.entries[len(l.entries)-1].number }
 
 func newListing(media *playlist.Media, base uriResolver) (*listing, error) {
 	if media.SkippedCount > 0 {

@@ -34,6 +34,8 @@ type restoration struct {
 	isRestored bool
 	// restoredUploaded and restoredStandby are the multivariant playlists of restored and of its Standby. Both may be nil.
 	restoredUploaded, restoredStandby *uploadedMultivariant
+	// queuedAt is the arrival of the oldest upload that waited in the listen backlog, and dequeuedAt the start of its request.
+	queuedAt, dequeuedAt time.Time
 	// isBurst becomes Snapshot.IsBurst.
 	isBurst bool
 	// wasIdle is true if this process took the snapshot, and so has missed no upload since.
@@ -49,6 +51,14 @@ type restoration struct {
 	lacksResource bool
 	// multivariantKnownAt is like file.knownAt. It is also zero once an outdated playlist has been reported.
 	multivariantKnownAt time.Time
+}
+
+// ObserveQueueDelay records that the connection of an upload waited for delay in the listen backlog. No upload since
+// has been missed, so each source's first listing dates from then, also if its encoder was blocked and sent it later.
+func (a *Adapter) ObserveQueueDelay(delay time.Duration, now time.Time) {
+	if delay > 0 && a.uploadCount == 0 {
+		a.queuedAt, a.dequeuedAt = now.Add(-delay), now
+	}
 }
 
 // recordObservation notes that the stream's files are the encoder's current ones at now.
@@ -123,7 +133,7 @@ func estimateEncoderStart(first *listing, earlierCount uint64) time.Time {
 	}
 	slices.Sort(durations)
 	median := durations[(len(durations)-1)/2]
-	return first.receivedAt.Add(median/2 - listedDuration - time.Duration(earlierCount)*median)
+	return first.getWriteTime().Add(median/2 - listedDuration - time.Duration(earlierCount)*median)
 }
 
 // verifyRestoredFiles applies the first segment of owner, which is sample with body, to the restored files.

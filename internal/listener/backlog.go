@@ -1,0 +1,81 @@
+package listener
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// minQueueDelay is the wait in the accept queue from which a connection belongs to the backlog.
+	minQueueDelay = 10 * time.Millisecond
+	// backlogResponseTimeout bounds the wait for one connection of the backlog, and backlogTimeout that for all.
+	backlogResponseTimeout = 50 * time.Millisecond
+	backlogTimeout         = 5 * time.Second
+)
+
+// backlogListener serves one goroutine, as http.Server.Serve needs.
+type backlogListener struct {
+	net.Listener
+	deadline time.Time
+	// previous is the last accepted connection if it belongs to the backlog, or nil.
+	previous *queuedConn
+}
+
+// OrderBacklog returns a listener that hands out the connections which are already queued in inner one at a time, each
+// after the previous one's response. Their requests then take effect in the order in which the clients sent them.
+func OrderBacklog(inner net.Listener) net.Listener {
+	return &backlogListener{Listener: inner, deadline: time.Now().Add(backlogTimeout)}
+}
+
+func (l *backlogListener) Accept() (net.Conn, error) {
+	if l.previous != nil {
+		select {
+		case <-l.previous.answered:
+		case <-time.After(backlogResponseTimeout):
+		}
+		l.previous = nil
+	}
+	socket, err := l.Listener.Accept()
+	if err != nil || time.Now().After(l.deadline) {
+		return socket, err
+	}
+	delay := measureSilence(socket)
+	if delay < minQueueDelay {
+		return socket, nil
+	}
+	answered := make(chan struct{})
+	l.previous = &queuedConn{socket, l, delay, answered, sync.OnceFunc(func() { close(answered) })}
+	return l.previous, nil
+}
+
+// queuedConn is a connection of the backlog. markAnswered closes answered.
+type queuedConn struct {
+	net.Conn
+	owner        *backlogListener
+	delay        time.Duration
+	answered     chan struct{}
+	markAnswered func()
+}
+
+func (c *queuedConn) Write(data []byte) (int, error) {
+	c.markAnswered()
+	return c.Conn.Write(data)
+}
+
+func (c *queuedConn) Close() error {
+	c.markAnswered()
+	return c.Conn.Close()
+}
+
+// GetQueueDelay returns how long the connection of the request with ctx waited in the backlog of OrderBacklog. It returns 0
+// for other connections, and after backlogTimeout.
+func GetQueueDelay(ctx context.Context) time.Duration {
+	if c := unwrapConn(GetConnection(ctx)); c != nil {
+		if queued, isQueued := c.Conn.(*queuedConn); isQueued && time.Now().Before(queued.owner.deadline) {
+			return queued.delay
+		}
+	}
+	return 0
+}

@@ -14,8 +14,16 @@ sub vcl_recv {
 
 sub vcl_backend_fetch { set bereq.http.Authorization = "Bearer CDN_TOKEN"; }
 
-# The default grace period would serve playlists that are 10 s old.
-sub vcl_backend_response { set beresp.grace = 0s; }
+sub vcl_backend_response {
+    # The default grace period would serve playlists that are 10 s old.
+    set beresp.grace = 0s;
+    # After an uncacheable error, Varnish would forward every request for the URL. keep retains the error for the requests that have waited for it.
+    if (beresp.status >= 500) {
+        set beresp.ttl = 0.1s;
+        set beresp.keep = 10s;
+        return (deliver);
+    }
+}
 
 # HAProxy closes the requests in flight when it leaves an edge.
 sub vcl_backend_error { return (retry); }

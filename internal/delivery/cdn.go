@@ -86,8 +86,26 @@ func (h *Handler) serveCDN(request *transport.Request, stream, path string, now 
 		result = h.serveSegment(request, &parsed, now)
 	}
 	result = h.limitCDNRate(request, stream, result, now)
+	if result.Response != nil {
+		result.Response = addSharedLifetime(result.Response)
+	} else if delayed, isDelayed := request.State.(*transport.Response); isDelayed {
+		request.State = addSharedLifetime(delayed)
+	}
 	result.HasSession, result.Close = true, h.isDraining.Load()
 	return result
+}
+
+// addSharedLifetime returns response with a lifetime of 1 s in place of no-store. A cache forwards every request that has waited for
+// an uncacheable response, and nginx does so one at a time. A 5xx describes only this edge, and a 416 only the request's Range.
+func addSharedLifetime(response *transport.Response) *transport.Response {
+	status := response.Status()
+	if status >= http.StatusInternalServerError || status == http.StatusRequestedRangeNotSatisfiable || response.HeaderValue("Cache-Control") != "no-store" {
+		return response
+	}
+	header := slices.DeleteFunc(slices.Clone(response.Header()), func(field transport.HeaderField) bool {
+		return field.Name == "Cache-Control" || field.Name == "Content-Length"
+	})
+	return transport.NewResponse(status, append(header, transport.HeaderField{Name: "Cache-Control", Value: formatSharedLifetime(time.Second)}), response.Body())
 }
 
 func (h *Handler) serveSharedMultivariant(request *transport.Request, streamName string, now time.Time) transport.Result {

@@ -142,7 +142,7 @@ func (h *Handler) servePart(request *transport.Request, t *target, now time.Time
 	switch {
 	case part == nil && mayArrive:
 		return h.waitForSegment(request, t, msn, rendition, changed, now)
-	case part == nil && isBrowserScript(request): // See withdrawn_hint.go.
+	case part == nil && (t.session == nil || isBrowserScript(request)): // See withdrawn_hint.go. A cache shares its answer with scripts.
 		return respond(newResponse(http.StatusNoContent, "", "no-store", nil))
 	case part == nil:
 		return h.refuse(request, reasonHintWithdrawn, now)

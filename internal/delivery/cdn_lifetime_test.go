@@ -1,0 +1,55 @@
+package delivery
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/transport"
+)
+
+func (f *fixture) enableCDN() {
+	f.configure(func(s *Settings) {
+		s.CDN = CDNSettings{AcceptsToken: func(token string) bool { return token == "secret" }}
+	})
+}
+
+func TestCacheSharesTheResponseToAWithdrawnHint(t *testing.T) {
+	f := newPartFixture(t)
+	f.enableCDN()
+	hinted, script := f.sealPart("low", 111, 0), cacheRequest
+	script.FetchDestination = "empty"
+	path := "/cdn/final/low/" + hinted.FileName()
+	hints := []*exchange{f.start(path, cacheRequest).requireHeld(), f.start(path, script).requireHeld()}
+	record := hinted.PartRecord
+	record.Epoch.Counter, record.DiscontinuitySequence = 1, 1
+	successor, err := segment.SealPart(record, []byte("successor"))
+	testutil.Must(t, err)
+	f.store.InsertPart(successor)
+	for _, hint := range hints {
+		requireHeader(t, hint.finishAfter(0, http.StatusNoContent), "Cache-Control", "public, s-maxage=1, max-age=0")
+	}
+}
+
+func TestCacheSharesErrorsThatDependOnlyOnTheURL(t *testing.T) {
+	for _, isDelayed := range []bool{false, true} {
+		f := newCDNFixture(t)
+		if isDelayed {
+			f.handler.errorLimiter.SetBurst(0)
+		}
+		for path, status := range map[string]int{
+			"/cdn/unknown/master.m3u8": http.StatusNotFound, "/cdn/final/low/unknown": http.StatusNotFound,
+			"/cdn/final/low/index.m3u8?_HLS_msn=x": http.StatusBadRequest,
+		} {
+			requireHeader(t, f.start(path, cacheRequest).finish(status), "Cache-Control", formatSharedLifetime(time.Second))
+		}
+		ranged := cacheRequest
+		ranged.Range = "bytes=99999999-"
+		requireHeader(t, f.start(f.getSegmentPath("/cdn/final/", "low", 109), ranged).finish(http.StatusRequestedRangeNotSatisfiable), "Cache-Control", "no-store")
+		requireHeader(t, f.start(cdnJoinPath, transport.Request{}).finish(http.StatusUnauthorized), "Cache-Control", "no-store")
+		f.source.isolatedStream = "final"
+		requireHeader(t, f.start(cdnJoinPath, cacheRequest).finish(http.StatusServiceUnavailable), "Cache-Control", "no-store")
+	}
+}

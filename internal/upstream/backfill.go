@@ -109,14 +109,15 @@ func (u *Upstream) planBackfill(ctx context.Context, now time.Time) {
 			}
 		}
 	}
-	if u.decision.IsBacklogged {
+	oversizedStream := u.decision.Fault.OversizedStream // Its backlog never ends, so the other streams cannot wait for that.
+	if u.decision.IsBacklogged && oversizedStream == "" {
 		return
 	}
 	for _, isRequiredOnly := range []bool{true, false} {
 		for _, followedStream := range u.loading {
 			for _, followed := range followedStream.renditions {
 				missing := followed.missing
-				if len(missing) == 0 || slices.Contains(budget.blockedStreams, followed.key.Stream) {
+				if len(missing) == 0 || u.decision.IsBacklogged && followed.key.Stream == oversizedStream || slices.Contains(budget.blockedStreams, followed.key.Stream) {
 					continue
 				}
 				if isRequiredOnly {

@@ -2,18 +2,21 @@
 
 **Found by** the project's own player tests ([silent-edge](silent-edge.md), [stalled-request](stalled-request.md)). The source is that of Shaka Player 5.3.8.
 
-## A second crash within 60 s: fixed
+## A second crash within 60 s: fixed if the home edge fails first
 
 **Cause.** After an error, `ContentSteeringManager.banLocation` excludes the host name for 60 s. `getLocations` then returns any other listed pathway, even a failed one. Only if none is left does it return to the default pathway.
 
-**Fix.** While a session's other edge is down, the steering manifest of a script omits it. On the home edge that leads Shaka Player to the default pathway. The backup also lists a clone
-with a dot after its host name, which the ban does not match. With three crashes in turn, 22 s apart, the worst delivery delay of the three default players was 1.5 s.
+**Fix.** While the backup is down, the home edge's steering manifest for a script omits it, which leads Shaka Player to the default pathway. With three crashes in turn, 22 s apart, the worst delivery delay of the three default players was 1.5 s.
 
-**Rejected.** A clone on a third edge's host. A clone cannot change the port, and the session would need a third edge for steering.
+**Open.** If the player has had an error at its backup while its home edge was allowed, and that edge then crashes and stays down, the default pathway is the failed one. Three of three players were still frozen after 12 s.
 
-**Limit.** A backup whose `url` has an IP address gets no such clone.
+| Option | Result |
+|---|---|
+| A clone whose host name ends with a dot, which the ban does not match | Built, and never requested. The released build's compiler has renamed `ID` and `HOST` in `getLocations`, so it finds no clone at all. That also rules out a clone on a third edge |
+| No `PATHWAY-ID`, so that the player tries all pathways | Rejected by reading. Every request would fail first and wait 1 s, and other players could start on the backup |
+| List only the backup while it is in use, so that it is never banned | Rejected by reading. A viewer who alone cannot reach the backup would have no way back, which takes only one failure |
 
-**Tests.** `TestSteeringOfAScriptListsNoFailedEdge` in `internal/delivery`, and `TestDefaultPlayersSurviveCrashesOfTheirEdgesInTurn` in `test/players` (long mode).
+**Tests.** `TestSteeringOfAScriptListsNoFailedBackup` in `internal/delivery`, and `TestDefaultPlayersSurviveCrashesOfTheirEdgesInTurn` in `test/players` (long mode).
 
 ## A silent edge: no answer of a server avoids it
 

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
@@ -74,13 +73,4 @@ func (p pathway) describeClone(edgeURL string) pathwayClone {
 	parsed, _ := url.Parse(edgeURL) // The cluster file is validated.
 	clone.URIReplacement.Host = strings.TrimSuffix(parsed.Host, ":"+parsed.Port())
 	return clone
-}
-
-// describeAbsoluteClone returns a clone of the backup pathway to the edge at edgeURL, whose host name ends with a dot. It returns
-// false if the host is an IP address.
-func describeAbsoluteClone(edgeURL string) (pathwayClone, bool) {
-	clone := pathway{isBackup: true}.describeClone(edgeURL)
-	_, err := netip.ParseAddr(strings.Trim(clone.URIReplacement.Host, "[]"))
-	clone.ID, clone.URIReplacement.Host = backupPathway+"-absolute", strings.TrimSuffix(clone.URIReplacement.Host, ".")+"."
-	return clone, err != nil
 }

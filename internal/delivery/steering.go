@@ -97,8 +97,8 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 	manifest := steeringManifest{Version: 1, TTL: steeringTTL}
 	prefersBackup := isHome != (prefersSelf || isReturning)
 	// Shaka Player avoids a host for 60 s after an error, and uses any other listed pathway instead, even a failed one. If none is
-	// left it returns to the home pathway, and it takes an absolute domain name for another host.
-	listsOnlySelf := prefersSelf && isBrowserScript(request) && (hasOtherExited || hasCurrentReports && h.isEdgeDown(otherID))
+	// left, it returns to the home pathway.
+	listsOnlySelf := isHome && prefersSelf && isBrowserScript(request) && (hasOtherExited || hasCurrentReports && h.isEdgeDown(otherID))
 	for _, listed := range listPathways(current, prefersBackup, exists && isBrowserScript(request), now.Sub(claims.issuedAt)) {
 		edge := other
 		if listed.isBackup != isHome {
@@ -111,11 +111,6 @@ func (h *Handler) serveSteering(request *transport.Request, stream, token string
 		}
 	}
 	nextServer := h.settings.Load().Self
-	if listsOnlySelf && !isHome {
-		if clone, isDomainName := describeAbsoluteClone(nextServer.URL); isDomainName {
-			manifest.PathwayPriority, manifest.PathwayClones = append(manifest.PathwayPriority, clone.ID), append(manifest.PathwayClones, clone)
-		}
-	}
 	// A player may ignore a return while it penalizes the pathway, so this edge steers until the player has moved.
 	if prefersSelf {
 		if canMove && (isOtherHealthy || exists && isHome && !hasOtherExited && !h.isEdgeDown(otherID)) {

@@ -64,7 +64,7 @@ The test above pauses just after a segment, and failed about once in ten runs wi
 **Wrong guess:** we had rejected holding every reload, because the player loads nothing else meanwhile. It has nothing else to load, since the audio appears with the video.
 With `bench players --streams audio --scenarios neighbor-drop`, eight players of each build started in 0.59 s, played 4.0 s behind, and did not freeze.
 
-**Open:** at c476367 the test passed again with separate audio, and failed in its only run with MPEG-TS. One of 12 players paused for 1.5 s during a reload, which was not held. At the resume it dropped the segment that
+**[Since fixed](k23-native-players-at-discontinuities.md):** at c476367 the test passed again with separate audio, and failed in its only run with MPEG-TS. One of 12 players paused for 1.5 s during a reload, which was not held. At the resume it dropped the segment that
 this reload had queued, loaded the next, and ended with the parse error. We infer that the jump in timestamps ended it, although other players survived a dropped segment. A shorter run with more long pauses reproduced it in neither the old build nor the new.
 
 ## Not covered

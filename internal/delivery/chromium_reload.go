@@ -19,8 +19,8 @@ func holdChromiumReload(request *transport.Request, viewer *session.Session, rel
 	var deadline time.Time
 	switch {
 	case previous.Rendition != media.Rendition: // A join or a switch.
-	case previous.LastMSN == media.MSN:
-		// The player ends with an error if the reload of a resume lists no new segment.
+	case previous.LastMSN == media.MSN, previous.LoadedMSN != 0 && previous.LoadedMSN < previous.LastMSN && previous.LastMSN+1 == media.MSN:
+		// The player ends with an error if the reload of a resume lists no new segment, or only one after it has dropped a queued one.
 		deadline = request.ReceivedAt.Add(standardReloadTimeout * targetDuration)
 	case media.IsVariant && alternate.LastMSN == previous.LastMSN:
 		// If the audio's reload is due, the player sends it before it loads the video, so both queues keep the same length.
@@ -37,6 +37,9 @@ func (h *Handler) alignWithVariant(request *transport.Request, viewer *session.S
 	media, lastIndex := &prepared.media, len(prepared.segments)-1
 	served := session.ServedPlaylist{Rendition: media.Rendition, LastMSN: media.MSN, RequestedAt: request.ReceivedAt}
 	variant, alternate := viewer.GetServedPlaylist(true), viewer.GetServedPlaylist(false)
+	if previous := viewer.GetServedPlaylist(media.IsVariant); previous.Rendition == media.Rendition {
+		served.LoadedMSN = previous.LoadedMSN
+	}
 	isAhead := !media.IsVariant && media.MSN == variant.LastMSN+1
 	if isAhead && alternate.LastMSN < variant.LastMSN && lastIndex > 0 && prepared.parts == nil {
 		shortened := *prepared
@@ -45,4 +48,13 @@ func (h *Handler) alignWithVariant(request *transport.Request, viewer *session.S
 	}
 	viewer.SetServedPlaylist(media.IsVariant, served)
 	return prepared
+}
+
+// recordChromiumSegment records that viewer has requested the segment that media describes, if it is Chromium's player. Only
+// that has a served playlist; identifyPlayer does not recognize its requests for segments.
+func recordChromiumSegment(viewer *session.Session, media *session.Media) {
+	if served := viewer.GetServedPlaylist(media.IsVariant); served.Rendition == media.Rendition {
+		served.LoadedMSN = media.MSN
+		viewer.SetServedPlaylist(media.IsVariant, served)
+	}
 }

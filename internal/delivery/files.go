@@ -128,6 +128,9 @@ func (h *Handler) serveSegment(request *transport.Request, t *target, now time.T
 	prepared := entry.Memo.Load(func() any {
 		return &preparedSegment{newFile(entry.FileName(), entry.Body, segmentCacheControl), h.describeMedia(&entry.Record)}
 	}).(*preparedSegment)
+	if t.session != nil {
+		recordChromiumSegment(t.session, &prepared.media)
+	}
 	result := h.scheduleMedia(request, t, prepared, now)
 	result.IsCatchUp = rendition.Get(msn+1) != nil
 	return result

@@ -7,6 +7,8 @@ type ServedPlaylist struct {
 	Rendition   string
 	LastMSN     uint64
 	RequestedAt time.Time
+	// LoadedMSN is the segment of Rendition that the player has requested last, or 0.
+	LoadedMSN uint64
 }
 
 // servedPlaylists holds the latest ServedPlaylist of a variant, and that of any other rendition.

@@ -1,0 +1,82 @@
+package players
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/segrelay/segrelay/internal/config"
+	"github.com/segrelay/segrelay/internal/testutil"
+	"github.com/segrelay/segrelay/internal/testutil/browsertest"
+)
+
+func TestChromiumResumesAfterAPauseDuringAReload(t *testing.T) {
+	testutil.RequireLongMode(t)
+	runInParallel(t)
+	const pause = 1100 * time.Millisecond
+	var isArmed atomic.Bool
+	reloadArrived, paused := make(chan struct{}, 1), make(chan struct{}, 1)
+	live := startBroadcast(t, broadcastOptions{configure: func(settings *config.Cluster) {
+		insertProxy(t, &settings.Nodes[1], func(writer http.ResponseWriter, request *http.Request, edge http.Handler) {
+			if strings.HasSuffix(request.URL.Path, ".m3u8") && isArmed.Swap(false) {
+				reloadArrived <- struct{}{}
+				select {
+				case <-paused:
+				case <-request.Context().Done():
+				}
+			}
+			edge.ServeHTTP(writer, request)
+		})
+	}})
+	viewers := startViewers(t, live.getJoinURL(), chromiumNative)
+	waitUntilPlaying(t, viewers)
+	for pauseCount := range 4 {
+		isArmed.Store(true)
+		select {
+		case <-reloadArrived:
+		case <-time.After(startTimeout):
+			t.Fatalf("no reload after %d pauses; the log ends:\n%s", pauseCount, viewers[0].formatLog(failureLogLineCount))
+		}
+		markEvent(viewers, "pause")
+		browsertest.Evaluate[chromedp.Void](t, viewers[0].tab, fmt.Sprintf(`{
+			const video = document.querySelector('video');
+			video.pause();
+			setTimeout(() => video.play(), %d);
+		}`, pause.Milliseconds()))
+		paused <- struct{}{}
+		time.Sleep(pause + 3*time.Second)
+	}
+	waitUntilPlaying(t, viewers)
+}
+
+func TestVideoJSKeepsItsLanguageWhenItsEdgeCrashes(t *testing.T) {
+	runInParallel(t)
+	live := startBroadcast(t, broadcastOptions{joinQuery: "?latency=low", startSource: func(ingestURL string) {
+		startEncoder(t, strings.Fields("-nostdin -loglevel warning -re -f lavfi -i testsrc2=s=160x96:r=10[out0];sine=r=48000[out1] -map 0:v -map 0:a -map 0:a "+
+			"-metadata:s:a:0 language=eng -metadata:s:a:1 language=deu -c:v libx264 -preset ultrafast -tune zerolatency -g 10 -c:a aac "+
+			"-f mp4 -movflags delay_moov -frag_duration 100000 "+strings.Replace(ingestURL, "/ingest/", "/fmp4/", 1)))
+	}})
+	viewers := startViewers(t, live.getJoinURL(), defaultVideoJS, documentedVideoJS)
+	waitUntilPlaying(t, viewers)
+	const secondTrack = "videojs.getAllPlayers()[0].audioTracks()[1]"
+	for _, observed := range viewers {
+		browsertest.Evaluate[chromedp.Void](t, observed.tab, "{"+secondTrack+".enabled = true}")
+	}
+	checkLanguage := func(observed viewer) error {
+		if !browsertest.Evaluate[bool](t, observed.tab, secondTrack+".enabled") {
+			return fmt.Errorf("%s has returned to the default language", observed.player.name)
+		}
+		return nil
+	}
+	time.Sleep(2 * time.Second)
+	markEvent(viewers, "kill "+live.home.Name)
+	live.home.Kill()
+	time.Sleep(steadyDuration)
+	testutil.ExpectIntermittentFailure(t, "N164", checkLanguage(viewers[0]))
+	testutil.WaitUntil(t, startTimeout, func() error { return checkLanguage(viewers[1]) })
+}

@@ -14,4 +14,6 @@ For the whole 8 s of the check it answered the subject's joins, playlists, segme
 **What remains.** A relay makes its claim until it notices the cut, which takes a few seconds. An origin that was complete stays so in a split network, where each side plays on,
 so an edge that restarts on its side knows as much as the running edges there. A parent of the previous release always counts as complete.
 
+**Upgrade.** The [live upgrade](n137-dead-edge-of-a-changed-zone.md) from ea79850 included this change.
+
 **Test.** `TestEdgeThatStartsBelowACutOffParentAdmitsNoSubject` in `internal/node`.

@@ -13,6 +13,6 @@ That edge relays the call if it has forwarded the session. The request gets 410 
 **Cost.** Such an arrival waits for one call: at most 0.6 s, or until the other edge is reported down. A session that no edge remembers, 30 s after its last request, can still resume with any variant.
 The decision is made at the playlist, since a listed segment is never refused.
 
-**Protocol.** The previous release answers the call with 404, which means that it does not know the session.
+**Protocol.** The previous release answers the call with 404, which means that it does not know the session. That follows from its code: the edges of the [live upgrade](n137-dead-edge-of-a-changed-zone.md) were not full, so they made no such call.
 
 **Tests.** `TestRefusedSwitchDoesNotTakeTheBackupsReserve`, `TestSessionResumesInTheReserveOnlyWithItsPreviousVariant` and the others in `internal/delivery/switch_at_arrival_test.go`.

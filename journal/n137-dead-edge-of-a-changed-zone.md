@@ -13,3 +13,6 @@ Each parent also lists its zones once a second, in the new watch topic `zone-lis
 The previous release ignores the topic, so the check of whole zones begins when the parents are upgraded.
 
 **Test.** `TestEdgeWithThePreviousFileCountsADeadEdgeOfAChangedZoneAsDown` in `internal/node`.
+
+**Upgrade.** Three edges in two zones, two regionals, a shield and two origins were upgraded in that order from ea79850 under a live JWT stream. After each step all 24 joins through `/join` reached their zone,
+their backup playlists answered, and every edge refused a revoked subject.

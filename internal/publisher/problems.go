@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/budget"
@@ -74,6 +75,8 @@ type Problem struct {
 // problemLog logs problems and keeps the newest for the status, because encoders ignore responses.
 type problemLog struct {
 	logger *slog.Logger
+	// redactor removes the secrets from a path or a message. It is nil until the publisher exists, while the spool may already report.
+	redactor atomic.Pointer[func(text string) string]
 
 	mu       sync.Mutex
 	byReason map[reason]*problemHistory
@@ -96,15 +99,24 @@ func newProblemLog(logger *slog.Logger) *problemLog {
 	return &problemLog{logger: logger, byReason: map[reason]*problemHistory{}, trackProblems: map[*connection][]string{}, renditionsWithoutMap: map[string][]string{}}
 }
 
+func (l *problemLog) redactText(text string) string {
+	if redact := l.redactor.Load(); redact != nil {
+		return (*redact)(text)
+	}
+	return text
+}
+
 // reportRejection records a refused request for path. stream is empty if its name is invalid.
 func (l *problemLog) reportRejection(stream, path string, refused *refusal) {
+	path, message := l.redactText(path), l.redactText(refused.Error())
 	path = path[:min(len(path), maxProblemPathSize)]
-	if l.add(Problem{Stream: stream, Path: path, Status: refused.status, Reason: string(refused.reason), Message: refused.Error()}) {
-		l.logger.Warn("upload rejected", "stream", stream, "path", path, "status", refused.status, "error", refused.Error())
+	if l.add(Problem{Stream: stream, Path: path, Status: refused.status, Reason: string(refused.reason), Message: message}) {
+		l.logger.Warn("upload rejected", "stream", stream, "path", path, "status", refused.status, "error", message)
 	}
 }
 
 func (l *problemLog) reportProblem(stream, message string) {
+	message = l.redactText(message)
 	if l.add(Problem{Stream: stream, Reason: string(reasonUnusable), Message: message}) {
 		l.logger.Warn("input problem", "stream", stream, "problem", message)
 	}

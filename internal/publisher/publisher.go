@@ -88,11 +88,12 @@ func newPublisher(options Options, cluster *config.Cluster, origins replicator, 
 		logger: options.Logger, problems: problems, requiresToken: options.RequireToken,
 		closing: make(chan struct{}), streams: map[string]*stream{}, receiptDirectory: filepath.Join(options.DataDirectory, "receipts"),
 	}
+	publisher.cluster.Store(cluster)
+	problems.redactor.Store(new(publisher.redactTokens))
 	if err := publisher.reportLostUploads(); err != nil {
 		options.Logger.Warn("cannot read the receipts of the previous process", "error", err)
 	}
 	publisher.connections, publisher.closeConnections = context.WithCancel(context.Background())
-	publisher.cluster.Store(cluster)
 	publisher.metrics = newMetrics(registry, publisher.getStatus)
 	publisher.handler = publisher.newHandler(registry)
 	names, err := publisher.snapshots.prepare(time.Now())

@@ -1,5 +1,7 @@
 package cache
 
+import "time"
+
 // State tells whether a node's playlists may be served.
 type State int32
 
@@ -26,7 +28,11 @@ type LiveStatus struct {
 	HasTimelyStream, HasLaggingStream bool
 	// LacksOrigin is true if no parent leads to a ready origin.
 	LacksOrigin bool
-	Fault       Fault
+	// IsOriginUnconfirmed is also true if every path to an origin has a node of an earlier release, which may have lost it.
+	IsOriginUnconfirmed bool
+	// NewSegmentAt is when a parent last announced a new segment.
+	NewSegmentAt time.Time
+	Fault        Fault
 }
 
 // Fault is a failure above a node that all other nodes may have too. Viewers gain from leaving the node only if another is free

@@ -34,8 +34,8 @@ func (h *Handler) serveEdgeCall(request *transport.Request, path string, now tim
 	if _, isValid := h.verifyToken(token, edgeCallDirectory+call, now); !isValid {
 		return h.refuse(request, reasonNotFound, now)
 	}
-	if stream, isComparison := strings.CutPrefix(call, comparisonCall); isComparison {
-		return h.serveFaultComparison(stream, now)
+	if arguments, isComparison := strings.CutPrefix(call, comparisonCall); isComparison {
+		return h.serveFaultComparison(arguments, now)
 	}
 	if stream, isComparison := strings.CutPrefix(call, isolationCall); isComparison {
 		return h.serveIsolationCall(stream)

@@ -1,8 +1,10 @@
 package delivery
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/segrelay/segrelay/internal/cache"
@@ -13,7 +15,8 @@ import (
 // An edge with a cache.Fault asks other edges directly whether they have it too, because their reports travel through the
 // failed part of the tree.
 const (
-	// comparisonCall gets 200 from an edge that reaches an origin, and serves the stream whose name follows, if any.
+	// comparisonCall gets 200 from an edge that reaches an origin, and serves the named stream, if any. Its arguments are
+	// the age of the caller's fault, a slash and that name.
 	comparisonCall = "upstream/"
 	// isolationCall gets 200 from an edge that reaches an origin, but is isolated for the stream whose name follows.
 	isolationCall = "isolated/"
@@ -36,16 +39,21 @@ func (h *Handler) runFaultComparison() {
 	defer h.isComparingFault.Store(false)
 	defer source.SetLocalFault(cache.Fault{})
 	var edges []routing.Edge
+	var comparedFault cache.Fault
+	var startedAt time.Time
 	for remainingRoundCount := 0; ; remainingRoundCount-- {
 		fault := source.GetLiveStatus().Fault
 		if fault == (cache.Fault{}) {
 			return
 		}
+		if fault != comparedFault {
+			comparedFault, startedAt = fault, time.Now()
+		}
 		if remainingRoundCount == 0 { // One lost call does not end an isolation.
 			source.SetLocalFault(cache.Fault{})
 			edges, remainingRoundCount = h.settings.Load().drawComparedEdges(), comparisonRoundCount
 		}
-		if h.callEdges(edges, comparisonCall+fault.OversizedStream, true) {
+		if h.callEdges(edges, fmt.Sprintf("%s%dms/%s", comparisonCall, time.Since(startedAt).Milliseconds(), fault.OversizedStream), true) {
 			source.SetLocalFault(fault)
 			remainingRoundCount = comparisonRoundCount
 		} else if fault.OversizedStream != "" && len(edges) > 0 && !h.callEdges(edges, isolationCall+fault.OversizedStream, false) {
@@ -88,15 +96,24 @@ func (h *Handler) callEdges(edges []routing.Edge, call string, awaitedResult boo
 	return false
 }
 
-// serveFaultComparison answers comparisonCall. streamName may be empty. The call causes no demand for the stream.
-func (h *Handler) serveFaultComparison(streamName string, now time.Time) transport.Result {
+// serveFaultComparison answers comparisonCall. The call causes no demand for the stream.
+func (h *Handler) serveFaultComparison(arguments string, now time.Time) transport.Result {
 	source := h.options.Source
+	ageText, streamName, _ := strings.Cut(arguments, "/")
+	faultAge, _ := time.ParseDuration(ageText) // The caller has signed the arguments.
 	lacksStream := streamName != "" &&
 		(source.StreamState(streamName) != cache.StateServing || h.inspectRenditions(h.options.Store.Stream(streamName), recentGap, now).highest == nil)
-	if lacksStream || h.findUnhealthyReason() != 0 || source.GetLiveStatus().LacksOrigin {
+	if lacksStream || h.findUnhealthyReason() != 0 || !reachesOrigin(source.GetLiveStatus(), now.Add(-faultAge)) {
 		return respond(h.responses.errors[reasonIsolated].choose())
 	}
 	return respond(h.responses.healthy)
+}
+
+// reachesOrigin reports whether status shows a path to an origin. The only evidence of an unconfirmed path is a stream that has
+// advanced since faultStart. The caller had then lacked an origin for longer than comparisonInterval and a segment's transit.
+func reachesOrigin(status cache.LiveStatus, faultStart time.Time) bool {
+	hasAdvanced := status.HasTimelyStream && status.NewSegmentAt.After(faultStart.Add(-comparisonInterval))
+	return !status.LacksOrigin && (!status.IsOriginUnconfirmed || hasAdvanced)
 }
 
 // serveIsolationCall answers isolationCall.

@@ -13,12 +13,17 @@ const MaxCutOffDelay = reconnectTimeout + peer.HeartbeatInterval
 // cutOffTimeout is the most by which two nodes differ in noticing the loss of every origin.
 const cutOffTimeout = reconnectTimeout - isolationTimeout + peer.HeartbeatInterval*3/2
 
-// updateOriginContact sets decision.LacksOrigin and decision.Fault.IsCutOff.
+// updateOriginContact sets LacksOrigin, IsOriginUnconfirmed, NewSegmentAge and Fault.IsCutOff of decision.
 func (p *Policy) updateOriginContact(decision *Decision) {
 	decision.LacksOrigin = !slices.ContainsFunc(p.watched, func(watched *parent) bool {
 		announcement := watched.observation.Announcement
 		return watched.isHealthy && announcement.Ready && !announcement.LacksOrigin
 	})
+	decision.IsOriginUnconfirmed = !slices.ContainsFunc(p.watched, func(watched *parent) bool {
+		announcement := watched.observation.Announcement
+		return watched.isHealthy && announcement.Ready && announcement.ConfirmsOrigin
+	})
+	decision.NewSegmentAge = p.clock - p.newSegmentAt
 	if decision.LacksOrigin {
 		p.lackedOriginAt = p.clock
 	} else {

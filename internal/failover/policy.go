@@ -23,6 +23,8 @@ type Policy struct {
 	contactAt   time.Duration // when a watched node was last heard
 	// originContactAt is when a watched node last led to a ready origin, and lackedOriginAt when none did.
 	originContactAt, lackedOriginAt time.Duration
+	// newSegmentAt is when a highestEnd last rose, other than from 0.
+	newSegmentAt time.Duration
 	// announcedAt is when the newest message on a healthy watch was sent. Without a healthy watch it equals clock.
 	announcedAt time.Duration
 	// availableAt is the estimated time since which a parent has held a record that this Update first sees announced.

@@ -181,6 +181,9 @@ func (p *Policy) trackRendition(key Key, head Head, state *progress) {
 		}
 	}
 	if state.announcedEnd > state.highestEnd {
+		if state.highestEnd > 0 {
+			p.newSegmentAt = p.clock
+		}
 		state.highestEnd, state.highestEndAt = state.announcedEnd, p.clock
 	}
 	if state.availableAge = state.availableTimeline.update(next, heldEnd, p.availableAt); state.availableAge >= 0 {

@@ -166,6 +166,10 @@ type Decision struct {
 	FailoverMargin time.Duration
 	// LacksOrigin is true if no watched node leads to a ready origin. The caller announces it.
 	LacksOrigin bool
+	// IsOriginUnconfirmed is true if no ready watched node announces ConfirmsOrigin. The caller announces its negation.
+	IsOriginUnconfirmed bool
+	// NewSegmentAge is the time since a watched node last announced a new segment of a followed stream.
+	NewSegmentAge time.Duration
 	// Fault isolates the node only once it is also Input.LocalFault.
 	Fault cache.Fault
 	// Disconnected is true if the node reaches no parent, or no origin while another edge does. It can then serve no stream.

@@ -17,9 +17,9 @@ func (n *Node) newUpstream(cluster *config.Cluster) *upstream.Upstream {
 		GetSummaries:        n.collectSummaries,
 		OnProgress:          n.peers.AnnounceProgress,
 		OnMargin:            n.peers.SetFailoverMargin,
-		OnOriginContact: func(lacksOrigin bool) {
+		OnOriginContact: func(lacksOrigin, isUnconfirmed bool) {
 			n.audience.setLacksOrigin(lacksOrigin)
-			n.peers.SetLacksOrigin(lacksOrigin)
+			n.peers.SetOriginContact(lacksOrigin, isUnconfirmed)
 		},
 		OnCatalogChange: n.peers.Refresh,
 	})

@@ -40,7 +40,8 @@ func (f *feed) encodeChanges(sent *feed) []byte {
 		update.Streams = update.Streams.diff(previous.Streams)
 		message.Advances = update.Streams.extractAdvances(previous.Streams)
 		if len(update.Streams)+len(message.Advances) > 0 || update.Ready != previous.Ready || update.Draining != previous.Draining ||
-			update.LacksOrigin != previous.LacksOrigin || update.SchedulingDelay != previous.SchedulingDelay || update.ProgressBytes != previous.ProgressBytes {
+			update.LacksOrigin != previous.LacksOrigin || update.ConfirmsOrigin != previous.ConfirmsOrigin ||
+			update.SchedulingDelay != previous.SchedulingDelay || update.ProgressBytes != previous.ProgressBytes {
 			message.Update = &update
 		}
 		if message.Update == nil && message.Topics == nil {
@@ -92,7 +93,8 @@ func (s *Server) runFeed(ctx context.Context) {
 		}
 		current := &feed{version: previous.version + 1, topics: topics, announcement: Announcement{
 			SchedulingDelay: meter.observe(dueAt, time.Now()), ProgressBytes: s.progressBytes.Load(), FailoverMargin: time.Duration(s.failoverMargin.Load()),
-			Ready: s.source.State() == cache.StateServing, LacksOrigin: s.lacksOrigin.Load(), Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
+			Ready: s.source.State() == cache.StateServing, Draining: s.isDraining.Load(), Streams: s.source.BuildCatalog(),
+			LacksOrigin: s.lacksOrigin.Load(), ConfirmsOrigin: !s.isOriginUnconfirmed.Load(),
 		}}
 		current.lines = current.encodeChanges(previous)
 		s.feed.Store(current)

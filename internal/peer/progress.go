@@ -39,9 +39,10 @@ func (r *uploadReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// SetLacksOrigin sets Announcement.LacksOrigin.
-func (s *Server) SetLacksOrigin(lacksOrigin bool) {
-	if s.lacksOrigin.Swap(lacksOrigin) != lacksOrigin {
+// SetOriginContact sets Announcement.LacksOrigin, and Announcement.ConfirmsOrigin to the negation of isUnconfirmed.
+func (s *Server) SetOriginContact(lacksOrigin, isUnconfirmed bool) {
+	lackedOrigin, wasUnconfirmed := s.lacksOrigin.Swap(lacksOrigin), s.isOriginUnconfirmed.Swap(isUnconfirmed)
+	if lackedOrigin != lacksOrigin || wasUnconfirmed != isUnconfirmed {
 		s.Refresh()
 	}
 }

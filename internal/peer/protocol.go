@@ -37,6 +37,9 @@ type Announcement struct {
 	Ready bool `json:"ready"`
 	// LacksOrigin is true if no watched node leads to a ready origin. The node may still be Ready, because every origin may be down.
 	LacksOrigin bool `json:"lacks_origin,omitempty"`
+	// ConfirmsOrigin is true for an origin, and below a ready node that announces it. A node of an earlier release announces
+	// neither field, whether or not it leads to an origin.
+	ConfirmsOrigin bool `json:"confirms_origin,omitempty"`
 	// Draining asks the children to move to another parent.
 	Draining bool `json:"draining,omitempty"`
 	// SchedulingDelay is how late the node's own timers have been in the last seconds, for lack of CPU time.

@@ -69,12 +69,12 @@ type Server struct {
 	bytesSent    prometheus.Counter
 	controlBytes prometheus.Counter
 
-	isDraining     atomic.Bool
-	lacksOrigin    atomic.Bool
-	fetchCount     atomic.Int64
-	progressBytes  atomic.Int64
-	failoverMargin atomic.Int64
-	stop           context.CancelFunc
+	isDraining                       atomic.Bool
+	lacksOrigin, isOriginUnconfirmed atomic.Bool
+	fetchCount                       atomic.Int64
+	progressBytes                    atomic.Int64
+	failoverMargin                   atomic.Int64
+	stop                             context.CancelFunc
 
 	feed        atomic.Pointer[feed]
 	feedChanged cache.Notifier

@@ -106,7 +106,7 @@ func newFixture(t *testing.T) *fixture {
 		ClientTLS: issueBundle("shield-1", credentials.RoleShield).ClientTLS,
 		Fetches:   f.fetches, Failovers: prometheus.NewCounter(prometheus.CounterOpts{Name: "failovers"}),
 		GetSummaries: func() []peer.Summary { return nil }, OnCatalogChange: func() {}, OnProgress: func(int64) {}, OnMargin: func(time.Duration) {},
-		OnOriginContact: func(bool) {},
+		OnOriginContact: func(bool, bool) {},
 	})
 	t.Cleanup(func() {
 		for _, open := range f.upstream.links {

@@ -74,8 +74,8 @@ type Options struct {
 	OnProgress func(byteCount int64)
 	// OnMargin receives failover.Decision.FailoverMargin. It must not block.
 	OnMargin func(margin time.Duration)
-	// OnOriginContact receives failover.Decision.LacksOrigin. It must not block.
-	OnOriginContact func(lacksOrigin bool)
+	// OnOriginContact receives failover.Decision.LacksOrigin and IsOriginUnconfirmed. It must not block.
+	OnOriginContact func(lacksOrigin, isUnconfirmed bool)
 	// OnCatalogChange is called when the result of BuildCatalog or State changes for a reason other than
 	// an insertion into Store. It must not block.
 	OnCatalogChange func()
@@ -287,7 +287,7 @@ func (u *Upstream) runPass(ctx context.Context, now time.Time) {
 		u.options.Logger.Warn("overload of the parents changed", "is_overloaded", isOverloaded, "timeout_margin", u.decision.OverloadMargin)
 	}
 	u.options.OnMargin(u.decision.FailoverMargin)
-	u.options.OnOriginContact(u.decision.LacksOrigin)
+	u.options.OnOriginContact(u.decision.LacksOrigin, u.decision.IsOriginUnconfirmed)
 	if u.decision.ProgressBytes > 0 {
 		u.options.OnProgress(u.decision.ProgressBytes)
 	}

@@ -16,7 +16,8 @@ import (
 type view struct {
 	state                                        cache.State
 	isCatchingUp, isDisconnected, hasReadyParent bool
-	lacksOrigin                                  bool
+	lacksOrigin, isOriginUnconfirmed             bool
+	newSegmentAt                                 time.Time
 	fault                                        cache.Fault
 	areAllParentsSilent                          bool
 	isolatedStreams                              map[string]bool
@@ -115,6 +116,7 @@ func (u *Upstream) GetLiveStatus() cache.LiveStatus {
 	current := u.view.Load()
 	return cache.LiveStatus{
 		HasTimelyStream: current.hasTimelyStream, HasLaggingStream: len(current.laggingStreams) > 0, LacksOrigin: current.lacksOrigin, Fault: current.fault,
+		IsOriginUnconfirmed: current.isOriginUnconfirmed, NewSegmentAt: current.newSegmentAt,
 	}
 }
 
@@ -201,6 +203,7 @@ func (u *Upstream) publishView(now time.Time) {
 		demands: make(map[string]*demand, len(u.streams)), offers: map[failover.Key]peer.Range{}, absent: map[fetchKey]struct{}{},
 		kept: maps.Clone(u.kept), laggingStreams: u.decision.LaggingStreams, hasTimelyStream: u.decision.HasTimelyStream,
 		areAllParentsSilent: u.decision.AllParentsSilent, lacksOrigin: u.decision.LacksOrigin, fault: u.decision.Fault, answeredAt: u.answeredAt,
+		isOriginUnconfirmed: u.decision.IsOriginUnconfirmed, newSegmentAt: now.Add(-u.decision.NewSegmentAge),
 	}
 	for name, followedStream := range u.streams {
 		next.demands[name] = followedStream.demand

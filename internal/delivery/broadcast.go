@@ -5,6 +5,7 @@ import (
 
 	"github.com/segrelay/segrelay/internal/cache"
 	"github.com/segrelay/segrelay/internal/segment"
+	"github.com/segrelay/segrelay/internal/transport"
 )
 
 // A stream also holds the renditions of earlier broadcasts and encoder runs. Its newest record defines the present ladder.
@@ -59,6 +60,20 @@ func isFromEarlierBroadcast(stream *cache.Stream, rendition *cache.Rendition, ne
 	// The discontinuity sequence numbers of one broadcast's renditions may differ, but its ends follow all of its media.
 	window := findWindow(stream, newest.Rendition)
 	return window == nil || cmp.Or(end.Epoch.Compare(window.Last().Epoch), end.IngestedAt.Compare(window.Last().IngestedAt)) < 0
+}
+
+// latestParameter marks the poll of an ended playlist by a player that waits for the next broadcast. Other players may still
+// need that playlist's media.
+const latestParameter = "segrelay-latest"
+
+// isAwaitedBroadcastElsewhere reports whether request has latestParameter, and t's stream has a later broadcast than rendition.
+func (h *Handler) isAwaitedBroadcastElsewhere(request *transport.Request, t *target, rendition *cache.Rendition) bool {
+	if _, awaitsBroadcast := findQueryValue(request.Query, latestParameter); !awaitsBroadcast {
+		return false
+	}
+	stream := h.options.Store.Stream(t.stream)
+	newest := findNewestRecord(stream)
+	return newest != nil && isFromEarlierBroadcast(stream, rendition, newest)
 }
 
 // isRestartAnnounced reports whether rendition has ended on this node, and a parent has heard of its next broadcast.

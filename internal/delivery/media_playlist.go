@@ -189,6 +189,9 @@ func (h *Handler) findReload(request *transport.Request, t *target, now time.Tim
 		return reload{}, h.waitOrRefuse(request, changed, missTimeout, reasonUpstreamTimeout, now)
 	}
 	window := listed.Window
+	if window.Ended && h.isAwaitedBroadcastElsewhere(request, t, rendition) {
+		return reload{}, h.refuse(request, reasonRenditionStopped, now)
+	}
 	prepared := h.prepareWindow(rendition, window, now)
 	if prepared.gapLevel != noGap {
 		if result, isDiverted := h.divertFromGaps(request, t, rendition, window, now); isDiverted {

@@ -202,13 +202,14 @@ class SegrelayPlayer {
 
   /**
    * Returns when the ended playlist is live again or gone. Polling by joins would count a session each time.
+   * With segrelay-latest, the edge also refuses the playlist once a later broadcast lacks its rendition.
    * @param {string} playlistUrl
    */
   async #waitForRestart(playlistUrl) {
     for (let playlist = '#EXT-X-ENDLIST'; playlist.includes('#EXT-X-ENDLIST');) {
       await sleep(ENDED_POLL_INTERVAL_MS * (0.5 + Math.random()));
       playlist = this.#lifetime.signal.aborted ? ''
-        : await fetch(playlistUrl, { signal: AbortSignal.timeout(JOIN_TIMEOUT_MS) }).then((response) => response.text()).catch(() => '');
+        : await fetch(`${playlistUrl}?segrelay-latest=1`, { signal: AbortSignal.timeout(JOIN_TIMEOUT_MS) }).then((response) => response.text()).catch(() => '');
     }
   }
 

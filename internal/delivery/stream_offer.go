@@ -14,6 +14,12 @@ import (
 // loadTimeout is how long one join waits for renditions that the node is loading. Players wait 10 s or more.
 const loadTimeout = 8 * time.Second
 
+// GStreamer 1.22 freezes if it starts with fewer than minGStreamerSegmentCount segments. Its join times out after 15 s.
+const (
+	minGStreamerSegmentCount = 3
+	gstreamerJoinTimeout     = 14 * time.Second
+)
+
 // streamOffer is what a multivariant playlist can list of a stream.
 type streamOffer struct {
 	stream       *cache.Stream
@@ -44,6 +50,14 @@ func (h *Handler) findStreamOffer(request *transport.Request, streamName string,
 	}
 	if result, isIncomplete := h.waitForRenditions(request, offer, changed, now); isIncomplete {
 		return nil, result
+	}
+	if identifyRecipient(request) == gstreamerPlayer && now.Sub(request.ReceivedAt) < gstreamerJoinTimeout {
+		for name, window := range offer.windows {
+			if len(window.Segments) < minGStreamerSegmentCount && !window.Ended && !window.IsStopped() {
+				// The deadline covers a segment that has arrived since the inspection, and a change of the ladder.
+				return nil, transport.Result{Wait: offer.stream.Renditions[name].Changed(), Deadline: now.Add(speculativeTimeout / 2)}
+			}
+		}
 	}
 	if h.router.IsLoadingReports(now) && h.findUnhealthyReason() == 0 {
 		return nil, transport.Result{Deadline: now.Add(routing.ExchangeInterval / 2)}

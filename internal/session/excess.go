@@ -49,3 +49,18 @@ func markSessions(sessions []*Session, hasFixedRendition bool, excess *admission
 		session.mu.Unlock()
 	}
 }
+
+// expireMarks takes the sessions of a node that has been on time for age. The marked ones no longer step down, but still move
+// at their next reload. Otherwise the newest would stay in place of older ones that reloaded earlier. It reports whether any mark remains.
+func expireMarks(sessions []*Session, age time.Duration) (hasMarks bool) {
+	for _, session := range sessions {
+		session.mu.Lock()
+		action := admission.ActionNone
+		if session.getAction() != admission.ActionNone && age < session.reserved.Duration {
+			action, hasMarks = admission.ActionMove, true
+		}
+		session.action.Store(int32(action))
+		session.mu.Unlock()
+	}
+	return hasMarks
+}

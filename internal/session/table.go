@@ -35,8 +35,9 @@ type Table struct {
 	probe atomic.Pointer[burstProbe]
 	// probesPolls is burstProbe.timesPolls of the next one.
 	probesPolls bool
-	// hasExcess is true if the previous Tick marked sessions.
+	// hasExcess is true while sessions may have the marks of the Tick at excessAt.
 	hasExcess bool
+	excessAt  time.Time
 }
 
 // NewTable returns a table whose sessions reserve their demand with controller.
@@ -127,9 +128,11 @@ func (t *Table) Tick(now time.Time, usage admission.Usage, observeDelay func(tim
 		t.interruptedUntil = now.Add(minIdleTimeout)
 	}
 	sendRate, excess := t.controller.Tick(now, usage, audience)
-	if excess.Exists() || t.hasExcess {
+	if excess.Exists() {
 		markExcess(t.sessions.visited, excess)
+		t.hasExcess, t.excessAt = true, now
+	} else if t.hasExcess {
+		t.hasExcess = expireMarks(t.sessions.visited, now.Sub(t.excessAt))
 	}
-	t.hasExcess = excess.Exists()
 	return sendRate
 }
